@@ -1,0 +1,3 @@
+//! The `larkwire` command.
+
+fn main() {}

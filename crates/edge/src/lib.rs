@@ -1,0 +1,1 @@
+//! An HTTP/3 reverse proxy that runs each payment at most once.

@@ -1,0 +1,9 @@
+//! Link emulator, simulator, phones, demo backend and history checker for Larkwire.
+
+pub mod backend;
+pub mod fleet;
+pub mod history;
+pub mod link;
+pub mod report;
+pub mod sim;
+pub mod workload;

@@ -1,0 +1,1 @@
+//! The client that retries what is safe.

@@ -1,0 +1,1 @@
+//! What a client and an edge tell each other about keyed requests.

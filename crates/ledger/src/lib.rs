@@ -1,0 +1,1 @@
+//! Idempotency records on SQLite or PostgreSQL.

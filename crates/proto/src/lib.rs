@@ -1,0 +1,3 @@
+//! HTTP/3, repair and congestion control as a state machine.
+
+pub mod quic;

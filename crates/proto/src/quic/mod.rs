@@ -1,0 +1,1 @@
+//! QUIC as HTTP/3 needs it on a lossy link.

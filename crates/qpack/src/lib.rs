@@ -1,0 +1,1 @@
+//! QPACK header compression that holds under packet loss.
