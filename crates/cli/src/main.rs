@@ -1,3 +1,73 @@
 //! The `larkwire` command.
 
-fn main() {}
+mod backend;
+mod check;
+mod demo;
+mod edge;
+mod fleet;
+mod ledger;
+mod link;
+mod process;
+mod qpack;
+mod request;
+mod sim;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// A request transport for phones on lossy links.
+#[derive(Parser)]
+#[command(name = "larkwire", version)]
+struct Cli {
+    #[command(flatten)]
+    logging: process::Logging,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "there is one value in a process")]
+enum Command {
+    /// Run a backend, three edges and a few hundred phones on lossy links, and print a report
+    Demo(demo::Args),
+    /// Run the edge: an HTTP/3 reverse proxy that forwards each payment at most once
+    Edge(edge::Args),
+    /// Send one request, in curl's manner
+    Request(request::Args),
+    /// Find and settle payments in doubt
+    Ledger(ledger::Args),
+    /// Run the demo backend, which records every execution of a key
+    Backend(backend::Args),
+    /// Relay UDP, giving each client its own emulated link
+    Link(link::Args),
+    /// Run many phones in one process, and check every response
+    Fleet(fleet::Args),
+    /// Run phones and an edge in virtual time
+    Sim(sim::Args),
+    /// Check recorded histories against the promises
+    Check(check::Args),
+    /// Encode or decode the QPACK offline interop format
+    Qpack(qpack::Args),
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    cli.logging.install();
+    let result = match cli.command {
+        Command::Demo(args) => demo::run(args),
+        Command::Edge(args) => edge::run(args),
+        Command::Request(args) => request::run(args),
+        Command::Ledger(args) => ledger::run(args),
+        Command::Backend(args) => backend::run(args),
+        Command::Link(args) => link::run(args),
+        Command::Fleet(args) => fleet::run(args),
+        Command::Sim(args) => sim::run(args),
+        Command::Check(args) => check::run(args),
+        Command::Qpack(args) => qpack::run(args),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("larkwire: {error:#}");
+        ExitCode::FAILURE
+    })
+}

@@ -1,0 +1,10 @@
+//! `larkwire backend`.
+
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {}
+
+pub(crate) fn run(_: Args) -> anyhow::Result<ExitCode> {
+    anyhow::bail!("`larkwire backend` is not built yet")
+}

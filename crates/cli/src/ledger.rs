@@ -1,0 +1,10 @@
+//! `larkwire ledger`.
+
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {}
+
+pub(crate) fn run(_: Args) -> anyhow::Result<ExitCode> {
+    anyhow::bail!("`larkwire ledger` is not built yet")
+}

@@ -1,0 +1,10 @@
+//! `larkwire link`.
+
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {}
+
+pub(crate) fn run(_: Args) -> anyhow::Result<ExitCode> {
+    anyhow::bail!("`larkwire link` is not built yet")
+}

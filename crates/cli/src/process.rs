@@ -1,0 +1,65 @@
+//! What the commands need from the process that they run in: logs, limits and signals.
+
+use std::io::{self, IsTerminal};
+
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+
+/// How logs are written. They go to standard error, and `RUST_LOG` picks the level.
+#[derive(clap::Args)]
+pub(crate) struct Logging {
+    /// The form of log lines on standard error (RUST_LOG sets the level)
+    #[arg(
+        long,
+        global = true,
+        value_enum,
+        default_value_t,
+        env = "LARKWIRE_LOG_FORMAT",
+        display_order = 900
+    )]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
+enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+impl Logging {
+    /// Makes this the logger of the whole process.
+    pub(crate) fn install(&self) {
+        let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+        match self.log_format {
+            LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
+            LogFormat::Json => logger.json().init(),
+        }
+    }
+}
+
+/// Raises the soft limit on open files to the hard limit. A refusal is logged, since small loads fit anyway.
+pub(crate) fn raise_open_file_limit() {
+    let raised = getrlimit(Resource::RLIMIT_NOFILE)
+        .and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
+    if let Err(error) = raised {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// Starts listening for SIGINT and SIGTERM, and returns a future that ends at the first of them.
+///
+/// Call it inside the runtime and before announcing readiness, so that an early signal is not fatal.
+pub(crate) fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,10 @@
+//! `larkwire qpack`.
+
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {}
+
+pub(crate) fn run(_: Args) -> anyhow::Result<ExitCode> {
+    anyhow::bail!("`larkwire qpack` is not built yet")
+}
