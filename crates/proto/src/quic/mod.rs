@@ -1,1 +1,19 @@
-//! QUIC as HTTP/3 needs it on a lossy link.
+//! QUIC below HTTP/3: `noq-proto`, with the sending policy that a lossy link needs.
+
+mod class;
+mod config;
+mod connection;
+mod endpoint;
+mod secrets;
+
+pub use noq_proto as noq;
+pub use noq_proto::{
+    AcceptError, ConnectError, ConnectionError, ConnectionEvent, ConnectionHandle, ConnectionId,
+    ConnectionIdGenerator, DatagramEvent, Dir, EcnCodepoint, EndpointEvent, Event, FinishError, FourTuple,
+    Incoming, ReadError, RecvStream, RetryError, Side, StreamEvent, StreamId, Transmit, VarInt, WriteError,
+};
+
+pub use self::class::Class;
+pub use self::config::Config;
+pub use self::connection::{Quic, Stats};
+pub use self::endpoint::{CidGeneratorFactory, DialError, Endpoint, EndpointOptions, TlsError};
