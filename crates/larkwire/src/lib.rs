@@ -1,4 +1,20 @@
 //! An async HTTP/3 client and server for lossy links.
 
 pub mod client;
+pub mod net;
 pub mod payment;
+#[cfg(feature = "server")]
+pub mod server;
+pub mod tls;
+
+mod body;
+mod connection;
+mod error;
+
+pub use larkwire_proto as proto;
+
+pub use self::body::Body;
+pub use self::connection::{ConnectOptions, Connection, HeaderBytes, Timeouts};
+pub use self::error::{BoxError, Error, ErrorKind, Outcome};
+#[cfg(feature = "server")]
+pub use self::server::Server;

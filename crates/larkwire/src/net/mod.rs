@@ -1,0 +1,73 @@
+//! Where packets go: real UDP by default, or whatever a test or an emulator puts in its place.
+
+mod udp;
+
+use std::fmt::Debug;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::task::{Context, Poll};
+
+use bytes::BytesMut;
+pub use noq_udp::{EcnCodepoint, Transmit};
+
+pub use self::udp::{Udp, UdpSocket};
+
+/// Opens the sockets of a client.
+pub trait Network: Debug + Send + Sync + 'static {
+    /// Opens a socket that can reach `remote`: once for each connection, and again when it rebinds.
+    fn open(&self, remote: SocketAddr) -> io::Result<Box<dyn Socket>>;
+}
+
+/// Sends and receives datagrams for one task.
+pub trait Socket: Send + 'static {
+    /// Appends one or more datagrams to `out`, or arranges a wake-up.
+    fn poll_recv(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) -> Poll<io::Result<()>>;
+
+    /// Sends all of `transmit`, or none of it and arranges a wake-up. An error counts as a lost packet.
+    fn poll_send(&mut self, cx: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>>;
+
+    /// How many datagrams one [`Transmit`] may hold.
+    fn max_segments(&self) -> NonZeroUsize {
+        NonZeroUsize::MIN
+    }
+
+    /// A number to put in every connection ID that the client issues, so that many clients can share one
+    /// real socket and be told apart by [`tag_of`].
+    ///
+    /// It lets an observer follow a client from one address to the next, so it is for emulators only.
+    fn tag(&self) -> Option<u32> {
+        None
+    }
+}
+
+/// One received datagram.
+#[derive(Clone, Debug)]
+pub struct Datagram {
+    /// Who sent it.
+    pub remote: SocketAddr,
+    /// Which of our addresses it came to, if known.
+    pub local_ip: Option<IpAddr>,
+    /// Its congestion marks.
+    pub ecn: Option<EcnCodepoint>,
+    /// Its bytes.
+    pub payload: BytesMut,
+}
+
+impl Datagram {
+    /// An unmarked datagram from `remote`.
+    pub fn new(remote: SocketAddr, payload: BytesMut) -> Self {
+        Self { remote, local_ip: None, ecn: None, payload }
+    }
+}
+
+/// The [`Socket::tag`] of the client that a packet is for. In a stateless reset it is random.
+pub fn tag_of(packet: &[u8]) -> Option<u32> {
+    destination_id(packet)?.first_chunk().copied().map(u32::from_be_bytes)
+}
+
+/// The bytes of a packet from the start of its destination connection ID (RFC 8999 section 5).
+pub(crate) fn destination_id(packet: &[u8]) -> Option<&[u8]> {
+    let long_header = packet.first()? & 0x80 != 0;
+    packet.get(if long_header { 6 } else { 1 }..)
+}

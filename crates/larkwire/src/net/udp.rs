@@ -1,0 +1,105 @@
+//! Real UDP, with batched receives, segmented sends and ECN where the system has them.
+
+use std::cell::RefCell;
+use std::io::{self, IoSliceMut};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::task::{Context, Poll, ready};
+
+use bytes::BytesMut;
+use noq_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
+use tokio::io::Interest;
+
+use super::{Datagram, Network, Socket, Transmit};
+
+/// The most that one receive can return, when the kernel joins datagrams.
+const SLOT_BYTES: usize = 1 << 16;
+
+thread_local! {
+    /// One buffer serves all of a thread's sockets. Pages that no datagram reaches stay unmapped.
+    static SLOTS: RefCell<Vec<u8>> = RefCell::new(vec![0; BATCH_SIZE * SLOT_BYTES]);
+}
+
+/// The real network: a fresh UDP socket for each connection.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Udp;
+
+/// A real UDP socket.
+#[derive(Debug)]
+pub struct UdpSocket {
+    io: tokio::net::UdpSocket,
+    state: UdpSocketState,
+}
+
+impl Network for Udp {
+    fn open(&self, remote: SocketAddr) -> io::Result<Box<dyn Socket>> {
+        let any = if remote.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        Ok(Box::new(UdpSocket::new(std::net::UdpSocket::bind(SocketAddr::new(any, 0))?)?))
+    }
+}
+
+impl UdpSocket {
+    /// Registers a bound socket with the current tokio runtime.
+    pub fn new(socket: std::net::UdpSocket) -> io::Result<Self> {
+        let state = UdpSocketState::new((&socket).into())?;
+        Ok(Self { io: tokio::net::UdpSocket::from_std(socket)?, state })
+    }
+
+    /// The address that it is bound to.
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.io.local_addr()
+    }
+
+    /// Takes one batch from the kernel, and says how many slots it filled.
+    fn recv_batch(&self, slots: &mut [u8], out: &mut Vec<Datagram>) -> io::Result<usize> {
+        let mut chunks = slots.chunks_mut(SLOT_BYTES);
+        let mut slots: [_; BATCH_SIZE] =
+            std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
+        let mut metas = [RecvMeta::default(); BATCH_SIZE];
+        let filled = self.state.recv((&self.io).into(), &mut slots, &mut metas)?;
+        for (slot, meta) in slots.iter().zip(&metas).take(filled) {
+            // Each datagram gets an allocation of its own: unread stream data then pins nothing else.
+            out.extend(slot[..meta.len].chunks(meta.stride.max(1)).map(|payload| Datagram {
+                remote: meta.addr,
+                local_ip: meta.dst_ip,
+                ecn: meta.ecn,
+                payload: BytesMut::from(payload),
+            }));
+        }
+        Ok(filled)
+    }
+}
+
+impl Socket for UdpSocket {
+    fn poll_recv(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) -> Poll<io::Result<()>> {
+        loop {
+            ready!(self.io.poll_recv_ready(cx))?;
+            let before = out.len();
+            let result = self.io.try_io(Interest::READABLE, || {
+                let filled = SLOTS.with_borrow_mut(|slots| self.recv_batch(slots, out))?;
+                // A short batch emptied the socket. Saying so saves the call that would find it out.
+                if filled < BATCH_SIZE { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
+            });
+            match result {
+                _ if out.len() > before => return Poll::Ready(Ok(())),
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Poll::Ready(Err(error)),
+                _ => {}
+            }
+        }
+    }
+
+    fn poll_send(&mut self, cx: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>> {
+        loop {
+            match self.io.try_io(Interest::WRITABLE, || self.state.try_send((&self.io).into(), transmit)) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    ready!(self.io.poll_send_ready(cx))?
+                }
+                result => return Poll::Ready(result),
+            }
+        }
+    }
+
+    fn max_segments(&self) -> NonZeroUsize {
+        self.state.max_gso_segments()
+    }
+}

@@ -1,0 +1,74 @@
+//! Whom a client trusts, and what it remembers.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::client::{ClientSessionStore, Resumption};
+use rustls::{ClientConfig, KeyLogFile, RootCertStore};
+use rustls_platform_verifier::BuilderVerifierExt;
+
+use super::{Error, certificates, provider, read};
+
+/// A client's trust roots and resumption tickets. Clones share the tickets.
+#[derive(Clone, Debug)]
+pub struct ClientTls(Arc<ClientConfig>);
+
+impl ClientTls {
+    /// Trusts what the operating system trusts.
+    pub fn platform() -> Result<Self, Error> {
+        let builder =
+            ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+        Ok(Self::from_rustls(builder.with_platform_verifier()?.with_no_client_auth()))
+    }
+
+    /// Trusts only the certificates in `roots`.
+    pub fn from_pem(roots: &[u8]) -> Result<Self, Error> {
+        let mut store = RootCertStore::empty();
+        for root in certificates(roots)? {
+            store.add(root)?;
+        }
+        let builder =
+            ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+        Ok(Self::from_rustls(builder.with_root_certificates(store).with_no_client_auth()))
+    }
+
+    /// Trusts only the certificates in a PEM file.
+    pub fn from_pem_file(roots: impl AsRef<Path>) -> Result<Self, Error> {
+        Self::from_pem(&read(roots.as_ref())?)
+    }
+
+    /// Uses a configuration of your own, for pinning or client certificates. Early data is turned off.
+    pub fn from_rustls(mut config: ClientConfig) -> Self {
+        config.enable_early_data = false;
+        Self(Arc::new(config))
+    }
+
+    /// Writes every connection's secrets to the file that `SSLKEYLOGFILE` names, if it is set.
+    #[must_use]
+    pub fn with_key_log(mut self) -> Self {
+        Arc::make_mut(&mut self.0).key_log = Arc::new(KeyLogFile::new());
+        self
+    }
+
+    /// Keeps resumption tickets in `store`.
+    #[must_use]
+    pub fn with_session_store(mut self, store: Arc<dyn ClientSessionStore>) -> Self {
+        Arc::make_mut(&mut self.0).resumption = Resumption::store(store);
+        self
+    }
+
+    /// The same trust with no tickets, as another phone would have.
+    #[must_use]
+    pub fn fresh_sessions(&self) -> Self {
+        let mut config = ClientConfig::clone(&self.0);
+        config.resumption = Resumption::in_memory_sessions(32);
+        Self(Arc::new(config))
+    }
+
+    /// The rustls configuration, offering the protocols in `alpn`.
+    pub fn config(&self, alpn: &[&[u8]]) -> Arc<ClientConfig> {
+        let mut config = ClientConfig::clone(&self.0);
+        config.alpn_protocols = alpn.iter().map(|name| name.to_vec()).collect();
+        Arc::new(config)
+    }
+}
