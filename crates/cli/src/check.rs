@@ -1,10 +1,27 @@
-//! `larkwire check`.
+//! `larkwire check`: holds recorded histories to the promises.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub(crate) struct Args {}
+use larkwire_lab::history;
 
-pub(crate) fn run(_: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`larkwire check` is not built yet")
+#[derive(clap::Args)]
+#[command(after_help = "Exits with 0 if no promise was broken, and with 1 otherwise.")]
+pub(crate) struct Args {
+    /// Files written by `fleet --history` and `backend --history`, in any order
+    #[arg(required = true)]
+    history: Vec<PathBuf>,
+    /// Print the findings, with every violation, as one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let findings = history::check_files(&args.history)?;
+    if args.json {
+        println!("{}", serde_json::to_string(&findings)?);
+    } else {
+        print!("{findings}");
+    }
+    Ok(if findings.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -1,1 +1,220 @@
-//! The history.
+//! Histories: what phones sent and received and what backends executed, and a checker for them.
+//!
+//! A history is a file with one JSON [`Event`] a line, written by one process. No rule compares the clocks of two
+//! processes, so histories from machines whose clocks are hours apart can be checked together.
+
+mod checker;
+mod findings;
+mod fingerprint;
+#[cfg(test)]
+mod tests;
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+pub use self::checker::{Checker, check_files};
+pub use self::findings::{Findings, Payments, Rule, Violation};
+pub use self::fingerprint::{Fingerprint, Fingerprinter, InvalidFingerprint};
+
+/// The format that this build writes and reads.
+pub const VERSION: u32 = 1;
+
+/// One line of a history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// The first line.
+    Begin {
+        /// See [`VERSION`].
+        version: u32,
+        /// Who writes the rest.
+        writer: Role,
+    },
+    /// The client accepted a request.
+    Sent(Sent),
+    /// That request ended.
+    Ended(Ended),
+    /// A backend executed a request.
+    Executed(Executed),
+}
+
+/// The kind of process that writes a history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Writes [`Sent`] and [`Ended`], with the limits that its clients were given.
+    Phones {
+        /// The longest wait for a response head, retries included.
+        head_limit_ms: u64,
+        /// The longest time for which a response body may make no progress.
+        stall_limit_ms: u64,
+    },
+    /// Writes [`Executed`].
+    Backend,
+}
+
+/// One call to the client. The client's own retries are inside it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sent {
+    /// Numbers the calls of one history.
+    pub id: u64,
+    /// Time since the history began.
+    pub at_ms: u64,
+    /// The caller.
+    pub phone: u32,
+    /// What was sent.
+    pub fingerprint: Fingerprint,
+    /// The idempotency key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
+    /// How the call relates to earlier ones with the key.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub purpose: Purpose,
+}
+
+/// Why a call was made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    /// A new request.
+    #[default]
+    First,
+    /// A payment taken up again from its handle, so the outcome speaks for its earlier calls too.
+    Resume,
+    /// A confirmed payment sent again when all is well. It must be replayed.
+    Audit,
+}
+
+/// The end of a call.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ended {
+    /// The [`Sent::id`].
+    pub id: u64,
+    /// The wait for the response head, or for the failure that came instead.
+    pub head_ms: u64,
+    /// The longest wait for more of the body.
+    pub stall_ms: u64,
+    /// How it ended.
+    pub outcome: Outcome,
+}
+
+/// How a call ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// A whole response arrived.
+    Response(Response),
+    /// The client said that the request never ran, and why.
+    NotProcessed(String),
+    /// The client said that the request may have run, and why.
+    Unknown(String),
+    /// The caller gave up, or was killed.
+    Cancelled,
+}
+
+/// What matters about a response.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Response {
+    /// The HTTP status.
+    pub status: u16,
+    /// Whether the body was the right one for the request's path.
+    pub right_body: bool,
+    /// What the backend says that it received. Absent if the edge or another backend answered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub received: Option<Fingerprint>,
+    /// The [`Executed::execution`] that this answers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub execution: Option<String>,
+    /// Whether the edge marked it as a stored response.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub replayed: bool,
+}
+
+/// A request that a backend read whole and acted on. It is written before the response is sent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Executed {
+    /// What arrived.
+    pub fingerprint: Fingerprint,
+    /// The idempotency key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
+    /// A random name for this execution of the key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub execution: Option<String>,
+}
+
+/// Writes one history, from any number of threads.
+///
+/// Each event is one unbuffered write, so a process that is killed loses none.
+#[derive(Debug)]
+pub struct Writer {
+    file: File,
+    began: Instant,
+    next_id: AtomicU64,
+    first_error: OnceLock<io::Error>,
+}
+
+impl Writer {
+    /// Starts a history at `path`, replacing any that is there.
+    pub fn create(path: &Path, writer: Role) -> anyhow::Result<Self> {
+        let file =
+            File::create(path).with_context(|| format!("cannot write a history to {}", path.display()))?;
+        let this =
+            Self { file, began: Instant::now(), next_id: AtomicU64::new(0), first_error: OnceLock::new() };
+        this.record(&Event::Begin { version: VERSION, writer });
+        this.verify()?;
+        Ok(this)
+    }
+
+    /// Records that a call begins, and returns its [`Sent::id`].
+    pub fn sent(&self, phone: u32, fingerprint: Fingerprint, key: Option<String>, purpose: Purpose) -> u64 {
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        self.record(&Event::Sent(Sent {
+            id,
+            at_ms: millis(self.began.elapsed()),
+            phone,
+            fingerprint,
+            key,
+            purpose,
+        }));
+        id
+    }
+
+    /// Appends an event. A failure to write is kept for [`Writer::verify`].
+    pub fn record(&self, event: &Event) {
+        let mut line = serde_json::to_vec(event).expect("an event has only string keys");
+        line.push(b'\n');
+        if let Err(error) = (&self.file).write_all(&line) {
+            self.first_error.get_or_init(|| error);
+        }
+    }
+
+    /// Fails if any event could not be written.
+    pub fn verify(&self) -> anyhow::Result<()> {
+        match self.first_error.get() {
+            Some(error) => anyhow::bail!("the history is incomplete: {error}"),
+            None => Ok(()),
+        }
+    }
+}
+
+/// A duration as histories hold it.
+pub fn millis(duration: Duration) -> u64 {
+    u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)
+}
+
+/// An idempotency key as histories hold it. Different bytes give different text.
+pub fn key_of(headers: &http::HeaderMap) -> Option<String> {
+    Some(headers.get(larkwire::payment::KEY)?.as_bytes().escape_ascii().to_string())
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}

@@ -1,0 +1,334 @@
+//! Holds histories to the promises.
+//!
+//! Rules about one call are judged as it is read. Rules that join phones to backends wait until every history is in,
+//! so the order of the files does not matter.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use anyhow::{Context, bail, ensure};
+use rustc_hash::FxHashMap;
+
+use super::{
+    Ended, Event, Executed, Findings, Fingerprint, Outcome, Purpose, Response, Role, Rule, Sent, VERSION,
+    Violation,
+};
+
+/// How late a deadline may fire. It allows for a busy process, not for the network.
+const LATENESS_MS: u64 = 1_000;
+
+/// Checks the histories in these files together.
+pub fn check_files(paths: &[PathBuf]) -> anyhow::Result<Findings> {
+    let mut checker = Checker::default();
+    for path in paths {
+        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        checker.read(&path.display().to_string(), BufReader::new(file))?;
+    }
+    Ok(checker.finish())
+}
+
+/// Takes histories one by one. It keeps a few dozen bytes for each request, and a few hundred for each key.
+#[derive(Default)]
+pub struct Checker {
+    findings: Findings,
+    has_phones: bool,
+    has_backend: bool,
+    requests: FxHashMap<Fingerprint, Fate>,
+    not_processed: Vec<(Place, Fingerprint)>,
+    /// Successes that did not say what the backend received, which only another backend may do.
+    unattested: Vec<Place>,
+    keys: BTreeMap<String, Key>,
+}
+
+/// What is known about the requests with one fingerprint. A workload may hold the same request many times.
+#[derive(Default)]
+struct Fate {
+    executed: bool,
+    may_have_run: bool,
+}
+
+#[derive(Default)]
+struct Key {
+    calls: Vec<Call>,
+    executions: Vec<(Place, Executed)>,
+}
+
+struct Call {
+    place: Place,
+    sent: Sent,
+    outcome: Outcome,
+}
+
+/// A line of a history.
+#[derive(Clone)]
+struct Place {
+    file: Rc<str>,
+    line: usize,
+}
+
+impl Checker {
+    /// Reads one history. It fails if the text is not a history; a broken promise is a finding, not a failure.
+    pub fn read(&mut self, name: &str, history: impl BufRead) -> anyhow::Result<()> {
+        let file = Rc::<str>::from(name);
+        let mut role = None;
+        let mut open = BTreeMap::new();
+        for (text, line) in history.lines().zip(1..) {
+            let place = Place { file: file.clone(), line };
+            let text = text.with_context(|| format!("cannot read {place}"))?;
+            if text.trim().is_empty() {
+                continue;
+            }
+            let event =
+                serde_json::from_str(&text).with_context(|| format!("{place} is not a history event"))?;
+            match (role, event) {
+                (None, Event::Begin { version, writer }) => {
+                    ensure!(version == VERSION, "{place}: this build reads version {VERSION}, not {version}");
+                    self.has_backend |= writer == Role::Backend;
+                    self.has_phones |= writer != Role::Backend;
+                    role = Some(writer);
+                }
+                (Some(Role::Phones { .. }), Event::Sent(sent)) => {
+                    self.findings.requests += 1;
+                    ensure!(
+                        open.insert(sent.id, (place.clone(), sent)).is_none(),
+                        "{place} reuses an open id"
+                    );
+                }
+                (Some(Role::Phones { head_limit_ms, stall_limit_ms }), Event::Ended(ended)) => {
+                    self.check_deadlines(&place, &ended, head_limit_ms, stall_limit_ms);
+                    match open.remove(&ended.id) {
+                        Some((_, sent)) => self.add_call(Call { place, sent, outcome: ended.outcome }),
+                        None => self.violate(Rule::EndsOnce, &place, "ends a request that is not open"),
+                    }
+                }
+                (Some(Role::Backend), Event::Executed(executed)) => self.add_execution(place, executed),
+                _ => {
+                    bail!("{place} is out of place: a history is one `begin` line, then that writer's events")
+                }
+            }
+        }
+        ensure!(role.is_some(), "{name} is empty");
+        for (place, sent) in open.into_values() {
+            self.violate(Rule::EndsOnce, &place, "the request never ended");
+            self.add_call(Call { place, sent, outcome: Outcome::Cancelled });
+        }
+        Ok(())
+    }
+
+    /// Judges everything that was read.
+    pub fn finish(mut self) -> Findings {
+        for (place, fingerprint) in std::mem::take(&mut self.not_processed) {
+            let fate = &self.requests[&fingerprint];
+            if fate.executed && !fate.may_have_run {
+                self.violate(Rule::NotProcessed, &place, "a backend executed this request");
+            }
+        }
+        if self.has_backend {
+            for place in std::mem::take(&mut self.unattested) {
+                self.violate(
+                    Rule::Exact,
+                    &place,
+                    "the response lacks the backend's fingerprint of the request",
+                );
+            }
+        }
+        let mut audited = false;
+        for (name, key) in std::mem::take(&mut self.keys) {
+            audited |= key.calls.iter().any(|call| call.sent.purpose == Purpose::Audit);
+            self.check_executions(&name, &key);
+            self.check_responses(&name, &key);
+            self.count(&key);
+        }
+        let is_checked = |rule| match rule {
+            Rule::AtMostOnce => self.has_backend,
+            Rule::ConfirmedRan | Rule::NotProcessed => self.has_backend && self.has_phones,
+            Rule::Replayable => audited,
+            Rule::EndsOnce | Rule::Exact | Rule::Agreement | Rule::Private => self.has_phones,
+        };
+        self.findings.unchecked = Rule::ALL.into_iter().filter(|&rule| !is_checked(rule)).collect();
+        self.findings
+    }
+
+    fn check_deadlines(&mut self, place: &Place, ended: &Ended, head_limit_ms: u64, stall_limit_ms: u64) {
+        if ended.head_ms > head_limit_ms.saturating_add(LATENESS_MS) {
+            self.violate(
+                Rule::EndsOnce,
+                place,
+                format_args!("waited {} ms for a response head", ended.head_ms),
+            );
+        }
+        if ended.stall_ms > stall_limit_ms.saturating_add(LATENESS_MS) {
+            self.violate(
+                Rule::EndsOnce,
+                place,
+                format_args!("waited {} ms for more of a body", ended.stall_ms),
+            );
+        }
+    }
+
+    fn add_call(&mut self, call: Call) {
+        let Call { place, sent, outcome } = &call;
+        let fate = self.requests.entry(sent.fingerprint).or_default();
+        match outcome {
+            Outcome::NotProcessed(_) => self.not_processed.push((place.clone(), sent.fingerprint)),
+            Outcome::Unknown(_) | Outcome::Cancelled => fate.may_have_run = true,
+            Outcome::Response(response) => {
+                fate.may_have_run = true;
+                self.check_exact(place, sent, response);
+            }
+        }
+        if let Some(key) = sent.key.clone() {
+            self.keys.entry(key).or_default().calls.push(call);
+        }
+    }
+
+    fn check_exact(&mut self, place: &Place, sent: &Sent, response: &Response) {
+        let from_backend = response.status < 400 || response.received.is_some();
+        if from_backend && !response.right_body {
+            self.violate(Rule::Exact, place, "the response body was wrong");
+        }
+        match response.received {
+            // A replay answers an earlier call, so it is judged with its key.
+            Some(_) if response.replayed && sent.key.is_some() => {}
+            Some(received) if received != sent.fingerprint => {
+                self.violate(Rule::Exact, place, "the backend received something other than was sent");
+            }
+            None if from_backend => self.unattested.push(place.clone()),
+            _ => {}
+        }
+    }
+
+    fn add_execution(&mut self, place: Place, executed: Executed) {
+        self.requests.entry(executed.fingerprint).or_default().executed = true;
+        if let Some(key) = executed.key.clone() {
+            self.keys.entry(key).or_default().executions.push((place, executed));
+        }
+    }
+
+    fn check_executions(&mut self, name: &str, key: &Key) {
+        let Some((first, _)) = key.executions.first() else { return };
+        for (place, _) in &key.executions[1..] {
+            self.violate(Rule::AtMostOnce, place, format_args!("key {name} was also executed at {first}"));
+        }
+        for (place, executed) in &key.executions {
+            if !key.calls.is_empty() && key.senders_of(executed.fingerprint).next().is_none() {
+                self.violate(Rule::Exact, place, format_args!("no phone sent this request with key {name}"));
+            }
+        }
+        for (index, call) in key.calls.iter().enumerate() {
+            // Only a call made before this one ended can have been denied by it.
+            let denies_execution = |(_, executed): &(Place, Executed)| {
+                let earlier = key.calls[..index].iter().map(|earlier| &earlier.sent);
+                earlier
+                    .filter(|sent| sent.phone == call.sent.phone)
+                    .any(|sent| sent.fingerprint == executed.fingerprint)
+            };
+            let speaks_for_earlier_calls = call.sent.purpose != Purpose::First;
+            if speaks_for_earlier_calls
+                && matches!(call.outcome, Outcome::NotProcessed(_))
+                && key.executions.iter().any(denies_execution)
+            {
+                self.violate(
+                    Rule::NotProcessed,
+                    &call.place,
+                    format_args!("an earlier call executed key {name}"),
+                );
+            }
+        }
+    }
+
+    fn check_responses(&mut self, name: &str, key: &Key) {
+        let mut first: Option<(&Place, &Response)> = None;
+        for call in &key.calls {
+            let place = &call.place;
+            let Some(response) = call.confirmation() else {
+                if call.sent.purpose == Purpose::Audit {
+                    self.violate(Rule::Replayable, place, format_args!("key {name} got {:?}", call.outcome));
+                }
+                continue;
+            };
+            let (first_place, first) = *first.get_or_insert((place, response));
+            let content =
+                |response: &Response| (response.status, response.received, response.execution.clone());
+            if content(response) != content(first) {
+                self.violate(
+                    Rule::Agreement,
+                    place,
+                    format_args!("key {name} got another answer at {first_place}"),
+                );
+            }
+            if self.has_backend && !key.executions.iter().any(|(_, run)| run.execution == response.execution)
+            {
+                self.violate(
+                    Rule::ConfirmedRan,
+                    place,
+                    format_args!("no backend recorded this run of key {name}"),
+                );
+            }
+            if let Some(received) = response.received.filter(|_| response.replayed) {
+                let senders: Vec<_> = key.senders_of(received).collect();
+                if senders.is_empty() {
+                    self.violate(
+                        Rule::Exact,
+                        place,
+                        format_args!("replays a request never sent with key {name}"),
+                    );
+                } else if !senders.contains(&call.sent.phone) {
+                    let (phone, owner) = (call.sent.phone, senders[0]);
+                    self.violate(
+                        Rule::Private,
+                        place,
+                        format_args!("phone {phone} got phone {owner}'s response"),
+                    );
+                }
+            }
+        }
+    }
+
+    fn count(&mut self, key: &Key) {
+        let confirmations = || key.calls.iter().filter(|call| call.confirmation().is_some());
+        let confirmed = confirmations().next().is_some();
+        let unsure =
+            key.calls.iter().any(|call| matches!(call.outcome, Outcome::Unknown(_) | Outcome::Cancelled));
+        let payments = &mut self.findings.payments;
+        payments.sent += u64::from(!key.calls.is_empty());
+        payments.confirmed += u64::from(confirmed);
+        payments.executed += u64::from(!key.executions.is_empty());
+        payments.executed_twice += u64::from(key.executions.len() > 1);
+        payments.replayed_in_audit +=
+            u64::from(confirmations().any(|call| call.sent.purpose == Purpose::Audit));
+        payments.unknown += u64::from(unsure && !confirmed);
+    }
+
+    fn violate(&mut self, rule: Rule, place: &Place, what: impl fmt::Display) {
+        self.findings.violations.push(Violation { rule, detail: format!("{place}: {what}") });
+    }
+}
+
+impl Key {
+    fn senders_of(&self, fingerprint: Fingerprint) -> impl Iterator<Item = u32> {
+        self.calls.iter().filter(move |call| call.sent.fingerprint == fingerprint).map(|call| call.sent.phone)
+    }
+}
+
+impl Call {
+    /// The response, if it tells the caller that the payment ran.
+    fn confirmation(&self) -> Option<&Response> {
+        match &self.outcome {
+            Outcome::Response(response) if response.status < 400 || response.execution.is_some() => {
+                Some(response)
+            }
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.file, self.line)
+    }
+}
