@@ -54,6 +54,7 @@ enum Command {
 fn main() -> ExitCode {
     let cli = Cli::parse();
     cli.logging.install();
+    process::exit_with_parent();
     let result = match cli.command {
         Command::Demo(args) => demo::run(args),
         Command::Edge(args) => edge::run(args),

@@ -63,3 +63,13 @@ pub(crate) fn stop_signal() -> io::Result<impl Future<Output = ()>> {
         }
     })
 }
+
+/// In a process that a [`Stage`](larkwire_lab::stage::Stage) started, arranges to exit as soon as the parent is gone.
+pub(crate) fn exit_with_parent() {
+    if std::env::var_os(larkwire_lab::stage::TETHER_VARIABLE).is_some() {
+        std::thread::spawn(|| {
+            let _ = io::copy(&mut io::stdin(), &mut io::sink());
+            std::process::exit(1);
+        });
+    }
+}

@@ -6,4 +6,5 @@ pub mod history;
 pub mod link;
 pub mod report;
 pub mod sim;
+pub mod stage;
 pub mod workload;
