@@ -1,0 +1,167 @@
+//! The command-line flags that describe a link.
+
+use std::time::Duration;
+
+use clap::value_parser;
+
+use super::{LinkSpec, LossRuns, Outage, Policer, RateChange, Rates};
+
+/// The flags that describe a link. Without `--link`, they change `clean`.
+#[derive(Debug, Clone, Default, PartialEq, clap::Args)]
+#[command(next_help_heading = "Link", about = None, long_about = None)]
+pub struct LinkArgs {
+    /// A named link, which the other flags change
+    #[arg(long, value_name = "NAME")]
+    pub link: Option<Preset>,
+    /// Round trip with empty queues
+    #[arg(long, value_name = "MS", value_parser = millis)]
+    pub rtt_ms: Option<Duration>,
+    /// The most that each direction adds at random
+    #[arg(long, value_name = "MS", value_parser = millis)]
+    pub jitter_ms: Option<Duration>,
+    /// Packets lost each way
+    #[arg(long, value_name = "PERCENT", value_parser = percent)]
+    pub loss_percent: Option<f64>,
+    /// Lose packets in runs of this mean length; 1 makes losses independent
+    #[arg(long, value_name = "N", value_parser = run_length, conflicts_with = "fade_ms")]
+    pub mean_burst_packets: Option<f64>,
+    /// Lose packets in fades of this mean length
+    #[arg(long, value_name = "MS", value_parser = fade)]
+    pub fade_ms: Option<Duration>,
+    /// Packets held 15 ms longer
+    #[arg(long, value_name = "PERCENT", value_parser = percent)]
+    pub reorder_percent: Option<f64>,
+    /// Packets that arrive twice
+    #[arg(long, value_name = "PERCENT", value_parser = percent)]
+    pub duplicate_percent: Option<f64>,
+    /// Rate from the phone
+    #[arg(long, value_name = "KBIT", value_parser = value_parser!(u32).range(1..))]
+    pub up_kbit: Option<u32>,
+    /// Rate to the phone
+    #[arg(long, value_name = "KBIT", value_parser = value_parser!(u32).range(1..))]
+    pub down_kbit: Option<u32>,
+    /// What each queue holds, as time at the link's rate
+    #[arg(long, value_name = "MS", value_parser = millis)]
+    pub queue_ms: Option<Duration>,
+    /// Lose everything for a while; may be repeated
+    #[arg(long, value_name = "AT_MS:FOR_MS", value_parser = outage)]
+    pub outage: Vec<Outage>,
+    /// Change both rates at a given time; may be repeated
+    #[arg(long, value_name = "AT_MS:UP_KBIT:DOWN_KBIT", value_parser = rate_change)]
+    pub rate_change: Vec<RateChange>,
+    /// Drop what exceeds these rates, without queueing it
+    #[arg(long, value_name = "UP_KBIT:DOWN_KBIT:BURST_BYTES", value_parser = policer)]
+    pub policer: Option<Policer>,
+    /// Decides every random event [default: 1]
+    #[arg(long, value_name = "N")]
+    pub seed: Option<u64>,
+}
+
+/// The named links.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Preset {
+    /// 120 ms, 1.5 Mbit/s up and 8 down, no loss
+    Clean,
+    /// The same with 8% loss in runs of 2 packets
+    City,
+    /// The same with 8% loss in fades of 30 ms
+    Fading,
+    /// 300 ms, 0.4 Mbit/s up and 2 down, 5% loss in runs of 4 packets
+    Rural,
+}
+
+impl LinkArgs {
+    /// The link that the flags describe: `clean` if there are none.
+    pub fn spec(&self) -> LinkSpec {
+        let base = self.link.unwrap_or(Preset::Clean).spec();
+        let share = |percent: Option<f64>, base| percent.map_or(base, |percent| percent / 100.0);
+        let runs = self.fade_ms.map(LossRuns::Fades).or(self.mean_burst_packets.map(LossRuns::Packets));
+        let mut rate_changes = self.rate_change.clone();
+        rate_changes.sort_by_key(|change| change.at);
+        LinkSpec {
+            rtt: self.rtt_ms.unwrap_or(base.rtt),
+            jitter: self.jitter_ms.unwrap_or(base.jitter),
+            loss: share(self.loss_percent, base.loss),
+            loss_runs: runs.unwrap_or(base.loss_runs),
+            reorder: share(self.reorder_percent, base.reorder),
+            duplicate: share(self.duplicate_percent, base.duplicate),
+            rates: Rates {
+                up_kbit: self.up_kbit.unwrap_or(base.rates.up_kbit),
+                down_kbit: self.down_kbit.unwrap_or(base.rates.down_kbit),
+            },
+            rate_changes,
+            queue: self.queue_ms.unwrap_or(base.queue),
+            policer: self.policer,
+            outages: self.outage.clone(),
+            seed: self.seed.unwrap_or(base.seed),
+        }
+    }
+
+    /// The link, or `None` if no flag asks for one. A seed alone does not.
+    pub fn spec_if_given(&self) -> Option<LinkSpec> {
+        (*self != Self { seed: self.seed, ..Self::default() }).then(|| self.spec())
+    }
+}
+
+impl Preset {
+    /// The link of this name.
+    pub fn spec(self) -> LinkSpec {
+        match self {
+            Self::Clean => LinkSpec::clean(),
+            Self::City => LinkSpec::city(),
+            Self::Fading => LinkSpec::fading(),
+            Self::Rural => LinkSpec::rural(),
+        }
+    }
+}
+
+fn number(text: &str, range: std::ops::RangeInclusive<f64>) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number| range.contains(number));
+    number.ok_or_else(|| format!("expected a number from {} to {}", range.start(), range.end()))
+}
+
+fn millis(text: &str) -> Result<Duration, String> {
+    number(text, 0.0..=1e9).map(|ms| Duration::from_secs_f64(ms / 1e3))
+}
+
+fn fade(text: &str) -> Result<Duration, String> {
+    number(text, 0.001..=1e9).and(millis(text))
+}
+
+fn percent(text: &str) -> Result<f64, String> {
+    number(text, 0.0..=100.0)
+}
+
+fn run_length(text: &str) -> Result<f64, String> {
+    number(text, 1.0..=1e9)
+}
+
+fn whole_numbers<const N: usize>(text: &str) -> Result<[u32; N], String> {
+    let numbers: Option<Vec<u32>> = text.split(':').map(|part| part.parse().ok()).collect();
+    numbers.and_then(|all| all.try_into().ok()).ok_or(format!("expected {N} whole numbers joined by colons"))
+}
+
+fn rates(up_kbit: u32, down_kbit: u32) -> Result<Rates, String> {
+    if up_kbit == 0 || down_kbit == 0 {
+        return Err("a rate must be at least 1 kbit/s; to cut the link, use --outage".into());
+    }
+    Ok(Rates { up_kbit, down_kbit })
+}
+
+fn outage(text: &str) -> Result<Outage, String> {
+    let [at, length] = whole_numbers(text)?.map(|ms| Duration::from_millis(ms.into()));
+    Ok(Outage { at, length })
+}
+
+fn rate_change(text: &str) -> Result<RateChange, String> {
+    let [at, up, down] = whole_numbers(text)?;
+    Ok(RateChange { at: Duration::from_millis(at.into()), rates: rates(up, down)? })
+}
+
+fn policer(text: &str) -> Result<Policer, String> {
+    let [up, down, burst_bytes] = whole_numbers(text)?;
+    if burst_bytes < 1_500 {
+        return Err("the burst must hold a whole packet: 1500 bytes or more".into());
+    }
+    Ok(Policer { rates: rates(up, down)?, burst_bytes })
+}

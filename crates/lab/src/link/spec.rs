@@ -1,0 +1,147 @@
+//! What a link is like: the named links and everything that can be changed about them.
+
+use std::time::Duration;
+
+/// Both directions of a link. Start from a named link and change its fields.
+#[derive(Debug, Clone, PartialEq)]
+pub struct LinkSpec {
+    /// The round trip with empty queues and no jitter.
+    pub rtt: Duration,
+    /// The most that each direction adds at random.
+    pub jitter: Duration,
+    /// The share of packets lost each way, from 0 to 1.
+    pub loss: f64,
+    /// How losses cluster.
+    pub loss_runs: LossRuns,
+    /// The share of packets held [`REORDER_DELAY`](super::REORDER_DELAY) longer, from 0 to 1.
+    pub reorder: f64,
+    /// The share of packets that arrive twice, from 0 to 1.
+    pub duplicate: f64,
+    /// The rates until the first change. Neither may be zero.
+    pub rates: Rates,
+    /// Later rates, in time order.
+    pub rate_changes: Vec<RateChange>,
+    /// Each queue holds what its direction sends in this time, at the current rate.
+    pub queue: Duration,
+    /// A token bucket in front of each queue.
+    pub policer: Option<Policer>,
+    /// Times when every packet is lost.
+    pub outages: Vec<Outage>,
+    /// Decides every random event.
+    pub seed: u64,
+}
+
+/// Which way a packet travels.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Direction {
+    /// From the phone.
+    Up,
+    /// To the phone.
+    Down,
+}
+
+/// The mean length of a run of losses. Lengths are memoryless (geometric or exponential).
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum LossRuns {
+    /// Counted in packets, however far apart they are. 1 stands for independent losses.
+    Packets(f64),
+    /// Counted in time: a fade loses whatever is sent during it.
+    Fades(Duration),
+}
+
+/// A rate for each direction, in kbit/s of UDP payload.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Rates {
+    /// From the phone.
+    pub up_kbit: u32,
+    /// To the phone.
+    pub down_kbit: u32,
+}
+
+/// New rates from a given time on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct RateChange {
+    /// Time since the link's epoch.
+    pub at: Duration,
+    /// The new rates. Neither may be zero.
+    pub rates: Rates,
+}
+
+/// Drops what exceeds a rate without delaying anything, so a sender gets no warning from the round trip.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Policer {
+    /// How fast the bucket fills.
+    pub rates: Rates,
+    /// The bucket's size.
+    pub burst_bytes: u32,
+}
+
+/// A time without coverage, such as a tunnel.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Outage {
+    /// Its start, since the link's epoch.
+    pub at: Duration,
+    /// How long it lasts.
+    pub length: Duration,
+}
+
+impl LinkSpec {
+    /// 120 ms, 1.5 Mbit/s up and 8 down, with no loss.
+    pub fn clean() -> Self {
+        Self {
+            rtt: Duration::from_millis(120),
+            jitter: Duration::from_millis(10),
+            loss: 0.0,
+            loss_runs: LossRuns::Packets(1.0),
+            reorder: 0.0,
+            duplicate: 0.0,
+            rates: Rates { up_kbit: 1_500, down_kbit: 8_000 },
+            rate_changes: Vec::new(),
+            queue: Duration::from_millis(250),
+            policer: None,
+            outages: Vec::new(),
+            seed: 1,
+        }
+    }
+
+    /// [`clean`](Self::clean) with 8% loss in runs of 2 packets, and 1% reordering.
+    pub fn city() -> Self {
+        Self { loss: 0.08, loss_runs: LossRuns::Packets(2.0), reorder: 0.01, ..Self::clean() }
+    }
+
+    /// [`city`](Self::city) with its loss in fades of 30 ms.
+    pub fn fading() -> Self {
+        Self { loss_runs: LossRuns::Fades(Duration::from_millis(30)), ..Self::city() }
+    }
+
+    /// 300 ms, 0.4 Mbit/s up and 2 down, a deep queue, 5% loss in runs of 4 packets, and 2% reordering.
+    pub fn rural() -> Self {
+        Self {
+            rtt: Duration::from_millis(300),
+            jitter: Duration::from_millis(30),
+            loss: 0.05,
+            loss_runs: LossRuns::Packets(4.0),
+            reorder: 0.02,
+            rates: Rates { up_kbit: 400, down_kbit: 2_000 },
+            queue: Duration::from_millis(800),
+            ..Self::clean()
+        }
+    }
+}
+
+impl Rates {
+    /// The rate of one direction, in bytes a second.
+    pub fn bytes_per_second(self, direction: Direction) -> f64 {
+        let kbit = match direction {
+            Direction::Up => self.up_kbit,
+            Direction::Down => self.down_kbit,
+        };
+        f64::from(kbit) * 125.0
+    }
+}
+
+impl Outage {
+    pub(super) fn covers(&self, seconds: f64) -> bool {
+        (self.at.as_secs_f64()..(self.at + self.length).as_secs_f64()).contains(&seconds)
+    }
+}

@@ -1,0 +1,138 @@
+use clap::Parser;
+
+use super::*;
+
+const MS: Duration = Duration::from_millis(1);
+
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    link: LinkArgs,
+}
+
+fn parse(flags: &str) -> Result<LinkArgs, clap::Error> {
+    Command::try_parse_from(["link"].into_iter().chain(flags.split_whitespace())).map(|command| command.link)
+}
+
+/// Sends `count` numbered packets down the link, `gap` apart. Gives each one's fate, with arrivals in
+/// milliseconds since the first was sent, and the order in which they came out.
+fn send(flags: &str, count: u32, bytes: usize, gap: Duration) -> (Vec<Result<f64, Fate>>, Vec<u32>) {
+    let epoch = Instant::now();
+    let mut link = Link::new(Arc::new(parse(flags).unwrap().spec()), Direction::Down, 0, epoch);
+    let fates = (0..count).map(|n| match link.push(epoch + gap * n, bytes, n) {
+        Fate::Arrives(at) => Ok((at - epoch).as_micros() as f64 / 1e3),
+        fate => Err(fate),
+    });
+    let fates = fates.collect();
+    (fates, std::iter::from_fn(|| link.pop(link.next_at()?)).collect())
+}
+
+/// The share of packets lost, and the mean length of a run of losses.
+fn losses(flags: &str, gap: Duration) -> (f64, f64) {
+    let (fates, _) = send(flags, 400_000, 100, gap);
+    let lost = fates.iter().filter(|fate| fate.is_err()).count() as f64;
+    let runs = fates.windows(2).filter(|pair| pair[0].is_ok() && pair[1].is_err()).count() as f64;
+    (lost / fates.len() as f64, lost / runs)
+}
+
+#[track_caller]
+fn assert_near(value: f64, expected: f64, tolerance: f64) {
+    assert!((value - expected).abs() <= tolerance, "{value} is not within {tolerance} of {expected}");
+}
+
+#[test]
+fn a_burst_leaves_at_the_rate_and_its_tail_is_dropped() {
+    let (fates, _) = send("--jitter-ms 0", 300, 999, Duration::ZERO);
+    assert_near(fates[0].unwrap(), 61.0, 0.01);
+    assert_near(fates[249].unwrap(), 60.0 + 249.75, 0.01);
+    assert!(fates[250..].iter().all(|fate| *fate == Err(Fate::Dropped)));
+}
+
+#[test]
+fn runs_of_losses_have_the_stated_share_and_length() {
+    for (link, share, run) in [("city", 0.08, 2.0), ("rural", 0.05, 4.0)] {
+        let measured = losses(&format!("--link {link}"), MS);
+        assert_near(measured.0, share, 0.004);
+        assert_near(measured.1, run, 0.1);
+    }
+    assert_near(losses("--loss-percent 20", MS).1, 1.25, 0.02);
+    assert!(send("--loss-percent 100", 100, 100, MS).1.is_empty());
+}
+
+#[test]
+fn fades_are_counted_in_time() {
+    let (share, run) = losses("--link fading", MS);
+    assert_near(share, 0.08, 0.012);
+    assert_near(run, 30.0, 3.0);
+    assert_near(losses("--link fading", 1000 * MS).1, 1.0 / 0.92, 0.02);
+}
+
+#[test]
+fn jitter_keeps_the_order() {
+    let (fates, order) = send("--jitter-ms 10", 10_000, 100, MS);
+    assert!(order.is_sorted() && order.len() == 10_000);
+    for (sent_ms, arrival) in fates.iter().enumerate() {
+        assert_near(arrival.unwrap() - sent_ms as f64, 65.1, 5.01);
+    }
+}
+
+#[test]
+fn a_reordered_packet_is_held_without_delaying_others() {
+    let (fates, order) = send("--jitter-ms 0 --reorder-percent 2", 50_000, 100, MS);
+    let delays = fates.iter().enumerate().map(|(sent_ms, at)| (at.unwrap() - sent_ms as f64).round());
+    let (held, others): (Vec<_>, Vec<_>) = delays.partition(|delay| *delay == 75.0);
+    assert_near(held.len() as f64, 1000.0, 100.0);
+    assert!(others.iter().all(|delay| *delay == 60.0) && !order.is_sorted());
+}
+
+#[test]
+fn duplicates_arrive_twice() {
+    assert_eq!(send("--duplicate-percent 100", 2, 100, MS).1, [0, 0, 1, 1]);
+}
+
+#[test]
+fn an_outage_loses_everything_during_it() {
+    assert_eq!(send("--outage 20:30 --outage 70:10", 10, 100, 10 * MS).1, [0, 1, 5, 6, 8, 9]);
+}
+
+#[test]
+fn a_link_works_before_its_epoch() {
+    let now = Instant::now();
+    let spec = Arc::new(parse("--outage 0:100 --jitter-ms 0").unwrap().spec());
+    let mut link = Link::new(spec, Direction::Up, 0, now + 5000 * MS);
+    link.push(now, 100, ());
+    assert_eq!((link.pop(now + 60 * MS), link.pop(now + 61 * MS)), (None, Some(())));
+}
+
+#[test]
+fn queued_packets_feel_a_rate_change() {
+    let (fates, _) = send("--jitter-ms 0 --rate-change 10:150:800", 20, 1000, Duration::ZERO);
+    assert_near(fates[19].unwrap(), 60.0 + 10.0 + 100.0, 0.01);
+}
+
+#[test]
+fn a_policer_drops_the_excess_without_delay() {
+    let (fates, order) = send("--jitter-ms 0 --policer 100:2000:10000", 1000, 500, MS);
+    assert_near(order.len() as f64, 520.0, 2.0);
+    assert!(order.iter().all(|&n| fates[n as usize].unwrap() < f64::from(n) + 61.0));
+}
+
+#[test]
+fn the_seed_decides_every_event() {
+    let run = |seed| send(&format!("--link city --seed {seed}"), 1000, 100, MS);
+    assert_eq!(run(7), run(7));
+    assert_ne!(run(7), run(8));
+}
+
+#[test]
+fn only_a_link_flag_asks_for_a_link() {
+    assert_eq!(parse("--seed 4").unwrap().spec_if_given(), None);
+    assert_eq!(parse("--link fading").unwrap().spec_if_given(), Some(LinkSpec::fading()));
+}
+
+#[test]
+fn impossible_links_are_refused() {
+    for flags in ["--loss-percent 101", "--rtt-ms nan", "--up-kbit 0", "--outage 5", "--rate-change 1:0:1"] {
+        assert!(parse(flags).is_err(), "{flags}");
+    }
+}
