@@ -1,0 +1,199 @@
+//! The bookkeeping that keeps both tables in agreement, whatever a policy asks for.
+
+use bytes::Bytes;
+
+use super::outstanding::Outstanding;
+use super::{Hints, Stats};
+use crate::field::is_credential;
+use crate::index::{Absolute, InsertCount};
+use crate::static_table::StaticIndex;
+use crate::table::{Entry, Table};
+use crate::wire::instruction::{EncoderInstruction, Name};
+use crate::{Field, Limits, StreamId};
+
+/// The encoder's copy of the table, and what the decoder may still need of it.
+#[derive(Debug)]
+pub(super) struct Books {
+    pub(super) table: Table,
+    /// A block pins its oldest entry, and so every later one: eviction goes in order.
+    pub(super) outstanding: Outstanding<Absolute>,
+    pub(super) peer: Limits,
+    /// The capacity to announce before the first insert. It is within the peer's limit.
+    pub(super) max_capacity: usize,
+    pub(super) announced: bool,
+}
+
+/// A policy's only handle on the table while it plans one block. Every change is checked here.
+#[derive(Debug)]
+pub struct Draft<'a> {
+    pub(super) books: &'a mut Books,
+    pub(super) stats: &'a mut Stats,
+    pub(super) instructions: &'a mut Vec<u8>,
+    pub(super) stream: StreamId,
+    /// `instruction_credit` falls as instructions are written.
+    pub(super) hints: Hints,
+}
+
+/// Why the table was not changed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Refusal {
+    /// It would evict an entry that is unacknowledged, or that an unacknowledged block refers to.
+    Pinned,
+    /// The encoder stream has too little flow-control credit (RFC 9204 section 2.1.3).
+    NoCredit,
+    /// The entry is larger than the table, or the capacity larger than the limit.
+    TooLarge,
+    /// The value must stay out of the table (RFC 9204 section 7.1).
+    Sensitive,
+    /// The entry to duplicate is not in the table.
+    NoSuchEntry,
+}
+
+impl Draft<'_> {
+    /// Inserts a field.
+    pub fn insert(&mut self, field: &Field) -> Result<Absolute, Refusal> {
+        if !field.is_indexable(is_credential(&field.name)) {
+            return Err(Refusal::Sensitive);
+        }
+        self.insert_new(&field.name, &field.value)
+    }
+
+    /// Inserts a name with an empty value, for literals to refer to.
+    pub fn insert_name(&mut self, name: &[u8]) -> Result<Absolute, Refusal> {
+        self.insert_new(name, b"")
+    }
+
+    /// Inserts a copy of an entry.
+    pub fn duplicate(&mut self, index: Absolute) -> Result<Absolute, Refusal> {
+        let entry = self.entry(index).ok_or(Refusal::NoSuchEntry)?.clone();
+        let source = self.books.table.insert_count().locate(index).map_err(|_| Refusal::NoSuchEntry)?;
+        self.admit(entry.size(), EncoderInstruction::Duplicate(source))?;
+        self.stats.duplicates += 1;
+        self.books.table.insert(entry).map_err(|_| Refusal::TooLarge)
+    }
+
+    /// Changes the table's capacity.
+    pub fn set_capacity(&mut self, capacity: usize) -> Result<(), Refusal> {
+        if capacity > self.books.max_capacity || self.books.max_capacity == 0 {
+            return Err(Refusal::TooLarge);
+        }
+        self.check_eviction(capacity)?;
+        self.send(EncoderInstruction::SetCapacity(capacity as u64))?;
+        self.books.table.set_capacity(capacity);
+        self.books.announced = true;
+        Ok(())
+    }
+
+    /// Counts a field that is spelled out although the policy wants it in the table.
+    pub fn count_fallback(&mut self) {
+        self.stats.literal_fallbacks += 1;
+    }
+
+    /// Counts an insert that the policy wanted, but holds back for lack of room.
+    pub fn count_refusal(&mut self) {
+        self.stats.refused_inserts += 1;
+    }
+
+    /// The entry at `index`, unless it is evicted.
+    pub fn entry(&self, index: Absolute) -> Option<&Entry> {
+        self.books.table.get(index)
+    }
+
+    /// The entries, oldest first.
+    pub fn entries(&self) -> impl DoubleEndedIterator<Item = (Absolute, &Entry)> {
+        self.books.table.iter()
+    }
+
+    /// The capacity that the next insert will find.
+    pub fn capacity(&self) -> usize {
+        if self.books.announced { self.books.table.capacity() } else { self.books.max_capacity }
+    }
+
+    /// The part of the capacity that no entry takes.
+    pub fn free_bytes(&self) -> usize {
+        self.capacity() - self.books.table.size()
+    }
+
+    /// The oldest entry that the decoder has not acknowledged. It may not exist yet.
+    pub fn first_unacknowledged(&self) -> Absolute {
+        Absolute(self.books.outstanding.known_received().0)
+    }
+
+    /// The oldest entry that may not be evicted (RFC 9204 section 2.1.1). It may not exist yet.
+    pub fn first_pinned(&self) -> Absolute {
+        self.books.outstanding.pins().copied().fold(self.first_unacknowledged(), Absolute::min)
+    }
+
+    /// How many blocks are unacknowledged.
+    pub fn open_sections(&self) -> usize {
+        self.books.outstanding.len()
+    }
+
+    /// How many more streams, this one included, may refer to unacknowledged entries.
+    pub fn blocking_room(&self) -> usize {
+        self.books.outstanding.blocking_room(self.stream, self.books.peer.blocked_streams)
+    }
+
+    /// Whether someone is waiting on this message. See [`Hints::interactive`].
+    pub fn is_interactive(&self) -> bool {
+        self.hints.interactive
+    }
+
+    /// The inserts that this block is allowed to depend on.
+    pub(super) fn reach(&self) -> InsertCount {
+        let Books { table, outstanding, .. } = &*self.books;
+        if !outstanding.can_open(self.stream) {
+            InsertCount::ZERO
+        } else if self.blocking_room() > 0 {
+            table.insert_count()
+        } else {
+            outstanding.known_received()
+        }
+    }
+
+    fn insert_new(&mut self, name: &[u8], value: &[u8]) -> Result<Absolute, Refusal> {
+        let table = &self.books.table;
+        let fixed = StaticIndex::with_name(name).first().copied();
+        let dynamic =
+            table.iter().rev().find(|(_, entry)| entry.name == name).and_then(|(index, entry)| {
+                Some((table.insert_count().locate(index).ok()?, entry.name.clone()))
+            });
+        // The table keeps copies of its own, so that it never holds on to a caller's larger buffer.
+        let (reference, kept_name) = match (fixed, dynamic) {
+            (Some(fixed), Some((index, name))) if index.0 < fixed.get() => (Name::Dynamic(index), name),
+            (Some(fixed), _) => (Name::Static(fixed), Bytes::from_static(fixed.name())),
+            (None, Some((index, name))) => (Name::Dynamic(index), name),
+            (None, None) => (Name::Literal(name), Bytes::copy_from_slice(name)),
+        };
+        let entry = Entry { name: kept_name, value: Bytes::copy_from_slice(value) };
+        self.admit(entry.size(), EncoderInstruction::Insert { name: reference, value })?;
+        self.stats.inserts += 1;
+        self.books.table.insert(entry).map_err(|_| Refusal::TooLarge)
+    }
+
+    /// Sends `instruction`, if an entry of `size` bytes can safely be added.
+    fn admit(&mut self, size: usize, instruction: EncoderInstruction<&[u8]>) -> Result<(), Refusal> {
+        let rest = self.capacity().checked_sub(size).ok_or(Refusal::TooLarge)?;
+        let announced = if self.books.announced { Ok(()) } else { self.set_capacity(self.capacity()) };
+        let sent = announced.and_then(|()| self.check_eviction(rest)).and_then(|()| self.send(instruction));
+        sent.inspect_err(|_| self.count_refusal())
+    }
+
+    fn check_eviction(&self, down_to: usize) -> Result<(), Refusal> {
+        match self.books.table.last_to_evict(down_to) {
+            Some(last) if last >= self.first_pinned() => Err(Refusal::Pinned),
+            _ => Ok(()),
+        }
+    }
+
+    fn send(&mut self, instruction: EncoderInstruction<&[u8]>) -> Result<(), Refusal> {
+        let start = self.instructions.len();
+        instruction.write(self.instructions);
+        let Some(left) = self.hints.instruction_credit.checked_sub(self.instructions.len() - start) else {
+            self.instructions.truncate(start);
+            return Err(Refusal::NoCredit);
+        };
+        self.hints.instruction_credit = left;
+        Ok(())
+    }
+}

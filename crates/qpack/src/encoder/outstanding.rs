@@ -1,0 +1,116 @@
+//! What the encoder knows about the decoder (RFC 9204 sections 2.1.1, 2.1.2 and 2.1.4).
+
+use std::collections::VecDeque;
+
+use crate::index::InsertCount;
+use crate::wire::instruction::DecoderInstruction;
+use crate::{Fault, StreamId};
+
+/// The most unacknowledged blocks that an encoder tracks. Further blocks leave the dynamic table
+/// alone, so a peer that never acknowledges costs bytes and not memory.
+pub const MAX_OPEN_SECTIONS: usize = 1024;
+
+const REMEMBERED_CANCELLATIONS: usize = 255;
+
+/// The blocks and inserts that the decoder has not acknowledged. `P` says what a block pins.
+#[derive(Debug)]
+pub(crate) struct Outstanding<P> {
+    /// In the order sent, which is nearly the order acknowledged.
+    sections: VecDeque<Open<P>>,
+    /// Each stream that could be blocked, once, with the count that frees it.
+    at_risk: Vec<(StreamId, InsertCount)>,
+    /// The highest cancelled streams, in order. A cancellation can overtake the STOP_SENDING that
+    /// goes with it, and a block encoded in between would never be acknowledged.
+    cancelled: VecDeque<StreamId>,
+    known_received: InsertCount,
+}
+
+#[derive(Debug)]
+struct Open<P> {
+    stream: StreamId,
+    required: InsertCount,
+    pins: P,
+}
+
+impl<P> Outstanding<P> {
+    pub(crate) fn new() -> Self {
+        Self {
+            sections: VecDeque::new(),
+            at_risk: Vec::new(),
+            cancelled: VecDeque::new(),
+            known_received: InsertCount::ZERO,
+        }
+    }
+
+    pub(crate) fn known_received(&self) -> InsertCount {
+        self.known_received
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.sections.len()
+    }
+
+    /// Whether a block on `stream` may refer to the dynamic table at all.
+    pub(crate) fn can_open(&self, stream: StreamId) -> bool {
+        self.len() < MAX_OPEN_SECTIONS && self.cancelled.binary_search(&stream).is_err()
+    }
+
+    /// How many more streams may risk blocking under `limit`, counting `stream` if it already does.
+    pub(crate) fn blocking_room(&self, stream: StreamId, limit: usize) -> usize {
+        limit.saturating_sub(self.at_risk.iter().filter(|&&(risky, _)| risky != stream).count())
+    }
+
+    pub(crate) fn pins(&self) -> impl Iterator<Item = &P> {
+        self.sections.iter().map(|section| &section.pins)
+    }
+
+    /// Records a block that refers to the dynamic table.
+    pub(crate) fn open(&mut self, stream: StreamId, required: InsertCount, pins: P) {
+        self.sections.push_back(Open { stream, required, pins });
+        if required > self.known_received {
+            match self.at_risk.iter_mut().find(|(risky, _)| *risky == stream) {
+                Some((_, count)) => *count = required.max(*count),
+                None => self.at_risk.push((stream, required)),
+            }
+        }
+    }
+
+    /// Applies an instruction from a decoder that has been sent `inserts` inserts (section 4.4).
+    pub(crate) fn apply(
+        &mut self,
+        instruction: DecoderInstruction,
+        inserts: InsertCount,
+    ) -> Result<(), Fault> {
+        match instruction {
+            DecoderInstruction::SectionAcknowledgment(stream) => {
+                let at = self.sections.iter().position(|section| section.stream == stream);
+                let section = at.and_then(|at| self.sections.remove(at));
+                self.received(section.ok_or(Fault::UnexpectedAcknowledgment)?.required);
+            }
+            DecoderInstruction::StreamCancellation(stream) => {
+                self.sections.retain(|section| section.stream != stream);
+                self.at_risk.retain(|&(risky, _)| risky != stream);
+                if let Err(at) = self.cancelled.binary_search(&stream) {
+                    self.cancelled.insert(at, stream);
+                }
+                if self.cancelled.len() > REMEMBERED_CANCELLATIONS {
+                    self.cancelled.pop_front();
+                }
+            }
+            DecoderInstruction::InsertCountIncrement(increment) => {
+                if increment == 0 || increment > inserts.0 - self.known_received.0 {
+                    return Err(Fault::BadIncrement);
+                }
+                self.received(InsertCount(self.known_received.0 + increment));
+            }
+        }
+        Ok(())
+    }
+
+    fn received(&mut self, count: InsertCount) {
+        if count > self.known_received {
+            self.known_received = count;
+            self.at_risk.retain(|&(_, required)| required > count);
+        }
+    }
+}
