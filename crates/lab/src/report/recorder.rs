@@ -1,0 +1,200 @@
+//! Collects measurements in histograms, so memory grows with a run's length and not with its requests.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+
+use super::{HeaderBytes, NEVER_MS, Report, WINDOW, Waits, Window};
+use crate::workload::Class;
+
+/// Errors can hold addresses and IDs, so the number of distinct reasons needs a limit.
+const MAX_REASONS: usize = 20;
+
+/// Records a run. Give each thread its own, and [`merge`](Self::merge) them.
+#[derive(Debug, Clone, Default)]
+pub struct Recorder {
+    classes: BTreeMap<Class, Samples>,
+    windows: BTreeMap<u64, Step>,
+    failures: BTreeMap<String, u64>,
+    wrong: u64,
+    unfinished: u64,
+}
+
+/// How a request ended.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Ending {
+    /// With the right answer, this long after it was due.
+    Answered(Duration),
+    /// With an explicit error or a status of 400 or more, for this reason.
+    Failed(String),
+    /// With other bytes than were right.
+    Wrong,
+    /// It had not ended when the run did.
+    Unfinished,
+}
+
+#[derive(Debug, Clone, Default)]
+struct Step {
+    requests: u64,
+    interactive: Samples,
+    raw: Samples,
+    encoded: Samples,
+}
+
+/// Whole numbers: exact up to 2,047, and within 0.1% above.
+#[derive(Debug, Clone)]
+struct Samples {
+    values: Histogram<u64>,
+    sum: u64,
+    /// Samples that are larger than any value.
+    endless: u64,
+}
+
+impl Recorder {
+    /// Records how a request that was due `at` ended. Call it once for every request.
+    pub fn ended(&mut self, class: Class, at: Duration, ending: Ending) {
+        let mut micros = None;
+        match ending {
+            Ending::Answered(wait) => micros = Some(wait.as_micros() as u64),
+            Ending::Failed(reason) => self.count_failures(reason, 1),
+            Ending::Wrong => self.wrong += 1,
+            Ending::Unfinished => self.unfinished += 1,
+        }
+        self.classes.entry(class).or_default().record(micros);
+        let step = self.step(at);
+        step.requests += 1;
+        if class.is_interactive() {
+            step.interactive.record(micros);
+        }
+    }
+
+    /// Records the header size of a request that was due `at`: names plus values, and what went on the wire.
+    pub fn header_bytes(&mut self, at: Duration, raw: usize, encoded: usize) {
+        let step = self.step(at);
+        step.raw.record(Some(raw as u64));
+        step.encoded.record(Some(encoded as u64));
+    }
+
+    /// Adds everything that `other` recorded.
+    pub fn merge(&mut self, other: &Self) {
+        for (class, samples) in &other.classes {
+            self.classes.entry(*class).or_default().add(samples);
+        }
+        for (index, step) in &other.windows {
+            self.windows.entry(*index).or_default().add(step);
+        }
+        for (reason, count) in &other.failures {
+            self.count_failures(reason.clone(), *count);
+        }
+        self.wrong += other.wrong;
+        self.unfinished += other.unfinished;
+    }
+
+    /// The report so far.
+    pub fn report(&self) -> Report {
+        let mut whole = Step::default();
+        self.windows.values().for_each(|step| whole.add(step));
+        let waits = |class| self.classes.get(&class).map(Samples::waits).unwrap_or_default();
+        let windows = self.windows.iter().map(|(index, step)| Window {
+            at_ms: index * WINDOW.as_millis() as u64,
+            requests: step.requests,
+            header_bytes: step.header_bytes(),
+            interactive_p99_ms: step.interactive.millis_at(0.99),
+        });
+        Report {
+            requests: whole.requests,
+            failed: self.failures.values().sum(),
+            wrong: self.wrong,
+            unfinished: self.unfinished,
+            failures: self.failures.clone(),
+            interactive_ms: whole.interactive.waits(),
+            tile_ms: waits(Class::Tile),
+            ride_ms: waits(Class::Ride),
+            payment_ms: waits(Class::Payment),
+            other_ms: waits(Class::Other),
+            header_bytes: whole.header_bytes(),
+            windows: windows.collect(),
+            ..Report::default()
+        }
+    }
+
+    fn step(&mut self, at: Duration) -> &mut Step {
+        self.windows.entry(at.as_secs() / WINDOW.as_secs()).or_default()
+    }
+
+    fn count_failures(&mut self, reason: String, count: u64) {
+        let has_room = self.failures.len() < MAX_REASONS || self.failures.contains_key(&reason);
+        *self.failures.entry(if has_room { reason } else { "other reasons".into() }).or_default() += count;
+    }
+}
+
+impl Step {
+    fn add(&mut self, other: &Self) {
+        self.requests += other.requests;
+        self.interactive.add(&other.interactive);
+        self.raw.add(&other.raw);
+        self.encoded.add(&other.encoded);
+    }
+
+    fn header_bytes(&self) -> HeaderBytes {
+        let mean = self.encoded.sum as f64 / self.encoded.count().max(1) as f64;
+        HeaderBytes {
+            raw_median: self.raw.values.value_at_quantile(0.5),
+            median: self.encoded.values.value_at_quantile(0.5),
+            mean: (mean * 100.0).round() / 100.0,
+        }
+    }
+}
+
+impl Samples {
+    fn record(&mut self, value: Option<u64>) {
+        match value {
+            Some(value) => self.values.record(value).expect("the histogram grows as needed"),
+            None => self.endless += 1,
+        }
+        self.sum += value.unwrap_or(0);
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.values.add(&other.values).expect("the histogram grows as needed");
+        self.sum += other.sum;
+        self.endless += other.endless;
+    }
+
+    fn count(&self) -> u64 {
+        self.values.len() + self.endless
+    }
+
+    /// The nearest-rank quantile of samples in microseconds.
+    fn millis_at(&self, quantile: f64) -> f64 {
+        let rank = (quantile * self.count() as f64).ceil();
+        let finite = self.values.len() as f64;
+        if rank > finite {
+            return NEVER_MS;
+        }
+        // Half a rank lower, so that the histogram's own rounding up lands on `rank`.
+        self.values.value_at_quantile((rank - 0.5).max(0.0) / finite.max(1.0)) as f64 / 1e3
+    }
+
+    fn waits(&self) -> Waits {
+        // Twelve points for each tenfold step into the tail, for as long as a sample is left out there.
+        let slower = (0..).map(|step| (10f64.powf(f64::from(step) / -12.0) * 1e7).round() / 1e7);
+        let curve = slower.take_while(|share| share * self.count() as f64 >= 1.0);
+        let curve = curve.map(|share| (self.millis_at((1.0 - share).max(1e-9)), share));
+        Waits {
+            count: self.count(),
+            p50: self.millis_at(0.5),
+            p99: self.millis_at(0.99),
+            p999: self.millis_at(0.999),
+            max: self.millis_at(1.0),
+            curve: curve.take_while(|(ms, _)| *ms < NEVER_MS).collect(),
+        }
+    }
+}
+
+impl Default for Samples {
+    fn default() -> Self {
+        Self { values: Histogram::new(3).expect("3 digits is a valid precision"), sum: 0, endless: 0 }
+    }
+}

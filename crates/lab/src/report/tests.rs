@@ -1,0 +1,56 @@
+use super::*;
+use crate::workload::Class;
+
+/// Rides that waited 1 to `count` ms, one starting every 10 ms.
+fn rides(count: u64) -> Recorder {
+    let mut recorder = Recorder::default();
+    for n in 1..=count {
+        let at = Duration::from_millis((n - 1) * 10);
+        recorder.ended(Class::Ride, at, Ending::Answered(Duration::from_millis(n)));
+        recorder.header_bytes(at, 1500, if at < WINDOW { 300 } else { 20 });
+    }
+    recorder
+}
+
+#[test]
+fn percentiles_are_by_nearest_rank() {
+    let waits = rides(1000).report().interactive_ms;
+    for (measured, exact) in
+        [(waits.p50, 500.0), (waits.p99, 990.0), (waits.p999, 999.0), (waits.max, 1000.0)]
+    {
+        assert!((exact..exact * 1.001).contains(&measured), "{measured} for {exact}");
+    }
+}
+
+#[test]
+fn a_failure_counts_as_slower_than_any_success() {
+    let mut recorder = rides(997);
+    let mut other = Recorder::default();
+    for ending in [Ending::Failed("status 503".into()), Ending::Wrong, Ending::Unfinished] {
+        other.ended(Class::Payment, Duration::ZERO, ending);
+    }
+    recorder.merge(&other);
+    let report = recorder.report();
+    assert_eq!((report.requests, report.failed, report.wrong, report.unfinished), (1000, 1, 1, 1));
+    assert_eq!((report.interactive_ms.p99.round(), report.interactive_ms.p999), (990.0, NEVER_MS));
+    assert!(report.to_string().contains("1 failed: status 503"));
+}
+
+#[test]
+fn header_bytes_are_kept_for_each_window() {
+    let report = rides(1500).report();
+    let medians: Vec<_> = report.windows.iter().map(|w| (w.at_ms, w.header_bytes.median)).collect();
+    assert_eq!(medians, [(0, 300), (5_000, 20), (10_000, 20)]);
+    assert_eq!(report.header_bytes, HeaderBytes { raw_median: 1500, median: 20, mean: 113.33 });
+}
+
+#[test]
+fn an_empty_run_has_a_zero_for_every_documented_key() {
+    let json: serde_json::Value = serde_json::from_str(&Recorder::default().report().to_json()).unwrap();
+    let keys = "requests failed wrong unfinished interactive_ms/p50 interactive_ms/p99 interactive_ms/p999 \
+        tile_ms/p50 tile_ms/p99 tile_ms/p999 header_bytes/raw_median header_bytes/median header_bytes/mean \
+        link_bytes/up link_bytes/down blocked_streams_peak decoder_bytes_peak";
+    for key in keys.split_whitespace() {
+        assert_eq!(json.pointer(&format!("/{key}")).and_then(serde_json::Value::as_f64), Some(0.0), "{key}");
+    }
+}
