@@ -1,0 +1,135 @@
+//! Names the process behind a claim well enough to prove, later, that it is gone.
+//!
+//! Silence proves nothing: a paused edge can wake and send. Only the kernel that ran it knows.
+
+use std::fs;
+use std::sync::LazyLock;
+
+use nix::errno::Errno;
+use nix::sys::signal::kill;
+use nix::unistd::{Pid, gethostname};
+use serde::{Deserialize, Serialize};
+
+/// The process that made a claim.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claimant {
+    /// Its machine's host name.
+    pub machine: String,
+    /// Its process ID there.
+    pub pid: u32,
+    /// Only Linux gives these.
+    origin: Option<Origin>,
+}
+
+/// What this machine's kernel says of a [`Claimant`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    /// It exists, though it may be paused.
+    Alive,
+    /// It has exited and can send nothing more.
+    Gone,
+    /// It ran on another machine, in another container or before a reboot.
+    Unknown,
+}
+
+/// Process IDs are reused, and mean something only within one boot and one namespace.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Origin {
+    boot: String,
+    /// The time namespace counts too, since it shifts the start times that a reader sees.
+    namespaces: String,
+    started: u64,
+}
+
+static THIS_PROCESS: LazyLock<Claimant> = LazyLock::new(|| Claimant {
+    machine: gethostname().unwrap_or_default().to_string_lossy().into_owned(),
+    pid: std::process::id(),
+    origin: Origin::of_this_process(),
+});
+
+impl Claimant {
+    /// Asks the kernel whether the process still exists.
+    pub fn presence(&self) -> Presence {
+        let (Some(theirs), Some(ours)) = (&self.origin, &THIS_PROCESS.origin) else {
+            return Presence::Unknown;
+        };
+        if theirs.boot != ours.boot || theirs.namespaces != ours.namespaces {
+            return Presence::Unknown;
+        }
+        // A missing /proc entry is no proof, since `hidepid` hides other users' processes.
+        if kill(Pid::from_raw(self.pid.cast_signed()), None) == Err(Errno::ESRCH) {
+            return Presence::Gone;
+        }
+        match Stat::read(self.pid) {
+            Some(stat) if stat.started != theirs.started || stat.exited => Presence::Gone,
+            _ => Presence::Alive,
+        }
+    }
+
+    /// Whether it ran under a kernel other than the present one.
+    pub(crate) fn is_of_another_boot(&self) -> bool {
+        matches!((&self.origin, &THIS_PROCESS.origin), (Some(theirs), Some(ours)) if theirs.boot != ours.boot)
+    }
+
+    pub(crate) fn this_process() -> Self {
+        THIS_PROCESS.clone()
+    }
+}
+
+impl Origin {
+    fn of_this_process() -> Option<Self> {
+        let pid = std::process::id();
+        // A /proc that was mounted for another namespace describes other processes.
+        if fs::read_link("/proc/self").ok()?.as_os_str() != pid.to_string().as_str() {
+            return None;
+        }
+        let namespace =
+            |kind| Some(fs::read_link(format!("/proc/self/ns/{kind}")).ok()?.display().to_string());
+        Some(Self {
+            boot: fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned(),
+            namespaces: namespace("pid")? + &namespace("time").unwrap_or_default(),
+            started: Stat::read(pid)?.started,
+        })
+    }
+}
+
+struct Stat {
+    started: u64,
+    exited: bool,
+}
+
+impl Stat {
+    fn read(pid: u32) -> Option<Self> {
+        let line = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        // Field 2 is the program's name, which may hold spaces and brackets. proc(5) numbers the rest.
+        let fields: Vec<&str> = line.rsplit_once(')')?.1.split_whitespace().collect();
+        let field = |number: usize| fields.get(number - 3).copied();
+        // The first thread shows as a zombie while the others may still run.
+        Some(Self { started: field(22)?.parse().ok()?, exited: field(3)? == "Z" && field(20)? == "1" })
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    fn altered(change: impl FnOnce(&mut Origin)) -> Claimant {
+        let mut claimant = Claimant::this_process();
+        change(claimant.origin.as_mut().unwrap());
+        claimant
+    }
+
+    #[test]
+    fn a_reused_process_id_is_not_taken_for_the_claimant() {
+        assert_eq!(Claimant::this_process().presence(), Presence::Alive);
+        assert_eq!(altered(|origin| origin.started -= 1).presence(), Presence::Gone);
+    }
+
+    #[test]
+    fn nothing_is_known_of_another_machine_or_container() {
+        for mut claimant in [altered(|origin| origin.boot.push('x')), altered(|o| o.namespaces.push('x'))] {
+            claimant.pid = i32::MAX.cast_unsigned();
+            assert_eq!(claimant.presence(), Presence::Unknown);
+        }
+    }
+}

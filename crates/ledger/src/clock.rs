@@ -1,0 +1,128 @@
+//! The ledger's own clock, which dates records, expires them and times heartbeats.
+//!
+//! It is a counter in the store. Edges move it on by the time that has passed on the store's machine,
+//! but never back, and never by more than [`MAX_STEP`] at once. So a jump of that machine's clock, a
+//! failover to a machine that is hours off and an outage of any length all count as one short step.
+
+use std::time::{Duration, SystemTime};
+
+/// A ledger's identity and a reading of its clock. A caller repeats it to say when it first tried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// The ledger's random identity: above zero and below 2^62. It changes when history may be lost.
+    pub ledger: u64,
+    /// Seconds by the ledger's clock. It starts at Unix time, and stands still while no edge runs.
+    pub time: u64,
+}
+
+/// How often each process reports that it is alive, and moves the clock if nobody else has.
+pub(crate) const HEARTBEAT: Duration = Duration::from_secs(1);
+const MIN_STEP: i64 = 500;
+const MAX_STEP: i64 = 2_000;
+/// How long a claimant may be silent before its claims are in doubt. It is well over [`MAX_STEP`], so
+/// that an outage of the ledger itself puts nothing in doubt.
+const SILENCE: i64 = 6_000;
+
+/// The ledger-wide state as one transaction saw it. All times are milliseconds.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct View {
+    pub(crate) identity: i64,
+    pub(crate) clock: Clock,
+    /// The time on the store's machine.
+    pub(crate) wall: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Clock {
+    pub(crate) now: i64,
+    /// The time on the store's machine at the last tick.
+    pub(crate) ticked_at: i64,
+    /// Keys settled before this may be gone. It never goes back, even if the retention grows.
+    pub(crate) horizon: i64,
+}
+
+impl View {
+    pub(crate) fn stamp(&self) -> Stamp {
+        Stamp { ledger: self.identity.cast_unsigned(), time: (self.clock.now / 1000).cast_unsigned() }
+    }
+
+    /// Whether a key that was first tried after `stamp` may have expired since.
+    pub(crate) fn may_have_expired(&self, stamp: Stamp) -> bool {
+        i128::from(stamp.time) * 1000 < i128::from(self.clock.horizon)
+    }
+
+    pub(crate) fn is_silent(&self, last_heard: Option<i64>) -> bool {
+        last_heard.is_none_or(|heard| self.clock.now - heard > SILENCE)
+    }
+
+    /// The clock's next state, if a tick is due.
+    pub(crate) fn tick(&self, retention: Duration) -> Option<Clock> {
+        let passed = self.wall - self.clock.ticked_at;
+        if passed.abs() < MIN_STEP {
+            return None;
+        }
+        let now = self.clock.now + passed.clamp(0, MAX_STEP);
+        // A record is dated by a clock that may be a step behind.
+        let kept = millis(retention).saturating_add(MAX_STEP);
+        Some(Clock { now, ticked_at: self.wall, horizon: self.clock.horizon.max(now.saturating_sub(kept)) })
+    }
+}
+
+pub(crate) fn new_identity() -> i64 {
+    rand::random_range(1..1 << 62)
+}
+
+pub(crate) fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+pub(crate) fn millis(duration: Duration) -> i64 {
+    duration.as_millis().try_into().unwrap_or(i64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY: Duration = Duration::from_secs(86_400);
+    const START: i64 = 1_800_000_000_000;
+
+    fn after(walls: impl IntoIterator<Item = i64>, retention: Duration, mut clock: Clock) -> Clock {
+        for wall in walls {
+            clock = View { identity: 1, clock, wall }.tick(retention).unwrap_or(clock);
+        }
+        clock
+    }
+
+    const FRESH: Clock = Clock { now: START, ticked_at: START, horizon: 0 };
+
+    #[test]
+    fn the_clock_keeps_time_however_often_it_is_read() {
+        for period in [10, 1000] {
+            let walls = (0..=60_000).step_by(period).map(|passed| START + passed);
+            assert_eq!(after(walls, DAY, FRESH).now, START + 60_000);
+        }
+    }
+
+    #[test]
+    fn a_jump_of_a_year_expires_nothing_and_silences_nobody() {
+        let clock = after([START + 365 * millis(DAY)], DAY, FRESH);
+        assert_eq!(clock.now, START + MAX_STEP);
+        assert!(clock.horizon <= START - millis(DAY));
+        assert!(!View { identity: 1, clock, wall: 0 }.is_silent(Some(START - millis(HEARTBEAT))));
+    }
+
+    #[test]
+    fn the_clock_goes_on_after_a_jump_back() {
+        let earlier = START - millis(DAY);
+        assert_eq!(after([earlier, earlier + 1000], DAY, FRESH).now, START + 1000);
+    }
+
+    #[test]
+    fn a_longer_retention_does_not_vouch_for_keys_already_expired() {
+        let short = after([START + 1000], Duration::from_secs(60), FRESH);
+        let view = View { identity: 1, clock: after([START + 2000], DAY, short), wall: 0 };
+        assert!(view.may_have_expired(Stamp { ledger: 1, time: view.stamp().time - 120 }));
+        assert!(!view.may_have_expired(Stamp { ledger: 1, time: view.stamp().time - 30 }));
+    }
+}

@@ -1,0 +1,16 @@
+/// Why the ledger gave no answer. No message holds a password.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The store is down, full or slow. This passes, and the ledger recovers by itself.
+    #[error("the ledger is unavailable: {0}")]
+    Unavailable(String),
+    /// The location or the store's settings are wrong, and a person has to change them.
+    #[error("the ledger cannot be used: {0}")]
+    Unusable(String),
+    /// The claim is no longer this holder's: an operator settled it, or another edge took it over.
+    #[error("the claim was settled or taken over by someone else")]
+    Superseded,
+    /// A record cannot be read. Its key stays taken.
+    #[error("a ledger record is damaged")]
+    Damaged,
+}

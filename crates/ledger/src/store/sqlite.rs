@@ -1,0 +1,259 @@
+//! The store for one machine: a file that any number of its processes share.
+//!
+//! Calls block. A ledger makes them from a thread of its own.
+
+use std::fs;
+use std::io;
+use std::ops::RangeInclusive;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params, TransactionBehavior, params};
+
+use super::{
+    ClaimRow, EXPIRY_STEP, FORMAT, Header, IfMissing, KeyOp, Op, Outcome, Row, SESSION_LIFE, Table, Token,
+};
+use crate::Error;
+use crate::attempt::KeyId;
+use crate::clock::{self, Clock, View};
+
+/// "LARK", in the file's header.
+const APPLICATION_ID: i32 = 0x4c41_524b;
+const LOCK_RETRY: Duration = Duration::from_micros(500);
+const LOCK_RETRIES: i32 = 4000;
+
+pub(super) struct Sqlite {
+    path: PathBuf,
+    if_missing: IfMissing,
+    open: Option<Open>,
+}
+
+struct Open {
+    connection: Connection,
+    inode: u64,
+}
+
+impl Sqlite {
+    pub(super) fn new(path: &Path, if_missing: IfMissing) -> Result<Self, Error> {
+        // SQLite reads "", ":memory:" and "file:..." as requests for a database that is not kept.
+        if path == Path::new(":memory:") {
+            return Err(Error::Unusable(
+                "a ledger in memory would forget payments; give a file's path".into(),
+            ));
+        }
+        let path = std::path::absolute(path).map_err(|error| file_error(path, &error))?;
+        Ok(Self { path, if_missing, open: None })
+    }
+
+    pub(super) fn commit(&mut self, header: &Header, ops: &[Op]) -> Result<(View, Vec<Outcome>), Error> {
+        self.with_connection(|db| {
+            // A bare heartbeat is not worth a sync. A tick is: callers keep the stamps that it yields.
+            let idle = ops.is_empty();
+            db.pragma_update(None, "synchronous", if idle { "NORMAL" } else { "FULL" })?;
+            let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
+            report_in(&tx, header)?;
+            let outcomes = ops.iter().map(|op| apply(&tx, header, op)).collect::<Result<_, _>>()?;
+            let view = view(&tx)?;
+            tx.commit()?;
+            Ok((view, outcomes))
+        })
+    }
+
+    pub(super) fn scan(
+        &mut self,
+        table: Table,
+        range: RangeInclusive<KeyId>,
+        limit: i64,
+    ) -> Result<Vec<KeyId>, Error> {
+        let sql = format!("SELECT id FROM {} WHERE id BETWEEN ? AND ? ORDER BY id LIMIT ?", table.name());
+        let bounds = params![range.start().0, range.end().0, limit];
+        self.with_connection(|db| db.prepare(&sql)?.query_map(bounds, |row| row.get(0).map(KeyId))?.collect())
+    }
+
+    fn with_connection<T>(
+        &mut self,
+        work: impl FnOnce(&mut Connection) -> rusqlite::Result<T>,
+    ) -> Result<T, Error> {
+        let open = match &mut self.open {
+            Some(open) => open,
+            closed => closed.insert(Open::new(&self.path, self.if_missing)?),
+        };
+        let result = work(&mut open.connection).map_err(|error| sqlite_error(&self.path, &error))?;
+        // SQLite goes on writing to a deleted file, where no other edge would see the claim.
+        if !fs::metadata(&self.path).is_ok_and(|file| file.ino() == open.inode) {
+            let path = self.path.display();
+            return Err(Error::Unusable(format!(
+                "{path} was removed or replaced while in use; restart the edge"
+            )));
+        }
+        Ok(result)
+    }
+}
+
+impl Open {
+    fn new(path: &Path, if_missing: IfMissing) -> Result<Self, Error> {
+        if if_missing == IfMissing::Create {
+            create_file(path).map_err(|error| file_error(path, &error))?;
+        }
+        let inode = fs::metadata(path).map_err(|error| file_error(path, &error))?.ino();
+        let failed = |error| sqlite_error(path, &error);
+        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let mut connection = Connection::open_with_flags(path, flags).map_err(failed)?;
+        connection.busy_handler(Some(wait_for_lock)).map_err(failed)?;
+        let (application, format) = create_tables(&mut connection, if_missing).map_err(failed)?;
+        if application != APPLICATION_ID {
+            return Err(Error::Unusable(format!("{} is not a Larkwire ledger", path.display())));
+        }
+        super::check_format(format)?;
+        // A commit then costs one sync. `fullfsync` is what makes that sync real on macOS.
+        let settings =
+            "PRAGMA journal_mode = WAL; PRAGMA fullfsync = ON; PRAGMA journal_size_limit = 67108864";
+        connection.execute_batch(settings).map_err(failed)?;
+        Ok(Self { connection, inode })
+    }
+}
+
+/// Makes an empty file that only its owner can read. SQLite gives its side files the same mode.
+fn create_file(path: &Path) -> io::Result<()> {
+    // Closing any descriptor of a file drops all of this process's locks on it, SQLite's too.
+    static CREATING: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    let _alone = CREATING.lock();
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    match fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// Returns the file's application ID and format. Only an empty database is written to.
+fn create_tables(db: &mut Connection, if_missing: IfMissing) -> rusqlite::Result<(i32, i32)> {
+    let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
+    let tables: i64 = tx.query_row("SELECT count(*) FROM sqlite_schema", [], |row| row.get(0))?;
+    if tables == 0 && if_missing == IfMissing::Create {
+        tx.execute_batch(include_str!("sqlite.sql"))?;
+        let now = clock::millis(clock::unix_time());
+        tx.execute("INSERT INTO ledger VALUES (?1, ?2, ?2, 0)", [clock::new_identity(), now])?;
+        tx.pragma_update(None, "application_id", APPLICATION_ID)?;
+        tx.pragma_update(None, "user_version", FORMAT)?;
+    }
+    let read = |name| tx.pragma_query_value(None, name, |row| row.get(0));
+    let found = (read("application_id")?, read("user_version")?);
+    tx.commit()?;
+    Ok(found)
+}
+
+/// SQLite's own handler backs off to 100 ms, which lets one busy edge starve the others.
+fn wait_for_lock(tries: i32) -> bool {
+    std::thread::sleep(LOCK_RETRY);
+    tries < LOCK_RETRIES
+}
+
+/// No batch is ever left in flight here, so the sequence number only has to witness a rollback.
+fn report_in(db: &Connection, header: &Header) -> rusqlite::Result<()> {
+    changes(
+        db,
+        "UPDATE ledger SET identity = ? WHERE identity = ?
+         AND ? > coalesce((SELECT sequence FROM sessions WHERE id = ?), 0)",
+        [header.spare_identity, header.identity, header.confirmed, header.session],
+    )?;
+    changes(db, "REPLACE INTO sessions SELECT ?, ?, now FROM ledger", [header.session, header.sequence])?;
+    Ok(())
+}
+
+fn apply(db: &Connection, header: &Header, op: &Op) -> rusqlite::Result<Outcome> {
+    let applied = match op {
+        Op::Key(id, op) if write_key(db, header.session, *id, op)? => true,
+        Op::Key(id, _) => return read_key(db, *id).map(Outcome::Found),
+        Op::Tick { previous, next } => {
+            let sql =
+                "UPDATE ledger SET now = ?, ticked_at = ?, horizon = ? WHERE ticked_at = ? AND now <= ?1";
+            changes(db, sql, [next.now, next.ticked_at, next.horizon, *previous])? > 0
+        }
+        Op::Expire => {
+            changes(db, "DELETE FROM sessions WHERE heard < (SELECT now FROM ledger) - ?", [SESSION_LIFE])?;
+            let sql = "DELETE FROM settled WHERE settled_at < (SELECT horizon FROM ledger)
+                       AND position IN (SELECT position FROM settled ORDER BY position LIMIT ?)";
+            changes(db, sql, [EXPIRY_STEP])? == EXPIRY_STEP
+        }
+        Op::SetIdentity(identity) => changes(db, "UPDATE ledger SET identity = ?", [identity])? > 0,
+    };
+    Ok(if applied { Outcome::Applied } else { Outcome::Found(None) })
+}
+
+fn write_key(db: &Connection, session: i64, KeyId(id): KeyId, op: &KeyOp) -> rusqlite::Result<bool> {
+    let release =
+        |token: &Token| changes(db, "DELETE FROM claims WHERE id = ? AND token = ?", params![id, token.0]);
+    let changed = match op {
+        KeyOp::Read => 0,
+        KeyOp::Claim { token, record } => changes(
+            db,
+            "INSERT INTO claims SELECT ?1, ?, ?, FALSE, ?
+             WHERE NOT EXISTS (SELECT 1 FROM settled WHERE id = ?1) ON CONFLICT DO NOTHING",
+            params![id, token.0, session, &record[..]],
+        )?,
+        KeyOp::Reclaim { previous, token, record } => changes(
+            db,
+            "UPDATE claims SET token = ?, session = ?, abandoned = FALSE, record = ? WHERE id = ? AND token = ?",
+            params![token.0, session, &record[..], id, previous.0],
+        )?,
+        KeyOp::Abandon { token } => changes(
+            db,
+            "UPDATE claims SET abandoned = TRUE WHERE id = ? AND token = ?",
+            params![id, token.0],
+        )?,
+        KeyOp::Release { token } => release(token)?,
+        KeyOp::Settle { token, .. } if release(token)? == 0 => 0,
+        KeyOp::Settle { record, .. } => {
+            changes(db, "INSERT INTO settled SELECT NULL, ?, now, ? FROM ledger", params![id, &record[..]])?
+        }
+    };
+    Ok(changed > 0)
+}
+
+fn read_key(db: &Connection, KeyId(id): KeyId) -> rusqlite::Result<Option<Row>> {
+    let sql = "SELECT record, token, abandoned, (SELECT heard FROM sessions WHERE id = session)
+               FROM claims WHERE id = ?1
+               UNION ALL SELECT record, NULL, NULL, NULL FROM settled WHERE id = ?1";
+    let to_row = |row: &rusqlite::Row<'_>| {
+        let record = row.get::<_, Vec<u8>>(0)?.into();
+        Ok(match row.get::<_, Option<i64>>(1)?.map(Token) {
+            Some(token) => {
+                Row::Claim(ClaimRow { token, abandoned: row.get(2)?, last_heard: row.get(3)?, record })
+            }
+            None => Row::Settled(record),
+        })
+    };
+    db.prepare_cached(sql)?.query_row([id], to_row).optional()
+}
+
+fn view(db: &Connection) -> rusqlite::Result<View> {
+    db.prepare_cached("SELECT identity, now, ticked_at, horizon FROM ledger")?.query_row([], |row| {
+        let clock = Clock { now: row.get(1)?, ticked_at: row.get(2)?, horizon: row.get(3)? };
+        Ok(View { identity: row.get(0)?, clock, wall: clock::millis(clock::unix_time()) })
+    })
+}
+
+fn changes(db: &Connection, sql: &str, params: impl Params) -> rusqlite::Result<i64> {
+    Ok(db.prepare_cached(sql)?.execute(params)? as i64)
+}
+
+fn sqlite_error(path: &Path, error: &rusqlite::Error) -> Error {
+    use ErrorCode::{CannotOpen, DatabaseCorrupt, NotADatabase, PermissionDenied, ReadOnly};
+    let message = format!("{}: {error}", path.display());
+    match error.sqlite_error_code() {
+        Some(CannotOpen | DatabaseCorrupt | NotADatabase | PermissionDenied | ReadOnly) => {
+            Error::Unusable(message)
+        }
+        _ => Error::Unavailable(message),
+    }
+}
+
+fn file_error(path: &Path, error: &io::Error) -> Error {
+    let message = format!("{}: {error}", path.display());
+    if error.kind() == io::ErrorKind::StorageFull {
+        Error::Unavailable(message)
+    } else {
+        Error::Unusable(message)
+    }
+}
