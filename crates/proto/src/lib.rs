@@ -1,3 +1,23 @@
 //! HTTP/3, repair and congestion control as a state machine.
+//!
+//! Nothing here touches a socket or reads a clock. `handle_*` methods take events in, `poll_*` methods hand
+//! work out, and time is an argument, so the same code runs on real sockets and in the simulator.
+//!
+//! [`quic`] is the transport: it schedules, paces and repairs. A [`Connection`] speaks HTTP/3 (RFC 9114) over it.
 
+mod config;
+mod connection;
+mod error;
+mod frame;
+mod message;
+mod priority;
 pub mod quic;
+mod settings;
+
+pub use config::{Config, Timeouts};
+pub use connection::{Connection, Event, HeaderBytes, Recv, Sent, Stats};
+pub use error::{Cause, Code, ConnectionError, Failure, SendError};
+pub use larkwire_qpack::{self as qpack, Field, Sensitivity};
+pub use message::Malformed;
+pub use priority::Priority;
+pub use quic::StreamId;

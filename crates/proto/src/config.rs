@@ -1,0 +1,100 @@
+//! The limits and timers of a connection.
+
+use std::time::Duration;
+
+use crate::{connection, qpack, quic};
+
+/// How one end of a connection behaves. Start from [`Config::client`] or [`Config::server`].
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// Windows, stream limits and repair.
+    pub quic: quic::Config,
+    /// What our decoder offers the peer's encoder.
+    pub headers: qpack::Limits,
+    /// The most of the peer's table that our encoder uses, since it keeps a copy.
+    pub encoder_table_bytes: usize,
+    /// How long the handshake may take.
+    pub handshake_limit: Duration,
+    /// While requests are open, how long the peer may be quiet before it is pinged.
+    pub ping_interval: Duration,
+    /// Open requests fail this long after the first packet that goes unanswered.
+    pub silence_limit: Duration,
+    /// The limits on a request that the peer opened, until [`Connection::set_timeouts`] changes them.
+    ///
+    /// [`Connection::set_timeouts`]: crate::Connection::set_timeouts
+    pub timeouts: Timeouts,
+    /// Further SETTINGS to announce, as identifier and value. Both must be below 2^62.
+    pub extra_settings: Vec<(u64, u64)>,
+}
+
+impl Config {
+    /// Defaults for a phone.
+    pub fn client() -> Self {
+        Self {
+            quic: quic::Config::client(),
+            headers: qpack::Limits {
+                table_bytes: 4096,
+                blocked_streams: 100,
+                section_bytes: 64 * 1024,
+                compact: false,
+            },
+            encoder_table_bytes: 4096,
+            handshake_limit: Duration::from_secs(10),
+            ping_interval: Duration::from_millis(500),
+            silence_limit: Duration::from_secs(10),
+            timeouts: Timeouts::default(),
+            extra_settings: Vec::new(),
+        }
+    }
+
+    /// Defaults for an edge.
+    pub fn server() -> Self {
+        let client = Self::client();
+        Self {
+            quic: quic::Config::server(),
+            headers: qpack::Limits { section_bytes: 32 * 1024, ..client.headers },
+            // Often enough that no client's idle timeout ends a request that a backend is working on.
+            ping_interval: Duration::from_secs(5),
+            // Whether to sit out a tunnel is the phone's decision, so the edge is the more patient end.
+            silence_limit: Duration::from_secs(60),
+            ..client
+        }
+    }
+
+    /// Turns compact blocks and repair off, which leaves plain RFC 9114 on the wire.
+    #[must_use]
+    pub fn standard(mut self) -> Self {
+        self.headers.compact = false;
+        self.quic.repair = false;
+        self
+    }
+
+    /// The most bytes that a peer can make the receiving side of one connection hold: the header table,
+    /// header blocks that are partial or blocked, unread bodies, and instructions that it will not take.
+    pub fn decoder_memory_bound(&self) -> usize {
+        self.headers.memory_bound()
+            + self.quic.connection_window as usize
+            + connection::held_overshoot(self.headers.section_bytes)
+            + connection::MAX_QUEUED_INSTRUCTIONS
+    }
+
+    /// The most bytes that one connection buffers, in both directions.
+    pub fn memory_bound(&self) -> usize {
+        self.decoder_memory_bound() + self.encoder_table_bytes + self.quic.send_buffer as usize
+    }
+}
+
+/// The time limits of one request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Timeouts {
+    /// How long the peer's head may take. On a client it starts again whenever the upload advances.
+    pub head: Duration,
+    /// How long a body may make no progress, in either direction, while it is being waited for.
+    pub body_stall: Duration,
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self { head: Duration::from_secs(30), body_stall: Duration::from_secs(30) }
+    }
+}

@@ -1,0 +1,179 @@
+//! Deadlines, pings and the silence limit, which together leave no request hanging.
+
+use std::time::{Duration, Instant};
+
+use super::request::{Phase, Request};
+use super::{Connection, earliest};
+use crate::config::Timeouts;
+use crate::error::{Cause, ConnectionError, Failure};
+use crate::quic::StreamId;
+
+/// A ping timer that fires this late means that the process was suspended. The silence was then our own,
+/// so the peer gets this long again to answer.
+const SUSPENSION: Duration = Duration::from_secs(2);
+
+/// Short enough to keep a NAT mapping alive.
+const RESTING_PING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The clocks of a connection. None of them runs while it is idle.
+pub(super) struct Liveness {
+    started: Instant,
+    /// Silence before this moment does not count: no request was open, or we were not running.
+    listening_since: Instant,
+    /// When a datagram last arrived or a ping last left.
+    last_contact: Instant,
+    /// When a request last opened or a body last moved.
+    last_progress: Instant,
+    /// No request's deadline is earlier. One timer serves them all, since few ever expire.
+    next_sweep: Option<Instant>,
+}
+
+impl Liveness {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { started: now, listening_since: now, last_contact: now, last_progress: now, next_sweep: None }
+    }
+
+    pub(super) fn heard(&mut self, now: Instant) {
+        self.last_contact = now;
+    }
+
+    pub(super) fn on_write(&mut self, now: Instant, request: &mut Request, progress: bool) {
+        if progress {
+            self.last_progress = now;
+            // An answer cannot be expected before the upload has ended.
+            if request.inbound.phase == Phase::Head {
+                request.inbound.deadline = self.after(now, request.timeouts.head);
+            }
+        }
+        let outbound = &mut request.outbound;
+        if outbound.outbox.is_empty() {
+            outbound.deadline = None;
+        } else if progress || outbound.deadline.is_none() {
+            outbound.deadline = self.after(now, request.timeouts.body_stall);
+        }
+    }
+
+    pub(super) fn on_read(&mut self, now: Instant, request: &mut Request, starved: bool) {
+        let inbound = &mut request.inbound;
+        inbound.starved = starved;
+        if starved {
+            inbound.deadline = inbound.deadline.or_else(|| now.checked_add(request.timeouts.body_stall));
+            self.next_sweep = earliest([self.next_sweep, inbound.deadline]);
+        } else {
+            inbound.deadline = None;
+            self.last_progress = now;
+        }
+    }
+
+    /// A deadline that the sweep will see. A limit too long for the clock never expires.
+    fn after(&mut self, now: Instant, limit: Duration) -> Option<Instant> {
+        let deadline = now.checked_add(limit);
+        self.next_sweep = earliest([self.next_sweep, deadline]);
+        deadline
+    }
+}
+
+impl Request {
+    /// A body that the application is not asking for is back-pressure, not a stall.
+    fn deadline(&self) -> Option<Instant> {
+        let awaited = self.inbound.phase == Phase::Head || self.inbound.starved;
+        earliest([self.inbound.deadline.filter(|_| awaited), self.outbound.deadline])
+    }
+}
+
+impl Connection {
+    /// Changes the limits of an open request. Those that are running start again.
+    pub fn set_timeouts(&mut self, now: Instant, id: StreamId, timeouts: Timeouts) {
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        request.timeouts = timeouts;
+        request.inbound.deadline = match request.inbound.phase {
+            Phase::Head => self.liveness.after(now, timeouts.head),
+            _ if request.inbound.starved => self.liveness.after(now, timeouts.body_stall),
+            _ => None,
+        };
+        request.outbound.deadline = None;
+        self.liveness.on_write(now, request, false);
+    }
+
+    pub(super) fn open_request(&mut self, now: Instant, id: StreamId, mut request: Request) {
+        let liveness = &mut self.liveness;
+        if self.requests.is_empty() {
+            (liveness.listening_since, liveness.last_contact, liveness.next_sweep) = (now, now, None);
+        }
+        liveness.last_progress = now;
+        request.inbound.deadline = liveness.after(now, request.timeouts.head);
+        self.requests.insert(id, request);
+    }
+
+    pub(super) fn liveness_due(&self) -> Option<Instant> {
+        if self.requests.is_empty() {
+            return self.handshake_deadline();
+        }
+        earliest([
+            self.handshake_deadline(),
+            self.ping_due(),
+            self.silence_deadline(),
+            self.liveness.next_sweep,
+        ])
+    }
+
+    pub(super) fn check_liveness(&mut self, now: Instant) {
+        let passed = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
+        if passed(self.handshake_deadline()) {
+            return self.terminate(now, ConnectionError::HandshakeTimeout);
+        }
+        if self.requests.is_empty() {
+            return;
+        }
+        if let Some(due) = self.ping_due().filter(|&due| due <= now) {
+            if now - due > SUSPENSION {
+                let since = (now + SUSPENSION).checked_sub(self.config.silence_limit).unwrap_or(now);
+                self.liveness.listening_since = self.liveness.listening_since.max(since);
+            }
+            self.quic.ping();
+            self.liveness.last_contact = now;
+        }
+        if passed(self.silence_deadline()) {
+            return self.terminate(now, ConnectionError::Silent);
+        }
+        if passed(self.liveness.next_sweep) {
+            self.sweep(now);
+        }
+    }
+
+    fn sweep(&mut self, now: Instant) {
+        let expired =
+            self.requests.iter().filter(|(_, request)| request.deadline().is_some_and(|at| at <= now));
+        let expired: Vec<_> = expired.map(|(&id, request)| (id, request.inbound.phase)).collect();
+        for (id, phase) in expired {
+            let cause = if phase == Phase::Head { Cause::HeadTimeout } else { Cause::BodyStalled };
+            self.fail(id, self.giving_up_code(id), Failure::unknown(cause));
+        }
+        self.liveness.next_sweep = earliest(self.requests.values().map(Request::deadline));
+    }
+
+    /// A client also waits for SETTINGS. A server can serve without them.
+    fn handshake_deadline(&self) -> Option<Instant> {
+        let done = self.connected || (self.is_server() && !self.quic.inner().is_handshaking());
+        if done { None } else { self.liveness.started.checked_add(self.config.handshake_limit) }
+    }
+
+    fn ping_due(&self) -> Option<Instant> {
+        let Liveness { last_contact, last_progress, .. } = self.liveness;
+        // Only a long poll or an event stream stays quiet past the usual deadline. It must not keep the
+        // radio awake, so it is checked less often.
+        let resting = last_contact.saturating_duration_since(last_progress) > self.config.timeouts.head;
+        let interval = match self.quic.unanswered_since() {
+            None if resting => self.config.ping_interval.max(RESTING_PING_INTERVAL),
+            _ => self.config.ping_interval,
+        };
+        last_contact.checked_add(interval)
+    }
+
+    fn silence_deadline(&self) -> Option<Instant> {
+        self.quic
+            .unanswered_since()?
+            .max(self.liveness.listening_since)
+            .checked_add(self.config.silence_limit)
+    }
+}

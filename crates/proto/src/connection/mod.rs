@@ -1,0 +1,316 @@
+//! One HTTP/3 connection: its state, and the loop that feeds it.
+//!
+//! The sibling files add one duty each to [`Connection`].
+
+mod control;
+mod liveness;
+mod outbox;
+mod receive;
+mod request;
+mod send;
+mod shutdown;
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Instant;
+
+use rustc_hash::FxHashMap;
+
+pub(crate) use self::control::MAX_QUEUED_INSTRUCTIONS;
+use self::control::{OurStreams, PeerStreams};
+use self::liveness::Liveness;
+pub use self::receive::Recv;
+pub(crate) use self::receive::held_overshoot;
+use self::request::Request;
+pub use self::send::{HeaderBytes, Sent};
+use self::shutdown::Shutdown;
+use crate::config::Config;
+use crate::error::{ConnectionError, Failure};
+use crate::priority::{Burst, Priority};
+use crate::quic::{self, ConnectionEvent, Dir, EndpointEvent, Quic, StreamEvent, StreamId, Transmit};
+use crate::settings::Settings;
+use crate::{Field, qpack};
+
+/// One end of an HTTP/3 connection.
+///
+/// After any call that changes it, drain [`poll`](Self::poll), [`poll_transmit`](Self::poll_transmit) and
+/// [`poll_endpoint_events`](Self::poll_endpoint_events), then set a timer by
+/// [`poll_timeout`](Self::poll_timeout).
+pub struct Connection {
+    quic: Quic,
+    config: Arc<Config>,
+    encoder: qpack::Encoder,
+    decoder: qpack::Decoder,
+    ours: OurStreams,
+    peers: PeerStreams,
+    peer_settings: Option<Settings>,
+    requests: FxHashMap<StreamId, Request>,
+    /// The ID that the next request stream from the peer will have.
+    next_request: u64,
+    /// PRIORITY_UPDATE frames that overtook their requests (RFC 9218 section 7).
+    early_priorities: FxHashMap<u64, Priority>,
+    burst: Burst,
+    /// Bytes of header blocks that have left QUIC's buffers but cannot be decoded yet.
+    held: usize,
+    liveness: Liveness,
+    shutdown: Shutdown,
+    connected: bool,
+    closed: Option<ConnectionError>,
+    events: VecDeque<Event>,
+    header_bytes: HeaderBytes,
+    blocked_streams_peak: usize,
+    decoder_bytes_peak: usize,
+}
+
+/// Something that the application should act on.
+#[derive(Debug)]
+pub enum Event {
+    /// The handshake is done and the peer's SETTINGS have been read.
+    Connected,
+    /// A request that met [`SendError::Blocked`](crate::SendError::Blocked) may be tried again.
+    Ready,
+    /// A request, or the final response to one. It is well formed.
+    Head {
+        /// The request's stream.
+        id: StreamId,
+        /// The exact list that the peer encoded, pseudo-headers first.
+        fields: Vec<Field>,
+        /// Whether the message is known to end here, so that [`Connection::recv`] is not needed.
+        end: bool,
+        /// Whether the block had to wait for table inserts.
+        blocked: bool,
+    },
+    /// A 1xx response.
+    Interim {
+        /// The request's stream.
+        id: StreamId,
+        /// The response's fields.
+        fields: Vec<Field>,
+    },
+    /// [`Connection::recv`] may have something after [`Recv::Pending`].
+    Readable(StreamId),
+    /// [`Connection::can_send`] has turned true.
+    Writable(StreamId),
+    /// The server wants no more of the request's body. Its response may still come.
+    SendStopped(StreamId),
+    /// The request is over. This comes at most once, and never after the application's own cancellation.
+    Failed {
+        /// The request's stream.
+        id: StreamId,
+        /// Why, and whether it may have run.
+        failure: Failure,
+    },
+    /// The server takes no new requests. Open ones go on.
+    GoingAway,
+    /// The connection is over, and each open request has had its [`Event::Failed`].
+    ///
+    /// The exception is a response whose head was delivered: [`Connection::recv`] still gives what had
+    /// arrived, and then its end or the failure.
+    Closed(ConnectionError),
+}
+
+/// What a connection has done so far.
+#[derive(Debug, Clone)]
+#[non_exhaustive]
+pub struct Stats {
+    /// Round-trip time, loss and bytes on the link.
+    pub quic: quic::Stats,
+    /// The encoder's counters, which show a pinned table.
+    pub encoder: qpack::Stats,
+    /// The sizes of all field sections sent.
+    pub header_bytes: HeaderBytes,
+    /// Streams that are waiting for table inserts.
+    pub blocked_streams: usize,
+    /// The most that ever did at once.
+    pub blocked_streams_peak: usize,
+    /// The most memory that the decoder's table and waiting blocks ever took.
+    pub decoder_bytes_peak: usize,
+}
+
+impl Connection {
+    /// Starts HTTP/3 on a connection that [`quic::Endpoint`] has just made with `config.quic`.
+    pub fn new(quic: Quic, config: Arc<Config>, now: Instant) -> Self {
+        let mut connection = Self {
+            quic,
+            encoder: qpack::Encoder::new(config.encoder_table_bytes),
+            decoder: qpack::Decoder::new(config.headers),
+            ours: OurStreams::new(&Settings::ours(&config)),
+            peers: PeerStreams::default(),
+            peer_settings: None,
+            requests: FxHashMap::default(),
+            next_request: 0,
+            early_priorities: FxHashMap::default(),
+            burst: Burst::default(),
+            held: 0,
+            liveness: Liveness::new(now),
+            shutdown: Shutdown::Open,
+            connected: false,
+            closed: None,
+            events: VecDeque::new(),
+            header_bytes: HeaderBytes::default(),
+            blocked_streams_peak: 0,
+            decoder_bytes_peak: 0,
+            config,
+        };
+        connection.advance(now);
+        connection
+    }
+
+    /// Takes in an event from the [`quic::Endpoint`].
+    pub fn handle_event(&mut self, now: Instant, event: ConnectionEvent) {
+        self.quic.handle_event(now, event);
+        self.liveness.heard(now);
+        self.advance(now);
+    }
+
+    /// Runs the timers that are due.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.quic.handle_timeout(now);
+        self.advance(now);
+        if self.closed.is_none() {
+            if self.ours.feedback_due().is_some_and(|due| due <= now) {
+                self.send_feedback();
+            }
+            self.check_liveness(now);
+            self.check_shutdown(now);
+        }
+    }
+
+    /// When [`Self::handle_timeout`] is next due.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let ours = match self.closed {
+            None => earliest([self.ours.feedback_due(), self.liveness_due(), self.shutdown_due()]),
+            Some(_) => None,
+        };
+        earliest([ours, self.quic.poll_timeout()])
+    }
+
+    /// Writes up to `max_datagrams` datagrams to `buf`, which must be empty.
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        max_datagrams: NonZeroUsize,
+        buf: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        self.schedule_feedback(now);
+        self.quic.poll_transmit(now, max_datagrams, buf)
+    }
+
+    /// The next event for [`quic::Endpoint::handle_event`].
+    pub fn poll_endpoint_events(&mut self) -> Option<EndpointEvent> {
+        self.quic.poll_endpoint_events()
+    }
+
+    /// The next event for the application.
+    pub fn poll(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// A value from the peer's SETTINGS, once they have arrived.
+    pub fn peer_setting(&self, id: u64) -> Option<u64> {
+        self.peer_settings.as_ref()?.get(id)
+    }
+
+    /// How many requests have a direction that is not over.
+    pub fn open_requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    /// What the connection has done so far.
+    pub fn stats(&mut self) -> Stats {
+        Stats {
+            quic: self.quic.stats(),
+            encoder: self.encoder.stats(),
+            header_bytes: self.header_bytes,
+            blocked_streams: self.decoder.blocked_streams(),
+            blocked_streams_peak: self.blocked_streams_peak,
+            decoder_bytes_peak: self.decoder_bytes_peak,
+        }
+    }
+
+    /// The transport underneath.
+    pub fn quic(&self) -> &Quic {
+        &self.quic
+    }
+
+    /// The transport underneath, for pings and changes of network. Its streams belong to HTTP/3.
+    pub fn quic_mut(&mut self) -> &mut Quic {
+        &mut self.quic
+    }
+
+    /// Acts on all that QUIC has to report.
+    fn advance(&mut self, now: Instant) {
+        if self.closed.is_none()
+            && let Err(error) = self.try_advance(now)
+        {
+            self.terminate(now, error);
+        }
+    }
+
+    fn try_advance(&mut self, now: Instant) -> Result<(), ConnectionError> {
+        let mut writable = Vec::new();
+        while let Some(event) = self.quic.poll() {
+            match event {
+                quic::Event::Stream(StreamEvent::Writable { id }) => writable.push(id),
+                quic::Event::Stream(event) => self.on_stream_event(now, event)?,
+                quic::Event::ConnectionLost { reason } => return Err(reason.into()),
+                _ => {}
+            }
+        }
+        // Inserts take new credit first, or a block could hold the credit that its own insert needs
+        // (RFC 9204 section 2.1.3).
+        self.ours.flush(&mut self.quic)?;
+        self.resume_sending(now, writable);
+        if !self.connected && self.peer_settings.is_some() && !self.quic.inner().is_handshaking() {
+            self.connected = true;
+            self.events.push_back(Event::Connected);
+        }
+        Ok(())
+    }
+
+    fn on_stream_event(&mut self, now: Instant, event: StreamEvent) -> Result<(), ConnectionError> {
+        match event {
+            // Inserts are read before requests, so that a block is not counted as blocked on its own packet.
+            StreamEvent::Opened { .. } => {
+                self.read_peer_streams(now)?;
+                self.accept_requests(now)
+            }
+            StreamEvent::Readable { id } if id.dir() == Dir::Uni => self.read_peer_stream(now, id),
+            StreamEvent::Readable { id } => self.on_readable(now, id),
+            StreamEvent::Stopped { id, .. } if id.dir() == Dir::Uni => Err(control::critical_stream_closed()),
+            StreamEvent::Stopped { id, error_code } => {
+                self.on_stopped(id, error_code.into());
+                Ok(())
+            }
+            StreamEvent::Available { dir: Dir::Bi } => {
+                self.events.push_back(Event::Ready);
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn is_server(&self) -> bool {
+        self.quic.side().is_server()
+    }
+}
+
+impl fmt::Debug for Connection {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Connection")
+            .field("side", &self.quic.side())
+            .field("open_requests", &self.requests.len())
+            .field("closed", &self.closed)
+            .finish_non_exhaustive()
+    }
+}
+
+fn earliest(times: impl IntoIterator<Item = Option<Instant>>) -> Option<Instant> {
+    times.into_iter().flatten().min()
+}
+
+fn qpack_id(id: StreamId) -> qpack::StreamId {
+    qpack::StreamId(id.into())
+}

@@ -1,0 +1,312 @@
+//! Reads the peer's message from a request stream (RFC 9114 section 4.1).
+//!
+//! Heads are read as they arrive. Bodies are read only when asked for, so an unread body keeps its
+//! flow-control credit and holds its sender back.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+
+use super::request::{Phase, Request};
+use super::{Connection, Event, qpack_id};
+use crate::error::{Cause, Code, ConnectionError, Failure};
+use crate::frame::{self, Frame, Halt, Incoming};
+use crate::message::{self, Head, Malformed};
+use crate::quic::{Dir, StreamId};
+use crate::{Field, qpack};
+
+/// Held bytes shrink the connection's window in steps of this size, so that the usual few cost no MAX_DATA.
+const HELD_STEP: usize = 4096;
+
+/// How far held blocks can pass the window that they are charged to: a block is charged just after it has
+/// been read, into a buffer that may have doubled.
+pub(crate) fn held_overshoot(section_bytes: usize) -> usize {
+    2 * section_bytes + HELD_STEP
+}
+
+/// The next part of a message, after its head.
+#[derive(Debug)]
+pub enum Recv {
+    /// Nothing yet. [`Event::Readable`] or [`Event::Failed`] follows.
+    Pending,
+    /// A piece of the body, never empty.
+    Body(Bytes),
+    /// The trailers. Only the end is left.
+    Trailers(Vec<Field>),
+    /// The message is whole.
+    End,
+    /// The message was cut short, or was already over.
+    Failed(Failure),
+}
+
+/// Why reading stopped.
+enum Stop {
+    Halt(Halt),
+    Malformed(Malformed),
+    TooLarge,
+    Connection(ConnectionError),
+}
+
+impl Connection {
+    /// Takes the next part of the message whose [`Event::Head`] has been delivered.
+    pub fn recv(&mut self, now: Instant, id: StreamId) -> Recv {
+        let phase = self.requests.get(&id).map(|request| request.inbound.phase);
+        if !matches!(phase, Some(Phase::Body | Phase::End)) {
+            let cause = self.closed.clone().map_or(Cause::Ended, Cause::Connection);
+            return Recv::Failed(Failure::unknown(cause));
+        }
+        let result = match self.read_body(id) {
+            Ok(part) => Ok(part),
+            Err(stop) => self.on_stop(now, id, stop).map_err(|error| self.terminate(now, error)),
+        };
+        let part = match (result, self.closed.clone()) {
+            (Ok(Recv::Pending) | Err(()), Some(error)) => {
+                let failure = Failure::unknown(Cause::Connection(error));
+                self.fail(id, Code::REQUEST_CANCELLED, failure.clone());
+                return Recv::Failed(failure);
+            }
+            (result, _) => result.unwrap_or(Recv::Pending),
+        };
+        if let Some(request) = self.requests.get_mut(&id) {
+            self.liveness.on_read(now, request, matches!(part, Recv::Pending));
+        }
+        part
+    }
+
+    pub(super) fn accept_requests(&mut self, now: Instant) -> Result<(), ConnectionError> {
+        while let Some(id) = self.quic.accept(Dir::Bi) {
+            if !self.is_server() {
+                return Err(ConnectionError::violation(
+                    Code::STREAM_CREATION_ERROR,
+                    "a server opened a request",
+                ));
+            }
+            self.next_request = u64::from(id) + 4;
+            let mut request = Request::new(self.config.timeouts);
+            if let Some(priority) = self.early_priorities.remove(&id.into()) {
+                (request.priority, request.reprioritized) = (priority, true);
+            }
+            self.open_request(now, id, request);
+            if self.shutdown.admits(id) { self.on_readable(now, id)? } else { self.reject(id) }
+        }
+        Ok(())
+    }
+
+    /// Bytes, a reset, or the inserts that a block waited for have arrived.
+    pub(super) fn on_readable(&mut self, now: Instant, id: StreamId) -> Result<(), ConnectionError> {
+        let Some(request) = self.requests.get_mut(&id) else { return Ok(()) };
+        let result = if let Ok(Some(code)) = self.quic.recv_stream(id).received_reset() {
+            Err(Halt::Reset(code.into()).into())
+        } else if request.inbound.phase == Phase::Head {
+            self.read_head(id)
+        } else {
+            if std::mem::take(&mut request.inbound.starved) {
+                self.events.push_back(Event::Readable(id));
+            }
+            Ok(())
+        };
+        result.or_else(|stop| self.on_stop(now, id, stop).map(drop))
+    }
+
+    /// Charges blocks that we hold to the connection's window, as if they were still unread.
+    pub(super) fn set_held(&mut self, held: usize) {
+        if held / HELD_STEP != self.held / HELD_STEP {
+            let window =
+                self.config.quic.connection_window.saturating_sub((held / HELD_STEP * HELD_STEP) as u32);
+            self.quic.inner_mut().set_receive_window(window.into());
+        }
+        self.held = held;
+        self.note_decoder_peaks();
+    }
+
+    pub(super) fn note_decoder_peaks(&mut self) {
+        self.blocked_streams_peak = self.blocked_streams_peak.max(self.decoder.blocked_streams());
+        self.decoder_bytes_peak = self.decoder_bytes_peak.max(self.decoder.memory_bytes() + self.held);
+    }
+
+    fn read_head(&mut self, id: StreamId) -> Result<(), Stop> {
+        let server = self.is_server();
+        loop {
+            let blocked = self.request(id).inbound.blocked.is_some();
+            let fields = self.read_fields(id)?;
+            let head = if server { Head::request(&fields) } else { Head::response(&fields) }?;
+            if head.is_interim() {
+                self.events.push_back(Event::Interim { id, fields });
+                continue;
+            }
+
+            // Looking one frame ahead spares a message with no body a round of `recv`.
+            let end = self.peek(id) == Err(Halt::Finished);
+            let request = self.request(id);
+            request.inbound.length = head.body_length(request.head_only).after(0, end)?;
+            request.inbound.phase = if end { Phase::Over } else { Phase::Body };
+            request.inbound.deadline = None;
+            if server {
+                request.head_only = head.method == b"HEAD";
+                if let Some(field) = head.priority.filter(|_| !request.reprioritized) {
+                    request.priority = request.priority.merge(field);
+                }
+            }
+            self.events.push_back(Event::Head { id, fields, end, blocked });
+            self.forget_if_over(id);
+            return Ok(());
+        }
+    }
+
+    fn read_body(&mut self, id: StreamId) -> Result<Recv, Stop> {
+        loop {
+            let inbound = &self.request(id).inbound;
+            let (phase, length) = (inbound.phase, inbound.length);
+            let next =
+                if inbound.blocked.is_some() { Ok(frame::HEADERS) } else { self.peek(id).map(|f| f.kind) };
+            match (next, phase) {
+                (Ok(frame::DATA), Phase::Body) => {
+                    let inbound = &mut self.requests.get_mut(&id).expect(OPEN).inbound;
+                    let piece = inbound.frames.piece(&mut Incoming(&mut self.quic, id))?;
+                    inbound.length = length.after(piece.len(), false)?;
+                    if !piece.is_empty() {
+                        return Ok(Recv::Body(piece));
+                    }
+                }
+                (Ok(frame::HEADERS), Phase::Body) => {
+                    length.after(0, true)?;
+                    let fields = self.read_fields(id)?;
+                    message::check_trailers(&fields)?;
+                    self.request(id).inbound.phase = Phase::End;
+                    return Ok(Recv::Trailers(fields));
+                }
+                (Ok(kind), _) => return Err(self.unexpected(kind)),
+                (Err(Halt::Finished), _) => {
+                    length.after(0, true)?;
+                    self.request(id).inbound.phase = Phase::Over;
+                    self.forget_if_over(id);
+                    return Ok(Recv::End);
+                }
+                (Err(halt), _) => return Err(halt.into()),
+            }
+        }
+    }
+
+    /// Reads and decodes the HEADERS frame that must come next.
+    fn read_fields(&mut self, id: StreamId) -> Result<Vec<Field>, Stop> {
+        let before = self.request(id).inbound.held();
+        let result = self.read_block(id).and_then(|(section, block)| {
+            self.ours.owe_feedback();
+            Ok(self.decoder.decode(section, &block)?)
+        });
+        let after = self.request(id).inbound.held();
+        self.set_held(self.held - before + after);
+        result
+    }
+
+    /// Gives a header block once all of it, and every insert that it needs, has arrived.
+    fn read_block(&mut self, id: StreamId) -> Result<(qpack::Section, Bytes), Stop> {
+        if let Some(blocked) = self.request(id).inbound.blocked.take() {
+            if self.decoder.is_ready(&blocked.0) {
+                return Ok(blocked);
+            }
+            self.request(id).inbound.blocked = Some(blocked);
+            return Err(Halt::Pending.into());
+        }
+        let Frame { kind, length } = self.peek(id)?;
+        if kind != frame::HEADERS {
+            return Err(self.unexpected(kind));
+        }
+        if length > self.config.headers.section_bytes as u64 {
+            return Err(Stop::TooLarge);
+        }
+        let inbound = &mut self.requests.get_mut(&id).expect(OPEN).inbound;
+        let block = inbound.frames.payload(&mut Incoming(&mut self.quic, id))?;
+        let section =
+            self.decoder.begin(qpack_id(id), &block)?.ok_or(qpack::Error::Block(qpack::Fault::Truncated))?;
+        if self.decoder.is_ready(&section) {
+            return Ok((section, block));
+        }
+        // A copy, so that a block of a few bytes does not keep its whole packet in memory.
+        inbound.blocked = Some((section, Bytes::copy_from_slice(&block)));
+        Err(Halt::Pending.into())
+    }
+
+    /// Ends the stream or the connection with the code that the RFC gives for `stop`.
+    fn on_stop(&mut self, now: Instant, id: StreamId, stop: Stop) -> Result<Recv, ConnectionError> {
+        let server = self.is_server();
+        let before_head = self.request(id).inbound.phase == Phase::Head;
+        let (code, failure) = match stop {
+            Stop::Halt(Halt::Pending) => return Ok(Recv::Pending),
+            Stop::Halt(Halt::Truncated) => {
+                return Err(ConnectionError::violation(Code::FRAME_ERROR, "a stream ends inside a frame"));
+            }
+            Stop::Connection(error) => return Err(error),
+            Stop::Halt(Halt::Finished) => {
+                let code = if server { Code::REQUEST_INCOMPLETE } else { Code::MESSAGE_ERROR };
+                (code, Failure::unknown(Cause::Malformed(Malformed::NoHead)))
+            }
+            Stop::Halt(Halt::Reset(code)) => {
+                let vouched = code == Code::REQUEST_REJECTED && !server && before_head;
+                let failure = if vouched { Failure::refused } else { Failure::unknown };
+                (self.giving_up_code(id), failure(Cause::Reset(code)))
+            }
+            Stop::Malformed(rule) => (Code::MESSAGE_ERROR, Failure::unknown(Cause::Malformed(rule))),
+            Stop::TooLarge if server && before_head => {
+                self.stop_receiving(id);
+                if self.send_response(now, id, &[Field::new(":status", "431")], true).is_err() {
+                    self.reject(id);
+                }
+                return Ok(Recv::Pending);
+            }
+            Stop::TooLarge => {
+                let cause = Cause::HeadersTooLarge(self.config.headers.section_bytes);
+                (Code::EXCESSIVE_LOAD, Failure::unknown(cause))
+            }
+        };
+        self.fail(id, code, failure.clone());
+        Ok(Recv::Failed(failure))
+    }
+
+    fn unexpected(&self, kind: u64) -> Stop {
+        // We never send MAX_PUSH_ID, so every push ID is too large (RFC 9114 section 7.2.5).
+        let code = if kind == frame::PUSH_PROMISE && !self.is_server() {
+            Code::ID_ERROR
+        } else {
+            Code::FRAME_UNEXPECTED
+        };
+        ConnectionError::violation(code, "a frame is out of place on a request stream").into()
+    }
+
+    fn peek(&mut self, id: StreamId) -> Result<Frame, Halt> {
+        self.requests.get_mut(&id).expect(OPEN).inbound.frames.peek(&mut Incoming(&mut self.quic, id))
+    }
+
+    fn request(&mut self, id: StreamId) -> &mut Request {
+        self.requests.get_mut(&id).expect(OPEN)
+    }
+}
+
+const OPEN: &str = "a request is forgotten only after reading has stopped";
+
+impl From<Halt> for Stop {
+    fn from(halt: Halt) -> Self {
+        Self::Halt(halt)
+    }
+}
+
+impl From<Malformed> for Stop {
+    fn from(rule: Malformed) -> Self {
+        Self::Malformed(rule)
+    }
+}
+
+impl From<ConnectionError> for Stop {
+    fn from(error: ConnectionError) -> Self {
+        Self::Connection(error)
+    }
+}
+
+impl From<qpack::Error> for Stop {
+    fn from(error: qpack::Error) -> Self {
+        match error {
+            qpack::Error::SectionTooLarge => Self::TooLarge,
+            error => Self::Connection(error.into()),
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! The state of one request, and the ways in which it ends.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+
+use super::outbox::Outbox;
+use super::{Connection, Event, qpack_id};
+use crate::config::Timeouts;
+use crate::error::{Cause, Code, Failure};
+use crate::frame::FrameReader;
+use crate::message::BodyLength;
+use crate::priority::Priority;
+use crate::qpack;
+use crate::quic::{Class, StreamId};
+
+/// One request stream. It is forgotten once both of its directions are over.
+pub(super) struct Request {
+    pub(super) inbound: Inbound,
+    pub(super) outbound: Outbound,
+    pub(super) timeouts: Timeouts,
+    pub(super) priority: Priority,
+    /// A PRIORITY_UPDATE has set `priority`, which the request's own field must not undo.
+    pub(super) reprioritized: bool,
+    /// The method is HEAD, so the response has no body.
+    pub(super) head_only: bool,
+}
+
+/// What a direction of the stream carries next.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Phase {
+    #[default]
+    Head,
+    Body,
+    /// Nothing but the end of the stream is left.
+    End,
+    Over,
+}
+
+/// The peer's message.
+#[derive(Default)]
+pub(super) struct Inbound {
+    pub(super) phase: Phase,
+    pub(super) frames: FrameReader,
+    /// A header block that waits for inserts.
+    pub(super) blocked: Option<(qpack::Section, Bytes)>,
+    pub(super) length: BodyLength,
+    /// The application has asked for more of the body and got nothing.
+    pub(super) starved: bool,
+    pub(super) deadline: Option<Instant>,
+}
+
+/// Our message.
+#[derive(Default)]
+pub(super) struct Outbound {
+    pub(super) phase: Phase,
+    pub(super) outbox: Outbox,
+    pub(super) length: BodyLength,
+    /// The size of the body, once known.
+    pub(super) size: Option<u64>,
+    pub(super) body_bytes: u64,
+    /// Set while the outbox waits.
+    pub(super) deadline: Option<Instant>,
+}
+
+impl Request {
+    pub(super) fn new(timeouts: Timeouts) -> Self {
+        Self {
+            inbound: Inbound::default(),
+            outbound: Outbound::default(),
+            timeouts,
+            priority: Priority::default(),
+            reprioritized: false,
+            head_only: false,
+        }
+    }
+
+    pub(super) fn class(&self) -> Class {
+        class(self.priority, self.outbound.size)
+    }
+}
+
+impl Inbound {
+    /// Memory taken by a header block that is partial or blocked.
+    pub(super) fn held(&self) -> usize {
+        self.frames.held() + self.blocked.as_ref().map_or(0, |(_, block)| block.len())
+    }
+}
+
+pub(super) fn class(priority: Priority, size: Option<u64>) -> Class {
+    Class::Message { urgency: priority.urgency, incremental: priority.incremental, size }
+}
+
+impl Connection {
+    /// Gives a request up, in both directions. It stops using the link at once.
+    pub fn cancel(&mut self, id: StreamId) {
+        self.abort(id, Code::REQUEST_CANCELLED);
+    }
+
+    /// Tells the client that a request was not processed, so that it may be sent again. Server only.
+    pub fn reject(&mut self, id: StreamId) {
+        debug_assert!(self.is_server(), "RFC 9114 section 4.1.1: only a server rejects");
+        self.abort(id, Code::REQUEST_REJECTED);
+    }
+
+    /// Discards the rest of the peer's message, and asks it to send no more. Our own message goes on.
+    pub fn stop_receiving(&mut self, id: StreamId) {
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        let inbound =
+            std::mem::replace(&mut request.inbound, Inbound { phase: Phase::Over, ..Inbound::default() });
+        self.abandon(id, &inbound, Code::NO_ERROR);
+        self.forget_if_over(id);
+    }
+
+    /// Ends a request that went wrong, and tells the application if it knows of the request.
+    pub(super) fn fail(&mut self, id: StreamId, code: Code, failure: Failure) {
+        let Some(request) = self.requests.get(&id) else { return };
+        if !self.is_server() || request.inbound.phase != Phase::Head {
+            self.events.push_back(Event::Failed { id, failure });
+        }
+        self.abort(id, code);
+    }
+
+    /// The peer sent STOP_SENDING.
+    pub(super) fn on_stopped(&mut self, id: StreamId, code: Code) {
+        if self.is_server() {
+            let answer = self.giving_up_code(id);
+            self.fail(id, answer, Failure::unknown(Cause::Reset(code)));
+        } else if let Some(request) = self.requests.get_mut(&id)
+            && request.outbound.phase != Phase::Over
+        {
+            request.outbound = Outbound { phase: Phase::Over, ..Outbound::default() };
+            self.events.push_back(Event::SendStopped(id));
+            self.forget_if_over(id);
+        }
+        // Also for a forgotten request: a cancelled tile may lie whole in QUIC's send buffer.
+        self.quic.reset(id, Code::REQUEST_CANCELLED.into());
+    }
+
+    /// The code for a request that we give up. A server can vouch for one whose head it never delivered.
+    pub(super) fn giving_up_code(&self, id: StreamId) -> Code {
+        let undelivered = self.requests.get(&id).is_some_and(|request| request.inbound.phase == Phase::Head);
+        if self.is_server() && undelivered { Code::REQUEST_REJECTED } else { Code::REQUEST_CANCELLED }
+    }
+
+    pub(super) fn forget_if_over(&mut self, id: StreamId) {
+        let over = |r: &Request| r.inbound.phase == Phase::Over && r.outbound.phase == Phase::Over;
+        if self.requests.get(&id).is_some_and(over) {
+            self.forget(id);
+        }
+    }
+
+    fn abort(&mut self, id: StreamId, code: Code) {
+        let Some(request) = self.forget(id) else { return };
+        self.abandon(id, &request.inbound, code);
+        self.quic.reset(id, code.into());
+    }
+
+    /// Stops reading before the end of the stream.
+    fn abandon(&mut self, id: StreamId, inbound: &Inbound, code: Code) {
+        if inbound.phase == Phase::Over {
+            return;
+        }
+        // The stream is already gone if the peer reset it.
+        let _ = self.quic.recv_stream(id).stop(code.into());
+        // Blocks that we will never read would pin their entries for good (RFC 9204 section 2.2.2.2).
+        self.decoder.cancel(qpack_id(id));
+        self.ours.owe_feedback();
+        self.set_held(self.held - inbound.held());
+    }
+
+    fn forget(&mut self, id: StreamId) -> Option<Request> {
+        let request = self.requests.remove(&id)?;
+        if self.requests.is_empty() {
+            // Most phones are idle most of the time, so a burst's memory must not outlive it.
+            self.requests.shrink_to(2);
+            self.events.shrink_to(4);
+        }
+        Some(request)
+    }
+}

@@ -1,0 +1,234 @@
+//! Sends our message on a request stream: head, body and trailers (RFC 9114 section 4.1).
+
+use std::ops::AddAssign;
+use std::time::Instant;
+
+use bytes::Bytes;
+
+use super::request::{Phase, Request};
+use super::{Connection, Event, qpack_id};
+use crate::config::Timeouts;
+use crate::error::SendError;
+use crate::message::{self, Head};
+use crate::priority::Priority;
+use crate::quic::{Dir, StreamId};
+use crate::{Field, frame, qpack};
+
+/// With no priority to go by, a response is taken to be interactive up to this size.
+const SMALL_BODY_BYTES: u64 = 1024;
+
+/// A request that has been put on a stream.
+#[derive(Debug, Clone, Copy)]
+pub struct Sent {
+    /// The stream.
+    pub id: StreamId,
+    /// What its head cost.
+    pub header_bytes: HeaderBytes,
+}
+
+/// The size of field sections before and after compression.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct HeaderBytes {
+    /// Names plus values.
+    pub raw: u64,
+    /// The blocks, plus the encoder-stream bytes that they caused.
+    pub encoded: u64,
+}
+
+impl AddAssign for HeaderBytes {
+    fn add_assign(&mut self, other: Self) {
+        self.raw += other.raw;
+        self.encoded += other.encoded;
+    }
+}
+
+impl Connection {
+    /// Opens a stream and sends a request's head on it, which is the whole request if `end`. Client only.
+    pub fn send_request(
+        &mut self,
+        now: Instant,
+        fields: &[Field],
+        timeouts: Timeouts,
+        end: bool,
+    ) -> Result<Sent, SendError> {
+        debug_assert!(!self.is_server(), "only a client sends requests");
+        if self.closed.is_some() {
+            return Err(SendError::Closed);
+        }
+        if self.is_going_away() {
+            return Err(SendError::GoingAway);
+        }
+        let head = Head::request(fields)?;
+        let length = head.body_length(false).after(0, end)?;
+        self.check_size(fields)?;
+        let id = self.quic.open(Dir::Bi).ok_or(SendError::Blocked)?;
+
+        let mut request = Request::new(timeouts);
+        request.head_only = head.method == b"HEAD";
+        request.priority =
+            head.priority.map_or_else(Priority::default, |field| request.priority.merge(field));
+        request.outbound.length = length;
+        request.outbound.size = if end { Some(0) } else { length.0 };
+        let in_burst = self.burst.continues(now, head.path);
+        let interactive = request.priority.interactive().unwrap_or(!in_burst);
+        self.quic.classify(id, request.class());
+        self.open_request(now, id, request);
+
+        let (frame, header_bytes) = self.headers_frame(id, fields, interactive);
+        self.write(now, id, &mut [frame], if end { Phase::End } else { Phase::Body });
+        Ok(Sent { id, header_bytes })
+    }
+
+    /// Sends a response's head, which is the whole response if `end`. Server only.
+    ///
+    /// Any number of 1xx heads may come first, each while [`Self::can_send`]. They ignore `end`.
+    pub fn send_response(
+        &mut self,
+        now: Instant,
+        id: StreamId,
+        fields: &[Field],
+        end: bool,
+    ) -> Result<(), SendError> {
+        let head = Head::response(fields)?;
+        self.check_size(fields)?;
+        let request = sending(self.requests.get_mut(&id), Phase::Head)?;
+        let next = if head.is_interim() {
+            if !request.outbound.outbox.is_empty() {
+                return Err(SendError::Blocked);
+            }
+            Phase::Head
+        } else {
+            request.outbound.length = head.body_length(request.head_only).after(0, end)?;
+            request.outbound.size = if end { Some(0) } else { request.outbound.length.0 };
+            // The backend knows its response better than the phone did (RFC 9218 section 8).
+            request.priority = head.priority.map_or(request.priority, |field| request.priority.merge(field));
+            if end { Phase::End } else { Phase::Body }
+        };
+        let small = request.outbound.size.is_none_or(|size| size <= SMALL_BODY_BYTES);
+        let interactive = request.priority.interactive().unwrap_or(small);
+        self.quic.classify(id, request.class());
+
+        let (frame, _) = self.headers_frame(id, fields, interactive);
+        self.write(now, id, &mut [frame], next);
+        Ok(())
+    }
+
+    /// Sends a chunk of the body, the last if `end`.
+    ///
+    /// The chunk is taken whole. For back-pressure, call this only while [`Self::can_send`].
+    pub fn send_body(
+        &mut self,
+        now: Instant,
+        id: StreamId,
+        chunk: Bytes,
+        end: bool,
+    ) -> Result<(), SendError> {
+        let request = sending(self.requests.get_mut(&id), Phase::Body)?;
+        let outbound = &mut request.outbound;
+        outbound.length = outbound.length.after(chunk.len(), end)?;
+        outbound.body_bytes += chunk.len() as u64;
+        if end && outbound.size.is_none() {
+            outbound.size = Some(outbound.body_bytes);
+            self.quic.classify(id, request.class());
+        }
+
+        let next = if end { Phase::End } else { Phase::Body };
+        if chunk.is_empty() {
+            self.write(now, id, &mut [], next);
+        } else {
+            let mut header = Vec::with_capacity(9);
+            frame::put_header(&mut header, frame::DATA, chunk.len());
+            self.write(now, id, &mut [header.into(), chunk], next);
+        }
+        Ok(())
+    }
+
+    /// Ends the message with trailers.
+    pub fn send_trailers(&mut self, now: Instant, id: StreamId, fields: &[Field]) -> Result<(), SendError> {
+        message::check_trailers(fields)?;
+        self.check_size(fields)?;
+        let request = sending(self.requests.get_mut(&id), Phase::Body)?;
+        request.outbound.length.after(0, true)?;
+        let interactive = request.priority.interactive().unwrap_or(true);
+
+        let (frame, _) = self.headers_frame(id, fields, interactive);
+        self.write(now, id, &mut [frame], Phase::End);
+        Ok(())
+    }
+
+    /// Whether nothing is waiting to be written on the stream. If something is, [`Event::Writable`] follows.
+    ///
+    /// This is true of a stream that has ended, so that the next send reports that.
+    pub fn can_send(&self, id: StreamId) -> bool {
+        self.requests.get(&id).is_none_or(|request| request.outbound.outbox.is_empty())
+    }
+
+    /// Hands new room to the streams that were waiting for it, the most urgent first.
+    pub(super) fn resume_sending(&mut self, now: Instant, mut writable: Vec<StreamId>) {
+        writable.sort_by_cached_key(|id| {
+            let rank = |r: &Request| (r.priority.urgency.unwrap_or(3), r.outbound.outbox.len());
+            (self.requests.get(id).map(rank), *id)
+        });
+        for id in writable {
+            let Some(request) = self.requests.get_mut(&id) else { continue };
+            let outbound = &mut request.outbound;
+            if outbound.outbox.is_empty() {
+                continue;
+            }
+            let progress = outbound.outbox.flush(&mut self.quic, id);
+            if outbound.outbox.is_empty() && outbound.phase != Phase::End {
+                self.events.push_back(Event::Writable(id));
+            }
+            self.after_write(now, id, progress);
+        }
+    }
+
+    /// Encodes a field section. Its inserts go out first, and only if the encoder stream has credit for them.
+    fn headers_frame(&mut self, id: StreamId, fields: &[Field], interactive: bool) -> (Bytes, HeaderBytes) {
+        let hints = qpack::Hints { interactive, instruction_credit: self.ours.insert_credit(&mut self.quic) };
+        let (mut block, mut inserts) = (Vec::with_capacity(256), Vec::new());
+        self.encoder.encode(qpack_id(id), fields, hints, &mut block, &mut inserts);
+        let sizes =
+            HeaderBytes { raw: raw_size(fields) as u64, encoded: (block.len() + inserts.len()) as u64 };
+        self.header_bytes += sizes;
+        self.ours.send_inserts(&mut self.quic, inserts);
+
+        let mut frame = Vec::with_capacity(block.len() + 5);
+        frame::put_header(&mut frame, frame::HEADERS, block.len());
+        frame.extend_from_slice(&block);
+        (frame.into(), sizes)
+    }
+
+    fn write(&mut self, now: Instant, id: StreamId, chunks: &mut [Bytes], next: Phase) {
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        request.outbound.phase = next;
+        let progress = request.outbound.outbox.send(&mut self.quic, id, chunks);
+        self.after_write(now, id, progress);
+    }
+
+    fn after_write(&mut self, now: Instant, id: StreamId, progress: bool) {
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        self.ours.packet_coming();
+        self.liveness.on_write(now, request, progress);
+        if request.outbound.phase == Phase::End && request.outbound.outbox.is_empty() {
+            request.outbound.phase = Phase::Over;
+            // This fails only on a stream that the peer has stopped, which QUIC reports as an event.
+            let _ = self.quic.finish(id);
+            self.forget_if_over(id);
+        }
+    }
+
+    /// RFC 9114 section 4.2.2.
+    fn check_size(&self, fields: &[Field]) -> Result<(), SendError> {
+        let limit = self.peer_settings.as_ref().map_or(usize::MAX, |settings| settings.section_bytes());
+        if raw_size(fields) + 32 * fields.len() > limit { Err(SendError::TooLarge) } else { Ok(()) }
+    }
+}
+
+fn sending(request: Option<&mut Request>, phase: Phase) -> Result<&mut Request, SendError> {
+    request.filter(|request| request.outbound.phase == phase).ok_or(SendError::Closed)
+}
+
+fn raw_size(fields: &[Field]) -> usize {
+    fields.iter().map(|field| field.name.len() + field.value.len()).sum()
+}

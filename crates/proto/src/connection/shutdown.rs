@@ -1,0 +1,144 @@
+//! Draining with GOAWAY, and closing (RFC 9114 sections 5.2 and 5.3).
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+
+use super::request::{Outbound, Phase};
+use super::{Connection, Event};
+use crate::error::{Cause, Code, ConnectionError, Failure};
+use crate::quic::StreamId;
+
+/// The GOAWAY that refuses nothing, and only says to open no more requests.
+const NO_REQUEST_REFUSED: u64 = (1 << 62) - 4;
+/// Each step of a drain lasts long enough for its GOAWAY to be lost and sent again.
+const STEP_ROUND_TRIPS: u32 = 4;
+const SHORTEST_STEP: Duration = Duration::from_millis(100);
+const LONGEST_STEP: Duration = Duration::from_secs(4);
+
+/// How far a connection is on its way to closing.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Shutdown {
+    Open,
+    /// The client has been told to stop. Requests already on their way are still served.
+    Announced {
+        until: Instant,
+    },
+    /// No request from `first_refused` on is served. The connection closes when the rest are over, though
+    /// not before `linger`.
+    Draining {
+        first_refused: u64,
+        linger: Instant,
+    },
+}
+
+impl Shutdown {
+    pub(super) fn admits(self, id: StreamId) -> bool {
+        !matches!(self, Self::Draining { first_refused, .. } if u64::from(id) >= first_refused)
+    }
+}
+
+impl Connection {
+    /// Takes no more requests, lets the open ones finish, and then closes.
+    pub fn go_away(&mut self, now: Instant) {
+        if self.is_going_away() {
+            return;
+        }
+        self.shutdown = if self.is_server() {
+            self.ours.send_goaway(&mut self.quic, NO_REQUEST_REFUSED);
+            Shutdown::Announced { until: now + self.step() }
+        } else {
+            Shutdown::Draining { first_refused: NO_REQUEST_REFUSED, linger: now }
+        };
+    }
+
+    /// Whether either end has begun to drain the connection.
+    pub fn is_going_away(&self) -> bool {
+        !matches!(self.shutdown, Shutdown::Open)
+    }
+
+    /// Closes at once. Open requests fail with their outcome unknown.
+    pub fn close(&mut self, now: Instant) {
+        self.terminate(now, ConnectionError::Closed);
+    }
+
+    /// The server sent GOAWAY.
+    pub(super) fn on_goaway(&mut self, now: Instant, first_refused: u64) {
+        if !self.is_going_away() {
+            self.events.push_back(Event::GoingAway);
+        }
+        self.shutdown = Shutdown::Draining { first_refused, linger: now };
+        for id in self.request_ids() {
+            // A response that has begun proves that its request ran, whatever the GOAWAY says.
+            if u64::from(id) >= first_refused && self.requests[&id].inbound.phase == Phase::Head {
+                self.fail(id, Code::REQUEST_CANCELLED, Failure::refused(Cause::GoingAway));
+            }
+        }
+    }
+
+    pub(super) fn shutdown_due(&self) -> Option<Instant> {
+        match self.shutdown {
+            Shutdown::Open => None,
+            Shutdown::Announced { until } => Some(until),
+            Shutdown::Draining { linger, .. } => self.requests.is_empty().then_some(linger),
+        }
+    }
+
+    pub(super) fn check_shutdown(&mut self, now: Instant) {
+        if self.closed.is_some() || self.shutdown_due().is_none_or(|due| due > now) {
+            return;
+        }
+        if let Shutdown::Draining { first_refused, .. } = self.shutdown {
+            // Closing would discard responses that the client has not acknowledged.
+            let unacknowledged = self.quic.inner_mut().streams().send_streams() > self.ours.open_streams();
+            if self.is_server() && unacknowledged {
+                self.shutdown = Shutdown::Draining { first_refused, linger: now + SHORTEST_STEP };
+            } else {
+                self.close(now);
+            }
+        } else {
+            self.ours.send_goaway(&mut self.quic, self.next_request);
+            self.shutdown =
+                Shutdown::Draining { first_refused: self.next_request, linger: now + self.step() };
+        }
+    }
+
+    /// Ends the connection, and with it every request that can no longer finish.
+    pub(super) fn terminate(&mut self, now: Instant, error: ConnectionError) {
+        if self.closed.is_some() {
+            return;
+        }
+        let (code, reason) = match &error {
+            ConnectionError::Violation { code, reason } => (*code, Bytes::from(reason.clone())),
+            _ => (Code::NO_ERROR, Bytes::new()),
+        };
+        self.quic.close(now, code.into(), reason);
+
+        let may_read_on = !self.is_server() && !matches!(error, ConnectionError::Violation { .. });
+        for id in self.request_ids() {
+            match self.requests.get_mut(&id) {
+                // The whole response may have arrived while the application was slow to read it.
+                Some(request) if may_read_on && matches!(request.inbound.phase, Phase::Body | Phase::End) => {
+                    if request.outbound.phase != Phase::Over {
+                        request.outbound = Outbound { phase: Phase::Over, ..Outbound::default() };
+                        self.events.push_back(Event::SendStopped(id));
+                    }
+                    self.events.push_back(Event::Readable(id));
+                }
+                _ => self.fail(id, code, Failure::unknown(Cause::Connection(error.clone()))),
+            }
+        }
+        self.closed = Some(error.clone());
+        self.events.push_back(Event::Closed(error));
+    }
+
+    fn request_ids(&self) -> Vec<StreamId> {
+        let mut ids: Vec<_> = self.requests.keys().copied().collect();
+        ids.sort_unstable();
+        ids
+    }
+
+    fn step(&mut self) -> Duration {
+        (self.quic.stats().rtt * STEP_ROUND_TRIPS).clamp(SHORTEST_STEP, LONGEST_STEP)
+    }
+}

@@ -1,0 +1,77 @@
+//! The SETTINGS frame (RFC 9114 section 7.2.4, RFC 9204 section 5).
+
+use crate::config::Config;
+use crate::error::{Code, ConnectionError};
+use crate::{frame, qpack};
+
+const QPACK_MAX_TABLE_CAPACITY: u64 = 0x01;
+const MAX_FIELD_SECTION_SIZE: u64 = 0x06;
+const QPACK_BLOCKED_STREAMS: u64 = 0x07;
+/// The sender's decoder reads compact blocks. The value is the format's version.
+const COMPACT_BLOCKS: u64 = 0x4c57_0001;
+const COMPACT_VERSION: u64 = 1;
+
+/// What one end announced, as identifier and value.
+#[derive(Debug)]
+pub(crate) struct Settings(Vec<(u64, u64)>);
+
+impl Settings {
+    pub(crate) fn ours(config: &Config) -> Self {
+        let limits = &config.headers;
+        let mut pairs = vec![
+            (QPACK_MAX_TABLE_CAPACITY, limits.table_bytes as u64),
+            (MAX_FIELD_SECTION_SIZE, limits.section_bytes as u64),
+            (QPACK_BLOCKED_STREAMS, limits.blocked_streams as u64),
+        ];
+        pairs.extend(limits.compact.then_some((COMPACT_BLOCKS, COMPACT_VERSION)));
+        pairs.extend(&config.extra_settings);
+        Self(pairs)
+    }
+
+    pub(crate) fn decode(mut payload: &[u8]) -> Result<Self, ConnectionError> {
+        let mut settings = Self(Vec::new());
+        while !payload.is_empty() {
+            let (id, value) = (frame::take_varint(&mut payload)?, frame::take_varint(&mut payload)?);
+            if matches!(id, 0x00 | 0x02..=0x05) {
+                return Err(ConnectionError::violation(Code::SETTINGS_ERROR, "a setting belongs to HTTP/2"));
+            }
+            if settings.get(id).is_some() {
+                return Err(ConnectionError::violation(Code::SETTINGS_ERROR, "a setting appears twice"));
+            }
+            settings.0.push((id, value));
+        }
+        Ok(settings)
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let mut payload = Vec::new();
+        for &(id, value) in &self.0 {
+            frame::put_varint(&mut payload, id);
+            frame::put_varint(&mut payload, value);
+        }
+        payload
+    }
+
+    pub(crate) fn get(&self, id: u64) -> Option<u64> {
+        self.0.iter().find(|pair| pair.0 == id).map(|pair| pair.1)
+    }
+
+    /// The limits of the announcing end's decoder.
+    pub(crate) fn decoder_limits(&self) -> qpack::Limits {
+        qpack::Limits {
+            table_bytes: self.size(QPACK_MAX_TABLE_CAPACITY).unwrap_or(0),
+            blocked_streams: self.size(QPACK_BLOCKED_STREAMS).unwrap_or(0),
+            section_bytes: self.section_bytes(),
+            compact: self.get(COMPACT_BLOCKS) == Some(COMPACT_VERSION),
+        }
+    }
+
+    /// The largest field section that the announcing end accepts.
+    pub(crate) fn section_bytes(&self) -> usize {
+        self.size(MAX_FIELD_SECTION_SIZE).unwrap_or(usize::MAX)
+    }
+
+    fn size(&self, id: u64) -> Option<usize> {
+        self.get(id).map(|value| value.try_into().unwrap_or(usize::MAX))
+    }
+}
