@@ -1,10 +1,53 @@
-//! `larkwire backend`.
+//! `larkwire backend`: the demo backend.
 
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::Context;
+use larkwire_lab::backend::{self, Backend};
+use larkwire_lab::history::{self, Role};
+use larkwire_lab::workload::Workload;
+
+use crate::process;
 
 #[derive(clap::Args)]
-pub(crate) struct Args {}
+#[command(after_help = "GET /_backend/executions answers with how often each idempotency key was executed.")]
+pub(crate) struct Args {
+    /// Where to serve HTTP/1.1 and cleartext HTTP/2
+    #[arg(long, value_name = "ADDR")]
+    listen: SocketAddr,
+    /// Take the sizes of responses from this workload [default: those of the built-in workloads]
+    #[arg(long, value_name = "FILE")]
+    workload: Option<PathBuf>,
+    /// Record every execution here, for `larkwire check`
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// How many threads serve [default: one a core, up to 4]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+}
 
-pub(crate) fn run(_: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`larkwire backend` is not built yet")
+pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    process::raise_open_file_limit();
+    let workload = args.workload.as_deref().map(Workload::read).transpose()?;
+    let threads = args.threads.map_or(process::cores().min(4), NonZeroUsize::get);
+    tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?.block_on(
+        async {
+            let stop = process::stop_signal()?;
+            let listener =
+                backend::listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
+            let history =
+                args.history.map(|path| history::Writer::create(&path, Role::Backend)).transpose()?;
+            let backend = Arc::new(Backend::new(workload, history));
+            println!("listening on {}", listener.local_addr()?);
+            tokio::spawn(backend.clone().serve(listener));
+            stop.await;
+            let (keys, repeats) = backend.keys_and_repeats();
+            tracing::info!("executed {keys} keys, {repeats} of them more than once");
+            Ok(ExitCode::SUCCESS)
+        },
+    )
 }

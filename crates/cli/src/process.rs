@@ -50,6 +50,11 @@ pub(crate) fn raise_open_file_limit() {
     }
 }
 
+/// How many cores this process may use.
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, Into::into)
+}
+
 /// Starts listening for SIGINT and SIGTERM, and returns a future that ends at the first of them.
 ///
 /// Call it inside the runtime and before announcing readiness, so that an early signal is not fatal.

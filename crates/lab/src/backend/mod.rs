@@ -1,1 +1,148 @@
-//! The backend.
+//! The demo backend. It speaks HTTP/1.1 and cleartext HTTP/2, so any proxy can stand in front of it.
+//!
+//! It answers every path with that path's right body, and tells the caller what it received. It does not deduplicate:
+//! every request with an idempotency key is an execution of that key, and is recorded.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::CONTENT_TYPE;
+use http::{HeaderName, HeaderValue, Request, Response};
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto;
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpSocket};
+
+use crate::history::{self, Event, Executed, Fingerprinter};
+use crate::workload::{self, Workload};
+
+/// Response header: the [`Fingerprint`](history::Fingerprint) of the request as it arrived.
+pub const RECEIVED: HeaderName = HeaderName::from_static("x-received");
+/// Response header, for a keyed request: a random name for this execution.
+pub const EXECUTION: HeaderName = HeaderName::from_static("x-execution");
+/// Answers with a JSON object that maps each key to how often it was executed.
+pub const EXECUTIONS_PATH: &str = "/_backend/executions";
+
+/// An edge opens a fresh connection for each payment, so they arrive in bursts.
+const BACKLOG: u32 = 4096;
+const HTTP2_STREAMS: u32 = 10_000;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// Answers requests and records them.
+pub struct Backend {
+    workload: Option<Workload>,
+    history: Option<history::Writer>,
+    executions: Mutex<BTreeMap<String, u32>>,
+}
+
+impl Backend {
+    /// A backend that knows the paths of `workload` besides the built-in ones, and writes each request that it executes to `history`.
+    pub fn new(workload: Option<Workload>, history: Option<history::Writer>) -> Self {
+        Self { workload, history, executions: Mutex::default() }
+    }
+
+    /// Serves until the future is dropped.
+    pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Infallible {
+        serve_with(listener, move |request| self.clone().execute(request)).await
+    }
+
+    /// Reads a request and executes it. One that is cut short is not executed.
+    pub async fn execute(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+    ) -> anyhow::Result<Response<Full<Bytes>>> {
+        let (head, mut body) = request.into_parts();
+        let path = head.uri.path_and_query().map_or("/", |target| target.as_str());
+        if path == EXECUTIONS_PATH {
+            let executions = serde_json::to_vec(&*self.executions.lock())?;
+            return Ok(Response::builder()
+                .header(CONTENT_TYPE, "application/json")
+                .body(executions.into())?);
+        }
+
+        let mut fingerprinter = Fingerprinter::new(&head.method, &head.uri, &head.headers);
+        while let Some(frame) = body.frame().await {
+            if let Some(piece) = frame?.data_ref() {
+                fingerprinter.body(piece);
+            }
+        }
+        let fingerprint = fingerprinter.finish();
+
+        let mut response = Response::builder()
+            .header(CONTENT_TYPE, HeaderValue::from_static("text/plain"))
+            .header(RECEIVED, fingerprint.to_string());
+        let mut executed = Executed { fingerprint, key: history::key_of(&head.headers), execution: None };
+        if let Some(key) = &executed.key {
+            *self.executions.lock().entry(key.clone()).or_default() += 1;
+            let execution = executed.execution.insert(format!("{:016x}", rand::random::<u64>()));
+            response = response.header(EXECUTION, execution.as_str());
+        }
+        if let Some(history) = &self.history {
+            history.record(&Event::Executed(executed));
+            // An execution that is missing from the history must not be confirmed.
+            history.verify()?;
+        }
+        Ok(response.body(Full::new(self.body(path.as_bytes())))?)
+    }
+
+    /// How many keys have been executed, and how many of those more than once.
+    pub fn keys_and_repeats(&self) -> (usize, usize) {
+        let executions = self.executions.lock();
+        (executions.len(), executions.values().filter(|&&count| count > 1).count())
+    }
+
+    /// A path that no workload knows is answered with itself.
+    fn body(&self, path: &[u8]) -> Bytes {
+        let listed = self.workload.as_ref().and_then(|workload| workload.response_bytes(path));
+        let length = listed.or_else(|| workload::built_in_response_bytes(path)).unwrap_or(path.len() as u64);
+        workload::right_body(path, length)
+    }
+}
+
+/// Listens on `address` in the current runtime, even if a backend that was killed has just left it.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    // Accepted connections inherit this.
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// Serves HTTP/1.1 and cleartext HTTP/2 with `handler`, until the future is dropped.
+pub(crate) async fn serve_with<F, B>(
+    listener: TcpListener,
+    handler: impl Fn(Request<Incoming>) -> F + Clone + Send + 'static,
+) -> Infallible
+where
+    F: Future<Output = anyhow::Result<Response<B>>> + Send + 'static,
+    B: http_body::Body<Data = Bytes, Error: std::error::Error + Send + Sync> + Send + 'static,
+{
+    let mut http = auto::Builder::new(TokioExecutor::new());
+    http.http2().max_concurrent_streams(HTTP2_STREAMS).max_header_list_size(1 << 18);
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                let connection =
+                    http.serve_connection(TokioIo::new(stream), service_fn(handler.clone())).into_owned();
+                tokio::spawn(async move {
+                    if let Err(error) = connection.await {
+                        tracing::debug!(%error, "a connection failed");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
