@@ -148,6 +148,11 @@ impl Decoder {
         self.inserts().0
     }
 
+    /// Whether the encoder stream so far ends in the middle of an instruction.
+    pub fn is_mid_instruction(&self) -> bool {
+        self.encoder_stream.memory_bytes() > 0
+    }
+
     /// The heap that the decoder holds, rounded up. See [`Limits::memory_bound`].
     pub fn memory_bytes(&self) -> usize {
         self.table.memory_bytes()

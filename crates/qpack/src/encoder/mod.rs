@@ -15,7 +15,7 @@ pub use stats::Stats;
 use crate::table::Table;
 use crate::wire::instruction::DecoderInstruction;
 use crate::wire::primitive::Reassembler;
-use crate::{Error, Field, Limits, StreamId};
+use crate::{Error, Field, Limits, Minter, StreamId};
 
 /// Encodes one connection's header lists. It never fails and never waits: when the table cannot
 /// help, it sends literals.
@@ -23,6 +23,7 @@ use crate::{Error, Field, Limits, StreamId};
 pub struct Encoder {
     max_table_bytes: usize,
     limits_known: bool,
+    minter: Option<Minter>,
     books: Books,
     policy: Box<dyn Policy>,
     plan: Vec<Option<Source>>,
@@ -59,6 +60,7 @@ impl Encoder {
         Self {
             max_table_bytes,
             limits_known: false,
+            minter: None,
             books: Books {
                 table: Table::default(),
                 outstanding: Outstanding::new(),
@@ -80,6 +82,11 @@ impl Encoder {
             self.books.peer = limits;
             self.books.max_capacity = limits.table_bytes.min(self.max_table_bytes);
         }
+    }
+
+    /// Lets compact blocks name this minter's IDs by their counters. The peer then learns its key.
+    pub fn set_minter(&mut self, minter: Minter) {
+        self.minter = Some(minter);
     }
 
     /// Appends the block for `fields` to `block`, and at most `hints.instruction_credit` bytes for
