@@ -1,1 +1,192 @@
-//! The client that retries what is safe.
+//! A client that keeps one connection to one of several edges, and retries what is safe.
+//!
+//! ```no_run
+//! # async fn run() -> Result<(), larkwire::BoxError> {
+//! let client = larkwire::Client::builder().edge("edge1.example.com").edge("edge2.example.com").build()?;
+//! let response = client.send(http::Request::get("https://api.example.com/rides/7").body(())?).await?;
+//! let ride = response.into_body().bytes(1 << 20).await?;
+//! # Ok(()) }
+//! ```
+//!
+//! A request ends exactly once: with a response, with an [`Error`] whose [`Outcome`] says whether it may
+//! have run, or by being dropped. Until its deadline, the client sends it again if
+//!
+//! - the last attempt was not processed,
+//! - its method is idempotent, or
+//! - it has an idempotency key, and the edge has a ledger that holds it to one execution.
+
+// From the request down: a `call` makes attempts, on links that a `route` gives it. A route's `uplink` keeps
+// one `link` alive, and replaces it with the winner of a `race` among the known `edges`.
+mod builder;
+mod call;
+mod download;
+mod edges;
+mod keys;
+mod link;
+mod race;
+mod route;
+mod tcp;
+mod uplink;
+mod upload;
+
+use std::fmt;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use futures_util::future::BoxFuture;
+use http::{Request, Response};
+use tokio::time::Instant;
+
+pub use self::builder::{BuildError, Builder};
+use self::call::Call;
+pub use self::edges::SavedState;
+use self::keys::Prepared;
+pub use self::keys::{Status, Unkeyed};
+use self::route::Routes;
+use crate::payment::Handle;
+use crate::{Body, BoxError, Connection, Error, ErrorKind, Outcome};
+
+/// The most bytes of a streamed body that are kept so that its request can be sent again.
+///
+/// Past this, a request whose edge fails ends in an error. A request body in memory has no such limit.
+pub const REPLAY_LIMIT: usize = 256 * 1024;
+
+/// Sends requests. Clones share their connection, so an app needs just one.
+///
+/// It connects when first used, and must be used inside a tokio runtime.
+#[derive(Clone)]
+pub struct Client {
+    routes: Arc<Routes>,
+}
+
+impl Client {
+    /// Starts from the defaults: no edges, and the platform's trust store.
+    pub fn builder() -> Builder {
+        Builder::default()
+    }
+
+    /// Sends a request with an absolute `https` URI, and waits for the head of its response.
+    ///
+    /// All attempts share one deadline, the `head` of the request's [`Timeouts`](crate::Timeouts)
+    /// extension or else of the builder's. A POST or PATCH without an idempotency key is given one: see
+    /// [`Unkeyed`] for the exceptions. Dropping the future or the response's body cancels the request.
+    pub async fn send(&self, request: Request<impl Into<Body>>) -> Result<Response<Body>, Error> {
+        let call = Call::new(&self.routes, request.map(Into::into)).await?;
+        download::fetch(call).await
+    }
+
+    /// Gives a payment its [`Handle`] before it is sent. Store the handle, then [`send`](Self::send) the request.
+    ///
+    /// The handle names the edge's ledger, so this connects if need be. A key that the request already has
+    /// is kept.
+    pub async fn prepare<B>(&self, request: &mut Request<B>) -> Result<Handle, Error> {
+        if let Some(prepared) = request.extensions().get::<Prepared>() {
+            return Ok(prepared.handle().clone());
+        }
+        let call = Call::bodiless(&self.routes, request)?;
+        let handle = keys::new_handle(request.headers(), call.stamp().await?);
+        request.extensions_mut().insert(Prepared::unsent(handle.clone()));
+        Ok(handle)
+    }
+
+    /// Sends a payment that may have been sent before. It runs now if it never has, and otherwise its first
+    /// response is replayed.
+    ///
+    /// The method, URI and body must be as they were. Headers, such as a token, may differ. Any failure is
+    /// [`Outcome::OutcomeUnknown`].
+    pub async fn resume(
+        &self,
+        handle: &Handle,
+        mut request: Request<impl Into<Body>>,
+    ) -> Result<Response<Body>, Error> {
+        request.extensions_mut().insert(Prepared::sent(handle.clone()));
+        self.send(request).await
+    }
+
+    /// Asks what became of a payment, without running it. `request` gives the payment's URI and the caller's
+    /// credentials. Its method and body are not used.
+    pub async fn status<B>(&self, handle: &Handle, request: Request<B>) -> Result<Status, Error> {
+        if handle.stamp().is_none() {
+            return Ok(Status::Unknown);
+        }
+        let query = keys::status_query(handle, request);
+        Status::from_answer(self.send(query).await?, handle).await
+    }
+
+    /// Connects to an edge now, so that the first request need not wait for a handshake.
+    pub async fn connect(&self) -> Result<(), Error> {
+        let route = self.routes.to_edges().ok_or_else(|| {
+            Error::new(Outcome::NotProcessed, ErrorKind::InvalidRequest, "this client has no edge to connect to")
+        })?;
+        let now = Instant::now();
+        let deadline = call::after(now, self.routes.context().timeouts.head);
+        route.main().link(uplink::Need { since: now, deadline, answering: true }).await.map(drop)
+    }
+
+    /// Tells the client that the phone is on another network, as when Wi-Fi gives way to cellular.
+    ///
+    /// Connections move to a new socket with their requests. Without this call the client recovers by itself,
+    /// but only after noticing the silence.
+    pub fn network_changed(&self) {
+        self.routes.network_changed();
+    }
+
+    /// What this client has learned about its edges, for [`Builder::restore`] after the app restarts.
+    pub fn save(&self) -> SavedState {
+        self.routes.save()
+    }
+
+    /// The HTTP/3 connection to the current edge, if there is one.
+    pub fn connection(&self) -> Option<Connection> {
+        self.routes.to_edges()?.current()?.quic().cloned()
+    }
+
+    /// Counts since the client was built.
+    pub fn stats(&self) -> Stats {
+        *self.routes.context().stats.lock()
+    }
+}
+
+impl<B> tower_service::Service<Request<B>> for Client
+where
+    B: http_body::Body<Error: Into<BoxError>> + Send + 'static,
+{
+    type Response = Response<Body>;
+    type Error = Error;
+    type Future = BoxFuture<'static, Result<Response<Body>, Error>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Error>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, request: Request<B>) -> Self::Future {
+        let (client, request) = (self.clone(), request.map(Body::new));
+        Box::pin(async move { client.send(request).await })
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Client").field("stats", &self.stats()).finish_non_exhaustive()
+    }
+}
+
+/// A response extension: how many attempts it took to get the response's head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Attempts(pub u32);
+
+/// What a [`Client`] has had to do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Stats {
+    /// Handshakes started, over QUIC or TCP.
+    pub dials: u64,
+    /// Connections put to use.
+    pub connections: u64,
+    /// Those of them that ran over TCP.
+    pub tcp_connections: u64,
+    /// Times that a silent edge was left for one that answered.
+    pub moves: u64,
+    /// Attempts after a request's first.
+    pub retries: u64,
+}

@@ -1,0 +1,142 @@
+//! A client's settings.
+
+use std::sync::Arc;
+
+use larkwire_proto::Config;
+use rustls::pki_types::ServerName;
+
+use super::edges::{Host, SavedState};
+use super::route::{Context, Routes};
+use super::{Client, race, tcp};
+use crate::net::Network;
+use crate::tls::{self, ClientTls};
+use crate::{ConnectOptions, Timeouts};
+
+/// Builds a [`Client`]. Every setting is optional.
+#[derive(Clone, Default)]
+#[must_use]
+pub struct Builder {
+    edges: Vec<String>,
+    server_name: Option<String>,
+    trust: Trust,
+    network: Option<Arc<dyn Network>>,
+    protocol: Option<Arc<Config>>,
+    standard: bool,
+    tcp_fallback: Option<bool>,
+    timeouts: Timeouts,
+    saved: SavedState,
+}
+
+#[derive(Clone, Default)]
+enum Trust {
+    #[default]
+    Platform,
+    Pem(Arc<[u8]>),
+    Custom(ClientTls),
+}
+
+impl Builder {
+    /// Adds an edge as `HOST` or `HOST:PORT`, where the host is a name or an IP address.
+    ///
+    /// With edges, every request goes through one of them, picked at random. With none, each request goes
+    /// to the host in its own URI.
+    pub fn edge(mut self, edge: impl ToString) -> Self {
+        self.edges.push(edge.to_string());
+        self
+    }
+
+    /// Sets the name that certificates must be valid for. By default it is the host being dialled.
+    pub fn server_name(mut self, name: impl Into<String>) -> Self {
+        self.server_name = Some(name.into());
+        self
+    }
+
+    /// Trusts the certificates in `pem` in place of the platform's.
+    pub fn root_pem(mut self, pem: impl AsRef<[u8]>) -> Self {
+        self.trust = Trust::Pem(pem.as_ref().into());
+        self
+    }
+
+    /// Uses ready-made TLS settings, which many clients can share. This replaces [`root_pem`](Self::root_pem).
+    pub fn tls(mut self, tls: ClientTls) -> Self {
+        self.trust = Trust::Custom(tls);
+        self
+    }
+
+    /// Sends QUIC packets through `network` in place of UDP sockets. TCP would get around it, so the fallback
+    /// is then off unless [`tcp_fallback`](Self::tcp_fallback) turns it on.
+    pub fn network(mut self, network: Arc<dyn Network>) -> Self {
+        self.network = Some(network);
+        self
+    }
+
+    /// Sets the limits of HTTP/3 and QUIC, the silence limit among them.
+    pub fn config(mut self, config: impl Into<Arc<Config>>) -> Self {
+        self.protocol = Some(config.into());
+        self
+    }
+
+    /// Keeps to standard HTTP/3, with no compact blocks and no repair.
+    pub fn standard(mut self, standard: bool) -> Self {
+        self.standard = standard;
+        self
+    }
+
+    /// Sets whether to use HTTP/2 or HTTP/1.1 over TLS while QUIC gets no answer. It is on by default.
+    pub fn tcp_fallback(mut self, fallback: bool) -> Self {
+        self.tcp_fallback = Some(fallback);
+        self
+    }
+
+    /// Sets the limits for requests that carry no [`Timeouts`] extension of their own.
+    pub fn timeouts(mut self, timeouts: Timeouts) -> Self {
+        self.timeouts = timeouts;
+        self
+    }
+
+    /// Starts from what [`Client::save`] gave. What it says of hosts that are no longer edges is ignored.
+    pub fn restore(mut self, saved: SavedState) -> Self {
+        self.saved = saved;
+        self
+    }
+
+    /// Checks the settings. Nothing is sent until the client is used.
+    pub fn build(self) -> Result<Client, BuildError> {
+        let edges = self.edges.into_iter().map(|edge| Host::parse(&edge).ok_or(BuildError::Edge(edge)));
+        let edges = edges.collect::<Result<_, _>>()?;
+        if let Some(name) = self.server_name.as_deref().filter(|name| ServerName::try_from(*name).is_err()) {
+            return Err(BuildError::ServerName(name.to_owned()));
+        }
+        let tls = match self.trust {
+            Trust::Platform => ClientTls::platform()?,
+            Trust::Pem(pem) => ClientTls::from_pem(&pem)?,
+            Trust::Custom(tls) => tls,
+        };
+        let tcp = self.tcp_fallback.unwrap_or(self.network.is_none()).then(|| tls.config(tcp::ALPN));
+
+        let mut quic = ConnectOptions::new(tls);
+        quic.handshake_timeout = race::DIAL_LIFETIME;
+        quic.network = self.network.unwrap_or(quic.network);
+        quic.protocol = self.protocol.unwrap_or(quic.protocol);
+        if self.standard {
+            quic.protocol = Arc::new(Arc::unwrap_or_clone(quic.protocol).standard());
+        }
+        let context = Context::new(quic, tcp, self.server_name, self.timeouts);
+        Ok(Client { routes: Arc::new(Routes::new(context, edges, self.saved)) })
+    }
+}
+
+/// A setting that a client cannot be built with.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum BuildError {
+    /// An edge's address is malformed.
+    #[error("the edge {0:?} is not HOST or HOST:PORT, such as edge.example.com or [2001:db8::1]:4433")]
+    Edge(String),
+    /// The server name is malformed.
+    #[error("the server name {0:?} is neither a DNS name nor an IP address")]
+    ServerName(String),
+    /// The trusted certificates cannot be loaded.
+    #[error(transparent)]
+    Tls(#[from] tls::Error),
+}

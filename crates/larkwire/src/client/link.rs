@@ -1,0 +1,172 @@
+//! One connection to one edge, over QUIC or TCP.
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::{Request, Response};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use super::edges::Target;
+use super::keys::Announcement;
+use super::route::Context;
+use super::tcp::Tcp;
+use crate::{Body, Connection, Error, Timeouts};
+
+/// The least silence that counts, however short the round trip.
+const MIN_PATIENCE: Duration = Duration::from_millis(500);
+/// How many round trips of silence count. One lost packet and its probe take a little over two.
+const PATIENCE_ROUND_TRIPS: u32 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Transport {
+    Quic,
+    Tcp,
+}
+
+/// A shared handle to a connection. The connection closes after the last handle and the last request.
+#[derive(Clone)]
+pub(super) struct Link(Arc<Inner>);
+
+pub(super) struct Inner {
+    pub(super) target: Target,
+    /// What the server has said about its ledger, once it has.
+    pub(super) announcement: Mutex<Option<Announcement>>,
+    wire: Wire,
+    abandoned: CancellationToken,
+    used: Notify,
+}
+
+enum Wire {
+    Quic(Connection),
+    Tcp(Tcp),
+}
+
+impl Link {
+    pub(super) async fn dial(context: &Context, target: Target, transport: Transport) -> Result<Self, Error> {
+        let name = context.server_name.as_deref().unwrap_or(&target.host.name);
+        let (wire, announcement) = match context.tcp.as_ref().filter(|_| transport == Transport::Tcp) {
+            Some(tls) => {
+                let silence_limit = context.quic.protocol.silence_limit;
+                (Wire::Tcp(Tcp::connect(target.address, name, tls.clone(), silence_limit).await?), None)
+            }
+            None => {
+                let connection = Connection::connect(target.address, name, &context.quic).await?;
+                let announcement = Announcement::from_settings(|id| connection.peer_setting(id));
+                (Wire::Quic(connection), announcement)
+            }
+        };
+        Ok(Self(Arc::new(Inner {
+            target,
+            announcement: Mutex::new(announcement),
+            wire,
+            abandoned: CancellationToken::new(),
+            used: Notify::new(),
+        })))
+    }
+
+    pub(super) async fn send(&self, mut request: Request<Body>, timeouts: Timeouts) -> Result<Response<Body>, Error> {
+        self.used.notify_waiters();
+        match &self.wire {
+            Wire::Quic(connection) => {
+                request.extensions_mut().insert(timeouts);
+                connection.send(request).await
+            }
+            Wire::Tcp(tcp) => Box::pin(tcp.send(request, timeouts)).await,
+        }
+    }
+
+    pub(super) fn quic(&self) -> Option<&Connection> {
+        match &self.wire {
+            Wire::Quic(connection) => Some(connection),
+            Wire::Tcp(_) => None,
+        }
+    }
+
+    pub(super) fn takes_requests(&self) -> bool {
+        !self.abandoned.is_cancelled()
+            && match &self.wire {
+                Wire::Quic(connection) => !connection.is_going_away(),
+                Wire::Tcp(tcp) => !tcp.going_away().is_cancelled(),
+            }
+    }
+
+    pub(super) async fn stops_taking_requests(&self) {
+        let going_away = async {
+            match &self.wire {
+                Wire::Quic(connection) => connection.going_away().await,
+                Wire::Tcp(tcp) => tcp.going_away().cancelled().await,
+            }
+        };
+        self.abandoned.run_until_cancelled(going_away).await;
+    }
+
+    /// Tells the requests that can safely be sent elsewhere to go. The others stay, as their only chance of
+    /// an answer is here.
+    pub(super) fn abandon(&self) {
+        self.abandoned.cancel();
+    }
+
+    pub(super) async fn abandoned(&self) {
+        self.abandoned.cancelled().await;
+    }
+
+    /// Waits for the next request.
+    pub(super) async fn is_used(&self) {
+        self.used.notified().await;
+    }
+
+    /// Takes a QUIC connection along to the new network. A TCP connection cannot follow.
+    pub(super) fn change_network(&self) {
+        match &self.wire {
+            // With no network to bind to yet, the old socket is the best there is.
+            Wire::Quic(connection) => _ = connection.rebind(),
+            Wire::Tcp(_) => self.abandon(),
+        }
+    }
+
+    /// Whether the edge has left a packet unanswered for longer than loss usually explains.
+    pub(super) fn is_silent(&self) -> bool {
+        self.silent_for() >= self.patience()
+    }
+
+    pub(super) fn patience(&self) -> Duration {
+        MIN_PATIENCE.max(self.rtt() * PATIENCE_ROUND_TRIPS)
+    }
+
+    pub(super) fn silent_for(&self) -> Duration {
+        match &self.wire {
+            Wire::Quic(connection) => connection.silent_for(),
+            Wire::Tcp(tcp) => tcp.silent_for(),
+        }
+    }
+
+    pub(super) fn rtt(&self) -> Duration {
+        match &self.wire {
+            Wire::Quic(connection) => connection.rtt(),
+            Wire::Tcp(tcp) => tcp.rtt(),
+        }
+    }
+
+    pub(super) fn open_requests(&self) -> usize {
+        match &self.wire {
+            Wire::Quic(connection) => connection.open_requests(),
+            Wire::Tcp(tcp) => tcp.open_requests(),
+        }
+    }
+
+    /// Asks for a sign of life. Over TCP, a ping would only queue behind what is already unanswered.
+    pub(super) fn ping(&self) {
+        self.quic().inspect(|connection| connection.ping());
+    }
+}
+
+impl Deref for Link {
+    type Target = Inner;
+
+    fn deref(&self) -> &Inner {
+        &self.0
+    }
+}

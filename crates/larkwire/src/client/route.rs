@@ -1,0 +1,153 @@
+//! Which edges a request goes to, and over which uplink.
+
+use std::sync::{Arc, Weak};
+
+use http::Uri;
+use http::uri::Scheme;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::Stats;
+use super::edges::{Edges, Host, SavedState, Target};
+use super::link::Link;
+use super::uplink::Uplink;
+use crate::{ConnectOptions, Error, ErrorKind, Outcome, Timeouts};
+
+/// How many hosts a client without edges stays connected to.
+const MAX_DIRECT_ROUTES: usize = 64;
+
+/// What every part of one client shares.
+pub(super) struct Context {
+    pub(super) quic: ConnectOptions,
+    pub(super) tcp: Option<Arc<rustls::ClientConfig>>,
+    pub(super) server_name: Option<String>,
+    pub(super) timeouts: Timeouts,
+    pub(super) network_changes: watch::Sender<()>,
+    pub(super) stats: Mutex<Stats>,
+}
+
+impl Context {
+    pub(super) fn new(
+        quic: ConnectOptions,
+        tcp: Option<Arc<rustls::ClientConfig>>,
+        server_name: Option<String>,
+        timeouts: Timeouts,
+    ) -> Self {
+        Self { quic, tcp, server_name, timeouts, network_changes: watch::Sender::new(()), stats: Mutex::default() }
+    }
+}
+
+/// One route to the configured edges, or else one for each host that requests name.
+pub(super) struct Routes {
+    context: Arc<Context>,
+    to_edges: Option<Arc<Route>>,
+    /// The most recently used is last.
+    direct: Mutex<Vec<(Host, Arc<Route>)>>,
+    saved: SavedState,
+}
+
+impl Routes {
+    pub(super) fn new(context: Context, edges: Vec<Host>, saved: SavedState) -> Self {
+        let context = Arc::new(context);
+        let to_edges = (!edges.is_empty()).then(|| Route::new(&context, Edges::new(edges, &saved)));
+        Self { context, to_edges, direct: Mutex::default(), saved }
+    }
+
+    pub(super) fn context(&self) -> &Context {
+        &self.context
+    }
+
+    pub(super) fn to_edges(&self) -> Option<&Arc<Route>> {
+        self.to_edges.as_ref()
+    }
+
+    pub(super) fn select(&self, uri: &Uri) -> Result<Arc<Route>, Error> {
+        // The URI stays out of the message, since its query or user name may be a credential.
+        let invalid = || {
+            let cause = "a request's URI must be of the form https://HOST[:PORT]/PATH";
+            Error::new(Outcome::NotProcessed, ErrorKind::InvalidRequest, cause)
+        };
+        let authority = uri.authority().filter(|_| uri.scheme() == Some(&Scheme::HTTPS)).ok_or_else(invalid)?;
+        if let Some(route) = &self.to_edges {
+            return Ok(route.clone());
+        }
+        let host = Host::from_authority(authority).ok_or_else(invalid)?;
+        let mut direct = self.direct.lock();
+        let route = match direct.iter().position(|(known, _)| *known == host) {
+            Some(index) => direct.remove(index).1,
+            None => Route::new(&self.context, Edges::new(vec![host.clone()], &self.saved)),
+        };
+        if direct.len() == MAX_DIRECT_ROUTES {
+            direct.remove(0);
+        }
+        direct.push((host, route.clone()));
+        Ok(route)
+    }
+
+    pub(super) fn network_changed(&self) {
+        self.all().iter().for_each(|route| route.edges.lock().udp_blocked = false);
+        self.context.network_changes.send_replace(());
+    }
+
+    pub(super) fn save(&self) -> SavedState {
+        SavedState::new(self.all().iter().map(|route| route.edges.lock().save()).collect())
+    }
+
+    fn all(&self) -> Vec<Arc<Route>> {
+        let direct = self.direct.lock();
+        self.to_edges.iter().chain(direct.iter().map(|(_, route)| route)).cloned().collect()
+    }
+}
+
+/// A set of edges that can stand in for each other.
+///
+/// Requests use the main uplink. Those that its edge turns away try a detour to another edge, which becomes
+/// the main uplink only if it serves them. So a phone leaves an edge that has lost its backends, but stays
+/// where it is when the whole fleet has lost its ledger.
+pub(super) struct Route {
+    pub(super) context: Arc<Context>,
+    edges: Arc<Mutex<Edges>>,
+    main: Mutex<Option<Arc<Uplink>>>,
+    detour: Mutex<Weak<Uplink>>,
+}
+
+impl Route {
+    fn new(context: &Arc<Context>, edges: Edges) -> Arc<Self> {
+        let edges = Arc::new(Mutex::new(edges));
+        Arc::new(Self { context: context.clone(), edges, main: Mutex::default(), detour: Mutex::default() })
+    }
+
+    pub(super) fn main(&self) -> Arc<Uplink> {
+        let mut main = self.main.lock();
+        // An uplink's task ends with the runtime that it started in, and a client may outlive that.
+        main.take_if(|uplink| uplink.has_stopped());
+        main.get_or_insert_with(|| Uplink::start(self.context.clone(), self.edges.clone(), None)).clone()
+    }
+
+    pub(super) fn current(&self) -> Option<Link> {
+        self.main.lock().as_ref()?.current()
+    }
+
+    /// An uplink to some other address than `refuser`'s, if there is one. It closes with its last request.
+    pub(super) fn detour(&self, refuser: &Target) -> Option<Arc<Uplink>> {
+        let mut detour = self.detour.lock();
+        if let Some(uplink) = detour.upgrade() {
+            return Some(uplink);
+        }
+        let avoid = refuser.address;
+        self.edges.lock().targets().iter().find(|target| target.address != avoid)?;
+        self.edges.lock().demote(refuser);
+        let uplink = Uplink::start(self.context.clone(), self.edges.clone(), Some(avoid));
+        *detour = Arc::downgrade(&uplink);
+        Some(uplink)
+    }
+
+    /// Makes a detour that has served a request the main uplink.
+    pub(super) fn promote(&self, uplink: &Arc<Uplink>) {
+        let mut detour = self.detour.lock();
+        if detour.as_ptr() == Arc::as_ptr(uplink) {
+            *detour = Weak::new();
+            *self.main.lock() = Some(uplink.clone());
+        }
+    }
+}

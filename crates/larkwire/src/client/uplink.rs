@@ -1,0 +1,320 @@
+//! Keeps one link alive for a route's requests, and tells a tunnel from a dead edge.
+//!
+//! From the phone the two look alike: silence. So on silence the supervisor dials again, and moves only if a
+//! dial is answered while the old link still is not. In a tunnel nothing answers, and when it ends the old
+//! link is heard first, with its requests and header tables intact.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+use super::edges::Edges;
+use super::link::Link;
+use super::race::{Progress, Race, jittered};
+use super::route::Context;
+use crate::{Error, ErrorKind, Outcome};
+
+/// How often a silent link is checked for an answer.
+const LISTEN_INTERVAL: Duration = Duration::from_millis(25);
+/// How often a silent link is pinged. QUIC's own probes back off, and would miss the end of a long tunnel.
+const PING_INTERVAL: Duration = Duration::from_millis(150);
+/// The least mean time between one connection and the next, against an edge that accepts and then closes.
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(350);
+/// How long each try at returning from TCP to QUIC lasts.
+const UPGRADE_WINDOW: Duration = Duration::from_millis(1500);
+/// The mean pause after such a try doubles from the first of these to the second.
+const UPGRADE_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
+
+/// The requests' side of a supervisor. Dropping it stops the supervisor.
+pub(super) struct Uplink {
+    shared: Arc<Shared>,
+    supervisor: AbortHandle,
+}
+
+/// A request's wait for a link.
+#[derive(Clone, Copy)]
+pub(super) struct Need {
+    /// When the request was accepted.
+    pub(super) since: Instant,
+    pub(super) deadline: Instant,
+    /// Whether to wait out a silence. What is not sent into one can still end as not processed.
+    pub(super) answering: bool,
+}
+
+struct Shared {
+    context: Arc<Context>,
+    state: watch::Sender<State>,
+    /// Wakes an idle supervisor. It sets no timer while no request is open, to spare the battery.
+    activity: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    link: Option<Link>,
+    /// Since when no edge has answered.
+    dark_since: Option<Instant>,
+    /// Until when some request is prepared to wait for a link.
+    wanted_until: Option<Instant>,
+    last_error: Option<Error>,
+    /// How many races have been hopeless. Each fails the requests that were waiting.
+    hopeless_races: u64,
+}
+
+impl Uplink {
+    /// Starts a supervisor, whose first link will not be to `avoid`.
+    pub(super) fn start(context: Arc<Context>, edges: Arc<Mutex<Edges>>, avoid: Option<SocketAddr>) -> Arc<Self> {
+        let shared = Arc::new(Shared { context, state: watch::Sender::default(), activity: Notify::new() });
+        let supervisor = Supervisor { shared: shared.clone(), edges, avoid, reconnect_at: Instant::now() };
+        Arc::new(Self { shared, supervisor: tokio::spawn(supervisor.run()).abort_handle() })
+    }
+
+    pub(super) fn has_stopped(&self) -> bool {
+        self.supervisor.is_finished()
+    }
+
+    pub(super) fn current(&self) -> Option<Link> {
+        self.shared.state.borrow().link.clone()
+    }
+
+    /// Waits for a link that takes requests. It gives up at the deadline, or when the request has spent the
+    /// silence limit with no edge answering.
+    pub(super) async fn link(&self, need: Need) -> Result<Link, Error> {
+        let Shared { context, state, activity } = &*self.shared;
+        let mut changes = state.subscribe();
+        let hopeless_races = changes.borrow().hopeless_races;
+        let asked = Instant::now();
+        loop {
+            let now = Instant::now();
+            let (give_up, has_link) = {
+                let state = changes.borrow_and_update();
+                let link = state.link.as_ref().filter(|link| link.takes_requests());
+                if let Some(link) = link.filter(|link| !(need.answering && link.is_silent())) {
+                    activity.notify_one();
+                    return Ok(link.clone());
+                }
+                let dark_since = state.dark_since.unwrap_or(asked).max(need.since);
+                let give_up = need.deadline.min(dark_since + context.quic.protocol.silence_limit);
+                if now >= give_up || state.hopeless_races != hopeless_races {
+                    return Err(state.last_error.clone().unwrap_or_else(no_answer));
+                }
+                (give_up, link.is_some())
+            };
+            self.shared.note(|state| state.wanted_until = state.wanted_until.max(Some(give_up)));
+            activity.notify_one();
+            let look_again = if has_link { give_up.min(now + LISTEN_INTERVAL) } else { give_up };
+            _ = timeout_at(look_again, changes.changed()).await;
+        }
+    }
+}
+
+impl Drop for Uplink {
+    fn drop(&mut self) {
+        self.supervisor.abort();
+    }
+}
+
+impl Shared {
+    /// Changes the state in a way that no waiting request needs to hear of.
+    fn note(&self, change: impl FnOnce(&mut State)) {
+        self.state.send_if_modified(|state| {
+            change(state);
+            false
+        });
+    }
+
+    fn wanted_until(&self) -> Option<Instant> {
+        self.state.borrow().wanted_until.filter(|time| *time > Instant::now())
+    }
+}
+
+fn no_answer() -> Error {
+    Error::new(Outcome::NotProcessed, ErrorKind::Connect, "no server answered; check the address and the network")
+}
+
+struct Supervisor {
+    shared: Arc<Shared>,
+    edges: Arc<Mutex<Edges>>,
+    avoid: Option<SocketAddr>,
+    reconnect_at: Instant,
+}
+
+impl Supervisor {
+    async fn run(mut self) {
+        let mut network_changes = self.shared.context.network_changes.subscribe();
+        loop {
+            let link = self.shared.state.borrow().link.clone();
+            let step = async {
+                match &link {
+                    Some(link) => self.tend(link).await,
+                    None => self.connect().await,
+                }
+            };
+            // A change of network also drops the dials in progress, whose sockets are on the old one.
+            tokio::select! {
+                () = step => {}
+                _ = network_changes.changed() => link.iter().for_each(Link::change_network),
+            }
+        }
+    }
+
+    /// Dials only while a request waits. So the phones of a draining edge return as they next need to, which
+    /// spreads their handshakes.
+    async fn connect(&mut self) {
+        while self.shared.wanted_until().is_none() {
+            self.shared.activity.notified().await;
+        }
+        self.shared.note(|state| _ = state.dark_since.get_or_insert_with(Instant::now));
+        sleep_until(self.reconnect_at).await;
+        let mut race = self.race();
+        while let Some(wanted_until) = self.shared.wanted_until() {
+            match timeout_at(wanted_until, race.next()).await {
+                Ok(Progress::Won(link)) => return self.adopt(link),
+                Ok(Progress::Setback(error)) => self.shared.note(|state| {
+                    // A refusal or a bad certificate explains more than the timeouts that follow it.
+                    if state.last_error.is_none() || error.kind() != ErrorKind::Connect {
+                        state.last_error = Some(error);
+                    }
+                }),
+                Ok(Progress::Hopeless(error)) => {
+                    self.reconnect_at = Instant::now() + jittered(RECONNECT_INTERVAL);
+                    return self.shared.state.send_modify(|state| {
+                        state.last_error = Some(error);
+                        state.wanted_until = None;
+                        state.hopeless_races += 1;
+                    });
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Watches `link` until it is gone or replaced.
+    async fn tend(&mut self, link: &Link) {
+        let successor = tokio::select! {
+            biased;
+            () = link.stops_taking_requests() => None,
+            successor = self.rescue(link) => {
+                tracing::info!(from = %link.target.address, to = %successor.target.address, "left a silent edge");
+                self.shared.context.stats.lock().moves += 1;
+                link.abandon();
+                Some(successor)
+            }
+            successor = self.return_to_quic(link), if link.quic().is_none() => Some(successor),
+        };
+        tokio::spawn(see_out(link.clone(), self.shared.context.network_changes.subscribe()));
+        match successor {
+            Some(successor) => self.adopt(successor),
+            None => {
+                self.edges.lock().demote(&link.target);
+                self.shared.state.send_modify(|state| state.link = None);
+            }
+        }
+    }
+
+    /// Returns a link that answered at a time when `link` did not.
+    async fn rescue(&self, link: &Link) -> Link {
+        loop {
+            while !link.is_silent() || self.is_idle(link) {
+                let woken = self.is_idle(link);
+                if woken {
+                    self.shared.activity.notified().await;
+                }
+                if !(woken && link.is_silent()) {
+                    sleep(link.patience().saturating_sub(link.silent_for()).max(LISTEN_INTERVAL)).await;
+                }
+                if !link.is_silent() {
+                    self.shared.note(|state| state.dark_since = None);
+                }
+            }
+            self.shared.note(|state| state.dark_since = Instant::now().checked_sub(link.silent_for()));
+            self.edges.lock().demote(&link.target);
+            let mut race = self.race();
+            let second_opinion = async {
+                let successor = race.winner().await;
+                // If a tunnel has just ended, the answer to the last ping may be a moment behind.
+                link.ping();
+                sleep(successor.rtt()).await;
+                successor
+            };
+            tokio::select! {
+                biased;
+                () = self.ping_while_silent(link) => self.edges.lock().prefer(&link.target),
+                successor = second_opinion => if link.is_silent() { return successor },
+            }
+            if !link.is_silent() {
+                self.shared.note(|state| state.dark_since = None);
+            }
+        }
+    }
+
+    /// Returns once `link` is heard from, or no request is left to care.
+    async fn ping_while_silent(&self, link: &Link) {
+        let mut next_ping = Instant::now();
+        while link.is_silent() && !self.is_idle(link) {
+            if Instant::now() >= next_ping {
+                link.ping();
+                next_ping = Instant::now() + PING_INTERVAL;
+            }
+            sleep(LISTEN_INTERVAL).await;
+        }
+    }
+
+    /// Tries QUIC now and then, for as long as the TCP link `link` is in use.
+    async fn return_to_quic(&self, link: &Link) -> Link {
+        let [mut pause, longest] = UPGRADE_PAUSES;
+        loop {
+            if let Ok(link) = timeout(UPGRADE_WINDOW, self.race().without_tcp().winner()).await {
+                return link;
+            }
+            sleep(jittered(pause)).await;
+            pause = longest.min(pause * 2);
+            link.is_used().await;
+        }
+    }
+
+    fn is_idle(&self, link: &Link) -> bool {
+        link.open_requests() == 0 && self.shared.wanted_until().is_none()
+    }
+
+    fn race(&self) -> Race {
+        Race::new(self.shared.context.clone(), self.edges.clone(), self.avoid)
+    }
+
+    fn adopt(&mut self, link: Link) {
+        let over_tcp = link.quic().is_none();
+        tracing::debug!(edge = %link.target.address, over_tcp, "connected");
+        {
+            let mut edges = self.edges.lock();
+            edges.prefer(&link.target);
+            edges.udp_blocked = over_tcp;
+            let mut stats = self.shared.context.stats.lock();
+            stats.connections += 1;
+            stats.tcp_connections += u64::from(over_tcp);
+        }
+        self.avoid = None;
+        self.reconnect_at = Instant::now() + jittered(RECONNECT_INTERVAL);
+        self.shared.state.send_modify(|state| {
+            *state = State { link: Some(link), hopeless_races: state.hopeless_races, ..State::default() };
+        });
+    }
+}
+
+/// Watches a link that takes no new requests until its last one ends. There is no reason to be patient with
+/// it: at its first silence, the requests that can move do.
+async fn see_out(link: Link, mut network_changes: watch::Receiver<()>) {
+    while link.open_requests() > 0 {
+        if link.is_silent() {
+            link.abandon();
+            link.ping();
+        }
+        tokio::select! {
+            () = sleep(PING_INTERVAL) => {}
+            Ok(()) = network_changes.changed() => link.change_network(),
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! A request body that can be sent more than once.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use http::HeaderMap;
+use http_body::{Body as _, Frame, SizeHint};
+use parking_lot::Mutex;
+
+use super::REPLAY_LIMIT;
+use crate::{Body, Error, ErrorKind, Outcome};
+
+pub(super) enum Upload {
+    Memory(Bytes),
+    /// A stream is passed on as it comes, and its first [`REPLAY_LIMIT`] bytes are kept.
+    Stream(Arc<Mutex<Recording>>),
+}
+
+pub(super) struct Recording {
+    source: Body,
+    length: Option<u64>,
+    /// All that `source` has given, or `None` once that is too much or it has failed.
+    kept: Option<Vec<Kept>>,
+    kept_bytes: usize,
+    ended: bool,
+    /// Only the latest attempt may read, or two would each get a part of the stream.
+    attempt: u32,
+}
+
+#[derive(Clone)]
+enum Kept {
+    Data(Bytes),
+    Trailers(HeaderMap),
+}
+
+impl Upload {
+    pub(super) fn new(source: Body) -> Self {
+        if let Some(bytes) = source.as_bytes() {
+            return Self::Memory(bytes.clone());
+        }
+        let length = source.size_hint().exact();
+        let recording = Recording { source, length, kept: Some(Vec::new()), kept_bytes: 0, ended: false, attempt: 0 };
+        Self::Stream(Arc::new(Mutex::new(recording)))
+    }
+
+    pub(super) fn can_replay(&self) -> bool {
+        match self {
+            Self::Memory(_) => true,
+            Self::Stream(recording) => recording.lock().kept.is_some(),
+        }
+    }
+
+    /// The body from its start, or `None` if its start is gone.
+    pub(super) fn replay(&self) -> Option<Body> {
+        match self {
+            Self::Memory(bytes) => Some(bytes.clone().into()),
+            Self::Stream(shared) => {
+                let mut recording = shared.lock();
+                let backlog = recording.kept.clone()?.into_iter();
+                recording.attempt += 1;
+                let (attempt, remaining) = (recording.attempt, recording.length);
+                drop(recording);
+                Some(Body::new(Replay { recording: shared.clone(), attempt, backlog, remaining }))
+            }
+        }
+    }
+}
+
+impl Recording {
+    fn keep(&mut self, frame: Option<&Result<Frame<Bytes>, Error>>) {
+        let kept = match frame {
+            None => return self.ended = true,
+            Some(Err(_)) => None,
+            Some(Ok(frame)) => match frame.data_ref() {
+                Some(data) if data.is_empty() => return,
+                Some(data) => {
+                    self.kept_bytes = self.kept_bytes.saturating_add(data.len());
+                    (self.kept_bytes <= REPLAY_LIMIT).then(|| Kept::Data(data.clone()))
+                }
+                None => frame.trailers_ref().cloned().map(Kept::Trailers),
+            },
+        };
+        match (&mut self.kept, kept) {
+            (Some(all), Some(kept)) => all.push(kept),
+            _ => self.kept = None,
+        }
+    }
+}
+
+/// One attempt's view of a stream: what earlier attempts read, and then the rest.
+struct Replay {
+    recording: Arc<Mutex<Recording>>,
+    attempt: u32,
+    backlog: std::vec::IntoIter<Kept>,
+    remaining: Option<u64>,
+}
+
+impl Replay {
+    fn poll_next(&mut self, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
+        match self.backlog.next() {
+            Some(Kept::Data(data)) => return Poll::Ready(Some(Ok(Frame::data(data)))),
+            Some(Kept::Trailers(trailers)) => return Poll::Ready(Some(Ok(Frame::trailers(trailers)))),
+            None => {}
+        }
+        let mut recording = self.recording.lock();
+        if recording.attempt != self.attempt {
+            let cause = "a later attempt has taken over the request's body";
+            return Poll::Ready(Some(Err(Error::new(Outcome::OutcomeUnknown, ErrorKind::Body, cause))));
+        }
+        if recording.ended {
+            return Poll::Ready(None);
+        }
+        let frame = ready!(Pin::new(&mut recording.source).poll_frame(cx));
+        recording.keep(frame.as_ref());
+        Poll::Ready(frame)
+    }
+}
+
+impl http_body::Body for Replay {
+    type Data = Bytes;
+    type Error = Error;
+
+    fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
+        self.poll_next(cx).map_ok(|frame| {
+            let read = frame.data_ref().map_or(0, |data| data.len() as u64);
+            self.remaining = self.remaining.map(|remaining| remaining.saturating_sub(read));
+            frame
+        })
+    }
+
+    fn is_end_stream(&self) -> bool {
+        let recording = self.recording.lock();
+        let is_current = recording.attempt == self.attempt;
+        is_current && self.backlog.len() == 0 && (recording.ended || recording.source.is_end_stream())
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.remaining.map(SizeHint::with_exact).unwrap_or_default()
+    }
+}
