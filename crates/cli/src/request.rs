@@ -1,10 +1,236 @@
-//! `larkwire request`.
+//! `larkwire request`: one request, in curl's manner.
 
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use http::header::CONTENT_TYPE;
+use http::{HeaderName, HeaderValue, Method, Request, Response, Uri};
+use http_body_util::BodyExt;
+use larkwire::client::{Status, Unkeyed};
+use larkwire::payment::Handle;
+use larkwire::tls::ClientTls;
+use larkwire::{Body, Client, Outcome, Timeouts};
 
 #[derive(clap::Args)]
-pub(crate) struct Args {}
+#[command(after_help = "Exits with 0 for any response, 3 if the request was not processed, \
+                        and 4 if its outcome is unknown.")]
+pub(crate) struct Args {
+    /// An https URL
+    #[arg(value_parser = parse_url)]
+    url: Uri,
+    /// Trust these certificates in place of the system's
+    #[arg(long, value_name = "PEM")]
+    ca: Option<PathBuf>,
+    /// The method [default: GET, or POST with -d]
+    #[arg(short = 'X', long = "request", value_name = "METHOD")]
+    method: Option<Method>,
+    /// A header, as 'name: value'. May be repeated
+    #[arg(short = 'H', long = "header", value_name = "HEADER", value_parser = parse_header)]
+    headers: Vec<(HeaderName, HeaderValue)>,
+    /// The body. @FILE sends a file's exact bytes, and @- those of standard input
+    #[arg(short, long, value_name = "BODY", allow_hyphen_values = true)]
+    data: Option<OsString>,
+    /// Print the response's status and headers too
+    #[arg(short, long)]
+    include: bool,
+    /// Send it through one of these edges, whatever host the URL names
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    edge: Vec<String>,
+    /// The name that the certificate must be valid for [default: the host being dialled]
+    #[arg(long, value_name = "NAME")]
+    server_name: Option<String>,
+    /// Store the payment's handle here before sending. If the file exists, resume that payment
+    #[arg(long, value_name = "FILE")]
+    handle: Option<PathBuf>,
+    /// Ask what became of the payment in --handle, without running it
+    #[arg(long, requires = "handle")]
+    status: bool,
+    /// Add no idempotency key to a POST or PATCH
+    #[arg(long, conflicts_with = "handle")]
+    no_key: bool,
+    /// How long to wait for the response's head, and for a stalled body [default: 30]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    timeout: Option<Duration>,
+    /// Never fall back to TCP
+    #[arg(long)]
+    http3_only: bool,
+    /// Use neither compact blocks nor repair
+    #[arg(long)]
+    standard: bool,
+}
 
-pub(crate) fn run(_: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`larkwire request` is not built yet")
+pub(crate) fn run(args: Args) -> Result<ExitCode> {
+    let (client, request) = (args.client()?, args.request()?);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let ended = runtime.block_on(async {
+        let ended = exchange(&args, &client, request).await;
+        client.close().await;
+        ended
+    });
+    // A DNS lookup that hangs must not hold up the exit.
+    runtime.shutdown_background();
+    match ended.map_err(anyhow::Error::downcast::<larkwire::Error>) {
+        Ok(code) => Ok(code),
+        Err(Err(other)) => Err(other),
+        Err(Ok(error)) => {
+            eprintln!("larkwire: {error}");
+            if let Some(handle) = error.handle() {
+                eprintln!("larkwire: its idempotency key is {}", handle.key().as_bytes().escape_ascii());
+            }
+            Ok(exit_code(error.outcome()))
+        }
+    }
+}
+
+fn exit_code(outcome: Outcome) -> ExitCode {
+    ExitCode::from(match outcome {
+        Outcome::NotProcessed => 3,
+        Outcome::OutcomeUnknown => 4,
+    })
+}
+
+impl Args {
+    fn client(&self) -> Result<Client> {
+        let tls = self.ca.as_ref().map_or_else(ClientTls::platform, ClientTls::from_pem_file)?;
+        let mut builder = self.edge.iter().fold(Client::builder(), |builder, edge| builder.edge(edge));
+        if let Some(name) = &self.server_name {
+            builder = builder.server_name(name);
+        }
+        if let Some(timeout) = self.timeout {
+            builder = builder.timeouts(Timeouts { head: timeout, body_stall: timeout });
+        }
+        Ok(builder.tls(tls.with_key_log()).standard(self.standard).tcp_fallback(!self.http3_only).build()?)
+    }
+
+    fn request(&self) -> Result<Request<Vec<u8>>> {
+        let mut request = Request::new(self.data.clone().map(read_body).transpose()?.unwrap_or_default());
+        let implied = if self.data.is_some() { Method::POST } else { Method::GET };
+        *request.method_mut() = self.method.clone().unwrap_or(implied);
+        *request.uri_mut() = self.url.clone();
+        request.headers_mut().extend(self.headers.iter().cloned());
+        if self.data.is_some() {
+            let form = HeaderValue::from_static("application/x-www-form-urlencoded");
+            request.headers_mut().entry(CONTENT_TYPE).or_insert(form);
+        }
+        if self.no_key {
+            request.extensions_mut().insert(Unkeyed);
+        }
+        Ok(request)
+    }
+}
+
+async fn exchange(args: &Args, client: &Client, mut request: Request<Vec<u8>>) -> Result<ExitCode> {
+    let response = match &args.handle {
+        None => client.send(request).await?,
+        Some(path) => match (load_handle(path)?, args.status) {
+            (None, true) => bail!("there is no handle at {}", path.display()),
+            (None, false) => {
+                let handle = client.prepare(&mut request).await?;
+                store_handle(path, handle).with_context(|| format!("cannot store {}", path.display()))?;
+                client.send(request).await?
+            }
+            (Some(handle), false) => client.resume(&handle, request).await?,
+            (Some(handle), true) => match client.status(&handle, request).await? {
+                Status::Answered(response) => response,
+                other => return Ok(report_status(&other)),
+            },
+        },
+    };
+    match print(response, args.include).await {
+        // As in `larkwire request ... | head`.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {}
+        printed => printed?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn report_status(status: &Status) -> ExitCode {
+    let unknown = exit_code(Outcome::OutcomeUnknown);
+    let (words, code) = match status {
+        Status::Answered(_) | Status::Completed => ("completed: it ran", ExitCode::SUCCESS),
+        Status::Running => ("running: ask again shortly", unknown),
+        Status::Absent => ("absent: it has not run so far; resume it by leaving out --status", unknown),
+        Status::Taken => ("taken: its key belongs to another caller", unknown),
+        Status::Unknown => ("unknown: an operator can look it up with `larkwire ledger show`", unknown),
+    };
+    println!("{words}");
+    code
+}
+
+async fn print(response: Response<Body>, include_head: bool) -> Result<()> {
+    let (head, mut body) = response.into_parts();
+    let mut out = io::stdout();
+    if include_head {
+        let version = format!("{:?}", head.version);
+        write!(out, "{} {}\r\n", version.trim_end_matches(".0"), head.status.as_u16())?;
+        for (name, value) in &head.headers {
+            out.write_all(&[name.as_str().as_bytes(), b": ", value.as_bytes(), b"\r\n"].concat())?;
+        }
+        out.write_all(b"\r\n")?;
+    }
+    while let Some(frame) = body.frame().await {
+        if let Some(data) = frame?.data_ref() {
+            out.write_all(data)?;
+            out.flush()?;
+        }
+    }
+    Ok(())
+}
+
+fn load_handle(path: &Path) -> Result<Option<Handle>> {
+    let load = || match fs::read_to_string(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => anyhow::Ok(None),
+        text => Ok(Some(text?.trim().parse()?)),
+    };
+    load().with_context(|| format!("cannot resume from {}", path.display()))
+}
+
+/// The handle is whole, private and on disk before the payment leaves, and never replaces another.
+fn store_handle(path: &Path, handle: Handle) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let folder = path.parent().unwrap_or(&path);
+    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    writeln!(file, "{}", String::from(handle))?;
+    file.as_file().sync_all()?;
+    file.persist_noclobber(&path)?;
+    File::open(folder)?.sync_all()
+}
+
+fn read_body(data: OsString) -> Result<Vec<u8>> {
+    let data = data.into_vec();
+    match data.strip_prefix(b"@") {
+        None => Ok(data),
+        Some(b"-") => {
+            let mut body = Vec::new();
+            io::stdin().read_to_end(&mut body).context("cannot read standard input")?;
+            Ok(body)
+        }
+        Some(path) => {
+            let path = PathBuf::from(OsString::from_vec(path.to_vec()));
+            fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
+        }
+    }
+}
+
+fn parse_url(text: &str) -> Result<Uri> {
+    let url: Uri = if text.contains("://") { text.parse()? } else { format!("https://{text}").parse()? };
+    if url.scheme_str() != Some("https") {
+        bail!("HTTP/3 is always encrypted, so the URL must start with https://");
+    }
+    Ok(url)
+}
+
+fn parse_header(text: &str) -> Result<(HeaderName, HeaderValue)> {
+    let (name, value) = text.split_once(':').context("write it as 'name: value'")?;
+    Ok((name.parse()?, HeaderValue::from_bytes(value.trim_ascii().as_bytes())?))
+}
+
+fn parse_seconds(text: &str) -> Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
 }

@@ -14,6 +14,7 @@ mod error;
 pub use larkwire_proto as proto;
 
 pub use self::body::Body;
+pub use self::client::Client;
 pub use self::connection::{ConnectOptions, Connection, HeaderBytes, Timeouts};
 pub use self::error::{BoxError, Error, ErrorKind, Outcome};
 #[cfg(feature = "server")]

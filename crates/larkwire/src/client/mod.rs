@@ -141,6 +141,15 @@ impl Client {
         self.routes.to_edges()?.current()?.quic().cloned()
     }
 
+    /// Closes the current connections and tells their servers, as a program should before it exits. Requests
+    /// that are still open fail, or are sent again on a new connection.
+    pub async fn close(&self) {
+        for connection in self.routes.connections() {
+            connection.close();
+            connection.closed().await;
+        }
+    }
+
     /// Counts since the client was built.
     pub fn stats(&self) -> Stats {
         *self.routes.context().stats.lock()

@@ -11,7 +11,7 @@ use super::Stats;
 use super::edges::{Edges, Host, SavedState, Target};
 use super::link::Link;
 use super::uplink::Uplink;
-use crate::{ConnectOptions, Error, ErrorKind, Outcome, Timeouts};
+use crate::{ConnectOptions, Connection, Error, ErrorKind, Outcome, Timeouts};
 
 /// How many hosts a client without edges stays connected to.
 const MAX_DIRECT_ROUTES: usize = 64;
@@ -91,6 +91,10 @@ impl Routes {
 
     pub(super) fn save(&self) -> SavedState {
         SavedState::new(self.all().iter().map(|route| route.edges.lock().save()).collect())
+    }
+
+    pub(super) fn connections(&self) -> Vec<Connection> {
+        self.all().iter().filter_map(|route| route.current()?.quic().cloned()).collect()
     }
 
     fn all(&self) -> Vec<Arc<Route>> {
