@@ -76,13 +76,16 @@ impl Call {
         let fail = |error| conclude(error, may_have_run, handle.as_ref());
 
         let mut call = Self::start(routes, head).map_err(fail)?;
-        if body.as_bytes().is_none() && body.size_hint().exact().is_some_and(|size| size <= REPLAY_LIMIT as u64) {
+        if body.as_bytes().is_none()
+            && body.size_hint().exact().is_some_and(|size| size <= REPLAY_LIMIT as u64)
+        {
             body = Box::pin(read_ahead(body, call.deadline)).await.map_err(fail)?;
         }
         call.may_have_run = may_have_run;
         call.handle_is_shared = handle.is_some();
-        call.handle = handle
-            .or_else(|| keys::wants_handle(&call.head, &body).then(|| keys::new_handle(&call.head.headers, None)));
+        call.handle = handle.or_else(|| {
+            keys::wants_handle(&call.head, &body).then(|| keys::new_handle(&call.head.headers, None))
+        });
         call.body = Upload::new(body);
         Ok(call)
     }
@@ -136,7 +139,11 @@ impl Call {
     }
 
     /// Goes on after the response's body has failed on `link`. The deadline is that of a stalled body.
-    pub(super) async fn run_again(&mut self, link: &Link, error: Error) -> Result<(Response<Body>, Link), Error> {
+    pub(super) async fn run_again(
+        &mut self,
+        link: &Link,
+        error: Error,
+    ) -> Result<(Response<Body>, Link), Error> {
         self.deadline = after(Instant::now(), self.timeouts.body_stall);
         self.recover(link, Setback::on(link, error)).await?;
         self.run().await
@@ -168,7 +175,11 @@ impl Call {
     }
 
     async fn link(&mut self) -> Result<Link, Error> {
-        let need = Need { since: self.accepted, deadline: self.deadline, answering: !self.head.method.is_idempotent() };
+        let need = Need {
+            since: self.accepted,
+            deadline: self.deadline,
+            answering: !self.head.method.is_idempotent(),
+        };
         if let Some(detour) = &self.detour {
             let deadline = self.deadline.min(Instant::now() + DETOUR_PATIENCE);
             match detour.link(Need { deadline, ..need }).await {
@@ -176,7 +187,11 @@ impl Call {
                 Err(_) => self.detour = None,
             }
         }
-        self.route.main().link(need).await.map_err(|error| self.fail(error.with_outcome(Outcome::NotProcessed)))
+        self.route
+            .main()
+            .link(need)
+            .await
+            .map_err(|error| self.fail(error.with_outcome(Outcome::NotProcessed)))
     }
 
     fn keep_detour(&mut self) {
@@ -190,7 +205,11 @@ impl Call {
             self.check_ledger(link).await?;
         }
         let body = self.body.replay().ok_or_else(|| Setback {
-            error: Error::new(Outcome::NotProcessed, ErrorKind::TooLarge, "the body is too long to send again"),
+            error: Error::new(
+                Outcome::NotProcessed,
+                ErrorKind::TooLarge,
+                "the body is too long to send again",
+            ),
             remedy: Remedy::None,
         })?;
         let mut request = Request::from_parts(self.head.clone(), body);
@@ -247,7 +266,8 @@ impl Call {
         use Outcome::{NotProcessed, OutcomeUnknown};
 
         let Some(verdict) = Verdict::from_headers(response.headers()) else { return Ok(response) };
-        let retry_after = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let retry_after =
+            response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
         let retry_after = Duration::from_secs(retry_after.map_or(0, |seconds: u32| seconds.into()));
         let (outcome, remedy) = match verdict {
             Verdict::Unavailable => (NotProcessed, Remedy::BackOff(retry_after)),
@@ -264,7 +284,9 @@ impl Call {
             Verdict::Unknown if self.handle.is_some() => (OutcomeUnknown, Remedy::None),
             Verdict::Unknown => (OutcomeUnknown, Remedy::BackOff(retry_after)),
             // A 4xx would read as "it did not run", which holds for this attempt only.
-            Verdict::Invalid if self.may_have_run && !self.head.method.is_safe() => (NotProcessed, Remedy::None),
+            Verdict::Invalid if self.may_have_run && !self.head.method.is_safe() => {
+                (NotProcessed, Remedy::None)
+            }
             Verdict::Invalid
             | Verdict::Mismatch
             | Verdict::Taken
@@ -279,7 +301,8 @@ impl Call {
     async fn recover(&mut self, link: &Link, Setback { error, remedy }: Setback) -> Result<(), Error> {
         self.may_have_run |= error.outcome() == Outcome::OutcomeUnknown;
         let is_safe = if self.may_have_run { self.may_repeat() } else { self.body.can_replay() };
-        let pause = self.pause_for(&remedy).filter(|pause| is_safe && Instant::now() + *pause < self.deadline);
+        let pause =
+            self.pause_for(&remedy).filter(|pause| is_safe && Instant::now() + *pause < self.deadline);
         let Some(pause) = pause else { return Err(self.fail(error)) };
         tracing::debug!(%error, ?pause, "sending a request again");
         if matches!(remedy, Remedy::BackOff(_)) {
@@ -319,7 +342,9 @@ impl Call {
 impl Setback {
     fn on(link: &Link, error: Error) -> Self {
         let remedy = match error.kind() {
-            ErrorKind::Rejected | ErrorKind::Reset if link.takes_requests() => Remedy::BackOff(Duration::ZERO),
+            ErrorKind::Rejected | ErrorKind::Reset if link.takes_requests() => {
+                Remedy::BackOff(Duration::ZERO)
+            }
             ErrorKind::Rejected | ErrorKind::Reset => Remedy::Resend,
             ErrorKind::Connect | ErrorKind::Silent | ErrorKind::ConnectionLost => Remedy::Resend,
             // One stream's fault can end the connection, and with it the requests that did nothing wrong.
@@ -364,7 +389,8 @@ fn conclude(error: Error, may_have_run: bool, handle: Option<&Handle>) -> Error 
 
 /// Reads a short body of known length into memory, so that it is treated alike whatever its type.
 async fn read_ahead(body: Body, deadline: Instant) -> Result<Body, Error> {
-    let late = |_| Error::new(Outcome::NotProcessed, ErrorKind::Timeout, "the request's body was not ready in time");
+    let late =
+        |_| Error::new(Outcome::NotProcessed, ErrorKind::Timeout, "the request's body was not ready in time");
     let collected = timeout_at(deadline, body.collect()).await.map_err(late)?;
     let collected = collected.map_err(|error| error.with_outcome(Outcome::NotProcessed))?;
     Ok(if collected.trailers().is_some() { Body::new(collected) } else { collected.to_bytes().into() })

@@ -28,15 +28,24 @@ pub(super) async fn fetch(mut call: Call) -> Result<Response<Body>, Error> {
     if response.body().is_end_stream() {
         return Ok(response);
     }
-    let is_event_stream =
-        response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"text/event-stream"));
+    let is_event_stream = response
+        .headers()
+        .get(CONTENT_TYPE)
+        .is_some_and(|kind| kind.as_bytes().starts_with(b"text/event-stream"));
     let identity = Identity::of(&response);
     Ok(response.map(|body| {
         let remaining = body.size_hint().exact();
         // An event stream does not start again from its beginning. Only the app knows how to take it up.
         let delivered = (!is_event_stream).then(Vec::new);
-        let download =
-            Box::new(Download { call, link, body, identity, delivered, delivered_bytes: 0, to_skip: VecDeque::new() });
+        let download = Box::new(Download {
+            call,
+            link,
+            body,
+            identity,
+            delivered,
+            delivered_bytes: 0,
+            to_skip: VecDeque::new(),
+        });
         Body::new(Resumable { next: Some(ReusableBoxFuture::new(download.next())), remaining })
     }))
 }

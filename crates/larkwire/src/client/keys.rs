@@ -98,7 +98,8 @@ pub(super) fn wants_handle(head: &Parts, body: &Body) -> bool {
     if head.headers.contains_key(payment::KEY) {
         return !head.method.is_safe();
     }
-    let is_grpc = head.headers.get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"));
+    let is_grpc =
+        head.headers.get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"));
     matches!(head.method, Method::POST | Method::PATCH)
         && head.extensions.get::<Unkeyed>().is_none()
         && body.as_bytes().is_some_and(|bytes| bytes.len() <= REPLAY_LIMIT)
@@ -151,7 +152,8 @@ async fn ask(link: Link, uri: Uri, timeouts: Timeouts) -> Result<Option<Stamp>, 
     *query.method_mut() = Query::METHOD;
     *query.uri_mut() = uri;
     query.headers_mut().insert(payment::QUERY, Query::Stamp.into());
-    let answer = link.send(query, timeouts).await.map_err(|error| error.with_outcome(Outcome::NotProcessed))?;
+    let answer =
+        link.send(query, timeouts).await.map_err(|error| error.with_outcome(Outcome::NotProcessed))?;
     if Verdict::from_headers(answer.headers()).is_some() {
         return Err(edge_error(Outcome::NotProcessed, answer).await);
     }

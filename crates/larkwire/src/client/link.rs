@@ -67,7 +67,11 @@ impl Link {
         })))
     }
 
-    pub(super) async fn send(&self, mut request: Request<Body>, timeouts: Timeouts) -> Result<Response<Body>, Error> {
+    pub(super) async fn send(
+        &self,
+        mut request: Request<Body>,
+        timeouts: Timeouts,
+    ) -> Result<Response<Body>, Error> {
         self.used.notify_waiters();
         match &self.wire {
             Wire::Quic(connection) => {

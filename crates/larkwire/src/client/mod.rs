@@ -116,7 +116,11 @@ impl Client {
     /// Connects to an edge now, so that the first request need not wait for a handshake.
     pub async fn connect(&self) -> Result<(), Error> {
         let route = self.routes.to_edges().ok_or_else(|| {
-            Error::new(Outcome::NotProcessed, ErrorKind::InvalidRequest, "this client has no edge to connect to")
+            Error::new(
+                Outcome::NotProcessed,
+                ErrorKind::InvalidRequest,
+                "this client has no edge to connect to",
+            )
         })?;
         let now = Instant::now();
         let deadline = call::after(now, self.routes.context().timeouts.head);

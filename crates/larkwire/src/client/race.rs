@@ -173,12 +173,18 @@ impl Race {
         let (target, context) = (target?, self.context.clone());
         self.tried.entry((transport, target.address)).or_default().dials += 1;
         context.stats.lock().dials += 1;
-        self.dials
-            .push(Box::pin(async move { (transport, target.address, Link::dial(&context, target, transport).await) }));
+        self.dials.push(Box::pin(async move {
+            (transport, target.address, Link::dial(&context, target, transport).await)
+        }));
         None
     }
 
-    fn on_failed_dial(&mut self, transport: Transport, address: SocketAddr, error: Error) -> Option<Progress> {
+    fn on_failed_dial(
+        &mut self,
+        transport: Transport,
+        address: SocketAddr,
+        error: Error,
+    ) -> Option<Progress> {
         tracing::debug!(%address, ?transport, %error, "a dial failed");
         let now = Instant::now();
         let tried = self.tried.entry((transport, address)).or_default();
@@ -204,7 +210,9 @@ impl Race {
     }
 
     fn judge(&self, error: Error) -> Progress {
-        if self.lookups.is_empty() && self.targets().all(|target| self.tried(Transport::Quic, &target).untrusted) {
+        if self.lookups.is_empty()
+            && self.targets().all(|target| self.tried(Transport::Quic, &target).untrusted)
+        {
             Progress::Hopeless(error)
         } else {
             Progress::Setback(error)

@@ -33,7 +33,14 @@ impl Context {
         server_name: Option<String>,
         timeouts: Timeouts,
     ) -> Self {
-        Self { quic, tcp, server_name, timeouts, network_changes: watch::Sender::new(()), stats: Mutex::default() }
+        Self {
+            quic,
+            tcp,
+            server_name,
+            timeouts,
+            network_changes: watch::Sender::new(()),
+            stats: Mutex::default(),
+        }
     }
 }
 
@@ -67,7 +74,8 @@ impl Routes {
             let cause = "a request's URI must be of the form https://HOST[:PORT]/PATH";
             Error::new(Outcome::NotProcessed, ErrorKind::InvalidRequest, cause)
         };
-        let authority = uri.authority().filter(|_| uri.scheme() == Some(&Scheme::HTTPS)).ok_or_else(invalid)?;
+        let authority =
+            uri.authority().filter(|_| uri.scheme() == Some(&Scheme::HTTPS)).ok_or_else(invalid)?;
         if let Some(route) = &self.to_edges {
             return Ok(route.clone());
         }

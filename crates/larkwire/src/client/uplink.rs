@@ -67,7 +67,11 @@ struct State {
 
 impl Uplink {
     /// Starts a supervisor, whose first link will not be to `avoid`.
-    pub(super) fn start(context: Arc<Context>, edges: Arc<Mutex<Edges>>, avoid: Option<SocketAddr>) -> Arc<Self> {
+    pub(super) fn start(
+        context: Arc<Context>,
+        edges: Arc<Mutex<Edges>>,
+        avoid: Option<SocketAddr>,
+    ) -> Arc<Self> {
         let shared = Arc::new(Shared { context, state: watch::Sender::default(), activity: Notify::new() });
         let supervisor = Supervisor { shared: shared.clone(), edges, avoid, reconnect_at: Instant::now() };
         Arc::new(Self { shared, supervisor: tokio::spawn(supervisor.run()).abort_handle() })
@@ -133,7 +137,11 @@ impl Shared {
 }
 
 fn no_answer() -> Error {
-    Error::new(Outcome::NotProcessed, ErrorKind::Connect, "no server answered; check the address and the network")
+    Error::new(
+        Outcome::NotProcessed,
+        ErrorKind::Connect,
+        "no server answered; check the address and the network",
+    )
 }
 
 struct Supervisor {

@@ -41,7 +41,8 @@ impl Upload {
             return Self::Memory(bytes.clone());
         }
         let length = source.size_hint().exact();
-        let recording = Recording { source, length, kept: Some(Vec::new()), kept_bytes: 0, ended: false, attempt: 0 };
+        let recording =
+            Recording { source, length, kept: Some(Vec::new()), kept_bytes: 0, ended: false, attempt: 0 };
         Self::Stream(Arc::new(Mutex::new(recording)))
     }
 
@@ -122,7 +123,10 @@ impl http_body::Body for Replay {
     type Data = Bytes;
     type Error = Error;
 
-    fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
         self.poll_next(cx).map_ok(|frame| {
             let read = frame.data_ref().map_or(0, |data| data.len() as u64);
             self.remaining = self.remaining.map(|remaining| remaining.saturating_sub(read));

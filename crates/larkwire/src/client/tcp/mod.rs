@@ -84,7 +84,11 @@ impl Tcp {
         Ok(Self { dialer, version, rtt, going_away })
     }
 
-    pub(super) async fn send(&self, request: Request<Body>, timeouts: Timeouts) -> Result<Response<Body>, Error> {
+    pub(super) async fn send(
+        &self,
+        request: Request<Body>,
+        timeouts: Timeouts,
+    ) -> Result<Response<Body>, Error> {
         let open = self.dialer.liveness.open_request();
         // As in HTTP/3, the wait for the head starts again whenever a streamed upload advances.
         let advanced = Arc::new(Mutex::new(Instant::now()));
@@ -99,7 +103,9 @@ impl Tcp {
         loop {
             let since = *advanced.lock();
             match timeout_at(after(since, timeouts.head), &mut response).await {
-                Ok(response) => return Ok(response?.map(|body| WatchedBody::wrap(body, timeouts.body_stall, open))),
+                Ok(response) => {
+                    return Ok(response?.map(|body| WatchedBody::wrap(body, timeouts.body_stall, open)));
+                }
                 Err(_) if *advanced.lock() > since => {}
                 Err(_) => {
                     let cause = "no response came before the deadline";
