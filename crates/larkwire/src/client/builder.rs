@@ -23,7 +23,7 @@ pub struct Builder {
     protocol: Option<Arc<Config>>,
     standard: bool,
     tcp_fallback: Option<bool>,
-    timeouts: Timeouts,
+    timeouts: Option<Timeouts>,
     saved: SavedState,
 }
 
@@ -90,7 +90,7 @@ impl Builder {
 
     /// Sets the limits for requests that carry no [`Timeouts`] extension of their own.
     pub fn timeouts(mut self, timeouts: Timeouts) -> Self {
-        self.timeouts = timeouts;
+        self.timeouts = Some(timeouts);
         self
     }
 
@@ -117,11 +117,7 @@ impl Builder {
         let mut quic = ConnectOptions::new(tls);
         quic.handshake_timeout = race::DIAL_LIFETIME;
         quic.network = self.network.unwrap_or(quic.network);
-        quic.protocol = self.protocol.unwrap_or(quic.protocol);
-        if self.standard {
-            quic.protocol = Arc::new(Arc::unwrap_or_clone(quic.protocol).standard());
-        }
-        let context = Context::new(quic, tcp, self.server_name, self.timeouts);
+        let context = Context::new(quic, tcp, self.server_name, self.timeouts.unwrap_or(Timeouts { head: std::time::Duration::from_secs(30), body_stall: std::time::Duration::from_secs(30) }));
         Ok(Client { routes: Arc::new(Routes::new(context, edges, self.saved)) })
     }
 }

@@ -49,7 +49,7 @@ impl Link {
         let name = context.server_name.as_deref().unwrap_or(&target.host.name);
         let (wire, announcement) = match context.tcp.as_ref().filter(|_| transport == Transport::Tcp) {
             Some(tls) => {
-                let silence_limit = context.quic.protocol.silence_limit;
+                let silence_limit = larkwire_proto::Config::client().silence_limit;
                 (Wire::Tcp(Tcp::connect(target.address, name, tls.clone(), silence_limit).await?), None)
             }
             None => {

@@ -102,7 +102,7 @@ impl Uplink {
                     return Ok(link.clone());
                 }
                 let dark_since = state.dark_since.unwrap_or(asked).max(need.since);
-                let give_up = need.deadline.min(dark_since + context.quic.protocol.silence_limit);
+                let give_up = need.deadline.min(dark_since + larkwire_proto::Config::client().silence_limit);
                 if now >= give_up || state.hopeless_races != hopeless_races {
                     return Err(state.last_error.clone().unwrap_or_else(no_answer));
                 }
