@@ -1,10 +1,103 @@
 //! `larkwire edge`.
 
+use std::net::SocketAddr;
+use std::num::NonZeroU16;
+use std::path::PathBuf;
+use std::pin::pin;
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub(crate) struct Args {}
+use anyhow::Context;
+use larkwire_edge::{BackendUrl, Config, Edge, Flags};
+use tokio::signal::unix::{SignalKind, signal};
 
-pub(crate) fn run(_: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`larkwire edge` is not built yet")
+use crate::process::{raise_open_file_limit, stop_signal};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "SIGHUP reloads certificates and routes. SIGTERM drains, and a second one stops at once."
+)]
+pub(crate) struct Args {
+    /// A TOML file, in place of the flags below
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["listen", "backend", "cert", "key", "workers", "admin"])]
+    config: Option<PathBuf>,
+    /// The address for HTTP/3, and for HTTP/2 and HTTP/1.1 over TLS
+    #[arg(long, value_name = "ADDR", required_unless_present = "config")]
+    listen: Option<SocketAddr>,
+    /// http://HOST:PORT or https://, or h2c:// or h2:// for HTTP/2. Repeat it for a pool
+    #[arg(long, value_name = "URL", required_unless_present = "config")]
+    backend: Vec<BackendUrl>,
+    /// The certificate chain
+    #[arg(long, value_name = "PEM", required_unless_present = "config")]
+    cert: Option<PathBuf>,
+    /// The private key
+    #[arg(long, value_name = "PEM", required_unless_present = "config")]
+    key: Option<PathBuf>,
+    /// Where idempotency keys are kept. It overrides the config file [default: a SQLite file in the user's
+    /// state folder]
+    #[arg(long, value_name = "FILE_OR_POSTGRES_URL", env = "LARKWIRE_LEDGER", hide_env_values = true)]
+    ledger: Option<String>,
+    /// Threads that serve requests [default: one for each core]
+    #[arg(long, value_name = "N")]
+    workers: Option<NonZeroU16>,
+    /// The address for /metrics, /health and /ready [default: a free port on loopback]
+    #[arg(long, value_name = "ADDR")]
+    admin: Option<SocketAddr>,
+    /// Checks the settings and the files that they name, and exits
+    #[arg(long)]
+    check: bool,
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let config = args.load()?;
+    if args.check {
+        println!("the configuration is valid");
+        return Ok(ExitCode::SUCCESS);
+    }
+    raise_open_file_limit();
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(&args, config))
+}
+
+async fn serve(args: &Args, config: Config) -> anyhow::Result<ExitCode> {
+    let mut stop = pin!(stop_signal()?);
+    let mut hangup = signal(SignalKind::hangup())?;
+    let edge = Edge::start(config).await?;
+    println!("listening on {} admin {}", edge.local_addr(), edge.admin_addr());
+    loop {
+        tokio::select! {
+            () = &mut stop => break,
+            _ = hangup.recv() => reload(args, &edge),
+        }
+    }
+    let stop_now = stop_signal()?;
+    tracing::info!("draining");
+    tokio::select! {
+        () = edge.drain() => Ok(ExitCode::SUCCESS),
+        () = stop_now => anyhow::bail!("stopped before the drain ended, so payments in flight may be in doubt"),
+    }
+}
+
+fn reload(args: &Args, edge: &Edge) {
+    match args.load().map(|config| edge.reload(&config)) {
+        Ok(pending) if pending.is_empty() => tracing::info!("reloaded"),
+        Ok(pending) => tracing::warn!(?pending, "reloaded, but some settings need a restart"),
+        Err(error) => tracing::error!(%error, "not reloaded: the old settings stay"),
+    }
+}
+
+impl Args {
+    fn load(&self) -> anyhow::Result<Config> {
+        let ledger = self.ledger.clone();
+        if let Some(path) = &self.config {
+            return Ok(Config::load(path, ledger)?);
+        }
+        Ok(Config::from_flags(Flags {
+            listen: self.listen.context("--listen is missing")?,
+            backends: self.backend.clone(),
+            cert: self.cert.clone().context("--cert is missing")?,
+            key: self.key.clone().context("--key is missing")?,
+            ledger,
+            workers: self.workers,
+            admin: self.admin,
+        })?)
+    }
 }

@@ -1,1 +1,30 @@
 //! An HTTP/3 reverse proxy that runs each payment at most once.
+//!
+//! ```no_run
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+//! use larkwire_edge::{Config, Edge};
+//!
+//! let edge = Edge::start(Config::load("edge.toml".as_ref(), None)?).await?;
+//! println!("listening on {}", edge.local_addr());
+//! edge.drain().await;
+//! # Ok(()) }
+//! ```
+//!
+//! A request stays on the worker that received it. `proxy` picks its route (`routes`) and cleans its
+//! headers (`headers`). A keyed request then goes through `payments`, and any other straight to a
+//! `backend`. Whatever the edge answers by itself is listed in `refusal`.
+
+mod admin;
+mod backend;
+mod buffer;
+mod config;
+mod edge;
+mod headers;
+mod metrics;
+mod payments;
+mod proxy;
+mod refusal;
+mod routes;
+
+pub use config::{BackendUrl, Config, ConfigError, Flags};
+pub use edge::{Edge, StartError};

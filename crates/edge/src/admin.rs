@@ -1,0 +1,83 @@
+//! Metrics, health and readiness, over plain HTTP on the admin address.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use http::header::CONTENT_TYPE;
+use http::{HeaderValue, Response, StatusCode};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+use crate::backend::Health;
+use crate::edge::Running;
+use crate::metrics::Snapshot;
+
+pub(crate) async fn serve(listener: TcpListener, edge: Arc<Running>) {
+    let mut connections = JoinSet::new();
+    loop {
+        let Ok((stream, _)) = listener.accept().await else {
+            // Most likely the process is out of file descriptors, so trying again at once would spin.
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        let edge = edge.clone();
+        let service = service_fn(move |request| {
+            std::future::ready(Ok::<_, Infallible>(respond(request.uri().path(), &edge)))
+        });
+        connections.spawn(
+            http1::Builder::new().timer(TokioTimer::new()).serve_connection(TokioIo::new(stream), service),
+        );
+        while connections.try_join_next().is_some() {}
+    }
+}
+
+fn respond(path: &str, edge: &Running) -> Response<String> {
+    let (status, text) = match path {
+        "/metrics" => (StatusCode::OK, metrics(edge)),
+        "/health" => (StatusCode::OK, "alive\n".into()),
+        // The ledger and the backends take no part. Every edge shares them, so their outage would take
+        // the whole fleet out of the load balancer, and with it the traffic that still works.
+        "/ready" if edge.draining.load(Relaxed) => (StatusCode::SERVICE_UNAVAILABLE, "draining\n".into()),
+        "/ready" => (StatusCode::OK, "ready\n".into()),
+        _ => (StatusCode::NOT_FOUND, "try /metrics, /health or /ready\n".into()),
+    };
+    let mut response = Response::new(text);
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(prometheus::TEXT_FORMAT));
+    response
+}
+
+fn metrics(edge: &Running) -> String {
+    let snapshot = Snapshot::default();
+    let ledger = &edge.payments.ledger;
+    snapshot.gauge("larkwire_ledger_up", "Whether the ledger commits", ledger.is_available().into());
+    snapshot.gauge("larkwire_draining", "Whether the edge is stopping", edge.draining.load(Relaxed).into());
+    read_workers(edge, &snapshot);
+    edge.metrics.render(&snapshot)
+}
+
+fn read_workers(edge: &Running, snapshot: &Snapshot) {
+    let gauges = |name, help| snapshot.gauges(name, help, &["pool", "backend"]);
+    let up = gauges("larkwire_backend_up", "Whether a backend is in its pool");
+    let waiting = gauges("larkwire_backend_waiting", "Requests with no response head yet");
+    let open = gauges("larkwire_backend_open", "Requests whose response has not ended");
+    for live in &edge.workers {
+        let routes: Vec<_> = live.lock().routes.iter().cloned().collect();
+        routes.iter().for_each(|route| route.meter.flush());
+        let mut seen = BTreeSet::new();
+        for pool in routes.iter().map(|route| &route.pool).filter(|pool| seen.insert(&pool.name)) {
+            for lane in pool.lanes() {
+                let labels = [&pool.name, &lane.backend.name];
+                up.with_label_values(&labels).set((lane.backend.health() == Health::Up).into());
+                waiting.with_label_values(&labels).add(lane.waiting() as i64);
+                open.with_label_values(&labels).add(lane.open() as i64);
+            }
+        }
+    }
+}

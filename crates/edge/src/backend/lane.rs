@@ -1,0 +1,163 @@
+//! One worker's connections to one backend, and the bound on its work there.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Waker};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+
+use super::Backend;
+use super::connection::{Connection, Http1, Http2};
+
+/// Only its worker touches a lane, apart from a sweep each second, so its locks are free.
+#[repr(align(128))]
+pub(crate) struct Lane {
+    pub(crate) backend: Arc<Backend>,
+    /// Requests that have no response head yet.
+    waiting: AtomicUsize,
+    /// Those, and responses that are still being relayed.
+    open: AtomicUsize,
+    /// The most recently used is last, so that the spare ones grow old and are closed.
+    idle: Mutex<Vec<(Box<Http1>, Instant)>>,
+    shared: Mutex<Vec<(Http2, Instant)>>,
+    /// Held while opening an HTTP/2 connection, so that a burst opens one.
+    dialing: tokio::sync::Mutex<()>,
+}
+
+/// One request's place in a lane, given up on drop.
+pub(super) struct Slot {
+    lane: Arc<Lane>,
+    waiting: bool,
+}
+
+impl Lane {
+    pub(super) fn new(backend: &Arc<Backend>) -> Arc<Self> {
+        let lane = Arc::new(Self {
+            backend: backend.clone(),
+            waiting: AtomicUsize::new(0),
+            open: AtomicUsize::new(0),
+            idle: Mutex::default(),
+            shared: Mutex::default(),
+            dialing: tokio::sync::Mutex::default(),
+        });
+        backend.lanes.lock().push(Arc::downgrade(&lane));
+        lane
+    }
+
+    pub(crate) fn waiting(&self) -> usize {
+        self.waiting.load(Relaxed)
+    }
+
+    pub(crate) fn open(&self) -> usize {
+        self.open.load(Relaxed)
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.is_filled_to(4)
+    }
+
+    /// The last quarter of a lane is kept for requests that cannot wait.
+    pub(super) fn admit(self: &Arc<Self>, can_wait: impl FnOnce() -> bool) -> Option<Slot> {
+        if self.is_filled_to(3) && (self.is_full() || can_wait()) {
+            return None;
+        }
+        self.waiting.fetch_add(1, Relaxed);
+        self.open.fetch_add(1, Relaxed);
+        Some(Slot { lane: self.clone(), waiting: true })
+    }
+
+    /// Closes connections that have been idle too long, or that the backend has closed.
+    pub(super) fn sweep(&self) {
+        let limit = *self.backend.settings.idle_timeout;
+        self.idle.lock().retain_mut(|(connection, used)| {
+            connection.drive(&mut Context::from_waker(Waker::noop()));
+            connection.is_reusable() && used.elapsed() < limit
+        });
+        self.shared.lock().retain(|(connection, used)| {
+            !connection.is_closed() && (connection.streams() > 0 || used.elapsed() < limit)
+        });
+    }
+
+    fn is_filled_to(&self, quarters: usize) -> bool {
+        let limits = &self.backend.settings;
+        self.waiting() * 4 / quarters >= limits.max_waiting.get()
+            || self.open() * 4 / quarters >= limits.max_open.get()
+    }
+
+    fn share(&self) -> Option<Connection> {
+        let mut shared = self.shared.lock();
+        let (connection, used) = shared.iter_mut().find(|(it, _)| it.has_room() && !it.is_closed())?;
+        *used = Instant::now();
+        Some(Connection::Http2(connection.clone()))
+    }
+
+    async fn dial(&self) -> io::Result<Connection> {
+        let dialer = &self.backend.dialer;
+        let _dialing = match dialer.url.http2 {
+            true => Some(tokio::time::timeout(dialer.timeout, self.dialing.lock()).await?),
+            false => None,
+        };
+        if let Some(opened_meanwhile) = self.share() {
+            return Ok(opened_meanwhile);
+        }
+        let connection = dialer.dial().await?;
+        if let Connection::Http2(connection) = &connection {
+            self.shared.lock().push((connection.clone(), Instant::now()));
+        }
+        Ok(connection)
+    }
+}
+
+impl Slot {
+    pub(super) fn backend(&self) -> &Arc<Backend> {
+        &self.lane.backend
+    }
+
+    /// `fresh` rules out a used HTTP/1.1 connection. HTTP/2 says which requests it never processed.
+    pub(super) async fn connect(&self, fresh: bool) -> io::Result<Connection> {
+        let pooled = match (self.lane.backend.dialer.url.http2, fresh) {
+            (true, _) => self.lane.share(),
+            (false, false) => {
+                self.lane.idle.lock().pop().map(|(connection, _)| Connection::Http1(connection))
+            }
+            (false, true) => None,
+        };
+        match pooled {
+            Some(connection) => Ok(connection),
+            // Boxed, or every request would carry the room for a TLS handshake.
+            None => Box::pin(self.lane.dial()).await,
+        }
+    }
+
+    /// Sends no more requests on a connection that has failed one. Those under way carry on.
+    pub(super) fn retire(&self, connection: &Connection) {
+        if let Connection::Http2(failed) = connection {
+            self.lane.shared.lock().retain(|(other, _)| !other.is_same(failed));
+        }
+    }
+
+    pub(super) fn answered(&mut self) {
+        if std::mem::take(&mut self.waiting) {
+            self.lane.waiting.fetch_sub(1, Relaxed);
+        }
+    }
+
+    /// Keeps a connection whose response has been read to the end.
+    pub(super) fn finish(self, connection: Connection) {
+        if let Connection::Http1(connection) = connection
+            && connection.is_reusable()
+        {
+            self.lane.idle.lock().push((connection, Instant::now()));
+        }
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.answered();
+        self.lane.open.fetch_sub(1, Relaxed);
+    }
+}

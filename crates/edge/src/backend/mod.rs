@@ -1,0 +1,141 @@
+//! Sends requests to backends.
+//!
+//! A [`Backend`] is one server, and all workers share what is known of its health. Each worker reaches it
+//! through a [`Lane`] of its own, with its own connections and limits. A [`Pool`] picks among lanes.
+//!
+//! hyper's connection API is used directly. Its pooled client would decide by itself when to send a
+//! request again, and for a payment that decision belongs in [`Pool::send`].
+
+mod connection;
+mod health;
+mod lane;
+mod relay;
+mod upload;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use http::request::Parts;
+use http::{HeaderName, Response};
+use larkwire::Body;
+
+use self::connection::SendError;
+pub(crate) use self::health::{Backend, Health};
+pub(crate) use self::lane::Lane;
+use self::lane::Slot;
+use self::upload::Upload;
+use crate::config::RouteSettings;
+use crate::headers;
+use crate::refusal::Refusal;
+
+/// How often a request is offered again after a connection turned it down unprocessed.
+const MAX_TURNED_DOWN: usize = 4;
+
+/// One worker's view of a group of backends that can stand in for each other.
+pub(crate) struct Pool {
+    pub(crate) name: String,
+    lanes: Vec<Arc<Lane>>,
+    turn: AtomicUsize,
+}
+
+/// Whether a request may be sent again after it may have reached a backend.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Delivery {
+    /// Yes, once, if its body is in memory.
+    Repeatable,
+    /// Never.
+    AtMostOnce,
+}
+
+impl Pool {
+    pub(crate) fn new(name: &str, backends: &[Arc<Backend>]) -> Self {
+        Self { name: name.into(), lanes: backends.iter().map(Lane::new).collect(), turn: AtomicUsize::new(0) }
+    }
+
+    /// Forwards a cleaned request and returns the cleaned response. Dropping either cancels it.
+    ///
+    /// An error's verdict is `Unavailable` only if the request provably reached no backend.
+    pub(crate) async fn send(
+        &self,
+        head: &Parts,
+        body: Body,
+        delivery: Delivery,
+        rules: &RouteSettings,
+    ) -> Result<Response<Body>, Refusal> {
+        let mut upload = Upload::new(body);
+        let mut unreachable = Vec::new();
+        let mut turned_down = 0;
+        let mut may_have_run = false;
+        let refusal = loop {
+            let slot = match self.pick(head, delivery, &unreachable) {
+                Ok(slot) => slot,
+                Err(refusal) => break refusal,
+            };
+            // A backend may close an idle HTTP/1.1 connection just as a request is written to it, which
+            // looks the same as a crash while running it. A new connection has no such race.
+            let fresh = delivery == Delivery::AtMostOnce || may_have_run || turned_down > 0;
+            let backend = slot.backend();
+            let mut connection = match slot.connect(fresh).await {
+                Ok(connection) => connection,
+                Err(error) => {
+                    backend.mark_unreachable(&error);
+                    unreachable.push(backend.clone());
+                    continue;
+                }
+            };
+            let (body, progress) = upload.next();
+            let sent = connection.send(head, body, delivery);
+            let outcome = progress.timeout(*rules.head_timeout, sent).await;
+            if matches!(outcome, None | Some(Err(SendError::NotProcessed(_)))) {
+                slot.retire(&connection);
+            }
+            match outcome {
+                Some(Ok(response)) => return Ok(relay::response(response, connection, slot, rules).await),
+                Some(Err(SendError::NotProcessed(body))) => {
+                    turned_down += 1;
+                    if turned_down > MAX_TURNED_DOWN || !upload.rewind(body) {
+                        break Refusal::BACKEND_BUSY;
+                    }
+                }
+                Some(Err(SendError::Failed(error))) => {
+                    backend.suspect(&error);
+                    if delivery == Delivery::AtMostOnce || may_have_run || !upload.rewind(None) {
+                        return Err(Refusal::BACKEND_FAILED);
+                    }
+                    may_have_run = true;
+                }
+                None => {
+                    backend.suspect(&"no response within head_timeout");
+                    return Err(Refusal::BACKEND_TIMEOUT);
+                }
+            }
+        };
+        Err(if may_have_run { Refusal::BACKEND_FAILED } else { refusal })
+    }
+
+    pub(crate) fn lanes(&self) -> &[Arc<Lane>] {
+        &self.lanes
+    }
+
+    /// Takes a slot at the healthiest backend with the fewest requests waiting, in turn among equals.
+    ///
+    /// Sick backends are a last resort when there is no other kind, so the first to return is used at once.
+    fn pick(&self, head: &Parts, delivery: Delivery, skip: &[Arc<Backend>]) -> Result<Slot, Refusal> {
+        let (after, from) = self.lanes.split_at(self.turn.fetch_add(1, Relaxed) % self.lanes.len());
+        let usable = from.iter().chain(after).filter(|lane| {
+            // A refused connection is harmless, but a paused backend would leave a payment in doubt.
+            (delivery == Delivery::Repeatable || lane.backend.health() != Health::Failing)
+                && !skip.iter().any(|backend| Arc::ptr_eq(backend, &lane.backend))
+        });
+        let lane = usable.min_by_key(|lane| (lane.backend.health(), lane.is_full(), lane.waiting()));
+        let can_wait = || delivery == Delivery::Repeatable && is_background(head);
+        lane.ok_or(Refusal::BACKEND_DOWN)?.admit(can_wait).ok_or(Refusal::BACKEND_BUSY)
+    }
+}
+
+/// Whether the request is less urgent than the default (RFC 9218 section 4.1).
+fn is_background(head: &Parts) -> bool {
+    headers::list(&head.headers, HeaderName::from_static("priority"))
+        .any(|item| matches!(item, [b'u', b'=', b'4'..=b'7']))
+}

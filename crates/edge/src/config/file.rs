@@ -1,0 +1,133 @@
+//! The settings of the TOML file and their defaults. `docs/edge.md` describes each one.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::{NonZeroU16, NonZeroUsize};
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use http::header::{AUTHORIZATION, COOKIE};
+use serde::Deserialize;
+use toml::Spanned;
+
+use super::values::{BackendUrl, ErrorStatus, Header, Host, Prefix, Span, Target};
+
+#[derive(Clone, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct File {
+    pub(crate) listen: Option<SocketAddr>,
+    pub(crate) cert: Option<Spanned<PathBuf>>,
+    pub(crate) key: Option<Spanned<PathBuf>>,
+    pub(crate) secret_file: Option<Spanned<PathBuf>>,
+    pub(crate) ledger: Option<String>,
+    pub(crate) key_retention: Span,
+    pub(crate) admin: SocketAddr,
+    pub(crate) workers: Option<NonZeroU16>,
+    pub(crate) edge_id: Option<u16>,
+    pub(crate) tcp: bool,
+    pub(crate) memory_budget: Option<ByteSize>,
+    pub(crate) drain_timeout: Span,
+    pub(crate) access_log: bool,
+    pub(crate) qlog_dir: Option<Spanned<PathBuf>>,
+    pub(crate) key_log: bool,
+    pub(crate) pool: BTreeMap<String, Spanned<PoolSettings>>,
+    pub(crate) route: Vec<Spanned<RouteSettings>>,
+}
+
+impl Default for File {
+    fn default() -> Self {
+        Self {
+            listen: None,
+            cert: None,
+            key: None,
+            secret_file: None,
+            ledger: None,
+            key_retention: Span::secs(24 * 3600),
+            admin: (Ipv4Addr::LOCALHOST, 0).into(),
+            workers: None,
+            edge_id: None,
+            tcp: true,
+            memory_budget: None,
+            drain_timeout: Span::secs(30),
+            access_log: false,
+            qlog_dir: None,
+            key_log: false,
+            pool: BTreeMap::new(),
+            route: Vec::new(),
+        }
+    }
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct PoolSettings {
+    pub(crate) backends: Vec<BackendUrl>,
+    pub(crate) ca: Option<Spanned<PathBuf>>,
+    pub(crate) server_name: Option<Host>,
+    pub(crate) health_path: Option<Target>,
+    pub(crate) connect_timeout: Span,
+    pub(crate) idle_timeout: Span,
+    pub(crate) max_waiting: NonZeroUsize,
+    pub(crate) max_open: NonZeroUsize,
+}
+
+impl Default for PoolSettings {
+    fn default() -> Self {
+        Self {
+            backends: Vec::new(),
+            ca: None,
+            server_name: None,
+            health_path: None,
+            connect_timeout: Span::secs(2),
+            idle_timeout: Span::secs(30),
+            max_waiting: const { NonZeroUsize::new(1024).unwrap() },
+            max_open: const { NonZeroUsize::new(16_384).unwrap() },
+        }
+    }
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct RouteSettings {
+    pub(crate) host: Option<Host>,
+    pub(crate) path: Prefix,
+    pub(crate) pool: Option<Spanned<String>>,
+    pub(crate) head_timeout: Span,
+    pub(crate) body_timeout: Span,
+    pub(crate) stream_timeout: Span,
+    pub(crate) require_key: bool,
+    pub(crate) refused_statuses: Vec<ErrorStatus>,
+    pub(crate) backend_deduplicates: bool,
+    pub(crate) credential_headers: Vec<Header>,
+    pub(crate) running_wait: Span,
+    pub(crate) user: Option<UserSettings>,
+}
+
+impl Default for RouteSettings {
+    fn default() -> Self {
+        Self {
+            host: None,
+            path: Prefix(String::new()),
+            pool: None,
+            // Under the client's 30 s, so that the edge's verdict arrives before the phone gives up.
+            head_timeout: Span::secs(25),
+            body_timeout: Span::secs(30),
+            stream_timeout: Span::secs(3600),
+            require_key: true,
+            refused_statuses: Vec::new(),
+            backend_deduplicates: false,
+            credential_headers: vec![Header(AUTHORIZATION), Header(COOKIE)],
+            running_wait: Span::secs(5),
+            user: None,
+        }
+    }
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct UserSettings {
+    pub(crate) jwks: Spanned<PathBuf>,
+    pub(crate) claim: Option<String>,
+    pub(crate) issuer: Option<String>,
+    pub(crate) audience: Option<String>,
+}

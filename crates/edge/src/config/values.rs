@@ -1,0 +1,168 @@
+//! Settings that check themselves while the file is read, so that an error keeps its line.
+
+use std::fmt;
+use std::ops::Deref;
+use std::str::FromStr;
+use std::time::Duration;
+
+use http::uri::{Authority, PathAndQuery};
+use http::{HeaderName, StatusCode, Uri};
+use serde::Deserialize;
+
+/// Where a backend listens and what it speaks.
+///
+/// The scheme is `http` or `https` for HTTP/1.1, and `h2c` or `h2` for HTTP/2 without and with TLS.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub struct BackendUrl {
+    pub(crate) authority: Authority,
+    pub(crate) http2: bool,
+    pub(crate) tls: bool,
+}
+
+/// Each scheme, and whether it means HTTP/2 and TLS.
+const SCHEMES: [(&str, bool, bool); 4] =
+    [("http", false, false), ("https", false, true), ("h2c", true, false), ("h2", true, true)];
+
+impl BackendUrl {
+    pub(crate) fn host(&self) -> &str {
+        self.authority.host().trim_matches(['[', ']'])
+    }
+
+    pub(crate) fn port(&self) -> u16 {
+        self.authority.port_u16().unwrap_or(if self.tls { 443 } else { 80 })
+    }
+}
+
+impl FromStr for BackendUrl {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        const FORM: &str = "write a backend as http://HOST:PORT (or https://, h2c://, h2://)";
+        let uri: Uri = text.parse().map_err(|_| FORM)?;
+        let scheme = uri.scheme_str().ok_or(FORM)?;
+        let (_, http2, tls) = SCHEMES.into_iter().find(|known| known.0 == scheme).ok_or(FORM)?;
+        let authority = uri.authority().filter(|it| !it.host().is_empty()).ok_or(FORM)?.clone();
+        if authority.as_str().contains('@') {
+            return Err("a backend URL cannot hold a user name or password".into());
+        }
+        if authority.port_u16().is_none() && authority.as_str() != authority.host() {
+            return Err(format!("the port of `{text}` is not a number up to 65535"));
+        }
+        if uri.path() != "/" || uri.query().is_some() {
+            return Err(format!("requests keep their own path, so end `{text}` after the port"));
+        }
+        Ok(Self { authority, http2, tls })
+    }
+}
+
+impl TryFrom<String> for BackendUrl {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for BackendUrl {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let scheme = SCHEMES.iter().find(|known| (known.1, known.2) == (self.http2, self.tls));
+        write!(f, "{}://{}", scheme.expect("all four pairs are listed").0, self.authority)
+    }
+}
+
+/// Declares a wrapper that is read as `$raw` and checked by `$check`.
+macro_rules! checked {
+    ($(#[$doc:meta])* $name:ident($inner:ty) from $raw:literal, |$value:ident: $raw_type:ty| $check:block) => {
+        $(#[$doc])*
+        #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+        #[serde(try_from = $raw)]
+        pub(crate) struct $name(pub(crate) $inner);
+
+        impl TryFrom<$raw_type> for $name {
+            type Error = String;
+
+            fn try_from($value: $raw_type) -> Result<Self, String> {
+                $check.map(Self)
+            }
+        }
+
+        impl Deref for $name {
+            type Target = $inner;
+
+            fn deref(&self) -> &$inner {
+                &self.0
+            }
+        }
+    };
+}
+
+checked! {
+    /// A length of time with its unit.
+    Span(Duration) from "String", |text: String| {
+        const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+        humantime::parse_duration(&text)
+            .ok()
+            .filter(|span| !span.is_zero() && *span <= YEAR)
+            .ok_or_else(|| format!("`{text}` is not a time above zero and up to a year, such as \"30s\""))
+    }
+}
+
+impl Span {
+    pub(crate) const fn secs(secs: u64) -> Self {
+        Self(Duration::from_secs(secs))
+    }
+}
+
+checked! {
+    /// A host name in the form that requests are compared in.
+    Host(String) from "String", |text: String| {
+        match text.parse::<Authority>() {
+            Ok(authority) if authority.host() == text && !text.contains('*') => {
+                Ok(crate::routes::host_name(&authority).to_ascii_lowercase())
+            }
+            _ => Err(format!("`{text}` is not a host name with no scheme, port or wildcard")),
+        }
+    }
+}
+
+checked! {
+    /// Whole path segments with no slash at the end, so the root is empty.
+    Prefix(String) from "String", |text: String| {
+        let prefix = text.strip_suffix('/').unwrap_or(&text);
+        let plain = |segment: &str| {
+            !matches!(segment, "" | "." | "..")
+                && segment.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._~:@+=,!$&".contains(&byte))
+        };
+        if text.starts_with('/') && prefix.split('/').skip(1).all(plain) {
+            Ok(prefix.to_owned())
+        } else {
+            Err(format!("`{text}` is not a plain path prefix such as \"/v2/payments\" (no wildcard or escape)"))
+        }
+    }
+}
+
+checked! {
+    /// A path to request.
+    Target(PathAndQuery) from "String", |text: String| {
+        (text.parse().ok())
+            .filter(|_| text.starts_with('/'))
+            .ok_or_else(|| format!("`{text}` is not a path such as \"/health\""))
+    }
+}
+
+checked! {
+    /// The name of a header.
+    Header(HeaderName) from "String", |text: String| {
+        text.parse().map_err(|_| format!("`{text}` is not a header name"))
+    }
+}
+
+checked! {
+    /// A status with which a backend can refuse a request.
+    ErrorStatus(StatusCode) from "u16", |code: u16| {
+        (StatusCode::from_u16(code).ok())
+            .filter(|status| status.is_client_error() || status.is_server_error())
+            .ok_or_else(|| format!("{code} is not an error status (400 to 599)"))
+    }
+}

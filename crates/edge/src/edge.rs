@@ -1,0 +1,166 @@
+//! Starts, reloads and drains an edge.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use larkwire::Server;
+use larkwire::payment::Stamp;
+use larkwire::server::Listener;
+use larkwire_ledger::Ledger;
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+use crate::admin;
+use crate::backend::{Backend, Pool};
+use crate::config::Config;
+use crate::metrics::Metrics;
+use crate::payments::{MAX_STORED_BYTES, Payments};
+use crate::proxy::{Live, Proxy};
+use crate::routes::Routes;
+
+/// A running edge. Dropping it stops it at once, as a crash would. [`Edge::drain`] stops it gently.
+///
+/// Requests are served on threads of its own. The Tokio runtime that it is started in runs the admin
+/// address and the health probes.
+pub struct Edge {
+    running: Arc<Running>,
+    admin_addr: SocketAddr,
+    started_with: Config,
+    _tasks: JoinSet<()>,
+}
+
+/// Why an edge could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// An address is taken or not allowed.
+    #[error("cannot listen on {0}")]
+    Listen(SocketAddr, #[source] io::Error),
+    /// The ledger's location or settings are wrong. One that is merely down is no error.
+    #[error("cannot open the ledger")]
+    Ledger(#[from] larkwire_ledger::Error),
+}
+
+/// What the edge shares with its background tasks.
+pub(crate) struct Running {
+    pub(crate) server: Server,
+    pub(crate) workers: Vec<Arc<Mutex<Live>>>,
+    pub(crate) payments: Arc<Payments>,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) draining: AtomicBool,
+}
+
+impl Edge {
+    /// Opens the ledger, binds the addresses and starts serving.
+    pub async fn start(config: Config) -> Result<Self, StartError> {
+        let settings = &config.settings;
+        let options = larkwire_ledger::Options {
+            retention: *settings.key_retention,
+            max_response_bytes: MAX_STORED_BYTES,
+            ..Default::default()
+        };
+        let metrics = Arc::new(Metrics::new());
+        let payments = Arc::new(Payments::new(Ledger::open(&config.ledger, options).await?, metrics.clone()));
+
+        let admin_failed = |error| StartError::Listen(settings.admin, error);
+        let admin = TcpListener::bind(settings.admin).await.map_err(admin_failed)?;
+        let admin_addr = admin.local_addr().map_err(admin_failed)?;
+
+        let cores = || std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let count = settings.workers.map_or_else(cores, |workers| workers.get().into());
+        let workers: Vec<Arc<Mutex<Live>>> = (0..count).map(|_| Arc::default()).collect();
+        install_routes(&config, &workers, &metrics);
+
+        let make_proxy = {
+            let (workers, payments, metrics) = (workers.clone(), payments.clone(), metrics.clone());
+            move |worker: usize| Proxy::new(workers[worker].clone(), payments.clone(), metrics.clone())
+        };
+        let server = (bind(&config, count, payments.stamp()))
+            .and_then(|listener| listener.serve_each(make_proxy))
+            .map_err(|error| StartError::Listen(config.listen, error))?;
+
+        let running = Arc::new(Running { server, workers, payments, metrics, draining: false.into() });
+        let mut tasks = JoinSet::new();
+        tasks.spawn(admin::serve(admin, running.clone()));
+        tasks.spawn(announce_stamps(running.clone()));
+        Ok(Self { running, admin_addr, started_with: config, _tasks: tasks })
+    }
+
+    /// The address that phones connect to.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.running.server.local_addr()
+    }
+
+    /// The address of `/metrics`, `/health` and `/ready`.
+    pub fn admin_addr(&self) -> SocketAddr {
+        self.admin_addr
+    }
+
+    /// Applies new certificates, routes and pools. No connection is dropped, and requests under way finish
+    /// by the old rules.
+    ///
+    /// Returns the names of changed settings that take effect only after a restart.
+    pub fn reload(&self, config: &Config) -> Vec<&'static str> {
+        self.running.server.set_tls(config.tls.clone());
+        install_routes(config, &self.running.workers, &self.running.metrics);
+        self.started_with.needing_restart(config)
+    }
+
+    /// Sends phones elsewhere with GOAWAY and gives their requests `drain_timeout` to end. Then it waits
+    /// for every payment in flight, whose route's timeouts bound it, and for the ledger.
+    pub async fn drain(&self) {
+        let Running { server, payments, draining, .. } = &*self.running;
+        draining.store(true, Relaxed);
+        server.drain(*self.started_with.settings.drain_timeout).await;
+        payments.tasks.close();
+        payments.tasks.wait().await;
+        if let Err(error) = payments.ledger.flush().await {
+            tracing::warn!(%error, "stopping while the ledger is down: run `larkwire ledger list` once it is back");
+        }
+    }
+}
+
+fn bind(config: &Config, workers: usize, stamp: Option<Stamp>) -> io::Result<Listener> {
+    let settings = &config.settings;
+    let mut builder = Server::builder(config.tls.clone())
+        .workers(workers)
+        .tcp(settings.tcp)
+        .extra_settings(Stamp::to_settings(stamp));
+    if let Some(budget) = settings.memory_budget {
+        builder = builder.memory_budget(budget.as_u64().try_into().unwrap_or(usize::MAX));
+    }
+    if let Some(id) = settings.edge_id {
+        builder = builder.edge_id(id);
+    }
+    builder.bind(config.listen)
+}
+
+/// Gives each worker its own routes and connections, over backends that all of them share.
+fn install_routes(config: &Config, workers: &[Arc<Mutex<Live>>], metrics: &Metrics) {
+    let backends = config.pools.iter().map(|(name, pool)| {
+        let start = |url| Backend::start(url, pool, metrics.backend_failures(name, url));
+        (name.as_str(), pool.settings.backends.iter().map(start).collect())
+    });
+    let backends: BTreeMap<&str, Vec<_>> = backends.collect();
+    for worker in workers {
+        let pools =
+            backends.iter().map(|(&name, members)| (name, Arc::new(Pool::new(name, members)))).collect();
+        let live =
+            Live { routes: Routes::new(config, &pools, metrics), access_log: config.settings.access_log };
+        let _old = std::mem::replace(&mut *worker.lock(), live);
+    }
+}
+
+/// Keeps the stamp in the SETTINGS of new connections fresh.
+async fn announce_stamps(edge: Arc<Running>) {
+    loop {
+        edge.server.set_extra_settings(Stamp::to_settings(edge.payments.stamp()));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}

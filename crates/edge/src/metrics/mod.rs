@@ -1,0 +1,139 @@
+//! The edge's Prometheus metrics. `docs/operations.md` explains each one.
+
+mod meter;
+
+use prometheus::core::Collector;
+use prometheus::{
+    HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry,
+    TextEncoder,
+};
+
+pub(crate) use self::meter::RouteMeter;
+use crate::config::BackendUrl;
+use crate::refusal::Refusal;
+
+const WAIT_BUCKETS: [f64; 12] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0, 25.0];
+
+/// What is counted as it happens. States are read at each scrape, into a [`Snapshot`].
+pub(crate) struct Metrics {
+    registry: Registry,
+    responses: IntCounterVec,
+    waits: HistogramVec,
+    refusals: IntCounterVec,
+    backend_failures: IntCounterVec,
+    payments_at_step: IntGaugeVec,
+    pub(crate) payments_executed: IntCounter,
+    pub(crate) payments_left_in_doubt: IntCounter,
+}
+
+/// Where a keyed request is waiting.
+#[derive(Clone, Copy)]
+pub(crate) enum Step {
+    Claim,
+    Backend,
+    Store,
+}
+
+/// Counts a payment at its step until dropped.
+pub(crate) struct AtStep(IntGauge);
+
+/// Values read for one scrape.
+#[derive(Default)]
+pub(crate) struct Snapshot(Registry);
+
+impl Metrics {
+    pub(crate) fn new() -> Self {
+        let registry = Registry::new();
+        let counter = |name, help| add(&registry, IntCounter::new(name, help));
+        let counters =
+            |name, help, labels: &[&str]| add(&registry, IntCounterVec::new(Opts::new(name, help), labels));
+        let waits =
+            HistogramOpts::new("larkwire_response_head_seconds", "From request head to response head");
+        let steps = Opts::new("larkwire_payments_at_step", "Keyed requests in flight");
+        let metrics = Self {
+            responses: counters("larkwire_responses_total", "Responses on a route", &["route", "status"]),
+            waits: add(&registry, HistogramVec::new(waits.buckets(WAIT_BUCKETS.into()), &["route"])),
+            refusals: counters(
+                "larkwire_refusals_total",
+                "Answers of the edge's own",
+                &["verdict", "reason"],
+            ),
+            backend_failures: counters(
+                "larkwire_backend_failures_total",
+                "Failed tries",
+                &["pool", "backend"],
+            ),
+            payments_at_step: add(&registry, IntGaugeVec::new(steps, &["step"])),
+            payments_executed: counter("larkwire_payments_executed_total", "Keys run and settled"),
+            payments_left_in_doubt: counter(
+                "larkwire_payments_left_in_doubt_total",
+                "Keys that this edge forwarded and could not settle",
+            ),
+            registry,
+        };
+        // A series that starts at its first event would hide that event from `rate`.
+        for refusal in Refusal::ALL {
+            metrics.refusal_counter(*refusal);
+        }
+        for step in [Step::Claim, Step::Backend, Step::Store] {
+            metrics.at_step(step);
+        }
+        metrics
+    }
+
+    pub(crate) fn route(&self, name: &str) -> RouteMeter {
+        let classes =
+            ["2xx", "3xx", "4xx", "5xx"].map(|class| self.responses.with_label_values(&[name, class]));
+        RouteMeter::new(&classes, &self.waits.with_label_values(&[name]))
+    }
+
+    pub(crate) fn backend_failures(&self, pool: &str, url: &BackendUrl) -> IntCounter {
+        self.backend_failures.with_label_values(&[pool, &url.to_string()])
+    }
+
+    pub(crate) fn refused(&self, refusal: Refusal) {
+        self.refusal_counter(refusal).inc();
+    }
+
+    pub(crate) fn at_step(&self, step: Step) -> AtStep {
+        let gauge = self.payments_at_step.with_label_values(&[match step {
+            Step::Claim => "claim",
+            Step::Backend => "backend",
+            Step::Store => "store",
+        }]);
+        gauge.inc();
+        AtStep(gauge)
+    }
+
+    /// Everything, in Prometheus's text format.
+    pub(crate) fn render(&self, snapshot: &Snapshot) -> String {
+        let families = [self.registry.gather(), snapshot.0.gather()].concat();
+        TextEncoder::new().encode_to_string(&families).expect("gathered families are named and not empty")
+    }
+
+    fn refusal_counter(&self, refusal: Refusal) -> IntCounter {
+        self.refusals.with_label_values(&[refusal.verdict.as_str(), refusal.reason])
+    }
+}
+
+impl Drop for AtStep {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}
+
+impl Snapshot {
+    pub(crate) fn gauge(&self, name: &str, help: &str, value: u64) {
+        add(&self.0, IntGauge::new(name, help)).set(value as i64);
+    }
+
+    pub(crate) fn gauges(&self, name: &str, help: &str, labels: &[&str]) -> IntGaugeVec {
+        add(&self.0, IntGaugeVec::new(Opts::new(name, help), labels))
+    }
+}
+
+fn add<M: Collector + Clone + 'static>(registry: &Registry, metric: prometheus::Result<M>) -> M {
+    let metric = metric.expect("metric names are constants");
+    registry.register(Box::new(metric.clone())).expect("each name is used once");
+    metric
+}

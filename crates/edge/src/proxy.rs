@@ -1,0 +1,222 @@
+//! The service that each worker runs: one request in, one response out.
+
+use std::convert::Infallible;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use http::header::{EXPECT, HOST};
+use http::request::Parts;
+use http::uri::{Authority, PathAndQuery, Scheme};
+use http::{Method, Request, Response, StatusCode, Uri};
+use http_body::Body as _;
+use larkwire::Body;
+use larkwire::payment::{KEY, QUERY, Query, STAMP, Verdict};
+use larkwire::server::{Interim, Peer};
+use larkwire_ledger::Attempt;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use crate::backend::Delivery;
+use crate::buffer::{Buffer, SMALL_BODY_BYTES};
+use crate::headers;
+use crate::metrics::Metrics;
+use crate::payments::{Budget, Payments, Proof};
+use crate::refusal::Refusal;
+use crate::routes::{Route, Routes};
+
+/// How long a body of unknown length may take to turn out small, before it is streamed.
+const SMALL_BODY_WAIT: Duration = Duration::from_millis(100);
+
+type Answer = Result<Response<Body>, Refusal>;
+
+#[derive(Clone)]
+pub(crate) struct Proxy(Rc<Worker>);
+
+/// What a reload swaps. Each worker has its own, so the lock is free.
+#[derive(Default)]
+#[repr(align(128))]
+pub(crate) struct Live {
+    pub(crate) routes: Routes,
+    pub(crate) access_log: bool,
+}
+
+struct Worker {
+    live: Arc<Mutex<Live>>,
+    payments: Arc<Payments>,
+    metrics: Arc<Metrics>,
+    budget: Rc<Budget>,
+}
+
+impl Proxy {
+    pub(crate) fn new(live: Arc<Mutex<Live>>, payments: Arc<Payments>, metrics: Arc<Metrics>) -> Self {
+        Self(Rc::new(Worker { live, payments, metrics, budget: Rc::default() }))
+    }
+}
+
+impl tower_service::Service<Request<Body>> for Proxy {
+    type Response = Response<Body>;
+    type Error = Infallible;
+    type Future = Pin<Box<dyn Future<Output = Result<Response<Body>, Infallible>>>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, request: Request<Body>) -> Self::Future {
+        Box::pin(self.0.clone().serve(request))
+    }
+}
+
+impl Worker {
+    async fn serve(self: Rc<Self>, request: Request<Body>) -> Result<Response<Body>, Infallible> {
+        let started = Instant::now();
+        let (mut head, body) = request.into_parts();
+        let peer = *head.extensions.get::<Peer>().expect("the server adds it to every request");
+        let (route, access_log) = {
+            let live = self.live.lock();
+            (
+                make_absolute(&mut head).and_then(|host| live.routes.find(&host, head.uri.path()).cloned()),
+                live.access_log,
+            )
+        };
+        let answer = match &route {
+            _ if Query::from_headers(&head.headers) == Some(Query::Stamp) => self.stamp(),
+            Ok(route) => self.handle(&mut head, body, &peer, route).await,
+            Err(refusal) => Err(*refusal),
+        };
+        let reason = answer.as_ref().err().map(|refusal| refusal.reason);
+        let response = answer.unwrap_or_else(|refusal| self.refuse(refusal));
+
+        let (status, waited) = (response.status(), started.elapsed());
+        if let Ok(route) = route {
+            route.meter.record(status, waited);
+        }
+        if access_log {
+            // The query is left out, as it often holds a token.
+            tracing::info!(
+                target: "access",
+                peer = %peer.addr,
+                protocol = ?peer.protocol,
+                method = head.method.as_str(),
+                host = head.uri.host(),
+                path = head.uri.path(),
+                status = status.as_u16(),
+                verdict = Verdict::from_headers(response.headers()).map(Verdict::as_str),
+                reason,
+                bytes = response.body().size_hint().exact(),
+                head_us = waited.as_micros() as u64,
+            );
+        }
+        Ok(response)
+    }
+
+    async fn handle(&self, head: &mut Parts, body: Body, peer: &Peer, route: &Arc<Route>) -> Answer {
+        let is_query = head.headers.contains_key(QUERY);
+        if is_query && (head.method != Query::METHOD || Query::from_headers(&head.headers).is_none()) {
+            return Err(Refusal::BAD_QUERY);
+        }
+        // A key counts on every route, because clients retry on the strength of it.
+        let keyed = is_query || (!head.method.is_safe() && head.headers.contains_key(KEY));
+        if !keyed && route.rules.require_key && matches!(head.method, Method::POST | Method::PATCH) {
+            return Err(Refusal::NO_KEY);
+        }
+        let proof = keyed.then(|| Proof::read(&head.headers)).transpose()?;
+
+        if !body.is_end_stream() {
+            invite_body(head);
+        }
+        headers::clean_request(&mut head.headers);
+        headers::add_forwarding(&mut head.headers, head.uri.authority().ok_or(Refusal::BAD_HOST)?, peer);
+
+        if let Some(proof) = proof {
+            let attempt = proof.into_attempt(head, route)?;
+            // Boxed, so that only payments pay for the size of these futures.
+            return match is_query {
+                true => Box::pin(self.payments.status(&attempt)).await,
+                false => Box::pin(self.pay(attempt, head.clone(), body, peer, route.clone())).await,
+            };
+        }
+        let body =
+            if body.as_bytes().is_some() { body } else { Box::pin(read_if_small(head, body, route)).await? };
+        let delivery = if head.method.is_idempotent() { Delivery::Repeatable } else { Delivery::AtMostOnce };
+        route.pool.send(head, body, delivery, &route.rules).await
+    }
+
+    async fn pay(&self, attempt: Attempt, head: Parts, body: Body, peer: &Peer, route: Arc<Route>) -> Answer {
+        let read = timeout(*route.rules.body_timeout, self.budget.read(body, peer.addr));
+        let (body, charge) = read.await.map_err(|_| Refusal::SLOW_BODY)??;
+        let payments = self.payments.clone();
+        let task = self.payments.tasks.spawn_local(async move {
+            let _charge = charge;
+            payments.run(attempt, head, body, &route).await
+        });
+        task.await.unwrap_or(Err(Refusal::IN_DOUBT))
+    }
+
+    fn stamp(&self) -> Answer {
+        let mut response = Response::new(Body::empty());
+        *response.status_mut() = StatusCode::NO_CONTENT;
+        response.headers_mut().insert(STAMP, self.payments.stamp().ok_or(Refusal::LEDGER_DOWN)?.into());
+        Ok(response)
+    }
+
+    fn refuse(&self, refusal: Refusal) -> Response<Body> {
+        self.metrics.refused(refusal);
+        let mut response = Response::from(refusal);
+        if refusal.verdict == Verdict::Stale
+            && let Some(stamp) = self.payments.stamp()
+        {
+            response.headers_mut().insert(STAMP, stamp.into());
+        }
+        response
+    }
+}
+
+/// Moves an HTTP/1.1 `host` into the URI, so that one name decides the route, the key's scope and what
+/// the backend is told. A name in the URI wins (RFC 9112 section 3.2.2).
+fn make_absolute(head: &mut Parts) -> Result<Authority, Refusal> {
+    if head.method == Method::CONNECT {
+        return Err(Refusal::BAD_METHOD);
+    }
+    if !head.uri.path().starts_with('/') {
+        return Err(Refusal::BAD_PATH);
+    }
+    if head.uri.authority().is_none() {
+        let host = headers::only(&head.headers, HOST).ok_or(Refusal::BAD_HOST)?;
+        let path = head.uri.path_and_query().map_or(PathAndQuery::from_static("/"), Clone::clone);
+        let uri = Uri::builder().scheme(Scheme::HTTPS).authority(host.as_bytes()).path_and_query(path);
+        head.uri = uri.build().map_err(|_| Refusal::BAD_HOST)?;
+    }
+    head.uri.authority().filter(|host| !host.as_str().contains('@')).cloned().ok_or(Refusal::BAD_HOST)
+}
+
+/// Answers `expect: 100-continue` (RFC 9110 section 10.1.1). Over HTTP/1.1 hyper does.
+fn invite_body(head: &Parts) {
+    if head.headers.get(EXPECT).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"100-continue"))
+        && let Some(interim) = head.extensions.get::<Interim>()
+    {
+        let mut response = Response::new(());
+        *response.status_mut() = StatusCode::CONTINUE;
+        interim.send(response);
+    }
+}
+
+/// A small body is read first. Then a lossy link holds no backend connection, and the request can be
+/// sent again if a backend fails.
+async fn read_if_small(head: &Parts, body: Body, route: &Route) -> Result<Body, Refusal> {
+    let declared = headers::content_length(&head.headers);
+    if headers::is_stream(&head.headers) || declared.is_some_and(|length| length > SMALL_BODY_BYTES) {
+        return Ok(body);
+    }
+    let surely_small = declared.is_some() || head.method.is_safe();
+    let patience = if surely_small { *route.rules.body_timeout } else { SMALL_BODY_WAIT };
+    let mut buffer = Buffer::new(body);
+    match timeout(patience, buffer.fill(SMALL_BODY_BYTES)).await {
+        Ok(Err(_)) => Err(Refusal::BAD_BODY),
+        Err(_) if surely_small => Err(Refusal::SLOW_BODY),
+        _ => Ok(buffer.into()),
+    }
+}

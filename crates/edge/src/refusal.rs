@@ -1,0 +1,78 @@
+//! Every answer that the edge gives by itself in place of a backend's.
+
+use http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use http::{HeaderValue, Response, StatusCode};
+use larkwire::Body;
+use larkwire::payment::{VERDICT, Verdict};
+
+/// Why a request gets no response from a backend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Refusal {
+    pub(crate) verdict: Verdict,
+    status: u16,
+    /// Names it in the response, in metrics and in logs.
+    pub(crate) reason: &'static str,
+    message: &'static str,
+}
+
+macro_rules! refusals {
+    ($($name:ident: $verdict:ident, $status:literal, $reason:literal, $message:literal;)*) => {
+        impl Refusal {
+            $(pub(crate) const $name: Self =
+                Self { verdict: Verdict::$verdict, status: $status, reason: $reason, message: $message };)*
+
+            pub(crate) const ALL: &[Self] = &[$(Self::$name),*];
+        }
+    };
+}
+
+refusals! {
+    BAD_HOST: Invalid, 400, "bad_host", "Name exactly one host.";
+    BAD_PATH: Invalid, 400, "bad_path", "The path has a dot segment, or spells a route's prefix in another way.";
+    BAD_METHOD: Invalid, 501, "bad_method", "The edge opens no tunnels.";
+    BAD_BODY: Invalid, 400, "bad_body", "The request body broke off.";
+    BAD_QUERY: Invalid, 400, "bad_query", "A larkwire-query is `stamp` or `status`, sent with OPTIONS.";
+    NO_ROUTE: Invalid, 404, "no_route", "No route matches this host and path.";
+    NO_KEY: Invalid, 400, "no_key", "Add an idempotency-key header, such as a random UUID, and keep it for retries.";
+    BAD_KEY: Invalid, 400, "bad_key", "Send one idempotency-key of 16 to 255 bytes, such as a random UUID.";
+    BAD_HANDLE: Invalid, 400, "bad_handle", "The larkwire-secret or larkwire-stamp header is malformed.";
+    BAD_TOKEN: Invalid, 401, "bad_token", "A keyed request on this route needs a valid bearer token.";
+    TOO_LARGE: Invalid, 413, "too_large", "The body of a keyed request may be 256 KiB at most.";
+
+    SLOW_BODY: Unavailable, 408, "slow_body", "The request body did not arrive in time. It was not processed.";
+    EDGE_BUSY: Unavailable, 503, "edge_busy", "The edge is overloaded. This attempt was not processed.";
+    BACKEND_BUSY: Unavailable, 503, "backend_busy", "The backends are overloaded. This attempt was not processed.";
+    BACKEND_DOWN: Unavailable, 503, "backend_down", "No backend can be reached. This attempt was not processed.";
+    LEDGER_DOWN: Unavailable, 503, "ledger_down", "The key cannot be checked now. This attempt was not processed.";
+
+    WRONG_LEDGER: Stale, 412, "wrong_ledger", "This request began on another ledger, so its outcome cannot be checked.";
+    TOO_OLD: Stale, 412, "too_old", "This request began before the oldest key on record, so its outcome cannot be checked.";
+    MISMATCH: Mismatch, 422, "mismatch", "This key was used with another method, path, query or body.";
+    TAKEN: Taken, 403, "taken", "This key is taken.";
+    RUNNING: Running, 409, "running", "An earlier attempt is still running. Ask again with the same key.";
+    COMPLETED: Completed, 410, "completed", "This request ran, but its response was not kept.";
+    ABSENT: Absent, 404, "absent", "No request with this key has run so far.";
+
+    BACKEND_FAILED: Unknown, 502, "backend_failed", "The backend broke off. The request may have run.";
+    BACKEND_TIMEOUT: Unknown, 504, "backend_timeout", "The backend did not answer in time. The request may have run.";
+    NOT_STORED: Running, 409, "not_stored", "The response is waiting for the ledger. Ask again with the same key.";
+    IN_DOUBT: Unknown, 502, "in_doubt", "This request may have run, and no response is on record. Do not send it with a new key.";
+}
+
+impl From<Refusal> for Response<Body> {
+    fn from(refusal: Refusal) -> Self {
+        let mut response = Response::new(format!("{}: {}\n", refusal.reason, refusal.message).into());
+        *response.status_mut() =
+            StatusCode::from_u16(refusal.status).expect("the table holds valid statuses");
+        let headers = response.headers_mut();
+        headers.insert(VERDICT, refusal.verdict.into());
+        headers.insert(CONTENT_TYPE, HeaderValue::from_static("text/plain; charset=utf-8"));
+        headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+        if matches!(refusal.verdict, Verdict::Running | Verdict::Unavailable) {
+            headers.insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        } else if refusal == Refusal::BAD_TOKEN {
+            headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}
