@@ -208,6 +208,11 @@ impl Connection {
         self.events.pop_front()
     }
 
+    /// Lets the encoder recognise the IDs that `minter` makes, and send only their counters.
+    pub fn set_minter(&mut self, minter: qpack::Minter) {
+        self.encoder.set_minter(minter);
+    }
+
     /// A value from the peer's SETTINGS, once they have arrived.
     pub fn peer_setting(&self, id: u64) -> Option<u64> {
         self.peer_settings.as_ref()?.get(id)

@@ -1,0 +1,36 @@
+//! `larkwire sim`.
+
+pub(crate) mod scenario;
+
+use std::process::ExitCode;
+
+use larkwire_lab::sim::Simulation;
+
+use self::scenario::{Output, Scenario};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    scenario: Scenario,
+    /// The size of the header table in each direction, at most 1 MiB
+    #[arg(long, value_name = "N", default_value_t = 4096, value_parser = clap::value_parser!(u32).range(..=1 << 20))]
+    table_bytes: u32,
+    /// How many streams may wait for table inserts at once
+    #[arg(long, value_name = "N", default_value_t = 100)]
+    blocked_streams: u16,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub(crate) fn run(Args { scenario, table_bytes, blocked_streams, output }: Args) -> anyhow::Result<ExitCode> {
+    let mut simulation = Simulation::new(scenario.workload()?, scenario.link.spec())
+        .with_table(table_bytes as usize, blocked_streams.into());
+    simulation.cold = scenario.cold;
+    if scenario.standard {
+        simulation = simulation.standard();
+    }
+    if scenario.mint_ids {
+        simulation = simulation.with_minted_ids();
+    }
+    output.show(&simulation.run())
+}

@@ -1,0 +1,256 @@
+//! A client and a server joined by a link, in virtual time.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::BytesMut;
+use larkwire_proto::quic::{
+    ConnectionEvent, ConnectionHandle, DatagramEvent, Endpoint, FourTuple, Quic, Transmit,
+};
+use larkwire_proto::{Config, Connection};
+
+use super::site::{self, SERVER_NAME, Site, TLS};
+use crate::link::{Direction, Link, LinkSpec};
+
+/// Only ever a label: no packet of a simulation leaves the process.
+const EDGE_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 443);
+
+/// One end of a pair: an HTTP/3 [`Connection`], or a bare [`Quic`] through which a test writes what it likes.
+pub trait Node {
+    /// Starts on a new QUIC connection.
+    fn start(quic: Quic, config: &Arc<Config>, now: Instant) -> Self;
+    /// The QUIC connection.
+    fn transport(&mut self) -> &mut Quic;
+    /// As [`Connection::handle_event`].
+    fn on_event(&mut self, now: Instant, event: ConnectionEvent);
+    /// As [`Connection::handle_timeout`].
+    fn on_timeout(&mut self, now: Instant);
+    /// As [`Connection::poll_timeout`].
+    fn timeout(&self) -> Option<Instant>;
+    /// As [`Connection::poll_transmit`], for one datagram.
+    fn transmit(&mut self, now: Instant, buf: &mut Vec<u8>) -> Option<Transmit>;
+}
+
+/// Sees the sender of each datagram just after it was written, and says whether to lose it.
+type Saboteur = Box<dyn FnMut(Direction, &mut Quic) -> bool>;
+
+/// A client and a server joined by a link. The caller plays both applications, between [`Pair::step`]s.
+pub struct Pair<C = Connection, S = Connection> {
+    /// The virtual clock.
+    pub now: Instant,
+    /// The link from the client. A payload of `None` takes its turn on the link but never arrives.
+    pub up: Link<Option<BytesMut>>,
+    /// The link to the client.
+    pub down: Link<Option<BytesMut>>,
+    /// Loses chosen datagrams, on top of the link's own losses.
+    pub saboteur: Option<Saboteur>,
+    client: End<C>,
+    server: End<S>,
+    address: SocketAddr,
+}
+
+struct End<N> {
+    site: Site,
+    config: Arc<Config>,
+    node: Option<(ConnectionHandle, N)>,
+    /// Whether the node may have something new to send.
+    touched: bool,
+}
+
+impl<C: Node, S: Node> Pair<C, S> {
+    /// Joins phone number `phone` to `site`. The link's outages count from `epoch`, where the clock starts.
+    pub fn new(
+        site: &Site,
+        link: &Arc<LinkSpec>,
+        phone: u32,
+        client: Config,
+        server: Config,
+        epoch: Instant,
+    ) -> Self {
+        let phone_site =
+            Site(std::rc::Rc::new(site::endpoint(link.seed << 32 | u64::from(phone), None).into()));
+        Self {
+            now: epoch,
+            up: Link::new(link.clone(), Direction::Up, phone.into(), epoch),
+            down: Link::new(link.clone(), Direction::Down, phone.into(), epoch),
+            saboteur: None,
+            client: End { site: phone_site, config: client.into(), node: None, touched: false },
+            server: End { site: site.clone(), config: server.into(), node: None, touched: false },
+            address: SocketAddr::new(Ipv4Addr::from(0x7f00_0002u32.wrapping_add(phone)).into(), 50_000),
+        }
+    }
+
+    /// Starts a connection, in place of any earlier one.
+    pub fn dial(&mut self) {
+        let End { site, config, node, touched } = &mut self.client;
+        let dialled = site.0.borrow_mut().connect(
+            self.now,
+            &config.quic,
+            TLS.client.clone(),
+            EDGE_ADDRESS,
+            SERVER_NAME,
+        );
+        let (handle, quic) = dialled.expect("the name and address are constant");
+        (*node, *touched) = (Some((handle, C::start(quic, config, self.now))), true);
+    }
+
+    /// The client, once it has dialled.
+    pub fn client(&mut self) -> Option<&mut C> {
+        self.client.node()
+    }
+
+    /// The server, once the client's first datagram has arrived.
+    pub fn server(&mut self) -> Option<&mut S> {
+        self.server.node()
+    }
+
+    /// Removes the server without a word to the client, as a crash does.
+    pub fn take_server(&mut self) -> Option<S> {
+        self.server.node.take().map(|(_, server)| server)
+    }
+
+    /// Sends what is ready, then moves the clock to the next arrival or timer and handles it.
+    ///
+    /// If nothing happens by `until`, the clock stops there and this returns false.
+    pub fn step(&mut self, until: Instant) -> bool {
+        self.client.flush(self.now, Direction::Up, &mut self.up, &mut self.saboteur);
+        self.server.flush(self.now, Direction::Down, &mut self.down, &mut self.saboteur);
+
+        let times = [self.up.next_at(), self.down.next_at(), self.server.timeout(), self.client.timeout()];
+        let next = times.into_iter().flatten().min().filter(|&next| next <= until);
+        self.now = self.now.max(next.unwrap_or(until));
+        if let Some(datagram) = self.up.pop(self.now) {
+            self.server.receive(self.now, self.address, datagram, &mut self.down);
+        } else if let Some(datagram) = self.down.pop(self.now) {
+            self.client.receive(self.now, EDGE_ADDRESS, datagram, &mut self.up);
+        } else {
+            self.server.run_timers(self.now);
+            self.client.run_timers(self.now);
+        }
+        next.is_some()
+    }
+}
+
+impl<N: Node> End<N> {
+    fn node(&mut self) -> Option<&mut N> {
+        self.touched = true;
+        self.node.as_mut().map(|(_, node)| node)
+    }
+
+    fn timeout(&self) -> Option<Instant> {
+        self.node.as_ref()?.1.timeout()
+    }
+
+    fn run_timers(&mut self, now: Instant) {
+        if self.timeout().is_some_and(|due| due <= now)
+            && let Some(node) = self.node()
+        {
+            node.on_timeout(now);
+        }
+    }
+
+    fn flush(
+        &mut self,
+        now: Instant,
+        direction: Direction,
+        link: &mut Link<Option<BytesMut>>,
+        saboteur: &mut Option<Saboteur>,
+    ) {
+        let Some((handle, node)) = self.node.as_mut().filter(|_| std::mem::take(&mut self.touched)) else {
+            return;
+        };
+        while let Some(event) = node.transport().poll_endpoint_events() {
+            if let Some(answer) = self.site.0.borrow_mut().handle_event(*handle, event) {
+                node.on_event(now, answer);
+            }
+        }
+        let mut buf = Vec::new();
+        while let Some(transmit) = node.transmit(now, &mut buf) {
+            let lose = saboteur.as_mut().is_some_and(|lose| lose(direction, node.transport()));
+            link.push(now, transmit.size, (!lose).then(|| buf[..transmit.size].into()));
+            buf.clear();
+        }
+    }
+
+    fn receive(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: Option<BytesMut>,
+        back: &mut Link<Option<BytesMut>>,
+    ) {
+        let Some(datagram) = datagram else { return };
+        let endpoint: &mut Endpoint = &mut self.site.0.borrow_mut();
+        let mut buf = Vec::new();
+        self.touched = true;
+        let response = match endpoint.handle(now, FourTuple::from_remote(from), None, datagram, &mut buf) {
+            Some(DatagramEvent::ConnectionEvent(to, event)) => {
+                if let Some((_, node)) = self.node.as_mut().filter(|(handle, _)| *handle == to) {
+                    node.on_event(now, event);
+                }
+                None
+            }
+            Some(DatagramEvent::NewConnection(incoming)) => {
+                match endpoint.accept(incoming, now, &self.config.quic, &mut buf) {
+                    Ok((handle, quic)) => {
+                        self.node = Some((handle, N::start(quic, &self.config, now)));
+                        None
+                    }
+                    Err(error) => error.response,
+                }
+            }
+            Some(DatagramEvent::Response(transmit)) => Some(transmit),
+            None => None,
+        };
+        if let Some(transmit) = response {
+            back.push(now, transmit.size, Some(buf[..transmit.size].into()));
+        }
+    }
+}
+
+/// Both kinds of node have the same driving methods, under the same names.
+macro_rules! driving_methods {
+    () => {
+        fn on_event(&mut self, now: Instant, event: ConnectionEvent) {
+            self.handle_event(now, event);
+        }
+
+        fn on_timeout(&mut self, now: Instant) {
+            self.handle_timeout(now);
+        }
+
+        fn timeout(&self) -> Option<Instant> {
+            self.poll_timeout()
+        }
+
+        fn transmit(&mut self, now: Instant, buf: &mut Vec<u8>) -> Option<Transmit> {
+            self.poll_transmit(now, NonZeroUsize::MIN, buf)
+        }
+    };
+}
+
+impl Node for Connection {
+    fn start(quic: Quic, config: &Arc<Config>, now: Instant) -> Self {
+        Self::new(quic, config.clone(), now)
+    }
+
+    fn transport(&mut self) -> &mut Quic {
+        self.quic_mut()
+    }
+
+    driving_methods!();
+}
+
+impl Node for Quic {
+    fn start(quic: Quic, _: &Arc<Config>, _: Instant) -> Self {
+        quic
+    }
+
+    fn transport(&mut self) -> &mut Quic {
+        self
+    }
+
+    driving_methods!();
+}

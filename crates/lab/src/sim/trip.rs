@@ -1,0 +1,351 @@
+//! One phone's whole workload, replayed against the simulated edge with every answer checked.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::iter::Peekable;
+use std::time::{Duration, Instant};
+
+use larkwire_proto::{Connection, Event, Failure, Field, HeaderBytes, Recv, SendError, StreamId, Timeouts};
+use larkwire_qpack::Minter;
+use rustc_hash::FxHashMap;
+
+use super::edge::{Arrived, Edge};
+use super::{Pair, SERVER_NAME, Simulation, Site, with_minted_ids};
+use crate::report::{Ending, LinkBytes, Recorder};
+use crate::workload::{BodyCheck, Request, Requests};
+
+const WARM_UP: Duration = Duration::from_secs(5);
+/// How long the run goes on after the last request has started or ended. What is left is unfinished.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+/// One phone's run.
+pub struct Trip {
+    /// The phone, the edge and the link between them.
+    pub pair: Pair,
+    epoch: Instant,
+    cold: bool,
+    minter: Option<Minter>,
+    edge: Edge,
+    upcoming: Peekable<Requests>,
+    /// Requests that are due, and wait for a connection or a stream.
+    queued: VecDeque<Request>,
+    open: FxHashMap<StreamId, Open>,
+    line: Line,
+    ended: Vec<Ended>,
+    totals: Totals,
+}
+
+/// A request and how it went.
+#[derive(Debug)]
+pub struct Ended {
+    /// The request.
+    pub request: Request,
+    /// How it ended.
+    pub ending: Ending,
+    /// The stream of its last attempt and what its head cost, if it was ever sent.
+    pub sent: Option<(StreamId, HeaderBytes)>,
+    /// Whether its head waited for table inserts at the edge.
+    pub request_blocked: bool,
+    /// Whether the response's head waited for table inserts at the phone.
+    pub response_blocked: bool,
+}
+
+/// What connections and links have counted.
+#[derive(Debug, Clone, Default)]
+pub struct Totals {
+    /// All UDP payload sent.
+    pub link_bytes: LinkBytes,
+    /// The most blocked streams on any one of the edge's connections.
+    pub blocked_streams_peak: u64,
+    /// The most decoder memory on any one of the edge's connections.
+    pub decoder_bytes_peak: u64,
+    /// Further counts, by name.
+    pub counters: BTreeMap<&'static str, u64>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Line {
+    Down,
+    Dialling,
+    Up,
+}
+
+struct Open {
+    request: Request,
+    fields: Vec<Field>,
+    header_bytes: HeaderBytes,
+    arrived: Option<Arrived>,
+    response: Vec<Field>,
+    response_blocked: bool,
+    body: BodyCheck,
+}
+
+impl Trip {
+    /// Prepares phone number `phone` of a simulation's workload.
+    pub fn new(simulation: &Simulation, phone: u32) -> Self {
+        let Simulation { workload, link, client, server, cold, id_swapper } = simulation.clone();
+        let start = Instant::now();
+        let site = Site::new(!(link.seed << 32 | u64::from(phone)));
+        let mut pair = Pair::new(&site, &link, phone, client, server, start + WARM_UP);
+        pair.now = start;
+        let mut requests = workload.requests(phone);
+        let minter = id_swapper
+            .is_some()
+            .then(|| Minter::new((u128::from(link.seed) << 32 | u128::from(phone)).to_le_bytes()));
+        if let Some((swapper, minter)) = id_swapper.zip(minter.clone()) {
+            requests = with_minted_ids(requests, swapper, minter);
+        }
+        Self {
+            pair,
+            minter,
+            epoch: start + WARM_UP,
+            cold,
+            upcoming: requests.peekable(),
+            edge: Edge::new(workload),
+            queued: VecDeque::new(),
+            open: FxHashMap::default(),
+            line: Line::Down,
+            ended: Vec::new(),
+            totals: Totals::default(),
+        }
+    }
+
+    /// Runs to the end, and hands each request to `on_end` as it ends.
+    pub fn run(mut self, mut on_end: impl FnMut(Ended)) -> Totals {
+        if !self.cold {
+            self.dial();
+        }
+        let mut give_up = self.epoch + PATIENCE;
+        while self.upcoming.peek().is_some() || self.open.len() + self.queued.len() > 0 {
+            let next_request = self.upcoming.peek().map(|request| self.epoch + request.at);
+            if !self.pair.step(next_request.unwrap_or(give_up)) && next_request.is_none() {
+                break;
+            }
+            self.serve();
+            self.listen();
+            self.send();
+            if next_request.is_some() || !self.ended.is_empty() {
+                give_up = self.pair.now + PATIENCE;
+            }
+            self.ended.drain(..).for_each(&mut on_end);
+        }
+        let unsent = self.queued.drain(..).map(|request| Ended::unsent(request, Ending::Unfinished));
+        unsent.chain(self.open.drain().map(|(id, open)| open.end(id, Ending::Unfinished))).for_each(on_end);
+
+        self.count_connection();
+        let (up, down) = (self.pair.up.stats(), self.pair.down.stats());
+        self.totals.link_bytes = LinkBytes { up: up.bytes, down: down.bytes };
+        self.totals.count("packets_up", up.packets);
+        self.totals.count("packets_down", down.packets);
+        self.totals.count("packets_dropped_by_queues", up.dropped + down.dropped);
+        self.totals
+    }
+
+    fn dial(&mut self) {
+        self.count_connection();
+        self.pair.take_server();
+        self.pair.dial();
+        if let Some((client, minter)) = self.pair.client().zip(self.minter.clone()) {
+            client.set_minter(minter);
+        }
+        self.line = Line::Dialling;
+        self.totals.count("connections", 1);
+    }
+
+    fn serve(&mut self) {
+        let (now, clock) = (self.pair.now, self.clock());
+        let Some(server) = self.pair.server() else { return };
+        self.edge.serve(now, clock, server, |id, arrived| {
+            if let Some(open) = self.open.get_mut(&id) {
+                open.arrived = Some(arrived);
+            }
+        });
+    }
+
+    fn listen(&mut self) {
+        while let Some(event) = self.pair.client().and_then(Connection::poll) {
+            match event {
+                Event::Connected => self.line = Line::Up,
+                Event::Closed(_) => self.line = Line::Down,
+                Event::Head { id, fields, end, blocked } => {
+                    let open = self.open.get_mut(&id).expect("a response answers an open request");
+                    (open.response, open.response_blocked) = (fields, blocked);
+                    if end { self.finish(id) } else { self.read(id) }
+                }
+                Event::Readable(id) => self.read(id),
+                Event::Failed { id, failure } => self.retry(id, &failure),
+                _ => {}
+            }
+        }
+    }
+
+    fn read(&mut self, id: StreamId) {
+        let now = self.pair.now;
+        let (Some(client), Some(open)) = (self.pair.client(), self.open.get_mut(&id)) else { return };
+        loop {
+            match client.recv(now, id) {
+                Recv::Body(piece) => open.body.push(&piece),
+                Recv::Trailers(_) => {}
+                Recv::End => return self.finish(id),
+                Recv::Pending | Recv::Failed(_) => return,
+            }
+        }
+    }
+
+    fn finish(&mut self, id: StreamId) {
+        let open = self.open.remove(&id).expect("a request ends once");
+        let ending =
+            if open.is_right() { Ending::Answered(self.clock() - open.request.at) } else { Ending::Wrong };
+        self.totals
+            .count("requests_blocked", open.arrived.as_ref().is_some_and(|request| request.blocked).into());
+        self.totals.count("responses_blocked", open.response_blocked.into());
+        self.ended.push(open.end(id, ending));
+    }
+
+    /// The real client keys what is not idempotent, so it may send again whatever has had no answer yet.
+    fn retry(&mut self, id: StreamId, failure: &Failure) {
+        let open = self.open.remove(&id).expect("a request ends once");
+        if open.response.is_empty() && !open.request.is_overdue(self.clock()) {
+            self.totals.count("retries", 1);
+            self.queued.push_back(open.request);
+        } else {
+            self.ended.push(open.end(id, Ending::Failed(failure.to_string())));
+        }
+    }
+
+    fn send(&mut self) {
+        let (now, clock) = (self.pair.now, self.clock());
+        while let Some(request) = self.upcoming.next_if(|request| self.epoch + request.at <= now) {
+            self.queued.push_back(request);
+        }
+        while let Some(request) = self.queued.pop_front_if(|request| request.is_overdue(clock)) {
+            self.ended.push(Ended::unsent(request, Ending::Failed("not sent before its deadline".into())));
+        }
+        if self.line == Line::Down && !self.queued.is_empty() {
+            self.dial();
+        }
+        while self.line == Line::Up
+            && let Some(request) = self.queued.pop_front()
+        {
+            let client = self.pair.client().expect("the line is up");
+            let (fields, has_body) = (request.fields(), request.request_bytes > 0);
+            match client.send_request(now, &fields, Timeouts::default(), !has_body) {
+                Ok(sent) => {
+                    if has_body && let Err(error) = client.send_body(now, sent.id, request.body(), true) {
+                        client.cancel(sent.id);
+                        self.ended.push(Ended::unsent(request, Ending::Failed(error.to_string())));
+                        continue;
+                    }
+                    self.open.insert(sent.id, Open::new(request, fields, sent.header_bytes));
+                }
+                Err(SendError::Blocked) => return self.queued.push_front(request),
+                Err(error) => self.ended.push(Ended::unsent(request, Ending::Failed(error.to_string()))),
+            }
+        }
+    }
+
+    fn count_connection(&mut self) {
+        let totals = &mut self.totals;
+        if let Some(client) = self.pair.client().map(Connection::stats) {
+            totals.count("refused_inserts", client.encoder.refused_inserts);
+            totals.count("literal_fallbacks", client.encoder.literal_fallbacks);
+            totals.count("repair_bytes_up", client.quic.repair_bytes);
+        }
+        if let Some(server) = self.pair.server().map(Connection::stats) {
+            totals.count("response_header_bytes", server.header_bytes.encoded);
+            totals.count("repair_bytes_down", server.quic.repair_bytes);
+            totals.blocked_streams_peak = totals.blocked_streams_peak.max(server.blocked_streams_peak as u64);
+            totals.decoder_bytes_peak = totals.decoder_bytes_peak.max(server.decoder_bytes_peak as u64);
+        }
+    }
+
+    /// The workload's clock.
+    fn clock(&self) -> Duration {
+        self.pair.now.saturating_duration_since(self.epoch)
+    }
+}
+
+impl Request {
+    /// The header list that a phone sends for this request.
+    pub fn fields(&self) -> Vec<Field> {
+        let mut fields = vec![
+            Field::new(":method", self.method.to_string()),
+            Field::new(":scheme", "https"),
+            Field::new(":authority", SERVER_NAME),
+            Field::new(":path", self.path.clone()),
+        ];
+        fields.extend(self.headers.iter().map(|(name, value)| Field::new(name.clone(), value.clone())));
+        if self.request_bytes > 0 && self.header("content-length").is_none() {
+            fields.push(Field::new("content-length", self.request_bytes.to_string()));
+        }
+        fields
+    }
+
+    fn is_overdue(&self, clock: Duration) -> bool {
+        clock >= self.at + Timeouts::default().head
+    }
+}
+
+impl Open {
+    fn new(request: Request, fields: Vec<Field>, header_bytes: HeaderBytes) -> Self {
+        let body = request.body_check();
+        Self {
+            request,
+            fields,
+            header_bytes,
+            arrived: None,
+            response: Vec::new(),
+            response_blocked: false,
+            body,
+        }
+    }
+
+    /// Whether both header lists and both bodies arrived byte for byte.
+    fn is_right(&self) -> bool {
+        let same = |a: &[Field], b: &[Field]| {
+            a.iter().map(|f| (&f.name, &f.value)).eq(b.iter().map(|f| (&f.name, &f.value)))
+        };
+        self.body.is_right()
+            && self.arrived.as_ref().is_some_and(|arrived| {
+                same(&arrived.fields, &self.fields)
+                    && same(&arrived.response, &self.response)
+                    && arrived.body_bytes == self.request.request_bytes
+            })
+    }
+
+    fn end(self, id: StreamId, ending: Ending) -> Ended {
+        Ended {
+            request: self.request,
+            ending,
+            sent: Some((id, self.header_bytes)),
+            request_blocked: self.arrived.is_some_and(|request| request.blocked),
+            response_blocked: self.response_blocked,
+        }
+    }
+}
+
+impl Ended {
+    fn unsent(request: Request, ending: Ending) -> Self {
+        Self { request, ending, sent: None, request_blocked: false, response_blocked: false }
+    }
+
+    pub(super) fn record(self, recorder: &mut Recorder) {
+        if let Some((_, bytes)) = self.sent {
+            recorder.header_bytes(self.request.at, bytes.raw as usize, bytes.encoded as usize);
+        }
+        recorder.ended(self.request.class, self.request.at, self.ending);
+    }
+}
+
+impl Totals {
+    pub(super) fn add(&mut self, other: &Self) {
+        self.link_bytes.up += other.link_bytes.up;
+        self.link_bytes.down += other.link_bytes.down;
+        self.blocked_streams_peak = self.blocked_streams_peak.max(other.blocked_streams_peak);
+        self.decoder_bytes_peak = self.decoder_bytes_peak.max(other.decoder_bytes_peak);
+        other.counters.iter().for_each(|(name, count)| self.count(name, *count));
+    }
+
+    fn count(&mut self, name: &'static str, count: u64) {
+        *self.counters.entry(name).or_default() += count;
+    }
+}
