@@ -1,10 +1,55 @@
-//! `larkwire link`.
+//! `larkwire link`: a UDP relay that gives each client address an emulated link.
 
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub(crate) struct Args {}
+use anyhow::Context;
+use larkwire_lab::link::{LinkArgs, Relay};
 
-pub(crate) fn run(_: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`larkwire link` is not built yet")
+use crate::process::{raise_open_file_limit, stop_signal};
+
+/// Beyond this, the relay itself shows in the waits that are measured through it.
+const LATE_WARNING_MS: f64 = 5.0;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Outages and rate changes count from the first packet. On Ctrl-C or SIGTERM the relay \
+    prints what it carried, as one line of JSON."
+)]
+pub(crate) struct Args {
+    /// The UDP address that clients send to
+    #[arg(long, value_name = "ADDR")]
+    listen: SocketAddr,
+    /// The server's UDP address
+    #[arg(long, value_name = "ADDR")]
+    to: SocketAddr,
+    /// Threads to relay on
+    #[arg(long, value_name = "N", default_value = "2")]
+    workers: NonZeroUsize,
+    #[command(flatten)]
+    link: LinkArgs,
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    anyhow::ensure!(
+        !args.to.ip().is_unspecified() && args.to.port() != 0,
+        "--to needs the address that the server answers from, such as 127.0.0.1:4433"
+    );
+    raise_open_file_limit();
+    let relay = Relay::start(args.listen, args.to, args.link.spec(), args.workers)
+        .with_context(|| format!("cannot relay from {}", args.listen))?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let stopped = stop_signal()?;
+        println!("listening on {}", relay.local_addr());
+        stopped.await;
+        anyhow::Ok(())
+    })?;
+
+    let stats = relay.stop();
+    if stats.late_p99_ms > LATE_WARNING_MS {
+        tracing::warn!(stats.late_p99_ms, "packets left late: give the relay more --workers or idle cores");
+    }
+    println!("{}", serde_json::to_string(&stats)?);
+    Ok(ExitCode::SUCCESS)
 }

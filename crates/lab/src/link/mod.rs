@@ -7,6 +7,7 @@
 mod args;
 mod bottleneck;
 mod loss;
+mod relay;
 mod spec;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use rand::{RngExt, SeedableRng};
 pub use self::args::{LinkArgs, Preset};
 use self::bottleneck::Bottleneck;
 use self::loss::Loss;
+pub use self::relay::{Relay, RelayStats};
 pub use self::spec::{Direction, LinkSpec, LossRuns, Outage, Policer, RateChange, Rates};
 
 /// How much longer than its neighbours a reordered packet is held.
@@ -55,7 +57,7 @@ pub enum Fate {
 }
 
 /// Counts of what was pushed into a link.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct LinkStats {
     /// Packets pushed, whatever their fate.
     pub packets: u64,

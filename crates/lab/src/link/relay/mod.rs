@@ -1,0 +1,111 @@
+//! A UDP relay that puts a link of its own between each client address and a server.
+
+mod alarm;
+mod port;
+#[cfg(test)]
+mod tests;
+mod worker;
+
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::atomic::AtomicU32;
+use std::sync::{Arc, OnceLock};
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use self::worker::Worker;
+use super::{LinkSpec, LinkStats};
+
+/// A running relay. Dropping it stops it.
+///
+/// The server sees each client at an address of its own. If the server is on Linux's IPv4 loopback, those are
+/// 127.x.y.z addresses on one socket, and up to 8 million clients fit. Otherwise each client takes an open file.
+/// A client is forgotten after ten silent minutes, as a carrier's NAT would forget it.
+#[derive(Debug)]
+pub struct Relay {
+    address: SocketAddr,
+    workers: Vec<JoinHandle<RelayStats>>,
+    stop: DropGuard,
+}
+
+/// What a relay carried, and how faithfully.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct RelayStats {
+    /// Client addresses seen.
+    pub clients: u64,
+    /// What clients sent.
+    pub up: LinkStats,
+    /// What the server sent.
+    pub down: LinkStats,
+    /// Packets dropped for not fitting an MTU of 1,500 bytes, which are not counted above.
+    pub oversized: u64,
+    /// The median of how long after their time packets left, in the worst thread.
+    pub late_p50_ms: f64,
+    /// The 99th percentile of the same.
+    pub late_p99_ms: f64,
+}
+
+/// What all of a relay's threads have in common.
+struct Shared {
+    server: SocketAddr,
+    spec: Arc<LinkSpec>,
+    /// When the first packet came. Outages and rate changes count from it.
+    epoch: OnceLock<Instant>,
+    clients_seen: AtomicU32,
+}
+
+impl Relay {
+    /// Relays between `listen` and `server`, on `threads` threads.
+    pub fn start(
+        listen: SocketAddr,
+        server: SocketAddr,
+        spec: LinkSpec,
+        threads: NonZeroUsize,
+    ) -> io::Result<Self> {
+        let shared =
+            Arc::new(Shared { server, spec: spec.into(), epoch: OnceLock::new(), clients_seen: 0.into() });
+        let stop = CancellationToken::new();
+        // Binding alone first fails if another relay has the port. Shared sockets would quietly join it.
+        let address = port::bind(listen, false)?.local_addr()?;
+        if address == server {
+            return Err(io::Error::other("the relay would send to itself"));
+        }
+        let mut relay = Self { address, workers: Vec::new(), stop: stop.clone().drop_guard() };
+        for _ in 0..threads.get() {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let socket = port::bind(address, threads.get() > 1)?;
+            let worker = {
+                let _context = runtime.enter();
+                Worker::new(socket, Arc::clone(&shared))?
+            };
+            let stop = stop.clone();
+            relay.workers.push(std::thread::spawn(move || runtime.block_on(worker.run(stop))));
+        }
+        Ok(relay)
+    }
+
+    /// Where clients send to.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Stops relaying, and waits for the threads.
+    pub fn stop(self) -> RelayStats {
+        drop(self.stop);
+        let mut total = RelayStats::default();
+        for worker in self.workers {
+            let stats = worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            total.clients += stats.clients;
+            total.up += stats.up;
+            total.down += stats.down;
+            total.oversized += stats.oversized;
+            total.late_p50_ms = total.late_p50_ms.max(stats.late_p50_ms);
+            total.late_p99_ms = total.late_p99_ms.max(stats.late_p99_ms);
+        }
+        total
+    }
+}
