@@ -1,5 +1,7 @@
 //! What a run measured: recorded as it happens, then shown as JSON, text or a web page.
 
+mod chart;
+mod html;
 mod recorder;
 #[cfg(test)]
 mod tests;
@@ -10,6 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::chart::Chart;
 pub use self::recorder::{Ending, Recorder};
 
 /// The wait given to a request with no right answer, so that it counts as slower than any success.
@@ -152,7 +155,7 @@ impl Report {
     }
 
     /// The classes that had requests, with names for people.
-    fn classes(&self) -> impl Iterator<Item = (&'static str, &Waits)> {
+    fn classes(&self) -> impl Iterator<Item = (&str, &Waits)> {
         let all = [
             ("interactive", &self.interactive_ms),
             ("rides", &self.ride_ms),

@@ -54,3 +54,26 @@ fn an_empty_run_has_a_zero_for_every_documented_key() {
         assert_eq!(json.pointer(&format!("/{key}")).and_then(serde_json::Value::as_f64), Some(0.0), "{key}");
     }
 }
+
+#[test]
+fn text_from_users_and_peers_stays_text() {
+    let hostile = "</svg><script>alert(1)</script>\u{1b}[2J";
+    let mut recorder = rides(1000);
+    recorder.ended(Class::Ride, Duration::ZERO, Ending::Failed(hostile.into()));
+    let mut report = recorder.report();
+    report.markers.push(Marker { at_ms: 3000, label: hostile.into() });
+    report.counters.insert(hostile.into(), 1);
+    let page = report.to_html(hostile);
+    assert!(!page.contains("<script") && page.contains("&lt;script&gt;"));
+    assert_eq!((page.matches("<svg").count(), page.matches("</svg>").count()), (3, 3));
+    assert!(!report.to_string().contains('\u{1b}'));
+}
+
+#[test]
+fn a_run_with_nothing_to_plot_still_has_a_valid_page() {
+    let mut recorder = Recorder::default();
+    recorder.ended(Class::Ride, Duration::ZERO, Ending::Unfinished);
+    for page in [Report::default(), recorder.report()].map(|report| report.to_html("run")) {
+        assert!(page.contains("<svg") && !page.contains("NaN") && !page.contains("inf "), "{page}");
+    }
+}

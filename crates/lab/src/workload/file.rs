@@ -12,7 +12,7 @@ use http::{HeaderName, HeaderValue, Method};
 use serde::{Deserialize, Serialize};
 
 use super::recorded::Builder;
-use super::{Class, Source, Workload};
+use super::{Class, Request, Source, Workload};
 
 /// The largest request or response body that a workload may name. Bodies are built in memory.
 pub(super) const MAX_BODY_BYTES: u64 = 1 << 30;
@@ -97,9 +97,16 @@ impl Workload {
     }
 
     /// Writes the workload as a file, phone by phone.
-    pub fn write(&self, mut out: impl Write) -> io::Result<()> {
+    pub fn write(&self, out: impl Write) -> io::Result<()> {
+        Request::write_all(self.phones().into_iter().flat_map(|phone| self.requests(phone)), out)
+    }
+}
+
+impl Request {
+    /// Writes these requests as a workload file.
+    pub fn write_all(requests: impl IntoIterator<Item = Self>, mut out: impl Write) -> io::Result<()> {
         let text = String::from_utf8_lossy;
-        for request in self.phones().into_iter().flat_map(|phone| self.requests(phone)) {
+        for request in requests {
             let line = Line {
                 phone: request.phone,
                 at_ms: (request.at.as_millis() as u64).into(),
