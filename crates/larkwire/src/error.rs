@@ -4,6 +4,9 @@ use std::error::Error as StdError;
 use std::fmt;
 use std::sync::Arc;
 
+use larkwire_proto::quic::noq;
+use larkwire_proto::{Cause, ConnectionError, Failure, SendError};
+
 use crate::payment::Handle;
 
 /// Any error that can cross threads.
@@ -39,7 +42,7 @@ pub enum ErrorKind {
     Tls,
     /// The caller's message cannot be sent as it is.
     InvalidRequest,
-    /// The server turned the request away, as it does when it is overloaded or draining.
+    /// The server turned the request or the connection away, as it does when it is overloaded or draining.
     Rejected,
     /// The response head missed its deadline, or a body stalled.
     Timeout,
@@ -100,6 +103,67 @@ impl Error {
         match cause.into().downcast::<Self>() {
             Ok(error) => *error,
             Err(cause) => Self::new(Outcome::OutcomeUnknown, ErrorKind::Body, cause),
+        }
+    }
+
+    /// A message that HTTP/3 allows and the `http` crate cannot hold.
+    pub(crate) fn unrepresentable(cause: http::Error) -> Self {
+        Self::new(Outcome::OutcomeUnknown, ErrorKind::Protocol, cause)
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Self {
+        let outcome = if failure.not_processed() { Outcome::NotProcessed } else { Outcome::OutcomeUnknown };
+        let kind = match &failure.cause {
+            Cause::Connection(error) => ErrorKind::of(error),
+            Cause::HeadTimeout | Cause::BodyStalled => ErrorKind::Timeout,
+            Cause::Malformed(_) => ErrorKind::Protocol,
+            Cause::HeadersTooLarge(_) => ErrorKind::TooLarge,
+            _ if failure.not_processed() => ErrorKind::Rejected,
+            _ => ErrorKind::Reset,
+        };
+        Self::new(outcome, kind, failure)
+    }
+}
+
+/// For a request that was never sent, because its connection had ended.
+impl From<ConnectionError> for Error {
+    fn from(error: ConnectionError) -> Self {
+        Self::new(Outcome::NotProcessed, ErrorKind::of(&error), error)
+    }
+}
+
+impl From<SendError> for Error {
+    fn from(error: SendError) -> Self {
+        let kind = match error {
+            SendError::Blocked => ErrorKind::Timeout,
+            SendError::GoingAway => ErrorKind::Rejected,
+            SendError::Closed => ErrorKind::ConnectionLost,
+            SendError::Malformed(_) => ErrorKind::InvalidRequest,
+            SendError::TooLarge => ErrorKind::TooLarge,
+        };
+        Self::new(Outcome::NotProcessed, kind, error)
+    }
+}
+
+impl ErrorKind {
+    fn of(error: &ConnectionError) -> Self {
+        use noq::ConnectionError::{ConnectionClosed, TimedOut, TransportError};
+        // RFC 9001 section 4.8
+        let is_tls_alert = |code: noq::TransportErrorCode| (0x100..0x200).contains(&u64::from(code));
+        match error {
+            ConnectionError::HandshakeTimeout => Self::Connect,
+            ConnectionError::Silent | ConnectionError::Transport(TimedOut) => Self::Silent,
+            ConnectionError::Violation { .. } => Self::Protocol,
+            ConnectionError::Transport(TransportError(error)) if is_tls_alert(error.code) => Self::Tls,
+            ConnectionError::Transport(ConnectionClosed(close)) if is_tls_alert(close.error_code) => Self::Tls,
+            ConnectionError::Transport(ConnectionClosed(close))
+                if close.error_code == noq::TransportErrorCode::CONNECTION_REFUSED =>
+            {
+                Self::Rejected
+            }
+            _ => Self::ConnectionLost,
         }
     }
 }

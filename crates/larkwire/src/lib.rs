@@ -9,13 +9,17 @@ pub mod tls;
 
 mod body;
 mod connection;
+mod driver;
 mod error;
+mod message;
 
 pub use larkwire_proto as proto;
+pub use larkwire_proto::{Field, HeaderBytes, Sensitivity, Timeouts};
 
 pub use self::body::Body;
 pub use self::client::Client;
-pub use self::connection::{ConnectOptions, Connection, HeaderBytes, Timeouts};
+pub use self::connection::{ConnectOptions, Connection};
+pub use self::message::HeaderList;
 pub use self::error::{BoxError, Error, ErrorKind, Outcome};
 #[cfg(feature = "server")]
 pub use self::server::Server;

@@ -1,100 +1,186 @@
-//! Signatures only, until the HTTP/3 state machine exists.
-#![allow(missing_docs, unused)]
-use crate::{Body, BoxError, net::Socket, tls::ServerTls};
-use bytes::Bytes;
-use http::{Request, Response};
-use std::{io, net::SocketAddr, time::Duration};
-use tower_service::Service;
+//! Serves any tower service over HTTP/3, and over HTTP/2 and HTTP/1.1 where UDP is blocked.
+//!
+//! ```no_run
+//! # async fn run() -> Result<(), larkwire::BoxError> {
+//! use larkwire::{Server, tls::ServerTls};
+//!
+//! let app = axum::Router::new().route("/", axum::routing::get(async || "hello"));
+//! let tls = ServerTls::from_pem_files("cert.pem", "key.pem")?;
+//! let server = Server::builder(tls).bind("[::]:443".parse()?)?.serve(app)?;
+//! tokio::signal::ctrl_c().await?;
+//! server.drain(std::time::Duration::from_secs(30)).await;
+//! # Ok(()) }
+//! ```
+//!
+//! Each worker is a thread with its own runtime, socket, share of the memory budget and copy of the service.
+//! A connection stays on one worker for life, so workers share nothing on the way from packet to response.
+//!
+//! A request's future and its response body are dropped as soon as the client cancels or goes. Work that must
+//! finish regardless belongs in a task of its own.
 
-#[derive(Clone, Copy, Debug)]
+mod budget;
+mod builder;
+mod cid;
+mod door;
+mod exchange;
+mod load;
+mod phone;
+mod sockets;
+mod stats;
+mod steering;
+mod tcp;
+mod worker;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+use std::{fmt, thread};
+
+use larkwire_proto::Config;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use self::budget::Offers;
+pub use self::builder::{Builder, Listener};
+pub use self::exchange::Interim;
+pub use self::stats::Stats;
+use self::worker::Share;
+use crate::tls::{self, ServerTls};
+
+/// A running server. Dropping it closes every connection at once; [`drain`](Self::drain) first to be gentle.
+#[must_use = "dropping a server stops it"]
+pub struct Server {
+    common: Arc<Common>,
+    shares: Vec<Arc<Share>>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// A request extension: who sent the request, and how.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Peer {
+    /// The client's address when the request arrived. A phone's can change between requests.
     pub addr: SocketAddr,
+    /// The protocol that the request came over.
     pub protocol: Protocol,
 }
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+
+/// A version of HTTP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Protocol {
+    /// HTTP/3 over QUIC.
     Http3,
+    /// HTTP/2 over TLS.
     Http2,
+    /// HTTP/1.1 or 1.0 over TLS.
     Http1,
 }
+
+/// A response extension by which a service vouches that it did not process the request.
+///
+/// Over HTTP/3 the client gets `H3_REQUEST_REJECTED` instead of the response. Over TCP it gets the response.
 #[derive(Clone, Copy, Debug)]
 pub struct Rejected;
-#[derive(Clone, Debug)]
-pub struct Interim;
-impl Interim {
-    pub fn send(&self, response: Response<()>) {
-        todo!()
-    }
+
+/// What all workers of a server see. None of it is touched for a packet or a request.
+struct Common {
+    addr: SocketAddr,
+    settings: Mutex<Settings>,
+    draining: CancellationToken,
+    /// Cancelled when a drain runs out of time.
+    closing: CancellationToken,
+    stopping: CancellationToken,
+    /// Holds a token for each worker that has HTTP/3 connections to drain, and for each that has TCP ones.
+    serving: TaskTracker,
 }
-#[derive(Debug)]
-pub struct Builder;
-#[derive(Debug)]
-pub struct Listener;
-#[derive(Debug)]
-pub struct Server;
-impl Builder {
-    pub fn workers(self, workers: usize) -> Self {
-        self
-    }
-    pub fn tcp(self, tcp: bool) -> Self {
-        self
-    }
-    pub fn memory_budget(self, bytes: usize) -> Self {
-        self
-    }
-    pub fn edge_id(self, id: u16) -> Self {
-        self
-    }
-    pub fn extra_settings(self, settings: Vec<(u64, u64)>) -> Self {
-        self
-    }
-    pub fn bind(self, addr: SocketAddr) -> io::Result<Listener> {
-        todo!()
-    }
-    pub fn serve_on<S, B>(self, socket: Box<dyn Socket>, addr: SocketAddr, service: S) -> io::Result<Server>
-    where
-        S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>, Future: Send>
-            + Clone
-            + Send
-            + 'static,
-        B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
-    {
-        todo!()
-    }
+
+/// What a new connection is given.
+#[derive(Clone)]
+struct Settings {
+    quic_tls: Arc<rustls::ServerConfig>,
+    tcp_tls: Arc<rustls::ServerConfig>,
+    offers: Offers,
 }
-impl Listener {
-    pub fn local_addr(&self) -> SocketAddr {
-        todo!()
-    }
-    pub fn serve<S, B>(self, service: S) -> io::Result<Server>
-    where
-        S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + Send + 'static,
-        B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
-    {
-        todo!()
-    }
-    pub fn serve_each<S, B>(self, make: impl Fn(usize) -> S + Send + Sync + 'static) -> io::Result<Server>
-    where
-        S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
-        B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
-    {
-        todo!()
-    }
-}
+
 impl Server {
+    /// Starts to configure a server.
     pub fn builder(tls: ServerTls) -> Builder {
-        Builder
+        Builder::new(tls)
     }
+
+    /// The address that it serves, over UDP and TCP alike.
     pub fn local_addr(&self) -> SocketAddr {
-        todo!()
+        self.common.addr
     }
+
+    /// Gives new connections another certificate. Open ones are not disturbed.
+    ///
+    /// Resets and connection IDs keep the keys that the server started with.
     pub fn set_tls(&self, tls: ServerTls) {
-        todo!()
+        let mut settings = self.common.settings.lock();
+        *settings = Settings::new(&tls, Config::clone(settings.offers.full()));
     }
-    pub fn set_extra_settings(&self, settings: Vec<(u64, u64)>) {
-        todo!()
+
+    /// Changes the further SETTINGS that new connections are sent.
+    pub fn set_extra_settings(&self, extra_settings: Vec<(u64, u64)>) {
+        let mut settings = self.common.settings.lock();
+        settings.offers = Offers::new(Config { extra_settings, ..Config::clone(settings.offers.full()) });
     }
+
+    /// Totals over all workers. It visits every connection, on the caller's thread.
+    pub fn stats(&self) -> Stats {
+        let mut stats = Stats::default();
+        for share in &self.shares {
+            share.add_to(&mut stats);
+        }
+        stats
+    }
+
+    /// Refuses new connections, sends GOAWAY on the open ones, and waits for their requests to finish.
+    ///
+    /// Connections that outlast `grace` are closed. The workers' runtimes, and any tasks that the service has
+    /// spawned on them, run on until the server is dropped.
     pub async fn drain(&self, grace: Duration) {
-        todo!()
+        self.common.draining.cancel();
+        self.common.serving.close();
+        if tokio::time::timeout(grace, self.common.serving.wait()).await.is_err() {
+            self.common.closing.cancel();
+            self.common.serving.wait().await;
+        }
+    }
+}
+
+impl Drop for Server {
+    /// Waits for the workers, so that the port is free afterwards.
+    fn drop(&mut self) {
+        self.common.stopping.cancel();
+        for worker in self.threads.drain(..).filter(|worker| worker.thread().id() != thread::current().id()) {
+            // A worker's panic has already been printed.
+            let _ = worker.join();
+        }
+    }
+}
+
+impl fmt::Debug for Server {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Server").field("addr", &self.common.addr).finish_non_exhaustive()
+    }
+}
+
+impl Peer {
+    /// A dual-stack socket reports IPv4 clients in IPv6 form, which no one downstream expects.
+    fn new(addr: SocketAddr, protocol: Protocol) -> Self {
+        Self { addr: SocketAddr::new(addr.ip().to_canonical(), addr.port()), protocol }
+    }
+}
+
+impl Settings {
+    fn new(tls: &ServerTls, protocol: Config) -> Self {
+        Self {
+            quic_tls: tls.config(&[tls::H3]),
+            tcp_tls: tls.config(&[b"h2", b"http/1.1"]),
+            offers: Offers::new(protocol),
+        }
     }
 }

@@ -74,6 +74,12 @@ impl ServerTls {
         Arc::new(config)
     }
 
+    /// The key with which a QUIC-LB load balancer reads the edge ID from a connection ID.
+    pub fn load_balancer_key(&self) -> [u8; 16] {
+        let key = self.secret.derive("connection id", &[]);
+        std::array::from_fn(|at| key[at])
+    }
+
     pub(crate) fn secret(&self) -> &Secret {
         &self.secret
     }

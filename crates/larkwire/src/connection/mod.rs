@@ -1,0 +1,169 @@
+//! A client's connection to one server.
+
+mod request;
+mod task;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+
+use http::{Request, Response};
+use larkwire_proto::{Config, Stats};
+
+use self::task::Link;
+use crate::driver::{self, Phase, State};
+use crate::net::{Network, Udp};
+use crate::tls::ClientTls;
+use crate::{Body, Error, ErrorKind, Outcome};
+
+/// One HTTP/3 connection. It reports each failure as it happens and retries nothing; most apps want a
+/// [`Client`](crate::client::Client) instead.
+///
+/// Clones share the connection. It closes once every clone, request and body has been dropped.
+#[derive(Clone)]
+pub struct Connection(Arc<Link>);
+
+/// How to make a [`Connection`].
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct ConnectOptions {
+    /// Whom to trust.
+    pub tls: ClientTls,
+    /// Limits, timers and extensions.
+    pub protocol: Arc<Config>,
+    /// Where packets go.
+    pub network: Arc<dyn Network>,
+    /// How long the handshake may take.
+    pub handshake_timeout: Duration,
+}
+
+impl ConnectOptions {
+    /// A phone's defaults, over real UDP.
+    pub fn new(tls: ClientTls) -> Self {
+        let protocol = Arc::new(Config::client());
+        Self { tls, handshake_timeout: protocol.handshake_limit, protocol, network: Arc::new(Udp) }
+    }
+}
+
+impl Connection {
+    /// Connects to `remote`, which must prove that it is `server_name`. Needs a tokio runtime.
+    pub async fn connect(remote: SocketAddr, server_name: &str, options: &ConnectOptions) -> Result<Self, Error> {
+        let connection = Self(Arc::new(Link::start(remote, server_name, options)?));
+        let handshake = connection.wait_for(|state| match &state.phase {
+            Phase::Handshaking => None,
+            Phase::Open | Phase::GoingAway => Some(Ok(())),
+            Phase::Closed(error) => Some(Err(Error::from(error.clone()))),
+        });
+        let timed_out = |_| Err(larkwire_proto::ConnectionError::HandshakeTimeout.into());
+        match tokio::time::timeout(options.handshake_timeout, handshake).await.unwrap_or_else(timed_out) {
+            Ok(()) => Ok(connection),
+            Err(error) => {
+                let kind = match error.kind() {
+                    kind @ (ErrorKind::Tls | ErrorKind::Rejected) => kind,
+                    _ => ErrorKind::Connect,
+                };
+                let cause = format!("cannot connect to {server_name} at {remote}: {}", error.cause());
+                Err(Error::new(Outcome::NotProcessed, kind, cause))
+            }
+        }
+    }
+
+    /// Sends a request, and returns once the response's head has arrived.
+    ///
+    /// The URI must be absolute, unless there is a `host` header. A [`Timeouts`](crate::Timeouts) extension
+    /// replaces the default deadlines, and a [`HeaderList`](crate::HeaderList) sets the order of the headers.
+    /// The response has its own `HeaderList`, and the request's [`HeaderBytes`](crate::HeaderBytes).
+    /// Dropping the future, or the body before its end, cancels the request.
+    pub fn send(&self, request: Request<Body>) -> impl Future<Output = Result<Response<Body>, Error>> + Send + use<> {
+        self.clone().exchange(request)
+    }
+
+    /// Waits for the connection to end, and says why it did.
+    pub async fn closed(&self) -> Error {
+        self.wait_for(|state| match &state.phase {
+            Phase::Closed(error) => Some(error.clone().into()),
+            _ => None,
+        })
+        .await
+    }
+
+    /// Waits until the connection takes no new requests, after a GOAWAY or its end.
+    pub async fn going_away(&self) {
+        self.wait_for(|state| (!matches!(state.phase, Phase::Open)).then_some(())).await;
+    }
+
+    /// Whether the connection has ended.
+    pub fn is_closed(&self) -> bool {
+        matches!(self.0.session.lock().phase, Phase::Closed(_))
+    }
+
+    /// Whether the connection takes no new requests, after a GOAWAY or its end.
+    pub fn is_going_away(&self) -> bool {
+        !matches!(self.0.session.lock().phase, Phase::Open)
+    }
+
+    /// The time since the first packet that the server has not answered, or zero.
+    pub fn silent_for(&self) -> Duration {
+        let since = self.0.session.lock().h3.quic().unanswered_since();
+        since.map_or(Duration::ZERO, |since| driver::now().saturating_duration_since(since))
+    }
+
+    /// The smoothed round-trip time.
+    pub fn rtt(&self) -> Duration {
+        self.0.session.lock().h3.quic_mut().stats().rtt
+    }
+
+    /// The value that the server's SETTINGS gave `id`.
+    pub fn peer_setting(&self, id: u64) -> Option<u64> {
+        self.0.session.lock().h3.peer_setting(id)
+    }
+
+    /// Moves to a new socket, as after a change of network. Open requests carry on.
+    pub fn rebind(&self) -> io::Result<()> {
+        self.0.rebind()
+    }
+
+    /// Sends a packet that the server must answer.
+    pub fn ping(&self) {
+        self.0.session.update(|state, _| state.h3.quic_mut().ping());
+    }
+
+    /// Closes at once, which fails every open request. The server has been told once
+    /// [`closed`](Self::closed) returns.
+    pub fn close(&self) {
+        self.0.session.update(|state, now| state.h3.close(now));
+    }
+
+    /// The server's address.
+    pub fn remote_addr(&self) -> SocketAddr {
+        self.0.remote
+    }
+
+    /// How many requests have not yet ended.
+    pub fn open_requests(&self) -> usize {
+        self.0.session.lock().h3.open_requests()
+    }
+
+    /// What the connection has sent, received and measured.
+    pub fn stats(&self) -> Stats {
+        self.0.session.lock().h3.stats()
+    }
+
+    /// Runs `check` now and at each change of status, until it gives an answer.
+    async fn wait_for<T>(&self, mut check: impl FnMut(&mut State) -> Option<T>) -> T {
+        loop {
+            let changed = self.0.control.status.notified();
+            if let Some(answer) = check(&mut self.0.session.lock()) {
+                return answer;
+            }
+            changed.await;
+        }
+    }
+}
+
+impl fmt::Debug for Connection {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Connection").field("remote", &self.0.remote).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,148 @@
+//! The task that drives one client connection.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll};
+
+use larkwire_proto::quic::{ConnectionId, ConnectionIdGenerator, Endpoint, EndpointOptions};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::ConnectOptions;
+use crate::driver::{self, Driver, Notice, Phase, Session};
+use crate::net::{Datagram, Network, Socket};
+use crate::{BoxError, Error, ErrorKind, Outcome, tls};
+
+/// What the clones of a [`Connection`](super::Connection) share. Dropping it lets the task wind down.
+pub(super) struct Link {
+    pub(super) session: Arc<Session>,
+    pub(super) control: Arc<Control>,
+    pub(super) remote: SocketAddr,
+    pub(super) runtime: tokio::runtime::Handle,
+    network: Arc<dyn Network>,
+}
+
+/// What passes between a [`Link`] and its task.
+#[derive(Default)]
+pub(super) struct Control {
+    /// Notified when the phase changes, or there is room for another request.
+    pub(super) status: Notify,
+    next_socket: Mutex<Option<Box<dyn Socket>>>,
+    abandoned: AtomicBool,
+}
+
+impl Link {
+    /// Opens a socket and starts the handshake.
+    pub(super) fn start(remote: SocketAddr, server_name: &str, options: &ConnectOptions) -> Result<Self, Error> {
+        let (driver, session) = dial(remote, server_name, options).map_err(|cause| {
+            let cause = format!("cannot connect to {server_name} at {remote}: {cause}");
+            Error::new(Outcome::NotProcessed, ErrorKind::Connect, cause)
+        })?;
+        let control = Arc::<Control>::default();
+        let runtime = tokio::runtime::Handle::current();
+        let announcer = Announcer(control.clone());
+        runtime.spawn(Task { driver, session: session.clone(), datagrams: Vec::new(), announcer });
+        Ok(Self { session, control, remote, runtime, network: options.network.clone() })
+    }
+
+    pub(super) fn rebind(&self) -> io::Result<()> {
+        // A platform's "network changed" callback comes on a thread of its own.
+        let _runtime = self.runtime.enter();
+        *self.control.next_socket.lock() = Some(self.network.open(self.remote)?);
+        self.session.wake_driver();
+        Ok(())
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.control.abandoned.store(true, Ordering::Relaxed);
+        self.session.wake_driver();
+    }
+}
+
+fn dial(remote: SocketAddr, name: &str, options: &ConnectOptions) -> Result<(Driver, Arc<Session>), BoxError> {
+    let socket = options.network.open(remote)?;
+    let mut endpoint = EndpointOptions::default();
+    if let Some(tag) = socket.tag() {
+        endpoint.cid_generator = Some(Arc::new(move || Box::new(TaggedIds(tag))));
+    }
+    let mut endpoint = Endpoint::new(endpoint, None)?;
+    let now = driver::now();
+    let (handle, quic) = endpoint.connect(now, &options.protocol.quic, options.tls.config(&[tls::H3]), remote, name)?;
+    let mut driver = Driver::new(endpoint, socket);
+    let session = driver.insert(handle, larkwire_proto::Connection::new(quic, options.protocol.clone(), now));
+    Ok((driver, session))
+}
+
+struct Task {
+    driver: Driver,
+    session: Arc<Session>,
+    datagrams: Vec<Datagram>,
+    /// Declared after the driver, whose drop closes the connection, so that waiters wake to see that.
+    announcer: Announcer,
+}
+
+struct Announcer(Arc<Control>);
+
+impl Future for Task {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
+        let Self { driver, session, datagrams, announcer: Announcer(control) } = self.get_mut();
+        if let Some(socket) = control.next_socket.lock().take() {
+            driver.outbox.replace_socket(socket);
+            session.update(|state, now| state.h3.quic_mut().network_changed(now));
+        }
+        // A socket that fails for good is a silent one, which ends the connection or prompts a rebind.
+        if let Err(error) = driver.receive(cx, datagrams) {
+            tracing::debug!(%error, "the socket cannot be read");
+        }
+        let now = driver::now();
+        for datagram in datagrams.drain(..) {
+            if let Some(incoming) = driver.route(cx, now, datagram) {
+                driver.endpoint.ignore(incoming);
+            }
+        }
+        let (mut gone, mut unused) = (false, false);
+        driver.advance(cx, now, |_, state, notice| match notice {
+            Notice::Status => control.status.notify_waiters(),
+            Notice::Advanced => {
+                let open = !matches!(state.phase, Phase::Closed(_));
+                unused = open && !state.has_streams() && control.abandoned.load(Ordering::Relaxed);
+            }
+            Notice::Gone => gone = true,
+            Notice::Request(..) | Notice::Failed => {}
+        });
+        if unused {
+            session.update(|state, now| state.h3.close(now));
+        }
+        if gone { Poll::Ready(()) } else { Poll::Pending }
+    }
+}
+
+impl Drop for Announcer {
+    fn drop(&mut self) {
+        self.0.status.notify_waiters();
+    }
+}
+
+/// Connection IDs that start with a [`Socket::tag`].
+struct TaggedIds(u32);
+
+impl ConnectionIdGenerator for TaggedIds {
+    fn generate_cid(&mut self) -> ConnectionId {
+        ConnectionId::new([self.0.to_be_bytes(), rand::random()].as_flattened())
+    }
+
+    fn cid_len(&self) -> usize {
+        8
+    }
+
+    fn cid_lifetime(&self) -> Option<std::time::Duration> {
+        None
+    }
+}

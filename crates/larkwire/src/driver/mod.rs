@@ -1,0 +1,220 @@
+//! Runs HTTP/3 state machines on a socket. A client and a server's worker are each one [`Driver`].
+//!
+//! The driver's task owns the socket, the endpoint and the timers. Each connection is a [`Session`], which
+//! the driver shares only with the requests on that connection. A request changes the state machine itself
+//! and rings the [`Bell`], and the driver then sends what every request has written in the meantime, so
+//! neighbours share packets and system calls, and no body passes through a channel.
+
+mod bell;
+mod outbox;
+mod session;
+mod stream;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Instant;
+
+use larkwire_proto::quic::{ConnectionHandle, DatagramEvent, EcnCodepoint, Endpoint, FourTuple, Incoming};
+use tokio::time::Sleep;
+
+use self::bell::Bell;
+pub(crate) use self::outbox::Outbox;
+pub(crate) use self::session::{Head, Notice, Phase, Session, State};
+pub(crate) use self::stream::{Receiver, Sender};
+use crate::net::{Datagram, Socket};
+
+/// How many datagrams a turn takes in before it lets other tasks run.
+const DATAGRAMS_PER_TURN: usize = 512;
+/// How many transmits one connection gets before the next has its turn.
+const TRANSMITS_PER_TURN: usize = 8;
+
+/// The clock, which tokio's tests can pause.
+pub(crate) fn now() -> Instant {
+    tokio::time::Instant::now().into_std()
+}
+
+/// One socket and the connections on it.
+pub(crate) struct Driver {
+    pub(crate) endpoint: Endpoint,
+    pub(crate) outbox: Outbox,
+    /// Indexed by the endpoint's handles, which are dense.
+    entries: Vec<Option<Entry>>,
+    bell: Arc<Bell>,
+    /// Connections that may have events or packets to hand out.
+    ready: VecDeque<ConnectionHandle>,
+    /// Connections that wait for the socket to take packets again.
+    held: BTreeSet<ConnectionHandle>,
+    /// Every connection's next deadline. One `alarm` serves them all.
+    timers: BTreeSet<(Instant, ConnectionHandle)>,
+    alarm: Pin<Box<Sleep>>,
+}
+
+struct Entry {
+    session: Arc<Session>,
+    timer: Option<Instant>,
+}
+
+impl Driver {
+    pub(crate) fn new(endpoint: Endpoint, socket: Box<dyn Socket>) -> Self {
+        Self {
+            endpoint,
+            outbox: Outbox::new(socket),
+            entries: Vec::new(),
+            bell: Arc::default(),
+            ready: VecDeque::new(),
+            held: BTreeSet::new(),
+            timers: BTreeSet::new(),
+            alarm: Box::pin(tokio::time::sleep_until(now().into())),
+        }
+    }
+
+    /// Starts to drive a connection that the endpoint has just made.
+    pub(crate) fn insert(&mut self, handle: ConnectionHandle, h3: larkwire_proto::Connection) -> Arc<Session> {
+        let session = Arc::new(Session::new(handle, h3, self.bell.clone()));
+        if self.entries.len() <= handle.0 {
+            self.entries.resize_with(handle.0 + 1, || None);
+        }
+        self.entries[handle.0] = Some(Entry { session: session.clone(), timer: None });
+        session.wake_driver();
+        session
+    }
+
+    /// Reads the socket, and says whether that emptied it.
+    pub(crate) fn receive(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) -> io::Result<bool> {
+        while out.len() < DATAGRAMS_PER_TURN {
+            match self.outbox.socket.poll_recv(cx, out) {
+                Poll::Ready(result) => result?,
+                Poll::Pending => return Ok(true),
+            }
+        }
+        cx.waker().wake_by_ref();
+        Ok(false)
+    }
+
+    /// Hands a datagram to its connection, or returns the attempt to start one.
+    pub(crate) fn route(&mut self, cx: &mut Context<'_>, now: Instant, datagram: Datagram) -> Option<Incoming> {
+        let path = FourTuple::new(datagram.remote, datagram.local_ip);
+        let ecn = datagram.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8));
+        match self.endpoint.handle(now, path, ecn, datagram.payload, self.outbox.buffer())? {
+            DatagramEvent::NewConnection(incoming) => return Some(incoming),
+            DatagramEvent::Response(transmit) => self.outbox.send(cx, transmit),
+            DatagramEvent::ConnectionEvent(handle, event) => {
+                let mut state = self.entries.get(handle.0)?.as_ref()?.session.lock();
+                state.h3.handle_event(now, event);
+                self.ready.extend(state.enqueue().then_some(handle));
+            }
+        }
+        None
+    }
+
+    /// Fires timers, wakes requests and sends packets. What needs the owner's attention goes to `notify`.
+    pub(crate) fn advance(
+        &mut self,
+        cx: &mut Context<'_>,
+        now: Instant,
+        mut notify: impl FnMut(&Arc<Session>, &mut State, Notice),
+    ) {
+        while let Some(&(deadline, handle)) = self.timers.first()
+            && deadline <= now
+        {
+            self.timers.pop_first();
+            let Some(entry) = &mut self.entries[handle.0] else { continue };
+            entry.timer = None;
+            let mut state = entry.session.lock();
+            state.h3.handle_timeout(now);
+            self.ready.extend(state.enqueue().then_some(handle));
+        }
+        self.bell.answer(cx.waker(), &mut self.ready);
+        if self.outbox.flush(cx) && !self.held.is_empty() {
+            self.ready.extend(std::mem::take(&mut self.held));
+        }
+        for _ in 0..self.ready.len() {
+            let Some(handle) = self.ready.pop_front() else { break };
+            self.advance_one(cx, handle, &mut notify);
+        }
+        if !self.ready.is_empty() || self.set_alarm(cx) {
+            cx.waker().wake_by_ref();
+        }
+    }
+
+    fn advance_one(
+        &mut self,
+        cx: &mut Context<'_>,
+        handle: ConnectionHandle,
+        notify: &mut impl FnMut(&Arc<Session>, &mut State, Notice),
+    ) {
+        let Some(entry) = &mut self.entries[handle.0] else { return };
+        let mut state = entry.session.lock();
+        let now = now();
+        state.dequeue();
+        while let Some(notice) = state.dispatch() {
+            notify(&entry.session, &mut state, notice);
+        }
+        let mut transmits = 0;
+        loop {
+            if self.outbox.is_blocked() {
+                self.held.insert(handle);
+                break;
+            }
+            if transmits == TRANSMITS_PER_TURN {
+                self.ready.extend(state.enqueue().then_some(handle));
+                break;
+            }
+            let segments = self.outbox.max_segments();
+            let Some(transmit) = state.h3.poll_transmit(now, segments, self.outbox.buffer()) else { break };
+            self.outbox.send(cx, transmit);
+            transmits += 1;
+        }
+        // Sending can raise events of its own, which the next turn hands out.
+        let mut drained = false;
+        while let Some(event) = state.h3.poll_endpoint_events() {
+            drained |= event.is_drained();
+            if let Some(answer) = self.endpoint.handle_event(handle, event) {
+                state.h3.handle_event(now, answer);
+                self.ready.extend(state.enqueue().then_some(handle));
+            }
+        }
+        while let Some(notice) = state.dispatch() {
+            notify(&entry.session, &mut state, notice);
+            self.ready.extend(state.enqueue().then_some(handle));
+        }
+        notify(&entry.session, &mut state, if drained { Notice::Gone } else { Notice::Advanced });
+
+        let timer = state.h3.poll_timeout().filter(|_| !drained);
+        drop(state);
+        if timer != entry.timer {
+            if let Some(old) = std::mem::replace(&mut entry.timer, timer) {
+                self.timers.remove(&(old, handle));
+            }
+            self.timers.extend(timer.map(|timer| (timer, handle)));
+        }
+        if drained {
+            self.entries[handle.0] = None;
+        }
+    }
+
+    /// Arranges a wake-up for the first deadline, and says whether it has already passed.
+    fn set_alarm(&mut self, cx: &mut Context<'_>) -> bool {
+        let Some(&(first, _)) = self.timers.first() else { return false };
+        if self.alarm.deadline().into_std() != first {
+            self.alarm.as_mut().reset(first.into());
+        }
+        self.alarm.as_mut().poll(cx).is_ready()
+    }
+}
+
+impl Drop for Driver {
+    /// No request may be left waiting for a driver that is gone, and peers are told if the socket allows.
+    fn drop(&mut self) {
+        for entry in self.entries.iter().flatten() {
+            entry.session.update(|state, now| state.h3.close(now));
+        }
+        let mut cx = Context::from_waker(std::task::Waker::noop());
+        for index in 0..self.entries.len() {
+            self.advance_one(&mut cx, ConnectionHandle(index), &mut |_, _, _| {});
+        }
+    }
+}

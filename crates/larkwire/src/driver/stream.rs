@@ -1,0 +1,255 @@
+//! The two halves of a request stream. They are the same on a client and on a server.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
+
+use bytes::Bytes;
+use http_body::{Body, Frame, SizeHint};
+use larkwire_proto::{Recv, SendError, StreamId};
+
+use super::session::Slot;
+use super::{Head, Session, State};
+use crate::{BoxError, Error, ErrorKind, Outcome, message};
+
+/// Reads the peer's message. Dropped early, it cancels a response, or declines the rest of a request.
+pub(crate) struct Receiver {
+    stream: Stream,
+    /// What `content-length` says is still to come.
+    remaining: Option<u64>,
+}
+
+/// Writes our message. Dropped early, it resets the stream, so the peer never takes a part for the whole.
+pub(crate) struct Sender {
+    stream: Stream,
+}
+
+/// A hold on a stream's slot.
+struct Stream {
+    session: Arc<Session>,
+    id: StreamId,
+    /// Whether this half has reached the end of its message.
+    finished: bool,
+}
+
+impl Receiver {
+    pub(crate) fn new(session: &Arc<Session>, state: &mut State, id: StreamId) -> Self {
+        Self { stream: Stream::new(session, state, id), remaining: None }
+    }
+
+    /// Waits for the final response.
+    pub(crate) fn poll_head(&mut self, cx: &mut Context<'_>) -> Poll<Result<Head, Error>> {
+        let mut state = self.stream.session.lock();
+        let slot = self.stream.slot(&mut state);
+        if let Some(head) = slot.head.take() {
+            self.stream.finished = head.end;
+            return Poll::Ready(Ok(head));
+        }
+        if let Some(failure) = &slot.failure {
+            return Poll::Ready(Err(failure.clone()));
+        }
+        register(&mut slot.reader, cx);
+        Poll::Pending
+    }
+
+    /// The body that follows a head, which declared this `content-length`.
+    pub(crate) fn into_body(mut self, length: Option<&http::HeaderValue>) -> crate::Body {
+        self.remaining = length.and_then(|length| length.to_str().ok()?.parse().ok());
+        crate::Body::new(self)
+    }
+}
+
+impl Body for Receiver {
+    type Data = Bytes;
+    type Error = Error;
+
+    fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
+        let Self { stream, remaining } = self.get_mut();
+        if stream.finished {
+            return Poll::Ready(None);
+        }
+        let received = stream.session.update(|state, now| {
+            let slot = stream.slot(state);
+            if let Some(failure) = &slot.failure {
+                return Err(failure.clone());
+            }
+            let received = state.h3.recv(now, stream.id);
+            if matches!(received, Recv::Pending) {
+                register(&mut stream.slot(state).reader, cx);
+            }
+            Ok(received)
+        })?;
+        Poll::Ready(match received {
+            Recv::Pending => return Poll::Pending,
+            Recv::Body(chunk) => {
+                *remaining = remaining.map(|remaining| remaining.saturating_sub(chunk.len() as u64));
+                Some(Ok(Frame::data(chunk)))
+            }
+            Recv::Trailers(fields) => {
+                Some(message::header_map(&fields).map(Frame::trailers).map_err(Error::unrepresentable))
+            }
+            Recv::End => {
+                stream.finished = true;
+                None
+            }
+            Recv::Failed(failure) => Some(Err(failure.into())),
+        })
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.stream.finished
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.remaining.map_or_else(SizeHint::default, SizeHint::with_exact)
+    }
+}
+
+impl Drop for Receiver {
+    fn drop(&mut self) {
+        self.stream.release(|state, id| {
+            if id.initiator() == state.h3.quic().side() {
+                abandon(state, id, cancelled());
+            } else {
+                state.h3.stop_receiving(id);
+            }
+        });
+    }
+}
+
+impl Sender {
+    pub(crate) fn new(session: &Arc<Session>, state: &mut State, id: StreamId) -> Self {
+        Self { stream: Stream::new(session, state, id) }
+    }
+
+    /// Sends `body` as fast as the peer takes it. Ready once it has all been queued, or cannot be.
+    pub(crate) fn poll_body<B>(&mut self, cx: &mut Context<'_>, mut body: Pin<&mut B>) -> Poll<()>
+    where
+        B: Body<Data = Bytes, Error: Into<BoxError>>,
+    {
+        while !self.stream.finished {
+            if !ready!(self.poll_room(cx)) {
+                // The state machine has already ended this direction, and a response may yet come.
+                self.stream.finished = true;
+                break;
+            }
+            let frame = ready!(body.as_mut().poll_frame(cx)).transpose().map_err(Error::from_body);
+            if let Err(error) = frame.and_then(|frame| self.send_frame(frame, body.is_end_stream())) {
+                tracing::debug!(%error, "a body could not be sent");
+                self.stream.finished = true;
+                self.stream.session.update(|state, _| abandon(state, self.stream.id, error));
+            }
+        }
+        Poll::Ready(())
+    }
+
+    /// Waits until the stream takes more, and says `false` if it never will.
+    fn poll_room(&self, cx: &mut Context<'_>) -> Poll<bool> {
+        let mut state = self.stream.session.lock();
+        let slot = self.stream.slot(&mut state);
+        // Also while the body is awaited, a cancellation must wake this task.
+        register(&mut slot.writer, cx);
+        match slot.send_stopped {
+            true => Poll::Ready(false),
+            false if state.h3.can_send(self.stream.id) => Poll::Ready(true),
+            false => Poll::Pending,
+        }
+    }
+
+    fn send_frame(&mut self, frame: Option<Frame<Bytes>>, last: bool) -> Result<(), Error> {
+        let (id, data) = (self.stream.id, frame.as_ref().and_then(Frame::data_ref));
+        let trailers = frame.as_ref().and_then(Frame::trailers_ref).map(message::trailer_fields);
+        let end = last || data.is_none();
+        let sent = self.stream.session.update(|state, now| match &trailers {
+            Some(trailers) => state.h3.send_trailers(now, id, trailers),
+            None => state.h3.send_body(now, id, data.cloned().unwrap_or_default(), end),
+        });
+        match sent {
+            Ok(()) => self.stream.finished = end,
+            Err(SendError::Closed) => self.stream.finished = true,
+            Err(error) => return Err(Error::from(error).with_outcome(Outcome::OutcomeUnknown)),
+        }
+        Ok(())
+    }
+}
+
+#[cfg(feature = "server")]
+impl Sender {
+    pub(crate) fn session(&self) -> (&Arc<Session>, StreamId) {
+        (&self.stream.session, self.stream.id)
+    }
+
+    /// Ready once nothing more can be sent: the peer has cancelled, or the connection has ended.
+    pub(crate) fn poll_stopped(&self, cx: &mut Context<'_>) -> Poll<()> {
+        let mut state = self.stream.session.lock();
+        let slot = self.stream.slot(&mut state);
+        register(&mut slot.writer, cx);
+        if slot.send_stopped { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    pub(crate) fn send_response(&mut self, fields: &[crate::Field], end: bool) -> Result<(), SendError> {
+        self.stream.session.update(|state, now| state.h3.send_response(now, self.stream.id, fields, end))?;
+        self.stream.finished = end;
+        Ok(())
+    }
+
+    /// Tells the client that its request never ran.
+    pub(crate) fn reject(&mut self) {
+        self.stream.session.update(|state, _| {
+            state.h3.reject(self.stream.id);
+            state.fail(self.stream.id, cancelled());
+        });
+        self.stream.finished = true;
+    }
+}
+
+impl Drop for Sender {
+    fn drop(&mut self) {
+        self.stream.release(|state, id| abandon(state, id, cancelled()));
+    }
+}
+
+impl Stream {
+    fn new(session: &Arc<Session>, state: &mut State, id: StreamId) -> Self {
+        state.slots.entry(id).or_default().halves += 1;
+        Self { session: session.clone(), id, finished: false }
+    }
+
+    fn slot<'a>(&self, state: &'a mut State) -> &'a mut Slot {
+        state.slots.get_mut(&self.id).expect("a slot outlives its halves")
+    }
+
+    /// Gives up this half, calling `cut_short` first if its message is unfinished.
+    fn release(&self, cut_short: impl FnOnce(&mut State, StreamId)) {
+        self.session.update(|state, _| {
+            if !self.finished && self.slot(state).failure.is_none() {
+                cut_short(state, self.id);
+            }
+            let slot = self.slot(state);
+            slot.halves -= 1;
+            if slot.halves == 0 {
+                state.slots.remove(&self.id);
+            }
+            // An idle connection gives back what its last burst needed.
+            if state.slots.is_empty() && state.slots.capacity() > 8 {
+                state.slots.shrink_to_fit();
+            }
+        });
+    }
+}
+
+fn abandon(state: &mut State, id: StreamId, error: Error) {
+    state.h3.cancel(id);
+    state.fail(id, error);
+}
+
+fn cancelled() -> Error {
+    Error::new(Outcome::OutcomeUnknown, ErrorKind::Reset, "the request was abandoned at this end")
+}
+
+fn register(slot: &mut Option<Waker>, cx: &Context<'_>) {
+    match slot {
+        Some(waker) => waker.clone_from(cx.waker()),
+        None => *slot = Some(cx.waker().clone()),
+    }
+}

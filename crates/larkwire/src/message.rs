@@ -1,0 +1,164 @@
+//! Converts between ordered field lists and the types of the `http` crate.
+
+use bytes::{BufMut, Bytes, BytesMut};
+use http::header::{self, HeaderMap, HeaderName, HeaderValue};
+use http::uri::{Authority, PathAndQuery, Scheme, Uri};
+use http::{Method, Request, Response, StatusCode, Version, request, response};
+use larkwire_proto::{Field, Sensitivity};
+
+use crate::BoxError;
+
+/// A message's fields exactly as they crossed the wire: in order, with duplicates and pseudo-headers.
+///
+/// Every message received over HTTP/3 has one as an extension. On a message being sent it sets the order of
+/// the fields that it names and passes on their [`Sensitivity`], but the `HeaderMap` decides what is sent.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HeaderList(pub Vec<Field>);
+
+/// The fields of a request whose body has `length` bytes, if that is known.
+pub(crate) fn request_fields(head: &request::Parts, length: Option<u64>) -> Result<Vec<Field>, BoxError> {
+    let authority = (head.headers.get(header::HOST).map(HeaderValue::as_bytes))
+        .or(head.uri.authority().map(|authority| authority.as_str().as_bytes()))
+        .ok_or("the request names no host; give it an absolute URI")?;
+    let path = match head.uri.path_and_query().map_or("", PathAndQuery::as_str) {
+        path if path.starts_with(['/', '*']) => path,
+        query => &format!("/{query}"),
+    };
+    let pseudo = [
+        (":method", head.method.as_str().as_bytes()),
+        (":scheme", head.uri.scheme_str().unwrap_or("https").as_bytes()),
+        (":authority", authority),
+        (":path", path.as_bytes()),
+    ];
+    // RFC 9114 section 4.4
+    let pseudo = if head.method == Method::CONNECT { &[pseudo[0], pseudo[2]][..] } else { &pseudo };
+    Ok(fields(pseudo, &head.headers, head.extensions.get(), length.filter(|&length| length > 0)))
+}
+
+/// The fields of a response whose body has `length` bytes, if that is known.
+#[cfg(feature = "server")]
+pub(crate) fn response_fields(head: &response::Parts, length: Option<u64>) -> Vec<Field> {
+    fields(&[(":status", head.status.as_str().as_bytes())], &head.headers, head.extensions.get(), length)
+}
+
+pub(crate) fn trailer_fields(trailers: &HeaderMap) -> Vec<Field> {
+    fields(&[], trailers, None, None)
+}
+
+/// Builds a request from fields that have passed HTTP/3's checks.
+#[cfg(feature = "server")]
+pub(crate) fn request(fields: Vec<Field>) -> Result<Request<()>, http::Error> {
+    let value = |name: &str| fields.iter().find(|field| field.name == name).map(|field| field.value.clone());
+    let mut uri = http::uri::Parts::default();
+    uri.scheme = value(":scheme").map(|scheme| Scheme::try_from(&*scheme)).transpose()?;
+    uri.authority = value(":authority").or_else(|| value("host")).map(Authority::from_maybe_shared).transpose()?;
+    uri.path_and_query = value(":path").map(PathAndQuery::from_maybe_shared).transpose()?;
+    let mut request = Request::new(());
+    *request.method_mut() = Method::from_bytes(&value(":method").unwrap_or_default())?;
+    *request.uri_mut() = Uri::from_parts(uri)?;
+    *request.version_mut() = Version::HTTP_3;
+    *request.headers_mut() = header_map(&fields)?;
+    join_cookies(request.headers_mut())?;
+    request.extensions_mut().insert(HeaderList(fields));
+    Ok(request)
+}
+
+/// Builds a response from fields that have passed HTTP/3's checks.
+pub(crate) fn response(fields: Vec<Field>) -> Result<Response<()>, http::Error> {
+    let status = fields.iter().find(|field| field.name == ":status").map_or(&[][..], |field| &field.value);
+    let mut response = Response::new(());
+    *response.status_mut() = StatusCode::from_bytes(status)?;
+    *response.version_mut() = Version::HTTP_3;
+    *response.headers_mut() = header_map(&fields)?;
+    response.extensions_mut().insert(HeaderList(fields));
+    Ok(response)
+}
+
+/// The regular fields of a list. Values are shared with it, not copied.
+pub(crate) fn header_map(fields: &[Field]) -> Result<HeaderMap, http::Error> {
+    let mut map = HeaderMap::try_with_capacity(fields.len())?;
+    for field in fields.iter().filter(|field| !field.name.starts_with(b":")) {
+        let mut value = HeaderValue::from_maybe_shared(field.value.clone())?;
+        value.set_sensitive(field.sensitivity == Sensitivity::NeverIndex);
+        map.try_append(HeaderName::from_lowercase(&field.name)?, value)?;
+    }
+    Ok(map)
+}
+
+/// An application must see one `cookie` field, however many carried it (RFC 9114 section 4.2.1).
+#[cfg(feature = "server")]
+fn join_cookies(headers: &mut HeaderMap) -> Result<(), http::Error> {
+    let crumbs = headers.get_all(header::COOKIE);
+    if crumbs.iter().nth(1).is_some() {
+        let joined = crumbs.iter().map(HeaderValue::as_bytes).collect::<Vec<_>>().join(&b"; "[..]);
+        let mut cookie = HeaderValue::try_from(joined)?;
+        cookie.set_sensitive(crumbs.iter().any(HeaderValue::is_sensitive));
+        headers.insert(header::COOKIE, cookie);
+    }
+    Ok(())
+}
+
+/// A field that is about to be sent.
+struct Line<'a> {
+    name: &'a [u8],
+    value: &'a [u8],
+    sensitivity: Sensitivity,
+}
+
+fn fields(
+    pseudo: &[(&str, &[u8])],
+    headers: &HeaderMap,
+    order: Option<&HeaderList>,
+    length: Option<u64>,
+) -> Vec<Field> {
+    let plain = |name, value| Line { name: str::as_bytes(name), value, sensitivity: Sensitivity::Normal };
+    let mut digits = itoa::Buffer::new();
+    let mut lines = Vec::with_capacity(pseudo.len() + headers.len() + 1);
+    lines.extend(pseudo.iter().map(|&(name, value)| plain(name, value)));
+    lines.extend(headers.iter().filter(|(name, value)| is_end_to_end(name, value)).map(|(name, value)| Line {
+        sensitivity: if value.is_sensitive() { Sensitivity::Sensitive } else { Sensitivity::Normal },
+        ..plain(name.as_str(), value.as_bytes())
+    }));
+    if let Some(HeaderList(order)) = order {
+        arrange(&mut lines[pseudo.len()..], order);
+    }
+    // A known length lets both ends put small messages first.
+    if let Some(length) = length.filter(|_| !headers.contains_key(header::CONTENT_LENGTH)) {
+        lines.push(plain("content-length", digits.format(length).as_bytes()));
+    }
+
+    // `http` will not share its bytes, so copy them all into one allocation.
+    let mut text = BytesMut::with_capacity(lines.iter().map(|line| line.name.len() + line.value.len()).sum());
+    for line in &lines {
+        text.put_slice(line.name);
+        text.put_slice(line.value);
+    }
+    let mut text = Bytes::from(text);
+    let field = |line: &Line<'_>| Field {
+        name: text.split_to(line.name.len()),
+        value: text.split_to(line.value.len()),
+        sensitivity: line.sensitivity,
+    };
+    lines.iter().map(field).collect()
+}
+
+/// Moves the lines that `order` names to the front, in its order. Lines of one name keep theirs.
+fn arrange(mut lines: &mut [Line<'_>], order: &[Field]) {
+    for wanted in order {
+        let Some(at) = lines.iter().position(|line| line.name == wanted.name) else { continue };
+        lines[..=at].rotate_right(1);
+        if wanted.sensitivity != Sensitivity::Normal {
+            lines[0].sensitivity = wanted.sensitivity;
+        }
+        lines = &mut lines[1..];
+    }
+}
+
+/// HTTP/3 has no connection-specific fields (RFC 9114 section 4.2), and `:authority` stands for `host`.
+fn is_end_to_end(name: &HeaderName, value: &HeaderValue) -> bool {
+    match name.as_str() {
+        "connection" | "host" | "keep-alive" | "proxy-connection" | "transfer-encoding" | "upgrade" => false,
+        "te" => value == "trailers",
+        _ => true,
+    }
+}

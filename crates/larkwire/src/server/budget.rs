@@ -1,0 +1,214 @@
+//! A worker's memory, and who may have how much of it.
+//!
+//! Memory is either *reserved* or *lent*. A connection reserves, for life, all that its peer can make it hold
+//! without asking: the windows and tables that it was promised. What the server can say no to (a running
+//! request, a response that waits to be acknowledged) is lent from the rest.
+//!
+//! A connection may borrow up to a fixed fraction of what is still free. One phone alone can so have plenty,
+//! a crowd of greedy ones settles at equal shares, and some is always left for a newcomer.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use larkwire_proto::Config;
+
+const KIB: usize = 1024;
+/// QUIC, TLS and stream state, beside the buffers that a [`Config`] bounds.
+const CONNECTION_BYTES: usize = 96 * KIB;
+/// The send buffer that a connection keeps however short memory is.
+const LEAST_SEND_BUFFER: usize = 16 * KIB;
+/// The receive window once memory is no longer plentiful. It is still thrice what a phone's uplink holds.
+const NARROW_WINDOW: u32 = 64 * 1024;
+/// What a running request is taken to cost in its task and in the service's buffers.
+pub(super) const REQUEST_BYTES: usize = 32 * KIB;
+
+/// One worker's memory. Only that worker changes it.
+#[derive(Debug)]
+pub(super) struct Budget {
+    limit: usize,
+    reserved: AtomicUsize,
+    lent: AtomicUsize,
+}
+
+/// One connection's part of a [`Budget`], which it returns when dropped.
+pub(super) struct Account {
+    budget: Arc<Budget>,
+    reserved: usize,
+    lent: AtomicUsize,
+}
+
+/// Memory lent to an [`Account`], until it is dropped.
+pub(super) struct Loan {
+    account: Arc<Account>,
+    bytes: usize,
+}
+
+/// What an HTTP/3 connection may be promised, from the most generous down.
+#[derive(Clone)]
+pub(super) struct Offers {
+    full: Arc<Config>,
+    narrow: Arc<Config>,
+}
+
+impl Budget {
+    pub(super) fn new(limit: usize) -> Self {
+        Self { limit, reserved: AtomicUsize::new(0), lent: AtomicUsize::new(0) }
+    }
+
+    /// Reserves `bytes` for a new connection. An eighth of the budget is kept back for lending.
+    pub(super) fn open(self: &Arc<Self>, bytes: usize) -> Option<Arc<Account>> {
+        if self.reserved() + self.lent().max(self.limit / 8) + bytes > self.limit {
+            return None;
+        }
+        self.reserved.fetch_add(bytes, Relaxed);
+        Some(Arc::new(Account { budget: self.clone(), reserved: bytes, lent: AtomicUsize::new(0) }))
+    }
+
+    pub(super) fn limit(&self) -> usize {
+        self.limit
+    }
+
+    pub(super) fn reserved(&self) -> usize {
+        self.reserved.load(Relaxed)
+    }
+
+    pub(super) fn lent(&self) -> usize {
+        self.lent.load(Relaxed)
+    }
+
+    /// What is left to lend. The last quarter is for interactive requests alone.
+    fn free(&self, interactive: bool) -> usize {
+        let pool = self.limit.saturating_sub(self.reserved());
+        pool.saturating_sub(self.lent() + if interactive { 0 } else { pool / 4 })
+    }
+}
+
+impl Account {
+    /// Borrows `bytes`, unless that would leave this connection with more than half as much as is free.
+    pub(super) fn borrow(self: &Arc<Self>, bytes: usize, interactive: bool) -> Option<Loan> {
+        let mut loan = self.empty_loan();
+        // An interactive request does not answer for the tiles beside it.
+        let held = if interactive { self.lent.load(Relaxed) / 4 } else { self.lent.load(Relaxed) };
+        (held + bytes <= self.budget.free(interactive) / 2).then(|| {
+            loan.resize(bytes);
+            loan
+        })
+    }
+
+    pub(super) fn empty_loan(self: &Arc<Self>) -> Loan {
+        Loan { account: self.clone(), bytes: 0 }
+    }
+
+    /// How much of the `wanted` send buffer the connection can have now.
+    pub(super) fn send_buffer(&self, wanted: usize) -> usize {
+        wanted.min(LEAST_SEND_BUFFER + self.budget.free(false) / 8)
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        self.budget.reserved.fetch_sub(self.reserved, Relaxed);
+    }
+}
+
+impl Loan {
+    /// Records what is in use, whether or not it could have been borrowed.
+    pub(super) fn resize(&mut self, bytes: usize) {
+        let change = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));
+        if change != 0 {
+            self.account.lent.fetch_add(change, Relaxed);
+            self.account.budget.lent.fetch_add(change, Relaxed);
+        }
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}
+
+impl Offers {
+    pub(super) fn new(full: Config) -> Self {
+        let mut narrow = full.clone();
+        // A whole header block must fit, beside the inserts that it may wait for.
+        let least = u32::try_from(2 * full.headers.section_bytes).unwrap_or(u32::MAX);
+        narrow.quic.connection_window = full.quic.connection_window.min(NARROW_WINDOW.max(least));
+        // One unread upload must not stop the connection's other requests.
+        narrow.quic.stream_window = full.quic.stream_window.min(narrow.quic.connection_window / 8 * 5);
+        Self { full: Arc::new(full), narrow: Arc::new(narrow) }
+    }
+
+    pub(super) fn full(&self) -> &Config {
+        &self.full
+    }
+
+    /// The best offer that `budget` can afford, with its reservation.
+    pub(super) fn make(&self, budget: &Arc<Budget>) -> Option<(Arc<Config>, Arc<Account>)> {
+        let plentiful = budget.reserved() + reservation(&self.full) <= budget.limit / 8;
+        let config = if plentiful { &self.full } else { &self.narrow };
+        Some((config.clone(), budget.open(reservation(config))?))
+    }
+}
+
+fn reservation(config: &Config) -> usize {
+    CONNECTION_BYTES + config.memory_bound() - config.quic.send_buffer as usize + LEAST_SEND_BUFFER
+}
+
+/// Three quarters of the memory of the machine or the container, or 4 GiB where that cannot be read.
+pub(super) fn default_bytes() -> usize {
+    let read = |path: &str| std::fs::read_to_string(path).ok();
+    let machine = read("/proc/meminfo").and_then(|text| {
+        let kib = text.strip_prefix("MemTotal:")?.split_whitespace().next()?;
+        kib.parse::<usize>().ok()?.checked_mul(KIB)
+    });
+    let group = read("/proc/self/cgroup").and_then(|text| Some(text.lines().last()?.strip_prefix("0::")?.to_owned()));
+    let limits = std::path::Path::new(group.as_deref().unwrap_or("/")).ancestors().filter_map(|group| {
+        read(&format!("/sys/fs/cgroup{}/memory.max", group.display()))?.trim().parse::<usize>().ok()
+    });
+    limits.chain(machine).min().map_or(u32::MAX as usize, |bytes| bytes / 4 * 3)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    fn borrow_all(account: &Arc<Account>, interactive: bool) -> Vec<Loan> {
+        std::iter::from_fn(|| account.borrow(REQUEST_BYTES, interactive)).collect()
+    }
+
+    #[test]
+    fn twelve_gibibytes_hold_30_000_phones_at_their_worst() {
+        let (budget, offers) = (Arc::new(Budget::new(12 << 30)), Offers::new(Config::server()));
+        let phones: Vec<_> = std::iter::from_fn(|| offers.make(&budget)).collect();
+        assert!(phones.len() >= 30_000, "only {} fit", phones.len());
+        assert!(budget.reserved() <= budget.limit() / 8 * 7);
+        drop(phones);
+        assert_eq!(budget.reserved(), 0);
+    }
+
+    #[test]
+    fn one_phone_cannot_take_the_budget() {
+        let budget = Arc::new(Budget::new(64 * MIB));
+        let (greedy, modest) = (budget.open(MIB).unwrap(), budget.open(MIB).unwrap());
+        let loans = (borrow_all(&greedy, false), borrow_all(&greedy, true));
+        assert!(budget.lent() < 48 * MIB);
+        assert!(borrow_all(&modest, true).len() >= 60);
+        drop(loans);
+        assert_eq!(budget.lent(), 0);
+    }
+
+    #[test]
+    fn a_crowd_stays_in_the_budget_and_leaves_room_for_interactive_requests() {
+        let budget = Arc::new(Budget::new(64 * MIB));
+        let crowd: Vec<_> = (0..200).map(|_| budget.open(128 * KIB).unwrap()).collect();
+        let _tiles: Vec<_> = crowd.iter().map(|phone| borrow_all(phone, false)).collect();
+        assert!(crowd[199].borrow(REQUEST_BYTES, false).is_none());
+        assert!(crowd[199].borrow(REQUEST_BYTES, true).is_some());
+        let _rides: Vec<_> = crowd.iter().map(|phone| borrow_all(phone, true)).collect();
+        assert!(budget.reserved() + budget.lent() <= budget.limit());
+    }
+}

@@ -1,0 +1,62 @@
+//! Decides which attempts to connect become connections, and when.
+//!
+//! A handshake costs as much as ten requests, and anyone can ask for one from a forged address. So attempts
+//! wait in a queue that gets a slice of each turn, and when too many are unproven the rest must first answer a
+//! Retry, which costs the server no state (RFC 9000 section 8.1.2).
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use larkwire_proto::quic::Incoming;
+
+/// How many attempts may wait or be in their handshake before a new one must prove its address.
+const UNPROVEN: usize = 1024;
+/// How many may wait at all. Past that they are dropped, and their clients send them again.
+const QUEUE: usize = 4096;
+/// By then a client has sent its attempt again, or given up.
+const STALE: Duration = Duration::from_secs(3);
+
+/// One worker's waiting attempts.
+pub(super) struct Door {
+    queue: VecDeque<(Instant, Incoming)>,
+    /// Connections whose handshake has begun and not ended.
+    pub(super) handshaking: usize,
+    unproven_limit: usize,
+}
+
+/// What to do with an attempt.
+pub(super) enum Decision {
+    Accept(Incoming),
+    Retry(Incoming),
+    Ignore(Incoming),
+}
+
+impl Door {
+    /// Forged attempts can hold at most an eighth of `memory`, at about half a mebibyte each.
+    pub(super) fn new(memory: usize) -> Self {
+        Self { queue: VecDeque::new(), handshaking: 0, unproven_limit: UNPROVEN.min(memory >> 22) }
+    }
+
+    /// Queues an attempt, or says what to do with it at once.
+    pub(super) fn knock(&mut self, now: Instant, incoming: Incoming, overloaded: bool) -> Option<Decision> {
+        let crowded = overloaded || self.queue.len() + self.handshaking >= self.unproven_limit;
+        if crowded && !incoming.remote_address_validated() {
+            return Some(Decision::Retry(incoming));
+        }
+        if self.queue.len() >= QUEUE {
+            return Some(Decision::Ignore(incoming));
+        }
+        self.queue.push_back((now, incoming));
+        None
+    }
+
+    /// The attempt that has waited longest.
+    pub(super) fn next(&mut self, now: Instant) -> Option<Decision> {
+        let (since, incoming) = self.queue.pop_front()?;
+        Some(if now - since < STALE { Decision::Accept(incoming) } else { Decision::Ignore(incoming) })
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+}

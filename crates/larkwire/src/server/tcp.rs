@@ -1,0 +1,205 @@
+//! HTTP/2 and HTTP/1.1 over TLS, for networks that block UDP. hyper speaks both.
+
+use std::net::SocketAddr;
+use std::pin::{Pin, pin};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::{self, HeaderValue};
+use http::{Request, Response, StatusCode};
+use http_body::{Frame, SizeHint};
+use http_body_util::{Either, Empty};
+use hyper::body::Incoming;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::task::task_tracker::TaskTrackerToken;
+use tower_service::Service;
+
+use super::budget::{Account, Loan};
+use super::worker::Share;
+use super::{Common, Peer, Protocol, exchange};
+use crate::payment::{self, Verdict};
+use crate::{Body, BoxError};
+
+/// TLS records, hyper's buffers and the header table, beside the receive window.
+const CONNECTION_BYTES: usize = 192 * 1024;
+/// What hyper may buffer of one message.
+const BUFFER_BYTES: usize = 32 * 1024;
+const STREAMS: u32 = 256;
+
+/// One worker's TCP side.
+pub(super) struct Front<S> {
+    common: Arc<Common>,
+    share: Arc<Share>,
+    service: S,
+    alt_svc: HeaderValue,
+    /// Every connection holds the front, so a drain waits for them all.
+    _serving: TaskTrackerToken,
+}
+
+/// What the requests of one connection share.
+struct Client {
+    peer: Peer,
+    account: Arc<Account>,
+    /// Each running request holds a receiver, and its start counts as a change.
+    running: watch::Sender<()>,
+}
+
+impl<S, B> Front<S>
+where
+    S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
+    B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
+{
+    pub(super) fn new(common: Arc<Common>, share: Arc<Share>, service: S) -> Self {
+        let alt_svc = format!("h3=\":{}\"; ma=86400", common.addr.port());
+        let alt_svc = HeaderValue::try_from(alt_svc).expect("a port is digits");
+        Self { _serving: common.serving.token(), common, share, service, alt_svc }
+    }
+
+    /// Accepts connections until the server drains.
+    pub(super) async fn accept(self, listener: TcpListener) {
+        let front = Rc::new(self);
+        while let Some(accepted) = front.common.draining.run_until_cancelled(listener.accept()).await {
+            match accepted {
+                Ok((stream, addr)) => drop(tokio::task::spawn_local(front.clone().connection(stream, addr))),
+                Err(error) => {
+                    // Most often there are no file descriptors left, which takes time to mend.
+                    tracing::warn!(%error, "cannot accept a TCP connection");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+            // A crowd of handshakes takes turns with the phones already here.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn connection(self: Rc<Self>, stream: TcpStream, addr: SocketAddr) {
+        let window = self.common.settings.lock().offers.full().quic.connection_window;
+        let Some(account) = self.share.budget.open(CONNECTION_BYTES + window as usize) else {
+            return self.share.tally.count(|stats| stats.refused_connections += 1);
+        };
+        self.share.tally.count(|stats| stats.tcp_connections += 1);
+        let closing = self.common.closing.child_token();
+        if let Some(Err(error)) = closing.run_until_cancelled(self.serve(stream, addr, account)).await {
+            tracing::debug!(%error, %addr, "a TCP connection failed");
+        }
+        self.share.tally.count(|stats| stats.tcp_connections -= 1);
+    }
+
+    async fn serve(self: &Rc<Self>, stream: TcpStream, addr: SocketAddr, account: Arc<Account>) -> Result<(), BoxError> {
+        let settings = self.common.settings.lock().clone();
+        let config = settings.offers.full();
+        stream.set_nodelay(true)?;
+        // A client that stops reading, or has gone, holds its responses no longer than it would over QUIC.
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(config.silence_limit))?;
+        let stream = timeout(config.handshake_limit, TlsAcceptor::from(settings.tcp_tls.clone()).accept(stream)).await??;
+        self.share.tally.count(|stats| stats.handshakes += 1);
+
+        let mut builder = auto::Builder::new(Local);
+        builder.http1().timer(TokioTimer::new()).header_read_timeout(None);
+        builder.http1().max_buf_size(BUFFER_BYTES.max(config.headers.section_bytes));
+        (builder.http2().max_concurrent_streams(STREAMS))
+            .max_header_list_size(config.headers.section_bytes.try_into()?)
+            .initial_connection_window_size(config.quic.connection_window)
+            .initial_stream_window_size(config.quic.stream_window)
+            .max_send_buf_size(BUFFER_BYTES);
+        let (builder, protocol) = match stream.get_ref().1.alpn_protocol() {
+            Some(b"h2") => (builder.http2_only(), Protocol::Http2),
+            _ => (builder.http1_only(), Protocol::Http1),
+        };
+        let client = Rc::new(Client { peer: Peer::new(addr, protocol), account, running: watch::Sender::new(()) });
+        let service = hyper::service::service_fn(|request| self.clone().answer(client.clone(), request));
+        let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+        tokio::select! {
+            result = connection.as_mut() => return result,
+            () = self.common.draining.child_token().cancelled_owned() => {}
+            () = client.idle_for(config.quic.idle_timeout) => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        tokio::select! {
+            result = connection => result,
+            () = client.idle_for(config.handshake_limit) => Ok(()),
+        }
+    }
+
+    async fn answer(
+        self: Rc<Self>,
+        client: Rc<Client>,
+        mut request: Request<Incoming>,
+    ) -> Result<Response<Either<Running<B>, Empty<Bytes>>>, BoxError> {
+        client.running.send_replace(());
+        let priority = request.headers().get("priority").map(|field| larkwire_proto::Priority::parse(field.as_bytes()));
+        let interactive = priority.and_then(|priority| priority.interactive()).unwrap_or(!request.method().is_safe());
+        let mut response = if let Some(loan) = self.share.admit(&client.account, interactive) {
+            let presence = client.running.subscribe();
+            request.extensions_mut().insert(client.peer);
+            let response = exchange::call(self.service.clone(), request.map(Body::new)).await?;
+            response.map(|body| Either::Left(Running { body, _loan: loan, _presence: presence }))
+        } else {
+            Response::builder()
+                .status(StatusCode::SERVICE_UNAVAILABLE)
+                .header(payment::VERDICT, Verdict::Unavailable)
+                .header(header::RETRY_AFTER, 1)
+                .body(Either::Right(Empty::new()))?
+        };
+        response.headers_mut().entry(header::ALT_SVC).or_insert_with(|| self.alt_svc.clone());
+        Ok(response)
+    }
+}
+
+impl Client {
+    /// Returns once no request has run for `limit`. That also bounds a head that trickles in.
+    async fn idle_for(&self, limit: Duration) {
+        loop {
+            self.running.closed().await;
+            if timeout(limit, self.running.subscribe().changed()).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+pin_project_lite::pin_project! {
+    /// A response body, whose request counts as running until it is dropped.
+    struct Running<B> {
+        #[pin]
+        body: B,
+        _loan: Loan,
+        _presence: watch::Receiver<()>,
+    }
+}
+
+impl<B: http_body::Body> http_body::Body for Running<B> {
+    type Data = B::Data;
+    type Error = B::Error;
+
+    fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
+        self.project().body.poll_frame(cx)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+/// Runs hyper's tasks on the worker's thread.
+#[derive(Clone, Copy)]
+struct Local;
+
+impl<F: Future + 'static> hyper::rt::Executor<F> for Local {
+    fn execute(&self, task: F) {
+        tokio::task::spawn_local(task);
+    }
+}

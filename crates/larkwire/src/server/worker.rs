@@ -1,0 +1,272 @@
+//! One core's share of a server: its socket, its HTTP/3 connections, and the loop that serves them.
+
+use std::future::{pending, poll_fn};
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use larkwire_proto::quic::{Endpoint, Incoming};
+use rustc_hash::FxHashMap;
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+use tokio_util::task::task_tracker::TaskTrackerToken;
+
+use super::budget::{Account, Budget, Loan, REQUEST_BYTES};
+use super::door::{Decision, Door};
+use super::exchange::Exchange;
+use super::load::Load;
+use super::phone::Phone;
+use super::stats::Tally;
+use super::steering::Steering;
+use super::{Common, Stats};
+use crate::driver::{self, Driver, Notice, Phase};
+use crate::net::{Datagram, Socket};
+
+/// How much of a turn may go to handshakes before the phones already here are served again.
+const HANDSHAKE_SLICE: Duration = Duration::from_millis(1);
+
+/// What a worker is built from.
+pub(super) struct Parts {
+    pub(super) index: usize,
+    pub(super) endpoint: Endpoint,
+    pub(super) common: Arc<Common>,
+    pub(super) share: Arc<Share>,
+    pub(super) steering: Steering,
+    /// Where each worker takes the packets that reached another.
+    pub(super) siblings: Arc<[mpsc::Sender<Datagram>]>,
+    pub(super) strays: mpsc::Receiver<Datagram>,
+    pub(super) serving: TaskTrackerToken,
+}
+
+/// A worker's memory, time and counters, which its HTTP/3 and TCP connections draw on alike.
+pub(super) struct Share {
+    pub(super) budget: Arc<Budget>,
+    pub(super) load: Load,
+    pub(super) tally: Tally,
+}
+
+pub(super) struct Worker {
+    index: usize,
+    driver: Driver,
+    common: Arc<Common>,
+    share: Arc<Share>,
+    steering: Steering,
+    siblings: Arc<[mpsc::Sender<Datagram>]>,
+    strays: mpsc::Receiver<Datagram>,
+    /// Dropped once a drain has left no connection.
+    serving: Option<TaskTrackerToken>,
+    draining: bool,
+    /// The TLS configuration that the endpoint has.
+    tls: Arc<rustls::ServerConfig>,
+    door: Door,
+    phones: FxHashMap<usize, Phone>,
+    datagrams: Vec<Datagram>,
+    admitted: Vec<Exchange>,
+}
+
+impl Share {
+    pub(super) fn new(memory: usize) -> Self {
+        Self { budget: Arc::new(Budget::new(memory)), load: Load::default(), tally: Tally::default() }
+    }
+
+    /// Finds the time and the memory for a request, or sheds it.
+    pub(super) fn admit(&self, account: &Arc<Account>, interactive: bool) -> Option<Loan> {
+        let loan = (!self.load.sheds(interactive)).then(|| account.borrow(REQUEST_BYTES, interactive)).flatten();
+        match loan {
+            Some(_) => self.tally.count(|stats| stats.requests += 1),
+            None => self.tally.count_shed(interactive),
+        }
+        loan
+    }
+
+    pub(super) fn add_to(&self, stats: &mut Stats) {
+        self.tally.add_to(stats);
+        stats.lag = stats.lag.max(self.load.lag());
+        stats.memory_budget += self.budget.limit() as u64;
+        stats.memory_reserved += self.budget.reserved() as u64;
+        stats.memory_lent += self.budget.lent() as u64;
+    }
+}
+
+impl Worker {
+    pub(super) fn new(parts: Parts, socket: Box<dyn Socket>) -> Self {
+        let Parts { index, endpoint, common, share, steering, siblings, strays, serving } = parts;
+        let tls = endpoint_tls(&common);
+        Self {
+            index,
+            driver: Driver::new(endpoint, socket),
+            door: Door::new(share.budget.limit()),
+            common,
+            share,
+            steering,
+            siblings,
+            strays,
+            serving: Some(serving),
+            draining: false,
+            tls,
+            phones: FxHashMap::default(),
+            datagrams: Vec::new(),
+            admitted: Vec::new(),
+        }
+    }
+
+    /// Serves until the server is dropped. `start` gives each request a task.
+    pub(super) async fn run(mut self, mut start: impl FnMut(Exchange)) {
+        let share = self.share.clone();
+        let _watch = AbortOnDropHandle::new(tokio::spawn(async move { share.load.watch().await }));
+        // Polling a token takes its lock, so each worker has tokens of its own.
+        let (draining, closing) = (self.common.draining.child_token(), self.common.closing.child_token());
+        let stopping = self.common.stopping.child_token();
+        let life = async {
+            self.serve_until(draining.cancelled(), &mut start).await;
+            self.draining = true;
+            for phone in self.phones.values() {
+                phone.session.update(|state, now| state.h3.go_away(now));
+            }
+            self.serve_until(closing.cancelled(), &mut start).await;
+            for (_, phone) in self.phones.iter() {
+                phone.session.update(|state, now| state.h3.close(now));
+            }
+            // One more turn tells the clients.
+            self.serve_until(tokio::task::yield_now(), &mut start).await;
+            self.serving = None;
+            self.serve_until(pending(), &mut start).await;
+        };
+        stopping.run_until_cancelled(life).await;
+    }
+
+    async fn serve_until(&mut self, until: impl Future<Output = ()>, start: &mut impl FnMut(Exchange)) {
+        let mut until = pin!(until);
+        poll_fn(|cx| {
+            if until.as_mut().poll(cx).is_ready() {
+                return Poll::Ready(());
+            }
+            self.turn(cx);
+            self.admitted.drain(..).for_each(&mut *start);
+            if self.draining && self.phones.is_empty() {
+                self.serving = None;
+            }
+            Poll::Pending
+        })
+        .await;
+    }
+
+    /// Takes in what has arrived, starts some handshakes, and sends all that is due.
+    fn turn(&mut self, cx: &mut Context<'_>) {
+        self.receive(cx);
+        self.shake_hands(cx);
+        let now = driver::now();
+        let Self { driver, phones, share, door, admitted, .. } = self;
+        driver.advance(cx, now, |session, state, notice| {
+            let Some(phone) = phones.get_mut(&session.handle.0) else { return };
+            match notice {
+                Notice::Request(id, head) => admitted.extend(phone.admit(share, state, now, id, head)),
+                Notice::Failed => phone.on_cancel(now),
+                Notice::Advanced => phone.settle(state),
+                Notice::Status | Notice::Gone if phone.handshaking && !matches!(state.phase, Phase::Handshaking) => {
+                    phone.handshaking = false;
+                    door.handshaking -= 1;
+                    share.tally.count(|stats| stats.handshakes += u64::from(matches!(state.phase, Phase::Open)));
+                }
+                Notice::Status => {}
+                Notice::Gone => {
+                    share.tally.retire(session, &state.h3.stats());
+                    phones.remove(&session.handle.0);
+                }
+            }
+        });
+    }
+
+    fn receive(&mut self, cx: &mut Context<'_>) {
+        let mut datagrams = std::mem::take(&mut self.datagrams);
+        let emptied = self.driver.receive(cx, &mut datagrams).unwrap_or_else(|error| {
+            tracing::debug!(%error, "the socket cannot be read");
+            true
+        });
+        while self.strays.poll_recv_many(cx, &mut datagrams, usize::MAX).is_ready() {}
+        let now = driver::now();
+        self.share.load.on_receive(now, emptied);
+        for datagram in datagrams.drain(..) {
+            // Here, another worker's packet would be answered with a valid reset.
+            let owner = self.steering.worker_of(&datagram.payload);
+            if owner != self.index {
+                self.share.tally.count(|stats| stats.stray_packets += 1);
+                let _ = self.siblings[owner].try_send(datagram);
+            } else if let Some(incoming) = self.driver.route(cx, now, datagram)
+                && let Some(decision) = self.door.knock(now, incoming, self.share.load.is_overloaded())
+            {
+                self.carry_out(cx, now, decision);
+            }
+        }
+        self.datagrams = datagrams;
+    }
+
+    fn shake_hands(&mut self, cx: &mut Context<'_>) {
+        if self.door.is_empty() {
+            return;
+        }
+        let began = driver::now();
+        let mut now = began;
+        while now - began < HANDSHAKE_SLICE
+            && let Some(decision) = self.door.next(now)
+        {
+            self.carry_out(cx, now, decision);
+            now = driver::now();
+        }
+        if !self.door.is_empty() {
+            cx.waker().wake_by_ref();
+        }
+    }
+
+    fn carry_out(&mut self, cx: &mut Context<'_>, now: Instant, decision: Decision) {
+        let Driver { endpoint, outbox, .. } = &mut self.driver;
+        match decision {
+            Decision::Accept(incoming) => self.accept(cx, now, incoming),
+            Decision::Retry(incoming) => match endpoint.retry(incoming, outbox.buffer()) {
+                Ok(retry) => {
+                    outbox.send(cx, retry);
+                    self.share.tally.count(|stats| stats.retries += 1);
+                }
+                Err(error) => endpoint.ignore(error.into_incoming()),
+            },
+            Decision::Ignore(incoming) => {
+                endpoint.ignore(incoming);
+                self.share.tally.count(|stats| stats.refused_connections += 1);
+            }
+        }
+    }
+
+    fn accept(&mut self, cx: &mut Context<'_>, now: Instant, incoming: Incoming) {
+        let Driver { endpoint, outbox, .. } = &mut self.driver;
+        let settings = self.common.settings.lock().clone();
+        let offer = if self.draining { None } else { settings.offers.make(&self.share.budget) };
+        let Some((config, account)) = offer else {
+            let refusal = endpoint.refuse(incoming, outbox.buffer());
+            outbox.send(cx, refusal);
+            return self.share.tally.count(|stats| stats.refused_connections += 1);
+        };
+        if !Arc::ptr_eq(&self.tls, &settings.quic_tls) {
+            self.tls = settings.quic_tls;
+            if let Err(error) = endpoint.set_tls(Some(self.tls.clone())) {
+                tracing::error!(%error, "the old certificate stays in use");
+            }
+        }
+        match endpoint.accept(incoming, now, &config.quic, outbox.buffer()) {
+            Ok((handle, quic)) => {
+                let session = self.driver.insert(handle, larkwire_proto::Connection::new(quic, config, now));
+                self.share.tally.register(&session);
+                self.phones.insert(handle.0, Phone::new(session, account, now));
+                self.door.handshaking += 1;
+            }
+            Err(error) => {
+                tracing::debug!(cause = %error.cause, "a handshake failed");
+                error.response.into_iter().for_each(|response| outbox.send(cx, response));
+            }
+        }
+    }
+}
+
+fn endpoint_tls(common: &Common) -> Arc<rustls::ServerConfig> {
+    common.settings.lock().quic_tls.clone()
+}
