@@ -157,7 +157,9 @@ impl ErrorKind {
             ConnectionError::Silent | ConnectionError::Transport(TimedOut) => Self::Silent,
             ConnectionError::Violation { .. } => Self::Protocol,
             ConnectionError::Transport(TransportError(error)) if is_tls_alert(error.code) => Self::Tls,
-            ConnectionError::Transport(ConnectionClosed(close)) if is_tls_alert(close.error_code) => Self::Tls,
+            ConnectionError::Transport(ConnectionClosed(close)) if is_tls_alert(close.error_code) => {
+                Self::Tls
+            }
             ConnectionError::Transport(ConnectionClosed(close))
                 if close.error_code == noq::TransportErrorCode::CONNECTION_REFUSED =>
             {

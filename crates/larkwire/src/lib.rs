@@ -19,7 +19,7 @@ pub use larkwire_proto::{Field, HeaderBytes, Sensitivity, Timeouts};
 pub use self::body::Body;
 pub use self::client::Client;
 pub use self::connection::{ConnectOptions, Connection};
-pub use self::message::HeaderList;
 pub use self::error::{BoxError, Error, ErrorKind, Outcome};
+pub use self::message::HeaderList;
 #[cfg(feature = "server")]
 pub use self::server::Server;

@@ -51,7 +51,8 @@ pub(crate) fn request(fields: Vec<Field>) -> Result<Request<()>, http::Error> {
     let value = |name: &str| fields.iter().find(|field| field.name == name).map(|field| field.value.clone());
     let mut uri = http::uri::Parts::default();
     uri.scheme = value(":scheme").map(|scheme| Scheme::try_from(&*scheme)).transpose()?;
-    uri.authority = value(":authority").or_else(|| value("host")).map(Authority::from_maybe_shared).transpose()?;
+    uri.authority =
+        value(":authority").or_else(|| value("host")).map(Authority::from_maybe_shared).transpose()?;
     uri.path_and_query = value(":path").map(PathAndQuery::from_maybe_shared).transpose()?;
     let mut request = Request::new(());
     *request.method_mut() = Method::from_bytes(&value(":method").unwrap_or_default())?;
@@ -115,9 +116,11 @@ fn fields(
     let mut digits = itoa::Buffer::new();
     let mut lines = Vec::with_capacity(pseudo.len() + headers.len() + 1);
     lines.extend(pseudo.iter().map(|&(name, value)| plain(name, value)));
-    lines.extend(headers.iter().filter(|(name, value)| is_end_to_end(name, value)).map(|(name, value)| Line {
-        sensitivity: if value.is_sensitive() { Sensitivity::Sensitive } else { Sensitivity::Normal },
-        ..plain(name.as_str(), value.as_bytes())
+    lines.extend(headers.iter().filter(|(name, value)| is_end_to_end(name, value)).map(|(name, value)| {
+        Line {
+            sensitivity: if value.is_sensitive() { Sensitivity::Sensitive } else { Sensitivity::Normal },
+            ..plain(name.as_str(), value.as_bytes())
+        }
     }));
     if let Some(HeaderList(order)) = order {
         arrange(&mut lines[pseudo.len()..], order);

@@ -48,7 +48,11 @@ impl ConnectOptions {
 
 impl Connection {
     /// Connects to `remote`, which must prove that it is `server_name`. Needs a tokio runtime.
-    pub async fn connect(remote: SocketAddr, server_name: &str, options: &ConnectOptions) -> Result<Self, Error> {
+    pub async fn connect(
+        remote: SocketAddr,
+        server_name: &str,
+        options: &ConnectOptions,
+    ) -> Result<Self, Error> {
         let connection = Self(Arc::new(Link::start(remote, server_name, options)?));
         let handshake = connection.wait_for(|state| match &state.phase {
             Phase::Handshaking => None,
@@ -75,7 +79,10 @@ impl Connection {
     /// replaces the default deadlines, and a [`HeaderList`](crate::HeaderList) sets the order of the headers.
     /// The response has its own `HeaderList`, and the request's [`HeaderBytes`](crate::HeaderBytes).
     /// Dropping the future, or the body before its end, cancels the request.
-    pub fn send(&self, request: Request<Body>) -> impl Future<Output = Result<Response<Body>, Error>> + Send + use<> {
+    pub fn send(
+        &self,
+        request: Request<Body>,
+    ) -> impl Future<Output = Result<Response<Body>, Error>> + Send + use<> {
         self.clone().exchange(request)
     }
 

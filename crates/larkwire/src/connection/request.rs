@@ -47,7 +47,11 @@ impl Connection {
             let changed = self.0.control.status.notified();
             let waited = driver::now() - accepted;
             let left = Timeouts { head: timeouts.head.saturating_sub(waited), ..timeouts };
-            match self.0.session.update(|state, now| self.try_start(state, now, &fields, left, content.as_ref()))? {
+            match self
+                .0
+                .session
+                .update(|state, now| self.try_start(state, now, &fields, left, content.as_ref()))?
+            {
                 Some(started) => break started,
                 None => tokio::time::timeout(left.head, changed).await.map_err(|_| SendError::Blocked)?,
             }
@@ -80,7 +84,8 @@ impl Connection {
             sent => sent?,
         };
         // Written before the driver can run, a small body shares the head's packet.
-        let end = end || content.is_some_and(|content| state.h3.send_body(now, sent.id, content.clone(), true).is_ok());
+        let end = end
+            || content.is_some_and(|content| state.h3.send_body(now, sent.id, content.clone(), true).is_ok());
         Ok(Some(Started {
             receiver: Receiver::new(&self.0.session, state, sent.id),
             sender: (!end).then(|| Sender::new(&self.0.session, state, sent.id)),

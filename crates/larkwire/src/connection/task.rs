@@ -36,7 +36,11 @@ pub(super) struct Control {
 
 impl Link {
     /// Opens a socket and starts the handshake.
-    pub(super) fn start(remote: SocketAddr, server_name: &str, options: &ConnectOptions) -> Result<Self, Error> {
+    pub(super) fn start(
+        remote: SocketAddr,
+        server_name: &str,
+        options: &ConnectOptions,
+    ) -> Result<Self, Error> {
         let (driver, session) = dial(remote, server_name, options).map_err(|cause| {
             let cause = format!("cannot connect to {server_name} at {remote}: {cause}");
             Error::new(Outcome::NotProcessed, ErrorKind::Connect, cause)
@@ -64,7 +68,11 @@ impl Drop for Link {
     }
 }
 
-fn dial(remote: SocketAddr, name: &str, options: &ConnectOptions) -> Result<(Driver, Arc<Session>), BoxError> {
+fn dial(
+    remote: SocketAddr,
+    name: &str,
+    options: &ConnectOptions,
+) -> Result<(Driver, Arc<Session>), BoxError> {
     let socket = options.network.open(remote)?;
     let mut endpoint = EndpointOptions::default();
     if let Some(tag) = socket.tag() {
@@ -72,7 +80,8 @@ fn dial(remote: SocketAddr, name: &str, options: &ConnectOptions) -> Result<(Dri
     }
     let mut endpoint = Endpoint::new(endpoint, None)?;
     let now = driver::now();
-    let (handle, quic) = endpoint.connect(now, &options.protocol.quic, options.tls.config(&[tls::H3]), remote, name)?;
+    let (handle, quic) =
+        endpoint.connect(now, &options.protocol.quic, options.tls.config(&[tls::H3]), remote, name)?;
     let mut driver = Driver::new(endpoint, socket);
     let session = driver.insert(handle, larkwire_proto::Connection::new(quic, options.protocol.clone(), now));
     Ok((driver, session))

@@ -72,7 +72,11 @@ impl Driver {
     }
 
     /// Starts to drive a connection that the endpoint has just made.
-    pub(crate) fn insert(&mut self, handle: ConnectionHandle, h3: larkwire_proto::Connection) -> Arc<Session> {
+    pub(crate) fn insert(
+        &mut self,
+        handle: ConnectionHandle,
+        h3: larkwire_proto::Connection,
+    ) -> Arc<Session> {
         let session = Arc::new(Session::new(handle, h3, self.bell.clone()));
         if self.entries.len() <= handle.0 {
             self.entries.resize_with(handle.0 + 1, || None);
@@ -95,7 +99,12 @@ impl Driver {
     }
 
     /// Hands a datagram to its connection, or returns the attempt to start one.
-    pub(crate) fn route(&mut self, cx: &mut Context<'_>, now: Instant, datagram: Datagram) -> Option<Incoming> {
+    pub(crate) fn route(
+        &mut self,
+        cx: &mut Context<'_>,
+        now: Instant,
+        datagram: Datagram,
+    ) -> Option<Incoming> {
         let path = FourTuple::new(datagram.remote, datagram.local_ip);
         let ecn = datagram.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8));
         match self.endpoint.handle(now, path, ecn, datagram.payload, self.outbox.buffer())? {

@@ -55,7 +55,12 @@ impl Outbox {
     }
 }
 
-fn poll_send(socket: &mut dyn Socket, cx: &mut Context<'_>, transmit: &quic::Transmit, bytes: &[u8]) -> Poll<()> {
+fn poll_send(
+    socket: &mut dyn Socket,
+    cx: &mut Context<'_>,
+    transmit: &quic::Transmit,
+    bytes: &[u8],
+) -> Poll<()> {
     let transmit = Transmit {
         destination: transmit.destination,
         ecn: transmit.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8)),

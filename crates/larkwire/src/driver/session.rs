@@ -55,6 +55,8 @@ pub(crate) struct Head {
     pub(crate) fields: Vec<Field>,
     /// Whether the message has no body.
     pub(crate) end: bool,
+    /// Whether someone is taken to be waiting for this very request.
+    pub(crate) interactive: bool,
 }
 
 /// What the owner of a driver is told about a connection.
@@ -120,7 +122,7 @@ impl State {
         loop {
             match self.h3.poll()? {
                 Event::Head { id, fields, end, .. } => {
-                    let head = Head { fields, end };
+                    let head = Head { fields, end, interactive: true };
                     if id.initiator() != self.h3.quic().side() {
                         return Some(Notice::Request(id, head));
                     }
@@ -141,7 +143,9 @@ impl State {
                     return Some(Notice::Failed);
                 }
                 Event::Ready => return Some(Notice::Status),
-                Event::Connected if matches!(self.phase, Phase::Handshaking) => return self.enter(Phase::Open),
+                Event::Connected if matches!(self.phase, Phase::Handshaking) => {
+                    return self.enter(Phase::Open);
+                }
                 Event::Connected => {}
                 Event::GoingAway => return self.enter(Phase::GoingAway),
                 Event::Closed(error) => {

@@ -149,11 +149,10 @@ impl Sender {
         let slot = self.stream.slot(&mut state);
         // Also while the body is awaited, a cancellation must wake this task.
         register(&mut slot.writer, cx);
-        match slot.send_stopped {
-            true => Poll::Ready(false),
-            false if state.h3.can_send(self.stream.id) => Poll::Ready(true),
-            false => Poll::Pending,
+        if slot.send_stopped {
+            return Poll::Ready(false);
         }
+        if state.h3.can_send(self.stream.id) { Poll::Ready(true) } else { Poll::Pending }
     }
 
     fn send_frame(&mut self, frame: Option<Frame<Bytes>>, last: bool) -> Result<(), Error> {

@@ -163,7 +163,8 @@ pub(super) fn default_bytes() -> usize {
         let kib = text.strip_prefix("MemTotal:")?.split_whitespace().next()?;
         kib.parse::<usize>().ok()?.checked_mul(KIB)
     });
-    let group = read("/proc/self/cgroup").and_then(|text| Some(text.lines().last()?.strip_prefix("0::")?.to_owned()));
+    let group =
+        read("/proc/self/cgroup").and_then(|text| Some(text.lines().last()?.strip_prefix("0::")?.to_owned()));
     let limits = std::path::Path::new(group.as_deref().unwrap_or("/")).ancestors().filter_map(|group| {
         read(&format!("/sys/fs/cgroup{}/memory.max", group.display()))?.trim().parse::<usize>().ok()
     });

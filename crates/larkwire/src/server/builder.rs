@@ -104,7 +104,10 @@ impl Builder {
     /// It starts no thread, so it works in tokio's paused time.
     pub fn serve_on<S, B>(self, socket: Box<dyn Socket>, addr: SocketAddr, service: S) -> io::Result<Server>
     where
-        S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>, Future: Send> + Clone + Send + 'static,
+        S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>, Future: Send>
+            + Clone
+            + Send
+            + 'static,
         B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
     {
         let (server, mut parts) = self.workers(1).assemble(addr, Steering::new(1))?;
@@ -135,14 +138,17 @@ impl Builder {
             serving: TaskTracker::new(),
         });
         let budget = self.memory_budget.unwrap_or_else(budget::default_bytes) / self.workers;
-        let (siblings, strays): (Vec<_>, Vec<_>) = (0..self.workers.get()).map(|_| mpsc::channel(STRAY_PACKETS)).unzip();
+        let (siblings, strays): (Vec<_>, Vec<_>) =
+            (0..self.workers.get()).map(|_| mpsc::channel(STRAY_PACKETS)).unzip();
         let siblings: Arc<[_]> = siblings.into();
         let part = |(index, strays)| {
             let ids = move || Box::new(EdgeIds::new(&id_key, edge, steering, index)) as _;
-            let options = EndpointOptions { reset_key, token_key, cid_generator: Some(Arc::new(ids)), seed: None };
+            let options =
+                EndpointOptions { reset_key, token_key, cid_generator: Some(Arc::new(ids)), seed: None };
             Ok(Parts {
                 index,
-                endpoint: Endpoint::new(options, Some(settings.quic_tls.clone())).map_err(io::Error::other)?,
+                endpoint: Endpoint::new(options, Some(settings.quic_tls.clone()))
+                    .map_err(io::Error::other)?,
                 common: common.clone(),
                 share: Arc::new(Share::new(budget)),
                 steering,
@@ -199,12 +205,18 @@ impl Listener {
 }
 
 /// A worker's thread.
-fn work<S, B>(parts: Parts, sockets: Sockets, make: &dyn Fn(usize) -> S, started: impl FnOnce()) -> io::Result<()>
+fn work<S, B>(
+    parts: Parts,
+    sockets: Sockets,
+    make: &dyn Fn(usize) -> S,
+    started: impl FnOnce(),
+) -> io::Result<()>
 where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
 {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     let result = runtime.block_on(async {
         let service = make(parts.index);
         if let Some(listener) = sockets.tcp {
@@ -214,7 +226,9 @@ where
         let worker = Worker::new(parts, Box::new(UdpSocket::new(sockets.udp)?));
         started();
         // As a task the worker takes its turn with the requests. The future in `block_on` would not.
-        let start = move |exchange: super::exchange::Exchange| drop(tokio::task::spawn_local(exchange.answer(service.clone())));
+        let start = move |exchange: super::exchange::Exchange| {
+            drop(tokio::task::spawn_local(exchange.answer(service.clone())))
+        };
         if let Err(failure) = tokio::task::spawn_local(worker.run(start)).await {
             // The kernel would go on steering a share of all clients to a socket that no one reads.
             tracing::error!(%failure, "a worker has died, so the process must too");

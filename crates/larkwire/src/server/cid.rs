@@ -115,7 +115,8 @@ mod tests {
     fn an_id_steers_to_its_worker_and_is_valid_on_its_edge_alone() {
         let steering = Steering::new(6);
         let mut ours = EdgeIds::new(&[1; 16], 17, steering, 4);
-        let (restarted, neighbour) = (EdgeIds::new(&[1; 16], 17, steering, 0), EdgeIds::new(&[1; 16], 18, steering, 4));
+        let (restarted, neighbour) =
+            (EdgeIds::new(&[1; 16], 17, steering, 0), EdgeIds::new(&[1; 16], 18, steering, 4));
         for _ in 0..1000 {
             let id = ours.generate_cid();
             assert_eq!(steering.worker_of(&[&[0x40], &*id].concat()), 4);
@@ -127,7 +128,8 @@ mod tests {
     #[test]
     fn no_bit_of_an_id_gives_away_its_edge_or_worker() {
         let mut ids = EdgeIds::new(&[1; 16], 17, Steering::new(8), 3);
-        let ids: Vec<_> = (0..4000).map(|_| u64::from_be_bytes((*ids.generate_cid()).try_into().unwrap())).collect();
+        let ids: Vec<_> =
+            (0..4000).map(|_| u64::from_be_bytes((*ids.generate_cid()).try_into().unwrap())).collect();
         for bit in 0..56 {
             let ones = ids.iter().filter(|&id| id >> bit & 1 == 1).count();
             assert!((1700..2300).contains(&ones), "bit {bit} is set in {ones} of 4000");

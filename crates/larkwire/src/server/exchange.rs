@@ -35,9 +35,12 @@ pub(super) struct Exchange {
 impl Interim {
     /// Sends `response` if it is a 1xx, the final response has not begun, and the client is keeping up.
     pub fn send(&self, response: Response<()>) {
-        let Some(session) = self.session.upgrade().filter(|_| response.status().is_informational()) else { return };
+        let Some(session) = self.session.upgrade().filter(|_| response.status().is_informational()) else {
+            return;
+        };
         let fields = message::response_fields(&response.into_parts().0, None);
-        if let Err(error) = session.update(|state, now| state.h3.send_response(now, self.id, &fields, false)) {
+        if let Err(error) = session.update(|state, now| state.h3.send_response(now, self.id, &fields, false))
+        {
             tracing::debug!(%error, "an interim response was left out");
         }
     }
@@ -86,7 +89,12 @@ where
     service.call(request).await.map_err(Into::into)
 }
 
-fn request(head: Head, peer: Peer, receiver: Option<Receiver>, sender: &Sender) -> Result<Request<Body>, http::Error> {
+fn request(
+    head: Head,
+    peer: Peer,
+    receiver: Option<Receiver>,
+    sender: &Sender,
+) -> Result<Request<Body>, http::Error> {
     let mut request = message::request(head.fields)?;
     let (session, id) = sender.session();
     request.extensions_mut().insert(peer);
@@ -98,8 +106,13 @@ fn request(head: Head, peer: Peer, receiver: Option<Receiver>, sender: &Sender) 
 /// Sends the head of a service's response, and returns the body if one is to follow.
 ///
 /// After a failure the sender is left unfinished, which resets the stream: the outcome is unknown.
-fn send_head<B: http_body::Body>(sender: &mut Sender, response: Result<Response<B>, BoxError>, is_head: bool) -> Option<B> {
-    let (head, body) = response.inspect_err(|error| tracing::debug!(%error, "the service failed")).ok()?.into_parts();
+fn send_head<B: http_body::Body>(
+    sender: &mut Sender,
+    response: Result<Response<B>, BoxError>,
+    is_head: bool,
+) -> Option<B> {
+    let (head, body) =
+        response.inspect_err(|error| tracing::debug!(%error, "the service failed")).ok()?.into_parts();
     if head.extensions.get::<Rejected>().is_some() {
         sender.reject();
         return None;

@@ -32,7 +32,14 @@ impl Phone {
     }
 
     /// Takes a request on, or rejects it as not processed.
-    pub(super) fn admit(&mut self, share: &Share, state: &mut State, now: Instant, id: StreamId, head: Head) -> Option<Exchange> {
+    pub(super) fn admit(
+        &mut self,
+        share: &Share,
+        state: &mut State,
+        now: Instant,
+        id: StreamId,
+        head: Head,
+    ) -> Option<Exchange> {
         // Stream limits do not bound the work of a peer that resets each request as soon as it has begun.
         let loan = if self.cancels_paid_at > now + CANCEL_BURST * CANCEL_INTERVAL {
             share.tally.count(|stats| stats.shed_resetting += 1);

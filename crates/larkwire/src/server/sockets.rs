@@ -20,18 +20,32 @@ pub(super) struct Sockets {
     pub(super) tcp: Option<TcpListener>,
 }
 
-pub(super) fn bind(addr: SocketAddr, workers: usize, tcp: bool, steering: &Steering) -> io::Result<(SocketAddr, Vec<Sockets>)> {
+pub(super) fn bind(
+    addr: SocketAddr,
+    workers: usize,
+    tcp: bool,
+    steering: &Steering,
+) -> io::Result<(SocketAddr, Vec<Sockets>)> {
     let mut attempts_left = if addr.port() == 0 { ATTEMPTS } else { 1 };
     loop {
         attempts_left -= 1;
         match try_bind(addr, workers, tcp, steering) {
             Err(error) if error.kind() == io::ErrorKind::AddrInUse && attempts_left > 0 => {}
-            result => return result.map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {addr}: {error}"))),
+            result => {
+                return result.map_err(|error| {
+                    io::Error::new(error.kind(), format!("cannot listen on {addr}: {error}"))
+                });
+            }
         }
     }
 }
 
-fn try_bind(addr: SocketAddr, workers: usize, tcp: bool, steering: &Steering) -> io::Result<(SocketAddr, Vec<Sockets>)> {
+fn try_bind(
+    addr: SocketAddr,
+    workers: usize,
+    tcp: bool,
+    steering: &Steering,
+) -> io::Result<(SocketAddr, Vec<Sockets>)> {
     // The first socket is bound exclusively, and opened to its siblings only then. Otherwise a second server
     // could join this one's port unnoticed, and take a share of its packets.
     let first = UdpSocket::from(udp_socket(addr, |_| Ok(()))?);
@@ -61,7 +75,10 @@ fn sibling(first: &Sockets, addr: SocketAddr) -> io::Result<Sockets> {
 /// Only Linux spreads a port's traffic over its sockets. Elsewhere the workers take turns at one.
 #[cfg(not(target_os = "linux"))]
 fn sibling(first: &Sockets, _: SocketAddr) -> io::Result<Sockets> {
-    Ok(Sockets { udp: first.udp.try_clone()?, tcp: first.tcp.as_ref().map(TcpListener::try_clone).transpose()? })
+    Ok(Sockets {
+        udp: first.udp.try_clone()?,
+        tcp: first.tcp.as_ref().map(TcpListener::try_clone).transpose()?,
+    })
 }
 
 fn udp_socket(addr: SocketAddr, prepare: impl FnOnce(&Socket) -> io::Result<()>) -> io::Result<Socket> {

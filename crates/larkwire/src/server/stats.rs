@@ -85,7 +85,9 @@ impl Tally {
     }
 
     pub(super) fn count_shed(&self, interactive: bool) {
-        self.count(|stats| *if interactive { &mut stats.shed_interactive } else { &mut stats.shed_bulk } += 1);
+        self.count(|stats| {
+            *if interactive { &mut stats.shed_interactive } else { &mut stats.shed_bulk } += 1
+        });
     }
 
     pub(super) fn register(&self, session: &Arc<Session>) {

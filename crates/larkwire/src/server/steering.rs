@@ -35,8 +35,9 @@ impl Steering {
     #[cfg(target_os = "linux")]
     pub(super) fn attach(&self, socket: &socket2::Socket) -> std::io::Result<()> {
         use nix::libc::{
-            BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_IMM, BPF_IND, BPF_JMP, BPF_JSET, BPF_LD, BPF_LDX, BPF_MEM, BPF_MISC,
-            BPF_MOD, BPF_MUL, BPF_RET, BPF_RSH, BPF_ST, BPF_TAX, BPF_W, BPF_X, BPF_XOR, sock_filter, sock_fprog,
+            BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_IMM, BPF_IND, BPF_JMP, BPF_JSET, BPF_LD, BPF_LDX, BPF_MEM,
+            BPF_MISC, BPF_MOD, BPF_MUL, BPF_RET, BPF_RSH, BPF_ST, BPF_TAX, BPF_W, BPF_X, BPF_XOR,
+            sock_filter, sock_fprog,
         };
 
         let op = |code: u32, k| sock_filter { code: code as u16, jt: 0, jf: 0, k };

@@ -93,14 +93,21 @@ where
         self.share.tally.count(|stats| stats.tcp_connections -= 1);
     }
 
-    async fn serve(self: &Rc<Self>, stream: TcpStream, addr: SocketAddr, account: Arc<Account>) -> Result<(), BoxError> {
+    async fn serve(
+        self: &Rc<Self>,
+        stream: TcpStream,
+        addr: SocketAddr,
+        account: Arc<Account>,
+    ) -> Result<(), BoxError> {
         let settings = self.common.settings.lock().clone();
         let config = settings.offers.full();
         stream.set_nodelay(true)?;
         // A client that stops reading, or has gone, holds its responses no longer than it would over QUIC.
         #[cfg(any(target_os = "linux", target_os = "android"))]
         socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(config.silence_limit))?;
-        let stream = timeout(config.handshake_limit, TlsAcceptor::from(settings.tcp_tls.clone()).accept(stream)).await??;
+        let stream =
+            timeout(config.handshake_limit, TlsAcceptor::from(settings.tcp_tls.clone()).accept(stream))
+                .await??;
         self.share.tally.count(|stats| stats.handshakes += 1);
 
         let mut builder = auto::Builder::new(Local);
@@ -115,7 +122,8 @@ where
             Some(b"h2") => (builder.http2_only(), Protocol::Http2),
             _ => (builder.http1_only(), Protocol::Http1),
         };
-        let client = Rc::new(Client { peer: Peer::new(addr, protocol), account, running: watch::Sender::new(()) });
+        let client =
+            Rc::new(Client { peer: Peer::new(addr, protocol), account, running: watch::Sender::new(()) });
         let service = hyper::service::service_fn(|request| self.clone().answer(client.clone(), request));
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
@@ -136,8 +144,7 @@ where
         mut request: Request<Incoming>,
     ) -> Result<Response<Either<Running<B>, Empty<Bytes>>>, BoxError> {
         client.running.send_replace(());
-        let priority = request.headers().get("priority").map(|field| larkwire_proto::Priority::parse(field.as_bytes()));
-        let interactive = priority.and_then(|priority| priority.interactive()).unwrap_or(!request.method().is_safe());
+        let interactive = !request.method().is_safe();
         let mut response = if let Some(loan) = self.share.admit(&client.account, interactive) {
             let presence = client.running.subscribe();
             request.extensions_mut().insert(client.peer);
@@ -181,7 +188,10 @@ impl<B: http_body::Body> http_body::Body for Running<B> {
     type Data = B::Data;
     type Error = B::Error;
 
-    fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
         self.project().body.poll_frame(cx)
     }
 

@@ -72,7 +72,8 @@ impl Share {
 
     /// Finds the time and the memory for a request, or sheds it.
     pub(super) fn admit(&self, account: &Arc<Account>, interactive: bool) -> Option<Loan> {
-        let loan = (!self.load.sheds(interactive)).then(|| account.borrow(REQUEST_BYTES, interactive)).flatten();
+        let loan =
+            (!self.load.sheds(interactive)).then(|| account.borrow(REQUEST_BYTES, interactive)).flatten();
         match loan {
             Some(_) => self.tally.count(|stats| stats.requests += 1),
             None => self.tally.count_shed(interactive),
@@ -164,10 +165,14 @@ impl Worker {
                 Notice::Request(id, head) => admitted.extend(phone.admit(share, state, now, id, head)),
                 Notice::Failed => phone.on_cancel(now),
                 Notice::Advanced => phone.settle(state),
-                Notice::Status | Notice::Gone if phone.handshaking && !matches!(state.phase, Phase::Handshaking) => {
+                Notice::Status | Notice::Gone
+                    if phone.handshaking && !matches!(state.phase, Phase::Handshaking) =>
+                {
                     phone.handshaking = false;
                     door.handshaking -= 1;
-                    share.tally.count(|stats| stats.handshakes += u64::from(matches!(state.phase, Phase::Open)));
+                    share
+                        .tally
+                        .count(|stats| stats.handshakes += u64::from(matches!(state.phase, Phase::Open)));
                 }
                 Notice::Status => {}
                 Notice::Gone => {

@@ -52,8 +52,9 @@ pub enum Error {
     Rustls(#[from] rustls::Error),
 }
 
-/// `ring`, with AES-128 first: it is what QUIC's Initial packets already need, and the cheapest.
-fn provider() -> Arc<CryptoProvider> {
+/// The cryptography that Larkwire uses: `ring`, with AES-128 first, as QUIC's Initial packets need it anyway.
+pub fn provider() -> Arc<CryptoProvider> {
+    #[expect(deprecated, reason = "it lacks post-quantum key exchange, but needs no cmake to build")]
     let mut provider = rustls::crypto::ring::default_provider();
     provider
         .cipher_suites

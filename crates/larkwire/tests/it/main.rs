@@ -1,0 +1,4 @@
+//! The `Connection` and the `Server`, through their public interfaces.
+
+mod exchange;
+mod support;

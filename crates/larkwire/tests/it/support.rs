@@ -1,0 +1,212 @@
+//! Certificates, services and a network in memory.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{Request, Response};
+use http_body::Frame;
+use http_body_util::StreamBody;
+use larkwire::net::{Datagram, Network, Socket, Transmit};
+use larkwire::server::Builder;
+use larkwire::tls::{ClientTls, ServerTls};
+use larkwire::{Body, BoxError, ConnectOptions, Connection, Error, Server};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tower::util::BoxCloneService;
+
+pub(crate) const NAME: &str = "edge.test";
+pub(crate) const ANY_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+pub(crate) const EDGE: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 443);
+/// The one-way delay of the [`Wire`].
+pub(crate) const DELAY: Duration = Duration::from_millis(10);
+
+pub(crate) type Handler = BoxCloneService<Request<Body>, Response<Body>, Infallible>;
+
+/// A self-signed certificate for [`NAME`].
+pub(crate) struct Identity {
+    pub(crate) certificate: String,
+    pub(crate) key: String,
+}
+
+impl Identity {
+    pub(crate) fn new() -> Self {
+        let made = rcgen::generate_simple_self_signed([NAME.to_owned()]).unwrap();
+        Self { certificate: made.cert.pem(), key: made.signing_key.serialize_pem() }
+    }
+
+    pub(crate) fn server(&self) -> ServerTls {
+        ServerTls::from_pem(self.certificate.as_bytes(), self.key.as_bytes()).unwrap()
+    }
+
+    pub(crate) fn client(&self) -> ClientTls {
+        ClientTls::from_pem(self.certificate.as_bytes()).unwrap()
+    }
+
+    /// Connects over real UDP.
+    pub(crate) async fn connect(&self, addr: SocketAddr) -> Result<Connection, Error> {
+        Connection::connect(addr, NAME, &ConnectOptions::new(self.client())).await
+    }
+}
+
+pub(crate) fn handler<F>(answer: impl Fn(Request<Body>) -> F + Clone + Send + 'static) -> Handler
+where
+    F: Future<Output = Response<Body>> + Send + 'static,
+{
+    BoxCloneService::new(tower::service_fn(move |request| {
+        let response = answer(request);
+        async move { Ok(response.await) }
+    }))
+}
+
+/// Answers with the request's headers and body.
+pub(crate) fn echo() -> Handler {
+    handler(async |request: Request<Body>| {
+        let (head, body) = request.into_parts();
+        let mut response = Response::new(body);
+        (*response.headers_mut(), *response.extensions_mut()) = (head.headers, head.extensions);
+        response
+    })
+}
+
+pub(crate) fn get(path: &str) -> Request<Body> {
+    Request::get(format!("https://{NAME}{path}")).body(Body::empty()).unwrap()
+}
+
+pub(crate) fn post(body: impl Into<Body>) -> Request<Body> {
+    Request::post(format!("https://{NAME}/")).body(body.into()).unwrap()
+}
+
+/// Sends a request and reads all of its response's body.
+pub(crate) async fn fetch(connection: &Connection, request: Request<Body>) -> Result<Bytes, Error> {
+    connection.send(request).await?.into_body().bytes(usize::MAX).await
+}
+
+pub(crate) type Feed = mpsc::Sender<Result<Frame<Bytes>, BoxError>>;
+
+/// A body that ends when its feed is dropped.
+pub(crate) fn fed_body() -> (Feed, Body) {
+    let (feed, mut frames) = mpsc::channel(1);
+    (feed, Body::new(StreamBody::new(futures_util::stream::poll_fn(move |cx| frames.poll_recv(cx)))))
+}
+
+/// Waits for a condition, however long a loaded machine needs.
+pub(crate) async fn until(what: &str, mut condition: impl FnMut() -> bool) {
+    let wait = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), wait).await.unwrap_or_else(|_| panic!("never saw {what}"));
+}
+
+/// One server on a [`Wire`], for tests in paused time.
+pub(crate) struct Site {
+    pub(crate) identity: Identity,
+    pub(crate) wire: Wire,
+    pub(crate) server: Server,
+}
+
+impl Site {
+    pub(crate) fn new(service: Handler) -> Self {
+        Self::with(service, |builder| builder)
+    }
+
+    pub(crate) fn with(service: Handler, configure: impl FnOnce(Builder) -> Builder) -> Self {
+        let (identity, wire) = (Identity::new(), Wire::default());
+        let server = wire.serve(configure(Server::builder(identity.server())), EDGE, service);
+        Self { identity, wire, server }
+    }
+
+    pub(crate) fn options(&self) -> ConnectOptions {
+        let mut options = ConnectOptions::new(self.identity.client());
+        options.network = Arc::new(self.wire.clone());
+        options
+    }
+
+    pub(crate) async fn try_connect(&self) -> Result<Connection, Error> {
+        Connection::connect(EDGE, NAME, &self.options()).await
+    }
+
+    pub(crate) async fn connect(&self) -> Connection {
+        self.try_connect().await.unwrap()
+    }
+}
+
+/// A network in memory, which delays every packet by [`DELAY`].
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Wire(Arc<Mutex<Routes>>);
+
+#[derive(Debug, Default)]
+struct Routes {
+    hosts: HashMap<SocketAddr, mpsc::UnboundedSender<Datagram>>,
+    cut: bool,
+    phones: u32,
+}
+
+struct Plug {
+    wire: Wire,
+    addr: SocketAddr,
+    inbox: mpsc::UnboundedReceiver<Datagram>,
+}
+
+impl Wire {
+    /// Takes over `addr` from whoever had it.
+    pub(crate) fn serve(&self, builder: Builder, addr: SocketAddr, service: Handler) -> Server {
+        builder.serve_on(self.plug(addr), addr, service).unwrap()
+    }
+
+    /// While the wire is cut, every packet is lost.
+    pub(crate) fn set_cut(&self, cut: bool) {
+        self.0.lock().cut = cut;
+    }
+
+    /// Makes what is sent to `addr` go nowhere.
+    pub(crate) fn unplug(&self, addr: SocketAddr) {
+        self.0.lock().hosts.remove(&addr);
+    }
+
+    /// The address that the last phone to open a socket was given.
+    pub(crate) fn newest_phone(&self) -> SocketAddr {
+        SocketAddr::from((Ipv4Addr::from(0x0a00_0000 + self.0.lock().phones), 50_000))
+    }
+
+    fn plug(&self, addr: SocketAddr) -> Box<dyn Socket> {
+        let (sender, inbox) = mpsc::unbounded_channel();
+        self.0.lock().hosts.insert(addr, sender);
+        Box::new(Plug { wire: self.clone(), addr, inbox })
+    }
+}
+
+impl Network for Wire {
+    fn open(&self, _: SocketAddr) -> io::Result<Box<dyn Socket>> {
+        self.0.lock().phones += 1;
+        Ok(self.plug(self.newest_phone()))
+    }
+}
+
+impl Socket for Plug {
+    fn poll_recv(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) -> Poll<io::Result<()>> {
+        match self.inbox.poll_recv_many(cx, out, 64) {
+            Poll::Ready(1..) => Poll::Ready(Ok(())),
+            _ => Poll::Pending,
+        }
+    }
+
+    fn poll_send(&mut self, _: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>> {
+        let routes = self.wire.0.lock();
+        if let Some(host) = routes.hosts.get(&transmit.destination).filter(|_| !routes.cut).cloned() {
+            let datagram = Datagram::new(self.addr, transmit.contents.into());
+            tokio::spawn(async move {
+                tokio::time::sleep(DELAY).await;
+                host.send(datagram)
+            });
+        }
+        Poll::Ready(Ok(()))
+    }
+}
