@@ -164,6 +164,8 @@ impl FrameReader {
             if last && self.gathered.is_empty() {
                 return Ok(piece);
             }
+            // No spare capacity: these bytes are charged to the connection's window one for one.
+            self.gathered.reserve_exact(piece.len());
             self.gathered.extend_from_slice(&piece);
             if last {
                 return Ok(mem::take(&mut self.gathered).into());

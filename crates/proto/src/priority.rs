@@ -18,6 +18,11 @@ impl Priority {
     /// The least urgent level at which someone is taken to be waiting for the answer.
     const INTERACTIVE: u8 = 2;
 
+    /// Reads the value of a `priority` field.
+    pub fn parse(field: &[u8]) -> Self {
+        Self::default().merge(field)
+    }
+
     /// Applies the parameters that a `priority` field names, and keeps the rest.
     ///
     /// A field that does not parse, and a parameter that is out of range, are ignored (sections 4 and 5).
@@ -40,7 +45,7 @@ impl Priority {
     }
 
     /// Whether the message is interactive, if the app said.
-    pub(crate) fn interactive(self) -> Option<bool> {
+    pub fn interactive(self) -> Option<bool> {
         self.urgency.map(|urgency| urgency <= Self::INTERACTIVE)
     }
 }
@@ -57,8 +62,13 @@ impl Burst {
     /// A screen's few API calls start together too, and those are interactive.
     const MIN_LENGTH: u32 = 4;
 
-    /// Records a request, and says whether it continues a burst under the same first path segment.
-    pub(crate) fn continues(&mut self, now: Instant, path: &[u8]) -> bool {
+    /// Records a request, and says whether someone is taken to be waiting for it.
+    pub(crate) fn is_interactive(&mut self, now: Instant, path: &[u8], priority: Priority) -> bool {
+        priority.interactive().unwrap_or_else(|| !self.continues(now, path))
+    }
+
+    /// Whether a request continues a burst under the same first path segment.
+    fn continues(&mut self, now: Instant, path: &[u8]) -> bool {
         let family = FxBuildHasher.hash_one(path.split(|&byte| matches!(byte, b'/' | b'?')).nth(1));
         let sibling = self.last.is_some_and(|(last, at)| last == family && now <= at + Self::GAP);
         self.length = if sibling { self.length.saturating_add(1) } else { 1 };
@@ -72,7 +82,7 @@ mod tests {
     use super::*;
 
     fn parse(field: &str) -> (Option<u8>, bool) {
-        let priority = Priority::default().merge(field.as_bytes());
+        let priority = Priority::parse(field.as_bytes());
         (priority.urgency, priority.incremental)
     }
 

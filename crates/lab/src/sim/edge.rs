@@ -38,7 +38,7 @@ impl Edge {
     ) {
         while let Some(event) = connection.poll() {
             let (id, whole) = match event {
-                Event::Head { id, fields, end, blocked } => {
+                Event::Head { id, fields, end, blocked, .. } => {
                     self.uploads.insert(id, Arrived { fields, body_bytes: 0, blocked, response: Vec::new() });
                     (id, end)
                 }

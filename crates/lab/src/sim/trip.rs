@@ -166,7 +166,7 @@ impl Trip {
             match event {
                 Event::Connected => self.line = Line::Up,
                 Event::Closed(_) => self.line = Line::Down,
-                Event::Head { id, fields, end, blocked } => {
+                Event::Head { id, fields, end, blocked, .. } => {
                     let open = self.open.get_mut(&id).expect("a response answers an open request");
                     (open.response, open.response_blocked) = (fields, blocked);
                     if end { self.finish(id) } else { self.read(id) }

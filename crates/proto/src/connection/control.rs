@@ -296,9 +296,7 @@ impl Connection {
         let id = frame::take_varint(&mut payload)?;
         let names_request = id.is_multiple_of(4);
         match kind {
-            frame::PRIORITY_UPDATE if names_request => {
-                self.on_priority_update(id, Priority::default().merge(payload))
-            }
+            frame::PRIORITY_UPDATE if names_request => self.on_priority_update(id, Priority::parse(payload)),
             frame::GOAWAY | frame::MAX_PUSH_ID | frame::CANCEL_PUSH if !payload.is_empty() => {
                 return Err(ConnectionError::violation(
                     Code::FRAME_ERROR,

@@ -102,7 +102,7 @@ impl Connection {
         }
         liveness.last_progress = now;
         request.inbound.deadline = liveness.after(now, request.timeouts.head);
-        self.requests.insert(id, request);
+        self.requests.insert(id, Box::new(request));
     }
 
     pub(super) fn liveness_due(&self) -> Option<Instant> {
@@ -149,7 +149,7 @@ impl Connection {
             let cause = if phase == Phase::Head { Cause::HeadTimeout } else { Cause::BodyStalled };
             self.fail(id, self.giving_up_code(id), Failure::unknown(cause));
         }
-        self.liveness.next_sweep = earliest(self.requests.values().map(Request::deadline));
+        self.liveness.next_sweep = earliest(self.requests.values().map(|request| request.deadline()));
     }
 
     /// A client also waits for SETTINGS. A server can serve without them.

@@ -46,7 +46,7 @@ pub struct Connection {
     ours: OurStreams,
     peers: PeerStreams,
     peer_settings: Option<Settings>,
-    requests: FxHashMap<StreamId, Request>,
+    requests: FxHashMap<StreamId, Box<Request>>,
     /// The ID that the next request stream from the peer will have.
     next_request: u64,
     /// PRIORITY_UPDATE frames that overtook their requests (RFC 9218 section 7).
@@ -54,6 +54,8 @@ pub struct Connection {
     burst: Burst,
     /// Bytes of header blocks that have left QUIC's buffers but cannot be decoded yet.
     held: usize,
+    /// Bytes of our messages that wait for flow control.
+    queued: usize,
     liveness: Liveness,
     shutdown: Shutdown,
     connected: bool,
@@ -81,6 +83,9 @@ pub enum Event {
         end: bool,
         /// Whether the block had to wait for table inserts.
         blocked: bool,
+        /// Whether someone is taken to be waiting for this request: by its priority, or with none, because
+        /// it is no part of a burst.
+        interactive: bool,
     },
     /// A 1xx response.
     Interim {
@@ -144,6 +149,7 @@ impl Connection {
             early_priorities: FxHashMap::default(),
             burst: Burst::default(),
             held: 0,
+            queued: 0,
             liveness: Liveness::new(now),
             shutdown: Shutdown::Open,
             connected: false,
@@ -221,6 +227,11 @@ impl Connection {
     /// How many requests have a direction that is not over.
     pub fn open_requests(&self) -> usize {
         self.requests.len()
+    }
+
+    /// Bytes that sends have taken and flow control is holding up, on all streams together.
+    pub fn queued_bytes(&self) -> usize {
+        self.queued
     }
 
     /// What the connection has done so far.

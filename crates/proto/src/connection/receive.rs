@@ -19,9 +19,9 @@ use crate::{Field, qpack};
 const HELD_STEP: usize = 4096;
 
 /// How far held blocks can pass the window that they are charged to: a block is charged just after it has
-/// been read, into a buffer that may have doubled.
+/// been read.
 pub(crate) fn held_overshoot(section_bytes: usize) -> usize {
-    2 * section_bytes + HELD_STEP
+    section_bytes + HELD_STEP
 }
 
 /// The next part of a message, after its head.
@@ -98,7 +98,7 @@ impl Connection {
         let result = if let Ok(Some(code)) = self.quic.recv_stream(id).received_reset() {
             Err(Halt::Reset(code.into()).into())
         } else if request.inbound.phase == Phase::Head {
-            self.read_head(id)
+            self.read_head(now, id)
         } else {
             if std::mem::take(&mut request.inbound.starved) {
                 self.events.push_back(Event::Readable(id));
@@ -124,7 +124,7 @@ impl Connection {
         self.decoder_bytes_peak = self.decoder_bytes_peak.max(self.decoder.memory_bytes() + self.held);
     }
 
-    fn read_head(&mut self, id: StreamId) -> Result<(), Stop> {
+    fn read_head(&mut self, now: Instant, id: StreamId) -> Result<(), Stop> {
         let server = self.is_server();
         loop {
             let blocked = self.request(id).inbound.blocked.is_some();
@@ -137,7 +137,7 @@ impl Connection {
 
             // Looking one frame ahead spares a message with no body a round of `recv`.
             let end = self.peek(id) == Err(Halt::Finished);
-            let request = self.request(id);
+            let request = self.requests.get_mut(&id).expect(OPEN);
             request.inbound.length = head.body_length(request.head_only).after(0, end)?;
             request.inbound.phase = if end { Phase::Over } else { Phase::Body };
             request.inbound.deadline = None;
@@ -146,8 +146,9 @@ impl Connection {
                 if let Some(field) = head.priority.filter(|_| !request.reprioritized) {
                     request.priority = request.priority.merge(field);
                 }
+                request.interactive = self.burst.is_interactive(now, head.path, request.priority);
             }
-            self.events.push_back(Event::Head { id, fields, end, blocked });
+            self.events.push_back(Event::Head { id, fields, end, blocked, interactive: request.interactive });
             self.forget_if_over(id);
             return Ok(());
         }

@@ -22,6 +22,7 @@ pub(super) struct Request {
     pub(super) priority: Priority,
     /// A PRIORITY_UPDATE has set `priority`, which the request's own field must not undo.
     pub(super) reprioritized: bool,
+    pub(super) interactive: bool,
     /// The method is HEAD, so the response has no body.
     pub(super) head_only: bool,
 }
@@ -59,6 +60,8 @@ pub(super) struct Outbound {
     /// The size of the body, once known.
     pub(super) size: Option<u64>,
     pub(super) body_bytes: u64,
+    /// The outbox's share of [`Connection::queued_bytes`].
+    pub(super) queued: usize,
     /// Set while the outbox waits.
     pub(super) deadline: Option<Instant>,
 }
@@ -71,6 +74,7 @@ impl Request {
             timeouts,
             priority: Priority::default(),
             reprioritized: false,
+            interactive: true,
             head_only: false,
         }
     }
@@ -126,15 +130,23 @@ impl Connection {
         if self.is_server() {
             let answer = self.giving_up_code(id);
             self.fail(id, answer, Failure::unknown(Cause::Reset(code)));
-        } else if let Some(request) = self.requests.get_mut(&id)
+        } else {
+            self.stop_sending(id);
+        }
+        // Also for a forgotten request: a cancelled tile may lie whole in QUIC's send buffer.
+        self.quic.reset(id, Code::REQUEST_CANCELLED.into());
+    }
+
+    /// Drops the rest of our message, and tells the application if there was any.
+    pub(super) fn stop_sending(&mut self, id: StreamId) {
+        if let Some(request) = self.requests.get_mut(&id)
             && request.outbound.phase != Phase::Over
         {
+            self.queued -= request.outbound.queued;
             request.outbound = Outbound { phase: Phase::Over, ..Outbound::default() };
             self.events.push_back(Event::SendStopped(id));
             self.forget_if_over(id);
         }
-        // Also for a forgotten request: a cancelled tile may lie whole in QUIC's send buffer.
-        self.quic.reset(id, Code::REQUEST_CANCELLED.into());
     }
 
     /// The code for a request that we give up. A server can vouch for one whose head it never delivered.
@@ -145,7 +157,7 @@ impl Connection {
 
     pub(super) fn forget_if_over(&mut self, id: StreamId) {
         let over = |r: &Request| r.inbound.phase == Phase::Over && r.outbound.phase == Phase::Over;
-        if self.requests.get(&id).is_some_and(over) {
+        if self.requests.get(&id).is_some_and(|request| over(request)) {
             self.forget(id);
         }
     }
@@ -169,8 +181,9 @@ impl Connection {
         self.set_held(self.held - inbound.held());
     }
 
-    fn forget(&mut self, id: StreamId) -> Option<Request> {
+    fn forget(&mut self, id: StreamId) -> Option<Box<Request>> {
         let request = self.requests.remove(&id)?;
+        self.queued -= request.outbound.queued;
         if self.requests.is_empty() {
             // Most phones are idle most of the time, so a burst's memory must not outlive it.
             self.requests.shrink_to(2);

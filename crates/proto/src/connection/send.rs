@@ -65,12 +65,11 @@ impl Connection {
 
         let mut request = Request::new(timeouts);
         request.head_only = head.method == b"HEAD";
-        request.priority =
-            head.priority.map_or_else(Priority::default, |field| request.priority.merge(field));
+        request.priority = head.priority.map(Priority::parse).unwrap_or_default();
         request.outbound.length = length;
         request.outbound.size = if end { Some(0) } else { length.0 };
-        let in_burst = self.burst.continues(now, head.path);
-        let interactive = request.priority.interactive().unwrap_or(!in_burst);
+        let interactive = self.burst.is_interactive(now, head.path, request.priority);
+        request.interactive = interactive;
         self.quic.classify(id, request.class());
         self.open_request(now, id, request);
 
@@ -91,7 +90,7 @@ impl Connection {
     ) -> Result<(), SendError> {
         let head = Head::response(fields)?;
         self.check_size(fields)?;
-        let request = sending(self.requests.get_mut(&id), Phase::Head)?;
+        let request = sending(self.requests.get_mut(&id).map(Box::as_mut), Phase::Head)?;
         let next = if head.is_interim() {
             if !request.outbound.outbox.is_empty() {
                 return Err(SendError::Blocked);
@@ -123,7 +122,7 @@ impl Connection {
         chunk: Bytes,
         end: bool,
     ) -> Result<(), SendError> {
-        let request = sending(self.requests.get_mut(&id), Phase::Body)?;
+        let request = sending(self.requests.get_mut(&id).map(Box::as_mut), Phase::Body)?;
         let outbound = &mut request.outbound;
         outbound.length = outbound.length.after(chunk.len(), end)?;
         outbound.body_bytes += chunk.len() as u64;
@@ -147,9 +146,9 @@ impl Connection {
     pub fn send_trailers(&mut self, now: Instant, id: StreamId, fields: &[Field]) -> Result<(), SendError> {
         message::check_trailers(fields)?;
         self.check_size(fields)?;
-        let request = sending(self.requests.get_mut(&id), Phase::Body)?;
+        let request = sending(self.requests.get_mut(&id).map(Box::as_mut), Phase::Body)?;
         request.outbound.length.after(0, true)?;
-        let interactive = request.priority.interactive().unwrap_or(true);
+        let interactive = request.interactive;
 
         let (frame, _) = self.headers_frame(id, fields, interactive);
         self.write(now, id, &mut [frame], Phase::End);
@@ -167,7 +166,7 @@ impl Connection {
     pub(super) fn resume_sending(&mut self, now: Instant, mut writable: Vec<StreamId>) {
         writable.sort_by_cached_key(|id| {
             let rank = |r: &Request| (r.priority.urgency.unwrap_or(3), r.outbound.outbox.len());
-            (self.requests.get(id).map(rank), *id)
+            (self.requests.get(id).map(|request| rank(request)), *id)
         });
         for id in writable {
             let Some(request) = self.requests.get_mut(&id) else { continue };
@@ -209,6 +208,8 @@ impl Connection {
     fn after_write(&mut self, now: Instant, id: StreamId, progress: bool) {
         let Some(request) = self.requests.get_mut(&id) else { return };
         self.ours.packet_coming();
+        let queued = request.outbound.outbox.len();
+        self.queued = self.queued + queued - std::mem::replace(&mut request.outbound.queued, queued);
         self.liveness.on_write(now, request, progress);
         if request.outbound.phase == Phase::End && request.outbound.outbox.is_empty() {
             request.outbound.phase = Phase::Over;

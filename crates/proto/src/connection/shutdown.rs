@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-use super::request::{Outbound, Phase};
+use super::request::Phase;
 use super::{Connection, Event};
 use crate::error::{Cause, Code, ConnectionError, Failure};
 use crate::quic::StreamId;
@@ -116,13 +116,10 @@ impl Connection {
 
         let may_read_on = !self.is_server() && !matches!(error, ConnectionError::Violation { .. });
         for id in self.request_ids() {
-            match self.requests.get_mut(&id) {
+            match self.requests.get(&id) {
                 // The whole response may have arrived while the application was slow to read it.
                 Some(request) if may_read_on && matches!(request.inbound.phase, Phase::Body | Phase::End) => {
-                    if request.outbound.phase != Phase::Over {
-                        request.outbound = Outbound { phase: Phase::Over, ..Outbound::default() };
-                        self.events.push_back(Event::SendStopped(id));
-                    }
+                    self.stop_sending(id);
                     self.events.push_back(Event::Readable(id));
                 }
                 _ => self.fail(id, code, Failure::unknown(Cause::Connection(error.clone()))),
