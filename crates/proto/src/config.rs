@@ -4,6 +4,11 @@ use std::time::Duration;
 
 use crate::{connection, qpack, quic};
 
+/// QUIC's and TLS's state for a connection that has been busy, as a counting allocator sees it.
+const CONNECTION_STATE_BYTES: usize = 96 * 1024;
+/// QUIC's state and ours for one open request, less its data.
+const STREAM_STATE_BYTES: usize = 704;
+
 /// How one end of a connection behaves. Start from [`Config::client`] or [`Config::server`].
 #[derive(Debug, Clone)]
 pub struct Config {
@@ -69,16 +74,19 @@ impl Config {
         self
     }
 
-    /// The most bytes that a peer can make the receiving side of one connection hold: the header table,
-    /// header blocks that are partial or blocked, unread bodies, and instructions that it will not take.
+    /// The most memory that one connection takes to receive: its own state and that of every stream that
+    /// the peer may open, the header table, header blocks that are partial or blocked, unread bodies, and
+    /// instructions that the peer will not take.
     pub fn decoder_memory_bound(&self) -> usize {
-        self.headers.memory_bound()
+        CONNECTION_STATE_BYTES
+            + STREAM_STATE_BYTES * self.quic.bidi_streams as usize
+            + self.headers.memory_bound()
             + self.quic.connection_window as usize
             + connection::held_overshoot(self.headers.section_bytes)
             + connection::MAX_QUEUED_INSTRUCTIONS
     }
 
-    /// The most bytes that one connection buffers, in both directions.
+    /// The most memory that one connection takes, apart from [`queued_bytes`](crate::Connection::queued_bytes).
     pub fn memory_bound(&self) -> usize {
         self.decoder_memory_bound() + self.encoder_table_bytes + self.quic.send_buffer as usize
     }
