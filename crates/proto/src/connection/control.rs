@@ -203,10 +203,12 @@ impl Connection {
         } else if Some(id) == self.peers.decoder {
             while let Some(bytes) = critical(Incoming(&mut self.quic, id).read(usize::MAX))? {
                 self.encoder.on_decoder_stream(&bytes)?;
+                self.unacknowledged_since = (self.encoder.open_sections() > 0).then_some(now);
             }
         } else if Some(id) == self.peers.encoder {
             while let Some(bytes) = critical(Incoming(&mut self.quic, id).read(usize::MAX))? {
                 self.decoder.on_encoder_stream(&bytes)?;
+                self.received_header_bytes.encoded += bytes.len() as u64;
                 self.ours.owe_feedback();
                 self.note_decoder_peaks();
             }

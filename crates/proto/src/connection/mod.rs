@@ -62,6 +62,9 @@ pub struct Connection {
     closed: Option<ConnectionError>,
     events: VecDeque<Event>,
     header_bytes: HeaderBytes,
+    received_header_bytes: HeaderBytes,
+    /// Since when the encoder has had blocks out with no word from the peer's decoder.
+    unacknowledged_since: Option<Instant>,
     blocked_streams_peak: usize,
     decoder_bytes_peak: usize,
 }
@@ -126,6 +129,10 @@ pub struct Stats {
     pub encoder: qpack::Stats,
     /// The sizes of all field sections sent.
     pub header_bytes: HeaderBytes,
+    /// The sizes of all field sections received. A pinned table at the peer shows here.
+    pub received_header_bytes: HeaderBytes,
+    /// Since when our encoder has had blocks out with no word from the peer's decoder.
+    pub unacknowledged_since: Option<Instant>,
     /// Streams that are waiting for table inserts.
     pub blocked_streams: usize,
     /// The most that ever did at once.
@@ -156,6 +163,8 @@ impl Connection {
             closed: None,
             events: VecDeque::new(),
             header_bytes: HeaderBytes::default(),
+            received_header_bytes: HeaderBytes::default(),
+            unacknowledged_since: None,
             blocked_streams_peak: 0,
             decoder_bytes_peak: 0,
             config,
@@ -240,6 +249,8 @@ impl Connection {
             quic: self.quic.stats(),
             encoder: self.encoder.stats(),
             header_bytes: self.header_bytes,
+            received_header_bytes: self.received_header_bytes,
+            unacknowledged_since: self.unacknowledged_since,
             blocked_streams: self.decoder.blocked_streams(),
             blocked_streams_peak: self.blocked_streams_peak,
             decoder_bytes_peak: self.decoder_bytes_peak,

@@ -8,6 +8,7 @@ use std::time::Instant;
 use bytes::Bytes;
 
 use super::request::{Phase, Request};
+use super::send::{HeaderBytes, raw_size};
 use super::{Connection, Event, qpack_id};
 use crate::error::{Cause, Code, ConnectionError, Failure};
 use crate::frame::{self, Frame, Halt, Incoming};
@@ -193,7 +194,10 @@ impl Connection {
         let before = self.request(id).inbound.held();
         let result = self.read_block(id).and_then(|(section, block)| {
             self.ours.owe_feedback();
-            Ok(self.decoder.decode(section, &block)?)
+            let fields = self.decoder.decode(section, &block)?;
+            self.received_header_bytes +=
+                HeaderBytes { raw: raw_size(&fields) as u64, encoded: block.len() as u64 };
+            Ok(fields)
         });
         let after = self.request(id).inbound.held();
         self.set_held(self.held - before + after);

@@ -73,7 +73,7 @@ impl Connection {
         self.quic.classify(id, request.class());
         self.open_request(now, id, request);
 
-        let (frame, header_bytes) = self.headers_frame(id, fields, interactive);
+        let (frame, header_bytes) = self.headers_frame(now, id, fields, interactive);
         self.write(now, id, &mut [frame], if end { Phase::End } else { Phase::Body });
         Ok(Sent { id, header_bytes })
     }
@@ -107,7 +107,7 @@ impl Connection {
         let interactive = request.priority.interactive().unwrap_or(small);
         self.quic.classify(id, request.class());
 
-        let (frame, _) = self.headers_frame(id, fields, interactive);
+        let (frame, _) = self.headers_frame(now, id, fields, interactive);
         self.write(now, id, &mut [frame], next);
         Ok(())
     }
@@ -150,7 +150,7 @@ impl Connection {
         request.outbound.length.after(0, true)?;
         let interactive = request.interactive;
 
-        let (frame, _) = self.headers_frame(id, fields, interactive);
+        let (frame, _) = self.headers_frame(now, id, fields, interactive);
         self.write(now, id, &mut [frame], Phase::End);
         Ok(())
     }
@@ -183,13 +183,22 @@ impl Connection {
     }
 
     /// Encodes a field section. Its inserts go out first, and only if the encoder stream has credit for them.
-    fn headers_frame(&mut self, id: StreamId, fields: &[Field], interactive: bool) -> (Bytes, HeaderBytes) {
+    fn headers_frame(
+        &mut self,
+        now: Instant,
+        id: StreamId,
+        fields: &[Field],
+        interactive: bool,
+    ) -> (Bytes, HeaderBytes) {
         let hints = qpack::Hints { interactive, instruction_credit: self.ours.insert_credit(&mut self.quic) };
         let (mut block, mut inserts) = (Vec::with_capacity(256), Vec::new());
         self.encoder.encode(qpack_id(id), fields, hints, &mut block, &mut inserts);
         let sizes =
             HeaderBytes { raw: raw_size(fields) as u64, encoded: (block.len() + inserts.len()) as u64 };
         self.header_bytes += sizes;
+        if self.encoder.open_sections() > 0 {
+            self.unacknowledged_since.get_or_insert(now);
+        }
         self.ours.send_inserts(&mut self.quic, inserts);
 
         let mut frame = Vec::with_capacity(block.len() + 5);
@@ -230,6 +239,6 @@ fn sending(request: Option<&mut Request>, phase: Phase) -> Result<&mut Request, 
     request.filter(|request| request.outbound.phase == phase).ok_or(SendError::Closed)
 }
 
-fn raw_size(fields: &[Field]) -> usize {
+pub(super) fn raw_size(fields: &[Field]) -> usize {
     fields.iter().map(|field| field.name.len() + field.value.len()).sum()
 }
