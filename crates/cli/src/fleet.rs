@@ -1,10 +1,127 @@
-//! `larkwire fleet`.
+//! `larkwire fleet`: many phones in one process.
 
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::pin::pin;
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use larkwire::tls::ClientTls;
+use larkwire_lab::fleet::{self, Fleet, Options, Progress, Target};
+use larkwire_lab::history;
+use larkwire_lab::report::{Report, grouped};
+
+use crate::process;
+use crate::scenario::{Output, Scenario};
+
+/// Open files that are kept back from the phones' sockets.
+const SPARE_FILES: usize = 64;
+/// An idle runtime takes this many.
+const FILES_PER_THREAD: usize = 4;
+/// More would use up the ephemeral ports that an edge on the same machine needs.
+const MAX_SOCKETS: usize = 8192;
+const PHONES_PER_THREAD: usize = 250;
+const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
-pub(crate) struct Args {}
+#[command(after_help = "Exits with 1 if any request got a wrong answer or never ended.")]
+pub(crate) struct Args {
+    /// The servers, of which each phone picks one
+    #[arg(long, value_name = "ADDR", value_delimiter = ',', required = true)]
+    edge: Vec<String>,
+    /// The certificates to trust
+    #[arg(long, value_name = "PEM")]
+    ca: PathBuf,
+    /// The name on the servers' certificate, and the host of every request
+    #[arg(long, value_name = "NAME")]
+    server_name: String,
+    #[command(flatten)]
+    output: Output,
+    /// The time that phones have to connect beforehand [default: 5]
+    #[arg(long, value_name = "S", conflicts_with = "cold")]
+    warm_up_seconds: Option<u16>,
+    /// Record every request here, for `larkwire check`
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// At the end, send every payment again from its handle, so that the history shows whether it is replayed
+    #[arg(long, requires = "history")]
+    audit: bool,
+    /// How many threads run the phones [default: one for every 250, up to half of the cores]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// Show progress on standard error [default: only on a terminal]
+    #[arg(long)]
+    progress: bool,
+    #[command(flatten)]
+    scenario: Scenario,
+}
 
-pub(crate) fn run(_: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`larkwire fleet` is not built yet")
+pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let options = args.options()?;
+    let show_progress = args.progress || std::io::IsTerminal::is_terminal(&std::io::stderr());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let report = runtime.block_on(watch(options, show_progress))?;
+
+    if report.counters.get("requests_started_late").is_some_and(|late| late * 100 > report.requests) {
+        tracing::warn!(
+            "the fleet fell behind its workload, which adds to every wait: give it more --threads"
+        );
+    }
+    args.output.show(&report)
+}
+
+impl Args {
+    fn options(&self) -> anyhow::Result<Options> {
+        let tls = ClientTls::from_pem_file(&self.ca)?;
+        let target = Target { edges: self.edge.clone(), server_name: self.server_name.clone(), tls };
+        let Scenario { standard, mint_ids, cold, ref link, .. } = self.scenario;
+        // The seed decides the idempotency keys too, and a ledger would replay those of an earlier run.
+        let workload = self.scenario.workload_from(link.seed.unwrap_or_else(rand::random))?;
+        let warm_up =
+            self.warm_up_seconds.map_or(fleet::WARM_UP, |seconds| Duration::from_secs(seconds.into()));
+        let wanted = workload.phones().len().div_ceil(PHONES_PER_THREAD);
+        let threads = self.threads.map_or(wanted.min(process::cores().div_ceil(2)), NonZeroUsize::get);
+        process::raise_open_file_limit();
+        let files = process::open_file_limit()?.saturating_sub(SPARE_FILES + threads * FILES_PER_THREAD);
+        let history =
+            self.history.as_deref().map(|path| history::Writer::create(path, fleet::history_role()));
+        Ok(Options {
+            link: link.spec_if_given().map(Arc::new),
+            standard,
+            mint_ids,
+            warm_up: if cold { Duration::ZERO } else { warm_up },
+            audit: self.audit,
+            history: history.transpose()?.map(Arc::new),
+            threads,
+            sockets: files.min(MAX_SOCKETS),
+            ..Options::new(target, workload)
+        })
+    }
+}
+
+/// Runs the fleet to its end. The first Ctrl-C stops new requests, and the second gives up on the open ones.
+async fn watch(options: Options, show_progress: bool) -> anyhow::Result<Report> {
+    let mut interrupt = pin!(process::stop_signal()?);
+    let mut interrupted = false;
+    let mut fleet = Fleet::start(options)?;
+    let mut ticks = tokio::time::interval_at((fleet.epoch() + PROGRESS_PERIOD).into(), PROGRESS_PERIOD);
+    loop {
+        tokio::select! {
+            report = fleet.report() => return report,
+            () = &mut interrupt => {
+                anyhow::ensure!(!interrupted, "interrupted with requests still open");
+                eprintln!("Waiting for the open requests. Press Ctrl-C again to give up on them.");
+                interrupted = true;
+                interrupt.set(process::stop_signal()?);
+                fleet.stop();
+            }
+            _ = ticks.tick(), if show_progress => {
+                let Progress { sent, answered, failed } = fleet.progress();
+                let [answered, open, failed] = [answered, sent - answered - failed, failed].map(grouped);
+                let seconds = Instant::now().duration_since(fleet.epoch()).as_secs();
+                eprintln!("{seconds:>5} s {answered:>11} answered {open:>7} open {failed:>7} failed");
+            }
+        }
+    }
 }

@@ -10,6 +10,7 @@ mod link;
 mod process;
 mod qpack;
 mod request;
+mod scenario;
 mod sim;
 
 use std::process::ExitCode;
@@ -54,7 +55,7 @@ enum Command {
 fn main() -> ExitCode {
     let cli = Cli::parse();
     cli.logging.install();
-    process::exit_with_parent();
+    larkwire_lab::stage::exit_with_parent();
     let result = match cli.command {
         Command::Demo(args) => demo::run(args),
         Command::Edge(args) => edge::run(args),

@@ -50,6 +50,11 @@ pub(crate) fn raise_open_file_limit() {
     }
 }
 
+/// How many files this process may have open.
+pub(crate) fn open_file_limit() -> io::Result<usize> {
+    Ok(getrlimit(Resource::RLIMIT_NOFILE)?.0.try_into().unwrap_or(usize::MAX))
+}
+
 /// How many cores this process may use.
 pub(crate) fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, Into::into)
@@ -67,14 +72,4 @@ pub(crate) fn stop_signal() -> io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
-}
-
-/// In a process that a [`Stage`](larkwire_lab::stage::Stage) started, arranges to exit as soon as the parent is gone.
-pub(crate) fn exit_with_parent() {
-    if std::env::var_os(larkwire_lab::stage::TETHER_VARIABLE).is_some() {
-        std::thread::spawn(|| {
-            let _ = io::copy(&mut io::stdin(), &mut io::sink());
-            std::process::exit(1);
-        });
-    }
 }

@@ -10,11 +10,11 @@ use std::time::Duration;
 use anyhow::Context;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
 /// Set in a process that must exit when its standard input ends, which it does when its parent dies in any way.
-pub const TETHER_VARIABLE: &str = "LARKWIRE_EXIT_WITH_STDIN";
+const TETHER_VARIABLE: &str = "LARKWIRE_EXIT_WITH_STDIN";
 
 /// How long a server may take to say where it listens.
 const START_LIMIT: Duration = Duration::from_secs(90);
@@ -34,6 +34,16 @@ pub struct Process {
     /// Kept open, so that the process can go on printing.
     output: Option<BufReader<ChildStdout>>,
     addresses: Vec<SocketAddr>,
+}
+
+/// In a [`Process`], arranges to exit as soon as the parent is gone. Call it at the start of `main`.
+pub fn exit_with_parent() {
+    if std::env::var_os(TETHER_VARIABLE).is_some() {
+        std::thread::spawn(|| {
+            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            std::process::exit(1);
+        });
+    }
 }
 
 impl Stage {
@@ -138,6 +148,13 @@ impl Process {
     pub async fn terminate(&mut self) -> anyhow::Result<ExitStatus> {
         self.signal(Signal::SIGTERM)?;
         self.wait().await
+    }
+
+    /// Reads what else it prints, until it exits.
+    pub async fn rest_of_output(&mut self) -> anyhow::Result<String> {
+        let mut text = String::new();
+        self.output.as_mut().context("its output was not captured")?.read_to_string(&mut text).await?;
+        Ok(text)
     }
 
     /// Waits until it has exited.

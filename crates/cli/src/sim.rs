@@ -1,12 +1,10 @@
 //! `larkwire sim`.
 
-pub(crate) mod scenario;
-
 use std::process::ExitCode;
 
 use larkwire_lab::sim::Simulation;
 
-use self::scenario::{Output, Scenario};
+use crate::scenario::{Output, Scenario};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

@@ -1,9 +1,11 @@
 //! The flags that describe a run of phones, and what becomes of its report.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anyhow::Context;
 use larkwire_lab::link::LinkArgs;
 use larkwire_lab::report::Report;
 use larkwire_lab::workload::{Generator, Kind, Workload};
@@ -22,6 +24,15 @@ pub(crate) struct Scenario {
     /// For how long they start requests [default: 40, or all of a file]
     #[arg(long, value_name = "S", value_parser = clap::value_parser!(u32).range(1..))]
     seconds: Option<u32>,
+    /// Scale the built-in workload's rate of everything but payments
+    #[arg(long, value_name = "PERCENT", default_value = "100", conflicts_with = "workload")]
+    rate_percent: NonZeroU32,
+    /// Scale its tiles
+    #[arg(long, value_name = "PERCENT", default_value = "100", conflicts_with = "workload")]
+    tile_percent: u16,
+    /// Its mean time between one phone's payments
+    #[arg(long, value_name = "MS", default_value = "30000", conflicts_with = "workload")]
+    payment_gap_ms: NonZeroU32,
     /// Leave out the `priority` header, as most apps do
     #[arg(long)]
     no_priority: bool,
@@ -42,22 +53,33 @@ pub(crate) struct Scenario {
 pub(crate) struct Output {
     /// Print the report as one JSON object
     #[arg(long)]
-    json: bool,
+    pub(crate) json: bool,
+    /// Also write it as a self-contained web page
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
 }
 
 impl Scenario {
     pub(crate) fn workload(&self) -> anyhow::Result<Workload> {
+        self.workload_from(self.link.spec().seed)
+    }
+
+    /// The workload, with `seed` deciding a built-in one.
+    pub(crate) fn workload_from(&self, seed: u64) -> anyhow::Result<Workload> {
         let duration = self.seconds.map(|seconds| Duration::from_secs(seconds.into()));
         let workload = match &self.workload {
             Some(path) => Workload::read(path)?
                 .first_phones(self.phones.map_or(usize::MAX, |phones| phones as usize))
                 .until(duration.unwrap_or(Duration::MAX)),
-            None => Workload::generated(Generator::new(
-                self.kind,
-                self.phones.unwrap_or(100),
-                duration.unwrap_or(Duration::from_secs(40)),
-                self.link.spec().seed,
-            )),
+            None => Workload::generated(Generator {
+                kind: self.kind,
+                phones: self.phones.unwrap_or(100),
+                duration: duration.unwrap_or(Duration::from_secs(40)),
+                seed,
+                rate: f64::from(self.rate_percent.get()) / 100.0,
+                payment_gap: Duration::from_millis(self.payment_gap_ms.get().into()),
+                tile_percent: self.tile_percent,
+            }),
         };
         Ok(if self.no_priority { workload.without_priority() } else { workload })
     }
@@ -67,6 +89,10 @@ impl Output {
     /// Prints the report. A request may fail on a bad link, but a wrong or unfinished one fails the run.
     pub(crate) fn show(&self, report: &Report) -> anyhow::Result<ExitCode> {
         println!("{}", if self.json { report.to_json() } else { report.to_string() });
+        if let Some(path) = &self.html {
+            let page = report.to_html("Larkwire");
+            std::fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))?;
+        }
         Ok(if report.wrong + report.unfinished == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }

@@ -1,0 +1,219 @@
+//! One phone: it sends a workload's request on the real client, checks the answer and writes both to the history.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use http::uri::{Authority, PathAndQuery, Scheme};
+use http::{HeaderName, HeaderValue, Method, Uri};
+use http_body_util::BodyExt;
+use larkwire::client::Client;
+use larkwire::payment::{self, Handle, Verdict};
+use larkwire::{Body, Error, Field, HeaderBytes, HeaderList};
+
+use crate::backend::{EXECUTION, RECEIVED};
+use crate::history::{self, Ended, Event, Fingerprint, Outcome, Purpose, Response, Writer, millis};
+use crate::report::Ending;
+use crate::workload::Request;
+
+/// A client, and the name under which a history knows it.
+#[derive(Clone, Debug)]
+pub struct Phone {
+    /// The caller's number in the history.
+    pub number: u32,
+    /// The client that it sends on.
+    pub client: Client,
+    /// The host in every request's URI.
+    pub authority: Authority,
+    /// Where it records its calls.
+    pub history: Option<Arc<Writer>>,
+}
+
+/// How a call treats a payment's handle.
+#[derive(Clone, Copy, Debug)]
+pub enum Handling<'a> {
+    /// Leave it to the client.
+    None,
+    /// Take the handle before sending, as an app does that means to survive its own crash.
+    Take,
+    /// Send again under this handle.
+    Again(&'a Handle, Purpose),
+}
+
+/// A call that has ended.
+#[derive(Debug)]
+pub struct Finished {
+    /// How, in the history's terms.
+    pub outcome: Outcome,
+    /// What was sent.
+    pub fingerprint: Fingerprint,
+    /// The edge's own word, if the response had one.
+    pub verdict: Option<Verdict>,
+    /// What the request's headers cost, if it was answered.
+    pub header_bytes: Option<HeaderBytes>,
+    /// The handle that [`Handling::Take`] took.
+    pub handle: Option<Handle>,
+}
+
+/// The longest waits of one call.
+struct Stopwatch {
+    last: Instant,
+    head: Option<Duration>,
+    stall: Duration,
+}
+
+impl Phone {
+    /// Sends `request` and reads its whole response.
+    pub async fn call(&self, request: &Request, handling: Handling<'_>) -> Finished {
+        let mut message = self.message(request);
+        let body = message.body().as_bytes().map_or(&[][..], |bytes| bytes);
+        let fingerprint = Fingerprint::of(message.method(), message.uri(), message.headers(), body);
+        let purpose = if let Handling::Again(_, purpose) = handling { purpose } else { Purpose::First };
+        let key = history::key_of(message.headers());
+        let entry = self.history.as_ref().map(|log| (log, log.sent(self.number, fingerprint, key, purpose)));
+
+        let mut finished = Finished {
+            outcome: Outcome::Cancelled,
+            fingerprint,
+            verdict: None,
+            header_bytes: None,
+            handle: None,
+        };
+        let mut watch = Stopwatch { last: Instant::now(), head: None, stall: Duration::ZERO };
+        let exchange = async {
+            if matches!(handling, Handling::Take) {
+                finished.handle = Some(self.client.prepare(&mut message).await?);
+                // Preparing is a call of its own, with its own deadline.
+                watch.last = Instant::now();
+            }
+            let response = match handling {
+                Handling::Again(handle, _) => self.client.resume(handle, message).await?,
+                Handling::None | Handling::Take => self.client.send(message).await?,
+            };
+            finished.read(request, response, &mut watch).await
+        };
+        finished.outcome = match exchange.await {
+            Ok(response) => Outcome::Response(response),
+            Err(error) => {
+                watch.lap();
+                match error.outcome() {
+                    larkwire::Outcome::NotProcessed => Outcome::NotProcessed(error.to_string()),
+                    larkwire::Outcome::OutcomeUnknown => Outcome::Unknown(error.to_string()),
+                }
+            }
+        };
+        if let Some((log, id)) = entry {
+            let (head_ms, stall_ms) = (millis(watch.head.unwrap_or_default()), millis(watch.stall));
+            log.record(&Event::Ended(Ended { id, head_ms, stall_ms, outcome: finished.outcome.clone() }));
+        }
+        finished
+    }
+
+    /// The edge that it is connected to.
+    pub fn edge(&self) -> Option<SocketAddr> {
+        self.client.connection().map(|connection| connection.remote_addr())
+    }
+
+    fn message(&self, request: &Request) -> http::Request<Body> {
+        const VALID: &str = "a workload holds only valid requests";
+        let path = PathAndQuery::from_maybe_shared(request.path.clone()).expect(VALID);
+        let uri = Uri::builder().scheme(Scheme::HTTPS).authority(self.authority.clone()).path_and_query(path);
+        let mut message = http::Request::new(Body::from(request.body()));
+        *message.method_mut() = request.method.clone();
+        *message.uri_mut() = uri.build().expect(VALID);
+        let headers = message.headers_mut();
+        headers.reserve(request.headers.len());
+        for (name, value) in &request.headers {
+            let value = HeaderValue::from_maybe_shared(value.clone()).expect(VALID);
+            headers.append(HeaderName::from_bytes(name).expect(VALID), value);
+        }
+        // A map keeps the order of the list unless a name repeats.
+        if headers.keys_len() < request.headers.len() {
+            let fields = request.headers.iter().map(|(name, value)| Field::new(name.clone(), value.clone()));
+            message.extensions_mut().insert(HeaderList(fields.collect()));
+        }
+        message
+    }
+}
+
+/// Gives a POST or PATCH the key that the client would otherwise add unseen, so that the fingerprint covers it.
+pub(super) fn add_missing_key(request: &mut Request) {
+    if [Method::POST, Method::PATCH].contains(&request.method)
+        && request.header(payment::KEY.as_str()).is_none()
+    {
+        request
+            .headers
+            .push((payment::KEY.as_str().to_owned().into(), uuid::Uuid::new_v4().to_string().into()));
+    }
+}
+
+impl Finished {
+    /// How the report counts this call, which took `wait` from when it was due.
+    pub fn ending(&self, wait: Duration) -> Ending {
+        match &self.outcome {
+            Outcome::Response(Response { status: status @ 400.., .. }) => {
+                Ending::Failed(match self.verdict {
+                    Some(verdict) => format!("status {status} ({})", verdict.as_str()),
+                    None => format!("status {status}"),
+                })
+            }
+            Outcome::Response(response) => {
+                // A replay describes an earlier attempt, whose headers only the history knows.
+                let intact =
+                    response.replayed || response.received.is_none_or(|seen| seen == self.fingerprint);
+                if response.right_body && intact { Ending::Answered(wait) } else { Ending::Wrong }
+            }
+            Outcome::NotProcessed(why) | Outcome::Unknown(why) => Ending::Failed(why.clone()),
+            Outcome::Cancelled => Ending::Unfinished,
+        }
+    }
+
+    /// Whether the backend's own answer arrived.
+    pub fn is_confirmed(&self) -> bool {
+        matches!(&self.outcome, Outcome::Response(response) if response.status < 400)
+    }
+
+    async fn read(
+        &mut self,
+        request: &Request,
+        response: http::Response<Body>,
+        watch: &mut Stopwatch,
+    ) -> Result<Response, Error> {
+        watch.lap();
+        let (head, mut body) = response.into_parts();
+        self.verdict = Verdict::from_headers(&head.headers);
+        self.header_bytes = head.extensions.get().copied();
+
+        let mut check = request.body_check();
+        while let Some(frame) = body.frame().await {
+            if let Some(piece) = frame?.data_ref() {
+                check.push(piece);
+            }
+            watch.lap();
+        }
+        let text = |name| {
+            head.headers.get(name).map(|value: &HeaderValue| String::from_utf8_lossy(value.as_bytes()))
+        };
+        let received = text(RECEIVED).map(|text| text.parse::<Fingerprint>());
+        Ok(Response {
+            status: head.status.as_u16(),
+            // A fingerprint that cannot be read was damaged on the way back.
+            right_body: check.is_right() && !matches!(received, Some(Err(_))),
+            received: received.and_then(Result::ok),
+            execution: text(EXECUTION).map(Into::into),
+            replayed: self.verdict == Some(Verdict::Replayed),
+        })
+    }
+}
+
+impl Stopwatch {
+    /// The first lap is the wait for the head, and the rest are waits for the body.
+    fn lap(&mut self) {
+        let now = Instant::now();
+        let lap = now - std::mem::replace(&mut self.last, now);
+        match self.head {
+            None => self.head = Some(lap),
+            Some(_) => self.stall = self.stall.max(lap),
+        }
+    }
+}

@@ -1,0 +1,344 @@
+//! The network under one thread's phones: an emulated link for each, over a bounded pool of real UDP sockets.
+//!
+//! While the pool lasts every connection has a socket to itself. Beyond that they share, as phones behind a carrier's
+//! NAT share an address, and are told apart by the tag in their connection IDs.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::future::poll_fn;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Instant;
+use std::{fmt, io};
+
+use bytes::Bytes;
+use larkwire::net::{self, Datagram, Network, Socket, Transmit, UdpSocket};
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+
+use crate::link::{Direction, Link, LinkSpec};
+
+/// Asked of the kernel for each socket, so that a busy thread adds no loss of its own.
+const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+
+/// Serves the phones of one thread. Its tasks end with the runtime that it was started in.
+#[derive(Clone)]
+pub struct Tower(Arc<Mutex<State>>);
+
+/// Directions in which whole edges are unreachable for now. Any number of towers can share one set.
+#[derive(Debug, Default)]
+pub struct Cuts(RwLock<Vec<(SocketAddr, Direction)>>);
+
+struct State {
+    cuts: Arc<Cuts>,
+    pool_size: u32,
+    sockets: FxHashMap<SocketId, UdpSocket>,
+    ports_opened: u32,
+    /// A phone's index is its tag.
+    phones: Vec<Phone>,
+    /// When each phone's links next deliver. An entry that differs from [`Phone::due`] is out of date.
+    schedule: BinaryHeap<Reverse<(Instant, u32)>>,
+    /// Packets that have crossed their link and wait for the real socket.
+    outbox: VecDeque<Outgoing>,
+    pump: Option<Waker>,
+    bytes_up: u64,
+    bytes_down: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct SocketId {
+    slot: u32,
+    ipv6: bool,
+}
+
+/// A real socket and the edge that it talks to.
+type Route = (SocketId, SocketAddr);
+
+type Outgoing = (Route, Bytes);
+
+#[derive(Default)]
+struct Phone {
+    links: Option<Links>,
+    due: Option<Instant>,
+    inboxes: Vec<Inbox>,
+}
+
+struct Links {
+    up: Link<Outgoing>,
+    down: Link<(Route, Datagram)>,
+}
+
+struct Inbox {
+    port: u32,
+    route: Route,
+    datagrams: Vec<Datagram>,
+    reader: Option<Waker>,
+}
+
+/// One phone's [`Network`].
+struct Radio {
+    tower: Tower,
+    tag: u32,
+}
+
+/// One connection's [`Socket`].
+struct Port {
+    tower: Tower,
+    tag: u32,
+    number: u32,
+    route: Route,
+}
+
+impl Tower {
+    /// Starts a tower in the current runtime, with up to `sockets` real sockets of each IP version.
+    pub fn start(sockets: u32, cuts: Arc<Cuts>) -> Self {
+        let tower = Self(Arc::new(Mutex::new(State {
+            cuts,
+            pool_size: sockets.max(1),
+            sockets: FxHashMap::default(),
+            ports_opened: 0,
+            phones: Vec::new(),
+            schedule: BinaryHeap::new(),
+            outbox: VecDeque::new(),
+            pump: None,
+            bytes_up: 0,
+            bytes_down: 0,
+        })));
+        tokio::spawn(tower.clone().pump());
+        tower
+    }
+
+    /// Adds a phone. Its `number` picks the link's random sequence, and outages count from `epoch`.
+    pub fn add_phone(&self, link: Option<&Arc<LinkSpec>>, number: u32, epoch: Instant) -> Arc<dyn Network> {
+        let links = link.map(|spec| Links {
+            up: Link::new(spec.clone(), Direction::Up, number.into(), epoch),
+            down: Link::new(spec.clone(), Direction::Down, number.into(), epoch),
+        });
+        let mut state = self.0.lock();
+        let tag = state.phones.len() as u32;
+        state.phones.push(Phone { links, ..Phone::default() });
+        Arc::new(Radio { tower: self.clone(), tag })
+    }
+
+    /// All UDP payload sent so far by the phones, and to them, whether or not it arrived.
+    pub fn bytes_up_and_down(&self) -> (u64, u64) {
+        let state = self.0.lock();
+        (state.bytes_up, state.bytes_down)
+    }
+
+    /// Moves packets off the links when they are due. One timer serves every phone.
+    async fn pump(self) {
+        let mut timer = pin!(tokio::time::sleep_until(Instant::now().into()));
+        poll_fn(|cx| {
+            let mut state = self.0.lock();
+            state.advance(Instant::now());
+            state.flush(cx);
+            state.pump = Some(cx.waker().clone());
+            if let Some(&Reverse((due, _))) = state.schedule.peek() {
+                timer.as_mut().reset(due.into());
+                ready!(timer.as_mut().poll(cx));
+                cx.waker().wake_by_ref();
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    async fn read(self, id: SocketId) {
+        let mut batch = Vec::new();
+        poll_fn(|cx| {
+            let mut state = self.0.lock();
+            loop {
+                let socket = state.sockets.get_mut(&id).expect("a socket is never closed");
+                // An error here is an ICMP message, which a phone would not trust either.
+                let _ = ready!(socket.poll_recv(cx, &mut batch));
+                let now = Instant::now();
+                batch.drain(..).for_each(|datagram| state.receive(now, id, datagram));
+            }
+        })
+        .await
+    }
+}
+
+impl Cuts {
+    /// Drops every packet to (`Up`) or from (`Down`) the edge.
+    pub fn cut(&self, edge: SocketAddr, direction: Direction) {
+        self.0.write().push((edge, direction));
+    }
+
+    /// Ends the edge's cuts.
+    pub fn heal(&self, edge: SocketAddr) {
+        self.0.write().retain(|cut| cut.0 != edge);
+    }
+
+    fn drops(&self, edge: SocketAddr, direction: Direction) -> bool {
+        self.0.read().contains(&(edge, direction))
+    }
+}
+
+impl State {
+    fn send(&mut self, tag: u32, packet: Outgoing) {
+        self.bytes_up += packet.1.len() as u64;
+        match &mut self.phones[tag as usize].links {
+            Some(links) => {
+                links.up.push(Instant::now(), packet.1.len(), packet);
+                self.reschedule(tag);
+            }
+            None => {
+                self.outbox.push_back(packet);
+                wake(&mut self.pump);
+            }
+        }
+    }
+
+    fn receive(&mut self, now: Instant, socket: SocketId, datagram: Datagram) {
+        let route = (socket, datagram.remote);
+        self.bytes_down += datagram.payload.len() as u64;
+        if self.cuts.drops(datagram.remote, Direction::Down) {
+            return;
+        }
+        match net::tag_of(&datagram.payload).filter(|&tag| (tag as usize) < self.phones.len()) {
+            Some(tag) => self.pass_down(now, tag, route, datagram),
+            // A stateless reset names no connection, so every phone that it may be for gets it.
+            None => {
+                for tag in 0..self.phones.len() {
+                    if self.phones[tag].inboxes.iter().any(|inbox| inbox.route == route) {
+                        self.pass_down(now, tag as u32, route, datagram.clone());
+                    }
+                }
+            }
+        }
+    }
+
+    fn pass_down(&mut self, now: Instant, tag: u32, route: Route, datagram: Datagram) {
+        let phone = &mut self.phones[tag as usize];
+        match &mut phone.links {
+            Some(links) => {
+                links.down.push(now, datagram.payload.len(), (route, datagram));
+                self.reschedule(tag);
+            }
+            None => deliver(&mut phone.inboxes, route, datagram),
+        }
+    }
+
+    fn reschedule(&mut self, tag: u32) {
+        let phone = &mut self.phones[tag as usize];
+        let arrivals = phone.links.iter().flat_map(|links| [links.up.next_at(), links.down.next_at()]);
+        let Some(due) = arrivals.flatten().min().filter(|&due| phone.due != Some(due)) else { return };
+        phone.due = Some(due);
+        if self.schedule.peek().is_none_or(|&Reverse((first, _))| due < first) {
+            wake(&mut self.pump);
+        }
+        self.schedule.push(Reverse((due, tag)));
+    }
+
+    fn advance(&mut self, now: Instant) {
+        while let Some(&Reverse((due, tag))) = self.schedule.peek().filter(|entry| entry.0.0 <= now) {
+            self.schedule.pop();
+            let phone = &mut self.phones[tag as usize];
+            let Some(links) = phone.links.as_mut().filter(|_| phone.due == Some(due)) else { continue };
+            self.outbox.extend(std::iter::from_fn(|| links.up.pop(now)));
+            while let Some((route, datagram)) = links.down.pop(now) {
+                deliver(&mut phone.inboxes, route, datagram);
+            }
+            phone.due = None;
+            self.reschedule(tag);
+        }
+    }
+
+    fn flush(&mut self, cx: &mut Context<'_>) {
+        while let Some(((socket, destination), contents)) = self.outbox.front() {
+            let transmit =
+                Transmit { destination: *destination, contents, ecn: None, segment_size: None, src_ip: None };
+            let socket = self.sockets.get_mut(socket).expect("a socket is never closed");
+            if !self.cuts.drops(*destination, Direction::Up) && socket.poll_send(cx, &transmit).is_pending() {
+                return;
+            }
+            self.outbox.pop_front();
+        }
+    }
+}
+
+fn deliver(inboxes: &mut [Inbox], route: Route, datagram: Datagram) {
+    let mut readers = inboxes.iter_mut().filter(|inbox| inbox.route == route);
+    let Some(first) = readers.next() else { return };
+    readers.for_each(|other| other.push(datagram.clone()));
+    first.push(datagram);
+}
+
+impl Inbox {
+    fn push(&mut self, datagram: Datagram) {
+        self.datagrams.push(datagram);
+        wake(&mut self.reader);
+    }
+}
+
+fn wake(waker: &mut Option<Waker>) {
+    if let Some(waker) = waker.take() {
+        waker.wake();
+    }
+}
+
+impl Network for Radio {
+    fn open(&self, remote: SocketAddr) -> io::Result<Box<dyn Socket>> {
+        let mut state = self.tower.0.lock();
+        let number = state.ports_opened;
+        let id = SocketId { slot: number % state.pool_size, ipv6: remote.is_ipv6() };
+        if !state.sockets.contains_key(&id) {
+            let any: IpAddr =
+                if id.ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+            let socket = std::net::UdpSocket::bind((any, 0))?;
+            socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+            state.sockets.insert(id, UdpSocket::new(socket)?);
+            tokio::spawn(self.tower.clone().read(id));
+        }
+        state.ports_opened = number.wrapping_add(1);
+        let route = (id, remote);
+        state.phones[self.tag as usize].inboxes.push(Inbox {
+            port: number,
+            route,
+            datagrams: Vec::new(),
+            reader: None,
+        });
+        Ok(Box::new(Port { tower: self.tower.clone(), tag: self.tag, number, route }))
+    }
+}
+
+impl fmt::Debug for Radio {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Radio").field("tag", &self.tag).finish_non_exhaustive()
+    }
+}
+
+impl Socket for Port {
+    fn poll_recv(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) -> Poll<io::Result<()>> {
+        let mut state = self.tower.0.lock();
+        let mut inboxes = state.phones[self.tag as usize].inboxes.iter_mut();
+        let inbox =
+            inboxes.find(|inbox| inbox.port == self.number).expect("an inbox lives as long as its port");
+        if inbox.datagrams.is_empty() {
+            inbox.reader = Some(cx.waker().clone());
+            return Poll::Pending;
+        }
+        out.append(&mut inbox.datagrams);
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_send(&mut self, _: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>> {
+        let route = (self.route.0, transmit.destination);
+        self.tower.0.lock().send(self.tag, (route, Bytes::copy_from_slice(transmit.contents)));
+        Poll::Ready(Ok(()))
+    }
+
+    fn tag(&self) -> Option<u32> {
+        Some(self.tag)
+    }
+}
+
+impl Drop for Port {
+    fn drop(&mut self) {
+        self.tower.0.lock().phones[self.tag as usize].inboxes.retain(|inbox| inbox.port != self.number);
+    }
+}
