@@ -9,6 +9,7 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use http::{Request, Response};
+use larkwire_proto::qpack::Minter;
 use larkwire_proto::{Config, Stats};
 
 use self::task::Link;
@@ -36,13 +37,21 @@ pub struct ConnectOptions {
     pub network: Arc<dyn Network>,
     /// How long the handshake may take.
     pub handshake_timeout: Duration,
+    /// The source of the IDs in this connection's requests, so that compact blocks need carry only a counter.
+    pub minter: Option<Minter>,
 }
 
 impl ConnectOptions {
     /// A phone's defaults, over real UDP.
     pub fn new(tls: ClientTls) -> Self {
         let protocol = Arc::new(Config::client());
-        Self { tls, handshake_timeout: protocol.handshake_limit, protocol, network: Arc::new(Udp) }
+        Self {
+            tls,
+            handshake_timeout: protocol.handshake_limit,
+            protocol,
+            network: Arc::new(Udp),
+            minter: None,
+        }
     }
 }
 

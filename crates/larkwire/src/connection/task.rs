@@ -82,8 +82,12 @@ fn dial(
     let now = driver::now();
     let (handle, quic) =
         endpoint.connect(now, &options.protocol.quic, options.tls.config(&[tls::H3]), remote, name)?;
+    let mut h3 = larkwire_proto::Connection::new(quic, options.protocol.clone(), now);
+    if let Some(minter) = &options.minter {
+        h3.set_minter(minter.clone());
+    }
     let mut driver = Driver::new(endpoint, socket);
-    let session = driver.insert(handle, larkwire_proto::Connection::new(quic, options.protocol.clone(), now));
+    let session = driver.insert(handle, h3);
     Ok((driver, session))
 }
 

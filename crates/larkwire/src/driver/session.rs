@@ -121,8 +121,8 @@ impl State {
     pub(super) fn dispatch(&mut self) -> Option<Notice> {
         loop {
             match self.h3.poll()? {
-                Event::Head { id, fields, end, .. } => {
-                    let head = Head { fields, end, interactive: true };
+                Event::Head { id, fields, end, interactive, .. } => {
+                    let head = Head { fields, end, interactive };
                     if id.initiator() != self.h3.quic().side() {
                         return Some(Notice::Request(id, head));
                     }

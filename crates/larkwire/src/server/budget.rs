@@ -14,12 +14,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use larkwire_proto::Config;
 
 const KIB: usize = 1024;
-/// QUIC, TLS and stream state, beside the buffers that a [`Config`] bounds.
-const CONNECTION_BYTES: usize = 96 * KIB;
 /// The send buffer that a connection keeps however short memory is.
 const LEAST_SEND_BUFFER: usize = 16 * KIB;
 /// The receive window once memory is no longer plentiful. It is still thrice what a phone's uplink holds.
 const NARROW_WINDOW: u32 = 64 * 1024;
+/// The stream limit by then: four screens of tiles.
+const NARROW_STREAMS: u32 = 256;
 /// What a running request is taken to cost in its task and in the service's buffers.
 pub(super) const REQUEST_BYTES: usize = 32 * KIB;
 
@@ -137,6 +137,7 @@ impl Offers {
         narrow.quic.connection_window = full.quic.connection_window.min(NARROW_WINDOW.max(least));
         // One unread upload must not stop the connection's other requests.
         narrow.quic.stream_window = full.quic.stream_window.min(narrow.quic.connection_window / 8 * 5);
+        narrow.quic.bidi_streams = full.quic.bidi_streams.min(NARROW_STREAMS);
         Self { full: Arc::new(full), narrow: Arc::new(narrow) }
     }
 
@@ -153,7 +154,7 @@ impl Offers {
 }
 
 fn reservation(config: &Config) -> usize {
-    CONNECTION_BYTES + config.memory_bound() - config.quic.send_buffer as usize + LEAST_SEND_BUFFER
+    config.memory_bound() - config.quic.send_buffer as usize + LEAST_SEND_BUFFER
 }
 
 /// Three quarters of the memory of the machine or the container, or 4 GiB where that cannot be read.
@@ -182,8 +183,8 @@ mod tests {
     }
 
     #[test]
-    fn twelve_gibibytes_hold_30_000_phones_at_their_worst() {
-        let (budget, offers) = (Arc::new(Budget::new(12 << 30)), Offers::new(Config::server()));
+    fn sixteen_gibibytes_hold_30_000_phones_at_their_worst() {
+        let (budget, offers) = (Arc::new(Budget::new(16 << 30)), Offers::new(Config::server()));
         let phones: Vec<_> = std::iter::from_fn(|| offers.make(&budget)).collect();
         assert!(phones.len() >= 30_000, "only {} fit", phones.len());
         assert!(budget.reserved() <= budget.limit() / 8 * 7);

@@ -66,8 +66,8 @@ impl Phone {
     }
 
     /// Charges what the connection is sending to the budget, and fits its send buffer to what is left.
-    pub(super) fn settle(&mut self, _state: &mut State) {
-        self.sending.resize(0);
+    pub(super) fn settle(&mut self, state: &mut State) {
+        self.sending.resize(state.h3.queued_bytes());
         let _ = self.account.send_buffer(0);
     }
 }

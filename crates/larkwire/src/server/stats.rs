@@ -7,7 +7,9 @@ use larkwire_proto::HeaderBytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::driver::Session;
+use crate::driver::{self, Session};
+
+const STALL: Duration = Duration::from_secs(3);
 
 /// A server's totals since it started, and its state now.
 #[derive(Clone, Debug, Default)]
@@ -45,6 +47,10 @@ pub struct Stats {
 
     /// Response headers before and after compression.
     pub header_bytes: HeaderBytes,
+    /// Request headers before and after compression.
+    pub received_header_bytes: HeaderBytes,
+    /// Connections whose encoder has now waited over 3 s for an acknowledgement.
+    pub stalled_encoders: u64,
     /// Inserts that found no room in the table or no credit. A steady rise is a pinned table.
     pub refused_inserts: u64,
     /// Fields that were spelled out although they belong in the table.
@@ -107,10 +113,13 @@ impl Tally {
             total.add_worker(&counts.stats);
             counts.live.values().cloned().collect()
         };
+        let now = driver::now();
         for session in live {
             let stats = session.lock().h3.stats();
             total.add_connection(&stats);
             total.connections += 1;
+            total.stalled_encoders +=
+                u64::from(stats.unacknowledged_since.is_some_and(|since| since + STALL < now));
             total.blocked_streams += stats.blocked_streams as u64;
         }
     }
@@ -120,6 +129,7 @@ impl Stats {
     fn add_connection(&mut self, connection: &larkwire_proto::Stats) {
         self.add_worker(&Self {
             header_bytes: connection.header_bytes,
+            received_header_bytes: connection.received_header_bytes,
             refused_inserts: connection.encoder.refused_inserts,
             literal_fallbacks: connection.encoder.literal_fallbacks,
             blocked_streams_peak: connection.blocked_streams_peak as u64,
@@ -139,7 +149,7 @@ impl Stats {
         }
         sum!(tcp_connections handshakes retries refused_connections requests stray_packets);
         sum!(shed_bulk shed_interactive shed_resetting header_bytes refused_inserts literal_fallbacks);
-        sum!(sent_bytes received_bytes repair_bytes sent_packets lost_packets);
+        sum!(received_header_bytes sent_bytes received_bytes repair_bytes sent_packets lost_packets);
         self.blocked_streams_peak = self.blocked_streams_peak.max(other.blocked_streams_peak);
         self.decoder_bytes_peak = self.decoder_bytes_peak.max(other.decoder_bytes_peak);
     }

@@ -15,6 +15,7 @@ use http_body_util::{Either, Empty};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
+use larkwire_proto::Priority;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -144,7 +145,8 @@ where
         mut request: Request<Incoming>,
     ) -> Result<Response<Either<Running<B>, Empty<Bytes>>>, BoxError> {
         client.running.send_replace(());
-        let interactive = !request.method().is_safe();
+        let priority = request.headers().get("priority").map(|field| Priority::parse(field.as_bytes()));
+        let interactive = priority.and_then(Priority::interactive).unwrap_or(!request.method().is_safe());
         let mut response = if let Some(loan) = self.share.admit(&client.account, interactive) {
             let presence = client.running.subscribe();
             request.extensions_mut().insert(client.peer);

@@ -8,22 +8,9 @@ use http_body::Frame;
 use http_body_util::BodyExt;
 use larkwire::server::{Interim, Peer, Protocol, Rejected};
 use larkwire::{Body, ErrorKind, Field, HeaderBytes, HeaderList, Outcome, Sensitivity, Server, Timeouts};
-use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use crate::support::*;
-
-/// A site whose requests the test answers by hand.
-fn by_hand() -> (Site, mpsc::UnboundedReceiver<(Request<Body>, tokio::sync::oneshot::Sender<Response<Body>>)>)
-{
-    let (calls, requests) = mpsc::unbounded_channel();
-    let site = Site::new(handler(move |request| {
-        let (answer, response) = tokio::sync::oneshot::channel();
-        calls.send((request, answer)).unwrap();
-        async { response.await.unwrap() }
-    }));
-    (site, requests)
-}
 
 #[tokio::test]
 async fn an_axum_router_is_served_over_real_udp_by_several_workers() {
@@ -57,7 +44,8 @@ async fn a_header_list_keeps_its_order_duplicates_and_never_index_bits_both_ways
 
 #[tokio::test(start_paused = true)]
 async fn a_service_sees_the_uri_the_peer_and_one_cookie_but_no_connection_headers() {
-    let (site, mut requests) = by_hand();
+    let (service, mut requests) = by_hand();
+    let site = Site::new(service);
     let request = Request::get("https://edge.test?q=1").header("cookie", "a=1").header("cookie", "b=2");
     let request = request.header("connection", "close").header("host", "other.test");
     tokio::spawn(site.connect().await.send(request.body(Body::empty()).unwrap()));
@@ -124,7 +112,8 @@ async fn an_interim_response_does_not_pass_for_the_final_one() {
 
 #[tokio::test(start_paused = true)]
 async fn dropping_the_future_drops_the_services_future() {
-    let (site, mut requests) = by_hand();
+    let (service, mut requests) = by_hand();
+    let site = Site::new(service);
     let connection = site.connect().await;
     let response = tokio::spawn(connection.send(get("/")));
     let (_request, mut answer) = requests.recv().await.unwrap();
@@ -137,7 +126,8 @@ async fn dropping_the_future_drops_the_services_future() {
 
 #[tokio::test(start_paused = true)]
 async fn dropping_a_body_drops_its_source() {
-    let (site, mut requests) = by_hand();
+    let (service, mut requests) = by_hand();
+    let site = Site::new(service);
     let connection = site.connect().await;
     let response = tokio::spawn(connection.send(get("/")));
     let (feed, body) = fed_body();
@@ -148,7 +138,8 @@ async fn dropping_a_body_drops_its_source() {
 
 #[tokio::test(start_paused = true)]
 async fn a_response_whose_source_fails_is_an_error_and_never_a_short_success() {
-    let (site, mut requests) = by_hand();
+    let (service, mut requests) = by_hand();
+    let site = Site::new(service);
     let response = tokio::spawn(site.connect().await.send(get("/")));
     let (feed, body) = fed_body();
     requests.recv().await.unwrap().1.send(Response::new(body)).unwrap();
@@ -161,7 +152,8 @@ async fn a_response_whose_source_fails_is_an_error_and_never_a_short_success() {
 
 #[tokio::test(start_paused = true)]
 async fn an_upload_whose_source_fails_is_an_error_at_both_ends() {
-    let (site, mut requests) = by_hand();
+    let (service, mut requests) = by_hand();
+    let site = Site::new(service);
     let (feed, body) = fed_body();
     let connection = site.connect().await;
     let response = tokio::spawn(connection.send(post(body)));
@@ -206,7 +198,8 @@ async fn a_request_that_cannot_be_sent_is_not_processed() {
 
 #[tokio::test(start_paused = true)]
 async fn a_request_fails_at_its_own_deadline() {
-    let (site, _requests) = by_hand();
+    let (service, _requests) = by_hand();
+    let site = Site::new(service);
     let connection = site.connect().await;
     let mut request = get("/");
     request.extensions_mut().insert(Timeouts { head: Duration::from_secs(100), ..Timeouts::default() });

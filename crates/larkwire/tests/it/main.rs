@@ -1,4 +1,9 @@
 //! The `Connection` and the `Server`, through their public interfaces.
 
 mod exchange;
+mod lifecycle;
+mod limits;
+mod sockets;
 mod support;
+mod tcp;
+mod tls;

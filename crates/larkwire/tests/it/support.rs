@@ -17,7 +17,7 @@ use larkwire::server::Builder;
 use larkwire::tls::{ClientTls, ServerTls};
 use larkwire::{Body, BoxError, ConnectOptions, Connection, Error, Server};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tower::util::BoxCloneService;
 
 pub(crate) const NAME: &str = "edge.test";
@@ -72,6 +72,19 @@ pub(crate) fn echo() -> Handler {
         (*response.headers_mut(), *response.extensions_mut()) = (head.headers, head.extensions);
         response
     })
+}
+
+pub(crate) type Calls = mpsc::UnboundedReceiver<(Request<Body>, oneshot::Sender<Response<Body>>)>;
+
+/// A service whose requests the test answers by hand.
+pub(crate) fn by_hand() -> (Handler, Calls) {
+    let (calls, requests) = mpsc::unbounded_channel();
+    let service = handler(move |request| {
+        let (answer, response) = oneshot::channel();
+        calls.send((request, answer)).unwrap();
+        async { response.await.unwrap() }
+    });
+    (service, requests)
 }
 
 pub(crate) fn get(path: &str) -> Request<Body> {

@@ -1,0 +1,161 @@
+//! Connections that end, move or outlive their server.
+
+use std::time::Duration;
+
+use http::Response;
+use larkwire::server::Peer;
+use larkwire::{Connection, ErrorKind, Outcome, Server};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::support::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_closes_once_its_last_handle_and_body_are_gone() {
+    let site = Site::new(echo());
+    let (feed, body) = fed_body();
+    let response = site.connect().await.send(post(body)).await.unwrap();
+    sleep(5 * SECOND).await;
+    assert_eq!(site.server.stats().connections, 1);
+    drop(feed);
+    response.into_body().bytes(0).await.unwrap();
+    sleep(5 * SECOND).await;
+    let stats = site.server.stats();
+    assert_eq!((stats.connections, stats.memory_reserved, stats.memory_lent), (0, 0, 0));
+    assert!(stats.sent_bytes > 0, "a closed connection still counts in the totals");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_under_load_fails_no_request_that_was_sent() {
+    let site = Site::new(handler(async |_| {
+        sleep(SECOND).await;
+        Response::new(vec![7; 20_000].into())
+    }));
+    let connection = site.connect().await;
+    let mut sent = Vec::new();
+    let load = async {
+        while !connection.is_going_away() {
+            let connection = connection.clone();
+            sent.push(tokio::spawn(async move { fetch(&connection, get("/")).await }));
+            sleep(DELAY / 3).await;
+        }
+        assert_eq!(connection.send(get("/")).await.unwrap_err().outcome(), Outcome::NotProcessed);
+        assert_eq!(site.try_connect().await.unwrap_err().kind(), ErrorKind::Rejected);
+    };
+    let began = Instant::now();
+    tokio::join!(load, async {
+        sleep(SECOND / 2).await;
+        site.server.drain(60 * SECOND).await;
+    });
+    assert!(began.elapsed() < 10 * SECOND, "the drain ends with its last request");
+    assert_eq!(site.server.stats().requests, sent.len() as u64);
+    drop(site);
+    for request in sent {
+        assert_eq!(request.await.unwrap().unwrap().len(), 20_000);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_closes_what_outlasts_its_grace() {
+    let (service, mut requests) = by_hand();
+    let site = Site::new(service);
+    let response = tokio::spawn(site.connect().await.send(get("/")));
+    let (_request, mut answer) = requests.recv().await.unwrap();
+    let began = Instant::now();
+    site.server.drain(3 * SECOND).await;
+    let error = response.await.unwrap().unwrap_err();
+    assert_eq!((error.outcome(), error.kind()), (Outcome::OutcomeUnknown, ErrorKind::ConnectionLost));
+    answer.closed().await;
+    assert_eq!(began.elapsed().as_secs(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropping_a_server_fails_open_requests_at_once() {
+    let (service, mut requests) = by_hand();
+    let site = Site::new(service);
+    let response = tokio::spawn(site.connect().await.send(get("/")));
+    let _call = requests.recv().await.unwrap();
+    drop(site);
+    let error = timeout(SECOND, response).await.unwrap().unwrap().unwrap_err();
+    assert_eq!(error.outcome(), Outcome::OutcomeUnknown);
+}
+
+#[test]
+fn a_request_fails_when_its_connections_runtime_is_gone() {
+    let runtime =
+        || tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build().unwrap();
+    let first = runtime();
+    let (_site, connection) = first.block_on(async {
+        let site = Site::new(echo());
+        let connection = site.connect().await;
+        (site, connection)
+    });
+    drop(first);
+    assert_eq!(runtime().block_on(connection.send(get("/"))).unwrap_err().outcome(), Outcome::NotProcessed);
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_fail_ten_seconds_into_a_silence() {
+    let site = Site::new(echo());
+    let connection = site.connect().await;
+    sleep(SECOND).await;
+    site.wire.set_cut(true);
+    let sent = Instant::now();
+    let error = connection.send(get("/")).await.unwrap_err();
+    assert_eq!((error.outcome(), error.kind()), (Outcome::OutcomeUnknown, ErrorKind::Silent));
+    assert_eq!(sent.elapsed().as_secs(), 10);
+    assert_eq!(site.try_connect().await.unwrap_err().kind(), ErrorKind::Connect);
+}
+
+/// Kills the site's server unseen and puts `successor` at its address. Returns how a request then fails on
+/// each of 200 old connections.
+async fn failures_after_replacing(edge: u16, successor: u16) -> Vec<ErrorKind> {
+    let Site { identity, wire, server } = Site::with(echo(), |builder| builder.edge_id(edge));
+    let mut options = larkwire::ConnectOptions::new(identity.client());
+    options.network = std::sync::Arc::new(wire.clone());
+    let phones =
+        futures_util::future::try_join_all((0..200).map(|_| Connection::connect(EDGE, NAME, &options)));
+    let phones = phones.await.unwrap();
+    sleep(SECOND).await;
+    wire.set_cut(true);
+    drop(server);
+    sleep(SECOND).await;
+    wire.set_cut(false);
+    let _server = wire.serve(Server::builder(identity.server()).edge_id(successor), EDGE, echo());
+    let failure = async |phone: &Connection| match timeout(3 * DELAY, phone.send(get("/"))).await {
+        Ok(result) => result.unwrap_err().kind(),
+        Err(_) => ErrorKind::Silent,
+    };
+    futures_util::future::join_all(phones.iter().map(failure)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_edge_resets_all_its_old_connections_in_one_round_trip() {
+    assert_eq!(failures_after_replacing(7, 7).await, [ErrorKind::ConnectionLost; 200]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edge_cannot_reset_the_connections_of_another_with_the_same_secret() {
+    assert_eq!(failures_after_replacing(7, 8).await, [ErrorKind::Silent; 200]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_survives_a_change_of_address() {
+    let (service, mut requests) = by_hand();
+    let site = Site::new(service);
+    let connection = site.connect().await;
+    let response = tokio::spawn(connection.send(get("/")));
+    let (_request, answer) = requests.recv().await.unwrap();
+    sleep(SECOND).await;
+    site.wire.unplug(site.wire.newest_phone());
+    answer.send(Response::new(vec![1; 200_000].into())).unwrap();
+    sleep(SECOND).await;
+    connection.rebind().unwrap();
+    assert_eq!(response.await.unwrap().unwrap().into_body().bytes(1 << 20).await.unwrap().len(), 200_000);
+
+    tokio::spawn(connection.send(get("/")));
+    let (request, _answer) = requests.recv().await.unwrap();
+    assert_eq!(request.extensions().get::<Peer>().unwrap().addr, site.wire.newest_phone());
+    assert_eq!(site.server.stats().handshakes, 1);
+}

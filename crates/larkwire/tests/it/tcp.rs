@@ -1,0 +1,102 @@
+//! HTTP/2 and HTTP/1.1 on the same port.
+
+use std::time::Duration;
+
+use http::{Request, Response};
+use http_body_util::BodyExt;
+use hyper::client::conn::{http1, http2};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use larkwire::payment::Verdict;
+use larkwire::proto::Config;
+use larkwire::server::{Builder, Peer};
+use larkwire::{Body, Server};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+
+use crate::support::*;
+
+fn start(service: Handler, configure: impl FnOnce(Builder) -> Builder) -> (Identity, Server) {
+    let identity = Identity::new();
+    let builder = configure(Server::builder(identity.server()).workers(2));
+    (identity, builder.bind(ANY_PORT).unwrap().serve(service).unwrap())
+}
+
+async fn dial(identity: &Identity, server: &Server, alpn: &[u8]) -> TlsStream<TcpStream> {
+    let stream = TcpStream::connect(server.local_addr()).await.unwrap();
+    TlsConnector::from(identity.client().config(&[alpn]))
+        .connect(NAME.try_into().unwrap(), stream)
+        .await
+        .unwrap()
+}
+
+async fn dial_http2(identity: &Identity, server: &Server) -> http2::SendRequest<Body> {
+    let stream = TokioIo::new(dial(identity, server, b"h2").await);
+    let (sender, connection) = http2::handshake(TokioExecutor::new(), stream).await.unwrap();
+    tokio::spawn(connection);
+    sender
+}
+
+#[tokio::test]
+async fn both_versions_reach_the_same_service_and_learn_of_http3() {
+    let service = handler(async |request: Request<Body>| {
+        let protocol = request.extensions().get::<Peer>().unwrap().protocol;
+        Response::new(format!("{protocol:?} {:?}", request.into_body().bytes(100).await.unwrap()).into())
+    });
+    let (identity, server) = start(service, |builder| builder);
+    let (mut old, connection) =
+        http1::handshake(TokioIo::new(dial(&identity, &server, b"http/1.1").await)).await.unwrap();
+    tokio::spawn(connection);
+    let responses = [
+        (old.send_request(post("hi")).await.unwrap(), r#"Http1 b"hi""#),
+        (dial_http2(&identity, &server).await.send_request(post("hi")).await.unwrap(), r#"Http2 b"hi""#),
+    ];
+    for (response, expected) in responses {
+        assert_eq!(
+            response.headers()["alt-svc"],
+            format!("h3=\":{}\"; ma=86400", server.local_addr().port())
+        );
+        assert_eq!(response.collect().await.unwrap().to_bytes(), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_drain_lets_a_tcp_request_finish() {
+    let (service, mut requests) = by_hand();
+    let (identity, server) = start(service, |builder| builder);
+    let mut client = dial_http2(&identity, &server).await;
+    let response = tokio::spawn(client.send_request(get("/")));
+    let (_request, answer) = requests.recv().await.unwrap();
+    tokio::join!(server.drain(Duration::from_secs(100)), async {
+        until("the port to close", || std::net::TcpStream::connect(server.local_addr()).is_err()).await;
+        answer.send(Response::new("late".into())).unwrap();
+    });
+    drop(server);
+    assert_eq!(response.await.unwrap().unwrap().collect().await.unwrap().to_bytes(), "late");
+}
+
+#[tokio::test]
+async fn a_head_that_never_ends_loses_its_connection() {
+    let mut config = Config::server();
+    (config.quic.idle_timeout, config.handshake_limit) = (Duration::from_millis(100), Duration::from_secs(5));
+    let (identity, server) = start(echo(), |builder| builder.protocol(config));
+    let mut stream = dial(&identity, &server, b"http/1.1").await;
+    // The server may close at any point, and need not do so politely.
+    let _ = stream.write_all(b"GET / HTTP/1.1\r\nhost: ").await;
+    let _ = stream.read_to_end(&mut Vec::new()).await;
+    until("its memory to return", || server.stats().memory_reserved == 0).await;
+}
+
+#[tokio::test]
+async fn a_request_that_is_shed_gets_a_verdict_of_not_processed() {
+    let (service, _requests) = by_hand();
+    let (identity, server) = start(service, |builder| builder.memory_budget(4 << 20));
+    let mut client = dial_http2(&identity, &server).await;
+    let requests = (0..100).map(|_| Box::pin(client.send_request(get("/"))));
+    let response = futures_util::future::select_all(requests).await.0.unwrap();
+    assert_eq!(
+        (response.status().as_u16(), Verdict::from_headers(response.headers())),
+        (503, Some(Verdict::Unavailable))
+    );
+}

@@ -1,0 +1,83 @@
+//! Trust, resumption and reloading.
+
+use std::sync::Arc;
+
+use larkwire::tls::{self, ClientTls, ServerTls};
+use larkwire::{Connection, ErrorKind, Outcome, Server};
+
+use crate::support::*;
+
+#[tokio::test(start_paused = true)]
+async fn an_untrusted_certificate_or_a_wrong_name_is_refused() {
+    let site = Site::new(echo());
+    let mut untrusting = site.options();
+    untrusting.tls = Identity::new().client();
+    for (name, options) in [(NAME, untrusting), ("other.test", site.options())] {
+        let error = Connection::connect(EDGE, name, &options).await.unwrap_err();
+        assert_eq!((error.outcome(), error.kind()), (Outcome::NotProcessed, ErrorKind::Tls));
+        assert!(error.to_string().contains("certificate"), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_certificate_serves_new_connections_and_disturbs_no_old_one() {
+    let mut site = Site::new(echo());
+    let old = site.connect().await;
+    let renewed = Identity::new();
+    site.server.set_tls(renewed.server());
+    assert_eq!(site.try_connect().await.unwrap_err().kind(), ErrorKind::Tls);
+    site.identity = renewed;
+    for connection in [old, site.connect().await] {
+        assert_eq!(fetch(&connection, post("hello")).await.unwrap(), "hello");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ticket_from_one_edge_resumes_on_another_with_the_same_secret() {
+    // The other edges have certificates that the phone does not trust, so only resumption can succeed.
+    let (identity, wire) = (Identity::new(), Wire::default());
+    let edge = |port, identity: &Identity, secret: &[u8]| {
+        wire.serve(Server::builder(identity.server().with_secret(secret)), (EDGE.ip(), port).into(), echo())
+    };
+    let edges = [
+        edge(1, &identity, b"fleet"),
+        edge(2, &Identity::new(), b"fleet"),
+        edge(3, &Identity::new(), b"other"),
+    ];
+    let mut options = larkwire::ConnectOptions::new(identity.client());
+    options.network = Arc::new(wire.clone());
+    for (edge, resumes) in edges.iter().zip([true, true, false]) {
+        let connection = Connection::connect(edge.local_addr(), NAME, &options).await;
+        assert_eq!(connection.is_ok(), resumes);
+        tokio::time::sleep(10 * DELAY).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_settings_reach_new_connections() {
+    let site = Site::with(echo(), |builder| builder.extra_settings(vec![(0x4242, 1)]));
+    let old = site.connect().await;
+    site.server.set_extra_settings(vec![(0x4242, 2)]);
+    site.server.set_tls(site.identity.server());
+    assert_eq!((old.peer_setting(0x4242), site.connect().await.peer_setting(0x4242)), (Some(1), Some(2)));
+}
+
+#[test]
+fn pem_files_work_as_editors_save_them() {
+    let Identity { certificate, key } = Identity::new();
+    let windows = |text: &str| format!("\u{feff}{}", text.trim_end().replace('\n', "\r\n"));
+    ServerTls::from_pem(windows(&certificate).as_bytes(), windows(&key).as_bytes()).unwrap();
+    ClientTls::from_pem(windows(&certificate).as_bytes()).unwrap();
+    let both = format!("subject=edge.test\n{key}\n{certificate}");
+    ServerTls::from_pem(both.as_bytes(), both.as_bytes()).unwrap();
+}
+
+#[test]
+fn unusable_pem_files_are_named_for_what_they_lack() {
+    let (ours, other) = (Identity::new(), Identity::new());
+    let error = |chain: &str, key: &str| ServerTls::from_pem(chain.as_bytes(), key.as_bytes()).unwrap_err();
+    assert!(matches!(error(&ours.key, &ours.certificate), tls::Error::Missing("certificate")));
+    assert!(error(&ours.certificate, &ours.certificate).to_string().contains("private key"));
+    assert!(matches!(error(&ours.certificate, &other.key), tls::Error::KeyMismatch));
+    assert!(ClientTls::from_pem_file("no-such.pem").unwrap_err().to_string().contains("no-such.pem"));
+}
