@@ -79,7 +79,7 @@ impl Claim {
             Outcome::Applied => Ok(()),
             // An earlier try committed, and its answer was lost.
             Outcome::Found(Some(Row::Settled(stored))) if stored == record => Ok(()),
-            Outcome::Found(_) => Err(Error::Superseded),
+            _ => Err(Error::Superseded),
         }
     }
 

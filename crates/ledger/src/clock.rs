@@ -21,7 +21,7 @@ const MIN_STEP: i64 = 500;
 const MAX_STEP: i64 = 2_000;
 /// How long a claimant may be silent before its claims are in doubt. It is well over [`MAX_STEP`], so
 /// that an outage of the ledger itself puts nothing in doubt.
-const SILENCE: i64 = 6_000;
+pub(crate) const SILENCE: i64 = 6_000;
 
 /// The ledger-wide state as one transaction saw it. All times are milliseconds.
 #[derive(Clone, Copy, Debug)]

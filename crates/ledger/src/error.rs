@@ -14,3 +14,12 @@ pub enum Error {
     #[error("a ledger record is damaged")]
     Damaged,
 }
+
+impl Error {
+    pub(crate) fn reason(&self) -> Option<&str> {
+        match self {
+            Self::Unavailable(reason) | Self::Unusable(reason) => Some(reason),
+            Self::Superseded | Self::Damaged => None,
+        }
+    }
+}

@@ -141,9 +141,9 @@ impl Ledger {
                 Outcome::Applied => {}
                 // An earlier try committed, and its answer was lost.
                 Outcome::Found(Some(Row::Claim(row))) if row.token == claim.token => {}
-                Outcome::Found(row) => {
+                other => {
                     claim.on_drop = None;
-                    known = judge(&view, attempt, Some(payment), row)?;
+                    known = judge(&view, attempt, Some(payment), other.into_row())?;
                     continue;
                 }
             }
@@ -161,6 +161,16 @@ impl Ledger {
     pub async fn status(&self, attempt: &Attempt) -> Result<Status, Error> {
         self.driver.check()?;
         Ok(self.find(attempt, None).await?.into_status())
+    }
+
+    /// The number of claims in doubt in the whole ledger. It reads every unsettled claim, so ask at most
+    /// every few seconds.
+    pub async fn count_in_doubt(&self) -> Result<u64, Error> {
+        self.driver.check()?;
+        match self.driver.submit(Op::CountInDoubt, IfLate::Drop).await? {
+            (_, Outcome::Count(count)) => Ok(count.cast_unsigned()),
+            _ => Err(Error::Damaged),
+        }
     }
 
     /// Waits until everything submitted so far is durable. Call it before the process exits.

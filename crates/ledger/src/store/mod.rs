@@ -11,6 +11,7 @@
 //!   commits. The batch then changes the ledger's identity.
 //! - **Heartbeat.** It tells running claims from those in doubt.
 
+mod postgres;
 mod sqlite;
 
 use std::ops::RangeInclusive;
@@ -39,6 +40,7 @@ pub(crate) struct Session {
 
 enum Store {
     Sqlite(sqlite::Sqlite),
+    Postgres(Box<postgres::Postgres>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,16 +51,15 @@ pub(crate) enum IfMissing {
 
 impl Session {
     pub(crate) fn new(location: &str, if_missing: IfMissing) -> Result<Self, Error> {
-        let store = match location.split_once("://") {
-            None => Store::Sqlite(sqlite::Sqlite::new(Path::new(location), if_missing)?),
-            Some((scheme, _)) => {
-                return Err(Error::Unusable(format!(
-                    "give a file's path or a postgres:// URL, not {scheme}://"
-                )));
-            }
+        let store = if location.starts_with("postgres://") || location.starts_with("postgresql://") {
+            Store::Postgres(Box::new(postgres::Postgres::new(location, if_missing)?))
+        } else if location.contains(":/") || location.contains("host=") || location.starts_with("postgres:") {
+            // Taken as a path, a mistyped URL would give each edge a ledger of its own.
+            return Err(Error::Unusable("give a file's path, or a URL that starts with postgres://".into()));
+        } else {
+            Store::Sqlite(sqlite::Sqlite::new(Path::new(location), if_missing)?)
         };
-        let header =
-            Header { session: rand::random(), sequence: 0, confirmed: 0, identity: 0, spare_identity: 0 };
+        let header = Header { session: rand::random(), sequence: 0, confirmed: 0, spare_identity: 0 };
         Ok(Self { store, header })
     }
 
@@ -69,15 +70,15 @@ impl Session {
         self.header.spare_identity = clock::new_identity();
         let (view, outcomes) = match &mut self.store {
             Store::Sqlite(store) => store.commit(&self.header, ops)?,
+            Store::Postgres(store) => store.commit(&self.header, ops).await?,
         };
         if view.identity == self.header.spare_identity {
-            tracing::error!("the ledger has lost commits; earlier payments may be missing from it");
-        }
-        if self.header.confirmed > 0 && view.identity != self.header.identity {
-            tracing::warn!("the ledger's identity has changed to {:016x}", view.identity);
+            tracing::error!(
+                "the ledger has lost commits, so its identity was changed and retries of what it forgot are refused"
+            );
         }
         self.header.confirmed = self.header.sequence;
-        self.header.identity = view.identity;
+
         Ok((view, outcomes))
     }
 
@@ -90,6 +91,7 @@ impl Session {
     ) -> Result<Vec<KeyId>, Error> {
         match &mut self.store {
             Store::Sqlite(store) => store.scan(table, range, limit),
+            Store::Postgres(store) => store.scan(table, range, limit).await,
         }
     }
 
@@ -105,9 +107,7 @@ struct Header {
     sequence: i64,
     /// The last batch that is known to be durable.
     confirmed: i64,
-    /// The ledger's identity in that batch.
-    identity: i64,
-    /// The identity to replace it with, should the store turn out to have lost that batch.
+    /// The ledger's next identity, should the store turn out to have lost that batch.
     spare_identity: i64,
 }
 
@@ -132,6 +132,8 @@ pub(crate) enum Op {
     },
     /// Removes the oldest keys beyond the horizon. It counts as applied if more may be left.
     Expire,
+    /// Counts the claims that are abandoned, or whose holder is silent.
+    CountInDoubt,
     SetIdentity(i64),
 }
 
@@ -169,12 +171,13 @@ pub(crate) enum Outcome {
     Applied,
     /// Nothing was written. For a [`KeyOp`], this is the key's row.
     Found(Option<Row>),
+    Count(i64),
 }
 
 impl Outcome {
     pub(crate) fn into_row(self) -> Option<Row> {
         match self {
-            Self::Applied => None,
+            Self::Applied | Self::Count(_) => None,
             Self::Found(row) => row,
         }
     }

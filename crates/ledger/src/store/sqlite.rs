@@ -16,7 +16,7 @@ use super::{
 };
 use crate::Error;
 use crate::attempt::KeyId;
-use crate::clock::{self, Clock, View};
+use crate::clock::{self, Clock, SILENCE, View};
 
 /// "LARK", in the file's header.
 const APPLICATION_ID: i32 = 0x4c41_524b;
@@ -153,9 +153,8 @@ fn wait_for_lock(tries: i32) -> bool {
 fn report_in(db: &Connection, header: &Header) -> rusqlite::Result<()> {
     changes(
         db,
-        "UPDATE ledger SET identity = ? WHERE identity = ?
-         AND ? > coalesce((SELECT sequence FROM sessions WHERE id = ?), 0)",
-        [header.spare_identity, header.identity, header.confirmed, header.session],
+        "UPDATE ledger SET identity = ? WHERE ? > coalesce((SELECT sequence FROM sessions WHERE id = ?), 0)",
+        [header.spare_identity, header.confirmed, header.session],
     )?;
     changes(db, "REPLACE INTO sessions SELECT ?, ?, now FROM ledger", [header.session, header.sequence])?;
     Ok(())
@@ -175,6 +174,11 @@ fn apply(db: &Connection, header: &Header, op: &Op) -> rusqlite::Result<Outcome>
             let sql = "DELETE FROM settled WHERE settled_at < (SELECT horizon FROM ledger)
                        AND position IN (SELECT position FROM settled ORDER BY position LIMIT ?)";
             changes(db, sql, [EXPIRY_STEP])? == EXPIRY_STEP
+        }
+        Op::CountInDoubt => {
+            let sql = "SELECT count(*) FROM claims WHERE abandoned OR session NOT IN
+                       (SELECT id FROM sessions WHERE heard >= (SELECT now FROM ledger) - ?)";
+            return db.query_row(sql, [SILENCE], |row| row.get(0).map(Outcome::Count));
         }
         Op::SetIdentity(identity) => changes(db, "UPDATE ledger SET identity = ?", [identity])? > 0,
     };

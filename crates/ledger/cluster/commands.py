@@ -1,0 +1,216 @@
+"""Runs three PostgreSQL nodes under Patroni and etcd, for tests, and injects faults into them.
+
+Patroni's and etcd's ports take no password, so use other machines only on a network that you trust.
+"""
+
+import argparse
+import os
+import secrets
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from nodes import POSTGRES, USER, Cluster, ClusterError, Node, Settings, postgres_programs
+from processes import Service, stat
+
+HERE = Path(__file__).resolve().parent
+START_SECONDS = 180
+# Patroni 4 renamed the role.
+PRIMARY = ("master", "primary")
+
+FAULTS: dict[str, tuple[str, Callable[[Node], object]]] = {
+    "kill": ("SIGKILL the node's Patroni and PostgreSQL", lambda node: node.patroni.kill()),
+    "pause": ("SIGSTOP them", lambda node: node.patroni.pause()),
+    "resume": ("SIGCONT them", lambda node: node.patroni.resume()),
+    "cut": ("cut the node off from edges, replicas and etcd", lambda node: node.cut_mark.touch()),
+    "heal": ("end the cut", lambda node: node.cut_mark.unlink(missing_ok=True)),
+    "wipe": ("empty a killed node's disk", Node.wipe),
+    "save": ("copy the node's disk", Node.save_disk),
+    "restore": ("put that copy back on a killed node", Node.restore_disk),
+    "fill": ("fill the node's disk (needs --disk-mb)", Node.fill_disk),
+    "free": ("undo `fill`", Node.free_disk),
+}
+
+
+def main() -> None:
+    args = parser().parse_args()
+    try:
+        run(args, args.folder.resolve())
+    except (ClusterError, subprocess.CalledProcessError, OSError) as error:
+        sys.exit(f"cluster: {error}")
+
+
+def parser() -> argparse.ArgumentParser:
+    top = argparse.ArgumentParser(prog="cluster", description=__doc__)
+    top.add_argument("folder", type=Path, help="holds the cluster's settings, data and logs")
+    verbs = top.add_subparsers(dest="verb", required=True, metavar="VERB")
+
+    start = verbs.add_parser("up", help="start the cluster, wait until it is healthy and print its URL")
+    start.add_argument("--hosts", help="three machines' IP addresses, with commas; run `up` on each at once")
+    start.add_argument("--node", type=int, choices=range(3), help="which of --hosts this machine is")
+    start.add_argument("--direct", action="store_true", help="no relay on loopback: faster, but no `cut`")
+    start.add_argument("--disk-mb", type=int, help="keep each node on a tmpfs of this size (needs root)")
+    start.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a PostgreSQL setting")
+    start.add_argument("--owner", type=int, metavar="PID", help="stop the cluster when this process exits")
+    down_verb = verbs.add_parser("down", help="kill all that `up` started here")
+    down_verb.add_argument("--after", type=int, metavar="PID", help="first wait for this process to exit")
+
+    verbs.add_parser("url", help="print the URL for --ledger")
+    verbs.add_parser("primary", help="print the primary's number")
+    verbs.add_parser("synchronous", help="print the synchronous standby's number")
+    healthy = verbs.add_parser("healthy", help="succeed if two standbys stream and one can be promoted")
+    healthy.add_argument("--wait", type=float, default=0, metavar="SECONDS")
+    restart = verbs.add_parser("start", help="start a killed node")
+    restart.add_argument("node", type=int, choices=range(3))
+    restart.add_argument("clock_offset", nargs="?", help="such as +5h; put -- before a negative one")
+    for name, (description, _) in FAULTS.items():
+        verbs.add_parser(name, help=description).add_argument("node", type=int, choices=range(3))
+    return top
+
+
+def run(args: argparse.Namespace, folder: Path) -> None:
+    if args.verb == "up":
+        cluster = Cluster.load(folder) if (folder / "cluster.json").exists() else create(folder, args)
+        up(cluster, args.owner)
+        print(cluster.url())
+        return
+    cluster = Cluster.load(folder)
+    match args.verb:
+        case "down":
+            while args.after and stat(args.after):
+                time.sleep(0.5)
+            down(cluster)
+        case "url":
+            print(cluster.url())
+        case "primary":
+            print(primary(cluster).index)
+        case "synchronous":
+            print(synchronous(cluster).index)
+        case "healthy":
+            retry(lambda: check_health(cluster), args.wait)
+        case _ if args.node not in cluster.settings.local:
+            raise ClusterError(f"node {args.node} is on another machine")
+        case "cut" if not cluster.settings.relayed:
+            raise ClusterError("`cut` needs a cluster on loopback, without --direct")
+        case "start":
+            Node(cluster, args.node).start_etcd()
+            retry(Node(cluster, args.node).check_etcd, START_SECONDS)
+            Node(cluster, args.node).start(args.clock_offset)
+        case fault:
+            FAULTS[fault][1](Node(cluster, args.node))
+
+
+def create(folder: Path, args: argparse.Namespace) -> Cluster:
+    password = os.environ.get("LARKWIRE_CLUSTER_PASSWORD", "")
+    if args.hosts:
+        hosts, local = args.hosts.split(","), [args.node]
+        if len(hosts) != 3 or args.node is None or not password:
+            raise ClusterError("--hosts needs three addresses, --node and a shared LARKWIRE_CLUSTER_PASSWORD")
+    else:
+        # All of 127/8 is loopback, so clusters side by side can have the same ports.
+        network = f"127.{1 + secrets.randbelow(254)}.{secrets.randbelow(256)}"
+        hosts, local = [f"{network}.{10 + index}" for index in range(3)], [0, 1, 2]
+    if password and not (password.isascii() and password.isalnum()):
+        raise ClusterError("LARKWIRE_CLUSTER_PASSWORD may hold only letters and digits")
+    if not all("=" in setting for setting in args.set):
+        raise ClusterError("--set takes NAME=VALUE")
+    folder.mkdir(parents=True, exist_ok=True)
+    if USER:
+        folder.chmod(folder.stat().st_mode | 0o011)
+        if subprocess.run(["test", "-x", folder], user=USER, check=False).returncode != 0:
+            raise ClusterError(f"the user {USER} cannot reach {folder}; choose a folder under /tmp or /var/tmp")
+    relayed = not (args.hosts or args.direct)
+    parameters = dict(setting.split("=", 1) for setting in args.set)
+    settings = Settings(hosts, local, password or secrets.token_hex(12), relayed, args.disk_mb, parameters)
+    cluster = Cluster(folder, settings)
+    cluster.save()
+    return cluster
+
+
+def up(cluster: Cluster, owner: int | None) -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        if owner:
+            command = [sys.executable, str(HERE / "cluster"), str(cluster.folder), "down", f"--after={owner}"]
+            Service(cluster.folder / "watch").start(command, None)
+        if cluster.settings.relayed:
+            command = [sys.executable, "-B", str(HERE / "relay.py"), str(cluster.folder)]
+            Service(cluster.folder / "relay").start(command, None)
+        for node in cluster.local_nodes():
+            node.prepare()
+            node.start_etcd()
+        for node in cluster.local_nodes():
+            retry(node.check_etcd, START_SECONDS)
+        for node in cluster.local_nodes():
+            node.start()
+        retry(lambda: check_health(cluster), START_SECONDS)
+        retry(lambda: create_database(cluster), START_SECONDS)
+    except BaseException:
+        down(cluster)
+        raise
+
+
+def down(cluster: Cluster) -> None:
+    for node in cluster.local_nodes():
+        node.patroni.kill()
+        node.etcd.kill()
+        if node.disk.is_mount():
+            subprocess.run(["umount", node.disk], check=True)
+    Service(cluster.folder / "relay").kill()
+    if os.getpid() not in (watch := Service(cluster.folder / "watch")).processes():
+        watch.kill()
+
+
+def primary(cluster: Cluster) -> Node:
+    # A deposed primary can take a moment to notice. Its successor has a later timeline.
+    statuses = [(node, node.status()) for node in cluster.nodes()]
+    found = [(status.get("timeline", 0), node) for node, status in statuses if status.get("role") in PRIMARY]
+    if not found:
+        raise ClusterError(f"there is no primary; the logs are in {cluster.folder}")
+    return max(found, key=lambda pair: pair[0])[1]
+
+
+def synchronous(cluster: Cluster) -> Node:
+    """The standby that Patroni has recorded as fit for promotion."""
+    for node in cluster.nodes():
+        if node.status("synchronous"):
+            return node
+    raise ClusterError(f"there is no synchronous standby; the logs are in {cluster.folder}")
+
+
+def check_health(cluster: Cluster) -> None:
+    replicas = primary(cluster).status().get("replication", [])
+    streaming = {row["application_name"]: row["sync_state"] for row in replicas if row["state"] == "streaming"}
+    if sum(node.name in streaming for node in cluster.nodes() if node.status()) != 2:
+        raise ClusterError(f"only {sorted(streaming)} are streaming; the logs are in {cluster.folder}")
+    if streaming.get(synchronous(cluster).name) != "sync":
+        raise ClusterError("the synchronous standby is changing")
+
+
+def create_database(cluster: Cluster) -> None:
+    script = f"""
+        SELECT $$CREATE ROLE larkwire LOGIN PASSWORD '{cluster.settings.password}'$$
+        WHERE to_regrole('larkwire') IS NULL \\gexec
+        SELECT 'CREATE DATABASE larkwire OWNER larkwire'
+        WHERE NOT EXISTS (SELECT FROM pg_database WHERE datname = 'larkwire') \\gexec
+    """
+    address = f"host={primary(cluster).host} port={POSTGRES} user=postgres"
+    command = [str(postgres_programs() / "psql"), "-qX", "-v", "ON_ERROR_STOP=1", address]
+    env = {"PGPASSWORD": cluster.settings.password}
+    result = subprocess.run(command, input=script, env=env, text=True, capture_output=True, check=False)
+    if result.returncode != 0:
+        raise ClusterError(result.stderr)
+
+
+def retry(action: Callable[[], None], seconds: float) -> None:
+    deadline = time.monotonic() + seconds
+    while True:
+        try:
+            return action()
+        except ClusterError:
+            if time.monotonic() >= deadline:
+                raise
+        time.sleep(0.3)

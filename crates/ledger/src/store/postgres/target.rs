@@ -1,0 +1,208 @@
+//! Reads a `postgres://` URL: the servers to try, the login and how to secure it.
+
+use std::error::Error as _;
+use std::fmt;
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use percent_encoding::percent_decode_str;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, RootCertStore};
+use tokio_postgres::Config;
+use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+use crate::Error;
+
+pub(super) struct Target {
+    pub(super) servers: Vec<Server>,
+    pub(super) config: Config,
+    pub(super) tls: MakeRustlsConnect,
+}
+
+pub(super) struct Server {
+    pub(super) host: Host,
+    pub(super) port: u16,
+}
+
+impl Target {
+    pub(super) fn parse(url: &str) -> Result<Self, Error> {
+        Self::try_parse(url).map_err(|reason| Error::Unusable(format!("bad PostgreSQL URL: {reason}")))
+    }
+
+    fn try_parse(url: &str) -> Result<Self, String> {
+        let (url, tls) = TlsOptions::split_from(url)?;
+        let mut config: Config = url.parse().map_err(|error: tokio_postgres::Error| {
+            error.source().map_or(error.to_string(), ToString::to_string)
+        })?;
+        let servers = servers(&config)?;
+        if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
+            config.password(password);
+        }
+        if config.get_application_name().is_none() {
+            config.application_name("larkwire");
+        }
+        // Unlike libpq, this never falls back to plain text, and never skips the check of the certificate.
+        let encrypt = match tls.mode.as_deref() {
+            Some("disable") => false,
+            Some("require" | "verify-ca" | "verify-full") => true,
+            None | Some("allow" | "prefer") => tls.roots.is_some() || !servers.iter().all(Server::is_local),
+            Some(other) => return Err(format!("sslmode={other} is not a mode; use verify-full or disable")),
+        };
+        config.ssl_mode(if encrypt { SslMode::Require } else { SslMode::Disable });
+        let roots = if encrypt { tls.load_roots()? } else { RootCertStore::empty() };
+        Ok(Self { servers, config, tls: MakeRustlsConnect::new(tls.client_config(roots)?) })
+    }
+}
+
+fn servers(config: &Config) -> Result<Vec<Server>, String> {
+    let (hosts, ports) = (config.get_hosts(), config.get_ports());
+    if hosts.is_empty() || !config.get_hostaddrs().is_empty() {
+        return Err("name the servers as in postgres://USER@HOST:PORT,HOST:PORT/DATABASE".into());
+    }
+    if ports.len() > 1 && ports.len() != hosts.len() {
+        return Err(format!("it has {} hosts but {} ports", hosts.len(), ports.len()));
+    }
+    let port = |index| ports.get(index).or(ports.first()).copied().unwrap_or(5432);
+    Ok(hosts
+        .iter()
+        .enumerate()
+        .map(|(index, host)| Server { host: host.clone(), port: port(index) })
+        .collect())
+}
+
+impl Server {
+    pub(super) fn tls_name(&self) -> &str {
+        match &self.host {
+            Host::Tcp(name) => name,
+            Host::Unix(_) => "localhost",
+        }
+    }
+
+    fn is_local(&self) -> bool {
+        let name = self.tls_name();
+        name == "localhost" || name.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+    }
+}
+
+impl fmt::Display for Server {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.host {
+            Host::Tcp(name) => write!(f, "{name}:{}", self.port),
+            Host::Unix(folder) => write!(f, "{}:{}", folder.display(), self.port),
+        }
+    }
+}
+
+/// libpq's TLS parameters, which tokio-postgres does not read.
+#[derive(Default)]
+struct TlsOptions {
+    mode: Option<String>,
+    roots: Option<String>,
+    certificate: Option<String>,
+    key: Option<String>,
+}
+
+impl TlsOptions {
+    /// Returns the URL without them.
+    fn split_from(url: &str) -> Result<(String, Self), String> {
+        let mut options = Self::default();
+        // A password may hold a question mark.
+        let login_end = url.find('@').unwrap_or(0);
+        let query_start = url[login_end..].find('?').map_or(url.len(), |offset| login_end + offset + 1);
+        let (base, query) = url.split_at(query_start);
+        let mut rest = Vec::new();
+        for parameter in query.split('&') {
+            let (slot, value) = match parameter.split_once('=') {
+                Some(("sslmode", value)) => (&mut options.mode, value),
+                Some(("sslrootcert", value)) => (&mut options.roots, value),
+                Some(("sslcert", value)) => (&mut options.certificate, value),
+                Some(("sslkey", value)) => (&mut options.key, value),
+                _ => {
+                    rest.push(parameter);
+                    continue;
+                }
+            };
+            *slot = Some(percent_decode_str(value).decode_utf8().map_err(|error| error.to_string())?.into());
+        }
+        Ok((format!("{base}{}", rest.join("&")), options))
+    }
+
+    fn load_roots(&self) -> Result<RootCertStore, String> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(match self.roots.as_deref() {
+            None | Some("system") => rustls_native_certs::load_native_certs().certs,
+            Some(path) => certificates(path)?,
+        });
+        if roots.is_empty() {
+            return Err("no certificate authority was found; give sslrootcert=FILE, in PEM".into());
+        }
+        Ok(roots)
+    }
+
+    #[allow(
+        deprecated,
+        reason = "ring has no post-quantum key exchange, and neither has PostgreSQL by default"
+    )]
+    fn client_config(&self, roots: RootCertStore) -> Result<ClientConfig, String> {
+        let builder = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+            .with_safe_default_protocol_versions()
+            .map_err(|error| error.to_string())?
+            .with_root_certificates(roots);
+        let mut config = match (&self.certificate, &self.key) {
+            (None, None) => builder.with_no_client_auth(),
+            (Some(certificate), Some(path)) => {
+                let key = PrivateKeyDer::from_pem_file(path).map_err(|error| format!("{path}: {error}"))?;
+                builder
+                    .with_client_auth_cert(certificates(certificate)?, key)
+                    .map_err(|error| format!("{path}: {error}"))?
+            }
+            _ => return Err("sslcert and sslkey go together".into()),
+        };
+        config.alpn_protocols = vec![b"postgresql".to_vec()];
+        Ok(config)
+    }
+}
+
+fn certificates(path: &str) -> Result<Vec<CertificateDer<'static>>, String> {
+    CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .map_err(|error| format!("{path}: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tls_parameters_are_taken_out_and_the_rest_is_kept() {
+        let url = "postgresql://app:a?b@db1:6432,db2/pay?sslmode=disable&application_name=edge%201";
+        let Target { servers, config, .. } = Target::parse(url).unwrap();
+        assert_eq!(servers.iter().map(Server::to_string).collect::<Vec<_>>(), ["db1:6432", "db2:5432"]);
+        assert_eq!(config.get_password(), Some(&b"a?b"[..]));
+        assert_eq!(config.get_application_name(), Some("edge 1"));
+        assert_eq!(config.get_ssl_mode(), SslMode::Disable);
+    }
+
+    #[test]
+    fn only_loopback_goes_without_tls_by_default() {
+        let is_plain =
+            |url| Target::parse(url).is_ok_and(|target| target.config.get_ssl_mode() == SslMode::Disable);
+        assert!(is_plain("postgres://localhost,127.0.0.2,[::1]/pay"));
+        assert!(is_plain("postgres:///pay?host=/run/postgresql"));
+        assert!(!is_plain("postgres://localhost,db2/pay"));
+        assert!(!is_plain("postgres://db1/pay?sslmode=prefer"));
+    }
+
+    #[test]
+    fn a_bad_url_is_explained_without_its_password() {
+        for (tail, cause) in
+            [(":x/pay", "port"), ("/pay?sslmode=yes", "sslmode"), ("/pay?colour=1", "colour")]
+        {
+            let error =
+                Target::parse(&format!("postgres://app:hunter2@localhost{tail}")).err().unwrap().to_string();
+            assert!(error.contains(cause) && !error.contains("hunter2"), "{error}");
+        }
+    }
+}
