@@ -1,0 +1,14 @@
+#!/bin/sh
+# Installs PostgreSQL, Patroni and etcd, and runs the ledger's tests that need them. Arguments go to the
+# test binary. The tests of full disks mount a tmpfs, so this needs root.
+set -eu
+here=$(dirname "$0")
+"$here/install.sh"
+
+LARKWIRE_TEST_SMALL_DISK=$(mktemp -d)
+export LARKWIRE_TEST_SMALL_DISK
+mount -t tmpfs -o size=8m tmpfs "$LARKWIRE_TEST_SMALL_DISK"
+trap 'umount "$LARKWIRE_TEST_SMALL_DISK"; rmdir "$LARKWIRE_TEST_SMALL_DISK"' EXIT
+
+# The failover tests mostly wait, so several run at once even on a small machine.
+cargo test --manifest-path "$here/../Cargo.toml" --test it -- --ignored --test-threads 4 "$@"

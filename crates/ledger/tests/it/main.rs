@@ -1,0 +1,30 @@
+//! The ledger through its public API. `cluster/test.sh` also runs the tests that need PostgreSQL.
+
+/// Makes two tests of each `async fn name(location: &str)`: one on SQLite and one on PostgreSQL.
+macro_rules! on_both_stores {
+    ($($name:ident),* $(,)?) => {
+        mod sqlite {
+            $(#[tokio::test]
+            async fn $name() {
+                let (_folder, path) = crate::support::sqlite_file();
+                super::$name(&path).await;
+            })*
+        }
+        mod postgres {
+            $(#[tokio::test]
+            #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+            async fn $name() {
+                let server = crate::support::Postgres::start(&[]);
+                super::$name(&server.url()).await;
+            })*
+        }
+    };
+}
+
+mod expiry;
+mod failover;
+mod keys;
+mod operator;
+mod postgres;
+mod sqlite;
+mod support;

@@ -1,0 +1,140 @@
+//! The file: its format, what it gives away, and what happens when it is full or meddled with.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::Duration;
+
+use larkwire_ledger::operator::Operator;
+use larkwire_ledger::{Attempt, Error, Ledger, Options, Reclaim, Status};
+use rusqlite::Connection;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn a_ledger_stored_in_format_1_still_answers() {
+    let (_folder, path) = sqlite_file();
+    Connection::open(&path).unwrap().execute_batch(include_str!("format-1.sql")).unwrap();
+    let ledger = open(&path).await;
+    assert_eq!(refusal(&ledger, &Attempt { caller: caller(TOKEN, ""), ..attempt("paid") }).await, paid());
+    assert_eq!(refusal(&ledger, &Attempt { caller: caller("", SECRET), ..attempt("paid") }).await, paid());
+    assert_eq!(refusal(&ledger, &attempt("unstored")).await, Status::Unstored { status: 200 });
+    assert_eq!(refusal(&ledger, &attempt("resolved")).await, Status::Completed(receipt("by hand")));
+    assert_eq!(refusal(&ledger, &attempt("doubtful")).await, Status::InDoubt);
+    assert_eq!(Operator::open(&path).await.unwrap().list().await.unwrap()[0].key, key("doubtful"));
+    pay(&ledger, &stamped("new", &ledger)).await;
+}
+
+#[tokio::test]
+async fn anything_but_a_ledger_of_this_format_is_refused_and_left_as_it_is() {
+    let (folder, path) = sqlite_file();
+    let refused = async |cause: &str| {
+        let before = fs::read(&path).unwrap();
+        assert_unusable(&path, cause).await;
+        assert!(fs::read(&path).unwrap() == before);
+        fs::remove_file(&path).unwrap();
+    };
+    let write = |sql: &str| Connection::open(&path).unwrap().execute_batch(sql).unwrap();
+
+    write(&format!("{} PRAGMA user_version = 2", include_str!("format-1.sql")));
+    refused("format 2").await;
+    write("CREATE TABLE notes (text)");
+    refused("not a Larkwire ledger").await;
+    fs::write(&path, "a letter, and no database").unwrap();
+    refused("not a database").await;
+
+    assert_unusable(&folder.path().display().to_string(), "unable to open").await;
+    assert_unusable("", "empty").await;
+    assert_unusable(":memory:", "forget").await;
+    for typo in ["mysql://db/pay", "postgres:/db/pay", " postgres://db/pay", "host=db dbname=pay"] {
+        assert_unusable(typo, "postgres://").await;
+    }
+}
+
+#[tokio::test]
+async fn the_files_are_private_and_hold_no_credential_query_or_response() {
+    let (folder, path) = sqlite_file();
+    let ledger = open(&path).await;
+    claim(&ledger, &attempt("a")).await.complete(&receipt("a-session-in-the-body")).await.unwrap();
+    leave_in_doubt(&ledger, &attempt("doubtful")).await;
+
+    let mut bytes = Vec::new();
+    for file in fs::read_dir(&folder).unwrap().flatten() {
+        assert_eq!(file.metadata().unwrap().permissions().mode() & 0o077, 0);
+        bytes.extend(fs::read(file.path()).unwrap());
+    }
+    let holds = |text: &str| bytes.windows(text.len()).any(|window| window == text.as_bytes());
+    assert!(holds("doubtful"));
+    for secret in [TOKEN, SECRET, "4111111111111111", "amount=12", "set-cookie", "a-session-in-the-body"] {
+        assert!(!holds(secret), "{secret}");
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_record_is_an_error_and_its_key_stays_taken() {
+    let (_folder, path) = sqlite_file();
+    let ledger = open(&path).await;
+    pay(&ledger, &attempt("a")).await;
+    let db = Connection::open(&path).unwrap();
+    let mut record: Vec<u8> = db.query_row("SELECT record FROM settled", [], |row| row.get(0)).unwrap();
+    *record.last_mut().unwrap() ^= 1;
+    for damaged in [&record[..], &record[..20]] {
+        db.execute("UPDATE settled SET record = ?", [damaged]).unwrap();
+        assert_eq!(
+            ledger.claim(&attempt("a"), &payment(), Reclaim::InDoubt).await.err(),
+            Some(Error::Damaged)
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_deleted_file_takes_no_more_claims() {
+    let (_folder, path) = sqlite_file();
+    let ledger = open_with(&path, Options { timeout: Duration::from_millis(300), ..options() }).await;
+    fs::remove_file(&path).unwrap();
+    until("the cause is named", async || {
+        let error = ledger.claim(&attempt("a"), &payment(), Reclaim::Never).await.unwrap_err();
+        error.to_string().contains("removed")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_backup_restored_under_a_running_edge_changes_the_identity() {
+    let (_folder, path) = sqlite_file();
+    let ledger = open(&path).await;
+    let db = Connection::open(&path).unwrap();
+    db.execute_batch("CREATE TEMP TABLE backup AS SELECT * FROM sessions").unwrap();
+    let lost = stamped("lost", &ledger);
+    pay(&ledger, &lost).await;
+    let restore = "BEGIN IMMEDIATE; DELETE FROM settled; REPLACE INTO sessions SELECT * FROM backup; COMMIT";
+    db.execute_batch(restore).unwrap();
+    assert_eq!(refusal(&ledger, &lost).await, Status::WrongLedger);
+}
+
+#[tokio::test]
+#[ignore = "needs a small file system of its own; run crates/ledger/cluster/test.sh"]
+async fn a_full_disk_refuses_claims_and_stores_the_response_once_there_is_room() {
+    let disk = std::env::var("LARKWIRE_TEST_SMALL_DISK").expect("run crates/ledger/cluster/test.sh");
+    let disk = Path::new(&disk);
+    let path = disk.join("ledger.db").display().to_string();
+    let ledger = open_with(&path, Options { timeout: Duration::from_secs(3), ..options() }).await;
+    let running = claim(&ledger, &attempt("running")).await;
+
+    let mut filler = fs::File::create(disk.join("filler")).unwrap();
+    assert!((0..1024).any(|_| filler.write_all(&[0; 1 << 16]).is_err()), "the disk is not small");
+    let error = running.complete(&receipt("paid")).await.unwrap_err();
+    assert!(matches!(&error, Error::Unavailable(reason) if reason.contains("full")), "{error}");
+    assert!(ledger.claim(&attempt("new"), &payment(), Reclaim::Never).await.is_err());
+    assert!(!ledger.is_available());
+
+    filler.set_len(0).unwrap();
+    until_status(&ledger, &attempt("running"), paid()).await;
+    pay(&ledger, &attempt("new")).await;
+}
+
+pub(crate) async fn assert_unusable(location: &str, cause: &str) {
+    let error = Ledger::open(location, options()).await.unwrap_err();
+    assert!(matches!(&error, Error::Unusable(reason) if reason.contains(cause)), "{location}: {error}");
+}

@@ -1,0 +1,113 @@
+//! Stores to test on, and shorthand for one caller's payments.
+
+mod postgres;
+mod relay;
+
+use std::time::{Duration, Instant};
+
+use larkwire_ledger::{
+    Attempt, Caller, Claim, Decision, Key, Ledger, Options, Payment, Reclaim, Response, Status,
+};
+use tempfile::TempDir;
+
+pub(crate) use self::postgres::Postgres;
+pub(crate) use self::relay::{Hold, Relay};
+
+pub(crate) const TOKEN: &str = "Bearer first-token";
+pub(crate) const SECRET: &str = "the-retry-secret";
+/// Long enough for a loaded machine. No test passes by waiting it out.
+pub(crate) const PATIENT: Duration = Duration::from_secs(60);
+
+pub(crate) fn sqlite_file() -> (TempDir, String) {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("ledger.db").display().to_string();
+    (folder, path)
+}
+
+pub(crate) fn options() -> Options {
+    Options { timeout: PATIENT, ..Options::default() }
+}
+
+/// Each ledger is a session of its own, as an edge process is.
+pub(crate) async fn open(location: &str) -> Ledger {
+    open_with(location, options()).await
+}
+
+pub(crate) async fn open_with(location: &str, options: Options) -> Ledger {
+    let ledger = Ledger::open(location, options).await.unwrap();
+    until("the store answers", async || ledger.is_available()).await;
+    ledger
+}
+
+pub(crate) fn key(name: &str) -> Key {
+    Key::new("pay.example", None, format!("{name:-<16}").as_bytes()).unwrap()
+}
+
+pub(crate) fn caller(token: &str, secret: &str) -> Caller {
+    Caller::new([("authorization", token.as_bytes())], Some(secret.as_bytes()))
+}
+
+pub(crate) fn attempt(name: &str) -> Attempt {
+    Attempt { key: key(name), caller: caller(TOKEN, SECRET), stamp: None }
+}
+
+pub(crate) fn stamped(name: &str, ledger: &Ledger) -> Attempt {
+    Attempt { stamp: Some(ledger.stamp().unwrap()), ..attempt(name) }
+}
+
+pub(crate) fn payment() -> Payment {
+    Payment::new("POST", "/charges?card=4111111111111111", b"amount=12")
+}
+
+pub(crate) fn receipt(body: &str) -> Response {
+    let headers = vec![("set-cookie".into(), "a=1".into()), ("set-cookie".into(), "b=2".into())];
+    Response { status: 201, headers, body: body.to_owned().into() }
+}
+
+pub(crate) async fn claim(ledger: &Ledger, attempt: &Attempt) -> Claim {
+    granted(ledger.claim(attempt, &payment(), Reclaim::Never).await.unwrap())
+}
+
+pub(crate) async fn refusal(ledger: &Ledger, attempt: &Attempt) -> Status {
+    refused(ledger.claim(attempt, &payment(), Reclaim::Never).await.unwrap())
+}
+
+pub(crate) async fn pay(ledger: &Ledger, attempt: &Attempt) {
+    claim(ledger, attempt).await.complete(&receipt("paid")).await.unwrap();
+}
+
+pub(crate) fn paid() -> Status {
+    Status::Completed(receipt("paid"))
+}
+
+pub(crate) async fn leave_in_doubt(ledger: &Ledger, attempt: &Attempt) {
+    claim(ledger, attempt).await.abandon();
+    ledger.flush().await.unwrap();
+}
+
+pub(crate) fn granted(decision: Decision) -> Claim {
+    match decision {
+        Decision::Claimed(claim) => claim,
+        Decision::Refused(status) => panic!("the claim was refused: {status:?}"),
+    }
+}
+
+pub(crate) fn refused(decision: Decision) -> Status {
+    match decision {
+        Decision::Claimed(_) => panic!("the claim was granted"),
+        Decision::Refused(status) => status,
+    }
+}
+
+pub(crate) async fn until(what: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let start = Instant::now();
+    while !condition().await {
+        assert!(start.elapsed() < PATIENT, "waited in vain until {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+pub(crate) async fn until_status(ledger: &Ledger, attempt: &Attempt, status: Status) {
+    let expected = Ok(status);
+    until(&format!("the status is {expected:?}"), async || ledger.status(attempt).await == expected).await;
+}
