@@ -3,8 +3,11 @@
 /// What a stream carries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Class {
-    /// The HTTP/3 control stream or a QPACK stream. Other streams may wait on it, so it goes first.
+    /// The HTTP/3 control stream or the QPACK encoder stream. Other streams may wait on it, so it goes first.
     Control,
+    /// The QPACK decoder stream. It goes first too, but as nothing waits on it, it lingers for a few
+    /// milliseconds in the hope of sharing a packet.
+    Feedback,
     /// A request or a response.
     Message {
         /// From 0 (most urgent) to 7, as in RFC 9218 section 4.1. `None` when the app gave no signal.
@@ -14,4 +17,63 @@ pub enum Class {
         /// The length of the body, where known.
         size: Option<u64>,
     },
+}
+
+/// The longest body that counts as urgent when the app has not said so: about one packet.
+const SMALL_BYTES: u64 = 1200;
+/// The longest body that may pass the pacer and be copied, however urgent the app says it is.
+const EXPRESS_BYTES: u64 = 8 * 1024;
+/// How much longer than its body a message may be and still count as that short.
+const HEAD_BYTES: u64 = 4 * 1024;
+/// RFC 9218 section 4.1.
+const DEFAULT_URGENCY: u8 = 3;
+
+/// How a stream is treated now, given its class and what has been written to it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Rank {
+    /// Lower goes first.
+    pub(super) level: u8,
+    pub(super) lane: Lane,
+    pub(super) care: Care,
+}
+
+/// Each lane has a part of the window, the send buffer and the peer's credit that later ones cannot take.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lane {
+    Control,
+    Express,
+    Bulk,
+}
+
+/// How hard repair tries to get a frame through without a retransmission.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Care {
+    Urgent,
+    /// Cheap, and something waits on it: a tile's request, or credit.
+    Modest,
+    /// Only sent again when its acknowledgement is overdue.
+    Overdue,
+    /// Only its retransmissions are copied, and only while the link has nothing else to carry.
+    Bulk,
+}
+
+impl Class {
+    pub(super) const DEFAULT: Self = Self::Message { urgency: None, incremental: false, size: None };
+
+    /// `written` counts every byte of the stream, and `held` those not yet acknowledged. A stream of
+    /// unknown length is judged by the latter, so each event of an event stream is a small message.
+    pub(super) fn rank(self, written: u64, held: u64) -> Rank {
+        let (urgency, size) = match self {
+            Self::Control => return Rank { level: 0, lane: Lane::Control, care: Care::Urgent },
+            Self::Feedback => return Rank { level: 0, lane: Lane::Control, care: Care::Overdue },
+            Self::Message { urgency, size, .. } => (urgency.unwrap_or(DEFAULT_URGENCY).min(7), size),
+        };
+        let size = size.map_or(held, |size| size.max(written.saturating_sub(HEAD_BYTES)));
+        let small = size <= SMALL_BYTES;
+        if urgency < DEFAULT_URGENCY && size <= EXPRESS_BYTES || urgency == DEFAULT_URGENCY && small {
+            return Rank { level: 1 + urgency, lane: Lane::Express, care: Care::Urgent };
+        }
+        let care = if small { Care::Modest } else { Care::Bulk };
+        Rank { level: 2 + DEFAULT_URGENCY + urgency, lane: Lane::Bulk, care }
+    }
 }

@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use noq_proto::{IdleTimeout, TransportConfig, VarInt};
+use noq_proto::{AckFrequencyConfig, IdleTimeout, MtuDiscoveryConfig, Side, TransportConfig, VarInt};
+
+use super::congestion::INITIAL_RTT;
+use super::repair::MAX_WATCHED_BYTES;
+use super::schedule::CONTROL_BUFFER_BYTES;
 
 const KIB: u32 = 1024;
 
@@ -20,6 +24,8 @@ pub struct Config {
     pub connection_window: u32,
     /// How many written bytes are kept until the peer acknowledges them.
     pub send_buffer: u32,
+    /// How many bytes may be in flight before the link has been measured.
+    pub initial_window: u32,
     /// How long a silent connection stays open. The lower of the two ends' values holds.
     pub idle_timeout: Duration,
     /// Whether to send copies of urgent data before it is known to be lost.
@@ -34,6 +40,7 @@ impl Config {
             stream_window: 2048 * KIB,
             connection_window: 4096 * KIB,
             send_buffer: 1024 * KIB,
+            initial_window: 10 * 1200,
             ..Self::server()
         }
     }
@@ -42,22 +49,26 @@ impl Config {
     pub fn server() -> Self {
         Self {
             // A finished stream's credit takes a round trip to return, and more if it is lost.
-            bidi_streams: 512,
+            bidi_streams: 384,
             uni_streams: 8,
-            stream_window: 160 * KIB,
-            connection_window: 256 * KIB,
-            send_buffer: 512 * KIB,
+            stream_window: 112 * KIB,
+            connection_window: 144 * KIB,
+            send_buffer: 400_u32 * KIB,
+            initial_window: 32_u32 * 1200,
             idle_timeout: Duration::from_secs(300),
-            repair: true,
+            repair: false,
         }
     }
 
     /// The most stream data that a connection holds, in both directions together.
     pub fn buffer_bytes(&self) -> usize {
-        self.connection_window as usize + self.send_buffer as usize
+        self.connection_window as usize
+            + self.send_buffer as usize
+            + CONTROL_BUFFER_BYTES as usize
+            + MAX_WATCHED_BYTES
     }
 
-    pub(super) fn transport(&self) -> TransportConfig {
+    pub(super) fn transport(&self, side: Side) -> TransportConfig {
         let idle_timeout = IdleTimeout::try_from(self.idle_timeout).unwrap_or(VarInt::MAX.into());
         let mut transport = TransportConfig::default();
         transport
@@ -65,10 +76,26 @@ impl Config {
             .max_concurrent_uni_streams(self.uni_streams.into())
             .stream_receive_window(self.stream_window.into())
             .receive_window(self.connection_window.into())
-            .send_window(self.send_buffer.into())
+            // The schedule keeps to the send buffer, and sets the order.
+            .send_window(u64::MAX)
+            .initial_rtt(INITIAL_RTT)
+            .packet_threshold(3_u32)
             .max_idle_timeout(Some(idle_timeout))
-            .datagram_receive_buffer_size(None)
+            // Takes no DATAGRAM frames, but lets repair queue its placeholders.
+            .datagram_receive_buffer_size(Some(0))
             .allow_spin(false);
+        match side {
+            // A phone sends little, so finding room for larger packets would cost more than it saves.
+            Side::Client => transport.mtu_discovery_config(None),
+            Side::Server => {
+                let mut mtu = MtuDiscoveryConfig::default();
+                mtu.minimum_change(50_u16);
+                // Reading acknowledgements is much of an edge's work.
+                let mut acks = AckFrequencyConfig::default();
+                acks.ack_eliciting_threshold((7_u32).into()).reordering_threshold((3_u32).into());
+                transport.mtu_discovery_config(Some(mtu)).ack_frequency_config(Some(acks))
+            }
+        };
         transport
     }
 }

@@ -10,10 +10,9 @@ use noq_proto::{
     Transmit, VarInt, WriteError,
 };
 
-use super::Class;
-
-/// noq does not report flow control credit, so this much of a control stream may wait here instead.
-const BACKLOG_BYTES: usize = 8 * 1024;
+use super::opening::Opening;
+use super::tap::Tap;
+use super::{Class, Config, Piece};
 
 /// One QUIC connection: events and time go in through `handle_*`, and work comes out through `poll_*`.
 ///
@@ -21,10 +20,9 @@ const BACKLOG_BYTES: usize = 8 * 1024;
 /// [`Quic::poll_timeout`].
 pub struct Quic {
     inner: noq_proto::Connection,
-    backlogs: Vec<(StreamId, Vec<u8>)>,
-    heard_datagrams: u64,
-    eliciting_packets: u64,
-    unanswered_since: Option<Instant>,
+    tap: Tap,
+    opening: Option<Box<Opening>>,
+    connection_window: u32,
 }
 
 /// What a connection has measured and sent.
@@ -48,42 +46,70 @@ pub struct Stats {
 }
 
 impl Quic {
-    pub(super) fn new(inner: noq_proto::Connection) -> Self {
-        Self { inner, backlogs: Vec::new(), heard_datagrams: 0, eliciting_packets: 0, unanswered_since: None }
+    pub(super) fn new(inner: noq_proto::Connection, tap: Tap, config: &Config, address_proven: bool) -> Self {
+        let opening = Some(Box::new(Opening::new(config.repair, address_proven)));
+        Self { inner, tap, opening, connection_window: config.connection_window }
     }
 
     /// Takes in an event from the [`Endpoint`](super::Endpoint).
-    pub fn handle_event(&mut self, _now: Instant, event: ConnectionEvent) {
+    pub fn handle_event(&mut self, now: Instant, event: ConnectionEvent) {
+        self.tap.lock().now = now;
         self.inner.handle_event(event);
-        let heard = self.path_stats().udp_rx.datagrams;
-        if std::mem::replace(&mut self.heard_datagrams, heard) != heard {
-            self.unanswered_since = None;
+        if self.opening.is_some()
+            && let Some(rtt) = self.inner.rtt(PathId::ZERO)
+        {
+            self.tap.lock().controller.seed_rtt(now, rtt);
         }
     }
 
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Instant) {
+        self.tap.lock().now = now;
         self.inner.handle_timeout(now);
     }
 
-    /// When [`Quic::handle_timeout`] is next due.
+    /// When [`Quic::handle_timeout`] and [`Quic::poll_transmit`] are next due.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.inner.poll_timeout()
+        let replay = self.opening.as_ref().and_then(|opening| opening.poll_timeout());
+        let ours =
+            [self.tap.lock().wake_at(), replay].into_iter().flatten().filter(|_| !self.inner.is_closed());
+        ours.chain(self.inner.poll_timeout()).min()
     }
 
     /// Writes up to `max_datagrams` datagrams to `buf`, which must be empty.
     pub fn poll_transmit(
         &mut self,
         now: Instant,
-        max_datagrams: NonZeroUsize,
+        mut max_datagrams: NonZeroUsize,
         buf: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        self.flush_backlogs();
-        let transmit = self.inner.poll_transmit(now, max_datagrams, buf)?;
-        let frames = self.path_stats().frame_tx;
-        let eliciting = frames.stream + frames.ping + frames.crypto + frames.reset_stream;
-        if std::mem::replace(&mut self.eliciting_packets, eliciting) != eliciting {
-            self.unanswered_since.get_or_insert(now);
+        if let Some(opening) = &mut self.opening {
+            let (heard_handshake, confirmed) = {
+                let sender = self.tap.lock();
+                (sender.heard_handshake, sender.confirmed)
+            };
+            if !opening.update(&mut self.inner, heard_handshake, confirmed) {
+                self.opening = None;
+            } else if let Some(transmit) = opening.poll_transmit(now, &mut self.tap.lock(), buf) {
+                return Some(transmit);
+            } else if opening.holds_back(self.inner.current_mtu()) {
+                self.tap.lock().on_held_back();
+                return None;
+            } else if !opening.is_fresh() {
+                max_datagrams = NonZeroUsize::MIN;
+            }
+        }
+        let max_datagrams = self.tap.lock().prepare(now, &mut self.inner, max_datagrams);
+        let Some(transmit) = self.inner.poll_transmit(now, max_datagrams, buf) else {
+            self.tap.lock().on_drained(now);
+            return None;
+        };
+        if self
+            .opening
+            .as_mut()
+            .is_some_and(|opening| opening.on_transmit(now, &mut self.inner, &transmit, buf))
+        {
+            self.tap.lock().unanswered_since.get_or_insert(now);
         }
         Some(transmit)
     }
@@ -95,21 +121,36 @@ impl Quic {
 
     /// The next event for the application.
     pub fn poll(&mut self) -> Option<Event> {
-        let event = self.inner.poll()?;
-        if matches!(event, Event::Stream(StreamEvent::Writable { .. })) {
-            self.flush_backlogs();
+        let Some(event) = self.inner.poll() else {
+            return self
+                .tap
+                .lock()
+                .schedule
+                .poll_writable()
+                .map(|id| Event::Stream(StreamEvent::Writable { id }));
+        };
+        match event {
+            Event::Stream(StreamEvent::Finished { id } | StreamEvent::Stopped { id, .. }) => {
+                self.tap.lock().forget(id)
+            }
+            Event::HandshakeConfirmed => self.opening = None,
+            _ => {}
         }
         Some(event)
     }
 
     /// Opens a stream, unless the peer's limit is reached. [`StreamEvent::Available`] then follows.
     pub fn open(&mut self, dir: Dir) -> Option<StreamId> {
-        self.inner.streams().open(dir)
+        self.inner.streams().open(dir).inspect(|id| self.tap.lock().on_stream(*id))
     }
 
     /// The next stream that the peer has opened.
     pub fn accept(&mut self, dir: Dir) -> Option<StreamId> {
-        self.inner.streams().accept(dir)
+        let id = self.inner.streams().accept(dir)?;
+        if dir == Dir::Bi {
+            self.tap.lock().on_stream(id);
+        }
+        Some(id)
     }
 
     /// The receiving half of a stream.
@@ -117,58 +158,70 @@ impl Quic {
         self.inner.recv_stream(id)
     }
 
-    /// Says what a stream carries. Call it before the first write, and again when that changes.
+    /// Says what a stream carries. Call it before the first write, and again when that changes. A stream
+    /// that has closed is ignored.
     pub fn classify(&mut self, id: StreamId, class: Class) {
-        let (priority, incremental) = match class {
-            Class::Control => {
-                if self.backlog(id).is_none() {
-                    self.backlogs.push((id, Vec::new()));
-                }
-                (1, false)
-            }
-            Class::Message { urgency, incremental, .. } => (-i32::from(urgency.unwrap_or(3)), incremental),
-        };
-        let mut stream = self.inner.send_stream(id);
-        // A stream that has closed needs no turn.
-        let _ = stream.set_priority(priority).and_then(|()| stream.set_incremental(incremental));
+        self.tap.lock().schedule.classify(id, class);
     }
 
-    /// How many bytes [`Quic::write`] would surely take now on a [`Class::Control`] stream.
+    /// How many bytes [`Quic::write`] would take now on a control stream. The peer's credit covers them.
     pub fn credit(&mut self, id: StreamId) -> usize {
-        self.backlog(id).map_or(0, |backlog| BACKLOG_BYTES - backlog.len())
+        self.tap.lock().schedule.room(id) as usize
     }
 
-    /// Takes as much of `chunks` as fits, and leaves the rest there.
-    ///
-    /// After [`WriteError::Blocked`] comes [`StreamEvent::Writable`].
+    /// Takes as much of `chunks` as fits, and leaves the rest there. [`StreamEvent::Writable`] follows
+    /// when more fits.
     pub fn write(&mut self, id: StreamId, chunks: &mut &mut [Bytes]) -> Result<usize, WriteError> {
-        let Some(backlog) = self.backlog(id) else { return self.inner.send_stream(id).write_chunks(chunks) };
-        let before = backlog.len();
-        while let Some(chunk) = chunks.first_mut() {
-            backlog.extend_from_slice(&chunk.split_to(chunk.len().min(BACKLOG_BYTES - backlog.len())));
-            if !chunk.is_empty() {
-                break;
-            }
-            *chunks = &mut std::mem::take(chunks)[1..];
+        if self.inner.is_closed() {
+            return Err(WriteError::Blocked);
         }
-        let taken = backlog.len() - before;
-        self.flush_backlogs();
-        if taken == 0 && !chunks.is_empty() { Err(WriteError::Blocked) } else { Ok(taken) }
+        match self.inner.send_stream(id).stopped() {
+            Ok(None) => self.tap.lock().schedule.write(id, chunks),
+            Ok(Some(code)) => Err(WriteError::Stopped(code)),
+            Err(_) => Err(WriteError::ClosedStream),
+        }
     }
 
     /// Ends a stream after the bytes written so far.
     pub fn finish(&mut self, id: StreamId) -> Result<(), FinishError> {
-        self.inner.send_stream(id).finish()
+        if self.tap.lock().schedule.finish(id) { Ok(()) } else { self.inner.send_stream(id).finish() }
     }
 
     /// Abandons the sending half of a stream, if it is still open.
     pub fn reset(&mut self, id: StreamId, code: VarInt) {
+        self.tap.lock().forget(id);
         let _ = self.inner.send_stream(id).reset(code);
     }
 
-    /// Asks the peer for an acknowledgement.
+    /// Asks the peer for an acknowledgement, even if the window is full.
     pub fn ping(&mut self) {
-        self.inner.ping();
+        self.tap.lock().request_probe();
+    }
+
+    /// Bytes that were written and are still kept, as the peer has not acknowledged them.
+    pub fn unacked_bytes(&self) -> usize {
+        self.tap.lock().schedule.held() as usize
+    }
+
+    /// Changes [`Config::send_buffer`]. What is written already stays.
+    pub fn set_send_buffer(&mut self, bytes: u32) {
+        self.tap.lock().schedule.set_send_buffer(bytes.into());
+    }
+
+    /// Counts `bytes` that the application has read, but still holds, against the connection's window.
+    pub fn set_held(&mut self, bytes: usize) {
+        let window = self.connection_window.saturating_sub(bytes.try_into().unwrap_or(u32::MAX));
+        self.inner.set_receive_window(window.into());
+    }
+
+    /// Starts or stops keeping a record for [`Quic::take_sent`].
+    pub fn record_sent(&mut self, on: bool) {
+        self.tap.lock().log = on.then(Vec::new);
+    }
+
+    /// The parts of streams that were sent since the last call, copies included.
+    pub fn take_sent(&mut self) -> Vec<Piece> {
+        self.tap.lock().log.as_mut().map(std::mem::take).unwrap_or_default()
     }
 
     /// Closes the connection at once, with an application's error code.
@@ -179,11 +232,15 @@ impl Quic {
     /// Tells a client that its own address has changed (RFC 9000 section 9).
     pub fn network_changed(&mut self, now: Instant) {
         self.inner.handle_network_change(None, now);
+        let mut sender = self.tap.lock();
+        sender.now = now;
+        sender.on_new_path();
+        sender.request_probe();
     }
 
     /// When the first packet that asks for an answer was sent, since the peer was last heard.
     pub fn unanswered_since(&self) -> Option<Instant> {
-        self.unanswered_since
+        self.tap.lock().unanswered_since
     }
 
     /// Which end this is.
@@ -198,15 +255,16 @@ impl Quic {
 
     /// What the connection has measured and sent.
     pub fn stats(&mut self) -> Stats {
-        let (path, total) = (self.path_stats(), self.inner.stats());
+        let total = self.inner.stats();
+        let sender = self.tap.lock();
         Stats {
-            rtt: path.rtt,
-            window: path.cwnd,
+            rtt: sender.controller.rtt(),
+            window: sender.window(),
             sent_packets: total.sent_packets,
             lost_packets: total.lost_packets,
-            sent_bytes: total.udp_tx.bytes,
+            sent_bytes: total.udp_tx.bytes + sender.replayed_bytes,
             received_bytes: total.udp_rx.bytes,
-            repair_bytes: 0,
+            repair_bytes: sender.repair_bytes + sender.replayed_bytes,
         }
     }
 
@@ -215,26 +273,8 @@ impl Quic {
         &self.inner
     }
 
-    /// The connection underneath. Never write to, finish or reset a stream through it.
+    /// The connection underneath. Use it only to read, and to change what the peer may send.
     pub fn inner_mut(&mut self) -> &mut noq_proto::Connection {
         &mut self.inner
-    }
-
-    fn path_stats(&mut self) -> noq_proto::PathStats {
-        self.inner.path_stats(PathId::ZERO).unwrap_or_default()
-    }
-
-    fn backlog(&mut self, id: StreamId) -> Option<&mut Vec<u8>> {
-        self.backlogs.iter_mut().find(|(stream, _)| *stream == id).map(|(_, backlog)| backlog)
-    }
-
-    fn flush_backlogs(&mut self) {
-        for (id, backlog) in &mut self.backlogs {
-            while !backlog.is_empty()
-                && let Ok(written) = self.inner.send_stream(*id).write(backlog)
-            {
-                backlog.drain(..written);
-            }
-        }
     }
 }

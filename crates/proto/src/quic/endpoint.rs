@@ -5,18 +5,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
-use noq_proto::congestion::Bbr3Config;
 use noq_proto::crypto::rustls::{NoInitialCipherSuite, QuicClientConfig, QuicServerConfig};
 use noq_proto::{
     AcceptError, ClientConfig, ConnectError, ConnectionEvent, ConnectionHandle, ConnectionId,
     ConnectionIdGenerator, DatagramEvent, EcnCodepoint, EndpointConfig, EndpointEvent, FourTuple, Incoming,
-    NoneTokenStore, RetryError, ServerConfig, Transmit, TransportConfig,
+    NoneTokenStore, RetryError, ServerConfig, Side, Transmit, TransportConfig,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use ring::hmac;
 
 use super::secrets::{RandomCids, TokenKey};
+use super::sender::Sender;
+use super::tap::Tap;
 use super::{Config, Quic};
 
 /// The QUIC state of one UDP socket.
@@ -124,13 +125,14 @@ impl Endpoint {
     ) -> Result<(ConnectionHandle, Quic), DialError> {
         let crypto = QuicClientConfig::try_from(tls).map_err(TlsError)?;
         let first_cid = ConnectionId::new(&self.rng.random::<[u8; 16]>());
-        let mut client = ClientConfig::new(Arc::new(crypto));
+        let tap = Tap::new(Sender::new(now, Side::Client, config));
+        let mut client = ClientConfig::new(Arc::new(tap.wrap(crypto)));
         client
-            .transport_config(transport(config))
+            .transport_config(transport(config, Side::Client, &tap))
             .token_store(Arc::new(NoneTokenStore))
             .initial_dst_cid_provider(Arc::new(move || first_cid));
         let (handle, connection) = self.inner.connect(now, client, remote, server_name)?;
-        Ok((handle, Quic::new(connection)))
+        Ok((handle, Quic::new(connection, tap, config, true)))
     }
 
     /// Accepts a connection. Streams may be opened and written at once, and go out with the handshake.
@@ -145,9 +147,12 @@ impl Endpoint {
             let response = Some(self.inner.refuse(incoming, buf));
             return Err(Box::new(AcceptError { cause: noq_proto::ConnectionError::LocallyClosed, response }));
         };
-        server.transport_config(transport(config));
+        let tap = Tap::new(Sender::new(now, Side::Server, config));
+        server.crypto = Arc::new(tap.wrap(server.crypto));
+        server.transport_config(transport(config, Side::Server, &tap));
+        let address_proven = incoming.remote_address_validated();
         let (handle, connection) = self.inner.accept(incoming, now, buf, Some(Arc::new(server)))?;
-        Ok((handle, Quic::new(connection)))
+        Ok((handle, Quic::new(connection, tap, config, address_proven)))
     }
 
     /// Turns a connection away with CONNECTION_REFUSED.
@@ -171,8 +176,8 @@ impl Endpoint {
     }
 }
 
-fn transport(config: &Config) -> Arc<TransportConfig> {
-    let mut transport = config.transport();
-    transport.congestion_controller_factory(Arc::new(Bbr3Config::default()));
+fn transport(config: &Config, side: Side, tap: &Tap) -> Arc<TransportConfig> {
+    let mut transport = config.transport(side);
+    transport.congestion_controller_factory(Arc::new(tap.clone()));
     Arc::new(transport)
 }

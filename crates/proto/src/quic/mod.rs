@@ -2,9 +2,16 @@
 
 mod class;
 mod config;
+mod congestion;
 mod connection;
 mod endpoint;
+mod flight;
+mod opening;
+mod repair;
+mod schedule;
 mod secrets;
+mod sender;
+mod tap;
 
 pub use noq_proto as noq;
 pub use noq_proto::{
@@ -17,3 +24,4 @@ pub use self::class::Class;
 pub use self::config::Config;
 pub use self::connection::{Quic, Stats};
 pub use self::endpoint::{CidGeneratorFactory, DialError, Endpoint, EndpointOptions, TlsError};
+pub use self::tap::frame::Piece;

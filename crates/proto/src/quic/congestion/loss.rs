@@ -1,0 +1,81 @@
+//! Tells the radio's loss from loss that the sender causes.
+
+use super::Sent;
+
+/// Estimates follow about this many of the latest packets.
+const MEMORY: f64 = 1000.0;
+
+/// How the link loses packets.
+#[derive(Debug, Clone, Copy, Default)]
+pub(in crate::quic) struct LossCount {
+    pub(in crate::quic) packets: f64,
+    pub(in crate::quic) lost: f64,
+    /// Runs of consecutive losses.
+    pub(in crate::quic) runs: f64,
+}
+
+impl LossCount {
+    pub(in crate::quic) fn add(&mut self, packets: f64, lost: f64, runs: f64) {
+        let keep = (MEMORY / (self.packets + packets)).min(1.0);
+        self.packets = (self.packets + packets) * keep;
+        self.lost = (self.lost + lost) * keep;
+        self.runs = (self.runs + runs) * keep;
+    }
+}
+
+/// Watches for more loss than the radio explains, which is all that a policer or a shallow buffer shows.
+///
+/// It counts runs of losses, not losses: a fade takes one long run, whereas a full buffer takes many short
+/// ones. The radio's rate of runs is learned from gentle packets, which cannot have caused congestion. A
+/// cumulative sum test (Page, 1954) then weighs each packet's fate for that rate against a higher one.
+#[derive(Debug, Default)]
+pub(super) struct LossTest {
+    pub(super) all: LossCount,
+    pub(super) gentle: LossCount,
+    /// The `total_bytes` of the packet that was lost last.
+    last_lost: Option<u64>,
+    /// The log-likelihood ratio in favour of congestion.
+    evidence: f64,
+}
+
+impl LossTest {
+    pub(super) fn on_acked(&mut self, sent: &Sent) {
+        self.count(sent, 0.0, 0.0);
+        if self.evidence > 0.0 {
+            let (radio, congested) = self.hypotheses();
+            self.evidence = (self.evidence + ((1.0 - congested) / (1.0 - radio)).ln()).max(0.0);
+        }
+    }
+
+    /// Returns whether the evidence now says congestion.
+    pub(super) fn on_lost(&mut self, sent: &Sent) -> bool {
+        let starts_run =
+            self.last_lost.replace(sent.total_bytes) != Some(sent.total_bytes - u64::from(sent.size));
+        self.count(sent, 1.0, f64::from(u8::from(starts_run)));
+        if starts_run {
+            let (radio, congested) = self.hypotheses();
+            self.evidence += (congested / radio).ln();
+        }
+        self.evidence > 6.0
+    }
+
+    pub(super) fn forget_evidence(&mut self) {
+        self.evidence = 0.0;
+    }
+
+    fn count(&mut self, sent: &Sent, lost: f64, runs: f64) {
+        self.all.add(1.0, lost, runs);
+        if sent.gentle {
+            self.gentle.add(1.0, lost, runs);
+        }
+    }
+
+    /// The chance that a run starts after a delivered packet: on the radio alone, and under congestion.
+    fn hypotheses(&self) -> (f64, f64) {
+        // Until gentle packets say otherwise, assume a poor radio, so that a first burst is not slowed.
+        const PRIOR: (f64, f64) = (0.07, 40.0);
+        let trials = self.gentle.packets - self.gentle.lost + self.gentle.runs;
+        let radio = ((self.gentle.runs + PRIOR.0 * PRIOR.1) / (trials + PRIOR.1)).clamp(0.01, 0.25);
+        (radio, 1.5 * radio + 0.05)
+    }
+}

@@ -1,0 +1,70 @@
+//! The 1-RTT packets that await a verdict, and what each carried.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+use super::congestion::Sent;
+use super::repair::CopyId;
+use super::tap::frame::Piece;
+
+/// Ack-eliciting packets that are neither acknowledged nor declared lost, in order of number.
+#[derive(Default)]
+pub(super) struct Flight {
+    packets: VecDeque<(u64, Sent)>,
+    cargo: VecDeque<(u64, Cargo)>,
+    bytes: u64,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Cargo {
+    /// A STREAM frame that noq wrote, and will write again if the packet is lost.
+    Stream(Piece),
+    /// A frame that repair is watching, or a copy of it.
+    Watched(CopyId),
+}
+
+impl Flight {
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub(super) fn oldest(&self) -> Option<u64> {
+        self.packets.front().map(|(number, _)| *number)
+    }
+
+    pub(super) fn get(&self, number: u64) -> Option<&Sent> {
+        self.packets.range(span(&self.packets, &(number..=number))).next().map(|(_, sent)| sent)
+    }
+
+    pub(super) fn push(&mut self, number: u64, sent: Sent) {
+        self.bytes += u64::from(sent.size);
+        self.packets.push_back((number, sent));
+    }
+
+    pub(super) fn load(&mut self, number: u64, cargo: Cargo) {
+        self.cargo.push_back((number, cargo));
+    }
+
+    pub(super) fn take_packets(
+        &mut self,
+        numbers: &RangeInclusive<u64>,
+    ) -> impl Iterator<Item = (u64, Sent)> {
+        let bytes = &mut self.bytes;
+        self.packets.drain(span(&self.packets, numbers)).inspect(|(_, sent)| *bytes -= u64::from(sent.size))
+    }
+
+    pub(super) fn take_cargo(&mut self, numbers: &RangeInclusive<u64>) -> impl Iterator<Item = Cargo> {
+        self.cargo.drain(span(&self.cargo, numbers)).map(|(_, cargo)| cargo)
+    }
+
+    /// Gives back the room that a burst took, since most connections are idle most of the time.
+    pub(super) fn shrink(&mut self) {
+        self.packets.shrink_to(8);
+        self.cargo.shrink_to(16);
+    }
+}
+
+fn span<T>(entries: &VecDeque<(u64, T)>, numbers: &RangeInclusive<u64>) -> std::ops::Range<usize> {
+    let start = entries.partition_point(|(number, _)| number < numbers.start());
+    start..start + entries.range(start..).take_while(|(number, _)| number <= numbers.end()).count()
+}

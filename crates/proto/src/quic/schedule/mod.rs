@@ -1,0 +1,329 @@
+//! Holds what the application writes, and hands it to noq at the last moment, most urgent first.
+//!
+//! A write is taken only within the peer's credit, so whatever is queued here can be sent.
+
+mod queue;
+mod stream;
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use noq_proto::{Connection, StreamId, WriteError};
+use rustc_hash::FxHashMap;
+
+use self::queue::Queue;
+use self::stream::Stream;
+use super::class::{Care, Class, Lane};
+use super::congestion::Room;
+use super::tap::frame::Piece;
+
+/// The most that one stream may have waiting, so that a download cannot keep others out of the buffer.
+const STREAM_QUEUE_BYTES: u64 = 128 * 1024;
+/// The most that a stream sends before others of its level have a turn.
+const TURN_BYTES: u64 = 64 * 1024;
+const INCREMENTAL_TURN_BYTES: u64 = 16 * 1024;
+/// What control streams may hold together, beside the send buffer.
+pub(super) const CONTROL_BUFFER_BYTES: u64 = 32 * 1024;
+/// How long [`Class::Feedback`] waits for a packet to share.
+pub(super) const LINGER: Duration = Duration::from_millis(20);
+/// About what a STREAM frame adds to its data.
+const FRAME_OVERHEAD: u64 = 8;
+
+#[derive(Debug, Default)]
+pub(super) struct Schedule {
+    streams: FxHashMap<StreamId, Stream>,
+    queue: Queue,
+    /// [`Class::Feedback`] streams with data, and when they stop waiting.
+    lingering: Vec<StreamId>,
+    linger_until: Option<Instant>,
+    /// Streams whose writer waits for room.
+    blocked: Vec<StreamId>,
+    room_grew: bool,
+    send_buffer: u64,
+    /// Bytes held, by [`Lane`].
+    held: [u64; 3],
+    /// Bytes that count against `max_data`.
+    written: u64,
+    max_data: u64,
+    /// The part of the connection's credit that bulk data leaves alone.
+    credit_reserve: u64,
+    backlog: u64,
+}
+
+impl Schedule {
+    pub(super) fn new(send_buffer: u64) -> Self {
+        Self { send_buffer, ..Self::default() }
+    }
+
+    pub(super) fn set_send_buffer(&mut self, bytes: u64) {
+        self.send_buffer = bytes;
+        self.room_grew = true;
+    }
+
+    pub(super) fn on_initial_max_data(&mut self, limit: u64) {
+        // Receivers renew credit once half of it is used at the latest, so this cannot hold renewal back.
+        self.credit_reserve = (limit / 8).min(32 * 1024);
+        self.on_max_data(limit);
+    }
+
+    pub(super) fn on_max_data(&mut self, limit: u64) {
+        self.max_data = self.max_data.max(limit);
+        self.room_grew = true;
+    }
+
+    /// Starts to track a stream, or raises its limit.
+    pub(super) fn allow(&mut self, id: StreamId, limit: u64) {
+        let stream = self.streams.entry(id).or_insert_with(|| Stream::new(limit));
+        stream.limit = stream.limit.max(limit);
+        self.room_grew = true;
+    }
+
+    pub(super) fn contains(&self, id: StreamId) -> bool {
+        self.streams.contains_key(&id)
+    }
+
+    /// Forgets a stream that is fully acknowledged, reset or stopped.
+    pub(super) fn remove(&mut self, id: StreamId) {
+        let Some(stream) = self.streams.remove(&id) else { return };
+        if let Some(turn) = stream.turn {
+            self.queue.remove(id, turn);
+        }
+        self.held[stream.rank.lane as usize] -= stream.held();
+        self.written -= stream.queued();
+        self.backlog -= stream.backlog;
+        self.blocked.retain(|blocked| *blocked != id);
+        self.room_grew = true;
+    }
+
+    pub(super) fn classify(&mut self, id: StreamId, class: Class) {
+        if let Some(stream) = self.streams.get_mut(&id) {
+            stream.class = class;
+            self.rerank(id, 0);
+            self.enqueue(id);
+            self.room_grew = true;
+        }
+    }
+
+    /// How many bytes a write would take.
+    pub(super) fn room(&self, id: StreamId) -> u64 {
+        self.streams.get(&id).map_or(0, |stream| self.buffer_room(stream).min(self.credit(stream)))
+    }
+
+    pub(super) fn write(&mut self, id: StreamId, chunks: &mut &mut [Bytes]) -> Result<usize, WriteError> {
+        let offered = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+        self.rerank(id, offered);
+        let room = self.room(id);
+        let stream =
+            self.streams.get_mut(&id).filter(|stream| !stream.finished).ok_or(WriteError::ClosedStream)?;
+        let taken = stream.take(chunks, room);
+        self.held[stream.rank.lane as usize] += taken;
+        self.written += taken;
+        if stream.class != Class::Feedback {
+            self.enqueue(id);
+        } else if taken > 0 && !self.lingering.contains(&id) {
+            self.lingering.push(id);
+        }
+        if taken < offered && !self.blocked.contains(&id) {
+            self.blocked.push(id);
+        }
+        if taken == 0 && offered > 0 { Err(WriteError::Blocked) } else { Ok(taken as usize) }
+    }
+
+    /// Ends a stream. Returns whether that must wait behind queued bytes, and is then taken care of.
+    pub(super) fn finish(&mut self, id: StreamId) -> bool {
+        self.streams.get_mut(&id).is_some_and(|stream| {
+            stream.finished = true;
+            stream.queued() > 0
+        })
+    }
+
+    /// The most urgent blocked stream that has room again.
+    pub(super) fn poll_writable(&mut self) -> Option<StreamId> {
+        if !self.room_grew {
+            return None;
+        }
+        let writable = self.blocked.iter().enumerate().filter_map(|(index, id)| {
+            let stream = self.streams.get(id)?;
+            // Waking a writer for a few bytes of buffer would only cut its data into crumbs.
+            let worthwhile =
+                if stream.rank.lane == Lane::Bulk { self.send_buffer.min(STREAM_QUEUE_BYTES) / 8 } else { 0 };
+            (self.buffer_room(stream) > worthwhile && self.credit(stream) > 0)
+                .then_some((stream.rank.level, index))
+        });
+        let best = writable.min();
+        self.room_grew = best.is_some();
+        best.map(|(_, index)| self.blocked.remove(index))
+    }
+
+    /// Gives noq as much as `room` allows, counted in bytes of frames. Returns how much that was.
+    pub(super) fn feed(&mut self, to: &mut Connection, room: Room, packet: u64, express_only: bool) -> u64 {
+        let mut used = 0;
+        while let Some(next) = self.queue.next(packet) {
+            let stream = self.streams.get_mut(&next.id).expect("queued streams are tracked");
+            let turn = stream.turn.as_mut().expect("queued streams have a turn");
+            let express = stream.rank.lane != Lane::Bulk || next.owed;
+            let limit = if express { room.urgent } else { room.bulk };
+            let left = limit.saturating_sub(used + FRAME_OVERHEAD);
+            let wanted = if next.owed { turn.bytes.min(packet) } else { turn.bytes };
+            // A message that fits in one packet is not cut in two, which would double its chance of loss.
+            if express_only && !express
+                || left < stream.queued().min(wanted).min(if express { packet / 2 } else { 64 })
+            {
+                break;
+            }
+            let fed = stream.feed(to.send_stream(next.id), left.min(wanted));
+            if fed == 0 {
+                break;
+            }
+            used += fed + FRAME_OVERHEAD;
+            self.backlog += fed;
+            self.queue.on_served(stream.rank.level, fed, next.owed);
+            let turn = stream.turn.as_mut().expect("queued streams have a turn");
+            turn.bytes -= fed;
+            if turn.bytes == 0 || stream.queued() == 0 {
+                self.queue.remove(next.id, stream.turn.take().expect("queued streams have a turn"));
+                self.enqueue(next.id);
+            }
+            self.room_grew = true;
+        }
+        used
+    }
+
+    /// Lets lingering streams go, if they have waited long enough or another packet is about to leave.
+    pub(super) fn release_lingering(&mut self, now: Instant, company: bool) {
+        if !self.lingering.is_empty() && (company || *self.linger_until.get_or_insert(now + LINGER) <= now) {
+            self.linger_until = None;
+            while let Some(id) = self.lingering.pop() {
+                self.enqueue(id);
+            }
+        }
+    }
+
+    pub(super) fn linger_until(&self) -> Option<Instant> {
+        self.linger_until
+    }
+
+    /// noq has put `piece` in a packet. Returns the care that repair should take of it, if any.
+    pub(super) fn on_sent(&mut self, piece: Piece) -> Option<Care> {
+        let stream = self.streams.get_mut(&piece.stream)?;
+        let sent = stream.backlog.min(piece.len.into());
+        stream.backlog -= sent;
+        self.backlog -= sent;
+        let again = piece.offset < stream.sent;
+        stream.sent = stream.sent.max(piece.end());
+        let care = stream.rank.care;
+        if again {
+            return (!stream.watched || care == Care::Bulk).then_some(care);
+        }
+        stream.watched = care != Care::Bulk;
+        stream.watched.then_some(care)
+    }
+
+    /// Repair has given up on a stream's frame, and leaves it to noq's retransmissions.
+    pub(super) fn on_unwatched(&mut self, id: StreamId) {
+        if let Some(stream) = self.streams.get_mut(&id) {
+            stream.watched = false;
+        }
+    }
+
+    pub(super) fn on_acked(&mut self, piece: Piece) {
+        if let Some(stream) = self.streams.get_mut(&piece.stream) {
+            self.held[stream.rank.lane as usize] -= stream.on_acked(piece.offset..piece.end());
+            self.room_grew = true;
+        }
+    }
+
+    /// Returns whether noq's retransmission of `piece` is urgent.
+    pub(super) fn on_lost(&mut self, piece: Piece) -> bool {
+        self.streams.get_mut(&piece.stream).is_some_and(|stream| {
+            stream.backlog += u64::from(piece.len);
+            self.backlog += u64::from(piece.len);
+            stream.rank.lane != Lane::Bulk
+        })
+    }
+
+    /// Bytes that noq has yet to send, or to send again.
+    pub(super) fn backlog(&self) -> u64 {
+        self.backlog
+    }
+
+    /// Bytes kept in memory, here or in noq.
+    pub(super) fn held(&self) -> u64 {
+        self.held.iter().sum()
+    }
+
+    /// The lane of the stream that is first in line.
+    pub(super) fn waiting(&self) -> Option<Lane> {
+        Some(self.streams[&self.queue.next(u64::MAX / 4)?.id].rank.lane)
+    }
+
+    /// Whether more waits than will have left by the time a first copy is due.
+    pub(super) fn is_busy(&self) -> bool {
+        self.queue.len() > 1
+            || self.queue.next(u64::MAX / 4).is_some_and(|next| self.streams[&next.id].queued() > 8 * 1024)
+    }
+
+    pub(super) fn has_waiting(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// Gives back the room that a burst took.
+    pub(super) fn shrink(&mut self) {
+        if self.streams.capacity() > 4 * self.streams.len().max(4) {
+            self.streams.shrink_to(8);
+            self.blocked.shrink_to_fit();
+        }
+    }
+
+    /// Express and bulk data share the send buffer, but neither can take the last of it from the other.
+    fn buffer_room(&self, stream: &Stream) -> u64 {
+        let shared = self
+            .send_buffer
+            .saturating_sub(self.held[Lane::Express as usize] + self.held[Lane::Bulk as usize]);
+        let own = |limit: u64| limit.saturating_sub(self.held[stream.rank.lane as usize]);
+        match stream.rank.lane {
+            // Half for each, so that a peer which starves one control stream does not stop the others.
+            Lane::Control => {
+                own(CONTROL_BUFFER_BYTES).min((CONTROL_BUFFER_BYTES * 3 / 8).saturating_sub(stream.held()))
+            }
+            Lane::Express => own(self.send_buffer - self.send_buffer / 4).min(shared),
+            Lane::Bulk => own(self.send_buffer - self.send_buffer / 16)
+                .min(shared)
+                .min(STREAM_QUEUE_BYTES.saturating_sub(stream.queued())),
+        }
+    }
+
+    fn credit(&self, stream: &Stream) -> u64 {
+        let reserve = match stream.rank.lane {
+            Lane::Control => 0,
+            Lane::Express => self.credit_reserve / 4,
+            Lane::Bulk => self.credit_reserve,
+        };
+        self.max_data.saturating_sub(self.written + reserve).min(stream.limit - stream.written)
+    }
+
+    /// Ranks a stream as it would be with `more` bytes. One that changes level loses its place.
+    fn rerank(&mut self, id: StreamId, more: u64) {
+        let Some(stream) = self.streams.get_mut(&id) else { return };
+        let rank = stream.class.rank(stream.written + more, stream.held() + more);
+        let old = std::mem::replace(&mut stream.rank, rank);
+        self.held[old.lane as usize] -= stream.held();
+        self.held[rank.lane as usize] += stream.held();
+        if let Some(turn) = stream.turn.take_if(|_| old.level != rank.level) {
+            self.queue.remove(id, turn);
+        }
+    }
+
+    fn enqueue(&mut self, id: StreamId) {
+        let Some(stream) = self.streams.get_mut(&id).filter(|s| s.turn.is_none() && s.queued() > 0) else {
+            return;
+        };
+        let (size, bytes) = match stream.class {
+            Class::Message { size, incremental: true, .. } => (size, INCREMENTAL_TURN_BYTES),
+            Class::Message { size, .. } => (size, TURN_BYTES),
+            Class::Control | Class::Feedback => (None, TURN_BYTES),
+        };
+        let length = stream.queued().max(size.unwrap_or(0).saturating_sub(stream.sent)).min(bytes);
+        stream.turn = Some(self.queue.push(id, stream.rank.level, length, bytes));
+    }
+}

@@ -1,0 +1,123 @@
+//! The sending half of one stream.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use noq_proto::SendStream;
+
+use super::queue::Turn;
+use crate::quic::class::{Class, Rank};
+
+/// Its offsets keep the order `acked <= sent <= fed <= written <= limit`.
+#[derive(Debug)]
+pub(super) struct Stream {
+    pub(super) class: Class,
+    pub(super) rank: Rank,
+    /// The peer has everything below this, so noq has let go of it.
+    acked: u64,
+    /// noq has put everything below this in a packet.
+    pub(super) sent: u64,
+    /// noq has been given everything below this.
+    fed: u64,
+    pub(super) written: u64,
+    /// The peer's flow control limit.
+    pub(super) limit: u64,
+    /// The bytes from `fed` to `written`.
+    queue: VecDeque<Bytes>,
+    /// Acknowledged ranges above `acked`, in order and apart.
+    islands: Vec<Range<u64>>,
+    /// Bytes that noq has yet to send, or to send again.
+    pub(super) backlog: u64,
+    /// Its place in line, while `queue` has bytes.
+    pub(super) turn: Option<Turn>,
+    pub(super) finished: bool,
+    /// Repair is watching its frames, so noq's retransmissions of them need no copies of their own.
+    pub(super) watched: bool,
+}
+
+impl Stream {
+    pub(super) fn new(limit: u64) -> Self {
+        Self {
+            class: Class::DEFAULT,
+            rank: Class::DEFAULT.rank(0, 0),
+            acked: 0,
+            sent: 0,
+            fed: 0,
+            written: 0,
+            limit,
+            queue: VecDeque::new(),
+            islands: Vec::new(),
+            backlog: 0,
+            turn: None,
+            finished: false,
+            watched: false,
+        }
+    }
+
+    /// Bytes kept in memory, here or in noq.
+    pub(super) fn held(&self) -> u64 {
+        self.written - self.acked
+    }
+
+    pub(super) fn queued(&self) -> u64 {
+        self.written - self.fed
+    }
+
+    /// Moves up to `room` bytes from the front of `chunks` to the queue.
+    pub(super) fn take(&mut self, chunks: &mut &mut [Bytes], room: u64) -> u64 {
+        let mut taken = 0;
+        while let Some(chunk) = chunks.first_mut() {
+            let part = chunk.split_to(chunk.len().min((room - taken) as usize));
+            taken += part.len() as u64;
+            if !part.is_empty() {
+                self.queue.push_back(part);
+            }
+            if !chunk.is_empty() {
+                break;
+            }
+            *chunks = &mut std::mem::take(chunks)[1..];
+        }
+        self.written += taken;
+        taken
+    }
+
+    /// Gives noq up to `room` bytes from the queue, and the stream's end after the last.
+    pub(super) fn feed(&mut self, mut to: SendStream<'_>, room: u64) -> u64 {
+        // noq's own order matters when it holds retransmissions as well.
+        let _ = to.set_priority(-i32::from(self.rank.level)).and_then(|()| to.set_incremental(false));
+        let mut fed = 0;
+        while let Some(chunk) = self.queue.front_mut().filter(|_| fed < room) {
+            let part = chunk.slice(..chunk.len().min((room - fed) as usize));
+            let Ok(taken) = to.write_chunks(&mut &mut [part][..]) else { break };
+            fed += taken as u64;
+            bytes::Buf::advance(chunk, taken);
+            self.queue.pop_front_if(|chunk| chunk.is_empty());
+        }
+        self.fed += fed;
+        self.backlog += fed;
+        if self.finished && self.queue.is_empty() {
+            // The only failure is a stream that the peer has stopped, which has an event of its own.
+            let _ = to.finish();
+        }
+        fed
+    }
+
+    /// Returns how many bytes that releases.
+    pub(super) fn on_acked(&mut self, range: Range<u64>) -> u64 {
+        let before = self.acked;
+        if range.start > self.acked {
+            let first = self.islands.partition_point(|island| island.end < range.start);
+            let last = self.islands.partition_point(|island| island.start <= range.end);
+            let merged =
+                self.islands.drain(first..last).fold(range, |a, b| a.start.min(b.start)..a.end.max(b.end));
+            self.islands.insert(first, merged);
+            return 0;
+        }
+        self.acked = self.acked.max(range.end);
+        while self.islands.first().is_some_and(|island| island.start <= self.acked) {
+            self.acked = self.acked.max(self.islands.remove(0).end);
+        }
+        self.acked - before
+    }
+}

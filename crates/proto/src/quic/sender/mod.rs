@@ -1,0 +1,253 @@
+//! Decides what leaves and when: the schedule, the controller and repair, joined up.
+//!
+//! This file holds the decisions. [`packets`] holds what the tap reports.
+
+mod packets;
+
+use std::num::NonZeroUsize;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use noq_proto::{Connection, Side, StreamId};
+
+use super::Config;
+use super::class::{Care, Lane};
+use super::congestion::{Controller, Room};
+use super::flight::Flight;
+use super::repair::{Budget, Copies, Parcel, Radio};
+use super::schedule::Schedule;
+use super::tap::PeerParams;
+use super::tap::frame::{Piece, varint_len};
+
+/// A 1-RTT packet's header and tag, with the longest connection ID that we issue. The tap corrects it.
+const PACKET_OVERHEAD: u64 = 32;
+/// Left free in each transmit for an ACK frame, which would otherwise spill data into a packet of its own.
+const ACK_ROOM: u64 = 32;
+/// How often a client that hears nothing probes, so that it notices soon when an outage ends.
+const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// After this much silence, probing is left to noq's slower timer.
+const PROBE_FOR: Duration = Duration::from_secs(60);
+
+static PLACEHOLDER: [u8; 1500] = [0; 1500];
+
+pub(super) struct Sender {
+    pub(super) side: Side,
+    /// The time of the call into noq that is under way.
+    pub(super) now: Instant,
+    pub(super) schedule: Schedule,
+    pub(super) controller: Controller,
+    /// TLS has finished. noq drops the 1-RTT packets that come before.
+    pub(super) established: bool,
+    /// The peer has sent a Handshake packet, which proves its address (RFC 9000 section 8.1).
+    pub(super) heard_handshake: bool,
+    /// The peer has acknowledged a 1-RTT packet, so it has finished the handshake too.
+    pub(super) confirmed: bool,
+    /// noq may send only acknowledgements and loss probes.
+    pub(super) gate_shut: bool,
+    pub(super) unanswered_since: Option<Instant>,
+    pub(super) repair_bytes: u64,
+    /// Bytes of handshake datagrams sent again, which noq has not counted.
+    pub(super) replayed_bytes: u64,
+    /// The pieces sent since this was last emptied, if someone wants them.
+    pub(super) log: Option<Vec<Piece>>,
+    peer: PeerParams,
+    /// How many of the peer's bidirectional streams the application has accepted.
+    accepted: u64,
+    flight: Flight,
+    mtu: u16,
+    overhead: u64,
+    repair: bool,
+    copies: Copies,
+    /// What the placeholder in noq's queue stands for.
+    parcel: Parcel,
+    /// The most that a parcel can hold.
+    parcel_room: usize,
+    radio: Radio,
+    budget: Budget,
+    /// Bulk data has been sent since the sender last ran dry.
+    in_burst: bool,
+    /// noq holds a retransmission that must not wait for the pacer.
+    urgent_backlog: bool,
+    /// A PING must go out, whatever the window.
+    probe: bool,
+    /// When the last ack-eliciting packet left.
+    sent_at: Instant,
+    wake_at: Option<Instant>,
+}
+
+impl Sender {
+    pub(super) fn new(now: Instant, side: Side, config: &Config) -> Self {
+        Self {
+            side,
+            now,
+            schedule: Schedule::new(config.send_buffer.into()),
+            controller: Controller::new(now, config.initial_window.into()),
+            established: false,
+            heard_handshake: false,
+            confirmed: false,
+            gate_shut: false,
+            unanswered_since: None,
+            repair_bytes: 0,
+            replayed_bytes: 0,
+            log: None,
+            peer: PeerParams::default(),
+            accepted: 0,
+            flight: Flight::default(),
+            mtu: 1200,
+            overhead: PACKET_OVERHEAD,
+            repair: config.repair,
+            copies: Copies::default(),
+            parcel: Parcel::default(),
+            parcel_room: 0,
+            radio: Radio::default(),
+            budget: Budget::new(now),
+            in_burst: false,
+            urgent_backlog: false,
+            probe: false,
+            sent_at: now,
+            wake_at: None,
+        }
+    }
+
+    /// Starts to track the sending half of a stream that the application has opened or accepted.
+    pub(super) fn on_stream(&mut self, id: StreamId) {
+        if id.initiator() != self.side {
+            self.accepted = id.index() + 1;
+        }
+        self.schedule.allow(id, self.peer.max_stream_data(self.side, id));
+    }
+
+    /// Forgets a stream that is fully acknowledged, reset or stopped.
+    pub(super) fn forget(&mut self, id: StreamId) {
+        self.schedule.remove(id);
+        self.copies.forget(id);
+    }
+
+    pub(super) fn request_probe(&mut self) {
+        self.probe = true;
+    }
+
+    pub(super) fn window(&self) -> u64 {
+        self.controller.window()
+    }
+
+    /// When there is next something to send, short of news from the peer or the application.
+    pub(super) fn wake_at(&self) -> Option<Instant> {
+        self.wake_at
+    }
+
+    /// Hands noq what may leave now, and returns how many datagrams it may make of that.
+    pub(super) fn prepare(
+        &mut self,
+        now: Instant,
+        noq: &mut Connection,
+        max_datagrams: NonZeroUsize,
+    ) -> NonZeroUsize {
+        self.now = now;
+        self.mtu = noq.current_mtu();
+        let mtu = u64::from(self.mtu);
+        let packet = mtu - self.overhead;
+        let room = self.controller.room(now, self.flight.bytes(), self.mtu);
+        let packets = |bytes: u64| (bytes / mtu).min(max_datagrams.get() as u64);
+        let probe = std::mem::take(&mut self.probe) || self.probe_at().is_some_and(|at| at <= now);
+        if probe {
+            noq.ping();
+        }
+
+        // What noq still holds leaves first, so it comes out of the room. Only the urgent part of it
+        // may delay urgent data, and that is little.
+        let backlog = self.schedule.backlog();
+        let frames = |packets: u64, taken: u64| (packets * packet).saturating_sub(taken + ACK_ROOM);
+        let urgent_room = frames(packets(room.urgent), if backlog > self.window() { backlog } else { 0 });
+        let copies_due = self.copies.due().is_some_and(|due| due <= now);
+        let company = copies_due || probe || self.schedule.has_waiting() && room.bulk > 0;
+        self.schedule.release_lingering(
+            now,
+            company || self.schedule.waiting().is_some_and(|lane| lane != Lane::Bulk),
+        );
+        let mut urgent = self.schedule.feed(noq, Room { urgent: urgent_room, bulk: 0 }, packet, true);
+        if copies_due && (urgent == 0 || urgent + packet <= urgent_room) && urgent_room > 0 {
+            urgent += self.post_copies(noq);
+        }
+        let bulk_room = frames(packets(room.bulk), urgent + backlog);
+        self.schedule.feed(noq, Room { urgent: bulk_room, bulk: bulk_room }, packet, false);
+
+        // With no backlog noq has only what it was just given, and small frames of its own.
+        let ahead = urgent.div_ceil(packet) + u64::from(probe || self.urgent_backlog && room.urgent >= mtu);
+        let allowed = if backlog == 0 { u64::MAX } else { packets(room.bulk).max(ahead) };
+        self.gate_shut = allowed == 0;
+        self.urgent_backlog &= self.gate_shut;
+        max_datagrams.min(NonZeroUsize::new(allowed as usize).unwrap_or(NonZeroUsize::MIN))
+    }
+
+    /// noq has nothing more to send for now.
+    pub(super) fn on_drained(&mut self, now: Instant) {
+        let backlog = self.schedule.backlog() > 0;
+        if !backlog && !self.schedule.has_waiting() {
+            self.on_dry(now);
+        }
+        // If noq kept what it was free to send, it waits for keys or for a path to be validated, and only
+        // the peer can change that.
+        let stalled = !self.gate_shut && (backlog || !self.parcel.frames.is_empty());
+        let in_flight = self.flight.bytes();
+        let urgent_at = self.controller.next_send(in_flight, true);
+        let data_at = match self.schedule.waiting() {
+            Some(Lane::Control | Lane::Express) => urgent_at,
+            Some(Lane::Bulk) => self.controller.next_send(in_flight, false),
+            None => self.controller.next_send(in_flight, false).filter(|_| backlog),
+        };
+        let copies_at = self.copies.due().and_then(|due| if due > now { Some(due) } else { urgent_at });
+        let times = [data_at, copies_at, self.schedule.linger_until(), self.probe_at()];
+        self.wake_at = times.into_iter().flatten().filter(|at| *at > now && !stalled).min();
+    }
+
+    /// Nothing may be sent until the peer is heard.
+    pub(super) fn on_held_back(&mut self) {
+        self.wake_at = None;
+    }
+
+    fn on_dry(&mut self, now: Instant) {
+        self.controller.on_dry();
+        if std::mem::take(&mut self.in_burst) && self.copies_for(Care::Modest) > 0 {
+            self.copies.trail(now, 4_u8);
+        }
+        if self.flight.bytes() == 0 {
+            self.controller.on_idle();
+            self.flight.shrink();
+            self.schedule.shrink();
+        }
+    }
+
+    fn probe_at(&self) -> Option<Instant> {
+        let since = self.unanswered_since.filter(|_| self.side.is_client() && self.confirmed)?;
+        let at = self.sent_at + PROBE_INTERVAL.max(2 * self.controller.rtt());
+        (at < since + PROBE_FOR).then_some(at)
+    }
+
+    /// Queues a placeholder for the copies that are due, and returns its length.
+    fn post_copies(&mut self, noq: &mut Connection) -> u64 {
+        if !self.parcel.frames.is_empty() {
+            return 0;
+        }
+        let Self { now, copies, parcel, budget, schedule, .. } = self;
+        let link_is_free = !schedule.has_waiting();
+        budget.refill(*now, self.controller.rate());
+        let allow =
+            |care, len| (care != Care::Bulk || link_is_free) && budget.spend(len, care == Care::Urgent);
+        copies.pack(*now, self.parcel_room, parcel, allow, |stream| schedule.on_unwatched(stream));
+        if parcel.frames.is_empty() {
+            return 0;
+        }
+        // The frames take the place of the DATAGRAM frame's type and length as well.
+        let len = parcel.frames.len();
+        let payload = len.saturating_sub(1 + varint_len(len.saturating_sub(3) as u64));
+        if noq.datagrams().send(Bytes::from_static(&PLACEHOLDER[..payload]), false).is_err() {
+            *parcel = Parcel::default();
+        }
+        len as u64
+    }
+
+    fn copies_for(&self, care: Care) -> u8 {
+        if self.repair { self.radio.copies(self.controller.radio_loss(), care) } else { 0 }
+    }
+}

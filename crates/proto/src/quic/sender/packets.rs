@@ -1,0 +1,192 @@
+//! What the tap reports: packets leaving, arriving and lost.
+
+use std::time::Instant;
+
+use bytes::BytesMut;
+use noq_proto::{Dir, StreamId};
+
+use super::Sender;
+use crate::quic::class::Care;
+use crate::quic::flight::Cargo;
+use crate::quic::repair::Plan;
+use crate::quic::tap::PeerParams;
+use crate::quic::tap::frame::{Ack, Frame, PADDING, PING, Piece, frames};
+
+/// How much less than a packet's frames noq lets a DATAGRAM frame be, at the most.
+const DATAGRAM_MARGIN: usize = 12;
+/// The most that a STREAM frame adds to its data.
+const STREAM_HEADER_BYTES: usize = 19;
+
+impl Sender {
+    pub(in crate::quic) fn on_peer_params(&mut self, peer: PeerParams) {
+        self.peer = peer;
+        self.schedule.on_initial_max_data(peer.max_data);
+    }
+
+    pub(in crate::quic) fn on_new_path(&mut self) {
+        self.controller.on_new_path(self.now);
+        self.radio = Default::default();
+    }
+
+    pub(in crate::quic) fn on_handshake_packet(&mut self) {
+        self.heard_handshake = true;
+        self.unanswered_since = None;
+    }
+
+    /// A packet of `size` bytes in all is about to be encrypted.
+    pub(in crate::quic) fn on_sealing(&mut self, number: u64, size: usize, payload: &mut [u8]) {
+        // An MTU probe. noq reports no verdict on those.
+        if size > self.mtu.into() {
+            return;
+        }
+        self.overhead = (size - payload.len()) as u64;
+        self.parcel_room = usize::from(self.mtu) - self.overhead as usize - DATAGRAM_MARGIN;
+        let (mut placeholder, mut eliciting) = (None, 0);
+        for (place, frame) in frames(payload) {
+            eliciting += usize::from(frame.is_ack_eliciting());
+            match frame {
+                Frame::Stream(piece, data) => self.on_stream_frame(number, piece, data),
+                Frame::MaxData(_) | Frame::MaxStreamData(..) | Frame::MaxStreams => {
+                    self.watch(number, None, &payload[place], Care::Modest);
+                }
+                Frame::Datagram => placeholder = Some(place),
+                _ => {}
+            }
+        }
+        if let Some(place) = placeholder {
+            self.repair_bytes += if eliciting == 1 { size } else { place.len() } as u64;
+            self.unpack_parcel(number, &mut payload[place]);
+        }
+        if eliciting > 0 {
+            let sent = self.controller.on_sent(self.now, size as u16, self.flight.bytes());
+            self.flight.push(number, sent);
+            self.sent_at = self.now;
+            self.unanswered_since.get_or_insert(self.now);
+        }
+    }
+
+    /// A packet has been decrypted, and noq is about to read it.
+    pub(in crate::quic) fn on_opened(&mut self, number: u64, payload: &mut BytesMut) {
+        if !self.established {
+            return;
+        }
+        self.unanswered_since = None;
+        self.radio.on_heard(number);
+        for (_, frame) in frames(payload) {
+            match frame {
+                Frame::Ack(ack) => self.on_ack(&ack),
+                Frame::MaxData(limit) => self.schedule.on_max_data(limit),
+                Frame::MaxStreamData(id, limit) if self.schedule.contains(id) || self.awaits_accept(id) => {
+                    self.schedule.allow(id, limit);
+                }
+                _ => {}
+            }
+        }
+        // The peer is back from an outage. One acknowledged packet will show noq that the rest were lost.
+        self.probe |= self.flight.bytes() > 0 && self.now - self.sent_at > 2 * self.patience();
+    }
+
+    /// noq has declared a packet lost, and will send its frames again, copies aside.
+    pub(in crate::quic) fn on_lost(&mut self, number: u64, size: u16) {
+        // noq does not say which number space it means. A 1-RTT packet is lost only once a later one has
+        // been acknowledged, and by then the handshake is over.
+        let Some(&sent) = self.flight.get(number).filter(|sent| self.confirmed && sent.size == size) else {
+            return;
+        };
+        self.flight.take_packets(&(number..=number)).for_each(drop);
+        self.controller.on_lost(self.now, &sent);
+        for cargo in self.flight.take_cargo(&(number..=number)) {
+            if let Cargo::Stream(piece) = cargo {
+                self.urgent_backlog |= self.schedule.on_lost(piece);
+            }
+        }
+    }
+
+    pub(in crate::quic) fn on_congestion_mark(&mut self, sent_at: Instant) {
+        self.controller.on_congestion_mark(self.now, sent_at);
+    }
+
+    fn on_stream_frame(&mut self, number: u64, piece: Piece, data: &[u8]) {
+        self.flight.load(number, Cargo::Stream(piece));
+        if let Some(log) = &mut self.log {
+            log.push(piece);
+        }
+        let Some(care) = self.schedule.on_sent(piece) else {
+            self.in_burst |= usize::from(piece.len) > self.parcel_room / 2;
+            return;
+        };
+        self.in_burst |= care == Care::Bulk;
+        if piece.frame_len() <= self.parcel_room {
+            return self.watch(number, Some(piece), data, care);
+        }
+        let (head, tail) = data.split_at(self.parcel_room - STREAM_HEADER_BYTES);
+        let first = Piece { len: head.len() as u16, fin: false, ..piece };
+        self.watch(number, Some(first), head, care);
+        self.watch(number, Some(Piece { offset: first.end(), len: tail.len() as u16, ..piece }), tail, care);
+    }
+
+    fn watch(&mut self, number: u64, piece: Option<Piece>, bytes: &[u8], care: Care) {
+        let plan = Plan { care, early_copies: self.copies_for(care), patience: self.patience() };
+        if !self.repair || care == Care::Bulk && (plan.early_copies == 0 || self.schedule.is_busy()) {
+            return;
+        }
+        match (self.copies.watch(self.now, piece, bytes, plan), piece) {
+            (Some(id), _) => self.flight.load(number, Cargo::Watched(id)),
+            (None, Some(piece)) => self.schedule.on_unwatched(piece.stream),
+            (None, None) => {}
+        }
+    }
+
+    /// Writes the parcel over its placeholder.
+    fn unpack_parcel(&mut self, number: u64, placeholder: &mut [u8]) {
+        let parcel = std::mem::take(&mut self.parcel);
+        placeholder.fill(PADDING);
+        // noq has counted the packet as ack-eliciting, so it must be, even if every copy is stale.
+        placeholder[0] = PING;
+        let mut at = 0;
+        for ((place, frame), id) in frames(&parcel.frames).zip(parcel.ids) {
+            let piece = if let Frame::Stream(piece, _) = frame { Some(piece) } else { None };
+            if piece.is_some_and(|piece| !self.schedule.contains(piece.stream)) {
+                continue;
+            }
+            let Some(room) = placeholder.get_mut(at..at + place.len()) else { break };
+            at += place.len();
+            room.copy_from_slice(&parcel.frames[place]);
+            self.flight.load(number, Cargo::Watched(id));
+            if let Some(log) = &mut self.log {
+                log.extend(piece);
+            }
+        }
+    }
+
+    fn on_ack(&mut self, ack: &Ack<'_>) {
+        self.confirmed = true;
+        let Some(oldest) = self.flight.oldest() else { return };
+        let mut newest = None;
+        for range in ack.ranges().take_while(|range| *range.end() >= oldest) {
+            let acked =
+                self.flight.take_packets(&range).inspect(|(_, sent)| self.controller.on_acked(sent)).last();
+            newest = newest.or(acked);
+            for cargo in self.flight.take_cargo(&range) {
+                match cargo {
+                    Cargo::Stream(piece) => self.schedule.on_acked(piece),
+                    Cargo::Watched(id) => self.copies.on_acked(id),
+                }
+            }
+        }
+        if let Some((number, sent)) = newest {
+            let delay = (number == ack.largest).then(|| self.peer.ack_delay(ack.delay));
+            self.controller.on_ack_frame(self.now, &sent, delay);
+        }
+    }
+
+    /// How long an acknowledgement may take before it is overdue.
+    fn patience(&self) -> std::time::Duration {
+        self.controller.slow_rtt() + self.peer.max_ack_delay
+    }
+
+    /// Credit may come for a request that the application has yet to accept. noq limits how many.
+    fn awaits_accept(&self, id: StreamId) -> bool {
+        id.dir() == Dir::Bi && id.initiator() != self.side && id.index() >= self.accepted
+    }
+}
