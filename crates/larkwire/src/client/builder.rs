@@ -7,7 +7,7 @@ use rustls::pki_types::ServerName;
 
 use super::edges::{Host, SavedState};
 use super::route::{Context, Routes};
-use super::{Client, race, tcp};
+use super::{Client, Minter, race, tcp};
 use crate::net::Network;
 use crate::tls::{self, ClientTls};
 use crate::{ConnectOptions, Timeouts};
@@ -23,7 +23,7 @@ pub struct Builder {
     protocol: Option<Arc<Config>>,
     standard: bool,
     tcp_fallback: Option<bool>,
-    timeouts: Option<Timeouts>,
+    timeouts: Timeouts,
     saved: SavedState,
 }
 
@@ -90,7 +90,7 @@ impl Builder {
 
     /// Sets the limits for requests that carry no [`Timeouts`] extension of their own.
     pub fn timeouts(mut self, timeouts: Timeouts) -> Self {
-        self.timeouts = Some(timeouts);
+        self.timeouts = timeouts;
         self
     }
 
@@ -117,7 +117,19 @@ impl Builder {
         let mut quic = ConnectOptions::new(tls);
         quic.handshake_timeout = race::DIAL_LIFETIME;
         quic.network = self.network.unwrap_or(quic.network);
-        let context = Context::new(quic, tcp, self.server_name, self.timeouts.unwrap_or(Timeouts { head: std::time::Duration::from_secs(30), body_stall: std::time::Duration::from_secs(30) }));
+        quic.protocol = self.protocol.unwrap_or(quic.protocol);
+        if self.standard {
+            quic.protocol = Arc::new(Arc::unwrap_or_clone(quic.protocol).standard());
+        }
+        let context = Context {
+            quic,
+            tcp,
+            server_name: self.server_name,
+            timeouts: self.timeouts,
+            minter: Minter::new(rand::random()),
+            network_changes: Default::default(),
+            stats: Default::default(),
+        };
         Ok(Client { routes: Arc::new(Routes::new(context, edges, self.saved)) })
     }
 }

@@ -42,6 +42,7 @@ pub(super) async fn fetch(mut call: Call) -> Result<Response<Body>, Error> {
             link,
             body,
             identity,
+            is_event_stream,
             delivered,
             delivered_bytes: 0,
             to_skip: VecDeque::new(),
@@ -66,6 +67,7 @@ struct Download {
     link: Link,
     body: Body,
     identity: Identity,
+    is_event_stream: bool,
     /// All that the app has read, or `None` once that cannot be matched against a second response.
     delivered: Option<Vec<Bytes>>,
     delivered_bytes: usize,
@@ -81,8 +83,8 @@ impl Download {
 
     async fn read(&mut self) -> Result<Option<Frame<Bytes>>, Error> {
         loop {
-            // Nothing can take up an event stream, but the app can open another: tell it without delay.
-            let leaves = self.call.may_repeat() && (self.delivered.is_some() || self.delivered_bytes == 0);
+            // An event stream cannot be taken up, but the app can open another: tell it without delay.
+            let leaves = self.is_event_stream || (self.delivered.is_some() && self.call.may_repeat());
             let next = tokio::select! {
                 biased;
                 next = self.body.frame() => next,

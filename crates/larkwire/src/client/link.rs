@@ -49,7 +49,7 @@ impl Link {
         let name = context.server_name.as_deref().unwrap_or(&target.host.name);
         let (wire, announcement) = match context.tcp.as_ref().filter(|_| transport == Transport::Tcp) {
             Some(tls) => {
-                let silence_limit = larkwire_proto::Config::client().silence_limit;
+                let silence_limit = context.quic.protocol.silence_limit;
                 (Wire::Tcp(Tcp::connect(target.address, name, tls.clone(), silence_limit).await?), None)
             }
             None => {
@@ -125,10 +125,14 @@ impl Link {
     /// Takes a QUIC connection along to the new network. A TCP connection cannot follow.
     pub(super) fn change_network(&self) {
         match &self.wire {
-            // With no network to bind to yet, the old socket is the best there is.
-            Wire::Quic(connection) => _ = connection.rebind(),
+            Wire::Quic(_) => self.rebind(),
             Wire::Tcp(_) => self.abandon(),
         }
+    }
+
+    /// Moves a QUIC connection to a new socket. If none can be had, the old one is the best there is.
+    pub(super) fn rebind(&self) {
+        self.quic().inspect(|connection| _ = connection.rebind());
     }
 
     /// Whether the edge has left a packet unanswered for longer than loss usually explains.

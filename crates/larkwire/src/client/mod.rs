@@ -23,6 +23,8 @@ mod download;
 mod edges;
 mod keys;
 mod link;
+#[cfg(feature = "opentelemetry")]
+mod otel;
 mod race;
 mod route;
 mod tcp;
@@ -35,6 +37,7 @@ use std::task::{Context, Poll};
 
 use futures_util::future::BoxFuture;
 use http::{Request, Response};
+pub use larkwire_proto::qpack::Minter;
 use tokio::time::Instant;
 
 pub use self::builder::{BuildError, Builder};
@@ -42,6 +45,8 @@ use self::call::Call;
 pub use self::edges::SavedState;
 use self::keys::Prepared;
 pub use self::keys::{Status, Unkeyed};
+#[cfg(feature = "opentelemetry")]
+pub use self::otel::MintedIds;
 use self::route::Routes;
 use crate::payment::Handle;
 use crate::{Body, BoxError, Connection, Error, ErrorKind, Outcome};
@@ -133,6 +138,14 @@ impl Client {
     /// but only after noticing the silence.
     pub fn network_changed(&self) {
         self.routes.network_changed();
+    }
+
+    /// A source of trace IDs, span IDs and UUIDs that cost about a byte each in a request's headers.
+    ///
+    /// Its key is this client's alone, and goes only to configured edges. They can predict every ID, so never
+    /// use one as an idempotency key or a secret. To any other server an ID is sent in full.
+    pub fn minter(&self) -> &Minter {
+        &self.routes.context().minter
     }
 
     /// What this client has learned about its edges, for [`Builder::restore`] after the app restarts.

@@ -7,10 +7,10 @@ use http::uri::Scheme;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::Stats;
 use super::edges::{Edges, Host, SavedState, Target};
 use super::link::Link;
 use super::uplink::Uplink;
+use super::{Minter, Stats};
 use crate::{ConnectOptions, Connection, Error, ErrorKind, Outcome, Timeouts};
 
 /// How many hosts a client without edges stays connected to.
@@ -22,26 +22,9 @@ pub(super) struct Context {
     pub(super) tcp: Option<Arc<rustls::ClientConfig>>,
     pub(super) server_name: Option<String>,
     pub(super) timeouts: Timeouts,
+    pub(super) minter: Minter,
     pub(super) network_changes: watch::Sender<()>,
     pub(super) stats: Mutex<Stats>,
-}
-
-impl Context {
-    pub(super) fn new(
-        quic: ConnectOptions,
-        tcp: Option<Arc<rustls::ClientConfig>>,
-        server_name: Option<String>,
-        timeouts: Timeouts,
-    ) -> Self {
-        Self {
-            quic,
-            tcp,
-            server_name,
-            timeouts,
-            network_changes: watch::Sender::new(()),
-            stats: Mutex::default(),
-        }
-    }
 }
 
 /// One route to the configured edges, or else one for each host that requests name.

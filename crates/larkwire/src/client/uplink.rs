@@ -102,7 +102,7 @@ impl Uplink {
                     return Ok(link.clone());
                 }
                 let dark_since = state.dark_since.unwrap_or(asked).max(need.since);
-                let give_up = need.deadline.min(dark_since + larkwire_proto::Config::client().silence_limit);
+                let give_up = need.deadline.min(dark_since + context.quic.protocol.silence_limit);
                 if now >= give_up || state.hopeless_races != hopeless_races {
                     return Err(state.last_error.clone().unwrap_or_else(no_answer));
                 }
@@ -244,8 +244,9 @@ impl Supervisor {
             let mut race = self.race();
             let second_opinion = async {
                 let successor = race.winner().await;
-                // If a tunnel has just ended, the answer to the last ping may be a moment behind.
-                link.ping();
+                // The network works, so either the edge is dead, or the old socket or its NAT mapping is, or
+                // a tunnel has just ended. One round trip from a new socket tells the first from the others.
+                link.rebind();
                 sleep(successor.rtt()).await;
                 successor
             };

@@ -1,0 +1,33 @@
+//! Minted IDs for the OpenTelemetry SDK.
+
+use larkwire_proto::qpack::Minter;
+use opentelemetry::{SpanId, TraceId};
+use opentelemetry_sdk::trace::IdGenerator;
+
+/// An OpenTelemetry ID generator whose IDs cost about a byte each in a request's headers.
+///
+/// ```no_run
+/// # let client = larkwire::Client::builder().edge("edge.example.com").build().unwrap();
+/// let tracing = opentelemetry_sdk::trace::SdkTracerProvider::builder()
+///     .with_id_generator(larkwire::client::MintedIds::new(&client))
+///     .build();
+/// ```
+#[derive(Clone, Debug)]
+pub struct MintedIds(Minter);
+
+impl MintedIds {
+    /// Draws its IDs from `client`'s [`minter`](super::Client::minter).
+    pub fn new(client: &super::Client) -> Self {
+        Self(client.minter().clone())
+    }
+}
+
+impl IdGenerator for MintedIds {
+    fn new_trace_id(&self) -> TraceId {
+        TraceId::from_bytes(self.0.trace_id())
+    }
+
+    fn new_span_id(&self) -> SpanId {
+        SpanId::from_bytes(self.0.span_id())
+    }
+}
