@@ -1,0 +1,137 @@
+//! A request whose response is streamed.
+
+use futures_util::FutureExt;
+use http_body_util::BodyExt;
+use larkwire::Body;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::message::headers;
+use crate::{Cause, Head, Header, RequestError, runtime};
+
+/// What has arrived is gathered into chunks of about this size, since each costs a call across the boundary.
+const CHUNK_BYTES: usize = 64 * 1024;
+
+/// A request in progress. Releasing it cancels the request.
+#[derive(uniffi::Object)]
+pub struct Call {
+    progress: watch::Sender<Progress>,
+    /// How much of the body the app has confirmed.
+    taken: watch::Sender<i64>,
+    task: AbortOnDropHandle<()>,
+}
+
+#[derive(Default)]
+struct Progress {
+    head: Option<Head>,
+    /// The one chunk that is read ahead, and its place in the body.
+    chunk: Vec<u8>,
+    offset: i64,
+    /// What follows `chunk`, if not another: the trailers of a complete body, or a failure.
+    end: Option<Result<Vec<Header>, RequestError>>,
+}
+
+#[uniffi::export]
+impl Call {
+    /// Waits for the response's status and headers.
+    pub async fn head(&self) -> Result<Head, RequestError> {
+        self.wait_for(|progress| match (&progress.head, &progress.end) {
+            (Some(head), _) => Some(Ok(head.clone())),
+            (None, Some(Err(error))) => Some(Err(error.clone())),
+            (None, _) => None,
+        })
+        .await
+    }
+
+    /// Waits for more of the body, and returns nothing at its end. A body that is cut short is an error.
+    ///
+    /// `offset` is the number of bytes read so far. It is what makes a read safe to cancel: a chunk that
+    /// was on its way to a cancelled caller is handed out again.
+    pub async fn read(&self, offset: i64) -> Result<Option<Vec<u8>>, RequestError> {
+        self.wait_for(|progress| {
+            let next = progress.offset + progress.chunk.len() as i64;
+            if offset == next {
+                self.taken.send_replace(next);
+                progress.end.clone().map(|end| end.map(|_| None))
+            } else if offset == progress.offset {
+                Some(Ok(Some(progress.chunk.clone())))
+            } else {
+                let reason = format!("the offset is {offset}, but must be {} or {next}", progress.offset);
+                Some(Err(RequestError::OutcomeUnknown { kind: Cause::InvalidRequest, reason, handle: None }))
+            }
+        })
+        .await
+    }
+
+    /// The trailers, once the body has been read to its end.
+    pub fn trailers(&self) -> Vec<Header> {
+        self.progress.borrow().end.clone().and_then(Result::ok).unwrap_or_default()
+    }
+
+    /// Stops the request, and frees the link for others. Whatever waits on it fails as cancelled.
+    pub fn cancel(&self) {
+        self.task.abort();
+        self.progress.send_modify(|progress| _ = progress.end.get_or_insert(Err(RequestError::Cancelled)));
+    }
+}
+
+impl Call {
+    pub(crate) fn start(
+        response: impl Future<Output = Result<http::Response<Body>, RequestError>> + Send + 'static,
+    ) -> Self {
+        let (progress, (taken, wanted)) = (watch::Sender::<Progress>::default(), watch::channel(0));
+        let report = progress.clone();
+        let task = runtime::spawn(async move {
+            let end = async { relay(response.await?, &report, wanted).await }.await;
+            report.send_modify(|progress| _ = progress.end.get_or_insert(end));
+        });
+        Self { progress, taken, task }
+    }
+
+    async fn wait_for<T>(&self, mut answer: impl FnMut(&Progress) -> Option<T>) -> T {
+        let mut progress = self.progress.subscribe();
+        loop {
+            if let Some(answer) = answer(&progress.borrow_and_update()) {
+                return answer;
+            }
+            progress.changed().await.expect("`self` holds a sender");
+        }
+    }
+}
+
+/// Offers the body a chunk at a time, each once the last is taken, and returns the trailers.
+async fn relay(
+    response: http::Response<Body>,
+    progress: &watch::Sender<Progress>,
+    mut taken: watch::Receiver<i64>,
+) -> Result<Vec<Header>, RequestError> {
+    progress.send_modify(|progress| progress.head = Some(Head::of(&response)));
+    let (mut body, mut offset, mut trailers) = (response.into_body(), 0, Vec::new());
+    loop {
+        let mut chunk = Vec::new();
+        let end = loop {
+            let next = if chunk.is_empty() { Some(body.frame().await) } else { body.frame().now_or_never() };
+            match next.map(Option::transpose) {
+                None => break None,
+                Some(Err(error)) => break Some(Err(error.into())),
+                Some(Ok(None)) => break Some(Ok(())),
+                Some(Ok(Some(frame))) => match frame.data_ref() {
+                    Some(data) => chunk.extend_from_slice(data),
+                    None => trailers = frame.trailers_ref().map(headers).unwrap_or_default(),
+                },
+            }
+            if chunk.len() >= CHUNK_BYTES {
+                break None;
+            }
+        };
+        if !chunk.is_empty() {
+            taken.wait_for(|taken| *taken == offset).await.map_err(|_| RequestError::Cancelled)?;
+            let next = offset + chunk.len() as i64;
+            progress.send_modify(|progress| (progress.chunk, progress.offset) = (chunk, offset));
+            offset = next;
+        }
+        if let Some(end) = end {
+            return end.map(|()| trailers);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Failures, as types that an app can match on.
+
+use std::sync::Arc;
+
+use larkwire::{ErrorKind, Outcome};
+
+use crate::Handle;
+
+/// How a request ended without a complete response.
+#[derive(Clone, Debug, thiserror::Error, uniffi::Error)]
+pub enum RequestError {
+    /// It provably never ran, so it can be sent again.
+    #[error("not processed: {reason}")]
+    NotProcessed {
+        /// What went wrong, for the app.
+        kind: Cause,
+        /// What went wrong, for a log.
+        reason: String,
+    },
+    /// It may have run. Send a payment again only with its handle.
+    #[error("outcome unknown: {reason}")]
+    OutcomeUnknown {
+        /// What went wrong, for the app.
+        kind: Cause,
+        /// What went wrong, for a log.
+        reason: String,
+        /// The handle, if the request had an idempotency key.
+        handle: Option<Arc<Handle>>,
+    },
+    /// The app cancelled it. It may have run.
+    #[error("cancelled")]
+    Cancelled,
+}
+
+/// The broad cause of a failed request.
+#[derive(Clone, Copy, Debug, uniffi::Enum)]
+pub enum Cause {
+    /// No server could be reached, or the connection to it was lost.
+    Network,
+    /// The server's certificate is not trusted.
+    Tls,
+    /// The request cannot be sent as it is.
+    InvalidRequest,
+    /// The server turned the request away, or could not say what became of it.
+    Rejected,
+    /// The response missed its deadline, or its body stalled.
+    Timeout,
+    /// A header list or a body is over its limit.
+    TooLarge,
+    /// The server abandoned the request or broke the protocol.
+    Server,
+}
+
+impl RequestError {
+    pub(crate) fn invalid(reason: impl ToString) -> Self {
+        Self::NotProcessed { kind: Cause::InvalidRequest, reason: reason.to_string() }
+    }
+}
+
+impl From<larkwire::Error> for RequestError {
+    fn from(error: larkwire::Error) -> Self {
+        let kind = match error.kind() {
+            ErrorKind::Connect | ErrorKind::Silent | ErrorKind::ConnectionLost => Cause::Network,
+            ErrorKind::Tls => Cause::Tls,
+            ErrorKind::InvalidRequest => Cause::InvalidRequest,
+            ErrorKind::Rejected => Cause::Rejected,
+            ErrorKind::Timeout => Cause::Timeout,
+            ErrorKind::TooLarge => Cause::TooLarge,
+            _ => Cause::Server,
+        };
+        let reason = error.cause().to_string();
+        match error.outcome() {
+            Outcome::NotProcessed => Self::NotProcessed { kind, reason },
+            Outcome::OutcomeUnknown => {
+                let handle = error.handle().map(|handle| Arc::new(Handle::sent(handle.clone())));
+                Self::OutcomeUnknown { kind, reason, handle }
+            }
+        }
+    }
+}
+
+/// A setting or a stored handle that cannot be used.
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+pub enum InvalidInput {
+    /// It is malformed.
+    #[error("{reason}")]
+    Malformed {
+        /// What is wrong with it.
+        reason: String,
+    },
+}
+
+impl InvalidInput {
+    pub(crate) fn new(reason: impl ToString) -> Self {
+        Self::Malformed { reason: reason.to_string() }
+    }
+}

@@ -1,0 +1,123 @@
+//! The Larkwire client for Kotlin, Swift and Python, through UniFFI. See docs/mobile.md.
+//!
+//! Numbers are signed throughout, since Java cannot call Kotlin functions that take unsigned ones.
+
+mod call;
+mod error;
+mod message;
+mod runtime;
+
+use std::sync::Arc;
+
+pub use self::call::Call;
+pub use self::error::{Cause, InvalidInput, RequestError};
+pub use self::message::{Handle, Head, Header, PaymentStatus, Request, Response};
+
+uniffi::setup_scaffolding!("larkwire");
+
+/// A client's settings.
+#[derive(uniffi::Record)]
+pub struct Config {
+    /// Each is `HOST` or `HOST:PORT`. With none, a request goes to the host in its own URL.
+    #[uniffi(default = [])]
+    pub edges: Vec<String>,
+    /// The name that certificates must be valid for. By default it is the host being dialled.
+    #[uniffi(default = None)]
+    pub server_name: Option<String>,
+    /// The certificates to trust, in place of the platform's. On Android, pass `platformRoots()`.
+    #[uniffi(default = None)]
+    pub root_pem: Option<String>,
+    /// What `save_state` gave in the app's last run. It is only a hint, so damaged text is ignored.
+    #[uniffi(default = None)]
+    pub saved_state: Option<String>,
+    /// Whether to use HTTP/2 or HTTP/1.1 while UDP is blocked.
+    #[uniffi(default = true)]
+    pub tcp_fallback: bool,
+}
+
+/// Sends requests over one connection, and retries what is safe. An app needs just one.
+#[derive(uniffi::Object)]
+pub struct Client(larkwire::Client);
+
+#[uniffi::export]
+impl Client {
+    /// Checks the settings. Nothing is sent until the client is used.
+    #[uniffi::constructor]
+    pub fn new(config: Config) -> Result<Self, InvalidInput> {
+        let saved = config.saved_state.and_then(|text| serde_json::from_str(&text).ok()).unwrap_or_default();
+        let mut builder = larkwire::Client::builder().tcp_fallback(config.tcp_fallback).restore(saved);
+        builder = config.edges.iter().fold(builder, |builder, edge| builder.edge(edge));
+        if let Some(name) = config.server_name {
+            builder = builder.server_name(name);
+        }
+        match config.root_pem {
+            Some(pem) => builder = builder.root_pem(pem),
+            // Rust can reach Android's trust store only through JNI, which these bindings do not set up.
+            None if cfg!(target_os = "android") => {
+                return Err(InvalidInput::new("set rootPem to platformRoots()"));
+            }
+            None => {}
+        }
+        builder.build().map(Self).map_err(InvalidInput::new)
+    }
+
+    /// Sends a request and reads its whole response, of up to 64 MiB.
+    pub async fn send(&self, request: Request) -> Result<Response, RequestError> {
+        let sent = request.send(self.0.clone());
+        runtime::run(async { Response::read(sent.await?).await }).await
+    }
+
+    /// Starts a request whose response is read as it comes, and which can be cancelled.
+    pub fn start(&self, request: Request) -> Call {
+        Call::start(request.send(self.0.clone()))
+    }
+
+    /// Makes a payment's handle. Store it, then send the request with it.
+    pub async fn prepare(&self, request: Request) -> Result<Handle, RequestError> {
+        let (client, mut request) = (self.0.clone(), request.into_http()?);
+        runtime::run(async move {
+            let handle = client.prepare(&mut request).await?;
+            Ok(Handle::prepared(handle, request.into_parts().0.extensions))
+        })
+        .await
+    }
+
+    /// Asks what became of a payment, without running it. `request` gives its URL and the caller's credentials.
+    pub async fn status(&self, handle: Arc<Handle>, request: Request) -> Result<PaymentStatus, RequestError> {
+        let client = self.0.clone();
+        let request = request.into_http().map_err(|error| handle.in_doubt(error))?;
+        runtime::run(async move { PaymentStatus::read(client.status(handle.inner(), request).await?).await })
+            .await
+    }
+
+    /// Connects to an edge now, so that the first request need not wait for a handshake.
+    pub async fn connect(&self) -> Result<(), RequestError> {
+        let client = self.0.clone();
+        runtime::run(async move { Ok(client.connect().await?) }).await
+    }
+
+    /// Call this when the default network changes. Open requests move to the new one.
+    pub fn network_changed(&self) {
+        self.0.network_changed();
+    }
+
+    /// What the client has learned about its edges, for `saved_state` in the app's next run. It holds no secret.
+    pub fn save_state(&self) -> String {
+        serde_json::to_string(&self.0.save()).expect("saved state is plain data")
+    }
+
+    /// A trace ID of 32 hex digits, which costs about a byte in a header. Never use a minted ID as a secret.
+    pub fn mint_trace_id(&self) -> String {
+        hex::encode(self.0.minter().trace_id())
+    }
+
+    /// A span ID of 16 hex digits, which costs about a byte in a header.
+    pub fn mint_span_id(&self) -> String {
+        hex::encode(self.0.minter().span_id())
+    }
+
+    /// A version 4 UUID, which costs about a byte in a header. Never use it as an idempotency key.
+    pub fn mint_uuid(&self) -> String {
+        uuid::Uuid::from_bytes(self.0.minter().uuid()).to_string()
+    }
+}

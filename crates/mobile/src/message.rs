@@ -1,0 +1,232 @@
+//! Requests, responses and handles, and their conversion to and from `http`'s types.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::{Extensions, HeaderMap, HeaderName, HeaderValue};
+use larkwire::client::{Status, Unkeyed};
+use larkwire::{Body, Timeouts, payment};
+
+use crate::{InvalidInput, RequestError};
+
+/// The longest body that is handed over in one piece.
+const WHOLE_BODY_LIMIT: usize = 64 << 20;
+
+/// A request.
+#[derive(uniffi::Record)]
+pub struct Request {
+    /// An absolute `https` URL.
+    pub url: String,
+    /// The method, in capitals.
+    #[uniffi(default = "GET")]
+    pub method: String,
+    /// A name may be repeated.
+    #[uniffi(default = [])]
+    pub headers: Vec<Header>,
+    /// The body.
+    #[uniffi(default = None)]
+    pub body: Option<Vec<u8>>,
+    /// From 0, the most urgent, to 7 (RFC 9218). With none, small messages go ahead of large ones.
+    #[uniffi(default = None)]
+    pub urgency: Option<i32>,
+    /// How long to wait for the response's head, and for a stalled body. The default is 30 s, and 0 is for ever.
+    #[uniffi(default = None)]
+    pub timeout_ms: Option<i64>,
+    /// The handle of a payment: one from `prepare`, or one to resume from.
+    #[uniffi(default = None)]
+    pub handle: Option<Arc<Handle>>,
+    /// Whether a POST or PATCH without an idempotency key is given one.
+    #[uniffi(default = true)]
+    pub add_key: bool,
+}
+
+/// One header. A received value that is not UTF-8 has U+FFFD in place of its bad bytes.
+#[derive(Clone, uniffi::Record)]
+pub struct Header {
+    /// In lower case, when received.
+    pub name: String,
+    /// The value.
+    pub value: String,
+}
+
+/// A response's status and headers.
+#[derive(Clone, uniffi::Record)]
+pub struct Head {
+    /// The status code.
+    pub status: i32,
+    /// The major version of HTTP: 3, or 2 or 1 while UDP is blocked.
+    pub http_version: i32,
+    /// The headers.
+    pub headers: Vec<Header>,
+}
+
+/// A whole response.
+#[derive(uniffi::Record)]
+pub struct Response {
+    /// The status and headers.
+    pub head: Head,
+    /// The body.
+    pub body: Vec<u8>,
+}
+
+/// What the ledger knows of a payment.
+#[derive(uniffi::Enum)]
+pub enum PaymentStatus {
+    /// It ran.
+    Answered {
+        /// Its response.
+        response: Response,
+    },
+    /// It ran, but its response is not available.
+    Completed,
+    /// It is running now.
+    Running,
+    /// It has not run so far. An attempt that is still on its way yet may, so resume it: do not start anew.
+    Absent,
+    /// Its key belongs to another caller.
+    Taken,
+    /// Only an operator can say.
+    Unknown,
+}
+
+/// What it takes to send a payment again, or ask about it, without it running twice.
+#[derive(Debug, uniffi::Object)]
+pub struct Handle {
+    inner: payment::Handle,
+    /// What `prepare` put on the request. It lets the first send end as "not processed".
+    prepared: Option<Extensions>,
+}
+
+#[uniffi::export]
+impl Handle {
+    /// Reads what `stored` gave.
+    #[uniffi::constructor]
+    pub fn parse(stored: &str) -> Result<Self, InvalidInput> {
+        stored.trim().parse().map(Self::sent).map_err(InvalidInput::new)
+    }
+
+    /// The text to store. It holds a secret: keep it as you would a session token.
+    pub fn stored(&self) -> String {
+        self.inner.clone().into()
+    }
+
+    /// The idempotency key, by which an operator can find the payment.
+    pub fn key(&self) -> String {
+        text(self.inner.key())
+    }
+}
+
+impl Handle {
+    pub(crate) fn prepared(inner: payment::Handle, extensions: Extensions) -> Self {
+        Self { inner, prepared: Some(extensions) }
+    }
+
+    pub(crate) fn sent(inner: payment::Handle) -> Self {
+        Self { inner, prepared: None }
+    }
+
+    pub(crate) fn inner(&self) -> &payment::Handle {
+        &self.inner
+    }
+
+    /// A malformed attempt says nothing of the attempts before it.
+    pub(crate) fn in_doubt(self: &Arc<Self>, error: RequestError) -> RequestError {
+        match error {
+            RequestError::NotProcessed { kind, reason } => {
+                RequestError::OutcomeUnknown { kind, reason, handle: Some(self.clone()) }
+            }
+            other => other,
+        }
+    }
+}
+
+impl Request {
+    pub(crate) async fn send(
+        mut self,
+        client: larkwire::Client,
+    ) -> Result<http::Response<Body>, RequestError> {
+        let Some(handle) = self.handle.take() else { return Ok(client.send(self.into_http()?).await?) };
+        let mut request = self.into_http().map_err(|error| handle.in_doubt(error))?;
+        let Some(mut extensions) = handle.prepared.clone() else {
+            return Ok(client.resume(&handle.inner, request).await?);
+        };
+        extensions.extend(std::mem::take(request.extensions_mut()));
+        *request.extensions_mut() = extensions;
+        Ok(client.send(request).await?)
+    }
+
+    pub(crate) fn into_http(self) -> Result<http::Request<Body>, RequestError> {
+        let request = http::Request::builder().method(self.method.as_str()).uri(self.url);
+        let mut request =
+            request.body(self.body.unwrap_or_default().into()).map_err(RequestError::invalid)?;
+        for Header { name, value } in self.headers {
+            let invalid =
+                || RequestError::invalid(format!("the header {name:?} has a character that HTTP forbids"));
+            let value = HeaderValue::try_from(value).map_err(|_| invalid())?;
+            let name = HeaderName::try_from(&name).map_err(|_| invalid())?;
+            request.headers_mut().try_append(name, value).map_err(RequestError::invalid)?;
+        }
+        if let Some(urgency) = self.urgency {
+            if !(0..=7).contains(&urgency) {
+                return Err(RequestError::invalid(format!(
+                    "the urgency is {urgency}, but must be from 0 to 7"
+                )));
+            }
+            let priority = format!("u={urgency}").try_into().map_err(RequestError::invalid)?;
+            request.headers_mut().append("priority", priority);
+        }
+        if let Some(timeout_ms) = self.timeout_ms {
+            let timeout = match u64::try_from(timeout_ms) {
+                Ok(0) => Duration::MAX,
+                Ok(timeout_ms) => Duration::from_millis(timeout_ms),
+                Err(_) => return Err(RequestError::invalid("the timeout is negative")),
+            };
+            request.extensions_mut().insert(Timeouts { head: timeout, body_stall: timeout });
+        }
+        if !self.add_key {
+            request.extensions_mut().insert(Unkeyed);
+        }
+        Ok(request)
+    }
+}
+
+impl Head {
+    pub(crate) fn of(response: &http::Response<Body>) -> Self {
+        let http_version = match response.version() {
+            http::Version::HTTP_3 => 3,
+            http::Version::HTTP_2 => 2,
+            _ => 1,
+        };
+        Self { status: response.status().as_u16().into(), http_version, headers: headers(response.headers()) }
+    }
+}
+
+impl Response {
+    pub(crate) async fn read(response: http::Response<Body>) -> Result<Self, RequestError> {
+        Ok(Self {
+            head: Head::of(&response),
+            body: response.into_body().bytes(WHOLE_BODY_LIMIT).await?.into(),
+        })
+    }
+}
+
+impl PaymentStatus {
+    pub(crate) async fn read(status: Status) -> Result<Self, RequestError> {
+        Ok(match status {
+            Status::Answered(response) => Self::Answered { response: Response::read(response).await? },
+            Status::Completed => Self::Completed,
+            Status::Running => Self::Running,
+            Status::Absent => Self::Absent,
+            Status::Taken => Self::Taken,
+            Status::Unknown => Self::Unknown,
+        })
+    }
+}
+
+pub(crate) fn headers(map: &HeaderMap) -> Vec<Header> {
+    map.iter().map(|(name, value)| Header { name: name.to_string(), value: text(value) }).collect()
+}
+
+fn text(value: &HeaderValue) -> String {
+    String::from_utf8_lossy(value.as_bytes()).into_owned()
+}
