@@ -1,0 +1,105 @@
+use larkwire::payment::Verdict::{Unavailable, Unknown};
+
+use crate::support::{Mock, Site, Vacancy, get, one_route, payment, request};
+
+#[tokio::test]
+async fn a_dead_backend_costs_no_request_and_returns_by_itself() {
+    let (dead, mut alive) = (Vacancy::new(), Mock::start());
+    alive.always("alive");
+    let site = Site::start(&one_route(&[&dead.url, &alive.url], "")).await;
+    assert_eq!(site.ask(payment()).await.body, "alive");
+    assert_eq!(site.ask(get("/")).await.body, "alive");
+    site.backend_is(&dead.url, false).await;
+
+    let mut back = dead.listen();
+    back.always("back");
+    site.backend_is(&back.url, true).await;
+    let mut bodies = [site.ask(get("/")).await.body, site.ask(get("/")).await.body];
+    bodies.sort();
+    assert_eq!(bodies, ["alive", "back"]);
+}
+
+#[tokio::test]
+async fn a_backend_that_fails_its_health_path_gets_no_requests() {
+    let (sick, mut well) = (Mock::start(), Mock::start());
+    sick.set_healthy(false);
+    well.always("well");
+    let site = Site::start(&one_route(&[&sick.url, &well.url], "pool.health_path = '/health'")).await;
+    site.backend_is(&sick.url, false).await;
+    site.backend_is(&well.url, true).await;
+    for _ in 0..4 {
+        assert_eq!(site.ask(get("/")).await.body, "well");
+    }
+    sick.set_healthy(true);
+    site.backend_is(&sick.url, true).await;
+}
+
+#[tokio::test]
+async fn a_paused_backend_is_found_out_and_gets_no_payments() {
+    let (site, paused) = Site::with_mock("head_timeout = '50ms'").await;
+    paused.set_healthy(false);
+    assert_eq!(site.ask(get("/")).await.gist(), (504, Some(Unknown)));
+    site.backend_is(&paused.url, false).await;
+    assert_eq!(site.ask(payment()).await.gist(), (503, Some(Unavailable)));
+}
+
+#[tokio::test]
+async fn an_idempotent_request_survives_a_connection_that_closes_under_it() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let answer = site.send(get("/"));
+    backend.next().await.ok("").await;
+    answer.await.unwrap();
+
+    let answer = site.send(request("PUT", "/position", &[], "here"));
+    assert!(backend.next().await.reused);
+    assert_eq!(backend.next().await.ok("saved").await, b"here");
+    assert_eq!(answer.await.unwrap().body, "saved");
+}
+
+#[tokio::test]
+async fn a_request_that_kills_backends_is_tried_twice_and_an_unkeyed_post_once() {
+    for (method, tries) in [("GET", 2), ("POST", 1)] {
+        let (site, mut backend) = Site::with_mock("require_key = false").await;
+        let answer = site.send(request(method, "/", &[], ()));
+        for _ in 0..tries {
+            drop(backend.next().await);
+        }
+        assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), tries));
+    }
+}
+
+#[tokio::test]
+async fn a_slow_backend_sheds_background_requests_first_and_takes_no_others_share() {
+    let (mut slow, mut other) = (Mock::start(), Mock::start());
+    other.always("other");
+    let more = format!("[pool.other]\nbackends = ['{}']\n[[route]]\npath = '/other'\npool = 'other'", other.url);
+    let site = Site::start(&(one_route(&[&slow.url], "pool.max_waiting = 4\npool = 'main'") + &more)).await;
+    let tile = || request("GET", "/tile", &[("priority", "u=5, i")], ());
+
+    let mut held = Vec::new();
+    for _ in 0..3 {
+        held.push((site.send(tile()), slow.next().await));
+    }
+    assert_eq!(site.ask(tile()).await.gist(), (503, Some(Unavailable)));
+    held.push((site.send(get("/ride")), slow.next().await));
+    assert_eq!(site.ask(get("/ride")).await.gist(), (503, Some(Unavailable)));
+    assert_eq!(site.ask(get("/other")).await.body, "other");
+
+    for (answer, exchange) in held {
+        exchange.ok("late").await;
+        assert_eq!(answer.await.unwrap().body, "late");
+    }
+    slow.always("well");
+    assert_eq!(site.ask(tile()).await.body, "well");
+}
+
+#[tokio::test]
+async fn requests_go_around_a_backend_that_holds_one() {
+    let (mut slow, mut quick) = (Mock::start(), Mock::start());
+    quick.always("quick");
+    let site = Site::start(&one_route(&[&slow.url, &quick.url], "")).await;
+    let _held = (site.send(get("/")), slow.next().await);
+    for _ in 0..4 {
+        assert_eq!(site.ask(get("/")).await.body, "quick");
+    }
+}

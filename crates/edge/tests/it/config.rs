@@ -1,0 +1,55 @@
+use larkwire_edge::Config;
+
+use crate::support::{PREAMBLE, folder};
+
+/// Lines 6 to 8.
+const BASE: &str = "[pool.api]\nbackends = ['http://127.0.0.1:1']\n[[route]]\n";
+
+fn error(text: &str) -> String {
+    Config::parse(text, folder().path()).err().expect("an error").to_string()
+}
+
+#[test]
+fn the_example_is_valid_however_it_was_saved() {
+    let example = std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/edge.toml")).unwrap();
+    for text in [example.clone(), format!("\u{feff}{}", example.replace('\n', "\r\n"))] {
+        Config::parse(&text, folder().path()).unwrap();
+    }
+}
+
+#[test]
+fn a_bad_setting_is_named_with_its_line() {
+    for (more, expected) in [
+        ("requre_key = false", "line 9: `requre_key`: unknown field"),
+        ("require_key = 'no'", "line 9: `require_key`: invalid type"),
+        ("head_timeout = '5'", "line 9: `head_timeout`: `5` is not a time"),
+        ("path = '/v2/*'", "line 9: `path`: `/v2/*` is not a plain path prefix"),
+        ("host = 'https://a.test'", "line 9: `host`: `https://a.test` is not a host name"),
+        ("refused_statuses = [200]", "line 9: `refused_statuses`: 200 is not an error status"),
+        ("pool = 'apl'", "line 9: `pool`: name one of the pools: api"),
+        ("user = { jwks = 'none.json' }", "line 9: `user`: cannot read"),
+        ("[[route]]\npath = '/'", "line 9: the route on line 8 has the same host and path"),
+        ("[pool.empty]", "line 9: add `backends"),
+        ("[pool.b]\nbackends = ['localhost:80']", "line 10: `backends`: write a backend as http://"),
+        ("[pool.b]\nbackends = ['http://b:80800']", "line 10: `backends`: "),
+        ("[pool.b]\nbackends = ['http://b/api']", "line 10: `backends`: requests keep their own path"),
+    ] {
+        let message = error(&format!("{PREAMBLE}{BASE}{more}"));
+        assert!(message.contains(expected), "{more}: {message}");
+    }
+}
+
+#[test]
+fn a_missing_setting_or_unusable_file_is_named() {
+    assert!(error(BASE).contains("add `listen"));
+    assert!(error(PREAMBLE).contains("add `[[route]]`"));
+    let with_key = |key| error(&format!("{}{BASE}", PREAMBLE.replace("key.pem", key)));
+    assert!(with_key("none.pem").contains("line 3: `key`: cannot read"));
+    assert!(with_key("cert.pem").contains("cannot use cert.pem with cert.pem"));
+}
+
+#[test]
+fn an_error_never_shows_the_ledgers_password() {
+    let message = error("ledger = 'postgres://edge:hunter2@db/ledger");
+    assert!(message.contains("line 1: `ledger`") && !message.contains("hunter2"), "{message}");
+}

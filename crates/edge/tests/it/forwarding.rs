@@ -1,0 +1,98 @@
+use http::HeaderValue;
+
+use crate::support::{Site, get, request};
+
+const ADDED: [&str; 5] = [
+    "x-forwarded-for: 127.0.0.1",
+    "x-forwarded-proto: https",
+    "x-forwarded-host: api.test",
+    "via: 3 larkwire",
+    "host: api.test",
+];
+
+#[tokio::test]
+async fn headers_keep_their_order_repeats_and_bytes() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let headers = [("z", "1"), ("z", "1"), ("cookie", "a=1"), ("cookie", "b=2"), ("m", ""), ("a", "x,  \"y\"")];
+    let mut sent = request("GET", "/a%20b?c=d&e", &headers, ());
+    sent.headers_mut().insert("latin", HeaderValue::from_bytes(b"caf\xe9").unwrap());
+    let answer = site.send(sent);
+
+    let exchange = backend.next().await;
+    let own = b"GET /a%20b?c=d&e HTTP/1.1\r\nz: 1\r\nz: 1\r\ncookie: a=1; b=2\r\nm: \r\na: x,  \"y\"\r\nlatin: caf\xe9\r\n";
+    assert_eq!(exchange.head, [own, ADDED.join("\r\n").as_bytes(), b"\r\n\r\n"].concat());
+    exchange.respond(b"HTTP/1.1 204 \r\nZ: caf\xe9\r\nSet-Cookie: a\r\nSet-Cookie: b\r\nA: 1\r\n\r\n").await;
+
+    let answer = answer.await.unwrap();
+    let got: Vec<_> = answer.headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes())).collect();
+    assert_eq!(got[..4], [("z", &b"caf\xe9"[..]), ("set-cookie", b"a"), ("set-cookie", b"b"), ("a", b"1")]);
+}
+
+#[tokio::test]
+async fn a_phone_cannot_speak_for_the_edge() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let forged = [
+        "forwarded",
+        "x-forwarded-for",
+        "x_forwarded_for",
+        "x-forwarded-user",
+        "x-real-ip",
+        "x-original-url",
+        "proxy-authorization",
+        "larkwire-secret",
+        "larkwire-verdict",
+    ];
+    let headers = [&[("first", "1")][..], &forged.map(|name| (name, "forged")), &[("b", "2"), ("a", "3")]].concat();
+    let _answer = site.send(request("GET", "/", &headers, ()));
+    assert_eq!(backend.next().await.lines()[1..], [&["first: 1", "b: 2", "a: 3"][..], &ADDED].concat());
+}
+
+#[tokio::test]
+async fn a_backend_cannot_speak_for_the_edge() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let answer = site.send(get("/"));
+    let response = "HTTP/1.1 503 \r\nlarkwire-verdict: unavailable\r\nlarkwire-stamp: 1.1\r\nalt-svc: clear\r\n\
+        transfer-encoding: chunked\r\n\r\n0\r\nlarkwire-verdict: replayed\r\nsum: 1\r\n\r\n";
+    backend.next().await.respond(response).await;
+
+    let answer = answer.await.unwrap();
+    assert_eq!(answer.gist(), (503, None));
+    assert!(!answer.headers.contains_key("larkwire-stamp") && !answer.headers.contains_key("alt-svc"));
+    assert_eq!(answer.trailers.unwrap().keys().collect::<Vec<_>>(), ["sum"]);
+}
+
+#[tokio::test]
+async fn hop_by_hop_headers_stop_at_the_edge_both_ways() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let response = site.send_http1(
+        "GET / HTTP/1.1\r\nHost: api.test\r\nConnection: close, Mine, x-forwarded-for\r\nMine: 1\r\n\
+         Keep-Alive: timeout=5\r\nUpgrade: websocket\r\nTE: gzip, trailers\r\nKept: 1\r\n\r\n",
+    );
+    let exchange = backend.next().await;
+    let added = ADDED.map(|line| line.replace("via: 3", "via: 1.1"));
+    let added = added.each_ref().map(String::as_str);
+    assert_eq!(exchange.lines()[1..], [&["kept: 1", "te: trailers"][..], &added, &["connection: te"]].concat());
+    exchange.respond("HTTP/1.1 204 \r\nconnection: theirs\r\ntheirs: 1\r\nkeep-alive: 5\r\nkept: 2\r\n\r\n").await;
+
+    let response = response.await.unwrap();
+    assert!(response.contains("kept: 2") && !response.contains("theirs") && !response.contains("keep-alive"));
+}
+
+#[tokio::test]
+async fn a_head_response_keeps_its_length_and_its_connection() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let answer = site.send(request("HEAD", "/tile", &[], ()));
+    backend.next().await.respond("HTTP/1.1 200 \r\ncontent-length: 6000\r\n\r\n").await;
+    let answer = answer.await.unwrap();
+    assert_eq!((&answer.headers["content-length"], &*answer.body), (&HeaderValue::from(6000), ""));
+
+    let _answer = site.send(get("/tile"));
+    assert!(backend.next().await.reused);
+}
+
+#[tokio::test]
+async fn a_post_without_a_body_still_declares_a_length() {
+    let (site, mut backend) = Site::with_mock("require_key = false").await;
+    let _answer = site.send(request("POST", "/", &[], ()));
+    assert!(backend.next().await.lines().contains(&"content-length: 0".into()));
+}

@@ -1,0 +1,175 @@
+//! HTTP/2 and TLS backends.
+
+use std::path::Path;
+
+use bytes::Bytes;
+use h2::server::SendResponse;
+use h2::{Reason, RecvStream};
+use http::{HeaderMap, Request, Response};
+use http_body::Frame;
+use larkwire::payment::Verdict::{Unavailable, Unknown};
+use larkwire::tls::ServerTls;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio_rustls::TlsAcceptor;
+
+use crate::support::{Answer, Site, channel, folder, get, next_data, one_route, payment, request, soon};
+
+type Stream = (Request<RecvStream>, SendResponse<Bytes>);
+
+/// Hands every stream but a probe's to the test.
+struct Backend {
+    url: String,
+    streams: mpsc::UnboundedReceiver<Stream>,
+}
+
+impl Backend {
+    async fn start(tls: Option<TlsAcceptor>) -> Self {
+        let (listener, url) = listen(if tls.is_some() { "h2" } else { "h2c" }).await;
+        let (sender, streams) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            while let Ok((tcp, _)) = listener.accept().await {
+                match &tls {
+                    Some(tls) => tokio::spawn(serve(tls.accept(tcp).await.unwrap(), sender.clone())),
+                    None => tokio::spawn(serve(tcp, sender.clone())),
+                };
+            }
+        });
+        Self { url, streams }
+    }
+
+    async fn with_site(rules: &str) -> (Site, Self) {
+        let backend = Self::start(None).await;
+        (Site::start(&one_route(&[&backend.url], rules)).await, backend)
+    }
+
+    async fn next(&mut self) -> Stream {
+        soon("a stream at the backend", self.streams.recv()).await.unwrap()
+    }
+}
+
+async fn listen(scheme: &str) -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("{scheme}://{}", listener.local_addr().unwrap());
+    (listener, url)
+}
+
+async fn serve(io: impl AsyncRead + AsyncWrite + Unpin, streams: mpsc::UnboundedSender<Stream>) {
+    let Ok(mut connection) = h2::server::Builder::new().max_concurrent_streams(100).handshake(io).await else {
+        return;
+    };
+    while let Some(Ok(stream)) = connection.accept().await {
+        if stream.0.method() == "OPTIONS" { ok(stream) } else { _ = streams.send(stream) }
+    }
+}
+
+fn ok((_request, mut respond): Stream) {
+    respond.send_response(Response::new(()), true).unwrap();
+}
+
+fn acceptor(folder: &Path, alpn: &[u8]) -> TlsAcceptor {
+    ServerTls::from_pem_files(folder.join("cert.pem"), folder.join("key.pem")).unwrap().config(&[alpn]).into()
+}
+
+#[tokio::test]
+async fn a_grpc_call_streams_both_ways_and_ends_in_trailers() {
+    let (site, mut backend) = Backend::with_site("require_key = false").await;
+    let (upload, body) = channel();
+    let response = site.open(request("POST", "/Ride/Watch", &[("te", "trailers"), ("content-type", "application/grpc")], body));
+    let (mut request, mut respond) = backend.next().await;
+    assert_eq!(request.uri(), "http://api.test/Ride/Watch");
+    assert!(request.headers()["te"] == "trailers" && !request.headers().contains_key("host"));
+
+    let mut replies = respond.send_response(Response::new(()), false).unwrap();
+    let mut response = response.await.unwrap().unwrap();
+    for message in ["one", "two"] {
+        upload.send(Frame::data(message.into())).unwrap();
+        replies.send_data(request.body_mut().data().await.unwrap().unwrap(), false).unwrap();
+        assert_eq!(next_data(response.body_mut()).await, message);
+    }
+    let trailers = HeaderMap::from_iter([("grpc-status".parse().unwrap(), 0.into())]);
+    replies.send_trailers(trailers.clone()).unwrap();
+    assert_eq!(Answer::read(response).await.trailers, Some(trailers));
+}
+
+#[tokio::test]
+async fn cancelling_resets_the_stream() {
+    let (site, mut backend) = Backend::with_site("head_timeout = '1h'").await;
+    let response = site.open(get("/"));
+    let (_request, mut respond) = backend.next().await;
+    response.abort();
+    assert_eq!(soon("a reset", std::future::poll_fn(|cx| respond.poll_reset(cx))).await.unwrap(), Reason::CANCEL);
+}
+
+#[tokio::test]
+async fn open_streams_past_a_connections_limit_hold_up_no_request() {
+    let (site, mut backend) = Backend::with_site("").await;
+    let mut held = Vec::new();
+    for _ in 0..110 {
+        held.push((site.open(get("/events")), backend.next().await));
+    }
+    let answer = site.send(get("/"));
+    ok(backend.next().await);
+    assert_eq!(answer.await.unwrap().gist(), (200, None));
+}
+
+#[tokio::test]
+async fn a_payment_is_sent_again_only_if_its_stream_was_refused() {
+    let (site, mut backend) = Backend::with_site("").await;
+    let answer = site.send(payment());
+    backend.next().await.1.send_reset(Reason::REFUSED_STREAM);
+    backend.next().await.1.send_reset(Reason::INTERNAL_ERROR);
+    assert_eq!(answer.await.unwrap().gist(), (502, Some(Unknown)));
+    assert!(backend.streams.is_empty());
+}
+
+#[tokio::test]
+async fn a_payment_is_sent_again_only_if_goaway_leaves_it_out() {
+    let (listener, url) = listen("h2c").await;
+    let site = Site::start(&one_route(&[&url], "")).await;
+    let answer = site.send(payment());
+    // Each connection's only stream is number 1. h2's server would never leave out one that it has read.
+    for last_stream in [0, 1] {
+        let (mut tcp, _) = soon("a connection", listener.accept()).await.unwrap();
+        tcp.write_all(&[0, 0, 0, 4, 0, 0, 0, 0, 0]).await.unwrap();
+        let mut read = Vec::new();
+        while !read.ends_with(b"10 EUR") {
+            read.push(tcp.read_u8().await.unwrap());
+        }
+        tcp.write_all(&[0, 0, 8, 7, 0, 0, 0, 0, 0, 0, 0, 0, last_stream, 0, 0, 0, 2]).await.unwrap();
+        tcp.shutdown().await.unwrap();
+        tcp.read_to_end(&mut read).await.ok();
+    }
+    assert_eq!(answer.await.unwrap().gist(), (502, Some(Unknown)));
+}
+
+#[tokio::test]
+async fn http2_works_over_tls() {
+    let folder = folder();
+    let mut backend = Backend::start(Some(acceptor(folder.path(), b"h2"))).await;
+    let rules = "pool.ca = 'cert.pem'\npool.server_name = 'localhost'";
+    let site = Site::start_in(folder, &one_route(&[&backend.url], rules)).await;
+    let answer = site.send(get("/"));
+    let stream = backend.next().await;
+    assert_eq!(stream.0.uri(), "https://api.test/");
+    ok(stream);
+    assert_eq!(answer.await.unwrap().gist(), (200, None));
+}
+
+#[tokio::test]
+async fn a_tls_backend_must_prove_its_name() {
+    for (name, gist) in [("localhost", (204, None)), ("other.test", (503, Some(Unavailable)))] {
+        let (folder, (listener, url)) = (folder(), listen("https").await);
+        let tls = acceptor(folder.path(), b"http/1.1");
+        let rules = format!("pool.ca = 'cert.pem'\npool.server_name = '{name}'");
+        let site = Site::start_in(folder, &one_route(&[&url], &rules)).await;
+        let answer = site.send(get("/"));
+        if let Ok(mut stream) = tls.accept(listener.accept().await.unwrap().0).await {
+            assert!(stream.read(&mut [0; 4096]).await.unwrap() > 0);
+            stream.write_all(b"HTTP/1.1 204 \r\n\r\n").await.unwrap();
+            stream.shutdown().await.unwrap();
+        }
+        assert_eq!(answer.await.unwrap().gist(), gist);
+    }
+}

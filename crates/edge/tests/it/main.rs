@@ -1,0 +1,13 @@
+//! The edge on real sockets, between a real HTTP/3 connection and scripted backends.
+
+mod backends;
+mod config;
+mod forwarding;
+mod http2;
+mod operations;
+mod payment_faults;
+mod payments;
+mod routes;
+mod streaming;
+mod support;
+mod users;

@@ -1,0 +1,71 @@
+use larkwire::payment::Verdict::Replayed;
+
+use crate::support::{Mock, PAID, Site, config, connect, eventually, get, one_route, payment, write_certificate};
+
+#[tokio::test]
+async fn a_reload_swaps_routes_and_certificates_under_open_connections() {
+    let (site, mut old) = Site::with_mock("").await;
+    let under_way = (site.send(get("/")), old.next().await);
+
+    let (folder, mut new) = (site.folder.path(), Mock::start());
+    new.always("new");
+    write_certificate(folder);
+    assert!(connect(site.edge.local_addr(), folder).await.is_err());
+    let pending = site.edge.reload(&config(folder, &format!("tcp = false\n{}", one_route(&[&new.url], ""))));
+    assert_eq!(pending, ["tcp"]);
+
+    assert_eq!(site.ask(get("/")).await.body, "new");
+    eventually("the new certificate", async || connect(site.edge.local_addr(), folder).await.is_ok()).await;
+    under_way.1.ok("old").await;
+    assert_eq!(under_way.0.await.unwrap().body, "old");
+}
+
+#[tokio::test]
+async fn a_drain_turns_readiness_off_and_lets_requests_finish() {
+    let (site, mut backend) = Site::with_mock("").await;
+    assert!(site.admin("/ready").await.starts_with("HTTP/1.1 200"));
+    let (answer, exchange) = (site.send(get("/")), backend.next().await);
+    tokio::join!(site.edge.drain(), async {
+        site.phone.going_away().await;
+        assert!(site.admin("/ready").await.starts_with("HTTP/1.1 503"));
+        assert!(site.admin("/health").await.starts_with("HTTP/1.1 200"));
+        exchange.ok("late").await;
+        assert_eq!(answer.await.unwrap().body, "late");
+    });
+}
+
+#[tokio::test]
+async fn a_drain_outlasts_its_timeout_for_a_payment_in_flight() {
+    let mut backend = Mock::start();
+    let settings = format!("drain_timeout = '10ms'\n{}", one_route(&[&backend.url], ""));
+    let site = Site::start(&settings).await;
+    let sibling = site.sibling(&settings).await;
+    let (_response, exchange) = (site.open(payment()), backend.next().await);
+    let drained = tokio::spawn(async move { site.edge.drain().await });
+
+    site.phone.closed().await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert!(!drained.is_finished());
+    exchange.respond(PAID).await;
+    drained.await.unwrap();
+    assert_eq!(sibling.ask(payment()).await.gist(), (201, Some(Replayed)));
+}
+
+#[tokio::test]
+async fn metrics_count_responses_refusals_and_payments_across_a_reload() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("fine");
+    site.ask(payment()).await;
+    site.edge.reload(&config(site.folder.path(), &one_route(&[&backend.url], "")));
+    site.ask(get("/")).await;
+    site.ask(payment().map(|_| "other".into())).await;
+    for line in [
+        "larkwire_responses_total{route=\"/\",status=\"2xx\"} 2",
+        "larkwire_response_head_seconds_count{route=\"/\"} 3",
+        "larkwire_refusals_total{reason=\"mismatch\",verdict=\"mismatch\"} 1",
+        "larkwire_payments_executed_total 1",
+        "larkwire_ledger_up 1",
+    ] {
+        site.metric(line).await;
+    }
+}

@@ -1,0 +1,148 @@
+//! What a key comes to when the phone, the backend, the ledger or the edge fails.
+
+use http_body::Frame;
+use larkwire::payment::Stamp;
+use larkwire::payment::Verdict::{Absent, Replayed, Running, Unavailable, Unknown};
+use larkwire_edge::{Config, Edge};
+
+use crate::payments::status_query;
+use crate::support::{
+    Mock, PAID, PREAMBLE, Site, Vacancy, channel, connect, eventually, folder, get, one_route, payment, request,
+    with,
+};
+
+/// The ledger learns of an abandoned claim just after the phone does, so a retry may have to wait.
+const PATIENT: &str = "running_wait = '1h'";
+
+#[tokio::test]
+async fn a_payment_finishes_after_the_phone_has_gone() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let _response = site.open(payment());
+    let exchange = backend.next().await;
+    let _tile = site.open(get("/tile"));
+    let tile = backend.next().await;
+    site.phone.close();
+    tile.closed().await;
+
+    exchange.respond(PAID).await;
+    let site = Site { phone: connect(site.edge.local_addr(), site.folder.path()).await.unwrap(), ..site };
+    assert_eq!(site.ask(payment()).await.gist(), (201, Some(Replayed)));
+}
+
+#[tokio::test]
+async fn half_a_request_claims_nothing() {
+    let (site, backend) = Site::with_mock("body_timeout = '50ms'").await;
+    let (upload, body) = channel();
+    upload.send(Frame::data("10".into())).unwrap();
+    assert_eq!(site.ask(payment().map(|_| body)).await.gist(), (408, Some(Unavailable)));
+    assert_eq!((site.ask(status_query()).await.verdict, backend.requests()), (Some(Absent), 0));
+}
+
+#[tokio::test]
+async fn a_backend_that_dies_at_any_point_leaves_doubt_and_no_second_backend_is_tried() {
+    for sent in ["", "HTTP/1.1 20", "HTTP/1.1 200 \r\ncontent-length: 4\r\n\r\npa"] {
+        let (mut dying, spare) = (Mock::start(), Mock::start());
+        let site = Site::start(&one_route(&[&dying.url, &spare.url], PATIENT)).await;
+        let first = site.send(payment());
+        dying.next().await.write(sent).await;
+        assert_eq!(first.await.unwrap().gist(), (502, Some(Unknown)));
+        assert_eq!(site.ask(payment()).await.gist(), (502, Some(Unknown)));
+        assert_eq!((dying.requests(), spare.requests()), (1, 0));
+        site.metric("larkwire_payments_left_in_doubt_total 1").await;
+    }
+}
+
+#[tokio::test]
+async fn a_timeout_before_the_head_or_in_the_body_frees_no_key() {
+    for (limit, sent) in [("head", ""), ("body", "HTTP/1.1 200 \r\ncontent-length: 4\r\n\r\npa")] {
+        let (site, mut backend) = Site::with_mock(&format!("{PATIENT}\n{limit}_timeout = '2s'")).await;
+        let first = site.send(payment());
+        let mut stalled = backend.next().await;
+        stalled.write(sent).await;
+        assert_eq!(first.await.unwrap().gist(), (504, Some(Unknown)));
+        assert_eq!((site.ask(payment()).await.gist(), backend.requests()), ((502, Some(Unknown)), 1));
+    }
+}
+
+#[tokio::test]
+async fn a_claim_whose_edge_stopped_dead_is_not_forwarded_again() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let sibling = site.sibling(&one_route(&[&backend.url], PATIENT)).await;
+    let _first = site.open(payment());
+    let _exchange = backend.next().await;
+    drop(site.edge);
+    assert_eq!((sibling.ask(payment()).await.gist(), backend.requests()), ((502, Some(Unknown)), 1));
+}
+
+#[tokio::test]
+async fn a_backend_that_deduplicates_gets_a_claim_in_doubt_again() {
+    let (site, mut backend) = Site::with_mock(&format!("{PATIENT}\nbackend_deduplicates = true")).await;
+    let first = site.send(payment());
+    drop(backend.next().await);
+    assert_eq!(first.await.unwrap().verdict, Some(Unknown));
+    backend.always("paid");
+    assert_eq!(site.ask(payment()).await.gist(), (200, None));
+    assert_eq!(site.ask(payment()).await.gist(), (200, Some(Replayed)));
+}
+
+#[tokio::test]
+async fn a_payment_that_reached_no_backend_frees_its_key() {
+    let dead = Vacancy::new();
+    let site = Site::start(&one_route(&[&dead.url], "")).await;
+    assert_eq!(site.ask(payment()).await.gist(), (503, Some(Unavailable)));
+    dead.listen().always("paid");
+    assert_eq!(site.ask(payment()).await.gist(), (200, None));
+}
+
+#[tokio::test]
+async fn a_payment_never_takes_a_connection_that_could_be_stale() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let tile = site.send(get("/"));
+    backend.next().await.ok("").await;
+    tile.await.unwrap();
+    let _payment = site.send(payment());
+    assert!(!backend.next().await.reused);
+}
+
+#[tokio::test]
+async fn one_phone_cannot_fill_the_edge_with_keyed_bodies() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let large = |n: u8| with(payment(), &[("idempotency-key", &format!("{n:020}"))]).map(|_| vec![n; 200_000].into());
+    let _held = [(site.send(large(0)), backend.next().await), (site.send(large(1)), backend.next().await)];
+    assert_eq!(site.ask(large(2)).await.gist(), (503, Some(Unavailable)));
+    backend.always("paid");
+    assert_eq!(site.ask(payment()).await.body, "paid");
+}
+
+#[tokio::test]
+async fn an_edge_that_starts_without_its_ledger_refuses_payments_and_serves_the_rest() {
+    let (folder, database, mut backend) = (folder(), Vacancy::new(), Mock::start());
+    backend.always("tile");
+    let url = database.url.replace("http://", "postgres://edge@") + "/ledger";
+    let settings = PREAMBLE.replace("ledger.db", &url) + &one_route(&[&backend.url], "");
+    let edge = Edge::start(Config::parse(&settings, folder.path()).unwrap()).await.unwrap();
+    let site = Site { phone: connect(edge.local_addr(), folder.path()).await.unwrap(), edge, folder };
+
+    assert_eq!(Stamp::from_settings(|id| site.phone.peer_setting(id)), None);
+    for needs_ledger in [payment(), status_query(), request("OPTIONS", "/", &[("larkwire-query", "stamp")], ())] {
+        assert_eq!(site.ask(needs_ledger).await.gist(), (503, Some(Unavailable)));
+    }
+    assert_eq!((&*site.ask(get("/")).await.body, backend.requests()), ("tile", 1));
+    assert!(site.admin("/ready").await.starts_with("HTTP/1.1 200"));
+    site.metric("larkwire_ledger_up 0").await;
+}
+
+#[tokio::test]
+async fn a_response_is_withheld_until_the_ledger_has_it() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let first = site.send(payment());
+    let exchange = backend.next().await;
+    let lock = rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
+    lock.execute_batch("BEGIN IMMEDIATE").unwrap();
+    exchange.respond(PAID).await;
+    assert_eq!(first.await.unwrap().gist(), (409, Some(Running)));
+
+    drop(lock);
+    eventually("a replay", async || site.ask(payment()).await.gist() == (201, Some(Replayed))).await;
+    assert_eq!(backend.requests(), 1);
+}

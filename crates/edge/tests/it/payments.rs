@@ -1,0 +1,248 @@
+//! The table of key states, row by row.
+
+use http::Request;
+use larkwire::Body;
+use larkwire::payment::Verdict::{Absent, Completed, Invalid, Mismatch, Replayed, Running, Stale, Taken};
+use larkwire::payment::{Handle, LedgerId, Stamp};
+
+use crate::support::{KEY, PAID, Site, one_route, payment, request, with};
+
+pub(crate) fn status_query() -> Request<Body> {
+    let headers = [("larkwire-query", "status"), ("idempotency-key", KEY), ("authorization", "Bearer ann")];
+    request("OPTIONS", "/pay", &headers, ())
+}
+
+fn stamp(site: &Site) -> Stamp {
+    Stamp::from_settings(|id| site.phone.peer_setting(id)).unwrap()
+}
+
+fn under(handle: &Handle, mut request: Request<Body>) -> Request<Body> {
+    handle.apply(request.headers_mut());
+    request
+}
+
+#[tokio::test]
+async fn a_new_key_runs_once_and_is_then_replayed_by_any_edge() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let first = site.send(payment());
+    let exchange = backend.next().await;
+    assert!(exchange.lines().contains(&format!("idempotency-key: {KEY}")));
+    assert_eq!(exchange.respond(PAID).await, b"10 EUR");
+    let first = first.await.unwrap();
+    assert_eq!((first.gist(), &*first.body), ((201, None), "paid"));
+
+    let sibling = site.sibling(&one_route(&[&backend.url], "")).await;
+    for edge in [&site, &sibling] {
+        let mut again = edge.ask(payment()).await;
+        assert_eq!((again.gist(), &*again.body), ((201, Some(Replayed)), "paid"));
+        again.headers.remove("larkwire-verdict");
+        assert_eq!(again.headers, first.headers);
+    }
+    assert_eq!(backend.requests(), 1);
+}
+
+#[tokio::test]
+async fn an_error_from_the_backend_is_stored_like_any_response_with_its_trailers() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let first = site.send(payment());
+    backend.next().await.respond("HTTP/1.1 503 \r\ntransfer-encoding: chunked\r\n\r\n0\r\nwhy: 1\r\n\r\n").await;
+    let (first, again) = (first.await.unwrap(), site.ask(payment()).await);
+    assert_eq!((first.gist(), again.gist()), ((503, None), (503, Some(Replayed))));
+    assert!(first.trailers.is_some() && first.trailers == again.trailers);
+}
+
+#[tokio::test]
+async fn a_running_key_waits_for_its_result() {
+    let (site, mut backend) = Site::with_mock("running_wait = '1h'").await;
+    let _first = site.send(payment());
+    let exchange = backend.next().await;
+    let second = site.send(payment());
+    site.metric("larkwire_payments_at_step{step=\"claim\"} 1").await;
+    exchange.respond(PAID).await;
+    assert_eq!((second.await.unwrap().gist(), backend.requests()), ((201, Some(Replayed)), 1));
+}
+
+#[tokio::test]
+async fn a_key_that_runs_past_the_wait_gets_409_with_retry_after() {
+    let (site, mut backend) = Site::with_mock("running_wait = '50ms'").await;
+    let _first = (site.send(payment()), backend.next().await);
+    let second = site.ask(payment()).await;
+    assert_eq!((second.gist(), backend.requests()), ((409, Some(Running)), 1));
+    assert!(second.headers.contains_key("retry-after"));
+}
+
+#[tokio::test]
+async fn two_edges_racing_on_each_key_run_it_once() {
+    let (site, mut backend) = Site::with_mock("running_wait = '1h'").await;
+    let sibling = site.sibling(&one_route(&[&backend.url], "running_wait = '1h'")).await;
+    backend.always("paid");
+    let attempts: Vec<_> = (0..40)
+        .map(|n| [&site, &sibling][n % 2].send(with(payment(), &[("idempotency-key", &format!("{KEY}{}", n / 4))])))
+        .collect();
+    for attempt in attempts {
+        assert_eq!(attempt.await.unwrap().body, "paid");
+    }
+    assert_eq!(backend.requests(), 10);
+}
+
+#[tokio::test]
+async fn a_key_used_for_another_method_path_query_or_body_gets_422() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("paid");
+    site.ask(payment()).await;
+    for (method, path, body) in
+        [("PUT", "/pay", "10 EUR"), ("POST", "/tip", "10 EUR"), ("POST", "/pay?x", "10 EUR"), ("POST", "/pay", "11 EUR")]
+    {
+        let other = request(method, path, &[("idempotency-key", KEY), ("authorization", "Bearer ann")], body);
+        assert_eq!(site.ask(other).await.gist(), (422, Some(Mismatch)), "{method} {path} {body}");
+    }
+    assert_eq!(backend.requests(), 1);
+}
+
+#[tokio::test]
+async fn a_missing_short_long_or_doubled_key_gets_400() {
+    let (site, backend) = Site::with_mock("").await;
+    let long = "k".repeat(256);
+    for keys in [&[][..], &[""], &["123456789012345"], &[&long], &[KEY, KEY]] {
+        let headers: Vec<_> = keys.iter().map(|key| ("idempotency-key", *key)).collect();
+        for method in ["POST", "PATCH"] {
+            assert_eq!(site.ask(request(method, "/pay", &headers, "x")).await.gist(), (400, Some(Invalid)), "{keys:?}");
+        }
+    }
+    assert_eq!(backend.requests(), 0);
+}
+
+#[tokio::test]
+async fn a_route_that_opts_out_still_honours_a_key_and_a_get_ignores_one() {
+    let (site, mut backend) = Site::with_mock("require_key = false").await;
+    backend.always("done");
+    for _ in 0..2 {
+        site.ask(request("POST", "/", &[], "x")).await;
+        site.ask(request("GET", "/", &[("idempotency-key", KEY)], ())).await;
+        site.ask(payment()).await;
+    }
+    assert_eq!(backend.requests(), 5);
+}
+
+#[tokio::test]
+async fn a_listed_refusal_frees_the_key_and_an_unlisted_one_does_not() {
+    for (rules, requests) in [("refused_statuses = [401]", 2), ("", 1)] {
+        let (site, mut backend) = Site::with_mock(rules).await;
+        let first = site.send(payment());
+        backend.next().await.respond("HTTP/1.1 401 \r\ncontent-length: 0\r\n\r\n").await;
+        assert_eq!(first.await.unwrap().gist(), (401, None));
+        backend.always("paid");
+        site.ask(payment()).await;
+        assert_eq!(backend.requests(), requests);
+    }
+}
+
+#[tokio::test]
+async fn a_stored_response_goes_only_to_the_same_credentials_or_the_same_secret() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let handle = Handle::with_key(KEY.parse().unwrap(), Some(stamp(&site)));
+    let first = site.send(under(&handle, payment()));
+    let exchange = backend.next().await;
+    assert!(!exchange.lines().iter().any(|line| line.starts_with("larkwire-")));
+    exchange.respond(PAID).await;
+    first.await.unwrap();
+
+    let new_token = || with(payment(), &[("authorization", "Bearer other")]);
+    assert_eq!(site.ask(payment()).await.body, "paid");
+    assert_eq!(site.ask(under(&handle, new_token())).await.body, "paid");
+    let guess = Handle::with_key(KEY.parse().unwrap(), handle.stamp());
+    let other_body = new_token().map(|_| "11 EUR".into());
+    let query = with(status_query(), &[("authorization", "")]);
+    for stranger in [new_token(), under(&guess, new_token()), other_body, query] {
+        assert_eq!(site.ask(stranger).await.gist(), (403, Some(Taken)));
+    }
+}
+
+#[tokio::test]
+async fn a_route_names_its_own_credential_headers_and_empty_ones_prove_nothing() {
+    let (site, mut backend) = Site::with_mock("credential_headers = ['x-api-key']").await;
+    backend.always("paid");
+    site.ask(with(payment(), &[("x-api-key", "a")])).await;
+    assert_eq!(site.ask(with(payment(), &[("x-api-key", "b")])).await.verdict, Some(Taken));
+    assert_eq!(site.ask(with(payment(), &[("x-api-key", "a"), ("authorization", "new")])).await.body, "paid");
+
+    let anonymous = || with(payment(), &[("x-api-key", ""), ("idempotency-key", "another-key-0123456789")]);
+    site.ask(anonymous()).await;
+    assert_eq!((site.ask(anonymous()).await.gist(), backend.requests()), ((410, Some(Completed)), 2));
+}
+
+#[tokio::test]
+async fn a_key_belongs_to_its_host_however_that_is_spelled() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("paid");
+    for (host, verdict) in [("api.test", None), ("API.test.:8443", Some(Replayed)), ("other.test", None)] {
+        let mut request = payment();
+        *request.uri_mut() = format!("https://{host}/pay").parse().unwrap();
+        assert_eq!(site.ask(request).await.verdict, verdict, "{host}");
+    }
+}
+
+#[tokio::test]
+async fn a_stamp_of_another_ledger_or_before_the_retention_runs_nothing() {
+    let (site, backend) = Site::with_mock("").await;
+    let ours = stamp(&site);
+    let foreign = Stamp { ledger: LedgerId::new(ours.ledger.get() ^ 2).unwrap(), ..ours };
+    for stale in [foreign, Stamp { time: ours.time - 25 * 3600, ..ours }] {
+        let answer = site.ask(under(&Handle::new(Some(stale)), payment())).await;
+        assert_eq!(answer.gist(), (412, Some(Stale)), "{stale}");
+        assert_eq!(Stamp::from_headers(&answer.headers).unwrap().ledger, ours.ledger);
+    }
+    for garbled in [("larkwire-stamp", "yesterday"), ("larkwire-secret", "short")] {
+        assert_eq!(site.ask(with(payment(), &[garbled])).await.gist(), (400, Some(Invalid)));
+    }
+    assert_eq!(backend.requests(), 0);
+}
+
+#[tokio::test]
+async fn tcp_learns_the_stamp_at_any_path_and_shares_the_ledger() {
+    let (site, mut backend) = Site::with_mock("path = '/pay'").await;
+    backend.always("paid");
+    let common = "HTTP/1.1\r\nhost: api.test\r\nconnection: close";
+    let response = site.send_http1(&format!("OPTIONS / {common}\r\nlarkwire-query: stamp\r\n\r\n")).await.unwrap();
+    assert!(response.contains(&format!("larkwire-stamp: {}.", stamp(&site).ledger)), "{response}");
+
+    site.ask(payment()).await;
+    let headers = format!("idempotency-key: {KEY}\r\nauthorization: Bearer ann\r\ncontent-length: 6");
+    let response = site.send_http1(&format!("POST /pay {common}\r\n{headers}\r\n\r\n10 EUR")).await.unwrap();
+    assert!(response.contains("larkwire-verdict: replayed") && response.ends_with("paid"), "{response}");
+}
+
+#[tokio::test]
+async fn a_status_query_follows_a_payment_and_never_runs_it() {
+    let (site, mut backend) = Site::with_mock("").await;
+    assert_eq!(site.ask(status_query()).await.gist(), (404, Some(Absent)));
+    let first = site.send(payment());
+    let exchange = backend.next().await;
+    assert_eq!(site.ask(status_query()).await.gist(), (409, Some(Running)));
+    exchange.respond(PAID).await;
+    first.await.unwrap();
+    assert_eq!((&*site.ask(status_query()).await.body, backend.requests()), ("paid", 1));
+}
+
+#[tokio::test]
+async fn a_response_too_large_to_store_is_delivered_once_and_never_run_again() {
+    for size in [64 * 1024 - 5, 500_000] {
+        let (site, mut backend) = Site::with_mock("").await;
+        let first = site.send(payment());
+        backend.next().await.ok(&"r".repeat(size)).await;
+        assert_eq!(first.await.unwrap().body.len(), size);
+        assert_eq!((site.ask(payment()).await.gist(), backend.requests()), ((410, Some(Completed)), 1));
+    }
+}
+
+#[tokio::test]
+async fn a_request_over_the_limit_gets_413_and_leaves_its_key_free() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("paid");
+    let of_size = |size| payment().map(|_| vec![b'x'; size].into());
+    assert_eq!(site.ask(of_size(256 * 1024 + 1)).await.gist(), (413, Some(Invalid)));
+    // More than one connection's budget in all, so each must have given its share back.
+    for verdict in [None, Some(Replayed), Some(Replayed)] {
+        assert_eq!(site.ask(of_size(256 * 1024)).await.gist(), (200, verdict));
+    }
+}

@@ -1,0 +1,82 @@
+use larkwire::payment::Verdict::Invalid;
+
+use crate::support::{Mock, Site, get, request};
+
+/// An edge with one pool for each `(name, route settings)`, whose backend answers with that name.
+async fn site(routes: &[(&'static str, &str)]) -> Site {
+    let settings = routes.iter().map(|(name, route)| {
+        let mut backend = Mock::start();
+        backend.always(name);
+        format!("[pool.{name}]\nbackends = ['{}']\n[[route]]\npool = '{name}'\n{route}\n", backend.url)
+    });
+    Site::start(&settings.collect::<String>()).await
+}
+
+#[tokio::test]
+async fn the_longest_prefix_of_whole_segments_wins() {
+    let site = site(&[("root", ""), ("api", "path = '/v2/'"), ("pay", "path = '/v2/pay'")]).await;
+    for (path, pool) in [
+        ("/", "root"),
+        ("/v2", "api"),
+        ("/v20", "root"),
+        ("/v2/pay", "pay"),
+        ("/v2/pay?to=/../x", "pay"),
+        ("/v2/pay/7", "pay"),
+        ("/v2/payroll", "api"),
+        ("/v2/pay/a%2Fb//c;d/.e", "pay"),
+    ] {
+        assert_eq!(site.ask(get(path)).await.body, pool, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn a_named_host_wins_whatever_its_case_port_or_final_dot() {
+    let site = site(&[("any", "path = '/a/b'"), ("maps", "host = 'Maps.test'\npath = '/a'")]).await;
+    for host in ["maps.test", "MAPS.test:8443", "maps.test."] {
+        assert_eq!(site.ask(get(&format!("https://{host}/a/b"))).await.body, "maps");
+    }
+    assert_eq!(site.ask(get("https://other.test/a/b")).await.body, "any");
+    assert_eq!(site.ask(get("https://other.test/a")).await.gist(), (404, Some(Invalid)));
+}
+
+#[tokio::test]
+async fn no_spelling_of_a_path_escapes_its_routes_rules() {
+    let site = site(&[("open", "require_key = false"), ("pay", "path = '/v2/pay'")]).await;
+    for path in [
+        "/v2/pay",
+        "/x/../v2/pay",
+        "/x/%2e%2E/v2/pay",
+        "/x/..;/v2/pay",
+        "/x/..%2Fv2/pay",
+        "/./v2/pay",
+        "//v2/pay",
+        "/v2//pay",
+        "/v2/%70ay",
+        "/v2%2Fpay",
+        "/v2%5Cpay",
+        "/v2;a=b/pay",
+        "/v2/pay;a=b",
+        "/v2/pay%00",
+        "/v2/pay%20",
+        "/V2/Pay",
+    ] {
+        assert_eq!(site.ask(request("POST", path, &[], "x")).await.gist(), (400, Some(Invalid)), "{path}");
+    }
+    assert_eq!(site.ask(request("POST", "/v2/notes", &[], "x")).await.body, "open");
+}
+
+#[tokio::test]
+async fn http1_needs_exactly_one_host_and_gets_no_tunnel() {
+    let site = site(&[("maps", "host = 'maps.test'")]).await;
+    for (head, answer) in [
+        ("GET / HTTP/1.1\r\nhost: maps.test", "maps"),
+        ("GET https://maps.test/ HTTP/1.1\r\nhost: other.test", "maps"),
+        ("GET / HTTP/1.1\r\nhost: maps.test\r\nhost: other.test", "bad_host"),
+        ("GET / HTTP/1.1\r\nhost: me@maps.test", "bad_host"),
+        ("GET / HTTP/1.1", "bad_host"),
+        ("CONNECT maps.test:443 HTTP/1.1\r\nhost: maps.test", "bad_method"),
+    ] {
+        let response = site.send_http1(&format!("{head}\r\nconnection: close\r\n\r\n")).await.unwrap();
+        assert!(response.contains(&format!("\r\n\r\n{answer}")), "{head}: {response}");
+    }
+}

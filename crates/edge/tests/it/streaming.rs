@@ -1,0 +1,107 @@
+use http::HeaderMap;
+use http_body::Frame;
+use http_body_util::BodyExt;
+use larkwire::payment::Verdict::{Unavailable, Unknown};
+
+use crate::support::{Site, channel, get, next_data, request};
+
+const EVENTS: &str = "HTTP/1.1 200 \r\ncontent-type: text/event-stream\r\ntransfer-encoding: chunked\r\n\r\n";
+
+#[tokio::test]
+async fn events_pass_one_by_one_and_may_pause_for_longer_than_other_bodies() {
+    let (site, mut backend) = Site::with_mock("body_timeout = '10ms'").await;
+    let response = site.open(get("/ride"));
+    let mut exchange = backend.next().await;
+    exchange.write(EVENTS).await;
+    let mut body = response.await.unwrap().unwrap().into_body();
+    for event in ["data: 1\n\n", "data: 2\n\n"] {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        exchange.write(format!("9\r\n{event}\r\n")).await;
+        assert_eq!(next_data(&mut body).await, event);
+    }
+}
+
+#[tokio::test]
+async fn large_bodies_arrive_whole_both_ways() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let text: String = (0..400_000).map(|n| format!("{n},")).collect();
+    let answer = site.send(request("PUT", "/file", &[("content-length", &text.len().to_string())], text.clone()));
+    assert!(backend.next().await.ok(&text).await == text.as_bytes());
+    assert!(answer.await.unwrap().body == text);
+
+    let _answer = site.send(get("/"));
+    assert!(backend.next().await.reused);
+}
+
+#[tokio::test]
+async fn an_upload_streams_before_it_ends_and_its_trailers_are_cleaned() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let (upload, body) = channel();
+    let _answer = site.send(request("PUT", "/log", &[("trailer", "sum, x-real-ip")], body));
+    upload.send(Frame::data("one".into())).unwrap();
+    let mut exchange = backend.next().await;
+    exchange.read_until("one\r\n").await;
+
+    let trailers = [("sum", "1"), ("x-real-ip", "forged")].map(|(n, v)| (n.parse().unwrap(), v.parse().unwrap()));
+    upload.send(Frame::trailers(HeaderMap::from_iter(trailers))).unwrap();
+    drop(upload);
+    assert_eq!(exchange.read_until("\r\n\r\n").await, "0\r\nsum: 1\r\n\r\n");
+}
+
+#[tokio::test]
+async fn the_body_of_a_get_is_not_dropped() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let (upload, body) = channel();
+    let _answer = site.send(request("GET", "/search", &[], body));
+    upload.send(Frame::data(format!("{}end", "q".repeat(10_000)).into())).unwrap();
+    drop(upload);
+    let received = backend.next().await.read_until("\r\n0\r\n\r\n").await;
+    assert_eq!(received.matches('q').count(), 10_000);
+}
+
+#[tokio::test]
+async fn a_small_body_that_never_comes_reaches_no_backend() {
+    let (site, backend) = Site::with_mock("body_timeout = '50ms'").await;
+    let (_upload, body) = channel();
+    let answer = site.ask(request("PUT", "/", &[("content-length", "5")], body)).await;
+    assert_eq!((answer.gist(), backend.requests()), ((408, Some(Unavailable)), 0));
+}
+
+#[tokio::test]
+async fn a_body_cut_short_is_an_error_and_never_a_short_success() {
+    let (site, mut backend) = Site::with_mock("").await;
+    for start in ["content-length: 9\r\n\r\nhalf", "transfer-encoding: chunked\r\n\r\n4\r\nhalf\r\n"] {
+        let response = site.open(get("/"));
+        backend.next().await.write(format!("HTTP/1.1 200 \r\n{start}")).await;
+        assert!(async { response.await.unwrap()?.collect().await }.await.is_err(), "{start}");
+    }
+}
+
+#[tokio::test]
+async fn a_backend_that_stalls_is_cut_off() {
+    let (site, mut backend) = Site::with_mock("body_timeout = '50ms'").await;
+    let response = site.open(get("/"));
+    let mut exchange = backend.next().await;
+    exchange.write("HTTP/1.1 200 \r\ncontent-length: 9\r\n\r\nhalf").await;
+    exchange.closed().await;
+    assert!(async { response.await.unwrap()?.collect().await }.await.is_err());
+
+    let (site, _silent) = Site::with_mock("head_timeout = '50ms'").await;
+    assert_eq!(site.ask(get("/")).await.gist(), (504, Some(Unknown)));
+}
+
+#[tokio::test]
+async fn cancelling_frees_the_backend_before_and_after_the_head() {
+    let (site, mut backend) = Site::with_mock("head_timeout = '1h'").await;
+    let response = site.open(get("/tile"));
+    let exchange = backend.next().await;
+    response.abort();
+    exchange.closed().await;
+
+    let response = site.open(get("/ride"));
+    let mut exchange = backend.next().await;
+    exchange.write(EVENTS).await;
+    drop(response.await.unwrap().unwrap());
+    exchange.closed().await;
+    site.metric(&format!("larkwire_backend_open{{backend=\"{}\",pool=\"main\"}} 0", backend.url)).await;
+}

@@ -1,0 +1,64 @@
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use jsonwebtoken::{Algorithm, EncodingKey, Header, encode, get_current_timestamp};
+use larkwire::payment::Verdict::{Invalid, Replayed};
+use rcgen::{KeyPair, PKCS_ED25519};
+use serde_json::{Value, json};
+
+use crate::support::{Mock, Site, folder, one_route, payment, with};
+
+async fn site(issuer: &KeyPair) -> (Site, Mock) {
+    let (folder, mut backend) = (folder(), Mock::start());
+    backend.always("paid");
+    let key = json!({"kty": "OKP", "crv": "Ed25519", "x": URL_SAFE_NO_PAD.encode(issuer.public_key_raw())});
+    std::fs::write(folder.path().join("jwks.json"), json!({"keys": [key]}).to_string()).unwrap();
+    let rules = "user = { jwks = 'jwks.json', audience = 'pay' }";
+    (Site::start_in(folder, &one_route(&[&backend.url], rules)).await, backend)
+}
+
+fn claims(user: &str) -> Value {
+    json!({"sub": user, "aud": "pay", "exp": get_current_timestamp() + 3600})
+}
+
+fn token(signer: &KeyPair, claims: &Value) -> String {
+    let key = EncodingKey::from_ed_der(&signer.serialize_der());
+    format!("Bearer {}", encode(&Header::new(Algorithm::EdDSA), claims, &key).unwrap())
+}
+
+#[tokio::test]
+async fn a_key_belongs_to_its_verified_user_across_tokens() {
+    let issuer = KeyPair::generate_for(&PKCS_ED25519).unwrap();
+    let (site, backend) = site(&issuer).await;
+    let mut rotated = claims("ann");
+    rotated["jti"] = "2".into();
+    for (claims, verdict) in [(claims("ann"), None), (claims("bob"), None), (rotated, Some(Replayed))] {
+        let token = token(&issuer, &claims);
+        let secret = format!("the-retry-secret-of-{}", claims["sub"]);
+        let request = with(payment(), &[("authorization", &token), ("larkwire-secret", &secret)]);
+        assert_eq!(site.ask(request).await.gist(), (200, verdict));
+    }
+    assert_eq!(backend.requests(), 2);
+}
+
+#[tokio::test]
+async fn a_token_that_does_not_verify_names_no_user() {
+    let [issuer, stranger] = [(); 2].map(|()| KeyPair::generate_for(&PKCS_ED25519).unwrap());
+    let (site, backend) = site(&issuer).await;
+    let changed = |name: &str, value: Value| {
+        let mut claims = claims("ann");
+        claims[name] = value;
+        token(&issuer, &claims)
+    };
+    let public_key_as_secret = EncodingKey::from_secret(issuer.public_key_raw());
+    for token in [
+        "Bearer ann".into(),
+        token(&stranger, &claims("ann")),
+        format!("Bearer {}", encode(&Header::default(), &claims("ann"), &public_key_as_secret).unwrap()),
+        changed("exp", 1.into()),
+        changed("aud", "maps".into()),
+        changed("sub", "".into()),
+    ] {
+        assert_eq!(site.ask(with(payment(), &[("authorization", &token)])).await.gist(), (401, Some(Invalid)));
+    }
+    assert_eq!(backend.requests(), 0);
+}
