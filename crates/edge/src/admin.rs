@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use http::header::CONTENT_TYPE;
-use http::{HeaderValue, Response, StatusCode};
+use http::{HeaderValue, Request, Response, StatusCode};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -27,9 +28,7 @@ pub(crate) async fn serve(listener: TcpListener, edge: Arc<Running>) {
             continue;
         };
         let edge = edge.clone();
-        let service = service_fn(move |request| {
-            std::future::ready(Ok::<_, Infallible>(respond(request.uri().path(), &edge)))
-        });
+        let service = service_fn(move |request| respond(request, edge.clone()));
         connections.spawn(
             http1::Builder::new().timer(TokioTimer::new()).serve_connection(TokioIo::new(stream), service),
         );
@@ -37,9 +36,9 @@ pub(crate) async fn serve(listener: TcpListener, edge: Arc<Running>) {
     }
 }
 
-fn respond(path: &str, edge: &Running) -> Response<String> {
-    let (status, text) = match path {
-        "/metrics" => (StatusCode::OK, metrics(edge)),
+async fn respond(request: Request<Incoming>, edge: Arc<Running>) -> Result<Response<String>, Infallible> {
+    let (status, text) = match request.uri().path() {
+        "/metrics" => (StatusCode::OK, metrics(&edge).await),
         "/health" => (StatusCode::OK, "alive\n".into()),
         // The ledger and the backends take no part. Every edge shares them, so their outage would take
         // the whole fleet out of the load balancer, and with it the traffic that still works.
@@ -50,14 +49,23 @@ fn respond(path: &str, edge: &Running) -> Response<String> {
     let mut response = Response::new(text);
     *response.status_mut() = status;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(prometheus::TEXT_FORMAT));
-    response
+    Ok(response)
 }
 
-fn metrics(edge: &Running) -> String {
+async fn metrics(edge: &Running) -> String {
     let snapshot = Snapshot::default();
     let ledger = &edge.payments.ledger;
     snapshot.gauge("larkwire_ledger_up", "Whether the ledger commits", ledger.is_available().into());
     snapshot.gauge("larkwire_draining", "Whether the edge is stopping", edge.draining.load(Relaxed).into());
+    if let Some(stamp) = edge.payments.stamp() {
+        let info = snapshot.gauges("larkwire_ledger_info", "The ledger's identity", &["id"]);
+        info.with_label_values(&[stamp.ledger.to_string()]).set(1);
+    }
+    // A scrape matters most when the ledger is stuck, so it does not wait for long.
+    if let Ok(Ok(count)) = tokio::time::timeout(Duration::from_secs(1), ledger.count_in_doubt()).await {
+        snapshot.gauge("larkwire_payments_in_doubt", "Keys in the whole ledger that await an operator", count as f64);
+    }
+    snapshot.add_transport(&edge.server.stats());
     read_workers(edge, &snapshot);
     edge.metrics.render(&snapshot)
 }

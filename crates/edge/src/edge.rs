@@ -131,6 +131,7 @@ fn bind(config: &Config, workers: usize, stamp: Option<Stamp>) -> io::Result<Lis
     let mut builder = Server::builder(config.tls.clone())
         .workers(workers)
         .tcp(settings.tcp)
+        .protocol(settings.http3.protocol())
         .extra_settings(Stamp::to_settings(stamp));
     if let Some(budget) = settings.memory_budget {
         builder = builder.memory_budget(budget.as_u64().try_into().unwrap_or(usize::MAX));

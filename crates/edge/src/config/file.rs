@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use http::header::{AUTHORIZATION, COOKIE};
+use larkwire::proto;
 use serde::Deserialize;
 use toml::Spanned;
 
@@ -30,6 +31,7 @@ pub(crate) struct File {
     pub(crate) access_log: bool,
     pub(crate) qlog_dir: Option<Spanned<PathBuf>>,
     pub(crate) key_log: bool,
+    pub(crate) http3: Http3Settings,
     pub(crate) pool: BTreeMap<String, Spanned<PoolSettings>>,
     pub(crate) route: Vec<Spanned<RouteSettings>>,
 }
@@ -52,9 +54,30 @@ impl Default for File {
             access_log: false,
             qlog_dir: None,
             key_log: false,
+            http3: Http3Settings::default(),
             pool: BTreeMap::new(),
             route: Vec::new(),
         }
+    }
+}
+
+/// What is left out keeps the protocol's own default.
+#[derive(Clone, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Http3Settings {
+    table_bytes: Option<u16>,
+    blocked_streams: Option<u16>,
+    idle_timeout: Option<Span>,
+    standard: bool,
+}
+
+impl Http3Settings {
+    pub(crate) fn protocol(&self) -> proto::Config {
+        let mut config = proto::Config::server();
+        config.headers.table_bytes = self.table_bytes.map_or(config.headers.table_bytes, usize::from);
+        config.headers.blocked_streams = self.blocked_streams.map_or(config.headers.blocked_streams, usize::from);
+        config.quic.idle_timeout = self.idle_timeout.as_deref().copied().unwrap_or(config.quic.idle_timeout);
+        if self.standard { config.standard() } else { config }
     }
 }
 

@@ -118,6 +118,7 @@ impl Config {
             ("admin", a.admin != b.admin),
             ("workers", a.workers != b.workers),
             ("edge_id", a.edge_id != b.edge_id),
+            ("http3", a.http3 != b.http3),
             ("tcp", a.tcp != b.tcp),
             ("memory_budget", a.memory_budget != b.memory_budget),
             ("drain_timeout", a.drain_timeout != b.drain_timeout),

@@ -1,10 +1,11 @@
 //! The edge's Prometheus metrics. `docs/operations.md` explains each one.
 
 mod meter;
+mod transport;
 
 use prometheus::core::Collector;
 use prometheus::{
-    HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry,
+    Gauge, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry,
     TextEncoder,
 };
 
@@ -123,8 +124,12 @@ impl Drop for AtStep {
 }
 
 impl Snapshot {
-    pub(crate) fn gauge(&self, name: &str, help: &str, value: u64) {
-        add(&self.0, IntGauge::new(name, help)).set(value as i64);
+    pub(crate) fn gauge(&self, name: &str, help: &str, value: f64) {
+        add(&self.0, Gauge::new(name, help)).set(value);
+    }
+
+    fn counter(&self, name: &str, help: &str, value: u64) {
+        add(&self.0, IntCounter::new(name, help)).inc_by(value);
     }
 
     pub(crate) fn gauges(&self, name: &str, help: &str, labels: &[&str]) -> IntGaugeVec {

@@ -72,7 +72,8 @@ async fn a_request_that_kills_backends_is_tried_twice_and_an_unkeyed_post_once()
 async fn a_slow_backend_sheds_background_requests_first_and_takes_no_others_share() {
     let (mut slow, mut other) = (Mock::start(), Mock::start());
     other.always("other");
-    let more = format!("[pool.other]\nbackends = ['{}']\n[[route]]\npath = '/other'\npool = 'other'", other.url);
+    let more =
+        format!("[pool.other]\nbackends = ['{}']\n[[route]]\npath = '/other'\npool = 'other'", other.url);
     let site = Site::start(&(one_route(&[&slow.url], "pool.max_waiting = 4\npool = 'main'") + &more)).await;
     let tile = || request("GET", "/tile", &[("priority", "u=5, i")], ());
 

@@ -11,7 +11,8 @@ fn error(text: &str) -> String {
 
 #[test]
 fn the_example_is_valid_however_it_was_saved() {
-    let example = std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/edge.toml")).unwrap();
+    let example =
+        std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/edge.toml")).unwrap();
     for text in [example.clone(), format!("\u{feff}{}", example.replace('\n', "\r\n"))] {
         Config::parse(&text, folder().path()).unwrap();
     }

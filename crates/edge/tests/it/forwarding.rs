@@ -13,7 +13,8 @@ const ADDED: [&str; 5] = [
 #[tokio::test]
 async fn headers_keep_their_order_repeats_and_bytes() {
     let (site, mut backend) = Site::with_mock("").await;
-    let headers = [("z", "1"), ("z", "1"), ("cookie", "a=1"), ("cookie", "b=2"), ("m", ""), ("a", "x,  \"y\"")];
+    let headers =
+        [("z", "1"), ("z", "1"), ("cookie", "a=1"), ("cookie", "b=2"), ("m", ""), ("a", "x,  \"y\"")];
     let mut sent = request("GET", "/a%20b?c=d&e", &headers, ());
     sent.headers_mut().insert("latin", HeaderValue::from_bytes(b"caf\xe9").unwrap());
     let answer = site.send(sent);
@@ -42,7 +43,8 @@ async fn a_phone_cannot_speak_for_the_edge() {
         "larkwire-secret",
         "larkwire-verdict",
     ];
-    let headers = [&[("first", "1")][..], &forged.map(|name| (name, "forged")), &[("b", "2"), ("a", "3")]].concat();
+    let headers =
+        [&[("first", "1")][..], &forged.map(|name| (name, "forged")), &[("b", "2"), ("a", "3")]].concat();
     let _answer = site.send(request("GET", "/", &headers, ()));
     assert_eq!(backend.next().await.lines()[1..], [&["first: 1", "b: 2", "a: 3"][..], &ADDED].concat());
 }
@@ -71,8 +73,13 @@ async fn hop_by_hop_headers_stop_at_the_edge_both_ways() {
     let exchange = backend.next().await;
     let added = ADDED.map(|line| line.replace("via: 3", "via: 1.1"));
     let added = added.each_ref().map(String::as_str);
-    assert_eq!(exchange.lines()[1..], [&["kept: 1", "te: trailers"][..], &added, &["connection: te"]].concat());
-    exchange.respond("HTTP/1.1 204 \r\nconnection: theirs\r\ntheirs: 1\r\nkeep-alive: 5\r\nkept: 2\r\n\r\n").await;
+    assert_eq!(
+        exchange.lines()[1..],
+        [&["kept: 1", "te: trailers"][..], &added, &["connection: te"]].concat()
+    );
+    exchange
+        .respond("HTTP/1.1 204 \r\nconnection: theirs\r\ntheirs: 1\r\nkeep-alive: 5\r\nkept: 2\r\n\r\n")
+        .await;
 
     let response = response.await.unwrap();
     assert!(response.contains("kept: 2") && !response.contains("theirs") && !response.contains("keep-alive"));

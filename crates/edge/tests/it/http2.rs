@@ -56,7 +56,8 @@ async fn listen(scheme: &str) -> (TcpListener, String) {
 }
 
 async fn serve(io: impl AsyncRead + AsyncWrite + Unpin, streams: mpsc::UnboundedSender<Stream>) {
-    let Ok(mut connection) = h2::server::Builder::new().max_concurrent_streams(100).handshake(io).await else {
+    let Ok(mut connection) = h2::server::Builder::new().max_concurrent_streams(100).handshake(io).await
+    else {
         return;
     };
     while let Some(Ok(stream)) = connection.accept().await {
@@ -76,7 +77,12 @@ fn acceptor(folder: &Path, alpn: &[u8]) -> TlsAcceptor {
 async fn a_grpc_call_streams_both_ways_and_ends_in_trailers() {
     let (site, mut backend) = Backend::with_site("require_key = false").await;
     let (upload, body) = channel();
-    let response = site.open(request("POST", "/Ride/Watch", &[("te", "trailers"), ("content-type", "application/grpc")], body));
+    let response = site.open(request(
+        "POST",
+        "/Ride/Watch",
+        &[("te", "trailers"), ("content-type", "application/grpc")],
+        body,
+    ));
     let (mut request, mut respond) = backend.next().await;
     assert_eq!(request.uri(), "http://api.test/Ride/Watch");
     assert!(request.headers()["te"] == "trailers" && !request.headers().contains_key("host"));
@@ -99,7 +105,10 @@ async fn cancelling_resets_the_stream() {
     let response = site.open(get("/"));
     let (_request, mut respond) = backend.next().await;
     response.abort();
-    assert_eq!(soon("a reset", std::future::poll_fn(|cx| respond.poll_reset(cx))).await.unwrap(), Reason::CANCEL);
+    assert_eq!(
+        soon("a reset", std::future::poll_fn(|cx| respond.poll_reset(cx))).await.unwrap(),
+        Reason::CANCEL
+    );
 }
 
 #[tokio::test]

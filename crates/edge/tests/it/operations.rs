@@ -1,6 +1,8 @@
 use larkwire::payment::Verdict::Replayed;
 
-use crate::support::{Mock, PAID, Site, config, connect, eventually, get, one_route, payment, write_certificate};
+use crate::support::{
+    Mock, PAID, Site, config, connect, eventually, get, one_route, payment, write_certificate,
+};
 
 #[tokio::test]
 async fn a_reload_swaps_routes_and_certificates_under_open_connections() {
@@ -67,5 +69,20 @@ async fn metrics_count_responses_refusals_and_payments_across_a_reload() {
         "larkwire_ledger_up 1",
     ] {
         site.metric(line).await;
+    }
+}
+
+#[tokio::test]
+async fn the_example_alerts_and_the_manual_name_only_metrics_that_exist() {
+    let (site, _backend) = Site::with_mock("").await;
+    let served = site.admin("/metrics").await;
+    for file in ["deploy/alerts.yml", "docs/operations.md"] {
+        let text = std::fs::read_to_string(format!("{}/../../{file}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+        let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+        let names: Vec<_> = words.filter(|word| word.starts_with("larkwire_")).collect();
+        assert!(!names.is_empty());
+        for name in names {
+            assert!(served.contains(&format!("# TYPE {name} ")), "{file} names {name}");
+        }
     }
 }

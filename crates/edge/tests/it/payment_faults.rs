@@ -7,8 +7,8 @@ use larkwire_edge::{Config, Edge};
 
 use crate::payments::status_query;
 use crate::support::{
-    Mock, PAID, PREAMBLE, Site, Vacancy, channel, connect, eventually, folder, get, one_route, payment, request,
-    with,
+    Mock, PAID, PREAMBLE, Site, Vacancy, channel, connect, eventually, folder, get, one_route, payment,
+    request, with,
 };
 
 /// The ledger learns of an abandoned claim just after the phone does, so a retry may have to wait.
@@ -107,7 +107,8 @@ async fn a_payment_never_takes_a_connection_that_could_be_stale() {
 #[tokio::test]
 async fn one_phone_cannot_fill_the_edge_with_keyed_bodies() {
     let (site, mut backend) = Site::with_mock("").await;
-    let large = |n: u8| with(payment(), &[("idempotency-key", &format!("{n:020}"))]).map(|_| vec![n; 200_000].into());
+    let large =
+        |n: u8| with(payment(), &[("idempotency-key", &format!("{n:020}"))]).map(|_| vec![n; 200_000].into());
     let _held = [(site.send(large(0)), backend.next().await), (site.send(large(1)), backend.next().await)];
     assert_eq!(site.ask(large(2)).await.gist(), (503, Some(Unavailable)));
     backend.always("paid");
@@ -124,7 +125,9 @@ async fn an_edge_that_starts_without_its_ledger_refuses_payments_and_serves_the_
     let site = Site { phone: connect(edge.local_addr(), folder.path()).await.unwrap(), edge, folder };
 
     assert_eq!(Stamp::from_settings(|id| site.phone.peer_setting(id)), None);
-    for needs_ledger in [payment(), status_query(), request("OPTIONS", "/", &[("larkwire-query", "stamp")], ())] {
+    for needs_ledger in
+        [payment(), status_query(), request("OPTIONS", "/", &[("larkwire-query", "stamp")], ())]
+    {
         assert_eq!(site.ask(needs_ledger).await.gist(), (503, Some(Unavailable)));
     }
     assert_eq!((&*site.ask(get("/")).await.body, backend.requests()), ("tile", 1));

@@ -45,7 +45,11 @@ async fn a_new_key_runs_once_and_is_then_replayed_by_any_edge() {
 async fn an_error_from_the_backend_is_stored_like_any_response_with_its_trailers() {
     let (site, mut backend) = Site::with_mock("").await;
     let first = site.send(payment());
-    backend.next().await.respond("HTTP/1.1 503 \r\ntransfer-encoding: chunked\r\n\r\n0\r\nwhy: 1\r\n\r\n").await;
+    backend
+        .next()
+        .await
+        .respond("HTTP/1.1 503 \r\ntransfer-encoding: chunked\r\n\r\n0\r\nwhy: 1\r\n\r\n")
+        .await;
     let (first, again) = (first.await.unwrap(), site.ask(payment()).await);
     assert_eq!((first.gist(), again.gist()), ((503, None), (503, Some(Replayed))));
     assert!(first.trailers.is_some() && first.trailers == again.trailers);
@@ -77,7 +81,9 @@ async fn two_edges_racing_on_each_key_run_it_once() {
     let sibling = site.sibling(&one_route(&[&backend.url], "running_wait = '1h'")).await;
     backend.always("paid");
     let attempts: Vec<_> = (0..40)
-        .map(|n| [&site, &sibling][n % 2].send(with(payment(), &[("idempotency-key", &format!("{KEY}{}", n / 4))])))
+        .map(|n| {
+            [&site, &sibling][n % 2].send(with(payment(), &[("idempotency-key", &format!("{KEY}{}", n / 4))]))
+        })
         .collect();
     for attempt in attempts {
         assert_eq!(attempt.await.unwrap().body, "paid");
@@ -90,9 +96,12 @@ async fn a_key_used_for_another_method_path_query_or_body_gets_422() {
     let (site, mut backend) = Site::with_mock("").await;
     backend.always("paid");
     site.ask(payment()).await;
-    for (method, path, body) in
-        [("PUT", "/pay", "10 EUR"), ("POST", "/tip", "10 EUR"), ("POST", "/pay?x", "10 EUR"), ("POST", "/pay", "11 EUR")]
-    {
+    for (method, path, body) in [
+        ("PUT", "/pay", "10 EUR"),
+        ("POST", "/tip", "10 EUR"),
+        ("POST", "/pay?x", "10 EUR"),
+        ("POST", "/pay", "11 EUR"),
+    ] {
         let other = request(method, path, &[("idempotency-key", KEY), ("authorization", "Bearer ann")], body);
         assert_eq!(site.ask(other).await.gist(), (422, Some(Mismatch)), "{method} {path} {body}");
     }
@@ -106,7 +115,11 @@ async fn a_missing_short_long_or_doubled_key_gets_400() {
     for keys in [&[][..], &[""], &["123456789012345"], &[&long], &[KEY, KEY]] {
         let headers: Vec<_> = keys.iter().map(|key| ("idempotency-key", *key)).collect();
         for method in ["POST", "PATCH"] {
-            assert_eq!(site.ask(request(method, "/pay", &headers, "x")).await.gist(), (400, Some(Invalid)), "{keys:?}");
+            assert_eq!(
+                site.ask(request(method, "/pay", &headers, "x")).await.gist(),
+                (400, Some(Invalid)),
+                "{keys:?}"
+            );
         }
     }
     assert_eq!(backend.requests(), 0);
@@ -203,7 +216,8 @@ async fn tcp_learns_the_stamp_at_any_path_and_shares_the_ledger() {
     let (site, mut backend) = Site::with_mock("path = '/pay'").await;
     backend.always("paid");
     let common = "HTTP/1.1\r\nhost: api.test\r\nconnection: close";
-    let response = site.send_http1(&format!("OPTIONS / {common}\r\nlarkwire-query: stamp\r\n\r\n")).await.unwrap();
+    let response =
+        site.send_http1(&format!("OPTIONS / {common}\r\nlarkwire-query: stamp\r\n\r\n")).await.unwrap();
     assert!(response.contains(&format!("larkwire-stamp: {}.", stamp(&site).ledger)), "{response}");
 
     site.ask(payment()).await;

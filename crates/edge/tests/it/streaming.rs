@@ -25,7 +25,8 @@ async fn events_pass_one_by_one_and_may_pause_for_longer_than_other_bodies() {
 async fn large_bodies_arrive_whole_both_ways() {
     let (site, mut backend) = Site::with_mock("").await;
     let text: String = (0..400_000).map(|n| format!("{n},")).collect();
-    let answer = site.send(request("PUT", "/file", &[("content-length", &text.len().to_string())], text.clone()));
+    let answer =
+        site.send(request("PUT", "/file", &[("content-length", &text.len().to_string())], text.clone()));
     assert!(backend.next().await.ok(&text).await == text.as_bytes());
     assert!(answer.await.unwrap().body == text);
 
@@ -42,7 +43,8 @@ async fn an_upload_streams_before_it_ends_and_its_trailers_are_cleaned() {
     let mut exchange = backend.next().await;
     exchange.read_until("one\r\n").await;
 
-    let trailers = [("sum", "1"), ("x-real-ip", "forged")].map(|(n, v)| (n.parse().unwrap(), v.parse().unwrap()));
+    let trailers =
+        [("sum", "1"), ("x-real-ip", "forged")].map(|(n, v)| (n.parse().unwrap(), v.parse().unwrap()));
     upload.send(Frame::trailers(HeaderMap::from_iter(trailers))).unwrap();
     drop(upload);
     assert_eq!(exchange.read_until("\r\n\r\n").await, "0\r\nsum: 1\r\n\r\n");

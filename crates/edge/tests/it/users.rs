@@ -58,7 +58,10 @@ async fn a_token_that_does_not_verify_names_no_user() {
         changed("aud", "maps".into()),
         changed("sub", "".into()),
     ] {
-        assert_eq!(site.ask(with(payment(), &[("authorization", &token)])).await.gist(), (401, Some(Invalid)));
+        assert_eq!(
+            site.ask(with(payment(), &[("authorization", &token)])).await.gist(),
+            (401, Some(Invalid))
+        );
     }
     assert_eq!(backend.requests(), 0);
 }

@@ -106,7 +106,8 @@ impl Site {
     }
 
     pub(crate) async fn backend_is(&self, url: &str, up: bool) {
-        self.metric(&format!("larkwire_backend_up{{backend=\"{url}\",pool=\"main\"}} {}", u8::from(up))).await;
+        self.metric(&format!("larkwire_backend_up{{backend=\"{url}\",pool=\"main\"}} {}", u8::from(up)))
+            .await;
     }
 }
 
@@ -162,10 +163,19 @@ pub(crate) async fn connect(addr: SocketAddr, folder: &Path) -> Result<Connectio
 }
 
 /// A request for `target`, which is a path on `api.test` or a whole URL.
-pub(crate) fn request(method: &str, target: &str, headers: &[(&str, &str)], body: impl Into<Body>) -> Request<Body> {
+pub(crate) fn request(
+    method: &str,
+    target: &str,
+    headers: &[(&str, &str)],
+    body: impl Into<Body>,
+) -> Request<Body> {
     let origin = if target.starts_with('/') { "https://api.test" } else { "" };
     let request = Request::builder().method(method).uri(format!("{origin}{target}"));
-    headers.iter().fold(request, |request, (name, value)| request.header(*name, *value)).body(body.into()).unwrap()
+    headers
+        .iter()
+        .fold(request, |request, (name, value)| request.header(*name, *value))
+        .body(body.into())
+        .unwrap()
 }
 
 pub(crate) fn get(target: &str) -> Request<Body> {
@@ -188,7 +198,8 @@ pub(crate) fn with(mut request: Request<Body>, headers: &[(&'static str, &str)])
 /// A body that ends when its sender is dropped.
 pub(crate) fn channel() -> (mpsc::UnboundedSender<Frame<Bytes>>, Body) {
     let (sender, mut receiver) = mpsc::unbounded_channel();
-    let frames = futures_util::stream::poll_fn(move |cx| receiver.poll_recv(cx).map(|it| it.map(Ok::<_, Infallible>)));
+    let frames =
+        futures_util::stream::poll_fn(move |cx| receiver.poll_recv(cx).map(|it| it.map(Ok::<_, Infallible>)));
     (sender, Body::new(StreamBody::new(frames)))
 }
 
@@ -207,7 +218,9 @@ pub(crate) async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool)
 
 /// Turns a hang into a failure. The limit is far above any honest wait.
 pub(crate) async fn soon<T>(what: &str, future: impl Future<Output = T>) -> T {
-    tokio::time::timeout(Duration::from_secs(60), future).await.unwrap_or_else(|_| panic!("never saw: {what}"))
+    tokio::time::timeout(Duration::from_secs(60), future)
+        .await
+        .unwrap_or_else(|_| panic!("never saw: {what}"))
 }
 
 fn client_tls(folder: &Path) -> ClientTls {

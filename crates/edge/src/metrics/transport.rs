@@ -1,0 +1,47 @@
+//! The server's own statistics, as metrics.
+
+use larkwire::server::Stats;
+
+use super::Snapshot;
+
+impl Snapshot {
+    pub(crate) fn add_transport(&self, stats: &Stats) {
+        let gauges = [
+            ("connections", "HTTP/3 connections", stats.connections),
+            ("tcp_connections", "HTTP/2 and HTTP/1.1 connections", stats.tcp_connections),
+            ("memory_budget_bytes", "What connections and requests may take", stats.memory_budget),
+            ("memory_reserved_bytes", "Budget promised to connections", stats.memory_reserved),
+            ("memory_lent_bytes", "Budget lent to requests and unacknowledged responses", stats.memory_lent),
+            ("blocked_streams", "Streams waiting for table inserts", stats.blocked_streams),
+            ("blocked_streams_peak", "The most blocked streams on any connection", stats.blocked_streams_peak),
+            ("decoder_peak_bytes", "The most decoder memory on any connection", stats.decoder_bytes_peak),
+        ];
+        for (name, help, value) in gauges {
+            self.gauge(&format!("larkwire_{name}"), help, value as f64);
+        }
+        self.gauge("larkwire_lag_seconds", "How long work waits for the busiest worker", stats.lag.as_secs_f64());
+
+        let counters = [
+            ("requests", "Requests taken", stats.requests),
+            ("handshakes", "Handshakes completed", stats.handshakes),
+            ("handshake_retries", "Handshakes told to prove their address", stats.retries),
+            ("refused_connections", "Connections turned away", stats.refused_connections),
+            ("shed_bulk", "Background requests turned away", stats.shed_bulk),
+            ("shed_interactive", "Interactive requests turned away", stats.shed_interactive),
+            ("shed_resetting", "Requests turned away for a flood of resets", stats.shed_resetting),
+            ("stray_packets", "Packets passed between workers", stats.stray_packets),
+            ("response_header_raw_bytes", "Response headers before compression", stats.header_bytes.raw),
+            ("response_header_wire_bytes", "Response headers after compression", stats.header_bytes.encoded),
+            ("refused_inserts", "Table inserts that found no room or credit", stats.refused_inserts),
+            ("literal_fallbacks", "Fields spelled out that belong in the table", stats.literal_fallbacks),
+            ("sent_bytes", "UDP payload sent", stats.sent_bytes),
+            ("received_bytes", "UDP payload received", stats.received_bytes),
+            ("repair_bytes", "UDP payload sent as repair", stats.repair_bytes),
+            ("sent_packets", "Packets sent", stats.sent_packets),
+            ("lost_packets", "Packets declared lost", stats.lost_packets),
+        ];
+        for (name, help, value) in counters {
+            self.counter(&format!("larkwire_{name}_total"), help, value);
+        }
+    }
+}

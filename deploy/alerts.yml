@@ -1,0 +1,78 @@
+# Example Prometheus alerts. docs/operations.md says what to do about each one.
+# The thresholds are starting points: set them from a week of your own traffic.
+
+groups:
+  - name: larkwire-headers
+    rules:
+      - alert: LarkwireTablePinned
+        expr: |
+          rate(larkwire_request_header_wire_bytes_total[5m]) / rate(larkwire_request_header_raw_bytes_total[5m]) > 0.25
+          or rate(larkwire_refused_inserts_total[5m]) / rate(larkwire_requests_total[5m]) > 0.5
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: Header compression on {{ $labels.instance }} is falling back to literals
+
+      - alert: LarkwireBlockedStreamsPileUp
+        expr: larkwire_blocked_streams > 100 and larkwire_blocked_streams > larkwire_connections
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: More streams wait for table inserts on {{ $labels.instance }} than it has connections
+
+      - alert: LarkwireAcknowledgementsStalled
+        expr: larkwire_stalled_encoders > 10 and larkwire_stalled_encoders > 0.05 * larkwire_connections
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Over 5% of the connections of {{ $labels.instance }} have stopped acknowledging headers
+
+  - name: larkwire-payments
+    rules:
+      - alert: LarkwirePaymentsInDoubt
+        expr: max(larkwire_payments_in_doubt) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} payments may have run and have no outcome on record"
+
+      - alert: LarkwireLedgerDown
+        expr: larkwire_ledger_up == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot commit to the ledger, and refuses payments"
+
+      - alert: LarkwireLedgersDiffer
+        expr: count(count by (id) (larkwire_ledger_info)) > 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Edges use different ledgers, so retries between them cannot be deduplicated
+
+  - name: larkwire-load
+    rules:
+      - alert: LarkwireRepairOverhead
+        expr: rate(larkwire_repair_bytes_total[10m]) / rate(larkwire_sent_bytes_total[10m]) > 0.25
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: Repair is {{ $value | humanizePercentage }} of what {{ $labels.instance }} sends
+
+      - alert: LarkwireSheddingLoad
+        expr: |
+          rate(larkwire_shed_bulk_total[5m]) > 0.01 * rate(larkwire_requests_total[5m])
+          or rate(larkwire_shed_interactive_total[5m]) > 1
+          or rate(larkwire_refused_connections_total[5m]) > 1
+          or rate(larkwire_refusals_total{reason=~"edge_busy|backend_busy"}[5m]) > 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is turning requests away"
+
+      - alert: LarkwireBackendDown
+        expr: larkwire_backend_up == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.backend }} is out of the pool {{ $labels.pool }}"
