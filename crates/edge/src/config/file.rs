@@ -75,7 +75,8 @@ impl Http3Settings {
     pub(crate) fn protocol(&self) -> proto::Config {
         let mut config = proto::Config::server();
         config.headers.table_bytes = self.table_bytes.map_or(config.headers.table_bytes, usize::from);
-        config.headers.blocked_streams = self.blocked_streams.map_or(config.headers.blocked_streams, usize::from);
+        config.headers.blocked_streams =
+            self.blocked_streams.map_or(config.headers.blocked_streams, usize::from);
         config.quic.idle_timeout = self.idle_timeout.as_deref().copied().unwrap_or(config.quic.idle_timeout);
         if self.standard { config.standard() } else { config }
     }

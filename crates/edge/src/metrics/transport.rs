@@ -13,13 +13,21 @@ impl Snapshot {
             ("memory_reserved_bytes", "Budget promised to connections", stats.memory_reserved),
             ("memory_lent_bytes", "Budget lent to requests and unacknowledged responses", stats.memory_lent),
             ("blocked_streams", "Streams waiting for table inserts", stats.blocked_streams),
-            ("blocked_streams_peak", "The most blocked streams on any connection", stats.blocked_streams_peak),
+            (
+                "blocked_streams_peak",
+                "The most blocked streams on any connection",
+                stats.blocked_streams_peak,
+            ),
             ("decoder_peak_bytes", "The most decoder memory on any connection", stats.decoder_bytes_peak),
         ];
         for (name, help, value) in gauges {
             self.gauge(&format!("larkwire_{name}"), help, value as f64);
         }
-        self.gauge("larkwire_lag_seconds", "How long work waits for the busiest worker", stats.lag.as_secs_f64());
+        self.gauge(
+            "larkwire_lag_seconds",
+            "How long work waits for the busiest worker",
+            stats.lag.as_secs_f64(),
+        );
 
         let counters = [
             ("requests", "Requests taken", stats.requests),

@@ -14,7 +14,7 @@ use larkwire::Body;
 use larkwire::payment::{self, LedgerId, Stamp, Verdict};
 use larkwire_ledger::{Attempt, Caller, Claim, Decision, Key, Ledger, Payment, Reclaim, Status};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::TaskTracker;
 
 pub(crate) use self::budget::Budget;
@@ -171,10 +171,11 @@ async fn forward(head: &Parts, body: Buffer, route: &Route) -> Forwarded {
         return Forwarded::Ran(response);
     }
     // A head alone proves nothing, since a backend may send it before it commits.
-    match timeout(*route.rules.body_timeout, response.body_mut().fill(MAX_STORED_BYTES)).await {
+    let deadline = Instant::now() + *route.rules.body_timeout;
+    match timeout_at(deadline, response.body_mut().fill(MAX_STORED_BYTES)).await {
         Ok(Ok(())) => Forwarded::Ran(response),
-        Ok(Err(_)) => Forwarded::Unknown(Refusal::BACKEND_FAILED),
-        Err(_) => Forwarded::Unknown(Refusal::BACKEND_TIMEOUT),
+        _ if Instant::now() < deadline => Forwarded::Unknown(Refusal::BACKEND_FAILED),
+        _ => Forwarded::Unknown(Refusal::BACKEND_TIMEOUT),
     }
 }
 

@@ -5,7 +5,7 @@ use larkwire::Body;
 use larkwire::payment::Verdict::{Absent, Completed, Invalid, Mismatch, Replayed, Running, Stale, Taken};
 use larkwire::payment::{Handle, LedgerId, Stamp};
 
-use crate::support::{KEY, PAID, Site, one_route, payment, request, with};
+use crate::support::{KEY, Mock, PAID, Site, eventually, one_route, payment, request, soon, with};
 
 pub(crate) fn status_query() -> Request<Body> {
     let headers = [("larkwire-query", "status"), ("idempotency-key", KEY), ("authorization", "Bearer ann")];
@@ -196,15 +196,36 @@ async fn a_key_belongs_to_its_host_however_that_is_spelled() {
 }
 
 #[tokio::test]
-async fn a_stamp_of_another_ledger_or_before_the_retention_runs_nothing() {
+async fn a_retry_whose_key_has_expired_is_refused_and_a_new_payment_is_not() {
+    let mut backend = Mock::start();
+    backend.always("paid");
+    let site = Site::start(&format!("key_retention = '2s'\n{}", one_route(&[&backend.url], ""))).await;
+    let fresh_handle = async || {
+        let answer = site.ask(request("OPTIONS", "/", &[("larkwire-query", "stamp")], ())).await;
+        Handle::new(Some(Stamp::from_headers(&answer.headers).unwrap()))
+    };
+    let pay_anew = async || {
+        loop {
+            let handle = fresh_handle().await;
+            if site.ask(under(&handle, payment())).await.verdict.is_none() {
+                return handle;
+            }
+        }
+    };
+    let old = soon("a payment", pay_anew()).await;
+    eventually("expiry", async || site.ask(under(&old, payment())).await.gist() == (412, Some(Stale))).await;
+    assert_eq!(backend.requests(), 1);
+    soon("a later payment", pay_anew()).await;
+}
+
+#[tokio::test]
+async fn a_stamp_of_another_ledger_or_a_garbled_one_runs_nothing() {
     let (site, backend) = Site::with_mock("").await;
     let ours = stamp(&site);
     let foreign = Stamp { ledger: LedgerId::new(ours.ledger.get() ^ 2).unwrap(), ..ours };
-    for stale in [foreign, Stamp { time: ours.time - 25 * 3600, ..ours }] {
-        let answer = site.ask(under(&Handle::new(Some(stale)), payment())).await;
-        assert_eq!(answer.gist(), (412, Some(Stale)), "{stale}");
-        assert_eq!(Stamp::from_headers(&answer.headers).unwrap().ledger, ours.ledger);
-    }
+    let answer = site.ask(under(&Handle::new(Some(foreign)), payment())).await;
+    assert_eq!(answer.gist(), (412, Some(Stale)));
+    assert_eq!(Stamp::from_headers(&answer.headers).unwrap().ledger, ours.ledger);
     for garbled in [("larkwire-stamp", "yesterday"), ("larkwire-secret", "short")] {
         assert_eq!(site.ask(with(payment(), &[garbled])).await.gist(), (400, Some(Invalid)));
     }
