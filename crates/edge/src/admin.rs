@@ -62,7 +62,7 @@ async fn metrics(edge: &Running) -> String {
         info.with_label_values(&[stamp.ledger.to_string()]).set(1);
     }
     // A scrape matters most when the ledger is stuck, so it does not wait for long.
-    if let Ok(Ok(count)) = tokio::time::timeout(Duration::from_secs(1), async { Ok::<u64, ()>(0) }).await {
+    if let Ok(Ok(count)) = tokio::time::timeout(Duration::from_secs(1), ledger.count_in_doubt()).await {
         snapshot.gauge(
             "larkwire_payments_in_doubt",
             "Keys in the whole ledger that await an operator",

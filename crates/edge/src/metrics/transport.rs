@@ -18,6 +18,7 @@ impl Snapshot {
                 "The most blocked streams on any connection",
                 stats.blocked_streams_peak,
             ),
+            ("stalled_encoders", "Connections whose headers go unacknowledged", stats.stalled_encoders),
             ("decoder_peak_bytes", "The most decoder memory on any connection", stats.decoder_bytes_peak),
         ];
         for (name, help, value) in gauges {
@@ -29,6 +30,7 @@ impl Snapshot {
             stats.lag.as_secs_f64(),
         );
 
+        let received = stats.received_header_bytes;
         let counters = [
             ("requests", "Requests taken", stats.requests),
             ("handshakes", "Handshakes completed", stats.handshakes),
@@ -38,6 +40,8 @@ impl Snapshot {
             ("shed_interactive", "Interactive requests turned away", stats.shed_interactive),
             ("shed_resetting", "Requests turned away for a flood of resets", stats.shed_resetting),
             ("stray_packets", "Packets passed between workers", stats.stray_packets),
+            ("request_header_raw_bytes", "Request headers before compression", received.raw),
+            ("request_header_wire_bytes", "Request headers after compression", received.encoded),
             ("response_header_raw_bytes", "Response headers before compression", stats.header_bytes.raw),
             ("response_header_wire_bytes", "Response headers after compression", stats.header_bytes.encoded),
             ("refused_inserts", "Table inserts that found no room or credit", stats.refused_inserts),

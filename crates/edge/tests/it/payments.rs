@@ -181,7 +181,7 @@ async fn a_route_names_its_own_credential_headers_and_empty_ones_prove_nothing()
 
     let anonymous = || with(payment(), &[("x-api-key", ""), ("idempotency-key", "another-key-0123456789")]);
     site.ask(anonymous()).await;
-    assert_eq!((site.ask(anonymous()).await.gist(), backend.requests()), ((410, Some(Completed)), 2));
+    assert_eq!((site.ask(anonymous()).await.gist(), backend.requests()), ((403, Some(Taken)), 2));
 }
 
 #[tokio::test]
