@@ -1,0 +1,154 @@
+//! Replays a workload on any HTTP/3 client, and reports as `larkwire fleet` does.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use larkwire_lab::backend::RECEIVED;
+use larkwire_lab::history::Fingerprint;
+use larkwire_lab::report::{Ending, Recorder};
+use larkwire_lab::workload::{Class, Request, Workload};
+use tokio::sync::OnceCell;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+/// Phones connect during the first half of this time, before the workload's clock starts.
+const WARM_UP: Duration = Duration::from_secs(5);
+
+/// What to replay, and against whom. The flags are those of `larkwire fleet`.
+#[derive(Clone, clap::Args)]
+pub struct Args {
+    /// The server's UDP address
+    #[arg(long)]
+    pub edge: SocketAddr,
+    /// The root certificate to trust, as PEM
+    #[arg(long)]
+    pub ca: PathBuf,
+    /// The name in the server's certificate, and the requests' authority
+    #[arg(long)]
+    pub server_name: String,
+    /// The workload file
+    #[arg(long)]
+    workload: PathBuf,
+    /// Connect at a phone's first request, not ahead of it
+    #[arg(long)]
+    cold: bool,
+    /// How long after the last request starts to give up on those still open
+    #[arg(long, default_value_t = 30)]
+    patience_seconds: u64,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// An HTTP/3 client.
+pub trait Client: Send + Sync + 'static {
+    /// One phone's connection.
+    type Connection: Send + Sync + 'static;
+
+    /// Connects from a socket of its own.
+    fn connect(&self) -> impl Future<Output = anyhow::Result<Self::Connection>> + Send;
+
+    /// Sends a request, and gives the whole response.
+    fn send(
+        &self,
+        connection: &Self::Connection,
+        request: http::Request<Bytes>,
+    ) -> impl Future<Output = anyhow::Result<http::Response<Vec<u8>>>> + Send;
+}
+
+struct Phone<C: Client> {
+    client: Arc<C>,
+    authority: String,
+    connection: OnceCell<C::Connection>,
+    epoch: Instant,
+    give_up: Instant,
+}
+
+/// Replays the workload and prints the report. It fails unless every request got the right answer.
+pub async fn run<C: Client>(args: &Args, client: C) -> anyhow::Result<ExitCode> {
+    let workload = Workload::read(&args.workload)?;
+    let (client, numbers, start) = (Arc::new(client), workload.phones(), Instant::now());
+    let epoch = if args.cold { start } else { start + WARM_UP };
+    let give_up = epoch + workload.duration() + Duration::from_secs(args.patience_seconds);
+
+    let mut phones = JoinSet::new();
+    for (index, &number) in numbers.iter().enumerate() {
+        let phone = Arc::new(Phone {
+            client: client.clone(),
+            authority: args.server_name.clone(),
+            connection: OnceCell::new(),
+            epoch,
+            give_up,
+        });
+        let connect_at =
+            (!args.cold).then(|| start + (WARM_UP / 2).mul_f64(index as f64 / numbers.len() as f64));
+        phones.spawn(phone.run(connect_at, workload.requests(number)));
+    }
+    let mut recorder = Recorder::default();
+    for (class, at, ending) in phones.join_all().await.into_iter().flatten() {
+        recorder.ended(class, at, ending);
+    }
+
+    let report = recorder.report();
+    println!("{}", if args.json { report.to_json() } else { report.to_string() });
+    Ok(ExitCode::from(u8::from(report.failed + report.wrong + report.unfinished > 0)))
+}
+
+impl<C: Client> Phone<C> {
+    async fn run(
+        self: Arc<Self>,
+        connect_at: Option<Instant>,
+        requests: impl Iterator<Item = Request>,
+    ) -> Vec<(Class, Duration, Ending)> {
+        if let Some(at) = connect_at {
+            sleep_until(at).await;
+            let phone = self.clone();
+            // If this fails, the first request tries again and reports why.
+            tokio::spawn(async move { phone.connection().await.is_ok() });
+        }
+        let mut open = JoinSet::new();
+        for request in requests {
+            sleep_until(self.epoch + request.at).await;
+            let phone = self.clone();
+            open.spawn(async move {
+                let ending = match timeout_at(phone.give_up, phone.exchange(&request)).await {
+                    Ok(ending) => ending.unwrap_or_else(|error| Ending::Failed(format!("{error:#}"))),
+                    Err(_) => Ending::Unfinished,
+                };
+                (request.class, request.at, ending)
+            });
+        }
+        open.join_all().await
+    }
+
+    async fn connection(&self) -> anyhow::Result<&C::Connection> {
+        self.connection.get_or_try_init(|| self.client.connect()).await
+    }
+
+    async fn exchange(&self, request: &Request) -> anyhow::Result<Ending> {
+        let uri = [b"https://", self.authority.as_bytes(), &request.path].concat();
+        let mut head = http::Request::builder().method(&request.method).uri(uri);
+        for (name, value) in &request.headers {
+            head = head.header(&name[..], &value[..]);
+        }
+        if request.request_bytes > 0 && request.header("content-length").is_none() {
+            head = head.header("content-length", request.request_bytes);
+        }
+        let message = head.body(request.body())?;
+        let sent = Fingerprint::of(message.method(), message.uri(), message.headers(), message.body());
+
+        let response = self.client.send(self.connection().await?, message).await?;
+        let wait = (self.epoch + request.at).elapsed();
+        anyhow::ensure!(response.status().as_u16() < 400, "status {}", response.status());
+        let mut body = request.body_check();
+        body.push(response.body());
+        // Only the demo backend says what it received.
+        let arrived_whole =
+            response.headers().get(RECEIVED).is_none_or(|received| *received == sent.to_string());
+        Ok(if body.is_right() && arrived_whole { Ending::Answered(wait) } else { Ending::Wrong })
+    }
+}

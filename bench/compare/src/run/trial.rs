@@ -1,0 +1,66 @@
+//! One run of one stack: a backend, the server, the link and the phones, each a process.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use larkwire_lab::link::RelayStats;
+use larkwire_lab::report::{LinkBytes, Report};
+use larkwire_lab::stage::{Process, Stage};
+use serde::Serialize;
+
+use super::Args;
+use super::case::{Case, Traffic};
+use super::stack::Stack;
+
+const SERVER_NAME: &str = "api.larkspur.example";
+
+pub(super) struct Trial<'a> {
+    pub(super) case: Case,
+    pub(super) stack: &'a Stack,
+    pub(super) seed: u64,
+    pub(super) workload: PathBuf,
+}
+
+#[derive(Serialize)]
+pub(super) struct Outcome {
+    pub(super) case: &'static str,
+    pub(super) stack: String,
+    pub(super) seed: u64,
+    pub(super) report: Report,
+    pub(super) link: RelayStats,
+}
+
+impl Trial<'_> {
+    /// Runs it, with its logs in `folder`.
+    pub(super) async fn run(&self, args: &Args, folder: &Path) -> anyhow::Result<Outcome> {
+        let program = self.stack.program(args).context("its program was not given")?;
+        let stage = Stage::new(args.larkwire.clone(), folder.into(), SERVER_NAME)?;
+        let mut backend =
+            stage.command(["backend", "--listen", "127.0.0.1:0", "--threads", "2", "--workload"]);
+        let backend = stage.serve("backend", backend.arg(&self.workload)).await?;
+        let mut server = self.stack.server(program.clone(), &stage, backend.address())?;
+        let mut server = stage.serve("server", &mut server).await?;
+        let mut link =
+            stage.command(["link", "--listen", "127.0.0.1:0", "--workers", "1", "--link", self.case.link]);
+        link.arg(format!("--to={}", server.address())).arg(format!("--seed={}", self.seed));
+        let mut link = stage.serve("link", &mut link).await?;
+
+        let mut client = self.stack.client(program, self.case)?;
+        client.arg(format!("--edge={}", link.address())).args(["--json", "--server-name", SERVER_NAME]);
+        client.arg("--ca").arg(stage.certificate()).arg("--workload").arg(&self.workload);
+        client.args((self.case.traffic == Traffic::ColdStart).then_some("--cold"));
+        let (json, log) = (stage.file("report.json"), stage.file("client.log"));
+        // Its exit code says only what the report says better.
+        Process::start(client.stdout(File::create(&json)?).stderr(File::create(&log)?))?.wait().await?;
+        let Ok(mut report) = serde_json::from_slice::<Report>(&fs::read(json)?) else {
+            anyhow::bail!("the client gave no report: {}", fs::read_to_string(log)?.trim());
+        };
+
+        link.terminate().await?;
+        server.terminate().await?;
+        let link: RelayStats = serde_json::from_str(&link.rest_of_output().await?)?;
+        report.link_bytes = LinkBytes { up: link.up.bytes, down: link.down.bytes };
+        Ok(Outcome { case: self.case.name, stack: self.stack.name.clone(), seed: self.seed, report, link })
+    }
+}

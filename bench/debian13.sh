@@ -1,0 +1,40 @@
+#!/usr/bin/env bash
+# Unpacks Debian 13 packages into a folder of their own, without root and without touching the system.
+#
+#     bench/debian13.sh DIR PACKAGE...
+#
+# Each of their programs then starts as DIR/bin/NAME, on Debian 13's own C library.
+# It needs apt and Debian's archive keys (debian-archive-keyring). DEBIAN_MIRROR overrides apt's mirror.
+set -euo pipefail
+
+dir=$(realpath -m "$1")
+shift
+[[ $(cat "$dir/packages" 2>/dev/null) == "$*" ]] && exit
+
+# shellcheck disable=SC2016 # apt expands these, not the shell.
+mirror=${DEBIAN_MIRROR:-$(apt-get indextargets --no-release-info --format '$(REPO_URI)' | grep -m1 '/debian/$' || true)}
+[[ -n $mirror ]] || { echo "apt has no Debian mirror here: set DEBIAN_MIRROR" >&2; exit 1; }
+
+mkdir -p "$dir"/{apt/{lists,archives}/partial,root,bin}
+touch "$dir/apt/status"
+echo "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] $mirror trixie main" >"$dir/apt/sources.list"
+apt=(apt-get -qq -o "Dir::State=$dir/apt" -o "Dir::State::status=$dir/apt/status" -o "Dir::Cache=$dir/apt"
+    -o "Dir::Etc::SourceList=$dir/apt/sources.list" -o Dir::Etc::SourceParts=- -o Acquire::Languages=none
+    -o "APT::Sandbox::User=$(id -un)" -o APT::Update::Post-Invoke::= -o Acquire::Retries=3)
+"${apt[@]}" update
+"${apt[@]}" install --download-only --no-install-recommends --yes libc6 "$@"
+for package in "$dir"/apt/archives/*.deb; do
+    dpkg-deb --extract "$package" "$dir/root"
+done
+
+libraries=$(echo "$dir"/root/usr/lib/*-linux-gnu)
+loader=$(echo "$libraries"/ld-linux-*)
+for package in "$@"; do
+    for program in $(dpkg-deb --fsys-tarfile "$dir/apt/archives/${package}"_*.deb | tar -t | grep -E '/s?bin/.+'); do
+        printf '#!/usr/bin/env bash\nexec %q --library-path %q %q "$@"\n' \
+            "$loader" "$libraries" "$dir/root/$program" >"$dir/bin/${program##*/}"
+        chmod +x "$dir/bin/${program##*/}"
+    done
+done
+rm -r "$dir/apt"
+echo "$*" >"$dir/packages"

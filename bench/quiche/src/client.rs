@@ -1,0 +1,84 @@
+//! The client.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::{Arc, Mutex};
+
+use anyhow::Context;
+use bytes::Bytes;
+use compare::{replay, urgency};
+use http::{Request, Response};
+use quiche::h3::{Header, NameValue};
+use tokio::net::UdpSocket;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::session::{Input, Outgoing, Session};
+use crate::{MAX_DATAGRAM, Tuning, connection_id};
+
+pub(crate) struct Client {
+    args: replay::Args,
+    tuning: Tuning,
+    config: Mutex<quiche::Config>,
+}
+
+impl Client {
+    pub(crate) fn new(args: &replay::Args, tuning: Tuning) -> anyhow::Result<Self> {
+        let mut config = tuning.config()?;
+        config.load_verify_locations_from_file(&args.ca.to_string_lossy())?;
+        config.verify_peer(true);
+        Ok(Self { args: args.clone(), tuning, config: Mutex::new(config) })
+    }
+}
+
+impl replay::Client for Client {
+    type Connection = mpsc::UnboundedSender<Input>;
+
+    async fn connect(&self) -> anyhow::Result<Self::Connection> {
+        let (server, name) = (self.args.edge, Some(&*self.args.server_name));
+        let any = if server.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let socket = Arc::new(UdpSocket::bind(SocketAddr::new(any, 0)).await?);
+        let quic = quiche::connect(
+            name,
+            &connection_id(),
+            socket.local_addr()?,
+            server,
+            &mut self.config.lock().unwrap(),
+        )?;
+        let (session, inputs) = mpsc::unbounded_channel();
+        tokio::spawn(Session::new(quic, socket.clone(), server, self.tuning)?.run(inputs, |_, _| {}));
+
+        let arrivals = session.clone();
+        tokio::spawn(async move {
+            let mut datagram = [0; MAX_DATAGRAM];
+            while let Ok(length) = socket.recv(&mut datagram).await
+                && arrivals.send(Input::Datagram(datagram[..length].to_vec())).is_ok()
+            {}
+        });
+        Ok(session)
+    }
+
+    async fn send(
+        &self,
+        session: &Self::Connection,
+        request: Request<Bytes>,
+    ) -> anyhow::Result<Response<Vec<u8>>> {
+        let (request, body) = request.into_parts();
+        let mut head = vec![
+            Header::new(b":method", request.method.as_str().as_bytes()),
+            Header::new(b":scheme", b"https"),
+            Header::new(b":authority", self.args.server_name.as_bytes()),
+            Header::new(b":path", request.uri.path_and_query().context("no path")?.as_str().as_bytes()),
+        ];
+        head.extend(request.headers.iter().map(|(name, value)| Header::new(name.as_ref(), value.as_bytes())));
+        let (reply, response) = oneshot::channel();
+        let urgency = urgency(&request.headers);
+        let message = Outgoing { head: Some(head), body, urgency, stream: None, reply: Some(reply) };
+        session.send(Input::Send(message)).ok().context("the connection has closed")?;
+
+        let response = response.await.context("the stream or the connection failed")?;
+        let head = response.head.iter().fold(Response::builder(), |head, header| match header.name() {
+            b":status" => head.status(header.value()),
+            name => head.header(name, header.value()),
+        });
+        Ok(head.body(response.body)?)
+    }
+}

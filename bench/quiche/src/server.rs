@@ -1,0 +1,74 @@
+//! The reverse proxy.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use compare::serve::{self, Backend};
+use compare::urgency;
+use quiche::h3::{Header, NameValue};
+use tokio::net::UdpSocket;
+use tokio::sync::mpsc;
+
+use crate::session::{Input, Message, Outgoing, Session};
+use crate::{MAX_DATAGRAM, Tuning, connection_id};
+
+pub(crate) async fn run(args: serve::Args, tuning: Tuning) -> anyhow::Result<()> {
+    let mut config = tuning.config()?;
+    config.load_cert_chain_from_pem_file(&args.cert.to_string_lossy())?;
+    config.load_priv_key_from_pem_file(&args.key.to_string_lossy())?;
+    let socket = Arc::new(UdpSocket::from_std(serve::bind(args.listen)?)?);
+    let backend = Backend::new(args.backend);
+    serve::announce(socket.local_addr()?);
+
+    // In a comparison each phone has one connection and keeps its address.
+    let mut sessions = HashMap::new();
+    let mut datagram = [0; MAX_DATAGRAM];
+    loop {
+        let (length, peer) = socket.recv_from(&mut datagram).await?;
+        let session = match sessions.entry(peer) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                let quic = quiche::accept(&connection_id(), None, socket.local_addr()?, peer, &mut config)?;
+                let (session, inputs) = mpsc::unbounded_channel();
+                let (responses, backend) = (session.clone(), backend.clone());
+                tokio::spawn(Session::new(quic, socket.clone(), peer, tuning)?.run(
+                    inputs,
+                    move |stream, request| {
+                        tokio::spawn(respond(backend.clone(), stream, request, responses.clone()));
+                    },
+                ));
+                new.insert(session)
+            }
+        };
+        let _closed = session.send(Input::Datagram(datagram[..length].to_vec()));
+    }
+}
+
+async fn respond(
+    backend: Backend,
+    stream: u64,
+    request: Message,
+    session: mpsc::UnboundedSender<Input>,
+) -> anyhow::Result<()> {
+    let head = request.head.iter().fold(http::Request::builder(), |head, header| match header.name() {
+        b":method" => head.method(header.value()),
+        b":path" => head.uri(header.value()),
+        [b':', ..] => head,
+        name => head.header(name, header.value()),
+    });
+    let request = head.body(request.body.into())?;
+    let urgency = urgency(request.headers());
+
+    let (response, body) = backend.forward(request).await.into_parts();
+    let mut head = vec![Header::new(b":status", response.status.as_str().as_bytes())];
+    head.extend(response.headers.iter().map(|(name, value)| Header::new(name.as_ref(), value.as_bytes())));
+    let _closed = session.send(Input::Send(Outgoing {
+        head: Some(head),
+        body,
+        urgency,
+        stream: Some(stream),
+        reply: None,
+    }));
+    Ok(())
+}

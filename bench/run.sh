@@ -1,0 +1,71 @@
+#!/usr/bin/env bash
+# Installs the peers, builds every stack and runs the comparison. For its flags: bench/run.sh --help
+#
+# It needs Debian 12 or later. The peers go in bench/target/peers. quiche's build needs cmake and libclang,
+# which are installed system-wide if they are missing.
+#
+# The `baseline` tag is built from the repository's history. Where there is none, pass --baseline PROGRAM.
+set -euo pipefail
+
+root=$(realpath "$(dirname "$0")/..")
+peers=$root/bench/target/peers
+programs=(--larkwire "$root/target/release/larkwire")
+
+install_quiche_tools() {
+    command -v cmake >/dev/null && dpkg -s libclang-dev &>/dev/null && return
+    local apt=(apt-get -qq -o DPkg::Lock::Timeout=300)
+    ((EUID == 0)) || apt=(sudo "${apt[@]}")
+    "${apt[@]}" update && "${apt[@]}" install --yes --no-install-recommends cmake libclang-dev g++ make
+}
+
+add_nginx() {
+    "$root/bench/debian13.sh" "$peers/nginx" nginx
+    programs+=(--nginx "$peers/nginx/bin/nginx")
+}
+
+# conda-forge has a far newer Caddy than Debian.
+add_caddy() {
+    if [[ -x $peers/caddy/bin/caddy ]]; then
+        :
+    elif command -v micromamba >/dev/null; then
+        micromamba create --yes --quiet --prefix "$peers/caddy" --channel conda-forge caddy
+    else
+        "$root/bench/debian13.sh" "$peers/caddy" caddy
+    fi
+    programs+=(--caddy "$peers/caddy/bin/caddy")
+}
+
+add_baseline() {
+    local commit
+    if [[ ! -e $root/.git ]] || ! commit=$(git -C "$root" rev-parse --quiet --verify 'baseline^{commit}'); then
+        echo "There is no baseline tag here. To compare with it, pass --baseline PROGRAM." >&2
+        return
+    fi
+    local dir=$peers/baseline-$commit
+    if [[ ! -x $dir/larkwire ]]; then
+        mkdir -p "$dir/source"
+        git -C "$root" archive "$commit" | tar -x -C "$dir/source"
+        build "$dir/source" --package larkwire-cli
+        mv "$dir/source/target/release/larkwire" "$dir/"
+        rm -r "$dir/source"
+    fi
+    programs+=(--baseline "$dir/larkwire")
+}
+
+build() {
+    cargo build --release --manifest-path "$1/Cargo.toml" --target-dir "$1/target" "${@:2}"
+}
+
+build "$root" --package larkwire-cli
+install_quiche_tools >&2
+build "$root/bench" --workspace
+programs+=(--quiche "$root/bench/target/release/quiche-peer")
+add_nginx >&2
+add_caddy >&2
+[[ " $* " == *" --baseline"[\ =]* ]] || add_baseline
+
+"$peers/nginx/bin/nginx" -v
+echo "caddy version: $("$peers/caddy/bin/caddy" version)" >&2
+# Each of the peers' phones has a socket.
+ulimit -n "$(ulimit -Hn)"
+exec "$root/bench/target/release/compare" run "${programs[@]}" "$@"
