@@ -17,6 +17,8 @@ use crate::link::{Direction, Link, LinkSpec};
 /// Only ever a label: no packet of a simulation leaves the process.
 const EDGE_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 443);
 
+const BATCH: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+
 /// One end of a pair: an HTTP/3 [`Connection`], or a bare [`Quic`] through which a test writes what it likes.
 pub trait Node {
     /// Starts on a new QUIC connection.
@@ -29,8 +31,8 @@ pub trait Node {
     fn on_timeout(&mut self, now: Instant);
     /// As [`Connection::poll_timeout`].
     fn timeout(&self) -> Option<Instant>;
-    /// As [`Connection::poll_transmit`], for one datagram.
-    fn transmit(&mut self, now: Instant, buf: &mut Vec<u8>) -> Option<Transmit>;
+    /// As [`Connection::poll_transmit`].
+    fn transmit(&mut self, now: Instant, datagrams: NonZeroUsize, buf: &mut Vec<u8>) -> Option<Transmit>;
 }
 
 /// Sees the sender of each datagram just after it was written, and says whether to lose it.
@@ -167,9 +169,13 @@ impl<N: Node> End<N> {
             }
         }
         let mut buf = Vec::new();
-        while let Some(transmit) = node.transmit(now, &mut buf) {
+        // A socket takes a batch of segments at once, but a saboteur must see them one by one.
+        let batch = if saboteur.is_some() { NonZeroUsize::MIN } else { BATCH };
+        while let Some(transmit) = node.transmit(now, batch, &mut buf) {
             let lose = saboteur.as_mut().is_some_and(|lose| lose(direction, node.transport()));
-            link.push(now, transmit.size, (!lose).then(|| buf[..transmit.size].into()));
+            for datagram in buf[..transmit.size].chunks(transmit.segment_size.unwrap_or(transmit.size)) {
+                link.push(now, datagram.len(), (!lose).then(|| datagram.into()));
+            }
             buf.clear();
         }
     }
@@ -225,8 +231,8 @@ macro_rules! driving_methods {
             self.poll_timeout()
         }
 
-        fn transmit(&mut self, now: Instant, buf: &mut Vec<u8>) -> Option<Transmit> {
-            self.poll_transmit(now, NonZeroUsize::MIN, buf)
+        fn transmit(&mut self, now: Instant, datagrams: NonZeroUsize, buf: &mut Vec<u8>) -> Option<Transmit> {
+            self.poll_transmit(now, datagrams, buf)
         }
     };
 }

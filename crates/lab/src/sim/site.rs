@@ -45,7 +45,7 @@ impl Tls {
         let mut roots = rustls::RootCertStore::empty();
         roots.add(certificate.clone())?;
 
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = larkwire::tls::provider();
         let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots)

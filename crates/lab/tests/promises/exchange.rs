@@ -1,7 +1,11 @@
 //! Well-behaved requests and responses.
 
-use larkwire_lab::sim::Pair;
-use larkwire_proto::{Cause, Code, Config, Event, Malformed, Recv, SendError, Sensitivity, Timeouts};
+use larkwire_lab::link::LinkSpec;
+use larkwire_lab::sim::{Pair, Simulation};
+use larkwire_lab::workload::{Generator, Kind, Workload};
+use larkwire_proto::{
+    Cause, Code, Config, Event, Malformed, Priority, Recv, SendError, Sensitivity, Timeouts,
+};
 
 use crate::harness::*;
 
@@ -127,4 +131,32 @@ fn only_a_rejection_means_not_processed() {
     seen.sort_by_key(|failure| failure.0);
     let (yes, no) = (Cause::Reset(Code::REQUEST_REJECTED), Cause::Reset(Code::REQUEST_CANCELLED));
     assert_eq!(seen, [(rejected, true, yes), (cancelled, false, no)]);
+}
+
+#[test]
+fn a_priority_update_reorders_responses_that_are_already_written() {
+    let mut pair: Pair = connect();
+    let ids = [(); 2].map(|()| send(&mut pair, &request("GET", &[("priority", "u=5")]), true));
+    run(&mut pair, SECOND);
+    ids.into_iter().for_each(|id| respond(&mut pair, id, vec![0; 150_000], true));
+    pair.client().unwrap().set_priority(ids[1], Priority { urgency: Some(3), incremental: false });
+    let finished_first = loop {
+        assert!(pair.step(pair.now + SECOND));
+        if let Some(id) =
+            ids.into_iter().find(|&id| matches!(drain(pair.now, pair.client(), id).1, Recv::End))
+        {
+            break id;
+        }
+    };
+    assert_eq!(finished_first, ids[1]);
+}
+
+#[test]
+fn a_simulation_repeats_exactly_from_its_seed() {
+    let run = |seed| {
+        let workload = Workload::generated(Generator::new(Kind::RushHour, 8, 20 * SECOND, 1));
+        Simulation::new(workload, LinkSpec { seed, ..LinkSpec::city() }).run()
+    };
+    assert!(run(1) == run(1));
+    assert!(run(1) != run(2));
 }

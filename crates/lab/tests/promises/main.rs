@@ -1,7 +1,10 @@
 //! HTTP/3 and the promises about the header table, shown in virtual time on the real protocol code.
 
+mod blocked_streams;
+mod credit;
 mod deadlines;
 mod exchange;
 mod harness;
+mod lost_acknowledgements;
 mod malformed;
 mod shutdown;

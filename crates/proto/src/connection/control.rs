@@ -1,7 +1,6 @@
 //! The unidirectional streams: control, QPACK encoder and QPACK decoder (RFC 9114 section 6.2).
 
-use std::mem;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 
@@ -22,29 +21,18 @@ const DECODER_STREAM: u8 = 0x03;
 /// A peer that leaves this much of our control and decoder streams without credit loses the connection.
 pub(crate) const MAX_QUEUED_INSTRUCTIONS: usize = 16 * 1024;
 const MAX_CONTROL_FRAME_BYTES: u64 = 1024;
-/// How long acknowledgements wait for a packet that is going out anyway, such as the response.
-const FEEDBACK_DELAY: Duration = Duration::from_millis(20);
 
 /// The three streams that we write.
 pub(super) struct OurStreams {
     control: Critical,
     encoder: Critical,
     decoder: Critical,
-    feedback: Feedback,
-    packet_coming: bool,
-}
-
-/// Whether the decoder has something to tell the peer's encoder.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Feedback {
-    None,
-    Owed,
-    Due(Instant),
 }
 
 /// A stream that lives as long as the connection. It opens once the peer's limits are known.
 struct Critical {
     id: Option<StreamId>,
+    class: Class,
     outbox: Outbox,
 }
 
@@ -63,14 +51,12 @@ pub(super) struct PeerStreams {
 
 impl OurStreams {
     pub(super) fn new(settings: &Settings) -> Self {
-        let mut control = Critical::new(CONTROL_STREAM);
+        let mut control = Critical::new(CONTROL_STREAM, Class::Control);
         control.outbox.push(control_frame(frame::SETTINGS, &settings.encode()));
         Self {
             control,
-            encoder: Critical::new(ENCODER_STREAM),
-            decoder: Critical::new(DECODER_STREAM),
-            feedback: Feedback::None,
-            packet_coming: false,
+            encoder: Critical::new(ENCODER_STREAM, Class::Control),
+            decoder: Critical::new(DECODER_STREAM, Class::Feedback),
         }
     }
 
@@ -100,31 +86,16 @@ impl OurStreams {
         self.control.send(quic, control_frame(frame::GOAWAY, &payload));
     }
 
-    pub(super) fn owe_feedback(&mut self) {
-        if self.feedback == Feedback::None {
-            self.feedback = Feedback::Owed;
-        }
-    }
-
-    /// Notes that a message was written, so that feedback can ride in its packet.
-    pub(super) fn packet_coming(&mut self) {
-        self.packet_coming = true;
-    }
-
-    pub(super) fn feedback_due(&self) -> Option<Instant> {
-        if let Feedback::Due(due) = self.feedback { Some(due) } else { None }
-    }
-
     pub(super) fn open_streams(&self) -> usize {
         [&self.control, &self.encoder, &self.decoder].iter().filter(|stream| stream.id.is_some()).count()
     }
 }
 
 impl Critical {
-    fn new(kind: u8) -> Self {
+    fn new(kind: u8, class: Class) -> Self {
         let mut outbox = Outbox::default();
         outbox.push(vec![kind].into());
-        Self { id: None, outbox }
+        Self { id: None, class, outbox }
     }
 
     fn send(&mut self, quic: &mut Quic, bytes: Bytes) {
@@ -139,7 +110,7 @@ impl Critical {
         if self.outbox.is_empty() {
             return;
         }
-        self.id = self.id.or_else(|| quic.open(Dir::Uni).inspect(|&id| quic.classify(id, Class::Control)));
+        self.id = self.id.or_else(|| quic.open(Dir::Uni).inspect(|&id| quic.classify(id, self.class)));
         if let Some(id) = self.id {
             self.outbox.flush(quic, id);
         }
@@ -161,20 +132,11 @@ impl Connection {
         }
     }
 
-    /// Sends the decoder's feedback now if a packet is going out anyway, or else starts its timer.
-    pub(super) fn schedule_feedback(&mut self, now: Instant) {
-        match (self.ours.feedback, mem::take(&mut self.ours.packet_coming)) {
-            (Feedback::Owed | Feedback::Due(_), true) => self.send_feedback(),
-            (Feedback::Owed, false) => self.ours.feedback = Feedback::Due(now + FEEDBACK_DELAY),
-            _ => {}
-        }
-    }
-
+    /// Writes what the decoder has to tell the peer's encoder.
     pub(super) fn send_feedback(&mut self) {
         let mut instructions = Vec::new();
         self.decoder.take_instructions(&mut instructions);
         self.ours.decoder.send(&mut self.quic, instructions.into());
-        self.ours.feedback = Feedback::None;
     }
 
     /// Takes in the peer's new streams, and reads whatever inserts have arrived.
@@ -209,7 +171,6 @@ impl Connection {
             while let Some(bytes) = critical(Incoming(&mut self.quic, id).read(usize::MAX))? {
                 self.decoder.on_encoder_stream(&bytes)?;
                 self.received_header_bytes.encoded += bytes.len() as u64;
-                self.ours.owe_feedback();
                 self.note_decoder_peaks();
             }
             while let Some(qpack::StreamId(unblocked)) = self.decoder.next_unblocked() {

@@ -185,9 +185,6 @@ impl Connection {
         self.quic.handle_timeout(now);
         self.advance(now);
         if self.closed.is_none() {
-            if self.ours.feedback_due().is_some_and(|due| due <= now) {
-                self.send_feedback();
-            }
             self.check_liveness(now);
             self.check_shutdown(now);
         }
@@ -196,7 +193,7 @@ impl Connection {
     /// When [`Self::handle_timeout`] is next due.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let ours = match self.closed {
-            None => earliest([self.ours.feedback_due(), self.liveness_due(), self.shutdown_due()]),
+            None => earliest([self.liveness_due(), self.shutdown_due()]),
             Some(_) => None,
         };
         earliest([ours, self.quic.poll_timeout()])
@@ -209,7 +206,7 @@ impl Connection {
         max_datagrams: NonZeroUsize,
         buf: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        self.schedule_feedback(now);
+        self.send_feedback();
         self.quic.poll_transmit(now, max_datagrams, buf)
     }
 

@@ -112,9 +112,7 @@ impl Connection {
     /// Charges blocks that we hold to the connection's window, as if they were still unread.
     pub(super) fn set_held(&mut self, held: usize) {
         if held / HELD_STEP != self.held / HELD_STEP {
-            let window =
-                self.config.quic.connection_window.saturating_sub((held / HELD_STEP * HELD_STEP) as u32);
-            self.quic.inner_mut().set_receive_window(window.into());
+            self.quic.set_held(held / HELD_STEP * HELD_STEP);
         }
         self.held = held;
         self.note_decoder_peaks();
@@ -193,7 +191,6 @@ impl Connection {
     fn read_fields(&mut self, id: StreamId) -> Result<Vec<Field>, Stop> {
         let before = self.request(id).inbound.held();
         let result = self.read_block(id).and_then(|(section, block)| {
-            self.ours.owe_feedback();
             let fields = self.decoder.decode(section, &block)?;
             self.received_header_bytes +=
                 HeaderBytes { raw: raw_size(&fields) as u64, encoded: block.len() as u64 };

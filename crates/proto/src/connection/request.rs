@@ -177,7 +177,6 @@ impl Connection {
         let _ = self.quic.recv_stream(id).stop(code.into());
         // Blocks that we will never read would pin their entries for good (RFC 9204 section 2.2.2.2).
         self.decoder.cancel(qpack_id(id));
-        self.ours.owe_feedback();
         self.set_held(self.held - inbound.held());
     }
 

@@ -216,7 +216,6 @@ impl Connection {
 
     fn after_write(&mut self, now: Instant, id: StreamId, progress: bool) {
         let Some(request) = self.requests.get_mut(&id) else { return };
-        self.ours.packet_coming();
         let queued = request.outbound.outbox.len();
         self.queued = self.queued + queued - std::mem::replace(&mut request.outbound.queued, queued);
         self.liveness.on_write(now, request, progress);

@@ -1,0 +1,74 @@
+//! Flow control and cancellation cannot wedge the table or grow a queue without bound.
+
+use larkwire_lab::link::LinkSpec;
+use larkwire_lab::sim::{Pair, Simulation};
+use larkwire_lab::workload::{Generator, Kind, Workload};
+use larkwire_proto::quic::{Dir, Quic, Side};
+use larkwire_proto::{Code, Config, Connection, StreamId};
+
+use crate::harness::*;
+
+/// A client whose streams from the server, its QPACK streams among them, get 64 bytes of credit.
+fn stingy<C: larkwire_lab::sim::Node>() -> Pair<C, Connection> {
+    let mut client = Config::client();
+    client.quic.stream_window = 64;
+    connect_with(LinkSpec::clean(), client, Config::server())
+}
+
+#[test]
+fn a_block_never_holds_the_credit_that_its_insert_needs() {
+    let workload = Workload::generated(Generator::new(Kind::RushHour, 20, 70 * SECOND, 1));
+    let mut simulation = Simulation::new(workload, LinkSpec::city());
+    simulation.server.quic.connection_window = 3000;
+    let report = simulation.run();
+    assert_eq!((report.failed, report.wrong, report.unfinished), (0, 0, 0), "{report}");
+}
+
+#[test]
+fn a_peer_that_never_reads_the_decoder_stream_loses_its_connection() {
+    let mut pair: Pair<Quic, Connection> = stingy();
+    for _ in 0..200 {
+        let client = pair.client().unwrap();
+        if let Some(code) = client.close_code() {
+            return assert_eq!(code, Code::EXCESSIVE_LOAD);
+        }
+        for _ in 0..100 {
+            let id = client.open(Dir::Bi).unwrap();
+            client.reset(id, Code::REQUEST_CANCELLED.into());
+            client.recv_stream(id).stop(Code::REQUEST_CANCELLED.into()).unwrap();
+        }
+        run(&mut pair, SECOND);
+    }
+    panic!("20,000 cancellations are queued");
+}
+
+#[test]
+fn a_peer_that_never_reads_the_encoder_stream_gets_literals() {
+    let mut pair: Pair<Quic, Connection> = stingy();
+    pair.client().unwrap().start(Dir::Uni, &control(&[1, 4096, 7, 100]));
+    for round in 0..300 {
+        let id = pair.client().unwrap().start(Dir::Bi, &headers(&request("GET", &[])));
+        pair.client().unwrap().finish(id).unwrap();
+        run(&mut pair, SECOND / 5);
+        let (now, head) =
+            (pair.now, fields(&[(":status", "200"), ("x-page", &format!("{:030}", round / 5))]));
+        pair.server().unwrap().send_response(now, id, &head, true).unwrap();
+        run(&mut pair, SECOND / 5);
+        assert!(!pair.client().unwrap().take(id).unwrap().is_empty());
+    }
+    let encoder = pair.server().unwrap().stats().encoder;
+    assert!(encoder.instruction_bytes <= 64 && encoder.refused_inserts > 0, "{encoder:?}");
+}
+
+#[test]
+fn a_reset_stream_is_cancelled_and_no_longer_counts_as_blocked() {
+    let mut pair: Pair<Quic, Connection> = connect();
+    let id = pair.client().unwrap().start(Dir::Bi, &frame(HEADERS, &[2, 0, 0x80]));
+    run(&mut pair, SECOND);
+    assert_eq!(pair.server().unwrap().stats().blocked_streams, 1);
+    pair.client().unwrap().reset(id, Code::REQUEST_CANCELLED.into());
+    run(&mut pair, SECOND);
+    assert_eq!(pair.server().unwrap().stats().blocked_streams, 0);
+    let decoder_stream = StreamId::new(Side::Server, Dir::Uni, 2);
+    assert_eq!(pair.client().unwrap().take(decoder_stream), Ok(vec![0x03, 0x40]));
+}
