@@ -1,0 +1,45 @@
+#!/usr/bin/env bash
+# Tests Larkwire against other people's HTTP/3 and QPACK, on a lossy link. Arguments go to pytest.
+#
+# It needs Debian 12 or later. The peers go in target/interop, but for Chromium, which is installed system-wide
+# if it is missing. QIFS_DIR is a checkout of github.com/qpackers/qifs, and WORKLOAD a file for the stock client.
+set -euo pipefail
+
+cd "$(dirname "$0")/.."
+peers=$PWD/target/interop
+shared=$PWD/../shared
+mkdir -p "$peers"
+
+bench/debian13.sh "$peers/ngtcp2" ngtcp2-client ngtcp2-server
+[[ -x $peers/venv/bin/pip ]] || python3 -m venv "$peers/venv"
+"$peers/venv/bin/pip" install --quiet --disable-pip-version-check --requirement interop/requirements.txt
+if ! command -v chromium >/dev/null; then
+    apt=(apt-get -qq -o DPkg::Lock::Timeout=300)
+    ((EUID == 0)) || apt=(sudo "${apt[@]}")
+    "${apt[@]}" update
+    "${apt[@]}" install --yes --no-install-recommends chromium
+fi
+
+if [[ -z ${QIFS_DIR:-} && -f $shared/qifs/qifs.tar.xz ]]; then
+    export QIFS_DIR=$peers/qifs
+    mkdir -p "$QIFS_DIR"
+    tar -xf "$shared/qifs/qifs.tar.xz" -C "$QIFS_DIR"
+fi
+if [[ -z ${WORKLOAD:-} ]]; then
+    export WORKLOAD=$peers/workload.jsonl
+    if [[ -f $shared/workloads/rush_hour.py ]]; then
+        python3 "$shared/workloads/rush_hour.py" --seconds 40 >"$WORKLOAD"
+    else
+        generate=true
+    fi
+fi
+
+cargo build --release --package larkwire-cli --target-dir target
+cargo build --release --manifest-path bench/Cargo.toml --target-dir bench/target --package compare
+[[ -z ${generate:-} ]] || bench/target/release/compare write-workload >"$WORKLOAD"
+
+export PATH=$PWD/target/release:$PWD/bench/target/release:$peers/ngtcp2/bin:$peers/venv/bin:$PATH
+ruff check --quiet interop
+ruff format --quiet --diff interop
+mypy --strict --cache-dir "$peers/mypy" interop
+pytest -p no:cacheprovider interop "$@"

@@ -1,0 +1,61 @@
+"""Headless Chromium loading a page through the edge. The page's script checks every answer."""
+
+import base64
+import hashlib
+import json
+import os
+from collections import Counter
+from statistics import median
+
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+
+from mirror import POLICY, Mirror
+from rig import HOST, PATIENCE_S, Rig
+
+OFFLINE = [
+    f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {HOST}",
+    "--no-proxy-server",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+]
+
+
+def test_a_page_and_its_requests_load_with_both_tables_in_use(rig: Rig, mirror: Mirror, port: int) -> None:
+    key = x509.load_pem_x509_certificate(rig.cert.read_bytes()).public_key()
+    pin = base64.b64encode(
+        hashlib.sha256(key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)).digest()
+    )
+    net_log = rig.folder / "net.json"
+    flags = [
+        "--headless",
+        "--disable-gpu",
+        f"--user-data-dir={rig.folder / 'profile'}",
+        f"--log-net-log={net_log}",
+        f"--origin-to-force-quic-on={HOST}:{port}",
+        f"--ignore-certificate-errors-spki-list={pin.decode()}",
+        *OFFLINE,
+        *(["--no-sandbox"] if os.geteuid() == 0 else []),
+    ]
+    browser = rig.start("chromium", "chromium", *flags, f"https://{HOST}:{port}/")
+    rig.wait_until("chromium", browser, lambda: mirror.verdict)
+    browser.terminate()
+    browser.wait(PATIENCE_S)
+    assert mirror.verdict == {"protocol": "h3", "right": 240, "problems": []}
+
+    # One event a line. The end of the log may be cut off.
+    lines = net_log.read_text().splitlines()[:-1]
+    events = [json.loads(line.rstrip("],"))["params"] for line in lines if line.startswith('{"params"')]
+    received = [
+        event["compressed_headers_length"] for event in events if "compressed_headers_length" in event
+    ]
+    stream_bytes: Counter[int] = Counter()
+    for frame in (event for event in events if event.keys() == {"stream_id", "fin", "offset", "length"}):
+        if frame["fin"] and frame["stream_id"] % 4 == 0:
+            end = int(frame["offset"]) + frame["length"]
+            stream_bytes[frame["stream_id"]] = min(end, stream_bytes.get(frame["stream_id"], end))
+    # Either direction has a value of this length or more, which Huffman coding alone cannot halve.
+    assert median(received) < len(POLICY) / 2
+    assert median(stream_bytes.values()) < len(POLICY) / 2
