@@ -29,6 +29,8 @@ pub(super) struct Budget {
     limit: usize,
     reserved: AtomicUsize,
     lent: AtomicUsize,
+    /// How many connections hold a [`SendBuffer`] now.
+    senders: AtomicUsize,
 }
 
 /// One connection's part of a [`Budget`], which it returns when dropped.
@@ -44,6 +46,14 @@ pub(super) struct Loan {
     bytes: usize,
 }
 
+/// A connection's room for unacknowledged responses. While it has any work, all of the room counts as lent.
+pub(super) struct SendBuffer {
+    loan: Loan,
+    wanted: u32,
+    granted: u32,
+    in_use: bool,
+}
+
 /// What an HTTP/3 connection may be promised, from the most generous down.
 #[derive(Clone)]
 pub(super) struct Offers {
@@ -53,7 +63,7 @@ pub(super) struct Offers {
 
 impl Budget {
     pub(super) fn new(limit: usize) -> Self {
-        Self { limit, reserved: AtomicUsize::new(0), lent: AtomicUsize::new(0) }
+        Self { limit, reserved: 0.into(), lent: 0.into(), senders: 0.into() }
     }
 
     /// Reserves `bytes` for a new connection. An eighth of the budget is kept back for lending.
@@ -96,13 +106,8 @@ impl Account {
         })
     }
 
-    pub(super) fn empty_loan(self: &Arc<Self>) -> Loan {
+    fn empty_loan(self: &Arc<Self>) -> Loan {
         Loan { account: self.clone(), bytes: 0 }
-    }
-
-    /// How much of the `wanted` send buffer the connection can have now.
-    pub(super) fn send_buffer(&self, wanted: usize) -> usize {
-        wanted.min(LEAST_SEND_BUFFER + self.budget.free(false) / 8)
     }
 }
 
@@ -114,7 +119,7 @@ impl Drop for Account {
 
 impl Loan {
     /// Records what is in use, whether or not it could have been borrowed.
-    pub(super) fn resize(&mut self, bytes: usize) {
+    fn resize(&mut self, bytes: usize) {
         let change = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));
         if change != 0 {
             self.account.lent.fetch_add(change, Relaxed);
@@ -126,6 +131,38 @@ impl Loan {
 impl Drop for Loan {
     fn drop(&mut self) {
         self.resize(0);
+    }
+}
+
+impl SendBuffer {
+    pub(super) fn new(account: &Arc<Account>, wanted: u32) -> Self {
+        Self { loan: account.empty_loan(), wanted, granted: wanted, in_use: false }
+    }
+
+    /// Takes an even share of what is free, and returns the buffer's size if that changes it.
+    pub(super) fn renew(&mut self, unacked: usize, queued: usize) -> Option<u32> {
+        let budget = &self.loan.account.budget;
+        if !std::mem::replace(&mut self.in_use, true) {
+            budget.senders.fetch_add(1, Relaxed);
+        }
+        let share = LEAST_SEND_BUFFER + budget.free(false) / (budget.senders.load(Relaxed) + 8);
+        // Rounded down, so that it changes seldom.
+        let granted = if share < self.wanted as usize { 1 << share.ilog2() } else { self.wanted };
+        self.loan.resize(unacked.max(granted as usize).saturating_sub(LEAST_SEND_BUFFER) + queued);
+        (std::mem::replace(&mut self.granted, granted) != granted).then_some(granted)
+    }
+
+    pub(super) fn release(&mut self) {
+        if std::mem::take(&mut self.in_use) {
+            self.loan.account.budget.senders.fetch_sub(1, Relaxed);
+            self.loan.resize(0);
+        }
+    }
+}
+
+impl Drop for SendBuffer {
+    fn drop(&mut self) {
+        self.release();
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use larkwire_proto::StreamId;
 
-use super::budget::{Account, Loan};
+use super::budget::{Account, SendBuffer};
 use super::exchange::Exchange;
 use super::worker::Share;
 use super::{Peer, Protocol};
@@ -20,15 +20,20 @@ pub(super) struct Phone {
     pub(super) session: Arc<Session>,
     pub(super) handshaking: bool,
     account: Arc<Account>,
-    /// Response bytes that have been written and not acknowledged.
-    sending: Loan,
+    send_buffer: SendBuffer,
     /// When the connection will have paid off its cancellations.
     cancels_paid_at: Instant,
 }
 
 impl Phone {
-    pub(super) fn new(session: Arc<Session>, account: Arc<Account>, now: Instant) -> Self {
-        Self { session, handshaking: true, sending: account.empty_loan(), account, cancels_paid_at: now }
+    pub(super) fn new(session: Arc<Session>, account: Arc<Account>, send_buffer: u32, now: Instant) -> Self {
+        Self {
+            session,
+            handshaking: true,
+            send_buffer: SendBuffer::new(&account, send_buffer),
+            account,
+            cancels_paid_at: now,
+        }
     }
 
     /// Takes a request on, or rejects it as not processed.
@@ -65,9 +70,13 @@ impl Phone {
         self.cancels_paid_at = self.cancels_paid_at.max(now) + CANCEL_INTERVAL;
     }
 
-    /// Charges what the connection is sending to the budget, and fits its send buffer to what is left.
+    /// Fits the send buffer to the budget. It runs before a new request can write anything.
     pub(super) fn settle(&mut self, state: &mut State) {
-        self.sending.resize(state.h3.queued_bytes());
-        let _ = self.account.send_buffer(0);
+        let (unacked, queued) = (state.h3.quic().unacked_bytes(), state.h3.queued_bytes());
+        if unacked + queued == 0 && !state.has_streams() {
+            self.send_buffer.release();
+        } else if let Some(bytes) = self.send_buffer.renew(unacked, queued) {
+            state.h3.quic_mut().set_send_buffer(bytes);
+        }
     }
 }

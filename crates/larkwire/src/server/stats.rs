@@ -42,7 +42,7 @@ pub struct Stats {
     pub memory_budget: u64,
     /// The part of it that connections were promised. Only hostile peers come near to using it.
     pub memory_reserved: u64,
-    /// The part of it lent to running requests and unacknowledged responses.
+    /// The part of it lent to running requests and to the send buffers of busy connections.
     pub memory_lent: u64,
 
     /// Response headers before and after compression.

@@ -259,9 +259,10 @@ impl Worker {
         }
         match endpoint.accept(incoming, now, &config.quic, outbox.buffer()) {
             Ok((handle, quic)) => {
+                let send_buffer = config.quic.send_buffer;
                 let session = self.driver.insert(handle, larkwire_proto::Connection::new(quic, config, now));
                 self.share.tally.register(&session);
-                self.phones.insert(handle.0, Phone::new(session, account, now));
+                self.phones.insert(handle.0, Phone::new(session, account, send_buffer, now));
                 self.door.handshaking += 1;
             }
             Err(error) => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use http::{Request, Response};
 use http_body::Frame;
 use http_body_util::StreamBody;
@@ -91,6 +91,20 @@ async fn a_reader_that_stops_holds_back_its_source_and_is_cut_off_in_time() {
     sleep(20 * SECOND).await;
     assert_eq!(site.server.stats().memory_lent, 0);
     assert!(response.into_body().bytes(usize::MAX).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn phones_that_acknowledge_nothing_stay_within_the_budget() {
+    let (service, poured) = firehose();
+    let site = Site::with(service, |builder| builder.memory_budget(16 * MIB));
+    let phones = try_join_all((0..30).map(|_| site.try_connect())).await.unwrap();
+    let _responses: Vec<_> = phones.iter().map(|phone| tokio::spawn(phone.send(with_urgency(5)))).collect();
+    sleep(DELAY / 2).await;
+    site.wire.set_cut(true);
+    sleep(5 * SECOND).await;
+    let (stats, poured) = (site.server.stats(), poured.load(Ordering::Relaxed) as u64);
+    assert!(stats.requests > 0 && stats.memory_lent >= poured, "{poured} bytes are held: {stats:?}");
+    assert!(stats.memory_reserved + stats.memory_lent <= stats.memory_budget, "{stats:?}");
 }
 
 #[tokio::test(start_paused = true)]
