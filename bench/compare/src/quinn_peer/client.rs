@@ -41,7 +41,10 @@ impl<C> Client<C> {
         let mut roots = rustls::RootCertStore::empty();
         let root = CertificateDer::from_pem_file(&args.ca);
         roots.add(root.with_context(|| format!("cannot read {}", args.ca.display()))?)?;
-        let mut tls = rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+        let mut tls = rustls::ClientConfig::builder_with_provider(larkwire::tls::provider())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
         tls.alpn_protocols = vec![b"h3".to_vec()];
         // Phones do not share session tickets.
         tls.resumption = rustls::client::Resumption::disabled();

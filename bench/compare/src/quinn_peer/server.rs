@@ -16,7 +16,10 @@ use super::{Tuning, transport};
 pub(crate) async fn run(args: serve::Args, tuning: Tuning) -> anyhow::Result<()> {
     let chain = CertificateDer::pem_file_iter(&args.cert)?.collect::<Result<_, _>>()?;
     let key = PrivateKeyDer::from_pem_file(&args.key)?;
-    let mut tls = rustls::ServerConfig::builder().with_no_client_auth().with_single_cert(chain, key)?;
+    let mut tls = rustls::ServerConfig::builder_with_provider(larkwire::tls::provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)?;
     tls.alpn_protocols = vec![b"h3".to_vec()];
     let mut config = quinn::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls)?));
     config.transport_config(transport(Some(tuning))?);

@@ -11,7 +11,8 @@ use tokio::process::Command;
 use super::Args;
 use super::case::Case;
 
-/// A client and a server, with any flags that change them.
+/// A client and a server, with any flags that change them. One that starts with `client.` or `server.` is for
+/// that end alone.
 #[derive(Clone, PartialEq)]
 pub(super) struct Stack {
     pub(super) name: String,
@@ -41,7 +42,7 @@ impl FromStr for Stack {
             let names: Vec<_> = Self::all().map(|stack| stack.name).collect();
             format!("the stacks are {}", names.join(", "))
         })?;
-        Ok(Self { name: name.into(), kind, flags: parts.map(|flag| format!("--{flag}")).collect() })
+        Ok(Self { name: name.into(), kind, flags: parts.map(String::from).collect() })
     }
 }
 
@@ -79,8 +80,10 @@ impl Stack {
         let mut command =
             Command::new(if matches!(self.kind, Kind::Nginx | Kind::Caddy) { &ours } else { &program });
         match self.kind {
-            Kind::Quinn => command.args(["serve-quinn", "--backend", &backend]).args(&self.flags),
-            Kind::Quiche => command.args(["serve", "--backend", &backend]).args(&self.flags),
+            Kind::Quinn => {
+                command.args(["serve-quinn", "--backend", &backend]).args(self.flags_for("server"))
+            }
+            Kind::Quiche => command.args(["serve", "--backend", &backend]).args(self.flags_for("server")),
             Kind::Nginx => command.args(["serve-nginx", "--backend", &backend, "--program"]).arg(program),
             Kind::Caddy => command.args(["serve-caddy", "--backend", &backend, "--program"]).arg(program),
             Kind::Larkwire | Kind::LarkwireStandard | Kind::Baseline | Kind::StockClient => command
@@ -93,6 +96,13 @@ impl Stack {
             .arg("--key")
             .arg(stage.key());
         Ok(command)
+    }
+
+    fn flags_for(&self, end: &str) -> impl Iterator<Item = String> {
+        self.flags.iter().filter_map(move |flag| match flag.split_once('.') {
+            Some((only @ ("client" | "server"), flag)) => (only == end).then(|| format!("--{flag}")),
+            _ => Some(format!("--{flag}")),
+        })
     }
 
     /// The client's command, without the flags that all clients share.
@@ -108,7 +118,7 @@ impl Stack {
             }
         };
         let mut command = Command::new(program);
-        command.args(args).args(&self.flags);
+        command.args(args).args(self.flags_for("client"));
         Ok(command)
     }
 }

@@ -188,7 +188,9 @@ fn verdict(ours: &Row, theirs: &Row, measure: Measure, target: f64) -> String {
     let ratio = ours.median(measure) / theirs.median(measure);
     let (name, what, peer) = (&ours.stack.name, measure.name.trim_end_matches(", ms"), &theirs.stack.name);
     let met = met(ratio <= target && ours.median(measure) < NEVER_MS);
-    format!("{met}: {name}'s {what} is {ratio:.2} of {peer}'s (target {target})")
+    let ratio =
+        if ours.median(measure) < NEVER_MS { format!("{ratio:.2} of") } else { "endless beside".into() };
+    format!("{met}: {name}'s {what} is {ratio} {peer}'s (target {target})")
 }
 
 fn met(is_met: bool) -> &'static str {

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use larkwire_lab::link::RelayStats;
@@ -58,7 +59,8 @@ impl Trial<'_> {
         };
 
         link.terminate().await?;
-        server.terminate().await?;
+        // An edge would wait for its phones to say goodbye. It is killed when it is dropped.
+        let _ = tokio::time::timeout(Duration::from_secs(1), server.terminate()).await;
         let link: RelayStats = serde_json::from_str(&link.rest_of_output().await?)?;
         report.link_bytes = LinkBytes { up: link.up.bytes, down: link.down.bytes };
         Ok(Outcome { case: self.case.name, stack: self.stack.name.clone(), seed: self.seed, report, link })

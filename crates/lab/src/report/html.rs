@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display, Write};
 
+use super::text::COUNTERS;
 use super::{Chart, NEVER_MS, Report, WINDOW, Window, grouped, wait_text};
 
 /// Displays a string so that HTML and SVG take it for text.
@@ -30,7 +31,9 @@ impl Report {
             (name.to_owned(), steps.flat_map(|(at, value)| [(at, value), (at + window, value)]).collect())
         };
 
-        let mut charts = vec![Chart::waits("How long requests waited", self.classes())];
+        // Nearly all interactive requests are rides, so the two lines would hide each other.
+        let classes = self.classes().filter(|(name, _)| *name != "interactive");
+        let mut charts = vec![Chart::waits("How long requests waited", classes)];
         if self.header_bytes.raw_median > 0 {
             let lines = vec![
                 line("sent, median", |w| w.header_bytes.median as f64),
@@ -74,14 +77,21 @@ impl Display for Page<'_> {
             let cells = [waits.p50, waits.p99, waits.p999, waits.max].map(wait_text).join("<td>");
             writeln!(f, r#"<tr><th scope="row">{name}<td>{}<td>{cells}"#, grouped(waits.count))?;
         }
-        f.write_str("</table>\n<dl>\n")?;
-        for (topic, lines) in self.report.findings() {
-            writeln!(f, "<dt>{topic}")?;
-            lines.iter().try_for_each(|line| writeln!(f, "<dd>{}", Text(line)))?;
-        }
-        f.write_str("</dl>\n")?;
-        self.report.charts().iter().try_for_each(|chart| chart.fmt(f))
+        f.write_str("</table>\n")?;
+        let (details, main): (Vec<_>, _) = self.report.findings().partition(|(topic, _)| *topic == COUNTERS);
+        list(f, main)?;
+        self.report.charts().iter().try_for_each(|chart| chart.fmt(f))?;
+        list(f, details)
     }
+}
+
+fn list(f: &mut fmt::Formatter<'_>, findings: Vec<(&str, Vec<String>)>) -> fmt::Result {
+    f.write_str("<dl>\n")?;
+    for (topic, lines) in findings {
+        writeln!(f, "<dt>{topic}")?;
+        lines.iter().try_for_each(|line| writeln!(f, "<dd>{}", Text(line)))?;
+    }
+    f.write_str("</dl>\n")
 }
 
 impl Display for Text<'_> {

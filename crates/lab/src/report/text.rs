@@ -4,6 +4,9 @@ use std::fmt;
 
 use super::{Report, WINDOW, grouped, wait_text};
 
+/// The heading of the counts that only a specialist needs.
+pub(super) const COUNTERS: &str = "Counters";
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Wait for the whole answer, in ms (interactive = rides and payments)")?;
@@ -35,7 +38,7 @@ impl Report {
             ("Payments", self.payment_findings()),
             ("Link", self.link_findings()),
             ("Events", events.collect()),
-            ("Counters", counters.collect()),
+            (COUNTERS, counters.collect()),
         ];
         topics.into_iter().filter(|(_, lines)| !lines.is_empty())
     }
