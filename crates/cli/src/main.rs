@@ -4,6 +4,7 @@ mod backend;
 mod check;
 mod demo;
 mod edge;
+mod faults;
 mod fleet;
 mod ledger;
 mod link;
@@ -48,6 +49,8 @@ enum Command {
     Sim(sim::Args),
     /// Check recorded histories against the promises
     Check(check::Args),
+    /// Kill, freeze and cut off edges, backends and the ledger under load, and check the histories
+    Faults(faults::Args),
     /// Encode or decode the QPACK offline interop format
     Qpack(qpack::Args),
 }
@@ -66,6 +69,7 @@ fn main() -> ExitCode {
         Command::Fleet(args) => fleet::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Check(args) => check::run(args),
+        Command::Faults(args) => faults::run(args),
         Command::Qpack(args) => qpack::run(args),
     };
     result.unwrap_or_else(|error| {

@@ -1,6 +1,7 @@
 //! Link emulator, simulator, phones, demo backend and history checker for Larkwire.
 
 pub mod backend;
+pub mod campaign;
 pub mod fleet;
 pub mod history;
 pub mod link;

@@ -1,0 +1,202 @@
+//! The fault campaign: real processes under load on lossy links, hurt in a seeded order, with every history checked.
+//!
+//! Each fault is played as a *scene*. A scene hurts the *rig*, may follow single *probe* payments through the harm, and
+//! checks what must hold for them. The rig is then mended, and the next scene begins once every edge takes payments.
+//! Meanwhile a fleet keeps up the load, and what it saw is set against the times of the faults at the end.
+
+mod fault;
+mod gate;
+mod probe;
+mod relay;
+mod rig;
+mod scenes;
+mod store;
+mod summary;
+mod witness;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use clap::ValueEnum;
+use larkwire_ledger::operator::{State, Unsettled};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+
+pub use self::fault::Fault;
+use self::gate::Hold;
+use self::probe::{Probe, Probes};
+use self::rig::Rig;
+pub use self::store::Ledger;
+pub use self::summary::{Summary, Timing};
+use self::witness::{Blow, Witness};
+use crate::fleet::{self, Fleet};
+use crate::history::{self, Purpose, Writer};
+use crate::link::LinkSpec;
+use crate::workload::{Generator, Kind, Workload};
+
+/// How long a campaign waits for anything that must happen before it calls the system stuck.
+const PATIENCE: Duration = Duration::from_secs(150);
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// The load runs alone for this long before the first fault, to show that nothing is left in doubt without one.
+const CALM: Duration = Duration::from_secs(5);
+/// The load has no end of its own: it is stopped after the last fault.
+const LOAD_TIME: Duration = Duration::from_secs(7 * 86_400);
+const PAYMENT_GAP: Duration = Duration::from_secs(1);
+
+/// What a campaign does.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `larkwire` binary.
+    pub program: PathBuf,
+    /// An empty folder for logs, histories and data.
+    pub folder: PathBuf,
+    /// The ledger to start.
+    pub ledger: Ledger,
+    /// The libfaketime library, for setting a process's clock.
+    pub faketime: Option<PathBuf>,
+    /// The kinds of fault to deal. Empty means all that the other options allow.
+    pub kinds: Vec<Fault>,
+    /// How many faults to deal. Each kind comes at least once, however few this is.
+    pub faults: usize,
+    /// How many phones carry the load. Each makes a payment a second, besides the rides and tiles of rush hour.
+    pub phones: u32,
+    /// Decides the faults, their order and targets, the load and the links.
+    pub seed: u64,
+}
+
+/// Everything that a scene works with.
+struct Campaign {
+    rig: Rig,
+    probes: Probes,
+    witness: Arc<Witness>,
+    rng: Xoshiro256PlusPlus,
+    blows: Vec<Blow>,
+    /// Probes that were confirmed, for the audit.
+    confirmed: Vec<Probe>,
+    /// For each phone outage, the wait from the link's return to the first answer to a new request.
+    recoveries: Vec<Duration>,
+    /// Plain faults strike the edges in turn, since the one struck longest ago has the most phones.
+    turn: usize,
+}
+
+/// Runs a campaign, and tells `announce` of each fault as it begins. Dropping the future stops every process.
+///
+/// It needs Linux and a multi-threaded runtime. A broken promise is in the summary; an error means that the campaign
+/// could not be run.
+pub async fn run(options: &Options, announce: impl Fn(usize, usize, Fault)) -> anyhow::Result<Summary> {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(options.seed);
+    let deck = Fault::deal(&options.allowed_kinds()?, options.faults, &mut rng);
+    let mut rig = Rig::start(options).await?;
+    let path = rig.stage.file("phones.jsonl");
+    let history = Arc::new(Writer::create(&path, fleet::history_role())?);
+    rig.histories.push(path);
+    let probes = Probes::new(rig.target.clone(), rig.gatehouse.clone(), history.clone());
+    let (witness, blows, confirmed, recoveries) = Default::default();
+    let mut campaign = Campaign { rig, probes, witness, rng, blows, confirmed, recoveries, turn: 0 };
+    campaign.mend().await?;
+
+    let mut load = campaign.start_load(options, history)?;
+    tokio::time::sleep_until((load.epoch() + CALM).into()).await;
+    let mut problems = Vec::new();
+    for (index, &fault) in deck.iter().enumerate() {
+        announce(index + 1, deck.len(), fault);
+        if let Err(problem) = campaign.play(fault).await {
+            tracing::error!(%fault, "{problem:#}");
+            problems.push(format!("fault {} ({fault}): {problem:#}", index + 1));
+        }
+        campaign.mend().await.with_context(|| format!("no recovery from fault {} ({fault})", index + 1))?;
+    }
+
+    load.stop();
+    let report = load.report().await?;
+    for probe in std::mem::take(&mut campaign.confirmed) {
+        campaign.probes.restart(&probe, None)?.send(Purpose::Audit, None).await;
+    }
+    let in_doubt = campaign.claims_in_doubt().await?;
+    let findings = history::check_files(&campaign.rig.histories)?;
+    Ok(Summary::new(&campaign, load.epoch(), &in_doubt, report, findings, problems))
+}
+
+impl Options {
+    fn allowed_kinds(&self) -> anyhow::Result<Vec<Fault>> {
+        let lacks = |fault: Fault| match (fault, &self.ledger) {
+            (_, Ledger::Sqlite { .. }) if fault.needs_cluster() => Some("--cluster"),
+            (Fault::LedgerFull, Ledger::Sqlite { small_disk: None }) => Some("--small-disk"),
+            (Fault::EdgeClock, _) if self.faketime.is_none() => Some("--faketime"),
+            _ => None,
+        };
+        if self.kinds.is_empty() {
+            return Ok(Fault::value_variants()
+                .iter()
+                .copied()
+                .filter(|&fault| lacks(fault).is_none())
+                .collect());
+        }
+        for &fault in &self.kinds {
+            ensure!(lacks(fault).is_none(), "the fault {fault} needs {}", lacks(fault).unwrap_or_default());
+        }
+        Ok(self.kinds.clone())
+    }
+}
+
+impl Campaign {
+    fn start_load(&self, options: &Options, history: Arc<Writer>) -> anyhow::Result<Fleet> {
+        let rush_hour = Generator::new(Kind::RushHour, options.phones, LOAD_TIME, options.seed);
+        let workload = Workload::generated(Generator { payment_gap: PAYMENT_GAP, ..rush_hour });
+        let witness = self.witness.clone();
+        Fleet::start(fleet::Options {
+            link: Some(Arc::new(LinkSpec { seed: options.seed, ..LinkSpec::city() })),
+            audit: true,
+            history: Some(history),
+            threads: options.phones.div_ceil(250) as usize,
+            cuts: self.rig.cuts.clone(),
+            observer: Some(Arc::new(move |observation| witness.note(observation))),
+            ..fleet::Options::new(self.rig.target.clone(), workload)
+        })
+    }
+
+    /// Undoes whatever a scene left, and waits until every edge has taken a payment.
+    async fn mend(&mut self) -> anyhow::Result<()> {
+        self.rig.mend().await?;
+        if let Ok(cluster) = self.rig.store.cluster() {
+            cluster.wait_until_healthy().await?;
+        }
+        for edge in &self.rig.edges {
+            self.probes.cuts.heal(edge.node.address);
+            let probe = self.probes.payment(Some(edge.node.address), Hold::Nowhere).await?;
+            probe.confirm().await.with_context(|| format!("at {}", edge.node.address))?;
+        }
+        let now = Instant::now();
+        self.blows.iter_mut().for_each(|blow| _ = blow.mended.get_or_insert(now));
+        Ok(())
+    }
+
+    async fn claims_in_doubt(&self) -> anyhow::Result<Vec<Unsettled>> {
+        let list = async || {
+            let claims = self.rig.store.operator().await?.list().await?;
+            ensure!(claims.iter().all(|claim| claim.state != State::Running), "a claim is still running");
+            Ok(claims)
+        };
+        eventually("the last payments to end", list).await
+    }
+}
+
+/// Tries until `attempt` succeeds.
+async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match within(what, attempt()).await? {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_PERIOD).await,
+            result => return result.with_context(|| format!("waited {PATIENCE:?} for {what}")),
+        }
+    }
+}
+
+async fn within<T>(what: &str, future: impl Future<Output = T>) -> anyhow::Result<T> {
+    tokio::time::timeout(PATIENCE, future)
+        .await
+        .ok()
+        .with_context(|| format!("waited {PATIENCE:?} for {what}"))
+}

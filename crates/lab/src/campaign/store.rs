@@ -1,0 +1,186 @@
+//! The ledger under test: a SQLite file, or a PostgreSQL cluster behind its launcher.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use larkwire_ledger::operator::Operator;
+use tokio::process::Command;
+
+use super::relay::Relay;
+use super::{PATIENCE, eventually};
+
+/// The largest file system that a campaign will fill.
+const MAX_DISK_BYTES: u64 = 1 << 30;
+/// Each node of a cluster gets a disk of its own in memory, so that it can be filled.
+const NODE_DISK_MB: &str = "600";
+/// The nodes of a cluster.
+pub(super) const NODES: [usize; 3] = [0, 1, 2];
+
+/// Which ledger a campaign runs on.
+#[derive(Clone, Debug)]
+pub enum Ledger {
+    /// A SQLite file.
+    Sqlite {
+        /// A folder on a small file system of its own, which the campaign may fill. The file goes there.
+        small_disk: Option<PathBuf>,
+    },
+    /// Three PostgreSQL nodes under Patroni.
+    Cluster {
+        /// The program that runs them, called as `LAUNCHER FOLDER VERB [NODE]`.
+        launcher: PathBuf,
+    },
+}
+
+pub(super) enum Store {
+    Sqlite(PathBuf),
+    Cluster(Cluster),
+}
+
+/// A running cluster. Dropping it stops every node.
+pub(super) struct Cluster {
+    launcher: PathBuf,
+    folder: PathBuf,
+    url: String,
+}
+
+/// Keeps one edge from writing to the ledger until it is dropped.
+pub(super) enum Stall {
+    /// SQLite has one write lock, so this stalls every edge.
+    Lock {
+        _holder: rusqlite::Connection,
+    },
+    Network(Relay),
+}
+
+/// Keeps a SQLite ledger's disk full until it is dropped.
+pub(super) struct Ballast(PathBuf);
+
+impl Store {
+    pub(super) async fn start(ledger: &Ledger, folder: &Path) -> anyhow::Result<Self> {
+        match ledger {
+            Ledger::Sqlite { small_disk } => {
+                Ok(Self::Sqlite(small_disk.as_deref().unwrap_or(folder).join("ledger.db")))
+            }
+            Ledger::Cluster { launcher } => {
+                let mut cluster = Cluster {
+                    launcher: launcher.clone(),
+                    folder: folder.join("cluster"),
+                    url: String::new(),
+                };
+                let owner = std::process::id().to_string();
+                cluster.url = cluster.run(&["up", "--disk-mb", NODE_DISK_MB, "--owner", &owner]).await?;
+                Ok(Self::Cluster(cluster))
+            }
+        }
+    }
+
+    pub(super) fn location(&self) -> String {
+        match self {
+            Self::Sqlite(path) => path.display().to_string(),
+            Self::Cluster(cluster) => cluster.url.clone(),
+        }
+    }
+
+    /// The location for an edge whose connections, if it makes any, go through `relay`.
+    pub(super) async fn location_through(&self, relay: &Relay) -> anyhow::Result<String> {
+        let Self::Cluster(Cluster { url, .. }) = self else { return Ok(self.location()) };
+        let parts = url.split_once('@').and_then(|(user, rest)| Some((user, rest.split_once('/')?)));
+        let (user, (nodes, database)) = parts.context("the launcher's URL is not USER@HOSTS/DATABASE")?;
+        let mut relayed = Vec::new();
+        for node in nodes.split(',') {
+            relayed.push(relay.to(node).await?.to_string());
+        }
+        Ok(format!("{user}@{}/{database}", relayed.join(",")))
+    }
+
+    pub(super) async fn operator(&self) -> anyhow::Result<Operator> {
+        eventually("an operator to reach the ledger", async || Ok(Operator::open(&self.location()).await?))
+            .await
+    }
+
+    /// Stalls the edge whose connections go through `relay`.
+    pub(super) fn stall(&self, relay: &Relay) -> anyhow::Result<Stall> {
+        let Self::Sqlite(path) = self else {
+            relay.set_cut(&[crate::link::Direction::Up]);
+            return Ok(Stall::Network(relay.clone()));
+        };
+        let connection = rusqlite::Connection::open(path)?;
+        connection.busy_timeout(PATIENCE)?;
+        connection.execute_batch("BEGIN IMMEDIATE")?;
+        Ok(Stall::Lock { _holder: connection })
+    }
+
+    pub(super) fn cluster(&self) -> anyhow::Result<&Cluster> {
+        match self {
+            Self::Cluster(cluster) => Ok(cluster),
+            Self::Sqlite(_) => anyhow::bail!("this fault needs a replicated ledger"),
+        }
+    }
+}
+
+impl Cluster {
+    /// Does `verb` to one node.
+    pub(super) async fn node(&self, verb: &str, node: usize) -> anyhow::Result<()> {
+        self.run(&[verb, &node.to_string()]).await.map(drop)
+    }
+
+    pub(super) async fn primary(&self) -> anyhow::Result<usize> {
+        eventually("the ledger to have a primary", async || Ok(self.run(&["primary"]).await?.parse()?)).await
+    }
+
+    pub(super) async fn wait_until_healthy(&self) -> anyhow::Result<()> {
+        eventually("the ledger to be whole again", async || self.run(&["healthy"]).await.map(drop)).await
+    }
+
+    pub(super) async fn run(&self, args: &[&str]) -> anyhow::Result<String> {
+        let output =
+            Command::new(&self.launcher).arg(&self.folder).args(args).kill_on_drop(true).output().await;
+        let output = output.with_context(|| format!("cannot run {}", self.launcher.display()))?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "the launcher's `{}` failed: {}", args.join(" "), complaint.trim());
+        Ok(String::from_utf8(output.stdout)?.trim().to_owned())
+    }
+}
+
+impl Ballast {
+    /// Fills the file system that holds `ledger`.
+    pub(super) fn beside(ledger: &Path) -> anyhow::Result<Self> {
+        let disk = nix::sys::statvfs::statvfs(ledger)?;
+        let bytes = u128::from(disk.blocks()) * u128::from(disk.fragment_size());
+        ensure!(
+            bytes <= MAX_DISK_BYTES.into(),
+            "{} is on a disk of over 1 GiB: not filling it",
+            ledger.display()
+        );
+        let ballast = Self(ledger.with_file_name("ballast"));
+        match io::copy(&mut io::repeat(0), &mut File::create(&ballast.0)?) {
+            Err(error) if error.kind() != io::ErrorKind::StorageFull => Err(error.into()),
+            _ => Ok(ballast),
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let status = std::process::Command::new(&self.launcher).arg(&self.folder).arg("down").status();
+        if !status.is_ok_and(|status| status.success()) {
+            tracing::error!(folder = %self.folder.display(), "the ledger's cluster may still be running");
+        }
+    }
+}
+
+impl Drop for Stall {
+    fn drop(&mut self) {
+        if let Self::Network(relay) = self {
+            relay.set_cut(&[]);
+        }
+    }
+}
+
+impl Drop for Ballast {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.0);
+    }
+}

@@ -1,0 +1,186 @@
+//! Sets what the load saw against the faults, and says what came of a campaign.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use larkwire_ledger::operator::Unsettled;
+use serde::Serialize;
+
+use super::scenes::BLACKOUT;
+use super::witness::{Blow, Sighting};
+use super::{Campaign, Fault};
+use crate::history::{Findings, millis};
+use crate::report::{Marker, Report, grouped};
+
+/// The silence limit, and a second more.
+const NO_EDGE_TARGET: Duration = Duration::from_secs(11);
+
+/// The results of a campaign.
+#[derive(Debug, Serialize)]
+pub struct Summary {
+    /// What went wrong that the histories cannot show: a scene's own check, or harm beyond a fault's reach.
+    pub problems: Vec<String>,
+    /// What the checker found in the histories.
+    pub findings: Findings,
+    /// The load's payments that were left in doubt, by the fault that caught them. Probes are not counted.
+    pub in_doubt: BTreeMap<Fault, u64>,
+    /// How long recoveries took. These depend on the machine, so they are reported and not judged.
+    pub timings: Vec<Timing>,
+    /// The load's own report, with a marker for each blow.
+    pub load: Report,
+}
+
+/// A distribution of waits.
+#[derive(Debug, Serialize)]
+pub struct Timing {
+    /// What was timed.
+    pub name: &'static str,
+    /// How many times.
+    pub count: usize,
+    /// The median.
+    pub p50_ms: u64,
+    /// The 99th percentile.
+    pub p99_ms: u64,
+    /// The longest.
+    pub max_ms: u64,
+}
+
+impl Summary {
+    /// Whether every promise held.
+    pub fn passed(&self) -> bool {
+        self.problems.is_empty() && self.findings.violations.is_empty()
+    }
+
+    pub(super) fn new(
+        campaign: &Campaign,
+        epoch: Instant,
+        claims: &[Unsettled],
+        mut load: Report,
+        findings: Findings,
+        problems: Vec<String>,
+    ) -> Self {
+        let (blows, sightings) = (&campaign.blows, campaign.witness.sightings());
+        let marker =
+            |blow: &Blow| Marker { at_ms: millis(blow.struck - epoch), label: blow.fault.to_string() };
+        load.markers.extend(blows.iter().map(marker));
+        let timings = timings(blows, &sightings, &campaign.recoveries);
+        let mut summary = Self { problems, findings, in_doubt: BTreeMap::new(), timings, load };
+        summary.account_for_doubt(claims, blows, &sightings);
+        summary.account_for_failures(blows, &sightings);
+        summary
+    }
+
+    /// A payment may be in doubt only if it was under way at a node when that node was struck.
+    fn account_for_doubt(&mut self, claims: &[Unsettled], blows: &[Blow], sightings: &[Sighting]) {
+        let payments: HashMap<_, _> =
+            sightings.iter().filter_map(|seen| Some((seen.key.as_deref()?, seen))).collect();
+        for claim in claims {
+            let Some(seen) = payments.get(claim.key.text()) else { continue };
+            let explains = |blow: &&Blow| {
+                let is_its_node = blow.edge.is_none_or(|(_, process)| process == claim.claimant.pid);
+                blow.touches(seen) && is_its_node && blow.fault != Fault::RollingRestart
+            };
+            match blows.iter().find(explains) {
+                Some(blow) => *self.in_doubt.entry(blow.fault).or_default() += 1,
+                None => self.problems.push(format!(
+                    "key {} is in doubt ({:?}), but no fault struck its edge, process {}, while it ran",
+                    claim.key.text().escape_ascii(),
+                    claim.state,
+                    claim.claimant.pid,
+                )),
+            }
+        }
+    }
+
+    /// A rolling restart may fail no request, and a fault of the ledger none but payments.
+    fn account_for_failures(&mut self, blows: &[Blow], sightings: &[Sighting]) {
+        let mut failures = BTreeMap::<_, u64>::new();
+        for seen in sightings.iter().filter(|seen| !seen.answered) {
+            let spares = |blow: &&Blow| {
+                blow.fault == Fault::RollingRestart || (blow.fault.strikes_ledger() && seen.key.is_none())
+            };
+            let around: Vec<_> = blows.iter().filter(|blow| blow.touches(seen)).collect();
+            if let Some(blow) = around.first().filter(|_| around.iter().all(spares)) {
+                *failures.entry(blow.fault).or_default() += 1;
+            }
+        }
+        let complaint = |(fault, count)| format!("{count} requests failed that {fault} must not harm");
+        self.problems.extend(failures.into_iter().map(complaint));
+    }
+}
+
+fn timings(blows: &[Blow], sightings: &[Sighting], recoveries: &[Duration]) -> Vec<Timing> {
+    let of = |kind: fn(Fault) -> bool| blows.iter().filter(move |blow| kind(blow.fault));
+    let during = |blow| sightings.iter().filter(move |seen| Blow::touches(blow, seen));
+    let failover = |kind| {
+        let caught = of(kind).flat_map(|blow| {
+            let edge = blow.edge.map(|(address, _)| address);
+            during(blow).filter(move |seen| seen.key.is_none() && seen.left == edge)
+        });
+        caught.map(|seen| if seen.answered { seen.wait() } else { Duration::MAX }).collect()
+    };
+    // A request that began later could be saved by the edges' return, and would say nothing of the limit.
+    let stranded = of(|fault| fault == Fault::NoEdgeLeft).flat_map(|blow| {
+        let cutoff = blow.struck + BLACKOUT - NO_EDGE_TARGET;
+        during(blow).filter(move |seen| seen.due < cutoff).map(|seen| seen.ended - seen.due.max(blow.struck))
+    });
+    let longest_gap = |blow| {
+        let paid = during(blow).filter(|seen| seen.is_paid()).map(|seen| seen.ended);
+        let times: Vec<_> = std::iter::once(blow.struck).chain(paid).collect();
+        times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(Duration::MAX)
+    };
+    let is_ride = |seen: &&Sighting| seen.interactive && seen.key.is_none();
+    let rides = of(Fault::needs_cluster).flat_map(|blow| during(blow).filter(is_ride));
+    let first_blow = blows.first().map(|blow| blow.struck);
+    let calm_rides = sightings.iter().take_while(|seen| Some(seen.ended) < first_blow).filter(is_ride);
+
+    let all = [
+        ("safe requests caught by a killed edge", failover(|fault| fault == Fault::EdgeKilled)),
+        (
+            "... by a frozen edge",
+            failover(|fault| matches!(fault, Fault::EdgePaused | Fault::EdgePausedLong)),
+        ),
+        (
+            "... by an edge cut off",
+            failover(|f| matches!(f, Fault::EdgeDeaf | Fault::EdgeMute | Fault::EdgeCutOff)),
+        ),
+        ("until a request ends, with no edge left", stranded.collect()),
+        ("link's return to a new request's answer", recoveries.to_vec()),
+        ("no payment, after losing the primary", of(Fault::needs_cluster).map(longest_gap).collect()),
+        ("rides meanwhile", rides.map(Sighting::wait).collect()),
+        ("rides before the first fault", calm_rides.map(Sighting::wait).collect()),
+    ];
+    all.into_iter().filter_map(|(name, waits)| Timing::new(name, waits)).collect()
+}
+
+impl Timing {
+    fn new(name: &'static str, mut waits: Vec<Duration>) -> Option<Self> {
+        waits.sort();
+        let max_ms = millis(*waits.last()?);
+        let at = |percent: usize| millis(waits[(waits.len() * percent).div_ceil(100) - 1]);
+        Some(Self { name, count: waits.len(), p50_ms: at(50), p99_ms: at(99), max_ms })
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.findings)?;
+        let Report { requests, failed, wrong, unfinished, .. } = self.load;
+        writeln!(
+            f,
+            "\nThe load: {requests} requests, {failed} failed, {wrong} wrong, {unfinished} unfinished."
+        )?;
+        writeln!(f, "Its payments left in doubt: {}", self.in_doubt.values().sum::<u64>())?;
+        for (fault, count) in &self.in_doubt {
+            writeln!(f, "  {count:>5} by {fault}")?;
+        }
+        writeln!(f, "\n{:<44}{:>9}{:>9}{:>9}{:>9}", "Waits, in ms", "count", "median", "p99", "longest")?;
+        for Timing { name, count, p50_ms, p99_ms, max_ms } in &self.timings {
+            let text = |ms: &u64| if *ms == u64::MAX { "failed".into() } else { grouped(*ms) };
+            let [p50, p99, max] = [p50_ms, p99_ms, max_ms].map(text);
+            writeln!(f, "  {name:<42}{:>9}{p50:>9}{p99:>9}{max:>9}", grouped(*count as u64))?;
+        }
+        self.problems.iter().try_for_each(|problem| writeln!(f, "\nPROBLEM: {problem}"))
+    }
+}

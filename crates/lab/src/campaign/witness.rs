@@ -1,0 +1,77 @@
+//! What the load saw, and when each fault struck, on one clock.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use larkwire::payment;
+use parking_lot::{Mutex, MutexGuard};
+
+use super::Fault;
+use crate::fleet::Observation;
+
+/// Keeps a note of every request of the load, in the order in which they ended.
+#[derive(Default)]
+pub(super) struct Witness(Mutex<Vec<Sighting>>);
+
+pub(super) struct Sighting {
+    pub(super) due: Instant,
+    pub(super) ended: Instant,
+    pub(super) answered: bool,
+    pub(super) interactive: bool,
+    /// Only payments have one.
+    pub(super) key: Option<Bytes>,
+    /// The edge that its phone was on when it began, if the phone had left that edge when it ended.
+    pub(super) left: Option<SocketAddr>,
+}
+
+/// One harm done. A scene may do several.
+pub(super) struct Blow {
+    pub(super) fault: Fault,
+    pub(super) struck: Instant,
+    /// When the whole system was working again.
+    pub(super) mended: Option<Instant>,
+    /// The edge and its process, if the harm was to one edge.
+    pub(super) edge: Option<(SocketAddr, u32)>,
+}
+
+impl Witness {
+    pub(super) fn note(&self, observation: &Observation<'_>) {
+        let Observation { request, due, finished, first_edge, last_edge } = *observation;
+        let mut sightings = self.0.lock();
+        sightings.push(Sighting {
+            due,
+            ended: Instant::now(),
+            answered: finished.is_confirmed(),
+            interactive: request.class.is_interactive(),
+            key: request.header(payment::KEY.as_str()).cloned(),
+            left: first_edge.filter(|_| first_edge != last_edge),
+        });
+    }
+
+    pub(super) fn sightings(&self) -> MutexGuard<'_, Vec<Sighting>> {
+        self.0.lock()
+    }
+
+    /// When the latest payment to be confirmed was due, and when it ended.
+    pub(super) fn last_payment(&self) -> Option<(Instant, Instant)> {
+        self.0.lock().iter().rfind(|seen| seen.is_paid()).map(|seen| (seen.due, seen.ended))
+    }
+}
+
+impl Sighting {
+    pub(super) fn is_paid(&self) -> bool {
+        self.answered && self.key.is_some()
+    }
+
+    pub(super) fn wait(&self) -> Duration {
+        self.ended - self.due
+    }
+}
+
+impl Blow {
+    /// Whether the request was open at any time from this blow until it was mended.
+    pub(super) fn touches(&self, seen: &Sighting) -> bool {
+        seen.ended >= self.struck && self.mended.is_none_or(|mended| seen.due <= mended)
+    }
+}
