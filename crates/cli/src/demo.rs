@@ -1,15 +1,16 @@
 //! `larkwire demo`: the whole system on this machine, each node in a process of its own.
 
 use std::ffi::OsString;
-use std::fs::{self, File};
 use std::num::NonZeroU32;
-use std::path::PathBuf;
-use std::process::ExitCode;
+use std::path::Path;
+use std::process::{ExitCode, Stdio};
 use std::time::Duration;
 
 use anyhow::Context;
+use clap::ValueEnum;
+use larkwire_lab::fleet::WARM_UP;
 use larkwire_lab::history::{self, Findings, millis};
-use larkwire_lab::link::Preset;
+use larkwire_lab::link::{LinkSpec, Preset, RelayStats};
 use larkwire_lab::report::{Marker, Report};
 use larkwire_lab::stage::{Process, Stage};
 
@@ -49,21 +50,31 @@ pub(crate) struct Args {
     output: Output,
 }
 
+/// The processes of the demo.
+#[derive(Default)]
+struct Cast {
+    backend: Option<Process>,
+    edges: Vec<Process>,
+    links: Vec<Process>,
+    phones: Option<Process>,
+}
+
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let folder = tempfile::Builder::new()
         .prefix("larkwire-demo-")
         .tempdir()
         .context("cannot make a folder to work in")?;
-    let stage = Stage::new(std::env::current_exe()?, PathBuf::from(folder.path()), SERVER_NAME)?;
+    let stage = Stage::new(std::env::current_exe()?, folder.path().into(), SERVER_NAME)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(async {
         let interrupt = process::stop_signal()?;
-        let mut cast = Vec::new();
+        let mut cast = Cast::default();
         let result = tokio::select! {
             result = perform(&args, &stage, &mut cast) => result.map(Some),
             () = interrupt => Ok(None),
         };
-        for process in &mut cast {
+        let Cast { backend, edges, links, phones } = cast;
+        for mut process in phones.into_iter().chain(links).chain(edges).chain(backend) {
             process.kill().await?;
         }
         result
@@ -81,58 +92,67 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 /// Runs the demo. Every process that it starts goes into `cast`, for the caller to end.
-async fn perform(args: &Args, stage: &Stage, cast: &mut Vec<Process>) -> anyhow::Result<(Report, Findings)> {
-    let link_name = clap::ValueEnum::to_possible_value(&args.link).context("the link has no name")?;
+async fn perform(args: &Args, stage: &Stage, cast: &mut Cast) -> anyhow::Result<(Report, Findings)> {
     let histories = [stage.file("backend.jsonl"), stage.file("phones.jsonl")];
-    let ledger = args.ledger.clone().unwrap_or_else(|| stage.file("ledger.sqlite").into());
-    let mut serve = async |name: &str, command: &mut tokio::process::Command| {
-        let server = stage.serve(name, command).await?;
-        let address = server.address();
-        eprintln!("Started {name} on {address}");
-        cast.push(server);
-        anyhow::Ok((address, cast.len() - 1))
-    };
+    start_servers(args, stage, &histories[0], cast).await?;
 
-    let mut command = stage.command(["backend", "--listen", ANY_PORT, "--history"]);
-    let (backend, _) = serve("the backend", command.arg(&histories[0])).await?;
-    let (mut links, mut last_edge) = (Vec::new(), 0);
-    for number in 1..=EDGES {
-        let mut command = stage.edge(ANY_PORT, backend, &ledger);
-        let edge;
-        (edge, last_edge) = serve(&format!("edge {number}"), command.args(["--workers", "2"])).await?;
-        let mut command = stage.command(["link", "--listen", ANY_PORT, "--link", link_name.get_name()]);
-        command.args(["--seed", &number.to_string(), "--to", &edge.to_string()]);
-        links.push(serve(&format!("the links to edge {number}"), &mut command).await?.0.to_string());
-    }
-
-    let about_link = link_name.get_help().map(ToString::to_string).unwrap_or_default();
-    eprintln!("Connecting {} phones, each on a `{}` link. {about_link}.", args.phones, link_name.get_name());
+    let links: Vec<_> = cast.links.iter().map(|link| link.address().to_string()).collect();
     let mut command =
         stage.command(["fleet", "--json", "--progress", "--audit", "--server-name", SERVER_NAME]);
     command.args(["--edge", &links.join(","), "--phones", &args.phones.to_string()]);
     command.args(["--seconds", &args.seconds.to_string()]);
     command.arg("--ca").arg(stage.certificate()).arg("--history").arg(&histories[1]);
     command.args(args.standard.then_some("--standard")).args(args.mint_ids.then_some("--mint-ids"));
-    let report_file = stage.file("report.json");
-    cast.push(Process::start(command.stdout(File::create(&report_file)?))?);
+    let LinkSpec { rtt, loss, .. } = args.link.spec();
+    eprintln!(
+        "Connecting {} phones. A round trip takes {rtt:?}, and {:.0}% of packets are lost each way.",
+        args.phones,
+        loss * 100.0
+    );
+    let phones = cast.phones.insert(Process::start(command.stdout(Stdio::piped()))?);
 
     let mut markers = Vec::new();
     if args.kill_edge {
         let halfway = Duration::from_secs(args.seconds.get().into()) / 2;
-        tokio::time::sleep(larkwire_lab::fleet::WARM_UP + halfway).await;
-        cast[last_edge].kill().await?;
+        tokio::time::sleep(WARM_UP + halfway).await;
+        cast.edges[EDGES - 1].kill().await?;
         eprintln!("Killed edge {EDGES}");
         markers.push(Marker { at_ms: millis(halfway), label: format!("edge {EDGES} was killed") });
     }
-    let status = cast.last_mut().expect("the phones were pushed above").wait().await?;
-
-    let report = serde_json::from_slice::<Report>(&fs::read(report_file)?);
-    let mut report = report.ok().with_context(|| format!("the phones gave no report ({status})"))?;
-    let findings = history::check_files(&histories)?;
+    let report = serde_json::from_str::<Report>(&phones.rest_of_output().await?);
+    let mut report = report.ok().context("the phones ended with no report")?;
     report.markers.extend(markers);
+
+    // The phones cannot count what was lost on its way to them.
+    report.link_bytes.down = 0;
+    for link in &mut cast.links {
+        link.terminate().await?;
+        report.link_bytes.down +=
+            serde_json::from_str::<RelayStats>(&link.rest_of_output().await?)?.down.bytes;
+    }
+    let findings = history::check_files(&histories)?;
     if let Some(payments) = &mut report.payments {
         payments.executed = Some(findings.payments.executed);
         payments.executed_twice = Some(findings.payments.executed_twice);
     }
     Ok((report, findings))
+}
+
+async fn start_servers(args: &Args, stage: &Stage, history: &Path, cast: &mut Cast) -> anyhow::Result<()> {
+    let preset = args.link.to_possible_value().context("the link has no name")?;
+    let ledger = args.ledger.clone().unwrap_or_else(|| stage.file("ledger.db").into());
+    let mut command = stage.command(["backend", "--listen", ANY_PORT, "--history"]);
+    let backend = cast.backend.insert(stage.serve("backend", command.arg(history)).await?).address();
+    eprintln!("Started a backend on {backend}");
+    for number in 1..=EDGES {
+        let mut command = stage.edge(ANY_PORT, backend, &ledger);
+        let edge = stage.serve(&format!("edge-{number}"), command.args(["--workers", "2"])).await?;
+        let address = edge.address().to_string();
+        cast.edges.push(edge);
+        let mut command = stage.command(["link", "--listen", ANY_PORT, "--to", &address]);
+        command.args(["--link", preset.get_name(), "--seed", &number.to_string()]);
+        cast.links.push(stage.serve(&format!("link-{number}"), &mut command).await?);
+        eprintln!("Started edge {number} on {address}, behind `{}` links", preset.get_name());
+    }
+    Ok(())
 }

@@ -18,6 +18,7 @@ use super::phone::add_missing_key;
 use super::{Finished, Handling, Observation, Options, Phone, Progress, Tower};
 use crate::history::Purpose;
 use crate::report::{Ending, LinkBytes, Payments, Recorder, Report};
+use crate::sim::with_minted_ids;
 use crate::workload::{Class, IdSwapper, Request};
 
 /// The least time that threads get to make their phones before the clock starts.
@@ -136,14 +137,14 @@ impl Shift {
     }
 
     async fn follow_timetable(self: Arc<Self>, rider: Arc<Rider>, requests: TaskTracker) {
-        let mut swapper = self.swapper.clone();
+        let mut timetable = self.options.workload.requests(rider.phone.number);
+        if let Some(swapper) = self.swapper.clone() {
+            timetable = with_minted_ids(timetable, swapper, rider.phone.client.minter().clone());
+        }
         let timetable = async {
-            for mut request in self.options.workload.requests(rider.phone.number) {
+            for mut request in timetable {
                 sleep_until((self.epoch + request.at).into()).await;
                 add_missing_key(&mut request);
-                if let Some(swapper) = &mut swapper {
-                    swapper.swap(&mut request, |_| None);
-                }
                 requests.spawn(self.clone().send(rider.clone(), request));
             }
         };

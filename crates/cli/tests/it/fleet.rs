@@ -1,0 +1,100 @@
+use std::convert::Infallible;
+use std::fs;
+use std::net::SocketAddr;
+
+use http::{Request, Response};
+use larkwire::tls::ServerTls;
+use larkwire::{Body, Server};
+use larkwire_lab::backend::RECEIVED;
+use larkwire_lab::history::Fingerprint;
+use larkwire_lab::report::Report;
+use larkwire_lab::stage::Stage;
+use serde_json::json;
+use tokio::process::Command;
+
+use crate::{ANY_PORT, SERVER_NAME, stage, text};
+
+/// Writes a workload in which each of these phones sends one request at once, whose right body is its path.
+fn write_workload(stage: &Stage, requests: impl IntoIterator<Item = (u32, &'static str, &'static str)>) {
+    let line = |(phone, method, path): (u32, &str, &str)| {
+        let headers = [
+            ["x-a", "1"],
+            ["cookie", "a=1"],
+            ["x-b", "2"],
+            ["x-a", "3"],
+            ["cookie", "b=2"],
+            ["authorization", "t"],
+        ];
+        let line = json!({"phone": phone, "at_ms": phone, "method": method, "path": path, "headers": headers,
+            "request_bytes": if method == "POST" { 3000 } else { 0 }, "response_bytes": path.len(), "class": "other"});
+        format!("{line}\n")
+    };
+    fs::write(stage.file("workload"), requests.into_iter().map(line).collect::<String>()).unwrap();
+}
+
+/// Replays that workload with at most 128 open files, and returns the exit code and the report.
+async fn replay(stage: &Stage, server: SocketAddr, flags: &str) -> (Option<i32>, Report) {
+    let script = format!(
+        "ulimit -n 128 && exec \"$0\" fleet --edge {server} --ca cert.pem --server-name {SERVER_NAME} \
+         --workload workload --cold --json {flags}"
+    );
+    let mut command = Command::new("sh");
+    let output =
+        command.args(["-c", &script, env!("CARGO_BIN_EXE_larkwire")]).current_dir(stage.file("")).output();
+    let output = output.await.unwrap();
+    let report =
+        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{}", text(&output.stderr)));
+    (output.status.code(), report)
+}
+
+#[tokio::test]
+async fn more_phones_than_open_files_leave_a_history_that_passes_every_rule() {
+    let (_folder, stage) = stage();
+    let mut command = stage.command(["backend", "--listen", ANY_PORT, "--history"]);
+    let backend = stage.serve("backend", command.arg(stage.file("backend"))).await.unwrap();
+    let mut command = stage.edge(ANY_PORT, backend.address(), stage.file("ledger"));
+    let edge = stage.serve("edge", command.args(["--workers", "2"])).await.unwrap();
+    write_workload(
+        &stage,
+        (0..400).map(|phone| (phone, ["GET", "HEAD", "DELETE", "POST"][phone as usize % 4], "/a?b=c")),
+    );
+
+    let (code, report) = replay(&stage, edge.address(), "--link clean --history phones --audit").await;
+    assert_eq!((code, report.requests, report.failed, report.wrong), (Some(0), 400, 0, 0), "{report}");
+    assert!(report.other_ms.p50 >= 240.0, "the link's delay is missing: {report}");
+
+    let check =
+        stage.command(["check"]).args(["phones", "backend"].map(|name| stage.file(name))).output().await;
+    let findings = text(&check.as_ref().unwrap().stdout);
+    assert!(findings.contains("100 sent, 100 answered, 100 executed, 0 executed twice"), "{findings}");
+    assert_eq!(findings.matches("\n  ok ").count(), 8, "{findings}");
+}
+
+#[tokio::test]
+async fn any_server_will_do_and_each_wrong_answer_is_counted() {
+    async fn answer(request: Request<Body>) -> Result<Response<Body>, Infallible> {
+        let (mut head, response) = (request.into_parts().0, Response::builder());
+        let path = head.uri.path().to_owned();
+        head.headers.remove("x-b");
+        let altered = Fingerprint::of(&head.method, &head.uri, &head.headers, b"");
+        let response = match path.as_str() {
+            "/short" => response.body("/sh".into()),
+            "/long" => response.body("/long/".into()),
+            "/other" => response.body("/0ther".into()),
+            "/altered" => response.header(RECEIVED, altered.to_string()).body(path.into()),
+            "/refused" => response.status(404).body(Body::empty()),
+            _ => response.body(path.into()),
+        };
+        Ok(response.unwrap())
+    }
+    let (_folder, stage) = stage();
+    let tls = ServerTls::from_pem_files(stage.certificate(), stage.key()).unwrap();
+    let listener = Server::builder(tls).workers(1).bind(ANY_PORT.parse().unwrap()).unwrap();
+    let server = listener.serve(tower::service_fn(answer)).unwrap();
+    let paths = ["/right", "/short", "/long", "/other", "/altered", "/refused"];
+    write_workload(&stage, paths.map(|path| (0, "GET", path)));
+
+    let (code, report) = replay(&stage, server.local_addr(), "").await;
+    assert_eq!((code, report.requests, report.failed, report.wrong), (Some(1), 6, 1, 4), "{report}");
+    assert!(report.link_bytes.up > 0 && report.link_bytes.down > 0);
+}

@@ -1,0 +1,23 @@
+//! Runs the `larkwire` binary as its users do.
+
+mod backend;
+mod demo;
+mod faults;
+mod fleet;
+
+use larkwire_lab::stage::Stage;
+use tempfile::TempDir;
+
+const SERVER_NAME: &str = "api.larkspur.example";
+const ANY_PORT: &str = "127.0.0.1:0";
+
+/// The binary under test, and a folder that lasts as long as the first of the pair.
+fn stage() -> (TempDir, Stage) {
+    let folder = TempDir::new().unwrap();
+    let stage = Stage::new(env!("CARGO_BIN_EXE_larkwire").into(), folder.path().into(), SERVER_NAME).unwrap();
+    (folder, stage)
+}
+
+fn text(bytes: &[u8]) -> &str {
+    str::from_utf8(bytes).unwrap()
+}
