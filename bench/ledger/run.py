@@ -26,6 +26,7 @@ from typing import Any
 ROOT = Path(__file__).resolve().parents[2]
 CLUSTER = ROOT / "crates/ledger/cluster/cluster"
 CONTROL_SHARE = 0.05
+WARM_UP = 5
 PRELOAD_SESSIONS = 8
 # The preloaded keys start to expire as soon as the first edge runs.
 HEAD_START_SECONDS = 30
@@ -66,7 +67,7 @@ class Bench:
 
         edges = [self.start_edge(backend) for _ in range(self.args.edges)]
         addresses = ",".join(address(edge) for edge in edges)
-        before = self.counters()
+        before = self.counters(edges)
         with ThreadPoolExecutor() as pool:
             fleet = pool.submit(output, self.args.larkwire, "fleet", "--edge", addresses, "--workload", workload,
                                 "--ca", self.folder / "cert.pem", "--server-name", "localhost",
@@ -74,8 +75,7 @@ class Bench:
             if not self.args.sqlite:
                 result["waits"] = self.sample_waits(fleet)
         report = json.loads(fleet.result())
-        payments = report["payment_ms"]["count"]
-        growth = {name: value - before[name] for name, value in self.counters().items()}
+        growth = {name: value - before[name] for name, value in self.counters(edges).items()}
 
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with direct.open(f"http://{backend}/_backend/executions") as response:
@@ -86,11 +86,11 @@ class Bench:
         return result | {
             "added_p99_ms": round(report["payment_ms"]["p99"] - report["other_ms"]["p99"], 1),
             "p99_by_5_s": [round(window["interactive_p99_ms"]) for window in report["windows"]],
-            "payments": payments,
+            "payments": len(executions),
             **{name: report[name] for name in ("failed", "wrong", "unfinished", "failures")},
             "executed_twice": sum(count > 1 for count in executions),
             "unsettled": len(unsettled.splitlines()),
-            "per_payment": {name: round(value / payments, 2) for name, value in growth.items()},
+            "per_payment": {name: round(value / len(executions), 2) for name, value in growth.items()},
             **({} if self.args.sqlite else {"keys_at_end": self.number("SELECT count(*) FROM larkwire.settled")}),
         }
 
@@ -98,8 +98,10 @@ class Bench:
         """Each phone picks an edge at random, so the edges' loads are uneven."""
         path, draw, at = self.folder / "workload.jsonl", random.Random(1), 0.0
         with path.open("w") as file:
-            while (at := at + draw.expovariate(self.args.rate / (1 - CONTROL_SHARE))) < self.args.seconds:
+            while (at := at + draw.expovariate(self.args.rate / (1 - CONTROL_SHARE))) < WARM_UP + self.args.seconds:
                 phone, keyed = draw.randrange(self.args.edges * 10), draw.random() >= CONTROL_SHARE
+                # The report keeps each class apart, so another class leaves the warm-up out.
+                kind = "ride" if at < WARM_UP else "payment" if keyed else "other"
                 headers = [["authorization", f"Bearer {phone:064}"]]
                 if keyed:
                     headers.append(["idempotency-key", str(uuid.uuid4())])
@@ -111,7 +113,7 @@ class Bench:
                     "headers": headers,
                     "request_bytes": 200,
                     "response_bytes": self.args.response_bytes,
-                    "class": "payment" if keyed else "other",
+                    "class": kind,
                 }
                 print(json.dumps(request), file=file)
         return path
@@ -161,13 +163,14 @@ class Bench:
             waits.update(self.sql(f"{busy} AND application_name = 'larkwire'").split())
         return dict(waits.most_common(6))
 
-    def counters(self) -> dict[str, float]:
+    def counters(self, edges: list[subprocess.Popen[str]]) -> dict[str, float]:
+        counters = {"edge_cpu_us": sum(cpu_microseconds(str(edge.pid)) for edge in edges)}
         if self.args.sqlite:
-            return {"file_bytes": os.path.getsize(self.ledger)}
+            return counters | {"file_bytes": os.path.getsize(self.ledger)}
         primary = output(CLUSTER, self.folder, "primary")
         postmaster = (self.folder / f"node{primary}/disk/data/postmaster.pid").read_text().split()[0]
         family = [postmaster, *Path(f"/proc/{postmaster}/task/{postmaster}/children").read_text().split()]
-        return {
+        return counters | {
             "primary_cpu_us": sum(map(cpu_microseconds, family)),
             "wal_bytes": self.number("SELECT pg_current_wal_lsn() - '0/0'"),
             "commits": self.number("SELECT sum(sequence) FROM larkwire.sessions"),

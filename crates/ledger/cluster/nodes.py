@@ -1,9 +1,11 @@
 """The nodes of a test cluster: their addresses, settings and disks."""
 
 import errno
+import functools
 import http.client
 import json
 import os
+import re
 import shutil
 import subprocess
 import urllib.request
@@ -122,6 +124,8 @@ class Node:
             "listen-client-urls": f"http://{self.listen(ETCD)}",
             "advertise-client-urls": f"http://{self.host}:{ETCD}",
         }
+        if etcd_api() == "etcd":
+            flags["enable-v2"] = "true"
         self.etcd.start([program("etcd"), *(f"--{name}={value}" for name, value in flags.items())], USER)
 
     def start(self, clock_offset: str | None = None) -> None:
@@ -186,7 +190,7 @@ class Node:
             parameters |= {"max_wal_size": f"{settings.disk_mb // 4}MB"}
         return {
             "name": self.name,
-            "etcd3": {"hosts": [f"{host}:{ETCD}" for host in etcd_hosts], "use_proxies": True},
+            etcd_api(): {"hosts": [f"{host}:{ETCD}" for host in etcd_hosts], "use_proxies": True},
             "restapi": {"listen": self.listen(REST), "connect_address": f"{self.host}:{REST}"},
             "postgresql": {
                 "listen": self.listen(POSTGRES),
@@ -202,6 +206,16 @@ class Node:
                 "parameters": parameters | settings.parameters,
             },
         }
+
+
+@functools.cache
+def etcd_api() -> str:
+    """Through etcd's v3 API, an older Patroni can wake from a pause and overwrite its successor's leader key.
+
+    The other nodes then rewind to follow it, and lose commits. Through v2 it compares before it writes.
+    """
+    banner = subprocess.run([program("patroni"), "--version"], capture_output=True, text=True, check=True).stdout
+    return "etcd3" if [int(part) for part in re.findall(r"\d+", banner)] >= [3, 0, 4] else "etcd"
 
 
 def fetch(url: str) -> dict[str, Any]:

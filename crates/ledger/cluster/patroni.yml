@@ -3,6 +3,9 @@
 # Give Patroni a folder that holds it and a second file, later in the alphabet, with what is particular
 # to the node: `name`, `etcd3`, `restapi`, and under `postgresql` the addresses, folders, passwords, TLS
 # files, `pg_hba` and `shared_buffers`. docs/ledger.md has an example.
+#
+# Before Patroni 3.0.4 (Debian 12 has 3.0.2), write `etcd`, not `etcd3`, and run etcd with --enable-v2.
+# With `etcd3`, a paused primary can take the leader key back when it wakes, and commits are lost.
 scope: larkwire
 
 bootstrap:

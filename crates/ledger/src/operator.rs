@@ -112,7 +112,11 @@ impl Operator {
     /// Connects to an existing ledger.
     pub async fn open(location: &str) -> Result<Self, Error> {
         let mut session = Session::new(location, IfMissing::Fail)?;
-        session.commit(&[]).await?;
+        // A deposed primary may answer first. The second try prefers the other servers.
+        match session.commit(&[]).await {
+            Err(Error::Unavailable(_)) => session.commit(&[]).await,
+            result => result,
+        }?;
         Ok(Self { session })
     }
 

@@ -1,7 +1,8 @@
 -- Format 1. Times are milliseconds.
 CREATE SCHEMA IF NOT EXISTS larkwire;
 
--- The three small tables are rewritten all the time. Truncating them would lock out payments.
+-- The three small tables are rewritten all the time. A low fill factor has dead rows pruned early, and
+-- keeps sessions off each other's pages. Truncating a table would lock out payments.
 CREATE TABLE larkwire.ledger (
     format    integer NOT NULL,
     identity  bigint NOT NULL,
@@ -10,9 +11,8 @@ CREATE TABLE larkwire.ledger (
     horizon   bigint NOT NULL,
     -- Where expiry resumes, so that it need not step over index entries that await vacuum.
     swept     bigint NOT NULL
-) WITH (vacuum_truncate = off);
+) WITH (fillfactor = 10, vacuum_truncate = off);
 
--- Few rows to a page, so that updates stay within their page and seldom meet.
 CREATE TABLE larkwire.sessions (
     id       bigint PRIMARY KEY,
     sequence bigint NOT NULL,
