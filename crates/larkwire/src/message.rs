@@ -1,10 +1,14 @@
 //! Converts between ordered field lists and the types of the `http` crate.
 
+use std::cell::RefCell;
+use std::hash::BuildHasher;
+
 use bytes::{BufMut, Bytes, BytesMut};
 use http::header::{self, HeaderMap, HeaderName, HeaderValue};
 use http::uri::{Authority, PathAndQuery, Scheme, Uri};
 use http::{Method, Request, Response, StatusCode, Version, request, response};
 use larkwire_proto::{Field, Sensitivity};
+use rustc_hash::FxBuildHasher;
 
 use crate::BoxError;
 
@@ -77,13 +81,28 @@ pub(crate) fn response(fields: Vec<Field>) -> Result<Response<()>, http::Error> 
 
 /// The regular fields of a list. Values are shared with it, not copied.
 pub(crate) fn header_map(fields: &[Field]) -> Result<HeaderMap, http::Error> {
-    let mut map = HeaderMap::try_with_capacity(fields.len())?;
+    // With the places of the pseudo-headers, that leaves room for what a proxy adds.
+    let mut map = HeaderMap::try_with_capacity(fields.len() + 2)?;
     for field in fields.iter().filter(|field| !field.name.starts_with(b":")) {
         let mut value = HeaderValue::from_maybe_shared(field.value.clone())?;
         value.set_sensitive(field.sensitivity == Sensitivity::NeverIndex);
-        map.try_append(HeaderName::from_lowercase(&field.name)?, value)?;
+        map.try_append(header_name(&field.name)?, value)?;
     }
     Ok(map)
+}
+
+/// The same few names come with every message. Sharing them spares two allocations each.
+fn header_name(text: &[u8]) -> Result<HeaderName, http::Error> {
+    const SLOTS: usize = 256;
+    const LONGEST: usize = 64;
+    thread_local! {
+        static RECENT: RefCell<[Option<HeaderName>; SLOTS]> = const { RefCell::new([const { None }; SLOTS]) };
+    }
+    RECENT.with_borrow_mut(|recent| match &mut recent[FxBuildHasher.hash_one(text) as usize % SLOTS] {
+        Some(name) if name.as_str().as_bytes() == text => Ok(name.clone()),
+        _ if text.len() > LONGEST => Ok(HeaderName::from_lowercase(text)?),
+        slot => Ok(slot.insert(HeaderName::from_lowercase(text)?).clone()),
+    })
 }
 
 /// An application must see one `cookie` field, however many carried it (RFC 9114 section 4.2.1).

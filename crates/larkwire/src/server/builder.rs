@@ -17,6 +17,7 @@ use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
 use super::cid::EdgeIds;
+use super::rhythm::Rhythm;
 use super::sockets::{self, Sockets};
 use super::steering::Steering;
 use super::worker::{Parts, Share, Worker};
@@ -215,8 +216,11 @@ where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
 {
-    let runtime =
-        tokio::runtime::Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
+    let rhythm = Rhythm::new(parts.share.clone());
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .on_thread_park(move || rhythm.rest())
+        .build_local(LocalOptions::default())?;
     let result = runtime.block_on(async {
         let service = make(parts.index);
         if let Some(listener) = sockets.tcp {

@@ -10,14 +10,14 @@ use parking_lot::Mutex;
 
 use crate::driver;
 
-const TARGET: Duration = Duration::from_millis(20);
-const PATIENCE: Duration = Duration::from_millis(300);
+const TARGET: Duration = Duration::from_millis(50);
+const PATIENCE: Duration = Duration::from_millis(500);
 const BUSY_PERIOD: Duration = Duration::from_millis(10);
 const IDLE_PERIOD: Duration = Duration::from_millis(100);
 /// The change of level in a second, for a lag of twice the target.
-const INTEGRAL_GAIN: f32 = 0.6;
+const INTEGRAL_GAIN: f32 = 1.0;
 /// The level added at once, for a lag of twice the target.
-const PROPORTIONAL_GAIN: f32 = 0.1;
+const PROPORTIONAL_GAIN: f32 = 0.25;
 
 /// One worker's load.
 #[derive(Debug, Default)]

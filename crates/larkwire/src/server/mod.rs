@@ -25,6 +25,7 @@ mod door;
 mod exchange;
 mod load;
 mod phone;
+mod rhythm;
 mod sockets;
 mod stats;
 mod steering;

@@ -96,6 +96,10 @@ impl Tally {
         });
     }
 
+    pub(super) fn connections(&self) -> usize {
+        self.0.lock().live.len()
+    }
+
     pub(super) fn register(&self, session: &Arc<Session>) {
         self.0.lock().live.insert(session.handle.0, session.clone());
     }

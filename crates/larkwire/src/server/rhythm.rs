@@ -1,0 +1,38 @@
+//! Lets work gather, so that a worker with many phones takes it in batches.
+//!
+//! A worker that wakes for each packet spends most of its time waking: on system calls, on interrupts to the
+//! cores of its backends, and on caches that have gone cold. So, like a network card that moderates its
+//! interrupts, a worker that has run out of work stays away until a beat has passed since it last began.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use super::worker::Share;
+
+/// With fewer connections there is little to gather, and one of them may be waiting on each answer in turn.
+const CROWD: usize = 100;
+
+pub(super) struct Rhythm {
+    share: Arc<Share>,
+    began: Mutex<Instant>,
+    beat: Duration,
+}
+
+impl Rhythm {
+    pub(super) fn new(share: Arc<Share>) -> Self {
+        let beat = Duration::from_micros(std::env::var("BEAT").map_or(1000, |v| v.parse().unwrap()));
+        Self { share, began: Mutex::new(Instant::now()), beat }
+    }
+
+    /// Called when the worker's runtime has nothing left to run.
+    pub(super) fn rest(&self) {
+        let mut began = self.began.lock();
+        if self.share.tally.connections() >= CROWD {
+            thread::sleep(self.beat.saturating_sub(began.elapsed()));
+        }
+        *began = Instant::now();
+    }
+}
