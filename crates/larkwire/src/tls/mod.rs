@@ -60,8 +60,9 @@ pub fn provider() -> Arc<CryptoProvider> {
     provider
         .cipher_suites
         .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
-    // The first group is the one that a client uses, and rustls puts P-384 there, at twenty times the work.
-    provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    // P-384 takes eleven million instructions, and a rustls server that has it insists on it, even at the
+    // cost of a round trip.
+    provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     Arc::new(provider)
 }
 

@@ -20,6 +20,14 @@ async fn an_untrusted_certificate_or_a_wrong_name_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_handshake_takes_one_round_trip() {
+    let site = Site::new(echo());
+    let began = tokio::time::Instant::now();
+    site.connect().await;
+    assert!(began.elapsed() < 3 * DELAY, "it took {:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_certificate_serves_new_connections_and_disturbs_no_old_one() {
     let mut site = Site::new(echo());
     let old = site.connect().await;
