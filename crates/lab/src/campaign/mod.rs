@@ -72,6 +72,7 @@ struct Campaign {
     probes: Probes,
     witness: Arc<Witness>,
     rng: Xoshiro256PlusPlus,
+    played: Vec<Fault>,
     blows: Vec<Blow>,
     /// Probes that were confirmed, for the audit.
     confirmed: Vec<Probe>,
@@ -93,8 +94,8 @@ pub async fn run(options: &Options, announce: impl Fn(usize, usize, Fault)) -> a
     let history = Arc::new(Writer::create(&path, fleet::history_role())?);
     rig.histories.push(path);
     let probes = Probes::new(rig.target.clone(), rig.gatehouse.clone(), history.clone());
-    let (witness, blows, confirmed, recoveries) = Default::default();
-    let mut campaign = Campaign { rig, probes, witness, rng, blows, confirmed, recoveries, turn: 0 };
+    let (witness, played, blows, confirmed, recoveries) = Default::default();
+    let mut campaign = Campaign { rig, probes, witness, rng, played, blows, confirmed, recoveries, turn: 0 };
     campaign.mend().await?;
 
     let mut load = campaign.start_load(options, history)?;

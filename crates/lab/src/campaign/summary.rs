@@ -19,6 +19,8 @@ const NO_EDGE_TARGET: Duration = Duration::from_secs(11);
 /// The results of a campaign.
 #[derive(Debug, Serialize)]
 pub struct Summary {
+    /// The faults, in the order in which they were played.
+    pub faults: Vec<Fault>,
     /// What went wrong that the histories cannot show: a scene's own check, or harm beyond a fault's reach.
     pub problems: Vec<String>,
     /// What the checker found in the histories.
@@ -65,7 +67,14 @@ impl Summary {
             |blow: &Blow| Marker { at_ms: millis(blow.struck - epoch), label: blow.fault.to_string() };
         load.markers.extend(blows.iter().map(marker));
         let timings = timings(blows, &sightings, &campaign.recoveries);
-        let mut summary = Self { problems, findings, in_doubt: BTreeMap::new(), timings, load };
+        let mut summary = Self {
+            faults: campaign.played.clone(),
+            problems,
+            findings,
+            in_doubt: BTreeMap::new(),
+            timings,
+            load,
+        };
         summary.account_for_doubt(claims, blows, &sightings);
         summary.account_for_failures(blows, &sightings);
         summary
@@ -165,7 +174,7 @@ impl Timing {
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}", self.findings)?;
+        write!(f, "Played {} faults. {}", self.faults.len(), self.findings)?;
         let Report { requests, failed, wrong, unfinished, .. } = self.load;
         writeln!(
             f,

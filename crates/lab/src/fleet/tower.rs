@@ -4,6 +4,7 @@
 //! NAT share an address, and are told apart by the tag in their connection IDs.
 
 use std::cmp::Reverse;
+use std::collections::hash_map::Entry;
 use std::collections::{BinaryHeap, VecDeque};
 use std::future::poll_fn;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -286,12 +287,12 @@ impl Network for Radio {
         let mut state = self.tower.0.lock();
         let number = state.ports_opened;
         let id = SocketId { slot: number % state.pool_size, ipv6: remote.is_ipv6() };
-        if !state.sockets.contains_key(&id) {
+        if let Entry::Vacant(slot) = state.sockets.entry(id) {
             let any: IpAddr =
                 if id.ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
             let socket = std::net::UdpSocket::bind((any, 0))?;
             socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-            state.sockets.insert(id, UdpSocket::new(socket)?);
+            slot.insert(UdpSocket::new(socket)?);
             tokio::spawn(self.tower.clone().read(id));
         }
         state.ports_opened = number.wrapping_add(1);

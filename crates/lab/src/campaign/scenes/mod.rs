@@ -26,6 +26,7 @@ enum Harm {
 
 impl Campaign {
     pub(super) async fn play(&mut self, fault: Fault) -> anyhow::Result<()> {
+        self.played.push(fault);
         match fault {
             Fault::EdgeKilled => self.stop_edge(fault, Harm::Kill, 3_000..5_000).await,
             Fault::EdgePaused => self.stop_edge(fault, Harm::Freeze, 3_000..6_000).await,
