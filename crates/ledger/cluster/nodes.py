@@ -6,6 +6,7 @@ import http.client
 import json
 import os
 import re
+import shlex
 import shutil
 import subprocess
 import urllib.request
@@ -129,13 +130,26 @@ class Node:
         self.etcd.start([program("etcd"), *(f"--{name}={value}" for name, value in flags.items())], USER)
 
     def start(self, clock_offset: str | None = None) -> None:
+        self.link_programs(clock_offset)
         env = {"HOME": str(self.folder), "no_proxy": "*"}
+        self.patroni.start([program("patroni"), str(self.folder / "conf")], USER, env)
+
+    def link_programs(self, clock_offset: str | None) -> None:
+        """Gives Patroni a folder of programs in which only PostgreSQL has the offset: it breaks Python's sleep."""
+        folder, programs = self.folder / "bin", postgres_programs()
+        remove(folder)
+        folder.mkdir()
+        for path in programs.iterdir():
+            (folder / path.name).symlink_to(path)
         if clock_offset:
             library = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"), None)
             if not library:
                 raise ClusterError("a clock offset needs libfaketime; run install.sh")
-            env |= {"LD_PRELOAD": str(library), "FAKETIME": clock_offset, "FAKETIME_DISABLE_SHM": "1"}
-        self.patroni.start([program("patroni"), str(self.folder / "conf")], USER, env)
+            settings = [f"LD_PRELOAD={library}", f"FAKETIME={clock_offset}", "FAKETIME_DISABLE_SHM=1"]
+            wrapper = folder / "postgres"
+            wrapper.unlink()
+            wrapper.write_text(f'#!/bin/sh\nexec env {shlex.join([*settings, str(programs / "postgres")])} "$@"\n')
+            wrapper.chmod(0o755)
 
     def status(self, check: str = "patroni") -> dict[str, Any]:
         """Patroni's own word on the node, or nothing if it is silent or fails the health check."""
@@ -196,7 +210,7 @@ class Node:
                 "listen": self.listen(POSTGRES),
                 "connect_address": f"{self.host}:{POSTGRES}",
                 "data_dir": str(self.disk / "data"),
-                "bin_dir": str(postgres_programs()),
+                "bin_dir": str(self.folder / "bin"),
                 "pgpass": str(self.folder / "pgpass"),
                 "authentication": {
                     "superuser": {"username": "postgres", **account},
