@@ -30,6 +30,9 @@ pub struct Config {
     pub idle_timeout: Duration,
     /// Whether to send copies of urgent data before it is known to be lost.
     pub repair: bool,
+    /// A folder in which to write a qlog file for each connection. Copies show in it as DATAGRAM frames.
+    #[cfg(feature = "qlog")]
+    pub qlog_dir: Option<std::path::PathBuf>,
 }
 
 impl Config {
@@ -53,10 +56,12 @@ impl Config {
             uni_streams: 8,
             stream_window: 112 * KIB,
             connection_window: 144 * KIB,
-            send_buffer: 400_u32 * KIB,
+            send_buffer: 372_u32 * KIB,
             initial_window: 32_u32 * 1200,
             idle_timeout: Duration::from_secs(300),
-            repair: false,
+            repair: true,
+            #[cfg(feature = "qlog")]
+            qlog_dir: None,
         }
     }
 
@@ -84,6 +89,10 @@ impl Config {
             // Takes no DATAGRAM frames, but lets repair queue its placeholders.
             .datagram_receive_buffer_size(Some(0))
             .allow_spin(false);
+        #[cfg(feature = "qlog")]
+        if let Some(dir) = &self.qlog_dir {
+            transport.qlog_from_path(dir, "");
+        }
         match side {
             // A phone sends little, so finding room for larger packets would cost more than it saves.
             Side::Client => transport.mtu_discovery_config(None),

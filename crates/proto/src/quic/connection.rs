@@ -23,6 +23,8 @@ pub struct Quic {
     tap: Tap,
     opening: Option<Box<Opening>>,
     connection_window: u32,
+    /// CONNECTION_CLOSE has been sent since the peer was last heard.
+    close_sent: bool,
 }
 
 /// What a connection has measured and sent.
@@ -48,13 +50,14 @@ pub struct Stats {
 impl Quic {
     pub(super) fn new(inner: noq_proto::Connection, tap: Tap, config: &Config, address_proven: bool) -> Self {
         let opening = Some(Box::new(Opening::new(config.repair, address_proven)));
-        Self { inner, tap, opening, connection_window: config.connection_window }
+        Self { inner, tap, opening, connection_window: config.connection_window, close_sent: false }
     }
 
     /// Takes in an event from the [`Endpoint`](super::Endpoint).
     pub fn handle_event(&mut self, now: Instant, event: ConnectionEvent) {
         self.tap.lock().now = now;
         self.inner.handle_event(event);
+        self.close_sent = false;
         if self.opening.is_some()
             && let Some(rtt) = self.inner.rtt(PathId::ZERO)
         {
@@ -83,6 +86,11 @@ impl Quic {
         mut max_datagrams: NonZeroUsize,
         buf: &mut Vec<u8>,
     ) -> Option<Transmit> {
+        if self.inner.is_closed() {
+            // In mid-handshake, noq repeats its close for ever if a transmit cannot hold every space's.
+            let owed = !std::mem::replace(&mut self.close_sent, true);
+            return owed.then(|| self.inner.poll_transmit(now, max_datagrams, buf))?;
+        }
         if let Some(opening) = &mut self.opening {
             let (heard_handshake, confirmed) = {
                 let sender = self.tap.lock();
@@ -212,6 +220,16 @@ impl Quic {
     pub fn set_held(&mut self, bytes: usize) {
         let window = self.connection_window.saturating_sub(bytes.try_into().unwrap_or(u32::MAX));
         self.inner.set_receive_window(window.into());
+    }
+
+    /// Whether this end can use PARITY frames, which it must then tell its peer.
+    pub fn takes_parity(&self) -> bool {
+        self.tap.lock().takes_parity()
+    }
+
+    /// Lets repair send PARITY frames, as the peer has said that it takes them.
+    pub fn allow_parity(&mut self) {
+        self.tap.lock().send_parity = true;
     }
 
     /// Starts or stops keeping a record for [`Quic::take_sent`].

@@ -57,6 +57,14 @@ impl Flight {
         self.cargo.drain(span(&self.cargo, numbers)).map(|(_, cargo)| cargo)
     }
 
+    /// The stream pieces that noq wrote, newest first, each with the number of its packet.
+    pub(super) fn pieces(&self) -> impl Iterator<Item = (u64, Piece)> {
+        self.cargo.iter().rev().filter_map(|(number, cargo)| match cargo {
+            Cargo::Stream(piece) => Some((*number, *piece)),
+            Cargo::Watched(_) => None,
+        })
+    }
+
     /// Gives back the room that a burst took, since most connections are idle most of the time.
     pub(super) fn shrink(&mut self) {
         self.packets.shrink_to(8);

@@ -61,6 +61,8 @@ pub(super) struct Controller {
     rate: Option<f64>,
     /// An index into [`PROBE_GAINS`].
     probe: usize,
+    /// The rate when there last was a queue, or when `probe` last rose. It must be beaten for a rise.
+    probed_rate: f64,
     /// Lets the window no more than triple in a round trip, until the path has carried that much.
     proven_window: u64,
     /// The sending rate and the window that follow from the rest.
@@ -108,6 +110,7 @@ impl Controller {
             initial_window,
             rate: None,
             probe: PROBE_GAINS.len() - 1,
+            probed_rate: 0.0,
             proven_window: initial_window,
             pace: 0.0,
             window: 0,
@@ -214,7 +217,9 @@ impl Controller {
             self.crowd.on_rtt(now, newest.at, sample, &mut self.rtt, self.mtu as f64);
             self.round.least_rtt = self.round.least_rtt.min(sample);
             let arrived_at = newest.at + Duration::from_secs_f64(sample);
-            if let Some(sample) = self.sampler.on_ack(newest, arrived_at, self.acked_bytes, &self.rtt) {
+            if let Some(sample) =
+                self.sampler.on_ack(newest, arrived_at, self.acked_bytes, &self.rtt, self.probe > 0)
+            {
                 self.on_rate(newest, sample);
             }
         }
@@ -292,12 +297,14 @@ impl Controller {
 
     fn end_round(&mut self, now: Instant) {
         let round = std::mem::replace(&mut self.round, Round::new(now));
-        let busy = round.best_rate.zip(self.rate).is_some_and(|(best, rate)| best > 0.9 * rate);
         if let Some(ceiling) = &mut self.ceiling {
             ceiling.on_round(now, round.best_rate.is_some());
         }
         self.ceiling.take_if(|ceiling| ceiling.is_outgrown());
-        if busy && !round.queued {
+        if round.queued {
+            self.probed_rate = self.rate();
+        } else if round.best_rate.is_some_and(|best| best > 1.15 * self.probed_rate) {
+            self.probed_rate = self.rate();
             self.probe = (self.probe + 1).min(PROBE_GAINS.len() - 1);
         }
         if let Some(rate) = round.best_rate {

@@ -48,6 +48,7 @@ impl Sampler {
         arrived_at: Instant,
         acked_bytes: u64,
         rtt: &Rtt,
+        probing: bool,
     ) -> Option<Sample> {
         if std::mem::replace(&mut self.period, sent.period) != sent.period {
             self.points.clear();
@@ -59,16 +60,20 @@ impl Sampler {
         while self.points.get(1).is_some_and(|point| age(point) >= 4.0 * shortest) {
             self.points.pop_front();
         }
-        // Without a queue the shortest span follows a rising rate soonest. With one, the longest averages
-        // out the most jitter.
+        // The shortest span follows a rising rate soonest, and the longest averages out the most jitter.
+        let span = if probing { shortest } else { 2.5 * shortest };
         let far_enough = |point: &&Point| {
-            age(point) >= shortest && new.sent_bytes >= point.sent_bytes + 3 * u64::from(sent.size)
+            age(point) >= span && new.sent_bytes >= point.sent_bytes + 3 * u64::from(sent.size)
         };
-        let nearest = self.points.iter().rev().find(far_enough);
+        let start = if probing {
+            self.points.iter().rev().find(far_enough)
+        } else {
+            self.points.front().filter(far_enough)
+        };
         let since_queued = self.points.iter().rev().take_while(|point| point.queued && queued).last();
         let sample = match since_queued.filter(far_enough) {
             Some(old) => Some(Sample { saturated: true, ..new.since(old, rtt) }),
-            None => nearest.map(|old| new.since(old, rtt)),
+            None => start.map(|old| new.since(old, rtt)),
         };
         let sample = sample.zip(self.points.front()).map(|(sample, oldest)| Sample {
             delivered: (acked_bytes - oldest.acked_bytes) as f64 / age(oldest),

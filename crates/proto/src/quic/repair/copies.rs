@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::{BufMut, Bytes};
 use noq_proto::StreamId;
 
-use super::plan::gap;
+use super::plan::Volley;
 use crate::quic::class::Care;
 use crate::quic::tap::frame::{PING, Piece};
 
@@ -46,7 +46,7 @@ struct Watched {
     /// When the acknowledgement of the first packet is overdue.
     overdue: Instant,
     patience: Duration,
-    early_copies: u8,
+    volley: Volley,
     sent: u8,
 }
 
@@ -54,7 +54,7 @@ struct Watched {
 #[derive(Debug, Clone, Copy)]
 pub(in crate::quic) struct Plan {
     pub(in crate::quic) care: Care,
-    pub(in crate::quic) early_copies: u8,
+    pub(in crate::quic) volley: Volley,
     /// How long an acknowledgement may take.
     pub(in crate::quic) patience: Duration,
 }
@@ -73,21 +73,12 @@ impl Copies {
         if self.watched.len() >= MAX_WATCHED / share || self.bytes + bytes.len() > MAX_WATCHED_BYTES / share {
             return None;
         }
-        let Plan { care, early_copies, patience } = plan;
+        let Plan { care, volley, patience } = plan;
         let id = self.next_id;
         self.next_id.0 += 1;
         let bytes = Bytes::copy_from_slice(bytes);
-        let mut watched = Watched {
-            id,
-            piece,
-            bytes,
-            care,
-            due: now,
-            overdue: now + patience,
-            patience,
-            early_copies,
-            sent: 0,
-        };
+        let mut watched =
+            Watched { id, piece, bytes, care, due: now, overdue: now + patience, patience, volley, sent: 0 };
         if watched.schedule(now) {
             self.due = Some(self.due.map_or(watched.due, |due| due.min(watched.due)));
             self.bytes += watched.bytes.len();
@@ -98,18 +89,9 @@ impl Copies {
 
     /// Follows the end of a burst with a few PING frames, so that the loss of its last packets shows as a
     /// gap after one round trip, and not as a timeout after three.
-    pub(in crate::quic) fn trail(&mut self, now: Instant, pings: u8) {
+    pub(in crate::quic) fn trail(&mut self, now: Instant, volley: Volley) {
         self.retain(|watched| watched.piece.is_some() || watched.bytes[..] != [PING]);
-        self.watch(
-            now,
-            None,
-            &[PING],
-            Plan {
-                care: Care::Bulk,
-                early_copies: pings,
-                patience: Duration::MAX.min(Duration::from_secs(60)),
-            },
-        );
+        self.watch(now, None, &[PING], Plan { care: Care::Bulk, volley, patience: Duration::from_secs(1) });
     }
 
     pub(in crate::quic) fn on_acked(&mut self, id: CopyId) {
@@ -193,12 +175,16 @@ pub(in crate::quic) struct Parcel {
 impl Watched {
     /// Sets the time of the next copy. Returns false if there is none.
     fn schedule(&mut self, now: Instant) -> bool {
-        if self.sent < self.early_copies {
-            self.due = (now + gap(self.sent)).min(self.overdue);
+        if self.sent < self.volley.copies {
+            self.due = (now + self.volley.gap(self.sent)).min(self.overdue);
             return true;
         }
-        let late = self.sent - self.early_copies;
-        self.due = if late == 0 { self.overdue.max(now + gap(self.sent)) } else { now + self.patience / 2 };
+        let late = self.sent - self.volley.copies;
+        self.due = if late == 0 {
+            self.overdue.max(now + self.volley.gap(self.sent))
+        } else {
+            now + self.patience / 2
+        };
         late < OVERDUE_COPIES && self.care != Care::Bulk
     }
 

@@ -2,13 +2,15 @@
 
 mod copies;
 mod handshake;
+mod parity;
 mod plan;
 
 use std::time::Instant;
 
 pub(super) use self::copies::{Copies, CopyId, MAX_WATCHED_BYTES, Parcel, Plan};
 pub(super) use self::handshake::Replay;
-pub(super) use self::plan::Radio;
+pub(super) use self::parity::{MAX_BLOCK_PACKETS, Recovery, protect};
+pub(super) use self::plan::{Losses, Radio, Volley};
 
 /// Limits copies to a share of the link's rate, beyond a burst that covers a cold start.
 #[derive(Debug)]

@@ -5,13 +5,70 @@ use std::time::Duration;
 use crate::quic::class::Care;
 use crate::quic::congestion::LossCount;
 
-/// The most copies of a frame that go out before its acknowledgement could be back.
-pub(super) const MAX_COPIES: u8 = 6;
+/// The copies of one frame that go out before its acknowledgement could be back.
+#[derive(Debug, Clone, Copy, Default)]
+pub(in crate::quic) struct Volley {
+    pub(in crate::quic) copies: u8,
+    /// How long after the frame the last copy goes.
+    span: Duration,
+}
 
-/// The wait before each copy. Close copies beat short runs of lost packets soonest, and the growing gaps
-/// outlast a fade.
-pub(super) fn gap(copies_sent: u8) -> Duration {
-    Duration::from_secs_f64(0.006 * f64::powi(1.5, copies_sent.into()))
+impl Volley {
+    /// The wait before the next copy. Close copies beat a short run of losses soonest, and the growing gaps
+    /// outlast a long one.
+    pub(super) fn gap(&self, copies_sent: u8) -> Duration {
+        let at = |copy: u8| (f64::from(copy) / f64::from(self.copies.max(3_u8))).powf(1.7);
+        self.span.mul_f64(at(copies_sent + 1) - at(copies_sent))
+    }
+}
+
+/// What is known of the radio's loss.
+#[derive(Debug, Clone, Copy)]
+pub(in crate::quic) struct Losses {
+    packets: f64,
+    /// The share of packets lost.
+    rate: f64,
+    /// The chance that a packet is lost if the one before it was.
+    again: f64,
+}
+
+impl Losses {
+    /// The fewest copies that bring the chance of losing them all under what is tolerated. That grows with
+    /// the frame's length, so that the last byte spent on any frame buys about the same.
+    ///
+    /// `packet_rate` is how many other packets a second will go between the copies.
+    pub(in crate::quic) fn volley(&self, care: Care, len: usize, packet_rate: f64) -> Volley {
+        // Long runs are most likely fades, which only time gets a copy past.
+        let fading = ((self.again - 0.55) / 0.15).clamp(0.0, 1.0);
+        let span = 0.07 + 0.04 * fading;
+        let per_kilobyte = match care {
+            Care::Urgent => 0.004,
+            Care::Modest => 0.1,
+            Care::Bulk => 0.03,
+            Care::Overdue => return Volley::default(),
+        };
+        let tolerated = per_kilobyte * (len + 40) as f64 / 1000.0;
+        let copies = if self.rate > 0.0 {
+            // Other packets in between use up a short run, so on a busy link fewer copies do.
+            let apart = 1.0 + packet_rate * (1.0 - fading) * 0.003;
+            let memory = ((self.again - self.rate) / (1.0 - self.rate)).clamp(0.0, 0.55);
+            let again = self.rate + (1.0 - self.rate) * memory.powf(apart);
+            ((tolerated / self.rate).log(again).ceil() as u8).min(7_u8)
+        } else if care == Care::Urgent && self.packets < 60.0 {
+            // A link that has lost nothing may just have been lucky, until it has carried a few packets.
+            1_u8
+        } else {
+            0
+        };
+        Volley { copies, span: Duration::from_secs_f64(span) }
+    }
+
+    /// How many of `packets` may well be lost: the mean, and a standard deviation that allows for runs.
+    pub(in crate::quic) fn among(&self, packets: usize) -> usize {
+        let mean = packets as f64 * self.rate;
+        let variance = mean * (1.0 + self.again) / (1.0 - self.again);
+        ((mean + 1.0 * variance.sqrt()) / (1.0 - self.rate)).round() as usize
+    }
 }
 
 /// Estimates the radio's loss in the sending direction.
@@ -38,26 +95,19 @@ impl Radio {
         self.heard.add(missing + 1.0, missing, missing.min(1.0));
     }
 
-    /// The fewest copies that bring the chance of losing them all under what `care` tolerates.
-    pub(in crate::quic) fn copies(&self, sent: LossCount, care: Care) -> u8 {
-        let tolerated = match care {
-            Care::Urgent => 0.001,
-            Care::Modest => 0.01,
-            Care::Bulk => 0.02,
-            Care::Overdue => return 0,
-        };
+    pub(in crate::quic) fn has_lost(&self) -> bool {
+        self.heard.lost > 0.0
+    }
+
+    /// Weighs the fates of the packets sent with those of the packets heard.
+    pub(in crate::quic) fn losses(&self, sent: LossCount) -> Losses {
         let weight = (100.0 / self.heard.packets).min(1.0);
         let packets = sent.packets + weight * self.heard.packets;
         let lost = sent.lost + weight * self.heard.lost;
-        if lost == 0.0 {
-            // A link that has lost nothing may just have been lucky, until it has carried a few packets.
-            return if care == Care::Urgent && packets < 40.0 { 1_u8 } else { 0 };
-        }
-        let loss = lost / packets;
-        // The chance that a copy shares the fate of the one before. Copies are apart in time, so it is
-        // lower than for neighbours in a long fade.
-        let runs = sent.runs + weight * self.heard.runs;
-        let again = (1.0 - (runs + 2.0) / (lost + 4.0)).max(loss).clamp(0.2, 0.6);
-        ((tolerated / loss).log(again).ceil() as u8).min(MAX_COPIES)
+        // One loss in the first few packets most likely means a poor link, and one in a thousand does not.
+        let suspected = lost.min(1.0) * 3.0 * (1.0 - packets / 500.0).max(0.0);
+        // Until there are many, runs are taken to be two packets long.
+        let again = 1.0 - (sent.runs + self.heard.runs + 3.0) / (sent.lost + self.heard.lost + 6.0);
+        Losses { packets, rate: ((lost + suspected) / (packets + 12.0 * suspected).max(1.0)).min(0.5), again }
     }
 }

@@ -203,20 +203,20 @@ impl Schedule {
         self.linger_until
     }
 
-    /// noq has put `piece` in a packet. Returns the care that repair should take of it, if any.
-    pub(super) fn on_sent(&mut self, piece: Piece) -> Option<Care> {
-        let stream = self.streams.get_mut(&piece.stream)?;
+    /// noq has put `piece` in a packet. Returns the care that it needs, unless repair has it in hand, and
+    /// whether it is a retransmission.
+    pub(super) fn on_sent(&mut self, piece: Piece) -> (Option<Care>, bool) {
+        let Some(stream) = self.streams.get_mut(&piece.stream) else { return (None, false) };
         let sent = stream.backlog.min(piece.len.into());
         stream.backlog -= sent;
         self.backlog -= sent;
         let again = piece.offset < stream.sent;
         stream.sent = stream.sent.max(piece.end());
         let care = stream.rank.care;
-        if again {
-            return (!stream.watched || care == Care::Bulk).then_some(care);
+        if !again {
+            stream.watched = care != Care::Bulk;
         }
-        stream.watched = care != Care::Bulk;
-        stream.watched.then_some(care)
+        ((!again || !stream.watched).then_some(care), again)
     }
 
     /// Repair has given up on a stream's frame, and leaves it to noq's retransmissions.
@@ -240,6 +240,18 @@ impl Schedule {
             self.backlog += u64::from(piece.len);
             stream.rank.lane != Lane::Bulk
         })
+    }
+
+    /// Appends the STREAM frame of a piece that is in flight. Fails if its stream is gone.
+    pub(super) fn rebuild(&self, piece: Piece, out: &mut Vec<u8>) -> bool {
+        let end = out.len() + piece.frame_len();
+        piece.encode(&[], out);
+        for part in
+            self.streams.get(&piece.stream).into_iter().flat_map(|s| s.slices(piece.offset..piece.end()))
+        {
+            out.extend_from_slice(&part);
+        }
+        out.len() == end
     }
 
     /// Bytes that noq has yet to send, or to send again.

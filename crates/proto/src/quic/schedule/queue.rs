@@ -47,7 +47,7 @@ impl Queue {
 
     /// Queues a stream to send `bytes`, as part of a message of which `length` counts against it.
     pub(super) fn push(&mut self, id: StreamId, level: u8, length: u64, bytes: u64) -> Turn {
-        let turn = Turn { level, due: self.clock + 16_u64 * length, bytes };
+        let turn = Turn { level, due: self.clock + 4_u64 * length, bytes };
         self.waiting.insert((level, turn.due, id));
         turn
     }

@@ -23,13 +23,13 @@ pub(super) struct Stream {
     pub(super) written: u64,
     /// The peer's flow control limit.
     pub(super) limit: u64,
-    /// The bytes from `fed` to `written`.
-    queue: VecDeque<Bytes>,
+    /// The bytes from `acked` or a little before, up to `written`, each chunk with its offset.
+    chunks: VecDeque<(u64, Bytes)>,
     /// Acknowledged ranges above `acked`, in order and apart.
     islands: Vec<Range<u64>>,
     /// Bytes that noq has yet to send, or to send again.
     pub(super) backlog: u64,
-    /// Its place in line, while `queue` has bytes.
+    /// Its place in line, while it has bytes that noq has not been given.
     pub(super) turn: Option<Turn>,
     pub(super) finished: bool,
     /// Repair is watching its frames, so noq's retransmissions of them need no copies of their own.
@@ -46,7 +46,7 @@ impl Stream {
             fed: 0,
             written: 0,
             limit,
-            queue: VecDeque::new(),
+            chunks: VecDeque::new(),
             islands: Vec::new(),
             backlog: 0,
             turn: None,
@@ -69,9 +69,10 @@ impl Stream {
         let mut taken = 0;
         while let Some(chunk) = chunks.first_mut() {
             let part = chunk.split_to(chunk.len().min((room - taken) as usize));
-            taken += part.len() as u64;
             if !part.is_empty() {
-                self.queue.push_back(part);
+                let offset = self.written + taken;
+                taken += part.len() as u64;
+                self.chunks.push_back((offset, part));
             }
             if !chunk.is_empty() {
                 break;
@@ -87,16 +88,17 @@ impl Stream {
         // noq's own order matters when it holds retransmissions as well.
         let _ = to.set_priority(-i32::from(self.rank.level)).and_then(|()| to.set_incremental(false));
         let mut fed = 0;
-        while let Some(chunk) = self.queue.front_mut().filter(|_| fed < room) {
-            let part = chunk.slice(..chunk.len().min((room - fed) as usize));
-            let Ok(taken) = to.write_chunks(&mut &mut [part][..]) else { break };
+        for part in self.slices(self.fed..self.fed + room) {
+            let len = part.len();
+            let taken = to.write_chunks(&mut &mut [part][..]).unwrap_or(0);
             fed += taken as u64;
-            bytes::Buf::advance(chunk, taken);
-            self.queue.pop_front_if(|chunk| chunk.is_empty());
+            if taken < len {
+                break;
+            }
         }
         self.fed += fed;
         self.backlog += fed;
-        if self.finished && self.queue.is_empty() {
+        if self.finished && self.queued() == 0 {
             // The only failure is a stream that the peer has stopped, which has an event of its own.
             let _ = to.finish();
         }
@@ -118,6 +120,22 @@ impl Stream {
         while self.islands.first().is_some_and(|island| island.start <= self.acked) {
             self.acked = self.acked.max(self.islands.remove(0).end);
         }
+        while self.chunks.pop_front_if(|(offset, chunk)| *offset + chunk.len() as u64 <= self.acked).is_some()
+        {
+        }
         self.acked - before
+    }
+
+    /// The bytes of `range` that are still kept, in order.
+    pub(super) fn slices(&self, range: Range<u64>) -> impl Iterator<Item = Bytes> {
+        let first = self.chunks.partition_point(|(offset, chunk)| offset + chunk.len() as u64 <= range.start);
+        self.chunks.range(first..).take_while(move |(offset, _)| *offset < range.end).map(
+            move |(offset, chunk)| {
+                chunk.slice(
+                    range.start.saturating_sub(*offset) as usize
+                        ..chunk.len().min((range.end - offset) as usize),
+                )
+            },
+        )
     }
 }

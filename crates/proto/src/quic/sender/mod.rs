@@ -1,23 +1,24 @@
 //! Decides what leaves and when: the schedule, the controller and repair, joined up.
 //!
-//! This file holds the decisions. [`packets`] holds what the tap reports.
+//! This file decides. [`packets`] takes in what the tap reports, and [`repairing`] adds copies and parity.
 
 mod packets;
+mod repairing;
 
+use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use noq_proto::{Connection, Side, StreamId};
 
 use super::Config;
-use super::class::{Care, Lane};
+use super::class::Lane;
 use super::congestion::{Controller, Room};
 use super::flight::Flight;
-use super::repair::{Budget, Copies, Parcel, Radio};
+use super::repair::{Budget, Copies, Parcel, Radio, Recovery};
 use super::schedule::Schedule;
 use super::tap::PeerParams;
-use super::tap::frame::{Piece, varint_len};
+use super::tap::frame::Piece;
 
 /// A 1-RTT packet's header and tag, with the longest connection ID that we issue. The tap corrects it.
 const PACKET_OVERHEAD: u64 = 32;
@@ -27,8 +28,6 @@ const ACK_ROOM: u64 = 32;
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// After this much silence, probing is left to noq's slower timer.
 const PROBE_FOR: Duration = Duration::from_secs(60);
-
-static PLACEHOLDER: [u8; 1500] = [0; 1500];
 
 pub(super) struct Sender {
     pub(super) side: Side,
@@ -58,14 +57,24 @@ pub(super) struct Sender {
     overhead: u64,
     repair: bool,
     copies: Copies,
-    /// What the placeholder in noq's queue stands for.
-    parcel: Parcel,
+    /// What the placeholders in noq's queue stand for.
+    parcels: VecDeque<Parcel>,
     /// The most that a parcel can hold.
     parcel_room: usize,
     radio: Radio,
     budget: Budget,
+    /// The peer can use parity.
+    pub(super) send_parity: bool,
+    /// PARITY frames that wait for their turn, the first at the end.
+    parity: Vec<Vec<u8>>,
+    /// Present on a client that has offered to use parity.
+    recovery: Option<Box<Recovery>>,
+    /// When bulk data began to flow, if some is still in flight.
+    burst_since: Option<Instant>,
     /// Bulk data has been sent since the sender last ran dry.
-    in_burst: bool,
+    tail_exposed: bool,
+    /// Bytes of bulk data sent for the first time since the last parity.
+    uncovered: usize,
     /// noq holds a retransmission that must not wait for the pacer.
     urgent_backlog: bool,
     /// A PING must go out, whatever the window.
@@ -97,11 +106,16 @@ impl Sender {
             overhead: PACKET_OVERHEAD,
             repair: config.repair,
             copies: Copies::default(),
-            parcel: Parcel::default(),
+            parcels: VecDeque::new(),
             parcel_room: 0,
             radio: Radio::default(),
             budget: Budget::new(now),
-            in_burst: false,
+            send_parity: false,
+            parity: Vec::new(),
+            recovery: (config.repair && side.is_client()).then(Box::default),
+            burst_since: None,
+            tail_exposed: false,
+            uncovered: 0,
             urgent_backlog: false,
             probe: false,
             sent_at: now,
@@ -125,6 +139,10 @@ impl Sender {
 
     pub(super) fn request_probe(&mut self) {
         self.probe = true;
+    }
+
+    pub(super) fn takes_parity(&self) -> bool {
+        self.recovery.is_some()
     }
 
     pub(super) fn window(&self) -> u64 {
@@ -170,7 +188,10 @@ impl Sender {
             urgent += self.post_copies(noq);
         }
         let bulk_room = frames(packets(room.bulk), urgent + backlog);
-        self.schedule.feed(noq, Room { urgent: bulk_room, bulk: bulk_room }, packet, false);
+        let bulk = self.schedule.feed(noq, Room { urgent: bulk_room, bulk: bulk_room }, packet, false);
+        if room.bulk > 0 && urgent + bulk + backlog == 0 {
+            self.post_parity(noq, packets(room.bulk));
+        }
 
         // With no backlog noq has only what it was just given, and small frames of its own.
         let ahead = urgent.div_ceil(packet) + u64::from(probe || self.urgent_backlog && room.urgent >= mtu);
@@ -183,18 +204,21 @@ impl Sender {
     /// noq has nothing more to send for now.
     pub(super) fn on_drained(&mut self, now: Instant) {
         let backlog = self.schedule.backlog() > 0;
-        if !backlog && !self.schedule.has_waiting() {
-            self.on_dry(now);
+        if !backlog && !self.schedule.has_waiting() && self.parity.is_empty() {
+            self.on_dry();
         }
         // If noq kept what it was free to send, it waits for keys or for a path to be validated, and only
         // the peer can change that.
-        let stalled = !self.gate_shut && (backlog || !self.parcel.frames.is_empty());
+        let stalled = !self.gate_shut && (backlog || !self.parcels.is_empty());
         let in_flight = self.flight.bytes();
         let urgent_at = self.controller.next_send(in_flight, true);
         let data_at = match self.schedule.waiting() {
             Some(Lane::Control | Lane::Express) => urgent_at,
             Some(Lane::Bulk) => self.controller.next_send(in_flight, false),
-            None => self.controller.next_send(in_flight, false).filter(|_| backlog),
+            None => self
+                .controller
+                .next_send(in_flight, false)
+                .filter(|_| backlog || self.tail_exposed || !self.parity.is_empty()),
         };
         let copies_at = self.copies.due().and_then(|due| if due > now { Some(due) } else { urgent_at });
         let times = [data_at, copies_at, self.schedule.linger_until(), self.probe_at()];
@@ -206,12 +230,10 @@ impl Sender {
         self.wake_at = None;
     }
 
-    fn on_dry(&mut self, now: Instant) {
+    fn on_dry(&mut self) {
         self.controller.on_dry();
-        if std::mem::take(&mut self.in_burst) && self.copies_for(Care::Modest) > 0 {
-            self.copies.trail(now, 4_u8);
-        }
         if self.flight.bytes() == 0 {
+            (self.burst_since, self.uncovered) = (None, 0);
             self.controller.on_idle();
             self.flight.shrink();
             self.schedule.shrink();
@@ -222,32 +244,5 @@ impl Sender {
         let since = self.unanswered_since.filter(|_| self.side.is_client() && self.confirmed)?;
         let at = self.sent_at + PROBE_INTERVAL.max(2 * self.controller.rtt());
         (at < since + PROBE_FOR).then_some(at)
-    }
-
-    /// Queues a placeholder for the copies that are due, and returns its length.
-    fn post_copies(&mut self, noq: &mut Connection) -> u64 {
-        if !self.parcel.frames.is_empty() {
-            return 0;
-        }
-        let Self { now, copies, parcel, budget, schedule, .. } = self;
-        let link_is_free = !schedule.has_waiting();
-        budget.refill(*now, self.controller.rate());
-        let allow =
-            |care, len| (care != Care::Bulk || link_is_free) && budget.spend(len, care == Care::Urgent);
-        copies.pack(*now, self.parcel_room, parcel, allow, |stream| schedule.on_unwatched(stream));
-        if parcel.frames.is_empty() {
-            return 0;
-        }
-        // The frames take the place of the DATAGRAM frame's type and length as well.
-        let len = parcel.frames.len();
-        let payload = len.saturating_sub(1 + varint_len(len.saturating_sub(3) as u64));
-        if noq.datagrams().send(Bytes::from_static(&PLACEHOLDER[..payload]), false).is_err() {
-            *parcel = Parcel::default();
-        }
-        len as u64
-    }
-
-    fn copies_for(&self, care: Care) -> u8 {
-        if self.repair { self.radio.copies(self.controller.radio_loss(), care) } else { 0 }
     }
 }

@@ -8,14 +8,11 @@ use noq_proto::{Dir, StreamId};
 use super::Sender;
 use crate::quic::class::Care;
 use crate::quic::flight::Cargo;
-use crate::quic::repair::Plan;
 use crate::quic::tap::PeerParams;
-use crate::quic::tap::frame::{Ack, Frame, PADDING, PING, Piece, frames};
+use crate::quic::tap::frame::{Ack, Frame, Piece, frames};
 
 /// How much less than a packet's frames noq lets a DATAGRAM frame be, at the most.
 const DATAGRAM_MARGIN: usize = 12;
-/// The most that a STREAM frame adds to its data.
-const STREAM_HEADER_BYTES: usize = 19;
 
 impl Sender {
     pub(in crate::quic) fn on_peer_params(&mut self, peer: PeerParams) {
@@ -72,6 +69,9 @@ impl Sender {
         }
         self.unanswered_since = None;
         self.radio.on_heard(number);
+        if let Some(recovery) = &mut self.recovery {
+            recovery.on_packet(self.now, number, payload, self.radio.has_lost());
+        }
         for (_, frame) in frames(payload) {
             match frame {
                 Frame::Ack(ack) => self.on_ack(&ack),
@@ -111,52 +111,8 @@ impl Sender {
         if let Some(log) = &mut self.log {
             log.push(piece);
         }
-        let Some(care) = self.schedule.on_sent(piece) else {
-            self.in_burst |= usize::from(piece.len) > self.parcel_room / 2;
-            return;
-        };
-        self.in_burst |= care == Care::Bulk;
-        if piece.frame_len() <= self.parcel_room {
-            return self.watch(number, Some(piece), data, care);
-        }
-        let (head, tail) = data.split_at(self.parcel_room - STREAM_HEADER_BYTES);
-        let first = Piece { len: head.len() as u16, fin: false, ..piece };
-        self.watch(number, Some(first), head, care);
-        self.watch(number, Some(Piece { offset: first.end(), len: tail.len() as u16, ..piece }), tail, care);
-    }
-
-    fn watch(&mut self, number: u64, piece: Option<Piece>, bytes: &[u8], care: Care) {
-        let plan = Plan { care, early_copies: self.copies_for(care), patience: self.patience() };
-        if !self.repair || care == Care::Bulk && (plan.early_copies == 0 || self.schedule.is_busy()) {
-            return;
-        }
-        match (self.copies.watch(self.now, piece, bytes, plan), piece) {
-            (Some(id), _) => self.flight.load(number, Cargo::Watched(id)),
-            (None, Some(piece)) => self.schedule.on_unwatched(piece.stream),
-            (None, None) => {}
-        }
-    }
-
-    /// Writes the parcel over its placeholder.
-    fn unpack_parcel(&mut self, number: u64, placeholder: &mut [u8]) {
-        let parcel = std::mem::take(&mut self.parcel);
-        placeholder.fill(PADDING);
-        // noq has counted the packet as ack-eliciting, so it must be, even if every copy is stale.
-        placeholder[0] = PING;
-        let mut at = 0;
-        for ((place, frame), id) in frames(&parcel.frames).zip(parcel.ids) {
-            let piece = if let Frame::Stream(piece, _) = frame { Some(piece) } else { None };
-            if piece.is_some_and(|piece| !self.schedule.contains(piece.stream)) {
-                continue;
-            }
-            let Some(room) = placeholder.get_mut(at..at + place.len()) else { break };
-            at += place.len();
-            room.copy_from_slice(&parcel.frames[place]);
-            self.flight.load(number, Cargo::Watched(id));
-            if let Some(log) = &mut self.log {
-                log.extend(piece);
-            }
-        }
+        let (care, again) = self.schedule.on_sent(piece);
+        self.care_for(number, piece, data, care, again);
     }
 
     fn on_ack(&mut self, ack: &Ack<'_>) {
@@ -181,7 +137,7 @@ impl Sender {
     }
 
     /// How long an acknowledgement may take before it is overdue.
-    fn patience(&self) -> std::time::Duration {
+    pub(super) fn patience(&self) -> std::time::Duration {
         self.controller.slow_rtt() + self.peer.max_ack_delay
     }
 

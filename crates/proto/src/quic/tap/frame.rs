@@ -8,6 +8,9 @@ use noq_proto::{StreamId, VarInt};
 pub(in crate::quic) const PADDING: u8 = 0x00;
 pub(in crate::quic) const PING: u8 = 0x01;
 
+/// Larkwire's own frame type, sent only to a peer that has asked for it.
+pub(in crate::quic) const PARITY: u64 = 0x2c57;
+
 const STREAM: u8 = 0x08;
 const STREAM_OFF: u8 = 0x04;
 const STREAM_LEN: u8 = 0x02;
@@ -20,7 +23,9 @@ pub(in crate::quic) enum Frame<'a> {
     MaxData(u64),
     MaxStreamData(StreamId, u64),
     MaxStreams,
+    Ping,
     Datagram,
+    Parity(&'a [u8]),
     /// PADDING or CONNECTION_CLOSE, which like ACK ask for no acknowledgement.
     Silent,
     Other,
@@ -152,12 +157,16 @@ impl<'a> Reader<'a> {
     }
 
     fn frame(&mut self) -> Option<Frame<'a>> {
-        let kind = u8::try_from(self.varint()?).ok()?;
+        let kind = match self.varint()? {
+            PARITY => return self.counted().map(Frame::Parity),
+            kind => u8::try_from(kind).ok()?,
+        };
         match kind {
             PADDING => {
                 self.0 = &self.0[self.0.iter().take_while(|&&byte| byte == PADDING).count()..];
                 Some(Frame::Silent)
             }
+            PING => Some(Frame::Ping),
             0x02 | 0x03 => self.ack(kind == 0x03),
             0x08..=0x0f => self.stream(kind),
             0x10 => self.varint().map(Frame::MaxData),
@@ -173,7 +182,7 @@ impl<'a> Reader<'a> {
     fn skip_other(&mut self, kind: u8) -> Option<()> {
         match kind {
             // HANDSHAKE_DONE, IMMEDIATE_ACK
-            PING | 0x1e | 0x1f => Some(()),
+            0x1e | 0x1f => Some(()),
             // DATA_BLOCKED, STREAMS_BLOCKED, RETIRE_CONNECTION_ID
             0x14 | 0x16 | 0x17 | 0x19 => self.skip_varints(1).map(drop),
             // STOP_SENDING, STREAM_DATA_BLOCKED
