@@ -9,21 +9,24 @@ const MAX_FIELD_SECTION_SIZE: u64 = 0x06;
 const QPACK_BLOCKED_STREAMS: u64 = 0x07;
 /// The sender's decoder reads compact blocks. The value is the format's version.
 const COMPACT_BLOCKS: u64 = 0x4c57_0001;
-const COMPACT_VERSION: u64 = 1;
+/// The sender's transport reads PARITY frames. The value is the format's version.
+const PARITY: u64 = 0x4c57_0002;
+const VERSION: u64 = 1;
 
 /// What one end announced, as identifier and value.
 #[derive(Debug)]
 pub(crate) struct Settings(Vec<(u64, u64)>);
 
 impl Settings {
-    pub(crate) fn ours(config: &Config) -> Self {
+    pub(crate) fn ours(config: &Config, takes_parity: bool) -> Self {
         let limits = &config.headers;
         let mut pairs = vec![
             (QPACK_MAX_TABLE_CAPACITY, limits.table_bytes as u64),
             (MAX_FIELD_SECTION_SIZE, limits.section_bytes as u64),
             (QPACK_BLOCKED_STREAMS, limits.blocked_streams as u64),
         ];
-        pairs.extend(limits.compact.then_some((COMPACT_BLOCKS, COMPACT_VERSION)));
+        pairs.extend(limits.compact.then_some((COMPACT_BLOCKS, VERSION)));
+        pairs.extend(takes_parity.then_some((PARITY, VERSION)));
         pairs.extend(&config.extra_settings);
         Self(pairs)
     }
@@ -62,8 +65,12 @@ impl Settings {
             table_bytes: self.size(QPACK_MAX_TABLE_CAPACITY).unwrap_or(0),
             blocked_streams: self.size(QPACK_BLOCKED_STREAMS).unwrap_or(0),
             section_bytes: self.section_bytes(),
-            compact: self.get(COMPACT_BLOCKS) == Some(COMPACT_VERSION),
+            compact: self.get(COMPACT_BLOCKS) == Some(VERSION),
         }
+    }
+
+    pub(crate) fn takes_parity(&self) -> bool {
+        self.get(PARITY) == Some(VERSION)
     }
 
     /// The largest field section that the announcing end accepts.

@@ -249,6 +249,9 @@ impl Connection {
     ) -> Result<(), ConnectionError> {
         if kind == frame::SETTINGS {
             let settings = self.peer_settings.insert(Settings::decode(payload)?);
+            if settings.takes_parity() {
+                self.quic.allow_parity();
+            }
             let limits = settings.decoder_limits();
             self.encoder.set_peer_limits(qpack::Limits {
                 compact: limits.compact && self.config.headers.compact,

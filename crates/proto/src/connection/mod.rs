@@ -145,10 +145,9 @@ impl Connection {
     /// Starts HTTP/3 on a connection that [`quic::Endpoint`] has just made with `config.quic`.
     pub fn new(quic: Quic, config: Arc<Config>, now: Instant) -> Self {
         let mut connection = Self {
-            quic,
             encoder: qpack::Encoder::new(config.encoder_table_bytes),
             decoder: qpack::Decoder::new(config.headers),
-            ours: OurStreams::new(&Settings::ours(&config)),
+            ours: OurStreams::new(&Settings::ours(&config, quic.takes_parity())),
             peers: PeerStreams::default(),
             peer_settings: None,
             requests: FxHashMap::default(),
@@ -168,6 +167,7 @@ impl Connection {
             blocked_streams_peak: 0,
             decoder_bytes_peak: 0,
             config,
+            quic,
         };
         connection.advance(now);
         connection
