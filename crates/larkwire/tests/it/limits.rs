@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use http::{Request, Response};
 use http_body::Frame;
 use http_body_util::StreamBody;
@@ -97,7 +97,9 @@ async fn a_reader_that_stops_holds_back_its_source_and_is_cut_off_in_time() {
 async fn phones_that_acknowledge_nothing_stay_within_the_budget() {
     let (service, poured) = firehose();
     let site = Site::with(service, |builder| builder.memory_budget(16 * MIB));
-    let phones = try_join_all((0..30).map(|_| site.try_connect())).await.unwrap();
+    let phones = join_all((0..60).map(|_| site.try_connect())).await;
+    let phones: Vec<_> = phones.into_iter().flatten().collect();
+    assert!((16..60).contains(&phones.len()), "the budget is full");
     let _responses: Vec<_> = phones.iter().map(|phone| tokio::spawn(phone.send(with_urgency(5)))).collect();
     sleep(DELAY / 2).await;
     site.wire.set_cut(true);
