@@ -13,7 +13,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from nodes import POSTGRES, USER, Cluster, ClusterError, Node, Settings, postgres_programs
+import edges
+from nodes import POSTGRES, USER, Cluster, ClusterError, Node, Settings, postgres_programs, retry
 from processes import Service, stat
 
 HERE = Path(__file__).resolve().parent
@@ -49,6 +50,8 @@ def parser() -> argparse.ArgumentParser:
     verbs = top.add_subparsers(dest="verb", required=True, metavar="VERB")
 
     start = verbs.add_parser("up", help="start the cluster, wait until it is healthy and print its URL")
+    start.add_argument("--edges", type=int, default=0, help="also start this many edges and a demo backend")
+    start.add_argument("--larkwire", type=Path, default=HERE / "../../../target/release/larkwire", help="its path")
     start.add_argument("--hosts", help="three machines' IP addresses, with commas; run `up` on each at once")
     start.add_argument("--node", type=int, choices=range(3), help="which of --hosts this machine is")
     start.add_argument("--direct", action="store_true", help="no relay on loopback: faster, but no `cut`")
@@ -74,8 +77,7 @@ def parser() -> argparse.ArgumentParser:
 def run(args: argparse.Namespace, folder: Path) -> None:
     if args.verb == "up":
         cluster = Cluster.load(folder) if (folder / "cluster.json").exists() else create(folder, args)
-        up(cluster, args.owner)
-        print(cluster.url())
+        up(cluster, args)
         return
     cluster = Cluster.load(folder)
     match args.verb:
@@ -130,11 +132,11 @@ def create(folder: Path, args: argparse.Namespace) -> Cluster:
     return cluster
 
 
-def up(cluster: Cluster, owner: int | None) -> None:
+def up(cluster: Cluster, args: argparse.Namespace) -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        if owner:
-            command = [sys.executable, str(HERE / "cluster"), str(cluster.folder), "down", f"--after={owner}"]
+        if args.owner:
+            command = [sys.executable, str(HERE / "cluster"), str(cluster.folder), "down", f"--after={args.owner}"]
             Service(cluster.folder / "watch").start(command, None)
         if cluster.settings.relayed:
             command = [sys.executable, "-B", str(HERE / "relay.py"), str(cluster.folder)]
@@ -148,12 +150,16 @@ def up(cluster: Cluster, owner: int | None) -> None:
             node.start()
         retry(lambda: check_health(cluster), START_SECONDS)
         retry(lambda: create_database(cluster), START_SECONDS)
+        print(cluster.url())
+        if args.edges:
+            print(f"Send phones with: {edges.start(cluster, args.larkwire.resolve(), args.edges)}")
     except BaseException:
         down(cluster)
         raise
 
 
 def down(cluster: Cluster) -> None:
+    edges.stop(cluster)
     for node in cluster.local_nodes():
         node.patroni.kill()
         node.etcd.kill()
@@ -203,14 +209,3 @@ def create_database(cluster: Cluster) -> None:
     result = subprocess.run(command, input=script, env=env, text=True, capture_output=True, check=False)
     if result.returncode != 0:
         raise ClusterError(result.stderr)
-
-
-def retry(action: Callable[[], None], seconds: float) -> None:
-    deadline = time.monotonic() + seconds
-    while True:
-        try:
-            return action()
-        except ClusterError:
-            if time.monotonic() >= deadline:
-                raise
-        time.sleep(0.3)

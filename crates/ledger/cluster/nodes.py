@@ -9,10 +9,12 @@ import re
 import shlex
 import shutil
 import subprocess
+import time
 import urllib.request
+from collections.abc import Callable
 from dataclasses import asdict, dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from processes import Service
 
@@ -21,6 +23,8 @@ POSTGRES, REST, ETCD, ETCD_PEER = 15432, 18008, 12379, 12380
 BEHIND_RELAY = 100
 # PostgreSQL refuses to run as root.
 USER = "postgres" if os.geteuid() == 0 else None
+
+T = TypeVar("T")
 
 
 class ClusterError(Exception):
@@ -250,6 +254,17 @@ def program(name: str) -> str:
     if found := shutil.which(name):
         return found
     raise ClusterError(f"{name} is not installed; run {Path(__file__).with_name('install.sh')}")
+
+
+def retry(action: Callable[[], T], seconds: float) -> T:
+    deadline = time.monotonic() + seconds
+    while True:
+        try:
+            return action()
+        except ClusterError:
+            if time.monotonic() >= deadline:
+                raise
+        time.sleep(0.3)
 
 
 def remove(folder: Path) -> None:

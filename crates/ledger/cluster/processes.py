@@ -45,10 +45,10 @@ class Service:
         """Does nothing if the service is running."""
         if self.processes():
             return
-        settings = [f"{name}={value}" for name, value in (env or {}).items()]
         with self.name.with_suffix(".log").open("ab") as log:
             keeper = subprocess.Popen(
-                [sys.executable, __file__, user or "", "env", *settings, *command],
+                [sys.executable, __file__, user or "", *command],
+                env={**os.environ, **(env or {})},
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

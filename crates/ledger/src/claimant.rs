@@ -66,9 +66,14 @@ impl Claimant {
         }
     }
 
-    /// Whether it ran under a kernel other than the present one.
-    pub(crate) fn is_of_another_boot(&self) -> bool {
-        matches!((&self.origin, &THIS_PROCESS.origin), (Some(theirs), Some(ours)) if theirs.boot != ours.boot)
+    /// Given that it ran on this machine, whether that was before a reboot. A container can have a boot
+    /// ID of its own, so all else has to match.
+    pub(crate) fn ran_before_reboot(&self) -> bool {
+        self.origin.as_ref().zip(THIS_PROCESS.origin.as_ref()).is_some_and(|(theirs, ours)| {
+            theirs.boot != ours.boot
+                && theirs.namespaces == ours.namespaces
+                && self.machine == THIS_PROCESS.machine
+        })
     }
 
     pub(crate) fn this_process() -> Self {
@@ -123,6 +128,15 @@ mod tests {
     fn a_reused_process_id_is_not_taken_for_the_claimant() {
         assert_eq!(Claimant::this_process().presence(), Presence::Alive);
         assert_eq!(altered(|origin| origin.started -= 1).presence(), Presence::Gone);
+    }
+
+    #[test]
+    fn a_container_with_its_own_boot_id_is_not_taken_for_a_reboot() {
+        assert!(altered(|origin| origin.boot.push('x')).ran_before_reboot());
+        let contained = altered(|origin| {
+            [&mut origin.boot, &mut origin.namespaces].into_iter().for_each(|id| id.push('x'))
+        });
+        assert!(!contained.ran_before_reboot() && !Claimant::this_process().ran_before_reboot());
     }
 
     #[test]

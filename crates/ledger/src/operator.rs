@@ -219,7 +219,7 @@ impl Operator {
         view.clock.now += (view.wall - view.clock.ticked_at).abs();
         let ClaimRecord { lock, key, summary, claimant, claimed_at, reclaimed } =
             record::decode(&row.record)?;
-        let rebooted = self.session.is_local() && claimant.is_of_another_boot();
+        let rebooted = self.session.is_local() && claimant.ran_before_reboot();
         let state = if row.abandoned {
             State::Abandoned
         } else if rebooted || claimant.presence() == Presence::Gone {

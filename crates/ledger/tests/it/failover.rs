@@ -78,8 +78,10 @@ async fn a_deposed_primary_that_nobody_demotes_is_left_and_answers_nothing() {
     let keeper = keeper.split(' ').next().unwrap();
     let children = std::fs::read_to_string(format!("/proc/{keeper}/task/{keeper}/children")).unwrap();
     kill(Pid::from_raw(children.split(' ').next().unwrap().parse().unwrap()), Signal::SIGSTOP).unwrap();
+    let paused = Instant::now();
     until("it is deposed", async || run.try_cluster(&["primary"]).await.is_ok_and(|new| new != primary))
         .await;
+    println!("a successor was promoted {:.1?} after its Patroni stopped", paused.elapsed());
     run.until_resumed(Instant::now(), "the promotion").await;
 
     until("its edge finds it unavailable", async || loyal.status(&attempt("never")).await.is_err()).await;
