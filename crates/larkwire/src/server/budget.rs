@@ -18,8 +18,6 @@ const KIB: usize = 1024;
 const LEAST_SEND_BUFFER: usize = 16 * KIB;
 /// The receive window once memory is no longer plentiful. It is still thrice what a phone's uplink holds.
 const NARROW_WINDOW: u32 = 64 * 1024;
-/// The stream limit by then: four screens of tiles.
-const NARROW_STREAMS: u32 = 256;
 /// What a running request is taken to cost in its task and in the service's buffers.
 pub(super) const REQUEST_BYTES: usize = 32 * KIB;
 
@@ -58,7 +56,10 @@ pub(super) struct SendBuffer {
 #[derive(Clone)]
 pub(super) struct Offers {
     full: Arc<Config>,
+    /// A narrow window, and streams for four screens of tiles.
     narrow: Arc<Config>,
+    /// Streams for two.
+    frugal: Arc<Config>,
 }
 
 impl Budget {
@@ -168,14 +169,18 @@ impl Drop for SendBuffer {
 
 impl Offers {
     pub(super) fn new(full: Config) -> Self {
-        let mut narrow = full.clone();
-        // A whole header block must fit, beside the inserts that it may wait for.
-        let least = u32::try_from(2 * full.headers.section_bytes).unwrap_or(u32::MAX);
-        narrow.quic.connection_window = full.quic.connection_window.min(NARROW_WINDOW.max(least));
-        // One unread upload must not stop the connection's other requests.
-        narrow.quic.stream_window = full.quic.stream_window.min(narrow.quic.connection_window / 8 * 5);
-        narrow.quic.bidi_streams = full.quic.bidi_streams.min(NARROW_STREAMS);
-        Self { full: Arc::new(full), narrow: Arc::new(narrow) }
+        let narrowed = |streams: u32| {
+            let mut config = full.clone();
+            let quic = &mut config.quic;
+            // A whole header block must fit, beside the inserts that it may wait for.
+            let least = u32::try_from(2 * full.headers.section_bytes).unwrap_or(u32::MAX);
+            quic.connection_window = quic.connection_window.min(NARROW_WINDOW.max(least));
+            // One unread upload must not stop the connection's other requests.
+            quic.stream_window = quic.stream_window.min(quic.connection_window / 8 * 5);
+            quic.bidi_streams = quic.bidi_streams.min(streams);
+            Arc::new(config)
+        };
+        Self { narrow: narrowed(256), frugal: narrowed(128), full: Arc::new(full) }
     }
 
     pub(super) fn full(&self) -> &Config {
@@ -184,8 +189,11 @@ impl Offers {
 
     /// The best offer that `budget` can afford, with its reservation.
     pub(super) fn make(&self, budget: &Arc<Budget>) -> Option<(Arc<Config>, Arc<Account>)> {
-        let plentiful = budget.reserved() + reservation(&self.full) <= budget.limit / 8;
-        let config = if plentiful { &self.full } else { &self.narrow };
+        let config = match budget.reserved() + reservation(&self.full) {
+            total if total <= budget.limit / 8 => &self.full,
+            total if total <= budget.limit / 3 => &self.narrow,
+            _ => &self.frugal,
+        };
         Some((config.clone(), budget.open(reservation(config))?))
     }
 }
