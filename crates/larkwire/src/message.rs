@@ -5,8 +5,8 @@ use std::hash::BuildHasher;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use http::header::{self, HeaderMap, HeaderName, HeaderValue};
-use http::uri::{Authority, PathAndQuery, Scheme, Uri};
-use http::{Method, Request, Response, StatusCode, Version, request, response};
+use http::uri::PathAndQuery;
+use http::{Method, Response, StatusCode, Version, request};
 use larkwire_proto::{Field, Sensitivity};
 use rustc_hash::FxBuildHasher;
 
@@ -39,33 +39,8 @@ pub(crate) fn request_fields(head: &request::Parts, length: Option<u64>) -> Resu
     Ok(fields(pseudo, &head.headers, head.extensions.get(), length.filter(|&length| length > 0)))
 }
 
-/// The fields of a response whose body has `length` bytes, if that is known.
-#[cfg(feature = "server")]
-pub(crate) fn response_fields(head: &response::Parts, length: Option<u64>) -> Vec<Field> {
-    fields(&[(":status", head.status.as_str().as_bytes())], &head.headers, head.extensions.get(), length)
-}
-
 pub(crate) fn trailer_fields(trailers: &HeaderMap) -> Vec<Field> {
     fields(&[], trailers, None, None)
-}
-
-/// Builds a request from fields that have passed HTTP/3's checks.
-#[cfg(feature = "server")]
-pub(crate) fn request(fields: Vec<Field>) -> Result<Request<()>, http::Error> {
-    let value = |name: &str| fields.iter().find(|field| field.name == name).map(|field| field.value.clone());
-    let mut uri = http::uri::Parts::default();
-    uri.scheme = value(":scheme").map(|scheme| Scheme::try_from(&*scheme)).transpose()?;
-    uri.authority =
-        value(":authority").or_else(|| value("host")).map(Authority::from_maybe_shared).transpose()?;
-    uri.path_and_query = value(":path").map(PathAndQuery::from_maybe_shared).transpose()?;
-    let mut request = Request::new(());
-    *request.method_mut() = Method::from_bytes(&value(":method").unwrap_or_default())?;
-    *request.uri_mut() = Uri::from_parts(uri)?;
-    *request.version_mut() = Version::HTTP_3;
-    *request.headers_mut() = header_map(&fields)?;
-    join_cookies(request.headers_mut())?;
-    request.extensions_mut().insert(HeaderList(fields));
-    Ok(request)
 }
 
 /// Builds a response from fields that have passed HTTP/3's checks.
@@ -105,19 +80,6 @@ fn header_name(text: &[u8]) -> Result<HeaderName, http::Error> {
     })
 }
 
-/// An application must see one `cookie` field, however many carried it (RFC 9114 section 4.2.1).
-#[cfg(feature = "server")]
-fn join_cookies(headers: &mut HeaderMap) -> Result<(), http::Error> {
-    let crumbs = headers.get_all(header::COOKIE);
-    if crumbs.iter().nth(1).is_some() {
-        let joined = crumbs.iter().map(HeaderValue::as_bytes).collect::<Vec<_>>().join(&b"; "[..]);
-        let mut cookie = HeaderValue::try_from(joined)?;
-        cookie.set_sensitive(crumbs.iter().any(HeaderValue::is_sensitive));
-        headers.insert(header::COOKIE, cookie);
-    }
-    Ok(())
-}
-
 /// A field that is about to be sent.
 struct Line<'a> {
     name: &'a [u8],
@@ -125,7 +87,8 @@ struct Line<'a> {
     sensitivity: Sensitivity,
 }
 
-fn fields(
+/// The fields of a message, with a `content-length` of `length` if it has none.
+pub(crate) fn fields(
     pseudo: &[(&str, &[u8])],
     headers: &HeaderMap,
     order: Option<&HeaderList>,

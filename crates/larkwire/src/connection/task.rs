@@ -110,10 +110,7 @@ impl Future for Task {
             driver.outbox.replace_socket(socket);
             session.update(|state, now| state.h3.quic_mut().network_changed(now));
         }
-        // A socket that fails for good is a silent one, which ends the connection or prompts a rebind.
-        if let Err(error) = driver.receive(cx, datagrams) {
-            tracing::debug!(%error, "the socket cannot be read");
-        }
+        driver.receive(cx, datagrams);
         let now = driver::now();
         for datagram in datagrams.drain(..) {
             if let Some(incoming) = driver.route(cx, now, datagram) {

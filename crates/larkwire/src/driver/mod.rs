@@ -11,7 +11,6 @@ mod session;
 mod stream;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -87,15 +86,19 @@ impl Driver {
     }
 
     /// Reads the socket, and says whether that emptied it.
-    pub(crate) fn receive(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) -> io::Result<bool> {
+    pub(crate) fn receive(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) -> bool {
         while out.len() < DATAGRAMS_PER_TURN {
             match self.outbox.socket.poll_recv(cx, out) {
-                Poll::Ready(result) => result?,
-                Poll::Pending => return Ok(true),
+                Poll::Ready(Ok(())) => {}
+                Poll::Ready(Err(error)) => {
+                    tracing::debug!(%error, "the socket has failed");
+                    return true;
+                }
+                Poll::Pending => return true,
             }
         }
         cx.waker().wake_by_ref();
-        Ok(false)
+        false
     }
 
     /// Hands a datagram to its connection, or returns the attempt to start one.

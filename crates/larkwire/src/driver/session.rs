@@ -56,6 +56,7 @@ pub(crate) struct Head {
     /// Whether the message has no body.
     pub(crate) end: bool,
     /// Whether someone is taken to be waiting for this very request.
+    #[cfg_attr(not(feature = "server"), expect(dead_code, reason = "only a server sheds"))]
     pub(crate) interactive: bool,
 }
 

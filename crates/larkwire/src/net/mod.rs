@@ -21,7 +21,7 @@ pub trait Network: Debug + Send + Sync + 'static {
 
 /// Sends and receives datagrams for one task.
 pub trait Socket: Send + 'static {
-    /// Appends one or more datagrams to `out`, or arranges a wake-up.
+    /// Appends one or more datagrams to `out`, or arranges a wake-up. An error counts as silence.
     fn poll_recv(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) -> Poll<io::Result<()>>;
 
     /// Sends all of `transmit`, or none of it and arranges a wake-up. An error counts as a lost packet.

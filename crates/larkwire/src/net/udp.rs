@@ -75,15 +75,21 @@ impl Socket for UdpSocket {
         loop {
             ready!(self.io.poll_recv_ready(cx))?;
             let before = out.len();
-            let result = self.io.try_io(Interest::READABLE, || {
-                let filled = SLOTS.with_borrow_mut(|slots| self.recv_batch(slots, out))?;
-                // A short batch emptied the socket. Saying so saves the call that would find it out.
-                if filled < BATCH_SIZE { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
+            // `WouldBlock` tells tokio to wait for the next packet.
+            let _ = self.io.try_io(Interest::READABLE, || {
+                match SLOTS.with_borrow_mut(|slots| self.recv_batch(slots, out)) {
+                    // A short `recvmmsg` has emptied the socket, so no further call need find that out.
+                    Ok(filled) if filled == BATCH_SIZE || !cfg!(target_os = "linux") => return Ok(()),
+                    Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
+                        // One that fails for good is a silent one, which ends its connection or prompts a rebind.
+                        tracing::debug!(%error, "the socket cannot be read");
+                    }
+                    _ => {}
+                }
+                Err(io::ErrorKind::WouldBlock.into())
             });
-            match result {
-                _ if out.len() > before => return Poll::Ready(Ok(())),
-                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Poll::Ready(Err(error)),
-                _ => {}
+            if out.len() > before {
+                return Poll::Ready(Ok(()));
             }
         }
     }

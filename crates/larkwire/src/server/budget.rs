@@ -18,8 +18,6 @@ const KIB: usize = 1024;
 const LEAST_SEND_BUFFER: usize = 16 * KIB;
 /// The receive window once memory is no longer plentiful. It is still thrice what a phone's uplink holds.
 const NARROW_WINDOW: u32 = 64 * 1024;
-/// What a running request is taken to cost in its task and in the service's buffers.
-pub(super) const REQUEST_BYTES: usize = 32 * KIB;
 
 /// One worker's memory. Only that worker changes it.
 #[derive(Debug)]
@@ -222,6 +220,7 @@ mod tests {
     use super::*;
 
     const MIB: usize = 1 << 20;
+    const REQUEST_BYTES: usize = 32 * KIB;
 
     fn borrow_all(account: &Arc<Account>, interactive: bool) -> Vec<Loan> {
         std::iter::from_fn(|| account.borrow(REQUEST_BYTES, interactive)).collect()

@@ -16,11 +16,12 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
+use super::admission::Share;
 use super::cid::EdgeIds;
 use super::rhythm::Rhythm;
 use super::sockets::{self, Sockets};
 use super::steering::Steering;
-use super::worker::{Parts, Share, Worker};
+use super::worker::{Parts, Worker};
 use super::{Common, Server, Settings, budget, tcp};
 use crate::net::{Socket, UdpSocket};
 use crate::tls::ServerTls;

@@ -11,9 +11,9 @@ use larkwire_proto::{StreamId, Timeouts};
 use tower_service::Service;
 
 use super::budget::Loan;
-use super::{Peer, Rejected};
+use super::{Peer, Rejected, heads};
 use crate::driver::{Head, Receiver, Sender, Session};
-use crate::{Body, BoxError, message};
+use crate::{Body, BoxError};
 
 /// A request extension that sends 1xx responses, such as 103 Early Hints. Only HTTP/3 requests have one.
 #[derive(Clone)]
@@ -38,7 +38,7 @@ impl Interim {
         let Some(session) = self.session.upgrade().filter(|_| response.status().is_informational()) else {
             return;
         };
-        let fields = message::response_fields(&response.into_parts().0, None);
+        let fields = heads::response_fields(&response.into_parts().0, None);
         if let Err(error) = session.update(|state, now| state.h3.send_response(now, self.id, &fields, false))
         {
             tracing::debug!(%error, "an interim response was left out");
@@ -95,7 +95,7 @@ fn request(
     receiver: Option<Receiver>,
     sender: &Sender,
 ) -> Result<Request<Body>, http::Error> {
-    let mut request = message::request(head.fields)?;
+    let mut request = heads::request(head.fields)?;
     let (session, id) = sender.session();
     request.extensions_mut().insert(peer);
     request.extensions_mut().insert(Interim { session: Arc::downgrade(session), id });
@@ -128,7 +128,7 @@ fn send_head<B: http_body::Body>(
     // RFC 9110 section 6.4.1
     let bodiless = is_head || matches!(head.status, StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED);
     let end = bodiless || body.is_end_stream();
-    let fields = message::response_fields(&head, body.size_hint().exact().filter(|_| !bodiless));
+    let fields = heads::response_fields(&head, body.size_hint().exact().filter(|_| !bodiless));
     match sender.send_response(&fields, end) {
         Ok(()) => (!end).then_some(body),
         Err(larkwire_proto::SendError::Closed) => None,

@@ -37,12 +37,11 @@ struct Controller {
 }
 
 impl Load {
-    /// Decides whether to turn a request away.
-    pub(super) fn sheds(&self, interactive: bool) -> bool {
+    /// What share of requests like the one that has just come should be turned away. It may be below 0 or above 1.
+    pub(super) fn share_to_shed(&self, interactive: bool) -> f32 {
         let mut controller = self.0.lock();
         controller.had_requests = true;
-        let share = controller.level - f32::from(interactive);
-        share > 0.0 && rand::random::<f32>() < share
+        controller.level - f32::from(interactive)
     }
 
     pub(super) fn is_overloaded(&self) -> bool {

@@ -18,11 +18,13 @@
 //! A request's future and its response body are dropped as soon as the client cancels or goes. Work that must
 //! finish regardless belongs in a task of its own.
 
+mod admission;
 mod budget;
 mod builder;
 mod cid;
 mod door;
 mod exchange;
+mod heads;
 mod load;
 mod phone;
 mod rhythm;
@@ -43,11 +45,11 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use self::admission::Share;
 use self::budget::Offers;
 pub use self::builder::{Builder, Listener};
 pub use self::exchange::Interim;
 pub use self::stats::Stats;
-use self::worker::Share;
 use crate::tls::{self, ServerTls};
 
 /// A running server. Dropping it closes every connection at once; [`drain`](Self::drain) first to be gentle.

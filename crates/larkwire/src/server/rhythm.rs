@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::worker::Share;
+use super::admission::Share;
 
 /// With fewer connections there is little to gather, and one of them may be waiting on each answer in turn.
 const CROWD: usize = 100;

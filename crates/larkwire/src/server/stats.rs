@@ -90,12 +90,6 @@ impl Tally {
         change(&mut self.0.lock().stats);
     }
 
-    pub(super) fn count_shed(&self, interactive: bool) {
-        self.count(|stats| {
-            *if interactive { &mut stats.shed_interactive } else { &mut stats.shed_bulk } += 1
-        });
-    }
-
     pub(super) fn connections(&self) -> usize {
         self.0.lock().live.len()
     }

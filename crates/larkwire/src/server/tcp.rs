@@ -1,5 +1,6 @@
 //! HTTP/2 and HTTP/1.1 over TLS, for networks that block UDP. hyper speaks both.
 
+use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
@@ -23,11 +24,11 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use tower_service::Service;
 
+use super::admission::{Share, Standing};
 use super::budget::{Account, Loan};
-use super::worker::Share;
 use super::{Common, Peer, Protocol, exchange};
 use crate::payment::{self, Verdict};
-use crate::{Body, BoxError};
+use crate::{Body, BoxError, driver};
 
 /// TLS records, hyper's buffers and the header table, beside the receive window.
 const CONNECTION_BYTES: usize = 192 * 1024;
@@ -48,7 +49,7 @@ pub(super) struct Front<S> {
 /// What the requests of one connection share.
 struct Client {
     peer: Peer,
-    account: Arc<Account>,
+    standing: RefCell<Standing>,
     /// Each running request holds a receiver, and its start counts as a change.
     running: watch::Sender<()>,
 }
@@ -123,8 +124,9 @@ where
             Some(b"h2") => (builder.http2_only(), Protocol::Http2),
             _ => (builder.http1_only(), Protocol::Http1),
         };
+        let standing = RefCell::new(Standing::new(account, driver::now()));
         let client =
-            Rc::new(Client { peer: Peer::new(addr, protocol), account, running: watch::Sender::new(()) });
+            Rc::new(Client { peer: Peer::new(addr, protocol), standing, running: watch::Sender::new(()) });
         let service = hyper::service::service_fn(|request| self.clone().answer(client.clone(), request));
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
@@ -147,11 +149,14 @@ where
         client.running.send_replace(());
         let priority = request.headers().get("priority").map(|field| Priority::parse(field.as_bytes()));
         let interactive = priority.and_then(Priority::interactive).unwrap_or(!request.method().is_safe());
-        let mut response = if let Some(loan) = self.share.admit(&client.account, interactive) {
+        let loan = client.standing.borrow_mut().admit(&self.share, driver::now(), interactive);
+        let mut response = if let Some(loan) = loan {
             let presence = client.running.subscribe();
             request.extensions_mut().insert(client.peer);
-            let response = exchange::call(self.service.clone(), request.map(Body::new)).await?;
-            response.map(|body| Either::Left(Running { body, _loan: loan, _presence: presence }))
+            let mut unanswered = Unanswered(Some(&client));
+            let response = exchange::call(self.service.clone(), request.map(Body::new)).await;
+            unanswered.0.take();
+            response?.map(|body| Either::Left(Running { body, _loan: loan, _presence: presence }))
         } else {
             Response::builder()
                 .status(StatusCode::SERVICE_UNAVAILABLE)
@@ -172,6 +177,17 @@ impl Client {
             if timeout(limit, self.running.subscribe().changed()).await.is_err() {
                 return;
             }
+        }
+    }
+}
+
+/// Counts a cancellation if hyper drops a request's future.
+struct Unanswered<'a>(Option<&'a Client>);
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        if let Some(client) = self.0 {
+            client.standing.borrow_mut().on_cancel(driver::now());
         }
     }
 }

@@ -12,14 +12,12 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use super::budget::{Account, Budget, Loan, REQUEST_BYTES};
+use super::Common;
+use super::admission::Share;
 use super::door::{Decision, Door};
 use super::exchange::Exchange;
-use super::load::Load;
 use super::phone::Phone;
-use super::stats::Tally;
 use super::steering::Steering;
-use super::{Common, Stats};
 use crate::driver::{self, Driver, Notice, Phase};
 use crate::net::{Datagram, Socket};
 
@@ -37,13 +35,6 @@ pub(super) struct Parts {
     pub(super) siblings: Arc<[mpsc::Sender<Datagram>]>,
     pub(super) strays: mpsc::Receiver<Datagram>,
     pub(super) serving: TaskTrackerToken,
-}
-
-/// A worker's memory, time and counters, which its HTTP/3 and TCP connections draw on alike.
-pub(super) struct Share {
-    pub(super) budget: Arc<Budget>,
-    pub(super) load: Load,
-    pub(super) tally: Tally,
 }
 
 pub(super) struct Worker {
@@ -65,35 +56,10 @@ pub(super) struct Worker {
     admitted: Vec<Exchange>,
 }
 
-impl Share {
-    pub(super) fn new(memory: usize) -> Self {
-        Self { budget: Arc::new(Budget::new(memory)), load: Load::default(), tally: Tally::default() }
-    }
-
-    /// Finds the time and the memory for a request, or sheds it.
-    pub(super) fn admit(&self, account: &Arc<Account>, interactive: bool) -> Option<Loan> {
-        let loan =
-            (!self.load.sheds(interactive)).then(|| account.borrow(REQUEST_BYTES, interactive)).flatten();
-        match loan {
-            Some(_) => self.tally.count(|stats| stats.requests += 1),
-            None => self.tally.count_shed(interactive),
-        }
-        loan
-    }
-
-    pub(super) fn add_to(&self, stats: &mut Stats) {
-        self.tally.add_to(stats);
-        stats.lag = stats.lag.max(self.load.lag());
-        stats.memory_budget += self.budget.limit() as u64;
-        stats.memory_reserved += self.budget.reserved() as u64;
-        stats.memory_lent += self.budget.lent() as u64;
-    }
-}
-
 impl Worker {
     pub(super) fn new(parts: Parts, socket: Box<dyn Socket>) -> Self {
         let Parts { index, endpoint, common, share, steering, siblings, strays, serving } = parts;
-        let tls = endpoint_tls(&common);
+        let tls = common.settings.lock().quic_tls.clone();
         Self {
             index,
             driver: Driver::new(endpoint, socket),
@@ -126,7 +92,7 @@ impl Worker {
                 phone.session.update(|state, now| state.h3.go_away(now));
             }
             self.serve_until(closing.cancelled(), &mut start).await;
-            for (_, phone) in self.phones.iter() {
+            for phone in self.phones.values() {
                 phone.session.update(|state, now| state.h3.close(now));
             }
             // One more turn tells the clients.
@@ -163,7 +129,7 @@ impl Worker {
             let Some(phone) = phones.get_mut(&session.handle.0) else { return };
             match notice {
                 Notice::Request(id, head) => admitted.extend(phone.admit(share, state, now, id, head)),
-                Notice::Failed => phone.on_cancel(now),
+                Notice::Failed => phone.standing.on_cancel(now),
                 Notice::Advanced => phone.settle(state),
                 Notice::Status | Notice::Gone
                     if phone.handshaking && !matches!(state.phase, Phase::Handshaking) =>
@@ -185,10 +151,7 @@ impl Worker {
 
     fn receive(&mut self, cx: &mut Context<'_>) {
         let mut datagrams = std::mem::take(&mut self.datagrams);
-        let emptied = self.driver.receive(cx, &mut datagrams).unwrap_or_else(|error| {
-            tracing::debug!(%error, "the socket cannot be read");
-            true
-        });
+        let emptied = self.driver.receive(cx, &mut datagrams);
         while self.strays.poll_recv_many(cx, &mut datagrams, usize::MAX).is_ready() {}
         let now = driver::now();
         self.share.load.on_receive(now, emptied);
@@ -271,8 +234,4 @@ impl Worker {
             }
         }
     }
-}
-
-fn endpoint_tls(common: &Common) -> Arc<rustls::ServerConfig> {
-    common.settings.lock().quic_tls.clone()
 }

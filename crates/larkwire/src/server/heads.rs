@@ -1,0 +1,43 @@
+//! The conversions of [`crate::message`] that only a server needs.
+
+use http::header::{self, HeaderMap, HeaderValue};
+use http::uri::{Authority, PathAndQuery, Scheme, Uri};
+use http::{Method, Request, Version, response};
+
+use crate::message::{fields, header_map};
+use crate::{Field, HeaderList};
+
+/// Builds a request from fields that have passed HTTP/3's checks.
+pub(super) fn request(fields: Vec<Field>) -> Result<Request<()>, http::Error> {
+    let value = |name: &str| fields.iter().find(|field| field.name == name).map(|field| field.value.clone());
+    let mut uri = http::uri::Parts::default();
+    uri.scheme = value(":scheme").map(|scheme| Scheme::try_from(&*scheme)).transpose()?;
+    uri.authority =
+        value(":authority").or_else(|| value("host")).map(Authority::from_maybe_shared).transpose()?;
+    uri.path_and_query = value(":path").map(PathAndQuery::from_maybe_shared).transpose()?;
+    let mut request = Request::new(());
+    *request.method_mut() = Method::from_bytes(&value(":method").unwrap_or_default())?;
+    *request.uri_mut() = Uri::from_parts(uri)?;
+    *request.version_mut() = Version::HTTP_3;
+    *request.headers_mut() = header_map(&fields)?;
+    join_cookies(request.headers_mut())?;
+    request.extensions_mut().insert(HeaderList(fields));
+    Ok(request)
+}
+
+/// The fields of a response whose body has `length` bytes, if that is known.
+pub(super) fn response_fields(head: &response::Parts, length: Option<u64>) -> Vec<Field> {
+    fields(&[(":status", head.status.as_str().as_bytes())], &head.headers, head.extensions.get(), length)
+}
+
+/// An application must see one `cookie` field, however many carried it (RFC 9114 section 4.2.1).
+fn join_cookies(headers: &mut HeaderMap) -> Result<(), http::Error> {
+    let crumbs = headers.get_all(header::COOKIE);
+    if crumbs.iter().nth(1).is_some() {
+        let joined = crumbs.iter().map(HeaderValue::as_bytes).collect::<Vec<_>>().join(&b"; "[..]);
+        let mut cookie = HeaderValue::try_from(joined)?;
+        cookie.set_sensitive(crumbs.iter().any(HeaderValue::is_sensitive));
+        headers.insert(header::COOKIE, cookie);
+    }
+    Ok(())
+}
