@@ -83,7 +83,7 @@ impl Worker {
             )
         };
         let answer = match &route {
-            _ if Query::from_headers(&head.headers) == Some(Query::Stamp) => self.stamp(),
+            _ if query(&head) == Some(Query::Stamp) => self.stamp(),
             Ok(route) => self.handle(&mut head, body, &peer, route).await,
             Err(refusal) => Err(*refusal),
         };
@@ -115,7 +115,7 @@ impl Worker {
 
     async fn handle(&self, head: &mut Parts, body: Body, peer: &Peer, route: &Arc<Route>) -> Answer {
         let is_query = head.headers.contains_key(QUERY);
-        if is_query && (head.method != Query::METHOD || Query::from_headers(&head.headers).is_none()) {
+        if is_query && query(head).is_none() {
             return Err(Refusal::BAD_QUERY);
         }
         // A key counts on every route, because clients retry on the strength of it.
@@ -191,6 +191,10 @@ fn make_absolute(head: &mut Parts) -> Result<Authority, Refusal> {
         head.uri = uri.build().map_err(|_| Refusal::BAD_HOST)?;
     }
     head.uri.authority().filter(|host| !host.as_str().contains('@')).cloned().ok_or(Refusal::BAD_HOST)
+}
+
+fn query(head: &Parts) -> Option<Query> {
+    (head.method == Query::METHOD).then(|| Query::from_headers(&head.headers))?
 }
 
 /// Answers `expect: 100-continue` (RFC 9110 section 10.1.1). Over HTTP/1.1 hyper does.

@@ -1,7 +1,7 @@
 //! Takes a dead backend out of its pool, and brings it back.
 //!
-//! A failed request may be that request's own fault, so it only makes a backend suspect, and a probe
-//! decides. A failed connection takes it out at once.
+//! A failed request may be that request's own fault, and a silent second may be a long poll. So these only
+//! make a backend suspect, and a probe decides. A failed connection takes it out at once.
 
 use std::fmt::Display;
 use std::io;
@@ -78,9 +78,17 @@ impl Backend {
     }
 
     async fn watch(backend: Weak<Self>) {
+        let mut was_waiting = false;
         while let Some(backend) = backend.upgrade() {
-            backend.lanes.lock().iter().filter_map(Weak::upgrade).for_each(|lane| lane.sweep());
-            let suspect = backend.suspect.swap(false, Relaxed);
+            let (mut waiting, mut heard) = (false, false);
+            for lane in backend.lanes.lock().iter().filter_map(Weak::upgrade) {
+                lane.sweep();
+                waiting |= lane.waiting() > 0;
+                heard |= lane.take_heard();
+            }
+            let silent = was_waiting && waiting && !heard;
+            was_waiting = waiting;
+            let suspect = backend.suspect.swap(false, Relaxed) || silent;
             if suspect || backend.health() != Health::Up || backend.settings.health_path.is_some() {
                 match backend.probe().await {
                     Ok(()) => backend.set_health(Health::Up, &"it passed a probe"),

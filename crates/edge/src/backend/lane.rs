@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Waker};
 use std::time::Instant;
@@ -20,6 +20,8 @@ pub(crate) struct Lane {
     waiting: AtomicUsize,
     /// Those, and responses that are still being relayed.
     open: AtomicUsize,
+    /// Whether a response head has come since the last look.
+    heard: AtomicBool,
     /// The most recently used is last, so that the spare ones grow old and are closed.
     idle: Mutex<Vec<(Box<Http1>, Instant)>>,
     shared: Mutex<Vec<(Http2, Instant)>>,
@@ -39,6 +41,7 @@ impl Lane {
             backend: backend.clone(),
             waiting: AtomicUsize::new(0),
             open: AtomicUsize::new(0),
+            heard: AtomicBool::new(false),
             idle: Mutex::default(),
             shared: Mutex::default(),
             dialing: tokio::sync::Mutex::default(),
@@ -67,6 +70,10 @@ impl Lane {
         self.waiting.fetch_add(1, Relaxed);
         self.open.fetch_add(1, Relaxed);
         Some(Slot { lane: self.clone(), waiting: true })
+    }
+
+    pub(super) fn take_heard(&self) -> bool {
+        self.heard.swap(false, Relaxed)
     }
 
     /// Closes connections that have been idle too long, or that the backend has closed.
@@ -140,9 +147,9 @@ impl Slot {
     }
 
     pub(super) fn answered(&mut self) {
-        if std::mem::take(&mut self.waiting) {
-            self.lane.waiting.fetch_sub(1, Relaxed);
-        }
+        self.waiting = false;
+        self.lane.waiting.fetch_sub(1, Relaxed);
+        self.lane.heard.store(true, Relaxed);
     }
 
     /// Keeps a connection whose response has been read to the end.
@@ -157,7 +164,7 @@ impl Slot {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        self.answered();
+        self.lane.waiting.fetch_sub(self.waiting.into(), Relaxed);
         self.lane.open.fetch_sub(1, Relaxed);
     }
 }

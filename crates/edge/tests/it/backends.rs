@@ -35,10 +35,10 @@ async fn a_backend_that_fails_its_health_path_gets_no_requests() {
 }
 
 #[tokio::test]
-async fn a_paused_backend_is_found_out_and_gets_no_payments() {
-    let (site, paused) = Site::with_mock("head_timeout = '50ms'").await;
+async fn a_paused_backend_is_found_out_before_any_timeout_and_gets_no_payments() {
+    let (site, paused) = Site::with_mock("head_timeout = '1h'").await;
     paused.set_healthy(false);
-    assert_eq!(site.ask(get("/")).await.gist(), (504, Some(Unknown)));
+    let _held = site.open(get("/"));
     site.backend_is(&paused.url, false).await;
     assert_eq!(site.ask(payment()).await.gist(), (503, Some(Unavailable)));
 }

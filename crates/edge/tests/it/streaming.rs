@@ -3,7 +3,7 @@ use http_body::Frame;
 use http_body_util::BodyExt;
 use larkwire::payment::Verdict::{Unavailable, Unknown};
 
-use crate::support::{Site, channel, get, next_data, request};
+use crate::support::{Site, channel, eventually, get, next_data, request};
 
 const EVENTS: &str = "HTTP/1.1 200 \r\ncontent-type: text/event-stream\r\ntransfer-encoding: chunked\r\n\r\n";
 
@@ -106,4 +106,30 @@ async fn cancelling_frees_the_backend_before_and_after_the_head() {
     drop(response.await.unwrap().unwrap());
     exchange.closed().await;
     site.metric(&format!("larkwire_backend_open{{backend=\"{}\",pool=\"main\"}} 0", backend.url)).await;
+}
+
+#[tokio::test]
+async fn early_hints_reach_the_phone_before_the_response() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let answer = site.send(get("/"));
+    let mut exchange = backend.next().await;
+    exchange.write("HTTP/1.1 103 \r\nlink: </a.css>\r\nlarkwire-verdict: unavailable\r\n\r\n").await;
+    // The connection's API passes over 1xx responses, so this one is known by its size.
+    let hints = [":status", "103", "link", "</a.css>"].concat().len() as u64;
+    eventually("the hints", async || site.phone.stats().received_header_bytes.raw == hints).await;
+    exchange.ok("done").await;
+    assert_eq!(answer.await.unwrap().gist(), (200, None));
+}
+
+#[tokio::test]
+async fn the_edge_invites_a_body_that_waits_for_100_continue() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let (upload, body) = channel();
+    let _answer = site.send(request("PUT", "/", &[("expect", "100-continue"), ("content-length", "2")], body));
+    eventually("the invitation", async || site.phone.stats().received_header_bytes.raw > 0).await;
+    upload.send(Frame::data("go".into())).unwrap();
+    drop(upload);
+    let exchange = backend.next().await;
+    assert!(!exchange.lines().iter().any(|line| line.starts_with("expect")));
+    assert_eq!(exchange.ok("").await, b"go");
 }
