@@ -1,0 +1,112 @@
+//! `larkwire edge` as a process: its signals, its logs and `--check`.
+
+use std::fs;
+use std::time::Duration;
+
+use larkwire_lab::stage::{Process, Stage};
+use nix::sys::signal::Signal;
+use tempfile::TempDir;
+
+struct Site {
+    stage: Stage,
+    backend: Process,
+    _folder: TempDir,
+}
+
+impl Site {
+    async fn new() -> Self {
+        let folder = TempDir::new().unwrap();
+        let stage = Stage::new(env!("CARGO_BIN_EXE_larkwire").into(), folder.path().into(), "api.test").unwrap();
+        let backend = stage.serve("backend", &mut stage.command(["backend", "--listen", "127.0.0.1:0"])).await;
+        Self { backend: backend.unwrap(), stage, _folder: folder }
+    }
+
+    /// Writes the config file, with `top` from line 1, and returns the command that reads it.
+    fn configure(&self, top: &str, route: &str) -> tokio::process::Command {
+        let text = format!(
+            "{top}\nlisten = '127.0.0.1:0'\ncert = 'cert.pem'\nkey = 'key.pem'\nledger = 'ledger.db'\nworkers = 1\n\
+             [pool.api]\nbackends = ['http://{}']\n[[route]]\n{route}",
+            self.backend.address()
+        );
+        fs::write(self.stage.file("edge.toml"), text).unwrap();
+        let mut command = self.stage.command(["edge", "--log-format", "json", "--config"]);
+        command.arg(self.stage.file("edge.toml")).env_remove("RUST_LOG").env_remove("LARKWIRE_LEDGER");
+        command.env("SSLKEYLOGFILE", self.stage.file("secrets"));
+        command
+    }
+
+    async fn request(&self, edge: &Process, path: &str, more: &[&str]) -> String {
+        let mut command = self.stage.command(["request", &format!("https://{}{path}", edge.address()), "--ca"]);
+        let output = command.arg(self.stage.certificate()).args(more).output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    fn log(&self) -> String {
+        fs::read_to_string(self.stage.file("edge.log")).unwrap()
+    }
+
+    async fn logged(&self, text: &str) {
+        let wait = async {
+            while !self.log().contains(text) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), wait).await.expect(text);
+    }
+}
+
+#[tokio::test]
+async fn check_names_a_bad_line_and_starts_nothing() {
+    let site = Site::new().await;
+    assert!(site.configure("", "").arg("--check").output().await.unwrap().status.success());
+    assert!(!site.stage.file("ledger.db").exists());
+
+    let output = site.configure("tcp = 'yes'", "").arg("--check").output().await.unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("edge.toml, line 1: `tcp`"), "{output:?}");
+}
+
+#[tokio::test]
+async fn sighup_applies_a_good_file_and_ignores_a_bad_one_and_sigterm_exits_cleanly() {
+    let site = Site::new().await;
+    let mut edge = site.stage.serve("edge", &mut site.configure("", "path = '/old'")).await.unwrap();
+    assert!(site.request(&edge, "/bytes/8", &[]).await.starts_with("no_route"));
+
+    for (route, logged) in [("path = '/bytes'", "\"reloaded\""), ("path = 7", "not reloaded")] {
+        site.configure("", route);
+        edge.signal(Signal::SIGHUP).unwrap();
+        site.logged(logged).await;
+        assert_eq!(site.request(&edge, "/bytes/8", &[]).await, "/bytes/8");
+    }
+    assert!(edge.terminate().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn logs_are_json_and_hold_no_credential_query_or_body() {
+    let site = Site::new().await;
+    let mut command = site.configure("access_log = true", "");
+    let mut edge = site.stage.serve("edge", command.env("RUST_LOG", "debug")).await.unwrap();
+    let secrets = ["-H", "authorization: Bearer hunter2", "-H", "cookie: sid=hunter2", "-d", "card=hunter2"];
+    site.request(&edge, "/pay?token=hunter2", &secrets).await;
+    edge.terminate().await.unwrap();
+
+    let log = site.log();
+    assert!(!log.contains("hunter2"), "{log}");
+    let lines: Vec<serde_json::Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(lines.iter().any(|line| line["target"] == "access" && line["fields"]["path"] == "/pay"), "{log}");
+}
+
+#[tokio::test]
+async fn tls_secrets_and_traces_are_written_only_on_request() {
+    for asked in [false, true] {
+        let site = Site::new().await;
+        fs::create_dir(site.stage.file("traces")).unwrap();
+        let top = if asked { "key_log = true\nqlog_dir = 'traces'" } else { "" };
+        let mut edge = site.stage.serve("edge", &mut site.configure(top, "")).await.unwrap();
+        site.request(&edge, "/bytes/8", &[]).await;
+        edge.terminate().await.unwrap();
+        assert_eq!(site.stage.file("secrets").exists(), asked);
+        assert_eq!(fs::read_dir(site.stage.file("traces")).unwrap().next().is_some(), asked);
+    }
+}
