@@ -128,10 +128,12 @@ impl Edge {
 
 fn bind(config: &Config, workers: usize, stamp: Option<Stamp>) -> io::Result<Listener> {
     let settings = &config.settings;
+    let mut protocol = settings.http3.protocol();
+    protocol.quic.qlog_dir.clone_from(&config.qlog_dir);
     let mut builder = Server::builder(config.tls.clone())
         .workers(workers)
         .tcp(settings.tcp)
-        .protocol(settings.http3.protocol())
+        .protocol(protocol)
         .extra_settings(Stamp::to_settings(stamp));
     if let Some(budget) = settings.memory_budget {
         builder = builder.memory_budget(budget.as_u64().try_into().unwrap_or(usize::MAX));

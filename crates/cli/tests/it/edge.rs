@@ -16,8 +16,10 @@ struct Site {
 impl Site {
     async fn new() -> Self {
         let folder = TempDir::new().unwrap();
-        let stage = Stage::new(env!("CARGO_BIN_EXE_larkwire").into(), folder.path().into(), "api.test").unwrap();
-        let backend = stage.serve("backend", &mut stage.command(["backend", "--listen", "127.0.0.1:0"])).await;
+        let stage =
+            Stage::new(env!("CARGO_BIN_EXE_larkwire").into(), folder.path().into(), "api.test").unwrap();
+        let backend =
+            stage.serve("backend", &mut stage.command(["backend", "--listen", "127.0.0.1:0"])).await;
         Self { backend: backend.unwrap(), stage, _folder: folder }
     }
 
@@ -36,7 +38,8 @@ impl Site {
     }
 
     async fn request(&self, edge: &Process, path: &str, more: &[&str]) -> String {
-        let mut command = self.stage.command(["request", &format!("https://{}{path}", edge.address()), "--ca"]);
+        let mut command =
+            self.stage.command(["request", &format!("https://{}{path}", edge.address()), "--ca"]);
         let output = command.arg(self.stage.certificate()).args(more).output().await.unwrap();
         assert!(output.status.success(), "{output:?}");
         String::from_utf8(output.stdout).unwrap()

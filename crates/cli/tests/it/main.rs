@@ -21,3 +21,4 @@ fn stage() -> (TempDir, Stage) {
 fn text(bytes: &[u8]) -> &str {
     str::from_utf8(bytes).unwrap()
 }
+mod edge;

@@ -28,7 +28,7 @@ use crate::config::{BackendUrl, PoolConfig};
 use crate::headers;
 
 /// The longest response head, and the most that is read ahead of a slow phone.
-const BUFFER_BYTES: u32 = 64 * 1024;
+const BUFFER_BYTES: u32 = 32 * 1024;
 /// The least that RFC 9113 section 6.5.2 recommends a server to allow. More requests get another connection.
 const HTTP2_STREAMS: u32 = 100;
 const HTTP2_PING_AFTER: Duration = Duration::from_secs(300);

@@ -17,6 +17,8 @@ use super::lane::Slot;
 use crate::config::RouteSettings;
 use crate::headers;
 
+const COPY_BELOW_BYTES: usize = 16 * 1024;
+
 type Polled = Poll<Option<Result<Frame<Bytes>, BoxError>>>;
 
 /// Cleans a backend's response. Its body holds the connection and the slot until it ends.
@@ -34,7 +36,7 @@ pub(super) async fn response(
     let mut relay =
         Relay { early: None, incoming, source: Some((connection, slot)), stall_limit, stall: None };
 
-    // Most bodies arrive with their head. Those need no allocation, and free the connection now.
+    // Most bodies arrive with their head. Those free the connection now, whatever the phone does.
     let body = match poll_fn(|cx| Poll::Ready(relay.poll_backend(cx))).await {
         Poll::Ready(None) => Body::empty(),
         Poll::Ready(Some(Ok(frame))) if frame.is_data() && relay.source.is_none() => {
@@ -87,8 +89,13 @@ impl Relay {
                 slot.finish(connection);
             }
         }
-        Poll::Ready(frame.map(Ok))
+        Poll::Ready(frame.map(|frame| Ok(frame.map_data(unpin))))
     }
+}
+
+/// A chunk is kept until the phone acknowledges it, and would keep hyper's whole read buffer with it.
+fn unpin(chunk: Bytes) -> Bytes {
+    if chunk.len() < COPY_BELOW_BYTES { Bytes::copy_from_slice(&chunk) } else { chunk }
 }
 
 impl HttpBody for Relay {

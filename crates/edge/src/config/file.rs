@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use http::header::{AUTHORIZATION, COOKIE};
-use larkwire::proto;
+use larkwire_proto as proto;
 use serde::Deserialize;
 use toml::Spanned;
 

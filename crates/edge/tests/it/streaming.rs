@@ -125,7 +125,8 @@ async fn early_hints_reach_the_phone_before_the_response() {
 async fn the_edge_invites_a_body_that_waits_for_100_continue() {
     let (site, mut backend) = Site::with_mock("").await;
     let (upload, body) = channel();
-    let _answer = site.send(request("PUT", "/", &[("expect", "100-continue"), ("content-length", "2")], body));
+    let _answer =
+        site.send(request("PUT", "/", &[("expect", "100-continue"), ("content-length", "2")], body));
     eventually("the invitation", async || site.phone.stats().received_header_bytes.raw > 0).await;
     upload.send(Frame::data("go".into())).unwrap();
     drop(upload);
