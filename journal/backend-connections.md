@@ -1,0 +1,67 @@
+# Connections to backends
+
+## A payment takes a new HTTP/1.1 connection
+
+With no fault, no payment may be left in doubt. Yet a backend closes idle connections whenever it likes, and if it does so
+as a request is written, the edge sees what a crash would show: no response. hyper gives a request back only if it never
+began to write it (`try_send_request`). Its pooled client retries by rules of its own, so we use the connection API.
+
+| Option | Why not |
+| --- | --- |
+| Send again if a reused connection closes | It runs the payment twice when the close was a crash after the commit. |
+| Reuse only connections idle for under a second or so | It narrows the race, but a backend that reloads, or closes after N requests without saying so, still hits it. |
+| A new connection each time | Chosen. It costs a handshake, at 12.5 payments a second for each of 400 edges. |
+
+The request says `connection: close`, so the backend holds the port in TIME_WAIT and not the edge. HTTP/2 shares
+connections, since GOAWAY and REFUSED_STREAM say what was not processed. We read h2 0.4.21 to confirm that a stream fails
+with the *peer's* GOAWAY only if it is past the last ID, and a test plays both cases in raw frames.
+
+## The proxy's share of the edge
+
+All figures are from one worker on a shared 32-core machine whose load average was 20 to 65. Absolute times are inflated,
+so each row of variants ran at the same moment. They are from before compact blocks and repair, with glibc's allocator.
+
+Under callgrind the proxy took 43,000 of about 310,000 instructions a request (2,345 requests of the reference workload,
+handshakes left out). hyper's connection was 18,000 of them, and the request's task was polled 2.05 times. Under perf it was
+27% of the edge's time, of which 11 points were the TCP write and 3 the read.
+
+CPU of the whole edge, in µs a request, with 300 phones and no loss:
+
+| Run | HTTP/1.1, driven by the request | HTTP/1.1, a task for each connection | HTTP/2 |
+| --- | --- | --- | --- |
+| 1 | 178.9 | 182.3 | 197.6 |
+| 2 | 185.1 | 195.6 | 188.4 |
+| 3 | 192.3 | 200.8 | 214.5 |
+| 4 (under 1% shed) | 223.9 | 237.4 | 232.1 |
+| 5 (overloaded, about half shed) | 564.7 | 718.1 | 554.0 |
+
+Letting the request's own task poll hyper's connection saves 2 to 6%, and cancelling becomes a plain drop. The other
+variant is one line, `tokio::spawn(driver)`, and was never committed. We expected HTTP/2 to win by sending a burst of tiles
+in one write. It cost 2 to 12% more in the four runs that kept up. We did not profile why.
+
+The same profile found two larger things outside the proxy: each handshake did a P-384 exchange (15 million instructions),
+and mimalloc took 7 to 10% off the whole edge.
+
+Left alone: the header map is cloned for each try, so that a request can be sent again. Dropping the original head
+took 7,000 instructions, so we guess that avoiding the clone is worth 1 to 2%.
+
+## Read buffers
+
+hyper hands out body chunks as slices of its read buffer, and QUIC keeps a chunk until it is acknowledged. So a 6 KB tile
+holds the whole buffer for a round trip or more. Peak growth of resident size, in KiB for each of 300 busy phones on `city`:
+
+| Run | Up to 64 KiB | Up to 16 KiB | Fixed 16 KiB | Fixed 16 KiB, chunks copied out |
+| --- | --- | --- | --- | --- |
+| 1 (request counts differed by 10%) | 220 | 256 | 248 | 291 |
+| 2 | 197 | 198 | 210 | 174 |
+| 3 (under 1% shed) | 279 | 312 | 328 | 239 |
+
+Smaller buffers were the obvious fix and did nothing. Copying helped in two runs of three, for 0 to 5% more CPU. With mimalloc
+and buffers of up to 32 KiB, copying chunks under 16 KiB gave 306 against 393 KiB, and 275 against 282 µs. So the edge copies,
+although the design asked for bodies to pass uncopied. The evidence is noisy and deserves a quiet machine.
+
+## Finding a paused backend
+
+A stopped process still accepts connections, in the kernel. At first only a request's timeout made a backend suspect, so
+for 25 s every payment sent to it fell into doubt. Now a second with requests waiting and no answer starts a probe, which
+has 3 s. A long poll looks the same, which is why silence and single failures never take a backend out by themselves.
