@@ -30,7 +30,7 @@ enum Role {
     Serve(serve::Args),
 }
 
-/// The settings that were searched. The defaults did best on `city` (journal/peers.md).
+/// The settings that were searched. The defaults gave small requests the shortest tail (journal/peers.md).
 #[derive(Clone, Copy, clap::Args)]
 struct Tuning {
     /// The first congestion window
@@ -46,7 +46,7 @@ struct Tuning {
     #[arg(long, global = true, default_value_t = 1)]
     ack_delay_ms: u64,
     /// The share of a round's packets that BBRv2 may lose without taking it for congestion
-    #[arg(long, global = true, default_value_t = 0.015)]
+    #[arg(long, global = true, default_value_t = 0.4)]
     loss_threshold: f32,
     /// Hold each packet until the time that BBRv2 gives it
     #[arg(long, global = true, default_value_t = true, action = clap::ArgAction::Set)]

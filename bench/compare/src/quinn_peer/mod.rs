@@ -14,7 +14,7 @@ use quinn::{AckFrequencyConfig, TransportConfig};
 /// The settings that were searched. The defaults did best on `city` (journal/peers.md).
 #[derive(Clone, Copy, clap::Args)]
 pub(crate) struct Tuning {
-    /// BBR's first window, which is also the least that it keeps while starting up
+    /// BBR's first window
     #[arg(long, default_value_t = 200)]
     initial_window_packets: u64,
     /// The round trip assumed before one is measured
@@ -24,7 +24,7 @@ pub(crate) struct Tuning {
     #[arg(long, default_value_t = true, action = clap::ArgAction::Set)]
     round_robin: bool,
     /// Ask the other end to acknowledge this soon; 25 is QUIC's default
-    #[arg(long, default_value_t = 25)]
+    #[arg(long, default_value_t = 5)]
     ack_delay_ms: u64,
 }
 

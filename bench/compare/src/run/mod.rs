@@ -18,17 +18,18 @@ use self::stack::Stack;
 use self::summary::Summary;
 use self::trial::Trial;
 
-/// A run is four processes that together keep under one core busy. Idle cores keep their timers accurate.
-const CORES_PER_JOB: usize = 2;
+/// A run is four processes that together keep about half a core busy. Idle cores keep their timers accurate.
+const CORES_PER_JOB: f64 = 1.5;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// city, fading, rural, clean, each of those with -no-priority, cold-start, download, upload [default: all]
     #[arg(long, value_delimiter = ',', value_parser = Case::named)]
     cases: Vec<Case>,
-    /// larkwire, larkwire-standard, baseline, stock-client, quinn, quiche, nginx, caddy [default: all]
+    /// larkwire, larkwire-standard, baseline, stock-client, quinn, quiche, quiche-wide-down, quiche-wide,
+    /// nginx, caddy [default: all]
     ///
-    /// Flags may follow after colons, as in larkwire:mint-ids or quinn:round-robin=false.
+    /// Flags may follow after colons, as in larkwire:mint-ids or quinn:client.round-robin=false.
     #[arg(long, value_delimiter = ',')]
     stacks: Vec<Stack>,
     /// The workload file [default: the built-in rush hour, from each run's seed]
@@ -46,7 +47,7 @@ pub(crate) struct Args {
     /// Runs of each stack on each case
     #[arg(long, default_value = "3")]
     repeats: NonZeroUsize,
-    /// Runs at a time [default: one for every two cores]
+    /// Runs at a time [default: two for every three cores]
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
     /// Where results.md, results.json and the plots go
@@ -91,7 +92,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
     // The longest go first, so that none is left running alone at the end.
     trials.sort_by_key(|trial| std::cmp::Reverse(trial.case.patience()));
     let cores = std::thread::available_parallelism()?.get();
-    let jobs = args.jobs.map_or(cores.div_ceil(CORES_PER_JOB), NonZeroUsize::get);
+    let jobs = args.jobs.map_or((cores as f64 / CORES_PER_JOB).ceil() as usize, NonZeroUsize::get);
     eprintln!("{} runs of about a minute, {jobs} at a time. {}", trials.len(), notes.join(" "));
 
     let runs = trials

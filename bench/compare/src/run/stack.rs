@@ -4,12 +4,31 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use clap::ValueEnum;
 use larkwire_lab::stage::Stage;
 use tokio::process::Command;
 
 use super::Args;
 use super::case::Case;
+
+/// No one setting of quiche is best at everything: a wide, unpaced window speeds up tiles and slows the rest.
+const WIDE_DOWN: [&str; 3] =
+    ["server.pacing=false", "server.initial-window-packets=100", "server.min-window-packets=100"];
+const WIDE_UP: [&str; 3] =
+    ["client.pacing=false", "client.initial-window-packets=30", "client.min-window-packets=30"];
+
+/// Each stack's name, and the flags that it stands for.
+const ALL: [(&str, Kind, &[[&str; 3]]); 10] = [
+    ("larkwire", Kind::Larkwire, &[]),
+    ("larkwire-standard", Kind::LarkwireStandard, &[]),
+    ("baseline", Kind::Baseline, &[]),
+    ("stock-client", Kind::StockClient, &[]),
+    ("quinn", Kind::Quinn, &[]),
+    ("quiche", Kind::Quiche, &[]),
+    ("quiche-wide-down", Kind::Quiche, &[WIDE_DOWN]),
+    ("quiche-wide", Kind::Quiche, &[WIDE_DOWN, WIDE_UP]),
+    ("nginx", Kind::Nginx, &[]),
+    ("caddy", Kind::Caddy, &[]),
+];
 
 /// A client and a server, with any flags that change them. One that starts with `client.` or `server.` is for
 /// that end alone.
@@ -20,7 +39,7 @@ pub(super) struct Stack {
     flags: Vec<String>,
 }
 
-#[derive(Clone, Copy, PartialEq, ValueEnum)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Kind {
     Larkwire,
     LarkwireStandard,
@@ -38,18 +57,22 @@ impl FromStr for Stack {
 
     fn from_str(name: &str) -> Result<Self, String> {
         let mut parts = name.split(':');
-        let kind = Kind::from_str(parts.next().unwrap_or_default(), false).map_err(|_| {
-            let names: Vec<_> = Self::all().map(|stack| stack.name).collect();
-            format!("the stacks are {}", names.join(", "))
-        })?;
-        Ok(Self { name: name.into(), kind, flags: parts.map(String::from).collect() })
+        let base = parts.next().unwrap_or_default();
+        let Some(mut stack) = Self::all().find(|stack| stack.name == base) else {
+            return Err(format!("the stacks are {}", ALL.map(|(name, ..)| name).join(", ")));
+        };
+        stack.name = name.into();
+        stack.flags.extend(parts.map(String::from));
+        Ok(stack)
     }
 }
 
 impl Stack {
     pub(super) fn all() -> impl Iterator<Item = Self> {
-        Kind::value_variants().iter().filter_map(|&kind| {
-            Some(Self { name: kind.to_possible_value()?.get_name().into(), kind, flags: Vec::new() })
+        ALL.into_iter().map(|(name, kind, flags)| Self {
+            name: name.into(),
+            kind,
+            flags: flags.as_flattened().iter().map(|&flag| flag.into()).collect(),
         })
     }
 

@@ -126,9 +126,10 @@ impl Display for Chart {
                 write!(f, "{}{} {}h0", if n == 0 { 'M' } else { 'L' }, x(at), y(value))?;
             }
             let colour = COLOURS[index % COLOURS.len()];
+            let dashes = if index < COLOURS.len() { "none" } else { "2 5" };
             writeln!(
                 f,
-                r#"" fill="none" stroke="{colour}" stroke-width="2.5" stroke-linecap="round" stroke-linejoin="round"/>"#
+                r#"" fill="none" stroke="{colour}" stroke-width="2.5" stroke-linecap="round" stroke-linejoin="round" stroke-dasharray="{dashes}"/>"#
             )?;
             label(f, (RIGHT + 40.0, row + 4.0), "", name)?;
         }
