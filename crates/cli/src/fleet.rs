@@ -21,7 +21,6 @@ const SPARE_FILES: usize = 64;
 const FILES_PER_THREAD: usize = 4;
 /// More would use up the ephemeral ports that an edge on the same machine needs.
 const MAX_SOCKETS: usize = 8192;
-const PHONES_PER_THREAD: usize = 250;
 const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -47,7 +46,7 @@ pub(crate) struct Args {
     /// At the end, send every payment again from its handle, so that the history shows whether it is replayed
     #[arg(long, requires = "history")]
     audit: bool,
-    /// How many threads run the phones [default: one for every 250, up to half of the cores]
+    /// How many threads run the phones [default: one for every 150, up to half of the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// Show progress on standard error [default: only on a terminal]
@@ -80,7 +79,7 @@ impl Args {
         let workload = self.scenario.workload_from(link.seed.unwrap_or_else(rand::random))?;
         let warm_up =
             self.warm_up_seconds.map_or(fleet::WARM_UP, |seconds| Duration::from_secs(seconds.into()));
-        let wanted = workload.phones().len().div_ceil(PHONES_PER_THREAD);
+        let wanted = workload.phones().len().div_ceil(fleet::PHONES_PER_THREAD);
         let threads = self.threads.map_or(wanted.min(process::cores().div_ceil(2)), NonZeroUsize::get);
         process::raise_open_file_limit();
         let files = process::open_file_limit()?.saturating_sub(SPARE_FILES + threads * FILES_PER_THREAD);

@@ -62,7 +62,7 @@ pub struct Options {
     pub faults: usize,
     /// How many phones carry the load. Each makes a payment a second, besides the rides and tiles of rush hour.
     pub phones: u32,
-    /// Decides the faults, their order and targets, the load and the links.
+    /// Decides the faults, their order and lengths, the load and the links.
     pub seed: u64,
 }
 
@@ -78,8 +78,6 @@ struct Campaign {
     confirmed: Vec<Probe>,
     /// For each phone outage, the wait from the link's return to the first answer to a new request.
     recoveries: Vec<Duration>,
-    /// Plain faults strike the edges in turn, since the one struck longest ago has the most phones.
-    turn: usize,
 }
 
 /// Runs a campaign, and tells `announce` of each fault as it begins. Dropping the future stops every process.
@@ -95,7 +93,7 @@ pub async fn run(options: &Options, announce: impl Fn(usize, usize, Fault)) -> a
     rig.histories.push(path);
     let probes = Probes::new(rig.target.clone(), rig.gatehouse.clone(), history.clone());
     let (witness, played, blows, confirmed, recoveries) = Default::default();
-    let mut campaign = Campaign { rig, probes, witness, rng, played, blows, confirmed, recoveries, turn: 0 };
+    let mut campaign = Campaign { rig, probes, witness, rng, played, blows, confirmed, recoveries };
     campaign.mend().await?;
 
     let mut load = campaign.start_load(options, history)?;
@@ -151,7 +149,7 @@ impl Campaign {
             link: Some(Arc::new(LinkSpec { seed: options.seed, ..LinkSpec::city() })),
             audit: true,
             history: Some(history),
-            threads: options.phones.div_ceil(250) as usize,
+            threads: (options.phones as usize).div_ceil(fleet::PHONES_PER_THREAD),
             cuts: self.rig.cuts.clone(),
             observer: Some(Arc::new(move |observation| witness.note(observation))),
             ..fleet::Options::new(self.rig.target.clone(), workload)

@@ -125,7 +125,7 @@ fn timings(blows: &[Blow], sightings: &[Sighting], recoveries: &[Duration]) -> V
     let failover = |kind| {
         let caught = of(kind).flat_map(|blow| {
             let edge = blow.edge.map(|(address, _)| address);
-            during(blow).filter(move |seen| seen.key.is_none() && seen.left == edge)
+            during(blow).filter(move |seen| seen.key.is_none() && seen.left() == edge)
         });
         caught.map(|seen| if seen.answered { seen.wait() } else { Duration::MAX }).collect()
     };

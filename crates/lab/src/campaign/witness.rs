@@ -10,6 +10,9 @@ use parking_lot::{Mutex, MutexGuard};
 use super::Fault;
 use crate::fleet::Observation;
 
+/// How many requests make a fair sample of where the phones are.
+const RECENT: usize = 300;
+
 /// Keeps a note of every request of the load, in the order in which they ended.
 #[derive(Default)]
 pub(super) struct Witness(Mutex<Vec<Sighting>>);
@@ -21,8 +24,10 @@ pub(super) struct Sighting {
     pub(super) interactive: bool,
     /// Only payments have one.
     pub(super) key: Option<Bytes>,
-    /// The edge that its phone was on when it began, if the phone had left that edge when it ended.
-    pub(super) left: Option<SocketAddr>,
+    /// The edge that its phone was on when it began.
+    first_edge: Option<SocketAddr>,
+    /// The same when it ended.
+    last_edge: Option<SocketAddr>,
 }
 
 /// One harm done. A scene may do several.
@@ -45,12 +50,18 @@ impl Witness {
             answered: finished.is_confirmed(),
             interactive: request.class.is_interactive(),
             key: request.header(payment::KEY.as_str()).cloned(),
-            left: first_edge.filter(|_| first_edge != last_edge),
+            first_edge,
+            last_edge,
         });
     }
 
     pub(super) fn sightings(&self) -> MutexGuard<'_, Vec<Sighting>> {
         self.0.lock()
+    }
+
+    /// How many of the latest requests ended on `edge`.
+    pub(super) fn traffic(&self, edge: SocketAddr) -> usize {
+        self.0.lock().iter().rev().take(RECENT).filter(|seen| seen.last_edge == Some(edge)).count()
     }
 
     /// When the latest payment to be confirmed was due, and when it ended.
@@ -62,6 +73,11 @@ impl Witness {
 impl Sighting {
     pub(super) fn is_paid(&self) -> bool {
         self.answered && self.key.is_some()
+    }
+
+    /// The edge that its phone left while it was open.
+    pub(super) fn left(&self) -> Option<SocketAddr> {
+        self.first_edge.filter(|_| self.first_edge != self.last_edge)
     }
 
     pub(super) fn wait(&self) -> Duration {

@@ -30,6 +30,9 @@ use crate::workload::{Request, Workload};
 /// The time that phones have to connect before the workload's clock starts, unless told otherwise.
 pub const WARM_UP: Duration = Duration::from_secs(5);
 
+/// How many phones in rush hour one thread carries with time to spare, so that it adds nothing to their waits.
+pub const PHONES_PER_THREAD: usize = 150;
+
 /// The servers that phones talk to.
 #[derive(Clone)]
 pub struct Target {

@@ -14,13 +14,8 @@ const STANDSTILL: Duration = Duration::from_secs(3);
 impl Campaign {
     /// Does the launcher's `harm` to the primary, and `undo` once another node has taken over.
     pub(super) async fn lose_primary(&mut self, fault: Fault, harm: &str, undo: &str) -> anyhow::Result<()> {
-        let primary = self.rig.store.cluster()?.primary().await?;
         self.strike(fault, None);
-        let cluster = self.rig.store.cluster()?;
-        cluster.node(harm, primary).await?;
-        let resumed = self.payments_resume().await;
-        cluster.node(undo, primary).await?;
-        resumed
+        self.replace_primary(harm, undo).await
     }
 
     /// The primary dies as soon as the replica is back, so the replica gets its chance to be wrongly promoted.
@@ -59,7 +54,7 @@ impl Campaign {
             cluster.run(&["start", &replica.to_string(), "--", &offset]).await?;
             cluster.wait_until_healthy().await?;
         }
-        self.lose_primary(Fault::LedgerClock, "kill", "start").await
+        self.replace_primary("kill", "start").await
     }
 
     pub(super) async fn fill_ledger(&mut self) -> anyhow::Result<()> {
@@ -78,6 +73,15 @@ impl Campaign {
             }
         }
         self.payments_resume().await
+    }
+
+    async fn replace_primary(&self, harm: &str, undo: &str) -> anyhow::Result<()> {
+        let cluster = self.rig.store.cluster()?;
+        let primary = cluster.primary().await?;
+        cluster.node(harm, primary).await?;
+        let resumed = self.payments_resume().await;
+        cluster.node(undo, primary).await?;
+        resumed
     }
 
     async fn payments_stop(&self) -> anyhow::Result<()> {

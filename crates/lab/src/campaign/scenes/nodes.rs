@@ -20,14 +20,14 @@ impl Campaign {
         harm: Harm,
         for_ms: Range<u64>,
     ) -> anyhow::Result<()> {
-        let index = self.next_edge();
+        let index = self.busiest_edge();
         self.harm_edge(fault, index, harm).await?;
         self.linger(for_ms).await;
         Ok(())
     }
 
     pub(super) async fn cut_edge(&mut self, fault: Fault, directions: &[Direction]) -> anyhow::Result<()> {
-        let index = self.next_edge();
+        let index = self.busiest_edge();
         self.strike(fault, Some(index));
         self.rig.cut(index, directions);
         self.linger(3_000..7_000).await;
@@ -36,7 +36,7 @@ impl Campaign {
 
     /// The clock stays wrong through later faults.
     pub(super) async fn set_edge_clock(&mut self) -> anyhow::Result<()> {
-        let index = self.next_edge();
+        let index = self.busiest_edge();
         self.rig.edges[index].clock_hours = self.draw_hours();
         self.harm_edge(Fault::EdgeClock, index, Harm::Kill).await?;
         self.rig.start_edge(index).await?;
@@ -81,8 +81,8 @@ impl Campaign {
         Ok(())
     }
 
-    fn next_edge(&mut self) -> usize {
-        self.turn += 1;
-        self.turn % EDGES
+    /// Phones do not return to an edge that they have left, so an edge drawn at random would often be idle.
+    fn busiest_edge(&self) -> usize {
+        (0..EDGES).max_by_key(|&index| self.witness.traffic(self.rig.edges[index].node.address)).unwrap_or(0)
     }
 }

@@ -101,6 +101,7 @@ async fn through_tunnel(phone: Phone, start: Instant, outage: Outage) -> anyhow:
         }
     };
     let wait = within("a phone to recover from an outage", first_answer).await;
+    tracing::debug!(?outage.length, ?wait, "a phone came out of its tunnel");
     calls.join_all().await;
     wait
 }
