@@ -89,7 +89,10 @@ impl Backend {
             let silent = was_waiting && waiting && !heard;
             was_waiting = waiting;
             let suspect = backend.suspect.swap(false, Relaxed) || silent;
-            if suspect || backend.health() != Health::Up || backend.settings.health_path.is_some() {
+            let has_path = backend.settings.health_path.is_some();
+            if heard && !has_path && backend.health() != Health::Unreachable {
+                backend.set_health(Health::Up, &"it answered a request");
+            } else if has_path || suspect || backend.health() != Health::Up {
                 match backend.probe().await {
                     Ok(()) => backend.set_health(Health::Up, &"it passed a probe"),
                     Err((health, cause)) => backend.set_health(health, &cause),
@@ -105,7 +108,7 @@ impl Backend {
         let mut connection =
             self.dialer.dial().await.map_err(|error| (Health::Unreachable, error.to_string()))?;
         let path = self.settings.health_path.as_ref();
-        let host = self.dialer.url.authority.as_str();
+        let host = self.settings.server_name.as_ref().map_or(self.dialer.url.authority.as_str(), |name| name);
         let (head, ()) = Request::builder()
             .method(if path.is_some() { Method::GET } else { Method::OPTIONS })
             .uri(format!("https://{host}{}", path.map_or("/", |path| path.as_str())))

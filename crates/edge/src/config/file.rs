@@ -11,7 +11,7 @@ use larkwire_proto as proto;
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::values::{BackendUrl, ErrorStatus, Header, Host, Prefix, Span, Target};
+use super::values::{BackendUrl, ErrorStatus, Header, Host, Location, Prefix, Span, Target};
 
 #[derive(Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -20,7 +20,7 @@ pub(crate) struct File {
     pub(crate) cert: Option<Spanned<PathBuf>>,
     pub(crate) key: Option<Spanned<PathBuf>>,
     pub(crate) secret_file: Option<Spanned<PathBuf>>,
-    pub(crate) ledger: Option<String>,
+    pub(crate) ledger: Option<Location>,
     pub(crate) key_retention: Span,
     pub(crate) admin: SocketAddr,
     pub(crate) workers: Option<NonZeroU16>,

@@ -17,6 +17,7 @@ use toml::Spanned;
 
 pub(crate) use self::file::{File, PoolSettings, RouteSettings, UserSettings};
 pub use self::values::BackendUrl;
+use self::values::Location;
 use crate::payments::Users;
 
 /// An edge's settings, checked, with every file that they name already read.
@@ -182,11 +183,12 @@ impl Source<'_> {
 
     fn ledger(&self, file: &File) -> Result<String, ConfigError> {
         if let Some(ledger) = &self.ledger {
-            return Ok(ledger.clone());
+            let checked = Location::try_from(ledger.clone());
+            return checked.map(|it| it.0).map_err(|cause| ConfigError(format!("the ledger: {cause}")));
         }
         let path = match &file.ledger {
-            Some(url) if url.contains("://") => return Ok(url.clone()),
-            Some(path) => self.folder.join(path),
+            Some(url) if url.contains("://") => return Ok(url.0.clone()),
+            Some(path) => self.folder.join(&path.0),
             None => larkwire_ledger::default_path()
                 .ok_or_else(|| self.error(None, "this user has no state folder, so name a ledger"))?,
         };

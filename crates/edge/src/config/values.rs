@@ -152,6 +152,15 @@ checked! {
 }
 
 checked! {
+    /// A PostgreSQL URL or a file's path. A near miss would quietly become a file, and a ledger of its own.
+    Location(String) from "String", |text: String| {
+        let is_url = text.starts_with("postgres://") || text.starts_with("postgresql://");
+        let is_path = !(text.is_empty() || text.starts_with(['~', '$']) || text.contains([':', '=']));
+        (is_url || is_path).then_some(text).ok_or_else(|| "write a postgres:// URL or a file's plain path".into())
+    }
+}
+
+checked! {
     /// The name of a header.
     Header(HeaderName) from "String", |text: String| {
         text.parse().map_err(|_| format!("`{text}` is not a header name"))

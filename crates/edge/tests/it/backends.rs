@@ -44,6 +44,16 @@ async fn a_paused_backend_is_found_out_before_any_timeout_and_gets_no_payments()
 }
 
 #[tokio::test]
+async fn a_backend_that_ignores_probes_is_back_once_it_answers_a_request() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.set_healthy(false);
+    let (_answer, exchange) = (site.send(get("/")), backend.next().await);
+    site.backend_is(&backend.url, false).await;
+    exchange.ok("late").await;
+    site.backend_is(&backend.url, true).await;
+}
+
+#[tokio::test]
 async fn an_idempotent_request_survives_a_connection_that_closes_under_it() {
     let (site, mut backend) = Site::with_mock("").await;
     let answer = site.send(get("/"));

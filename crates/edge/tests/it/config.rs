@@ -50,7 +50,11 @@ fn a_missing_setting_or_unusable_file_is_named() {
 }
 
 #[test]
-fn an_error_never_shows_the_ledgers_password() {
-    let message = error("ledger = 'postgres://edge:hunter2@db/ledger");
-    assert!(message.contains("line 1: `ledger`") && !message.contains("hunter2"), "{message}");
+fn a_mistyped_ledger_is_refused_without_showing_its_password() {
+    for value in
+        ["'postgres://edge:hunter2@db/unclosed", "'postgres:/e:hunter2@db'", "'host=db password=hunter2'"]
+    {
+        let message = error(&format!("ledger = {value}"));
+        assert!(message.contains("line 1: `ledger`") && !message.contains("hunter2"), "{message}");
+    }
 }

@@ -155,7 +155,10 @@ pub(crate) fn config(folder: &Path, settings: &str) -> Config {
 pub(crate) fn one_route(backends: &[&str], rules: &str) -> String {
     let (pool, route): (Vec<_>, Vec<_>) = rules.lines().partition(|line| line.starts_with("pool."));
     let pool = pool.join("\n").replace("pool.", "");
-    format!("[pool.main]\nbackends = {backends:?}\n{pool}\n[[route]]\n{}\n", route.join("\n"))
+    format!(
+        "[pool.main]\nbackends = {backends:?}\nconnect_timeout = '1m'\n{pool}\n[[route]]\n{}\n",
+        route.join("\n")
+    )
 }
 
 pub(crate) async fn connect(addr: SocketAddr, folder: &Path) -> Result<Connection, larkwire::Error> {
