@@ -155,7 +155,8 @@ checked! {
     /// A PostgreSQL URL or a file's path. A near miss would quietly become a file, and a ledger of its own.
     Location(String) from "String", |text: String| {
         let is_url = text.starts_with("postgres://") || text.starts_with("postgresql://");
-        let is_path = !(text.is_empty() || text.starts_with(['~', '$']) || text.contains([':', '=']));
+        let doubtful = text.is_empty() || text.starts_with(['~', '$']) || text.contains([':', '=']);
+        let is_path = !doubtful || (text.starts_with(['/', '.']) && !text.contains("://"));
         (is_url || is_path).then_some(text).ok_or_else(|| "write a postgres:// URL or a file's plain path".into())
     }
 }
