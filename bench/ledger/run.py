@@ -1,9 +1,12 @@
 #!/usr/bin/env python3
-"""Measures what the ledger adds to a payment: many real edges on one replicated PostgreSQL.
+"""Measures what the ledger adds to a payment, with many processes on one replicated PostgreSQL.
 
-Phones send payments at random times, whether or not earlier ones have been answered. Among them go
-requests of the same size with no key, which take the same path but for the ledger.
-Run crates/ledger/cluster/install.sh and `cargo build --release` first.
+Payments start at random times, whether or not earlier ones have been answered. By default each process
+does only an edge's ledger work, since whole edges at full rate would take the machine from the database.
+With --whole-edges, phones pay through real edges, and some requests go without a key for comparison.
+
+    crates/ledger/cluster/install.sh
+    cargo build --release --bins --examples -p larkwire-cli -p larkwire-ledger
 """
 
 import argparse
@@ -17,7 +20,8 @@ import time
 import urllib.request
 import uuid
 from collections import Counter
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -30,12 +34,18 @@ WARM_UP = 5
 PRELOAD_SESSIONS = 8
 # The preloaded keys start to expire as soon as the first edge runs.
 HEAD_START_SECONDS = 30
+# Over wal_keep_size in patroni.yml by enough for a run.
+WAL_BYTES = 7 << 30
+PERCENTILES = {"p50": 0.5, "p99": 0.99, "p999": 0.999, "max": 1}
+
+Process = subprocess.Popen[str]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--larkwire", type=Path, default=ROOT / "target/release/larkwire")
     parser.add_argument("--edges", type=int, default=400)
+    parser.add_argument("--whole-edges", action="store_true")
     parser.add_argument("--rate", type=int, default=10_000, help="payments a second")
     parser.add_argument("--keys", type=int, default=10_000_000, help="keys stored throughout")
     parser.add_argument("--seconds", type=int, default=60)
@@ -46,6 +56,14 @@ def main() -> None:
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp")))
         print(json.dumps(Bench(args, folder, stack).run()))
+
+
+@dataclass
+class Waits:
+    """The result of some work, and what the busy connections were doing every two seconds meanwhile."""
+
+    result: list[str]
+    counts: dict[str, int]
 
 
 @dataclass
@@ -60,38 +78,67 @@ class Bench:
                "-subj", "/CN=localhost", "-addext", "subjectAltName=DNS:localhost",
                "-addext", "basicConstraints=CA:FALSE",
                "-keyout", self.folder / "key.pem", "-out", self.folder / "cert.pem")  # fmt: skip
-        workload = self.write_workload()
         backend = address(self.serve("backend", "--listen", "127.0.0.1:0"))
         self.ledger = str(self.folder / "ledger.db") if self.args.sqlite else self.start_cluster()
+        workload = self.write_workload() if self.args.whole_edges else None
         result = {} if self.args.sqlite else self.preload(backend)
+        result |= self.run_edges(backend, workload) if workload else self.run_ledger_only()
+        unsettled = output(self.args.larkwire, "ledger", "list", "--all", "--json", "--ledger", self.ledger)
+        result["unsettled"] = len(unsettled.splitlines())
+        if not self.args.sqlite:
+            result["keys_at_end"] = self.number("SELECT count(*) FROM larkwire.settled")
+        return result
 
+    def run_ledger_only(self) -> dict[str, Any]:
+        program, count = self.args.larkwire.parent / "examples/load", self.args.edges
+        # From half to one and a half times the mean.
+        rates = [self.args.rate / count * (0.5 + (index + 0.5) / count) for index in range(count)]
+        sizes = [str(WARM_UP + self.args.seconds), str(self.args.response_bytes)]
+        clients = [self.spawn(program, self.ledger, str(rate), *sizes) for rate in rates]
+        if any(read_line(client) != "ready\n" for client in clients):
+            raise SystemExit("a client did not start")
+
+        before = self.counters(clients)
+        tell(clients)
+        waits = self.sample_waits(lambda: [read_line(client) for client in clients])
+        times = [pair for line in waits.result for pair in json.loads(line)]
+        costs = self.costs(clients, before, len(times))
+        tell(clients)
+        if any(client.wait() != 0 for client in clients):
+            raise SystemExit("a client failed")
+
+        def milliseconds(start: int, end: int) -> list[float]:
+            return sorted(round(took / 1000, 1) for due, took in times if start <= due / 1e6 < end)
+
+        end = WARM_UP + self.args.seconds
+        measured = milliseconds(WARM_UP, end)
+        return {
+            "added_ms": {name: measured[int(share * (len(measured) - 1))] for name, share in PERCENTILES.items()},
+            "p99_by_5_s": [(part := milliseconds(at, at + 5))[len(part) * 99 // 100] for at in range(0, end, 5)],
+            "payments": len(times),
+            "waits": waits.counts,
+            "per_payment": costs,
+        }
+
+    def run_edges(self, backend: str, workload: Path) -> dict[str, Any]:
         edges = [self.start_edge(backend) for _ in range(self.args.edges)]
-        addresses = ",".join(address(edge) for edge in edges)
+        fleet = ["fleet", "--edge", ",".join(map(address, edges)), "--workload", str(workload), "--threads", "6"]
+        fleet += ["--ca", str(self.folder / "cert.pem"), "--server-name", "localhost", "--json"]
         before = self.counters(edges)
-        with ThreadPoolExecutor() as pool:
-            fleet = pool.submit(output, self.args.larkwire, "fleet", "--edge", addresses, "--workload", workload,
-                                "--ca", self.folder / "cert.pem", "--server-name", "localhost",
-                                "--threads", "6", "--json")  # fmt: skip
-            if not self.args.sqlite:
-                result["waits"] = self.sample_waits(fleet)
-        report = json.loads(fleet.result())
-        growth = {name: value - before[name] for name, value in self.counters(edges).items()}
-
+        waits = self.sample_waits(lambda: [output(self.args.larkwire, *fleet)])
+        report = json.loads(waits.result[0])
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with direct.open(f"http://{backend}/_backend/executions") as response:
             executions = json.load(response).values()
-        unsettled = output(self.args.larkwire, "ledger", "list", "--all", "--json", "--ledger", self.ledger)
-        for name in ("payment_ms", "other_ms"):
-            result[name] = {key: round(report[name][key], 1) for key in ("p50", "p99", "p999", "max")}
-        return result | {
-            "added_p99_ms": round(report["payment_ms"]["p99"] - report["other_ms"]["p99"], 1),
+        return {
+            "payment_ms": {name: round(report["payment_ms"][name], 1) for name in PERCENTILES},
+            "unkeyed_ms": {name: round(report["other_ms"][name], 1) for name in PERCENTILES},
             "p99_by_5_s": [round(window["interactive_p99_ms"]) for window in report["windows"]],
             "payments": len(executions),
-            **{name: report[name] for name in ("failed", "wrong", "unfinished", "failures")},
+            **{name: report[name] for name in ("failed", "wrong", "unfinished")},
             "executed_twice": sum(count > 1 for count in executions),
-            "unsettled": len(unsettled.splitlines()),
-            "per_payment": {name: round(value / len(executions), 2) for name, value in growth.items()},
-            **({} if self.args.sqlite else {"keys_at_end": self.number("SELECT count(*) FROM larkwire.settled")}),
+            "waits": waits.counts,
+            "per_payment": self.costs(edges, before, len(executions)),
         }
 
     def write_workload(self) -> Path:
@@ -140,12 +187,8 @@ class Bench:
             FROM sample, generate_series({{}}, {keys}, {PRELOAD_SESSIONS}) AS n"""
         with ThreadPoolExecutor(PRELOAD_SESSIONS) as pool:
             list(pool.map(self.sql, (statement.format(first) for first in range(PRELOAD_SESSIONS))))
-        # The run starts right after a checkpoint, when every first touch of a page copies it into the WAL.
         self.sql("VACUUM larkwire.settled")
-        self.sql("CHECKPOINT")
-        while self.number("SELECT max(pg_current_wal_lsn() - replay_lsn) FROM pg_stat_replication") > 1 << 20:
-            time.sleep(0.5)
-        os.sync()
+        self.checkpoint()
         sizes = {
             "table": "pg_table_size('larkwire.settled')",
             "key_index": "pg_relation_size('larkwire.settled_pkey')",
@@ -155,15 +198,35 @@ class Bench:
         per_key["record"] = self.number("SELECT length(record) FROM larkwire.settled LIMIT 1")
         return {"bytes_per_key": per_key}
 
-    def sample_waits(self, fleet: Future[str]) -> dict[str, int]:
-        """What the edges' busy connections were doing, counted every two seconds."""
-        waits: Counter[str] = Counter()
-        while not wait([fleet], timeout=2).done:
-            busy = "SELECT coalesce(wait_event, 'CPU') FROM pg_stat_activity WHERE state = 'active'"
-            waits.update(self.sql(f"{busy} AND application_name = 'larkwire'").split())
-        return dict(waits.most_common(6))
+    def checkpoint(self) -> None:
+        """Leaves every node with old WAL files to reuse, as a server that has run for a while has.
 
-    def counters(self, edges: list[subprocess.Popen[str]]) -> dict[str, float]:
+        The run then starts at the worst time: each first change of a page copies it into the WAL.
+        """
+        self.sql(f"""DO $$ BEGIN WHILE pg_current_wal_lsn() - '0/0' < {WAL_BYTES} LOOP
+            PERFORM pg_logical_emit_message(false, '', ''), pg_switch_wal(); END LOOP; END $$""")
+        self.sql("CHECKPOINT")
+        end = self.sql("SELECT pg_current_wal_lsn()")
+        while self.number(f"SELECT count(*) FROM pg_stat_replication WHERE replay_lsn >= '{end}'") < 2:
+            time.sleep(0.5)
+        login, hosts = self.ledger.replace("//larkwire:", "//postgres:").rpartition("/")[0].split("@")
+        for host in hosts.split(","):
+            output("psql", "-Xc", "CHECKPOINT", f"{login}@{host}/larkwire")
+        os.sync()
+
+    def sample_waits(self, work: Callable[[], list[str]]) -> Waits:
+        counts: Counter[str] = Counter()
+        busy = "SELECT coalesce(wait_event, 'CPU') FROM pg_stat_activity WHERE state = 'active'"
+        with ThreadPoolExecutor() as pool:
+            running = pool.submit(work)
+            while not self.args.sqlite and not wait([running], timeout=2).done:
+                counts.update(self.sql(f"{busy} AND application_name = 'larkwire'").split())
+        return Waits(running.result(), dict(counts.most_common(6)))
+
+    def costs(self, edges: list[Process], before: dict[str, float], payments: int) -> dict[str, float]:
+        return {name: round((value - before[name]) / payments, 2) for name, value in self.counters(edges).items()}
+
+    def counters(self, edges: list[Process]) -> dict[str, float]:
         counters = {"edge_cpu_us": sum(cpu_microseconds(str(edge.pid)) for edge in edges)}
         if self.args.sqlite:
             return counters | {"file_bytes": os.path.getsize(self.ledger)}
@@ -177,14 +240,17 @@ class Bench:
             "expired": self.number("SELECT n_tup_del FROM pg_stat_user_tables WHERE relname = 'settled'"),
         }
 
-    def start_edge(self, backend: str) -> subprocess.Popen[str]:
+    def start_edge(self, backend: str) -> Process:
         return self.serve("edge", "--listen", "127.0.0.1:0", "--backend", f"h2c://{backend}", "--workers", "1",
                           "--cert", self.folder / "cert.pem", "--key", self.folder / "key.pem",
                           "--ledger", self.ledger)  # fmt: skip
 
-    def serve(self, *arguments: str | Path) -> subprocess.Popen[str]:
+    def serve(self, *arguments: str | Path) -> Process:
+        return self.spawn(self.args.larkwire, *arguments)
+
+    def spawn(self, *command: str | Path) -> Process:
         env = os.environ | {"RUST_LOG": "error"}
-        process = subprocess.Popen([self.args.larkwire, *arguments], stdout=subprocess.PIPE, text=True, env=env)
+        process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=env)
         self.stack.enter_context(process)
         self.stack.callback(process.kill)
         return process
@@ -197,11 +263,21 @@ class Bench:
         return int(self.sql(query))
 
 
-def address(server: subprocess.Popen[str]) -> str:
-    found = server.stdout and re.search(r"127\.0\.0\.1:\d+", server.stdout.readline())
+def address(server: Process) -> str:
+    found = re.search(r"127\.0\.0\.1:\d+", read_line(server))
     if not found:
         raise SystemExit("a server did not start")
     return found[0]
+
+
+def read_line(process: Process) -> str:
+    assert process.stdout
+    return process.stdout.readline()
+
+
+def tell(processes: list[Process]) -> None:
+    for process in processes:
+        print(file=process.stdin, flush=True)
 
 
 def cpu_microseconds(pid: str) -> float:

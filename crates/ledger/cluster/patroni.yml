@@ -46,6 +46,8 @@ bootstrap:
         # Keys are random, so each checkpoint is followed by a copy of nearly every index page in the WAL.
         checkpoint_timeout: 15min
         max_wal_size: 64GB
+        # Every commit waits while a new WAL file is filled with zeros, so old files are kept for reuse.
+        min_wal_size: 16GB
         # Every payment leaves a dead row in a table that should stay tiny.
         autovacuum_naptime: 5s
 

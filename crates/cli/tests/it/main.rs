@@ -4,6 +4,7 @@ mod backend;
 mod demo;
 mod faults;
 mod fleet;
+mod ledger;
 
 use larkwire_lab::stage::Stage;
 use tempfile::TempDir;
