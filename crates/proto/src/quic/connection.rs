@@ -10,6 +10,7 @@ use noq_proto::{
     Transmit, VarInt, WriteError,
 };
 
+use super::config::FIRST_STREAMS;
 use super::opening::Opening;
 use super::tap::Tap;
 use super::{Class, Config, Piece};
@@ -23,6 +24,9 @@ pub struct Quic {
     tap: Tap,
     opening: Option<Box<Opening>>,
     connection_window: u32,
+    /// The full stream limit, while part of it is held back.
+    full_streams: Option<u32>,
+    streams_wanted: bool,
     /// CONNECTION_CLOSE has been sent since the peer was last heard.
     close_sent: bool,
 }
@@ -50,12 +54,25 @@ pub struct Stats {
 impl Quic {
     pub(super) fn new(inner: noq_proto::Connection, tap: Tap, config: &Config, address_proven: bool) -> Self {
         let opening = Some(Box::new(Opening::new(config.repair, address_proven)));
-        Self { inner, tap, opening, connection_window: config.connection_window, close_sent: false }
+        let full_streams = (config.spare_streams() > 0).then_some(config.bidi_streams);
+        Self {
+            inner,
+            tap,
+            opening,
+            connection_window: config.connection_window,
+            full_streams,
+            streams_wanted: false,
+            close_sent: false,
+        }
     }
 
     /// Takes in an event from the [`Endpoint`](super::Endpoint).
     pub fn handle_event(&mut self, now: Instant, event: ConnectionEvent) {
-        self.tap.lock().now = now;
+        {
+            let mut sender = self.tap.lock();
+            sender.now = now;
+            sender.intake.sweep(&mut self.inner);
+        }
         self.inner.handle_event(event);
         self.close_sent = false;
         if self.opening.is_some()
@@ -107,6 +124,11 @@ impl Quic {
                 max_datagrams = NonZeroUsize::MIN;
             }
         }
+        if let Some(full) =
+            self.full_streams.take_if(|_| self.streams_wanted && self.tap.lock().schedule.repay_loan())
+        {
+            self.inner.set_max_concurrent_streams(Dir::Bi, full.into());
+        }
         let max_datagrams = self.tap.lock().prepare(now, &mut self.inner, max_datagrams);
         let Some(transmit) = self.inner.poll_transmit(now, max_datagrams, buf) else {
             self.tap.lock().on_drained(now);
@@ -157,6 +179,7 @@ impl Quic {
         let id = self.inner.streams().accept(dir)?;
         if dir == Dir::Bi {
             self.tap.lock().on_stream(id);
+            self.streams_wanted |= self.inner.streams().remote_open_streams(dir) > (FIRST_STREAMS / 2).into();
         }
         Some(id)
     }

@@ -6,6 +6,7 @@ mod congestion;
 mod connection;
 mod endpoint;
 mod flight;
+mod intake;
 mod opening;
 mod repair;
 mod schedule;
@@ -21,7 +22,7 @@ pub use noq_proto::{
 };
 
 pub use self::class::Class;
-pub use self::config::Config;
+pub use self::config::{Config, STREAM_STATE_BYTES};
 pub use self::connection::{Quic, Stats};
 pub use self::endpoint::{CidGeneratorFactory, DialError, Endpoint, EndpointOptions, TlsError};
 pub use self::tap::frame::Piece;

@@ -4,28 +4,39 @@ use std::time::Instant;
 
 use super::rate::seconds;
 
-/// Steps from backing off to being back at the level. A step is a busy round trip, or a second.
-const STEPS_TO_LEVEL: f64 = 8.0;
+/// Steps from backing off to being back at the level. A step is a busy round trip, or three seconds.
+const STEPS_TO_LEVEL: f64 = 12.0;
 
 /// Starts below the rate that was being delivered, lingers near it, and then climbs ever faster, in the
 /// shape of Cubic's curve (RFC 9438).
 #[derive(Debug)]
 pub(super) struct Ceiling {
-    /// What arrived while the link was dropping, in bytes a second.
-    pub(super) level: f64,
+    /// What arrived while the link was dropping, in bytes a second. Zero until measured.
+    delivered: f64,
+    /// What had to be sent for that, given the radio's loss.
+    level: f64,
+    /// The rate that met the loss.
+    failed: f64,
+    /// How many ceilings in a row met as much loss, though each was below what had been delivered.
+    pub(super) strikes: u8,
     since: Instant,
     rounds: u32,
     steps: f64,
 }
 
 impl Ceiling {
-    pub(super) fn new(now: Instant, level: f64) -> Self {
-        Self { level, since: now, rounds: 0, steps: 0.0 }
+    pub(super) fn new(now: Instant, level: f64, strikes: u8) -> Self {
+        Self { delivered: 0.0, level, failed: level, strikes, since: now, rounds: 0, steps: 0.0 }
+    }
+
+    pub(super) fn measure(&mut self, delivered: f64, radio_loss: f64) {
+        (self.delivered, self.level) =
+            (delivered, (delivered / (1.0 - radio_loss.min(0.1))).min(self.failed));
     }
 
     pub(super) fn on_round(&mut self, now: Instant, busy: bool) {
         self.rounds += u32::from(busy);
-        self.steps = f64::from(self.rounds) + seconds(self.since, now);
+        self.steps = f64::from(self.rounds) + seconds(self.since, now) / 3.0;
     }
 
     pub(super) fn rate(&self) -> f64 {
@@ -34,11 +45,11 @@ impl Ceiling {
 
     /// Whether the rate is below what the link has delivered, so that any loss is the radio's.
     pub(super) fn is_gentle(&self) -> bool {
-        self.steps < STEPS_TO_LEVEL / 2.0
+        self.rate() < 0.96 * self.delivered
     }
 
     /// Whether the rate has climbed so far that the congestion must be gone.
     pub(super) fn is_outgrown(&self) -> bool {
-        self.steps > 3.0 * STEPS_TO_LEVEL
+        self.steps > 3.5 * STEPS_TO_LEVEL
     }
 }

@@ -12,7 +12,9 @@ use super::rtt::Rtt;
 /// How often a sender that competes checks whether it still has to.
 const RECHECK: Duration = Duration::from_secs(6);
 /// How long the empty path's round trip is remembered while another flow hides it.
-const EMPTY_RTT_LIFETIME: Duration = Duration::from_secs(60);
+const EMPTY_RTT_LIFETIME: Duration = Duration::from_secs(30);
+/// With fewer packets a round trip than this, the sender has all but stopped.
+const STARVED_PACKETS: f64 = 6.0;
 
 #[derive(Debug, Default)]
 pub(super) struct Crowd {
@@ -20,6 +22,7 @@ pub(super) struct Crowd {
     queued_rounds: u32,
     /// The rate before those, in bytes a second.
     rate_before: f64,
+    rate: f64,
     drain: Option<Drain>,
     rival: Option<Rival>,
 }
@@ -34,13 +37,24 @@ struct Drain {
 #[derive(Debug)]
 struct Rival {
     checked_at: Instant,
-    empty_rtt: (f64, Instant),
+    /// The least round trip of any drain since `since`.
+    least_rtt: f64,
+    since: Instant,
     cubic: Cubic,
 }
 
 impl Crowd {
     /// Takes in a round trip in which the sender was busy, with its least RTT sample.
-    pub(super) fn on_round(&mut self, now: Instant, least_rtt: f64, rate: f64, rtt: &Rtt, own_queue: f64) {
+    pub(super) fn on_round(
+        &mut self,
+        now: Instant,
+        least_rtt: f64,
+        rate: f64,
+        rtt: &Rtt,
+        own_queue: f64,
+        mtu: f64,
+    ) {
+        self.rate = rate;
         if least_rtt > rtt.base() + own_queue {
             self.queued_rounds += 1;
         } else {
@@ -48,7 +62,10 @@ impl Crowd {
             self.rate_before = rate;
         }
         let due = match &self.rival {
-            Some(rival) => now - rival.checked_at > RECHECK,
+            Some(rival) => {
+                let starved = rival.cubic.packets(now, rtt).max(rate * least_rtt / mtu) < STARVED_PACKETS;
+                starved || now - rival.checked_at > RECHECK
+            }
             None => self.queued_rounds >= 4_u32 || rtt.min_is_stale(now),
         };
         if due && self.drain.is_none() {
@@ -65,19 +82,23 @@ impl Crowd {
         }
         let least = drain.least_rtt;
         (self.drain, self.queued_rounds) = (None, 0);
-        let empty_rtt = match &self.rival {
-            None => (rtt.min(), now),
-            Some(rival) if now - rival.empty_rtt.1 > EMPTY_RTT_LIFETIME => (rtt.min().min(least), now),
-            Some(rival) => rival.empty_rtt,
-        };
-        let crowded = least > empty_rtt.0 + rtt.jitter() + rtt.target_queue() / 2.0;
-        let cubic = self.rival.take().map(|rival| rival.cubic);
-        self.rival = crowded.then(|| Rival {
-            checked_at: now,
-            empty_rtt,
-            cubic: cubic.unwrap_or_else(|| Cubic::new(now, self.rate_before * rtt.base() / mtu)),
-        });
-        rtt.set_min(now, least);
+        if least <= rtt.base() + rtt.target_queue() / 2.0 {
+            self.rival = None;
+            return rtt.set_min(now, least);
+        }
+        let cubic = Cubic { first: true, ..Cubic::new(now, self.rate_before * rtt.smoothed() / mtu) };
+        let rival = self.rival.get_or_insert(Rival { since: now, checked_at: now, least_rtt: least, cubic });
+        (rival.checked_at, rival.least_rtt) = (now, rival.least_rtt.min(least));
+        if now - rival.since > EMPTY_RTT_LIFETIME {
+            rtt.set_min(now, rival.least_rtt);
+            (rival.since, rival.least_rtt) = (now, f64::INFINITY);
+        } else if rival.since < now
+            && rival.cubic.packets(now, rtt).max(self.rate * least / mtu) < STARVED_PACKETS
+        {
+            // No loss-based flow could fill a buffer through this much loss, so the route has changed.
+            self.rival = None;
+            rtt.set_min(now, least);
+        }
     }
 
     pub(super) fn on_lost(&mut self, now: Instant, sent_at: Instant, rtt: &Rtt) {
@@ -104,19 +125,25 @@ struct Cubic {
     since: Instant,
     w_max: f64,
     k: f64,
+    /// There has been no loss yet, so the window grows as in a gentle slow start.
+    first: bool,
 }
 
 impl Cubic {
     const C: f64 = 0.4;
-    const BETA: f64 = 0.7;
+    /// Cubic's is 0.7. The drains cost about the difference.
+    const BETA: f64 = 0.8;
     const ALPHA: f64 = 3.0 * (1.0 - Self::BETA) / (1.0 + Self::BETA);
 
     fn new(now: Instant, w_max: f64) -> Self {
-        Self { since: now, w_max, k: (w_max * (1.0 - Self::BETA) / Self::C).cbrt() }
+        Self { since: now, w_max, k: (w_max * (1.0 - Self::BETA) / Self::C).cbrt(), first: false }
     }
 
     fn packets(&self, now: Instant, rtt: &Rtt) -> f64 {
         let t = seconds(self.since, now);
+        if self.first {
+            return self.w_max * f64::powf(1.2, (t / rtt.smoothed()).min(8.0)).max(1.0 + t / 8.0);
+        }
         let reno = self.w_max * Self::BETA + Self::ALPHA * t / rtt.smoothed();
         (Self::C * (t - self.k).powi(3) + self.w_max).max(reno)
     }

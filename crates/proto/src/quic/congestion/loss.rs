@@ -1,6 +1,6 @@
 //! Tells the radio's loss from loss that the sender causes.
 
-use super::Sent;
+use super::{Load, Sent};
 
 /// Estimates follow about this many of the latest packets.
 const MEMORY: f64 = 1000.0;
@@ -32,8 +32,11 @@ impl LossCount {
 pub(super) struct LossTest {
     pub(super) all: LossCount,
     pub(super) gentle: LossCount,
+    /// Packets sent under a new ceiling. They count as gentle once it has proved low enough.
+    on_trial: LossCount,
     /// The `total_bytes` of the packet that was lost last.
     last_lost: Option<u64>,
+    run: u32,
     /// The log-likelihood ratio in favour of congestion.
     evidence: f64,
 }
@@ -51,6 +54,7 @@ impl LossTest {
     pub(super) fn on_lost(&mut self, sent: &Sent) -> bool {
         let starts_run =
             self.last_lost.replace(sent.total_bytes) != Some(sent.total_bytes - u64::from(sent.size));
+        self.run = if starts_run { 1 } else { self.run + 1 };
         self.count(sent, 1.0, f64::from(u8::from(starts_run)));
         if starts_run {
             let (radio, congested) = self.hypotheses();
@@ -59,14 +63,33 @@ impl LossTest {
         self.evidence > 6.0
     }
 
+    /// Whether the last loss was part of a run too long for a full buffer to have caused.
+    pub(super) fn in_fade(&self) -> bool {
+        self.run > 8
+    }
+
+    /// The share of packets that the radio loses, at the least.
+    pub(super) fn radio_share(&self) -> f64 {
+        self.gentle.lost / (self.gentle.packets + 200.0)
+    }
+
+    pub(super) fn end_trial(&mut self, was_gentle: bool) {
+        let trial = std::mem::take(&mut self.on_trial);
+        if was_gentle {
+            self.gentle.add(trial.packets, trial.lost, trial.runs);
+        }
+    }
+
     pub(super) fn forget_evidence(&mut self) {
         self.evidence = 0.0;
     }
 
     fn count(&mut self, sent: &Sent, lost: f64, runs: f64) {
         self.all.add(1.0, lost, runs);
-        if sent.gentle {
-            self.gentle.add(1.0, lost, runs);
+        match sent.load {
+            Load::Light => self.gentle.add(1.0, lost, runs),
+            Load::UnderCeiling => self.on_trial.add(1.0, lost, runs),
+            Load::Full => {}
         }
     }
 

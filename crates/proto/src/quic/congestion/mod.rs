@@ -42,8 +42,17 @@ pub(super) struct Sent {
     period: u32,
     /// Next to nothing else was in flight.
     alone: bool,
-    /// It cannot have caused congestion.
-    gentle: bool,
+    load: Load,
+}
+
+/// Whether a packet can have caused its own loss.
+#[derive(Debug, Clone, Copy)]
+enum Load {
+    /// No: only a few were in flight.
+    Light,
+    /// Most likely not: the rate was below what the link had just delivered.
+    UnderCeiling,
+    Full,
 }
 
 /// Bytes that may be sent now.
@@ -65,6 +74,8 @@ pub(super) struct Controller {
     probed_rate: f64,
     /// Lets the window no more than triple in a round trip, until the path has carried that much.
     proven_window: u64,
+    /// The queue that a packet sent now would meet, in seconds.
+    queue_ahead: f64,
     /// The sending rate and the window that follow from the rest.
     pace: f64,
     window: u64,
@@ -112,6 +123,7 @@ impl Controller {
             probe: PROBE_GAINS.len() - 1,
             probed_rate: 0.0,
             proven_window: initial_window,
+            queue_ahead: 0.0,
             pace: 0.0,
             window: 0,
             rtt: Rtt::new(INITIAL_RTT.as_secs_f64()),
@@ -171,8 +183,12 @@ impl Controller {
             self.acked_at = now;
         }
         let alone = in_flight < 2 * self.mtu;
-        let gentle = self.ceiling.as_ref().map_or(in_flight < 4 * self.mtu, Ceiling::is_gentle);
-        Sent { at: now, size, total_bytes: self.sent_bytes, period: self.period, alone, gentle }
+        let load = match &self.ceiling {
+            None if in_flight < 4 * self.mtu => Load::Light,
+            Some(ceiling) if ceiling.is_gentle() => Load::UnderCeiling,
+            _ => Load::Full,
+        };
+        Sent { at: now, size, total_bytes: self.sent_bytes, period: self.period, alone, load }
     }
 
     /// The sender has run out of data, or of credit.
@@ -192,7 +208,7 @@ impl Controller {
         self.acked_bytes += u64::from(sent.size);
         self.round.acked += 1;
         if sent.at >= self.started_at {
-            self.loss.on_acked(sent);
+            self.loss.on_acked(&self.review(sent));
             if self.round.best_rate.is_some() || !sent.alone {
                 self.proven_window += 2 * u64::from(sent.size);
             }
@@ -223,6 +239,12 @@ impl Controller {
                 self.on_rate(newest, sample);
             }
         }
+        // The measured queue is a round trip old, and steering by it alone would overshoot. Add what has been
+        // sent since, less what the link has taken.
+        let since = (self.sent_bytes - newest.total_bytes) as f64
+            / self.rate.unwrap_or(self.pace).max(MIN_RATE)
+            - seconds(newest.at, now);
+        self.queue_ahead = (self.rtt.queue() + 1.0 * since).max(0.0);
         if newest.at > self.round.from {
             self.end_round(now);
         }
@@ -235,8 +257,11 @@ impl Controller {
         }
         self.round.lost += 1;
         self.crowd.on_lost(now, sent.at, &self.rtt);
-        if self.loss.on_lost(sent) {
+        if self.loss.on_lost(&self.review(sent)) {
             self.back_off(now, sent.at);
+        }
+        if self.loss.in_fade() {
+            self.acked_bytes += u64::from(sent.size);
         }
     }
 
@@ -273,6 +298,13 @@ impl Controller {
         self.ceiling.is_some()
     }
 
+    /// `sent`, without its claim to a ceiling that has since proved too high.
+    fn review(&self, sent: &Sent) -> Sent {
+        let void =
+            matches!(sent.load, Load::UnderCeiling) && self.backed_off_at.is_some_and(|at| sent.at <= at);
+        Sent { load: if void { Load::Full } else { sent.load }, ..*sent }
+    }
+
     fn burst_packets(&self) -> u64 {
         ((self.pace * 0.006) as u64 / self.mtu).min(32)
     }
@@ -284,7 +316,7 @@ impl Controller {
             // These packets were dropped at the bottleneck, so they never passed it.
             rate = sample.delivered;
             if let Some(ceiling) = &mut self.ceiling {
-                ceiling.level = rate;
+                ceiling.measure(rate, self.loss.radio_share());
             }
         }
         self.rate = Some(rate);
@@ -299,16 +331,26 @@ impl Controller {
         let round = std::mem::replace(&mut self.round, Round::new(now));
         if let Some(ceiling) = &mut self.ceiling {
             ceiling.on_round(now, round.best_rate.is_some());
+            if !ceiling.is_gentle() {
+                self.loss.end_trial(true);
+            }
         }
         self.ceiling.take_if(|ceiling| ceiling.is_outgrown());
         if round.queued {
             self.probed_rate = self.rate();
-        } else if round.best_rate.is_some_and(|best| best > 1.15 * self.probed_rate) {
+        } else if round.best_rate.is_some_and(|best| best > 1.2 * self.probed_rate) {
             self.probed_rate = self.rate();
             self.probe = (self.probe + 1).min(PROBE_GAINS.len() - 1);
         }
         if let Some(rate) = round.best_rate {
-            self.crowd.on_round(now, round.least_rtt, rate, &self.rtt, self.own_queue(rate).min(0.1));
+            self.crowd.on_round(
+                now,
+                round.least_rtt,
+                rate,
+                &self.rtt,
+                self.own_queue(rate).min(0.1),
+                self.mtu as f64,
+            );
         }
         self.proven_window = self.proven_window.min(3 * self.window.max(self.initial_window));
     }
@@ -319,10 +361,23 @@ impl Controller {
             return;
         }
         self.backed_off_at = Some(now);
+        // No later rate may be measured across packets that were dropped.
+        self.period = self.period.wrapping_add(1);
         self.probe = 0;
+        // One ceiling may have been set too high. When the next loses as much, the loss is the radio's.
+        let strikes = self
+            .ceiling
+            .as_ref()
+            .filter(|old| old.is_gentle())
+            .map_or(0, |old| old.strikes.saturating_add(1));
+        self.loss.end_trial(strikes > 1);
+        if strikes > 1 {
+            (self.ceiling, self.probe) = (None, 1);
+            return self.steer(now);
+        }
         // Where a long queue shows the congestion too, the delay law is enough, and follows a change sooner.
         if self.rtt.queue() < 3.0 * self.rtt.target_queue() {
-            self.ceiling = Some(Ceiling::new(now, self.rate()));
+            self.ceiling = Some(Ceiling::new(now, self.rate(), strikes));
         }
         self.steer(now);
     }
@@ -347,10 +402,10 @@ impl Controller {
             None => (6.0 * self.initial_window as f64 / base, self.proven_window as f64),
             Some(rate) => {
                 let rate = rate.max(MIN_RATE);
-                let correction = (self.own_queue(rate) - self.rtt.queue()) / (1.5 * base.max(0.05));
+                let correction = (self.own_queue(rate) - self.queue_ahead) / (1.25 * base.max(0.05));
                 let gain = (1.0 + correction).clamp(0.5, 1.5);
                 let probe = PROBE_GAINS[self.probe];
-                let slack = self.own_queue(rate) + 0.04;
+                let slack = self.own_queue(rate) + 0.03;
                 let window = rate * (base + slack).max(probe * base) + 2.0 * mtu;
                 (
                     rate * if self.probe > 0 { gain.max(probe) } else { gain },
@@ -367,7 +422,7 @@ impl Controller {
             (pace, window) = (1.25 * packets * mtu / self.rtt.smoothed(), packets * mtu);
         }
         if self.crowd.is_draining(now) {
-            pace = pace.min(self.rate() / 2.0).max(self.rate.unwrap_or(0.0) / 2.0).min(pace);
+            pace = pace.min(self.rate.unwrap_or(pace) / 2.0);
         }
         self.pace = pace.max(MIN_RATE);
         self.window = (window as u64).max(4 * self.mtu);

@@ -39,7 +39,9 @@ pub(super) struct Schedule {
     /// Streams whose writer waits for room.
     blocked: Vec<StreamId>,
     room_grew: bool,
+    /// It includes `loan`.
     send_buffer: u64,
+    loan: u64,
     /// Bytes held, by [`Lane`].
     held: [u64; 3],
     /// Bytes that count against `max_data`.
@@ -51,13 +53,19 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
-    pub(super) fn new(send_buffer: u64) -> Self {
-        Self { send_buffer, ..Self::default() }
+    pub(super) fn new(send_buffer: u64, loan: u64) -> Self {
+        Self { send_buffer: send_buffer + loan, loan, ..Self::default() }
     }
 
     pub(super) fn set_send_buffer(&mut self, bytes: u64) {
-        self.send_buffer = bytes;
+        self.send_buffer = bytes + self.loan;
         self.room_grew = true;
+    }
+
+    /// Stops using the memory that was lent. Returns whether it is free yet.
+    pub(super) fn repay_loan(&mut self) -> bool {
+        self.send_buffer -= std::mem::take(&mut self.loan);
+        self.held[Lane::Express as usize] + self.held[Lane::Bulk as usize] <= self.send_buffer
     }
 
     pub(super) fn on_initial_max_data(&mut self, limit: u64) {
@@ -299,7 +307,7 @@ impl Schedule {
                 own(CONTROL_BUFFER_BYTES).min((CONTROL_BUFFER_BYTES * 3 / 8).saturating_sub(stream.held()))
             }
             Lane::Express => own(self.send_buffer - self.send_buffer / 4).min(shared),
-            Lane::Bulk => own(self.send_buffer - self.send_buffer / 16)
+            Lane::Bulk => own(self.send_buffer - self.send_buffer / 32)
                 .min(shared)
                 .min(STREAM_QUEUE_BYTES.saturating_sub(stream.queued())),
         }
@@ -335,7 +343,8 @@ impl Schedule {
             Class::Message { size, .. } => (size, TURN_BYTES),
             Class::Control | Class::Feedback => (None, TURN_BYTES),
         };
-        let length = stream.queued().max(size.unwrap_or(0).saturating_sub(stream.sent)).min(bytes);
+        let length = (stream.written - stream.queued() < bytes)
+            .then(|| size.unwrap_or(stream.queued()).min(bytes) as u32);
         stream.turn = Some(self.queue.push(id, stream.rank.level, length, bytes));
     }
 }

@@ -7,24 +7,34 @@ use noq_proto::StreamId;
 /// While less urgent streams wait, they get one byte for each this many that go to more urgent ones.
 const URGENT_SHARE: u64 = 3;
 
-/// Streams by level, and within a level the shortest first, which finishes the most messages soonest.
+/// Streams by level, and within a level in the order of their requests (RFC 9218 section 10), except that
+/// among a few neighbours the shortest goes first, which finishes more messages sooner.
 ///
-/// Nothing starves. Within a level, a stream lets only a few times its own length pass before it. Lower
-/// levels get a quarter of the link however much is waiting above them.
+/// The order does not depend on timing, so a lost packet cannot reshuffle strangers. Nothing starves: a
+/// later group never passes an earlier one, and lower levels get a quarter of the link however much is
+/// waiting above them.
 #[derive(Debug, Default)]
 pub(super) struct Queue {
-    waiting: BTreeSet<(u8, u64, StreamId)>,
-    /// Bytes served so far.
-    clock: u64,
+    waiting: BTreeSet<(u8, Place, StreamId)>,
+    /// The latest group that has been queued.
+    last_group: u64,
+    turns_taken: u64,
     /// Bytes served since a lower level began to wait, less [`URGENT_SHARE`] times what those have had.
     overtaken: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    group: u64,
+    /// The message's length, or for a stream that has had a turn, when that ended.
+    order: u64,
 }
 
 /// A place in the queue.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Turn {
     level: u8,
-    due: u64,
+    place: Place,
     /// What the stream may send before it goes to the back.
     pub(super) bytes: u64,
 }
@@ -45,15 +55,22 @@ impl Queue {
         self.waiting.is_empty()
     }
 
-    /// Queues a stream to send `bytes`, as part of a message of which `length` counts against it.
-    pub(super) fn push(&mut self, id: StreamId, level: u8, length: u64, bytes: u64) -> Turn {
-        let turn = Turn { level, due: self.clock + 4_u64 * length, bytes };
-        self.waiting.insert((level, turn.due, id));
+    /// Queues a stream to send `bytes`. With no `length` it has had a turn, and goes to the back.
+    pub(super) fn push(&mut self, id: StreamId, level: u8, length: Option<u32>, bytes: u64) -> Turn {
+        let group = id.index() / 16_u64;
+        self.last_group = self.last_group.max(group);
+        self.turns_taken += 1;
+        let place = match length {
+            Some(length) => Place { group, order: length.into() },
+            None => Place { group: self.last_group, order: u64::from(u32::MAX) + self.turns_taken },
+        };
+        let turn = Turn { level, place, bytes };
+        self.waiting.insert((level, turn.place, id));
         turn
     }
 
     pub(super) fn remove(&mut self, id: StreamId, turn: Turn) {
-        self.waiting.remove(&(turn.level, turn.due, id));
+        self.waiting.remove(&(turn.level, turn.place, id));
     }
 
     /// The stream to serve. Lower levels take their share in portions of `portion` bytes.
@@ -69,7 +86,6 @@ impl Queue {
     }
 
     pub(super) fn on_served(&mut self, level: u8, bytes: u64, owed: bool) {
-        self.clock += bytes;
         self.overtaken = match self.waiting.last() {
             _ if owed => self.overtaken.saturating_sub(URGENT_SHARE * bytes),
             Some(last) if last.0 > level => self.overtaken + bytes,
@@ -77,7 +93,9 @@ impl Queue {
         };
     }
 
-    fn first_below(&self, level: u8) -> Option<&(u8, u64, StreamId)> {
-        self.waiting.range((level + 1, 0, StreamId::from(noq_proto::VarInt::from_u32(0)))..).next()
+    fn first_below(&self, level: u8) -> Option<&(u8, Place, StreamId)> {
+        self.waiting
+            .range((level + 1, Place::default(), StreamId::from(noq_proto::VarInt::from_u32(0)))..)
+            .next()
     }
 }

@@ -11,14 +11,15 @@ use std::time::{Duration, Instant};
 
 use noq_proto::{Connection, Side, StreamId};
 
-use super::Config;
 use super::class::Lane;
 use super::congestion::{Controller, Room};
 use super::flight::Flight;
+use super::intake::Intake;
 use super::repair::{Budget, Copies, Parcel, Radio, Recovery};
 use super::schedule::Schedule;
 use super::tap::PeerParams;
 use super::tap::frame::Piece;
+use super::{Config, STREAM_STATE_BYTES};
 
 /// A 1-RTT packet's header and tag, with the longest connection ID that we issue. The tap corrects it.
 const PACKET_OVERHEAD: u64 = 32;
@@ -35,6 +36,7 @@ pub(super) struct Sender {
     pub(super) now: Instant,
     pub(super) schedule: Schedule,
     pub(super) controller: Controller,
+    pub(super) intake: Intake,
     /// TLS has finished. noq drops the 1-RTT packets that come before.
     pub(super) established: bool,
     /// The peer has sent a Handshake packet, which proves its address (RFC 9000 section 8.1).
@@ -89,8 +91,12 @@ impl Sender {
         Self {
             side,
             now,
-            schedule: Schedule::new(config.send_buffer.into()),
+            schedule: Schedule::new(
+                config.send_buffer.into(),
+                u64::from(config.spare_streams()) * STREAM_STATE_BYTES as u64,
+            ),
             controller: Controller::new(now, config.initial_window.into()),
+            intake: Intake::new(config.connection_window),
             established: false,
             heard_handshake: false,
             confirmed: false,

@@ -62,15 +62,18 @@ impl Sender {
         }
     }
 
-    /// A packet has been decrypted, and noq is about to read it.
-    pub(in crate::quic) fn on_opened(&mut self, number: u64, payload: &mut BytesMut) {
+    /// A packet has been decrypted, and noq is about to read it. Returns false if it must not.
+    pub(in crate::quic) fn on_opened(&mut self, number: u64, payload: &mut BytesMut) -> bool {
         if !self.established {
-            return;
+            return true;
         }
         self.unanswered_since = None;
         self.radio.on_heard(number);
         if let Some(recovery) = &mut self.recovery {
             recovery.on_packet(self.now, number, payload, self.radio.has_lost());
+        }
+        if !self.intake.admit(number, payload) {
+            return false;
         }
         for (_, frame) in frames(payload) {
             match frame {
@@ -84,6 +87,7 @@ impl Sender {
         }
         // The peer is back from an outage. One acknowledged packet will show noq that the rest were lost.
         self.probe |= self.flight.bytes() > 0 && self.now - self.sent_at > 2 * self.patience();
+        true
     }
 
     /// noq has declared a packet lost, and will send its frames again, copies aside.

@@ -134,10 +134,11 @@ impl PacketKey for Tapped<Box<dyn PacketKey>> {
         payload: &mut BytesMut,
     ) -> Result<(), CryptoError> {
         self.inner.decrypt(path, number, header, payload)?;
-        if is_short_header(header) {
-            self.tap.lock().on_opened(number, payload);
-        } else {
-            self.tap.lock().on_handshake_packet();
+        let mut sender = self.tap.lock();
+        if !is_short_header(header) {
+            sender.on_handshake_packet();
+        } else if !sender.on_opened(number, payload) {
+            return Err(CryptoError);
         }
         Ok(())
     }

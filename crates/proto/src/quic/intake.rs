@@ -1,0 +1,113 @@
+//! Bounds the memory that received packets take up while their stream data is unread.
+//!
+//! Flow control counts stream bytes, but noq keeps the whole packet around each unread frame, duplicates
+//! included. So copies, or tiny frames in padded packets, could hold many times the window.
+
+use std::ops::Range;
+
+use noq_proto::{Connection, Dir};
+
+use super::tap::frame::{Frame, PADDING, PING, Piece, frames};
+
+/// What noq keeps for a frame, and what a packet takes beside its payload.
+const FRAME_BYTES: usize = 64;
+const PACKET_BYTES: usize = 48;
+/// Room past the limit for packets that may let the reader go on.
+const RESERVE_BYTES: usize = 16 * 1024;
+/// How many of the latest frames a new one is compared with.
+const LOOKBACK: usize = 256;
+
+/// The STREAM frames that noq may still hold, oldest first.
+#[derive(Debug)]
+pub(super) struct Intake {
+    held: Vec<Held>,
+    bytes: usize,
+    limit: usize,
+    /// Sweeps happen as `held` doubles, so that they cost a constant for each frame.
+    sweep_at: usize,
+    next_number: u64,
+}
+
+#[derive(Debug)]
+struct Held {
+    piece: Piece,
+    packet: u64,
+    packet_bytes: u16,
+    /// noq has surely taken it. It may ignore a packet that comes out of order, if that is old or repeated.
+    certain: bool,
+}
+
+impl Intake {
+    pub(super) fn new(window: u32) -> Self {
+        Self {
+            held: Vec::new(),
+            bytes: 0,
+            limit: Self::bound(window) - RESERVE_BYTES,
+            sweep_at: 0,
+            next_number: 0,
+        }
+    }
+
+    /// The most that unread data takes up, given the connection's window.
+    pub(super) fn bound(window: u32) -> usize {
+        window as usize + window as usize / 8 + 2 * RESERVE_BYTES
+    }
+
+    /// Blanks out the packet's duplicate frames. Returns false if the packet must be dropped unread and
+    /// unacknowledged, which the peer takes for a loss.
+    pub(super) fn admit(&mut self, number: u64, payload: &mut [u8]) -> bool {
+        let (before, certain) = (self.held.len(), number >= self.next_number);
+        let packet_bytes = (payload.len() + PACKET_BYTES).min(u16::MAX.into()) as u16;
+        let (mut duplicates, mut unblocks): (Vec<Range<usize>>, bool) = (Vec::new(), false);
+        for (place, frame) in frames(payload) {
+            let Frame::Stream(piece, _) = frame else { continue };
+            let mut earlier =
+                self.held.iter().rev().take(LOOKBACK).filter(|held| held.piece.stream == piece.stream);
+            if earlier.clone().any(|held| held.certain && covers(held.piece, piece)) {
+                duplicates.push(place);
+                continue;
+            }
+            unblocks |=
+                piece.stream.dir() == Dir::Uni || earlier.any(|held| held.piece.offset > piece.offset);
+            self.held.push(Held { piece, packet: number, packet_bytes, certain });
+        }
+        let bytes = self.bytes + cost(&self.held[before..]);
+        if bytes > self.bytes && bytes > self.limit + if unblocks { RESERVE_BYTES } else { 0 } {
+            self.held.truncate(before);
+            return false;
+        }
+        self.bytes = bytes;
+        self.next_number = self.next_number.max(number + 1);
+        for place in duplicates {
+            payload[place.clone()].fill(PADDING);
+            payload[place.start] = PING;
+        }
+        true
+    }
+
+    /// Forgets the frames that have been read, when enough have gathered. Call it before each packet.
+    pub(super) fn sweep(&mut self, noq: &mut Connection) {
+        if self.held.len() < self.sweep_at && self.bytes < self.limit - RESERVE_BYTES / 2 {
+            return;
+        }
+        let side = noq.side();
+        self.held.retain(|Held { piece, .. }| {
+            // noq panics if asked about a stream on which only this end sends.
+            let readable = piece.stream.dir() == Dir::Bi || piece.stream.initiator() != side;
+            readable && noq.recv_stream(piece.stream).bytes_read().is_ok_and(|read| read < piece.end())
+        });
+        self.bytes = cost(&self.held);
+        self.sweep_at = 2 * self.held.len() + 8;
+        self.held.shrink_to(2 * self.sweep_at);
+    }
+}
+
+fn covers(held: Piece, new: Piece) -> bool {
+    held.offset <= new.offset && new.end() <= held.end() && (!new.fin || held.fin && held.end() == new.end())
+}
+
+fn cost(held: &[Held]) -> usize {
+    let packets =
+        held.chunk_by(|a, b| a.packet == b.packet).map(|frames| usize::from(frames[0].packet_bytes));
+    packets.sum::<usize>() + FRAME_BYTES * held.len()
+}
