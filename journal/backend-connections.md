@@ -19,7 +19,8 @@ with the *peer's* GOAWAY only if it is past the last ID, and a test plays both c
 ## The proxy's share of the edge
 
 All figures are from one worker on a shared 32-core machine whose load average was 20 to 65. Absolute times are inflated,
-so each row of variants ran at the same moment. They are from before compact blocks and repair, with glibc's allocator.
+so each row of variants ran at the same moment. Unless they say otherwise, they are from before compact blocks and repair,
+with glibc's allocator.
 
 Under callgrind the proxy took 43,000 of about 310,000 instructions a request (2,345 requests of the reference workload,
 handshakes left out). hyper's connection was 18,000 of them, and the request's task was polled 2.05 times. Under perf it was
@@ -56,9 +57,19 @@ holds the whole buffer for a round trip or more. Peak growth of resident size, i
 | 2 | 197 | 198 | 210 | 174 |
 | 3 (under 1% shed) | 279 | 312 | 328 | 239 |
 
-Smaller buffers were the obvious fix and did nothing. Copying helped in two runs of three, for 0 to 5% more CPU. With mimalloc
-and buffers of up to 32 KiB, copying chunks under 16 KiB gave 306 against 393 KiB, and 275 against 282 µs. So the edge copies,
-although the design asked for bodies to pass uncopied. The evidence is noisy and deserves a quiet machine.
+Smaller buffers were the obvious fix and did nothing. Copying helped in two runs of three, for 0 to 5% more CPU. So we
+compared again with mimalloc, buffers of up to 32 KiB and `--standard`, copying only chunks under 16 KiB:
+
+| Run | KiB a phone, uncopied | Copied | µs a request, uncopied | Copied |
+| --- | --- | --- | --- | --- |
+| 1 | 393 | 306 | 282 | 275 |
+| 2 | 298 | 244 | 281 | 282 |
+| 3 | 507 | 325 | 286 | 270 |
+| 4 | 322 | 278 | 252 | 253 |
+
+That is 14 to 36% less memory for no CPU that we could see. So the edge copies, although the plan was to pass bodies on
+uncopied. Four earlier pairs with compact blocks and repair on showed no difference, but most of those edges shed load, and
+all took 700 to 1,280 KiB a phone either way.
 
 ## Finding a paused backend
 
