@@ -70,7 +70,7 @@ async fn a_deposed_primary_that_nobody_demotes_is_left_and_answers_nothing() {
     let primary = run.ask("primary").await;
     let (login, hosts) = run.url.split_once('@').unwrap();
     let host = hosts.split([',', '/']).nth(primary.parse().unwrap()).unwrap();
-    let loyal = open(&format!("{login}@{host}/larkwire")).await;
+    let loyal = open_with(&format!("{login}@{host}/larkwire"), Options::default()).await;
 
     // With only its Patroni stopped, PostgreSQL goes on as a primary after its successor has taken over.
     let keeper =
@@ -84,7 +84,10 @@ async fn a_deposed_primary_that_nobody_demotes_is_left_and_answers_nothing() {
     println!("a successor was promoted {:.1?} after its Patroni stopped", paused.elapsed());
     run.until_resumed(Instant::now(), "the promotion").await;
 
-    until("its edge finds it unavailable", async || loyal.status(&attempt("never")).await.is_err()).await;
+    let unheard_of = attempt("paid elsewhere");
+    let successor = open(&run.url).await;
+    pay(&successor, &unheard_of).await;
+    assert!(loyal.status(&unheard_of).await.is_err());
     run.check().await;
 }
 
