@@ -1,0 +1,43 @@
+# Failover: Debian's Patroni lost commits
+
+## How it showed
+
+The first run of the paused-primary test ended with edges refusing their own stamps as another ledger's. They had
+found their last confirmed batch missing and changed the identity. The first guess was a false alarm in that check.
+The logs said otherwise:
+
+| Time | Event |
+| --- | --- |
+| 0 s | The primary, node 0, is paused |
+| 23 s | Node 1 has been promoted, and payments resume on timeline 2 |
+| 24 s | Node 0 wakes, and the leader key names it again |
+| 26 to 32 s | Nodes 2 and 1 run `pg_rewind` from node 0, back to timeline 1. About 2 s of confirmed commits are gone |
+
+Strict synchronous mode was on throughout. In Patroni 3.0.2, `Etcd3._update_leader` takes a new lease when its own
+has expired, and then writes the leader key with an unconditional `put`. It acts on a cached view in which it still
+leads. The fault campaign met a second symptom: a leader that could never name a synchronous standby again.
+
+## Options
+
+| Option | Finding |
+| --- | --- |
+| A newer Patroni | The sources of 3.0.4, 3.2.2 and 4.0.6 compare the key's value in a transaction. Debian 12 has only 3.0.2 |
+| etcd's v2 API | 3.0.2 writes with `prevValue` there, and keeps no cache |
+| A watchdog that resets the machine | Does nothing for a paused virtual machine until it wakes, and cannot be tested on loopback |
+
+The launcher picks v2 below 3.0.4 and v3 from there on, and the operators' file says the same. Only v2 has been run
+since. With v3 the test lost commits in its one run. With v2 it passed in all seven.
+
+No payment ran twice even in the bad run, because of the identity change. Retries from stock clients would have.
+
+## Finding the primary
+
+`target_session_attrs=read-write` tries hosts in turn, so a paused one costs a whole timeout each round, and it
+accepts a deposed primary whose Patroni is stuck. The ledger asks all hosts at once, and gives the others 500 ms of
+head start over a host that has just failed a batch. A test that stops only Patroni found that the operator's
+command, which had no retry, could still pick the deposed primary. It now tries twice.
+
+## Timing
+
+`ttl` is 20 s, and nearly all of the outage is waiting for it. docs/ledger.md has the measured times. A clock offset
+for tests has to go on PostgreSQL alone: under libfaketime Patroni's loop slept 20 s a turn and lost its lease.
