@@ -65,8 +65,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn encode(lists: &[Vec<Field>], limits: Limits, ack: bool) -> anyhow::Result<Vec<u8>> {
-    let (mut encoder, mut decoder) = (Encoder::new(limits.table_bytes), Decoder::new(limits));
-    encoder.set_peer_limits(limits);
+    let (mut encoder, mut decoder) = (Encoder::offline(limits), Decoder::offline(limits));
     let mut records = Vec::new();
     for (stream, list) in (1..).map(StreamId).zip(lists) {
         let (mut block, mut instructions, mut feedback) = (Vec::new(), Vec::new(), Vec::new());

@@ -50,6 +50,9 @@ pub enum Fault {
     /// RFC 9204 section 3.2.2.
     #[error("an entry does not fit in the table")]
     EntryTooLarge,
+    /// A compact block or insert breaks a rule of its format.
+    #[error("it is not in the compact format")]
+    Malformed,
     /// RFC 9204 section 4.4.1.
     #[error("it acknowledges a section that is not outstanding")]
     UnexpectedAcknowledgment,

@@ -26,6 +26,7 @@
 //!
 //! [RFC 9204]: https://www.rfc-editor.org/rfc/rfc9204
 
+mod compact;
 mod decoder;
 mod encoder;
 mod error;

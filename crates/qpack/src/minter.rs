@@ -14,7 +14,7 @@ use siphasher::sip128::SipHasher24;
 ///
 /// **Every peer learns the key**, and with it all past and future IDs. Never mint idempotency
 /// keys or secrets.
-#[derive(Clone)]
+#[derive(Debug, Clone)]
 pub struct Minter {
     key: Key,
     recent: Arc<Mutex<Recent>>,
@@ -41,6 +41,19 @@ impl Minter {
         as_uuid(self.mint()).to_be_bytes()
     }
 
+    pub(crate) fn key(&self) -> Key {
+        self.key
+    }
+
+    /// The counter of a recent ID that `narrow` turns into `id`.
+    pub(crate) fn recognise(&self, id: u128, narrow: impl Fn(u128) -> u128) -> Option<u64> {
+        let recent = self.recent.lock();
+        let counter = recent
+            .next
+            .checked_sub(1 + recent.endings.iter().position(|&ending| ending == id as u32)? as u64)?;
+        (narrow(self.key.id(counter)) == id).then_some(counter)
+    }
+
     fn mint(&self) -> u128 {
         let mut recent = self.recent.lock();
         let id = self.key.id(recent.next);
@@ -51,15 +64,15 @@ impl Minter {
     }
 }
 
-impl std::fmt::Debug for Minter {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Minter").finish_non_exhaustive()
-    }
-}
-
 /// The secret that both ends derive IDs from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Key(pub(crate) [u8; 16]);
+
+impl std::fmt::Debug for Key {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Key(..)")
+    }
+}
 
 impl Key {
     pub(crate) fn id(&self, counter: u64) -> u128 {
@@ -68,14 +81,14 @@ impl Key {
 }
 
 /// Sets the version and variant bits (RFC 9562 section 5.4).
-fn as_uuid(id: u128) -> u128 {
+pub(crate) fn as_uuid(id: u128) -> u128 {
     id & !(0xf << 76 | 0b11 << 62) | 4 << 76 | 0b10 << 62
 }
 
 /// An older ID is still right, but travels in full.
 const REMEMBERED: usize = 1024;
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Recent {
     next: u64,
     /// The low bits of the latest IDs, newest first. Every form of an ID keeps them.

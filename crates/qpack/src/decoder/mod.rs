@@ -7,7 +7,7 @@ use crate::table::Table;
 use crate::wire::instruction::DecoderInstruction;
 use crate::wire::primitive::{Literal, MAX_INTEGER_BYTES, Reader, Reassembler};
 use crate::wire::section::Prefix;
-use crate::{Error, Fault, Field, Limits, StreamId};
+use crate::{Error, Fault, Field, Limits, StreamId, compact};
 
 /// [`Decoder::begin`] never needs more of a block than this.
 pub const MAX_PREFIX_BYTES: usize = 2 * MAX_INTEGER_BYTES;
@@ -20,6 +20,8 @@ pub const MAX_PREFIX_BYTES: usize = 2 * MAX_INTEGER_BYTES;
 pub struct Decoder {
     limits: Limits,
     table: Table,
+    /// Takes the place of `table` once the encoder stream opens as a compact one.
+    compact: Option<compact::Table>,
     encoder_stream: Reassembler,
     /// Streams that had to wait, until they are reported, decoded or cancelled.
     waiting: Vec<(StreamId, InsertCount)>,
@@ -32,14 +34,28 @@ pub struct Decoder {
 #[derive(Debug)]
 pub struct Section {
     stream: StreamId,
-    prefix: Prefix,
-    prefix_bytes: usize,
+    start: Start,
+    /// The bytes that decoding need not read again.
+    skipped: usize,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Start {
+    Standard(Prefix),
+    Compact(compact::Header),
 }
 
 impl Section {
     /// How many inserts the block waits for.
     pub fn required_insert_count(&self) -> u64 {
-        self.prefix.required.0
+        self.required().0
+    }
+
+    fn required(&self) -> InsertCount {
+        match self.start {
+            Start::Standard(prefix) => prefix.required,
+            Start::Compact(header) => header.required,
+        }
     }
 }
 
@@ -49,6 +65,7 @@ impl Decoder {
         Self {
             limits,
             table: Table::default(),
+            compact: None,
             encoder_stream: Reassembler::default(),
             waiting: Vec::new(),
             acknowledged: InsertCount::ZERO,
@@ -66,35 +83,41 @@ impl Decoder {
 
     /// Applies the next bytes of the encoder stream, which may be cut anywhere.
     pub fn on_encoder_stream(&mut self, bytes: &[u8]) -> Result<(), Error> {
-        let Self { encoder_stream, table, limits, .. } = self;
-        encoder_stream
-            .feed(bytes, |input| standard::apply(input, table, limits))
-            .map_err(Error::EncoderStream)
+        let Self { encoder_stream, table, compact, limits, .. } = self;
+        let applied = encoder_stream.feed(bytes, |input| match compact {
+            Some(table) => compact::apply(input, table),
+            None if limits.compact
+                && table.insert_count() == InsertCount::ZERO
+                && input.peek()? == compact::OPENING =>
+            {
+                compact::read_opening(input, limits).map(|table| *compact = Some(table))
+            }
+            None => standard::apply(input, table, limits),
+        });
+        applied.map_err(Error::EncoderStream)
     }
 
     /// Reads the prefix at the start of a block, and counts the stream as blocked if it is.
     /// `None` asks for more bytes; if there are no more, the block is [`Fault::Truncated`].
     pub fn begin(&mut self, stream: StreamId, start_of_block: &[u8]) -> Result<Option<Section>, Error> {
-        let mut input = Reader(start_of_block);
-        let prefix = match Prefix::read(&mut input, self.limits.max_entries(), self.inserts()) {
-            Ok(prefix) => prefix,
+        let section = match self.read_start(start_of_block) {
+            Ok((start, skipped)) => Section { stream, start, skipped },
             Err(Fault::Truncated) => return Ok(None),
             Err(fault) => return Err(Error::Block(fault)),
         };
-        let section = Section { stream, prefix, prefix_bytes: start_of_block.len() - input.0.len() };
         if !self.is_ready(&section) {
             self.forget(stream);
             if self.blocked_streams() >= self.limits.blocked_streams {
                 return Err(Error::Block(Fault::TooManyBlockedStreams));
             }
-            self.waiting.push((stream, prefix.required));
+            self.waiting.push((stream, section.required()));
         }
         Ok(Some(section))
     }
 
     /// Whether every insert that the block needs has arrived.
     pub fn is_ready(&self, section: &Section) -> bool {
-        section.prefix.required <= self.inserts()
+        section.required() <= self.inserts()
     }
 
     /// A stream that was blocked and is now ready, longest waiting first. Each is reported once.
@@ -105,13 +128,23 @@ impl Decoder {
 
     /// Decodes a block that [`is_ready`](Self::is_ready), prefix included, and acknowledges it.
     pub fn decode(&mut self, section: Section, whole_block: &[u8]) -> Result<Vec<Field>, Error> {
-        let Section { stream, prefix, prefix_bytes } = section;
-        self.forget(stream);
-        let lines = whole_block.get(prefix_bytes..).ok_or(Error::Block(Fault::Truncated))?;
-        let fields = standard::decode(lines, prefix, &self.table, self.limits.section_bytes)?;
-        if prefix.required > InsertCount::ZERO {
-            DecoderInstruction::SectionAcknowledgment(stream).write(&mut self.instructions);
-            self.acknowledged = self.acknowledged.max(prefix.required);
+        self.forget(section.stream);
+        if !self.is_ready(&section) {
+            return Err(Error::Block(Fault::BadInsertCount));
+        }
+        let rest = whole_block.get(section.skipped..).ok_or(Error::Block(Fault::Truncated))?;
+        let room = self.limits.section_bytes;
+        let (fields, uses_table) = match section.start {
+            Start::Standard(prefix) => {
+                (standard::decode(rest, prefix, &self.table, room)?, prefix.required > InsertCount::ZERO)
+            }
+            Start::Compact(header) => {
+                (compact::decode(rest, header, self.compact.as_ref(), room)?, header.uses_table())
+            }
+        };
+        if uses_table {
+            DecoderInstruction::SectionAcknowledgment(section.stream).write(&mut self.instructions);
+            self.acknowledged = self.acknowledged.max(section.required());
         }
         Ok(fields)
     }
@@ -156,6 +189,7 @@ impl Decoder {
     /// The heap that the decoder holds, rounded up. See [`Limits::memory_bound`].
     pub fn memory_bytes(&self) -> usize {
         self.table.memory_bytes()
+            + self.compact.as_ref().map_or(0, compact::Table::memory_bytes)
             + self.encoder_stream.memory_bytes()
             + self.waiting.capacity() * size_of::<(StreamId, InsertCount)>()
             + self.instructions.capacity()
@@ -165,11 +199,30 @@ impl Decoder {
         let longest_instruction = Literal::MAX_EXPANSION * (limits.table_bytes + 2) + 2 * MAX_INTEGER_BYTES;
         let waiting =
             limits.blocked_streams.next_power_of_two().max(4) * size_of::<(StreamId, InsertCount)>();
-        Table::memory_bound(limits.table_bytes) + longest_instruction + waiting + KEPT_INSTRUCTION_BYTES
+        let standard = Table::memory_bound(limits.table_bytes) + longest_instruction;
+        let compact = compact::Table::memory_bound(limits.table_bytes)
+            + compact::longest_instruction(limits.table_bytes);
+        standard.max(if limits.compact { compact } else { 0 }) + waiting + KEPT_INSTRUCTION_BYTES
+    }
+
+    /// A standard block with no references may come at any time, since the peer sends those until
+    /// it has our SETTINGS.
+    fn read_start(&self, block: &[u8]) -> Result<(Start, usize), Fault> {
+        let marked = block.strip_prefix(&compact::MARK).filter(|_| self.limits.compact);
+        let expected = Some(block).filter(|_| self.compact.is_some() && block.first() != Some(&0));
+        if let Some(rest) = marked.or(expected) {
+            return Ok((
+                Start::Compact(compact::Header::read(rest, self.inserts())?),
+                block.len() - rest.len(),
+            ));
+        }
+        let mut input = Reader(block);
+        let prefix = Prefix::read(&mut input, self.limits.max_entries(), self.inserts())?;
+        Ok((Start::Standard(prefix), block.len() - input.0.len()))
     }
 
     fn inserts(&self) -> InsertCount {
-        self.table.insert_count()
+        self.compact.as_ref().map_or(self.table.insert_count(), compact::Table::insert_count)
     }
 
     fn forget(&mut self, stream: StreamId) {

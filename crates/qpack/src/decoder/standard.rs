@@ -48,11 +48,6 @@ pub(super) fn decode(
         room = room.checked_sub(field.size()).ok_or(Error::SectionTooLarge)?;
         fields.push(field);
     }
-    // Section 2.2.1 lets a decoder accept a count that is higher than the block needs, but
-    // acknowledging one that has not been reached would lie to the encoder.
-    if prefix.required > table.insert_count() {
-        return Err(Error::Block(Fault::BadInsertCount));
-    }
     Ok(fields)
 }
 

@@ -22,9 +22,8 @@ pub(super) fn write(mut draft: Draft<'_>, fields: &[Field], plan: &[Option<Sourc
 
     let known = draft.books.outstanding.known_received();
     if required > known {
-        draft.stats.risked_sections += 1;
         let unused = (known.0..required.0).any(|index| referenced().all(|used| used.0 != index));
-        draft.stats.risked_on_unused_inserts += u64::from(unused && draft.hints.interactive);
+        draft.stats.count_risk(draft.hints, unused);
     }
     if let Some(oldest) = referenced().min() {
         draft.books.outstanding.open(draft.stream, required, oldest);

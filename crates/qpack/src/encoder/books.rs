@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::outstanding::Outstanding;
+use super::risk::Risk;
 use super::{Hints, Stats};
 use crate::field::is_credential;
 use crate::index::{Absolute, InsertCount};
@@ -21,6 +22,20 @@ pub(super) struct Books {
     /// The capacity to announce before the first insert. It is within the peer's limit.
     pub(super) max_capacity: usize,
     pub(super) announced: bool,
+}
+
+impl Default for Books {
+    /// Until its SETTINGS arrive, a peer has no table (RFC 9204 section 3.2.3).
+    fn default() -> Self {
+        let peer = Limits { table_bytes: 0, blocked_streams: 0, ..Limits::default() };
+        Self {
+            table: Table::default(),
+            outstanding: Outstanding::default(),
+            peer,
+            max_capacity: 0,
+            announced: false,
+        }
+    }
 }
 
 /// A policy's only handle on the table while it plans one block. Every change is checked here.
@@ -139,16 +154,18 @@ impl Draft<'_> {
         self.hints.interactive
     }
 
+    pub(super) fn risk(&self) -> Risk {
+        self.books.outstanding.risk(
+            self.stream,
+            self.books.table.insert_count(),
+            &self.books.peer,
+            self.hints,
+        )
+    }
+
     /// The inserts that this block is allowed to depend on.
     pub(super) fn reach(&self) -> InsertCount {
-        let Books { table, outstanding, .. } = &*self.books;
-        if !outstanding.can_open(self.stream) {
-            InsertCount::ZERO
-        } else if self.blocking_room() > 0 {
-            table.insert_count()
-        } else {
-            outstanding.known_received()
-        }
+        self.books.outstanding.reach(self.stream, self.books.table.insert_count(), &self.books.peer)
     }
 
     fn insert_new(&mut self, name: &[u8], value: &[u8]) -> Result<Absolute, Refusal> {
@@ -189,11 +206,6 @@ impl Draft<'_> {
     fn send(&mut self, instruction: EncoderInstruction<&[u8]>) -> Result<(), Refusal> {
         let start = self.instructions.len();
         instruction.write(self.instructions);
-        let Some(left) = self.hints.instruction_credit.checked_sub(self.instructions.len() - start) else {
-            self.instructions.truncate(start);
-            return Err(Refusal::NoCredit);
-        };
-        self.hints.instruction_credit = left;
-        Ok(())
+        self.hints.spend(self.instructions, start)
     }
 }

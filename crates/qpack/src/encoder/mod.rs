@@ -2,85 +2,102 @@
 
 mod block;
 mod books;
-mod outstanding;
+pub(crate) mod forecast;
+pub(crate) mod outstanding;
 pub mod policy;
+pub(crate) mod risk;
 mod stats;
 
-use books::{Books, Draft};
+use books::Books;
 pub use outstanding::MAX_OPEN_SECTIONS;
-use outstanding::Outstanding;
-use policy::{Policy, Source};
+use policy::{Policy, Refusal, Source};
 pub use stats::Stats;
 
-use crate::table::Table;
 use crate::wire::instruction::DecoderInstruction;
 use crate::wire::primitive::Reassembler;
-use crate::{Error, Field, Limits, Minter, StreamId};
+use crate::{Error, Field, Limits, Minter, StreamId, compact};
 
 /// Encodes one connection's header lists. It never fails and never waits: when the table cannot
 /// help, it sends literals.
 #[derive(Debug)]
 pub struct Encoder {
-    max_table_bytes: usize,
-    limits_known: bool,
+    /// Taken when the peer's limits arrive.
+    max_table_bytes: Option<usize>,
+    mode: Mode,
     minter: Option<Minter>,
-    books: Books,
-    policy: Box<dyn Policy>,
-    plan: Vec<Option<Source>>,
     decoder_stream: Reassembler,
     stats: Stats,
+}
+
+#[derive(Debug)]
+enum Mode {
+    Standard { books: Box<Books>, policy: Box<dyn Policy>, plan: Vec<Option<Source>> },
+    Compact(Box<compact::Encoder>),
 }
 
 /// What the encoder should know about one message.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Hints {
     /// Someone is waiting on this message. Outside a cold start or a new token, its block never
-    /// waits for an insert that it does not use.
+    /// waits for an insert.
     pub interactive: bool,
     /// How many bytes the encoder stream can take now (RFC 9204 section 2.1.3).
     pub instruction_credit: usize,
 }
 
-impl Default for Hints {
-    fn default() -> Self {
-        Self { interactive: false, instruction_credit: usize::MAX }
-    }
+/// One header list on its way through the encoder.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Message<'a> {
+    pub(crate) stream: StreamId,
+    pub(crate) fields: &'a [Field],
+    pub(crate) hints: Hints,
+    pub(crate) minter: Option<&'a Minter>,
 }
 
 impl Encoder {
     /// An encoder that will use at most `max_table_bytes` of the peer's table. It uses none until
     /// [`set_peer_limits`](Self::set_peer_limits).
     pub fn new(max_table_bytes: usize) -> Self {
-        Self::with_policy(max_table_bytes, policy::SecondSight::default())
+        Self::with_policy(max_table_bytes, policy::Thrifty::default())
     }
 
     /// The same, with another policy for standard blocks.
     pub fn with_policy(max_table_bytes: usize, policy: impl Policy + 'static) -> Self {
-        let peer = Limits { table_bytes: 0, blocked_streams: 0, section_bytes: usize::MAX, compact: false };
         Self {
-            max_table_bytes,
-            limits_known: false,
+            max_table_bytes: Some(max_table_bytes),
+            mode: Mode::Standard { books: Box::default(), policy: Box::new(policy), plan: Vec::new() },
             minter: None,
-            books: Books {
-                table: Table::default(),
-                outstanding: Outstanding::new(),
-                peer,
-                max_capacity: 0,
-                announced: false,
-            },
-            policy: Box::new(policy),
-            plan: Vec::new(),
             decoder_stream: Reassembler::default(),
             stats: Stats::default(),
         }
     }
 
+    /// An encoder for a table that starts at its full capacity, as the offline interop format
+    /// assumes. On a live connection it starts at zero (RFC 9204 section 3.2.2).
+    pub fn offline(limits: Limits) -> Self {
+        let mut encoder = Self::new(limits.table_bytes);
+        encoder.set_peer_limits(limits);
+        if let Mode::Standard { books, .. } = &mut encoder.mode {
+            books.table.set_capacity(limits.table_bytes);
+            books.announced = true;
+        }
+        encoder
+    }
+
     /// Takes the limits from the peer's SETTINGS, with `compact` set only if both ends want it.
     /// SETTINGS come once, so later calls change nothing.
     pub fn set_peer_limits(&mut self, limits: Limits) {
-        if !std::mem::replace(&mut self.limits_known, true) {
-            self.books.peer = limits;
-            self.books.max_capacity = limits.table_bytes.min(self.max_table_bytes);
+        let (Some(max_table_bytes), Mode::Standard { books, .. }) =
+            (self.max_table_bytes.take(), &mut self.mode)
+        else {
+            return;
+        };
+        let capacity = limits.table_bytes.min(max_table_bytes);
+        if limits.compact && capacity >= compact::MIN_TABLE_BYTES {
+            let outstanding = std::mem::take(&mut books.outstanding);
+            self.mode = Mode::Compact(Box::new(compact::Encoder::new(capacity, limits, outstanding)));
+        } else {
+            (books.peer, books.max_capacity) = (limits, capacity);
         }
     }
 
@@ -100,34 +117,69 @@ impl Encoder {
         instructions: &mut Vec<u8>,
     ) {
         let (block_start, instructions_start) = (block.len(), instructions.len());
-        let mut draft = Draft { books: &mut self.books, stats: &mut self.stats, instructions, stream, hints };
-        self.plan.clear();
-        self.plan.resize(fields.len(), None);
-        self.policy.plan(fields, &mut draft, &mut self.plan);
-        block::write(draft, fields, &self.plan, block);
-
-        self.stats.sections += 1;
-        self.stats.raw_bytes +=
+        let stats = &mut self.stats;
+        match &mut self.mode {
+            Mode::Standard { books, policy, plan } => {
+                let mut draft = books::Draft { books, stats, instructions, stream, hints };
+                plan.clear();
+                plan.resize(fields.len(), None);
+                policy.plan(fields, &mut draft, plan);
+                block::write(draft, fields, plan, block);
+            }
+            Mode::Compact(encoder) => {
+                let message = Message { stream, fields, hints, minter: self.minter.as_ref() };
+                encoder.encode(message, stats, block, instructions);
+            }
+        }
+        stats.sections += 1;
+        stats.raw_bytes +=
             fields.iter().map(|field| field.name.len() + field.value.len()).sum::<usize>() as u64;
-        self.stats.block_bytes += (block.len() - block_start) as u64;
-        self.stats.instruction_bytes += (instructions.len() - instructions_start) as u64;
+        stats.block_bytes += (block.len() - block_start) as u64;
+        stats.instruction_bytes += (instructions.len() - instructions_start) as u64;
     }
 
     /// Applies the next bytes of the decoder stream, which may be cut anywhere.
     pub fn on_decoder_stream(&mut self, bytes: &[u8]) -> Result<(), Error> {
-        let Books { table, outstanding, .. } = &mut self.books;
-        self.decoder_stream
-            .feed(bytes, |input| outstanding.apply(DecoderInstruction::read(input)?, table.insert_count()))
-            .map_err(Error::DecoderStream)
+        let applied = self.decoder_stream.feed(bytes, |input| {
+            let instruction = DecoderInstruction::read(input)?;
+            match &mut self.mode {
+                Mode::Standard { books, .. } => {
+                    books.outstanding.apply(instruction, books.table.insert_count())
+                }
+                Mode::Compact(encoder) => encoder.apply(instruction),
+            }
+        });
+        applied.map_err(Error::DecoderStream)
     }
 
     /// How many blocks are unacknowledged: at most [`MAX_OPEN_SECTIONS`].
     pub fn open_sections(&self) -> usize {
-        self.books.outstanding.len()
+        match &self.mode {
+            Mode::Standard { books, .. } => books.outstanding.len(),
+            Mode::Compact(encoder) => encoder.open_sections(),
+        }
     }
 
     /// The counters so far.
     pub fn stats(&self) -> Stats {
         self.stats
+    }
+}
+
+impl Hints {
+    /// Charges the instruction that starts at `start` to the credit, or takes it back.
+    pub(crate) fn spend(&mut self, instructions: &mut Vec<u8>, start: usize) -> Result<(), Refusal> {
+        let Some(left) = self.instruction_credit.checked_sub(instructions.len() - start) else {
+            instructions.truncate(start);
+            return Err(Refusal::NoCredit);
+        };
+        self.instruction_credit = left;
+        Ok(())
+    }
+}
+
+impl Default for Hints {
+    fn default() -> Self {
+        Self { interactive: false, instruction_credit: usize::MAX }
     }
 }

@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
+use super::risk::Risk;
 use crate::index::InsertCount;
 use crate::wire::instruction::DecoderInstruction;
-use crate::{Fault, StreamId};
+use crate::{Fault, Hints, Limits, StreamId};
 
 /// The most unacknowledged blocks that an encoder tracks. Further blocks leave the dynamic table
 /// alone, so a peer that never acknowledges costs bytes and not memory.
@@ -32,14 +33,21 @@ struct Open<P> {
     pins: P,
 }
 
-impl<P> Outstanding<P> {
-    pub(crate) fn new() -> Self {
+impl<P> Default for Outstanding<P> {
+    fn default() -> Self {
         Self {
             sections: VecDeque::new(),
             at_risk: Vec::new(),
             cancelled: VecDeque::new(),
             known_received: InsertCount::ZERO,
         }
+    }
+}
+
+impl<P> Outstanding<P> {
+    /// The same knowledge for another kind of block, before any has used the table.
+    pub(crate) fn restart<Q>(self) -> Outstanding<Q> {
+        Outstanding { cancelled: self.cancelled, ..Outstanding::default() }
     }
 
     pub(crate) fn known_received(&self) -> InsertCount {
@@ -51,13 +59,35 @@ impl<P> Outstanding<P> {
     }
 
     /// Whether a block on `stream` may refer to the dynamic table at all.
-    pub(crate) fn can_open(&self, stream: StreamId) -> bool {
+    fn can_open(&self, stream: StreamId) -> bool {
         self.len() < MAX_OPEN_SECTIONS && self.cancelled.binary_search(&stream).is_err()
     }
 
     /// How many more streams may risk blocking under `limit`, counting `stream` if it already does.
     pub(crate) fn blocking_room(&self, stream: StreamId, limit: usize) -> usize {
         limit.saturating_sub(self.at_risk.iter().filter(|&&(risky, _)| risky != stream).count())
+    }
+
+    /// The situation of a block that is about to be encoded, after `inserts` inserts.
+    pub(crate) fn risk(&self, stream: StreamId, inserts: InsertCount, peer: &Limits, hints: Hints) -> Risk {
+        Risk {
+            known_received: self.known_received,
+            earlier: inserts,
+            room: if self.can_open(stream) { self.blocking_room(stream, peer.blocked_streams) } else { 0 },
+            open_sections: self.len(),
+            interactive: hints.interactive,
+        }
+    }
+
+    /// How many of `inserts` a block on `stream` is allowed to depend on.
+    pub(crate) fn reach(&self, stream: StreamId, inserts: InsertCount, peer: &Limits) -> InsertCount {
+        if !self.can_open(stream) {
+            InsertCount::ZERO
+        } else if inserts > self.known_received && self.blocking_room(stream, peer.blocked_streams) > 0 {
+            inserts
+        } else {
+            self.known_received
+        }
     }
 
     pub(crate) fn pins(&self) -> impl Iterator<Item = &P> {

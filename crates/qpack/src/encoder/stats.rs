@@ -27,3 +27,11 @@ pub struct Stats {
     /// allows this only on a cold start or for a large new value, such as a token.
     pub risked_on_unused_inserts: u64,
 }
+
+impl Stats {
+    /// Counts a block that could block, perhaps on an insert that it leaves `unused`.
+    pub(crate) fn count_risk(&mut self, hints: crate::Hints, unused: bool) {
+        self.risked_sections += 1;
+        self.risked_on_unused_inserts += u64::from(unused && hints.interactive);
+    }
+}

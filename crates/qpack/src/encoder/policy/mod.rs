@@ -4,7 +4,8 @@
 //! agreement, and each reference that it proposes is checked against the field. A bad policy
 //! costs bytes, never correctness.
 
-mod second_sight;
+mod ring;
+mod thrifty;
 
 pub use super::books::{Draft, Refusal};
 use crate::Field;
@@ -12,7 +13,7 @@ pub use crate::index::Absolute;
 pub use crate::static_table::StaticIndex;
 pub use crate::table::Entry;
 pub use crate::wire::section::Source;
-pub(super) use second_sight::SecondSight;
+pub(super) use thrifty::Thrifty;
 
 /// Plans standard QPACK blocks. See [`Encoder::with_policy`](crate::Encoder::with_policy).
 pub trait Policy: std::fmt::Debug + Send {

@@ -1,0 +1,222 @@
+//! The bookkeeping that keeps both compact tables in agreement, whatever the policy asks for.
+
+use std::ops::Range;
+
+use super::header::COUNT_REACH;
+use super::id::IdForm;
+use super::instruction;
+use super::pattern::{Content, Hole};
+use super::table::{Column, Entry, Slot, Stored, Table};
+use crate::encoder::outstanding::Outstanding;
+use crate::encoder::policy::Refusal;
+use crate::encoder::risk::Risk;
+use crate::encoder::{Message, Stats};
+use crate::index::{Absolute, InsertCount};
+use crate::{Field, Limits, Sensitivity};
+
+/// The encoder's copy of the table, and what the decoder may still need of it.
+#[derive(Debug)]
+pub(super) struct Books {
+    pub(super) table: Table,
+    pub(super) outstanding: Outstanding<Pins>,
+    peer: Limits,
+    opened: bool,
+    /// What stands in the holes of each [`Fit`] of the current list.
+    contents: Vec<Content>,
+}
+
+/// What an unacknowledged block keeps from changing.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Pins {
+    /// A bit for the cell of each entry that it uses.
+    pub(super) cells: u128,
+    /// The count in its header, if any, which must not wrap around before the block is read.
+    pub(super) required: InsertCount,
+}
+
+/// Proof that a field's value fits an entry. Only [`Draft::fit`] makes one.
+#[derive(Debug, Clone)]
+pub(super) struct Fit {
+    position: usize,
+    slot: Slot,
+    index: Absolute,
+    cell: u8,
+    bits: usize,
+    contents: Range<usize>,
+}
+
+/// The policy's only handle on the table while it plans one block. Every change is checked here.
+pub(super) struct Draft<'a> {
+    pub(super) books: &'a mut Books,
+    pub(super) stats: &'a mut Stats,
+    /// `hints.instruction_credit` falls as instructions are written.
+    pub(super) message: Message<'a>,
+    pub(super) risk: Risk,
+    instructions: &'a mut Vec<u8>,
+}
+
+impl Books {
+    pub(super) fn new(capacity: usize, peer: Limits, outstanding: Outstanding<Pins>) -> Self {
+        Self { table: Table::new(capacity), outstanding, peer, opened: false, contents: Vec::new() }
+    }
+
+    pub(super) fn draft<'a>(
+        &'a mut self,
+        message: Message<'a>,
+        stats: &'a mut Stats,
+        instructions: &'a mut Vec<u8>,
+    ) -> Draft<'a> {
+        self.contents.clear();
+        let risk =
+            self.outstanding.risk(message.stream, self.table.insert_count(), &self.peer, message.hints);
+        Draft { books: self, stats, message, risk, instructions }
+    }
+}
+
+impl Fit {
+    pub(super) fn position(&self) -> usize {
+        self.position
+    }
+
+    pub(super) fn slot(&self) -> Slot {
+        self.slot
+    }
+
+    pub(super) fn index(&self) -> Absolute {
+        self.index
+    }
+
+    pub(super) fn cell(&self) -> usize {
+        self.cell.into()
+    }
+
+    /// The size of the holes' contents, spelled in full.
+    pub(super) fn bits(&self) -> usize {
+        self.bits
+    }
+}
+
+impl<'a> Draft<'a> {
+    #[inline]
+    pub(super) fn table(&self) -> &Table {
+        &self.books.table
+    }
+
+    #[inline]
+    pub(super) fn field(&self, position: usize) -> &'a Field {
+        &self.message.fields[position]
+    }
+
+    /// Tries a field's value on the entries of `column` that `wanted` picks, and reports each fit.
+    #[inline]
+    pub(super) fn fit(
+        &mut self,
+        position: usize,
+        column: Column,
+        mut wanted: impl FnMut(&Stored) -> bool,
+        mut found: impl FnMut(Fit),
+    ) {
+        let field = self.field(position);
+        let Books { table, contents, .. } = &mut *self.books;
+        for stored in table.column(column, 1) {
+            let Entry::Value(pattern) = &stored.entry else { continue };
+            let start = contents.len();
+            let bits = if !wanted(stored) {
+                continue;
+            } else if pattern.is_constant() {
+                (pattern.text == field.value && field.is_indexable(false)).then_some(0)
+            } else if field.sensitivity == Sensitivity::Normal {
+                pattern.capture(&field.value, contents)
+            } else {
+                None
+            };
+            let &Stored { slot, index, cell, .. } = stored;
+            match bits {
+                Some(bits) => {
+                    found(Fit { position, slot, index, cell, bits, contents: start..contents.len() })
+                }
+                None => contents.truncate(start),
+            }
+        }
+    }
+
+    #[inline]
+    pub(super) fn contents(&self, fit: &Fit) -> &[Content] {
+        &self.books.contents[fit.contents.clone()]
+    }
+
+    /// The words of the table that could stand for `content` of `value`.
+    #[inline]
+    pub(super) fn words(&self, content: &Content, value: &[u8]) -> impl Iterator<Item = &Stored> {
+        self.table().column(Column::WORDS, 0).filter(move |stored| match (&stored.entry, content.hole) {
+            (Entry::Id(id), Hole::Id(form)) => form.narrow(u128::from_be_bytes(*id)) == content.number,
+            (Entry::Value(word), hole) => hole.is_wordy_run() && word.text == value[content.range.clone()],
+            _ => false,
+        })
+    }
+
+    /// The counter that the connection's minter made `id` from, if it did.
+    #[inline]
+    pub(super) fn counter_of(&self, id: u128, form: IdForm) -> Option<u64> {
+        self.message.minter?.recognise(id, |minted| form.narrow(minted))
+    }
+
+    /// A bit for the cell of each entry that a block in flight uses.
+    pub(super) fn pinned_cells(&self) -> u128 {
+        self.books.outstanding.pins().fold(0, |cells, pins| cells | pins.cells)
+    }
+
+    /// Whether an entry may leave the table, given [`pinned_cells`](Self::pinned_cells).
+    pub(super) fn is_evictable(&self, stored: &Stored, pinned_cells: u128) -> bool {
+        self.risk.known_received.includes(stored.index) && pinned_cells >> stored.cell & 1 == 0
+    }
+
+    /// Puts `entry` in `slot`, in place of whatever is there.
+    pub(super) fn insert(&mut self, slot: Slot, entry: Entry) -> Result<&Stored, Refusal> {
+        let table = &self.books.table;
+        let wraps =
+            |pins: &Pins| pins.required.0 > 0 && table.insert_count().0 + 1 >= pins.required.0 + COUNT_REACH;
+        if self.is_held(slot) || self.books.outstanding.pins().any(wraps) {
+            return Err(Refusal::Pinned);
+        } else if !table.fits(slot, &entry) {
+            return Err(Refusal::TooLarge);
+        }
+        let start = self.instructions.len();
+        if !self.books.opened {
+            instruction::write_opening(table.capacity(), self.instructions);
+        }
+        let name = match table.get(slot.column.name()) {
+            Some(Stored { entry: Entry::Name(name), .. }) => &name[..],
+            _ => b"",
+        };
+        let written = instruction::write_insert(table, slot, name, &entry, self.instructions);
+        if written.is_none() {
+            self.instructions.truncate(start);
+            return Err(Refusal::TooLarge);
+        }
+        self.message.hints.spend(self.instructions, start)?;
+        self.books.opened = true;
+        self.stats.inserts += 1;
+        self.books.table.insert(slot, entry).map_err(|_| Refusal::TooLarge)
+    }
+
+    pub(super) fn remove(&mut self, slot: Slot) -> Result<Stored, Refusal> {
+        self.table().get(slot).ok_or(Refusal::NoSuchEntry)?;
+        if self.is_held(slot) {
+            return Err(Refusal::Pinned);
+        }
+        let start = self.instructions.len();
+        instruction::write_removal(slot, self.instructions);
+        self.message.hints.spend(self.instructions, start)?;
+        self.books.table.remove(slot).ok_or(Refusal::NoSuchEntry)
+    }
+
+    /// The inserts that this block is allowed to depend on.
+    pub(super) fn reach(&self) -> InsertCount {
+        self.books.outstanding.reach(self.message.stream, self.table().insert_count(), &self.books.peer)
+    }
+
+    fn is_held(&self, slot: Slot) -> bool {
+        self.table().get(slot).is_some_and(|stored| !self.is_evictable(stored, self.pinned_cells()))
+    }
+}

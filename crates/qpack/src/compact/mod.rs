@@ -1,0 +1,78 @@
+//! Compact blocks: what two Larkwire ends use in place of standard field lines.
+//!
+//! The rules are QPACK's. Inserts travel in order on the encoder stream and count against the
+//! table's capacity, a block depends on the table alone and says how many inserts it waits for, and
+//! nothing leaves the table while it, or a block that uses it, is unacknowledged. Two things differ:
+//!
+//! - An entry may be a [pattern](pattern) with typed holes, or a [template](layout) for a whole
+//!   list, so that a block carries little but the bits that are new.
+//! - The encoder names the [slot](table) that an insert takes and the entries that leave. An entry
+//!   in constant use never has to move, so it cannot pin the table.
+//!
+//! `docs/protocol.md` has the wire format.
+
+mod alphabet;
+mod bits;
+mod books;
+mod decode;
+mod header;
+mod id;
+mod instruction;
+mod layout;
+mod literal;
+mod number;
+mod pattern;
+mod policy;
+mod table;
+mod write;
+
+pub(crate) use decode::decode;
+pub(crate) use header::{Header, MARK};
+pub(crate) use instruction::{OPENING, apply, longest_instruction, read_opening};
+pub(crate) use table::Table;
+
+use crate::encoder::outstanding::Outstanding;
+use crate::encoder::{Message, Stats};
+use crate::wire::instruction::DecoderInstruction;
+use crate::{Fault, Limits};
+
+/// A smaller table holds too little for compact blocks to pay.
+pub(crate) const MIN_TABLE_BYTES: usize = 256;
+
+/// The encoder's side of a connection that uses compact blocks.
+#[derive(Debug)]
+pub(crate) struct Encoder {
+    books: books::Books,
+    policy: policy::Policy,
+    plan: write::Plan,
+}
+
+impl Encoder {
+    pub(crate) fn new<P>(capacity: usize, peer: Limits, outstanding: Outstanding<P>) -> Self {
+        Self {
+            books: books::Books::new(capacity, peer, outstanding.restart()),
+            policy: Default::default(),
+            plan: Default::default(),
+        }
+    }
+
+    pub(crate) fn encode(
+        &mut self,
+        message: Message<'_>,
+        stats: &mut Stats,
+        block: &mut Vec<u8>,
+        instructions: &mut Vec<u8>,
+    ) {
+        let mut draft = self.books.draft(message, stats, instructions);
+        self.policy.plan(&mut draft, &mut self.plan);
+        write::block(draft, &mut self.plan, block);
+    }
+
+    pub(crate) fn apply(&mut self, instruction: DecoderInstruction) -> Result<(), Fault> {
+        self.books.outstanding.apply(instruction, self.books.table.insert_count())
+    }
+
+    pub(crate) fn open_sections(&self) -> usize {
+        self.books.outstanding.len()
+    }
+}

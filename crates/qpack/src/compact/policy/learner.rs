@@ -1,0 +1,173 @@
+//! Learns the patterns of one name from its recent values.
+
+use std::collections::VecDeque;
+
+use super::generalise::{Outline, generalise};
+use super::{Common, INSERT_BITS};
+use crate::compact::bits::Count;
+use crate::compact::books::{Draft, Fit};
+use crate::compact::literal;
+use crate::compact::pattern::Pattern;
+use crate::compact::table::{Column, Entry, VARIANTS};
+use crate::encoder::forecast::Usage;
+
+#[derive(Debug, Default)]
+pub(super) struct Learner {
+    /// Values that fitted no pattern, and values that did. They are kept apart so that a burst of
+    /// one kind does not push out a rare value of the other.
+    misses: Samples,
+    hits: Samples,
+}
+
+#[derive(Debug, Default)]
+struct Samples {
+    /// Oldest first.
+    recent: VecDeque<Sample>,
+    bytes: usize,
+    /// Values since the last attempt to learn.
+    waited: usize,
+    /// How many to wait for. It doubles with each attempt that finds nothing, which keeps the
+    /// cost of learning small beside that of encoding.
+    patience: usize,
+}
+
+#[derive(Debug, Default)]
+struct Sample {
+    value: Vec<u8>,
+    /// What it took to send.
+    bits: usize,
+    seen: u32,
+    outline: Option<Outline>,
+}
+
+const MAX_SAMPLE_BYTES: usize = 2048;
+
+impl Learner {
+    /// Takes a value that costs `bits` with the best pattern so far, or as a literal. Returns
+    /// whether a better pattern was inserted.
+    #[inline]
+    pub(super) fn consider(
+        &mut self,
+        position: usize,
+        column: Column,
+        fit: Option<&Fit>,
+        bits: usize,
+        draft: &mut Draft<'_>,
+        common: &mut Common,
+    ) -> bool {
+        let field = draft.field(position);
+        if field.value.len() > MAX_SAMPLE_BYTES {
+            return false;
+        }
+        let hit = fit.is_some();
+        let (samples, kept) = if hit { (&mut self.hits, 8.0) } else { (&mut self.misses, 16.0) };
+        samples.push(&field.value, bits, common.moment.now, kept as usize);
+        if samples.waited <= samples.patience {
+            return false;
+        }
+        let learned = self.attempt(hit, &field.name, column, draft, common);
+        let (samples, least, most) = if hit {
+            (&mut self.hits, 4.0 as usize, 32.0 as usize)
+        } else {
+            (&mut self.misses, 0, 2.0 as usize)
+        };
+        samples.waited = 0;
+        samples.patience =
+            if learned { least } else { (2 * samples.patience + 1).clamp(least, most.max(least)) };
+        learned
+    }
+
+    /// Generalises the latest value with those that look like it, and inserts the pattern if it
+    /// would have saved enough on them.
+    fn attempt(
+        &mut self,
+        hit: bool,
+        name: &[u8],
+        column: Column,
+        draft: &mut Draft<'_>,
+        common: &mut Common,
+    ) -> bool {
+        let moment = common.moment;
+        for sample in self.misses.recent.iter_mut().chain(&mut self.hits.recent) {
+            sample.outline.get_or_insert_with(|| Outline::of(&sample.value));
+        }
+        let latest = if hit { &self.hits } else { &self.misses }.recent.back();
+        let Some(outline) = latest.and_then(|sample| sample.outline) else { return false };
+        let group = |alike: fn(Outline, Outline) -> bool| {
+            let all = self.misses.recent.iter().filter(|_| !hit).chain(&self.hits.recent);
+            let mut group: Vec<_> =
+                all.filter(|sample| sample.outline.is_some_and(|other| alike(outline, other))).collect();
+            group.sort_by_key(|sample| std::cmp::Reverse(moment.since(sample.seen)));
+            group.windows(2).any(|pair| pair[0].value != pair[1].value).then_some(group)
+        };
+        let Some(group) = group(Outline::same_words).or_else(|| group(Outline::same_delimiters)) else {
+            return false;
+        };
+        let Some(pattern) = generalise(&group.iter().map(|sample| &sample.value[..]).collect::<Vec<_>>())
+        else {
+            return false;
+        };
+
+        let contents = &mut Vec::new();
+        let new_bits: Vec<_> = group.iter().map(|sample| pattern.capture(&sample.value, contents)).collect();
+        let saved: usize =
+            group.iter().zip(&new_bits).filter_map(|(sample, &bits)| sample.bits.checked_sub(bits?)).sum();
+        let gain = saved as f32 * if hit { 1.5 } else { 3.0 };
+        let cost = || INSERT_BITS + Count::of(|count| literal::write_pattern(name, &pattern, count));
+        let entry = Entry::Value(pattern.clone());
+        if gain < INSERT_BITS as f32 || gain < cost() as f32 + common.residents.rent(entry.size(), draft) {
+            return false;
+        }
+        let same = |entry: &Entry| matches!(entry, Entry::Value(other) if pattern.is_rebase_of(other));
+        let replaced: Vec<_> = draft
+            .table()
+            .column(column, 1)
+            .filter(|stored| same(&stored.entry))
+            .map(|stored| (stored.index, usize::from(stored.cell)))
+            .collect();
+        if replaced.iter().any(|&(index, _)| !draft.risk.known_received.includes(index)) {
+            return false;
+        }
+        let habits = replaced.first().map(|&(_, cell)| common.residents[cell].hole_habits.clone());
+        let saving = super::literal_bits(&group[0].value).saturating_sub(new_bits[0].unwrap_or(0));
+        let usage = Usage::since(moment, moment.since(group[0].seen) as f32 / (group.len() - 1) as f32);
+        let Some(stored) = common.residents.admit(column, 1..VARIANTS, entry, saving, usage, moment, draft)
+        else {
+            return false;
+        };
+        let (index, cell) = (stored.index, usize::from(stored.cell));
+        common.residents[cell].hole_habits = habits.unwrap_or_default();
+        for (_, old) in replaced.into_iter().filter(|&(_, old)| old != cell) {
+            common.residents[old].successor = Some(index);
+        }
+        self.reprice(&pattern);
+        true
+    }
+
+    /// Values that the new pattern serves must not argue for another.
+    fn reprice(&mut self, pattern: &Pattern) {
+        for sample in self.misses.recent.iter_mut().chain(&mut self.hits.recent) {
+            sample.bits = pattern
+                .capture(&sample.value, &mut Vec::new())
+                .map_or(sample.bits, |bits| bits.min(sample.bits));
+        }
+    }
+}
+
+impl Samples {
+    #[inline]
+    fn push(&mut self, value: &[u8], bits: usize, seen: u32, kept: usize) {
+        let mut buffer = Vec::new();
+        while (self.recent.len() >= kept || self.bytes + value.len() > 2 * MAX_SAMPLE_BYTES)
+            && let Some(oldest) = self.recent.pop_front()
+        {
+            self.bytes -= oldest.value.len();
+            buffer = oldest.value;
+        }
+        value.clone_into(&mut buffer);
+        buffer.shrink_to(2 * value.len());
+        self.recent.push_back(Sample { value: buffer, bits, seen, outline: None });
+        self.bytes += value.len();
+        self.waited += 1;
+    }
+}

@@ -1,0 +1,274 @@
+//! Decides what goes into the compact table, and what each block uses of it.
+//!
+//! Sizes here are in bits. No decision can break agreement: the [books](super::books) check each
+//! change, and the [writer](super::write) each choice.
+
+mod generalise;
+mod learner;
+mod residents;
+mod shapes;
+mod words;
+
+use rustc_hash::FxHashMap;
+
+use self::learner::Learner;
+use self::residents::Residents;
+use self::shapes::Shapes;
+use self::words::Words;
+use super::alphabet::Alphabet;
+use super::books::{Draft, Fit};
+use super::pattern::Pattern;
+use super::table::{Column, Entry, Stored, VARIANTS};
+use super::write::{Choice, Plan};
+use crate::Sensitivity;
+use crate::encoder::forecast::{Fingerprint, Habits, History, Moment, Usage};
+use crate::encoder::risk::Offer;
+use crate::field::is_credential;
+use crate::index::Absolute;
+
+#[derive(Debug, Default)]
+pub(super) struct Policy {
+    names: FxHashMap<Fingerprint, Name>,
+    common: Common,
+    words: Words,
+    shapes: Shapes,
+    /// The fields that an unacknowledged entry fits better than any acknowledged one.
+    bolder: Vec<Fit>,
+}
+
+/// What every part of the policy works with.
+#[derive(Debug, Default)]
+struct Common {
+    moment: Moment,
+    history: History,
+    residents: Residents,
+    /// The unacknowledged entries that the current block could use.
+    offers: Vec<Offer>,
+}
+
+/// What is known about one field name.
+#[derive(Debug)]
+struct Name {
+    print: Fingerprint,
+    /// The column that holds the name, and the insert that put it there.
+    home: Option<(Column, Absolute)>,
+    credential: bool,
+    usage: Usage,
+    habits: Habits,
+    learner: Learner,
+}
+
+/// The best entries for one value.
+#[derive(Default)]
+struct Fits {
+    acknowledged: Option<Fit>,
+    /// Only if it is better than `acknowledged`.
+    pending: Option<Fit>,
+}
+
+/// Beyond this, names that have no column are forgotten.
+const MAX_NAMES: usize = 224;
+/// About what an insert costs beside its contents.
+const INSERT_BITS: usize = 24;
+/// About what it costs a block to name a variant that its template does not.
+const VARIANT_BITS: usize = 5;
+
+impl Policy {
+    pub(super) fn plan(&mut self, draft: &mut Draft<'_>, plan: &mut Plan) {
+        let risk = draft.risk;
+        self.common.moment = self.common.moment.next(risk.open_sections, risk.interactive);
+        self.common.offers.clear();
+        self.words.start_block();
+        if self.names.len() >= MAX_NAMES {
+            self.names.retain(|_, name| name.column(draft).is_some());
+        }
+        plan.choices.clear();
+        for position in 0..draft.message.fields.len() {
+            let choice = self.choose(position, draft);
+            plan.choices.push(choice);
+        }
+        plan.reach = risk.reach(&self.common.offers);
+        for fit in self.bolder.drain(..) {
+            let choice = &mut plan.choices[fit.position()];
+            if plan.reach.includes(fit.index()) {
+                choice.fit = Some(fit);
+            } else if choice.fit.is_none() {
+                draft.stats.literal_fallbacks += 1;
+            }
+        }
+        self.shapes.choose(plan, draft, &mut self.common);
+    }
+
+    /// Learns from one field, and returns the best that acknowledged values offer it.
+    #[inline]
+    fn choose(&mut self, position: usize, draft: &mut Draft<'_>) -> Choice {
+        let (field, common) = (draft.field(position), &mut self.common);
+        let print = Fingerprint::of(&field.name);
+        let name = self.names.entry(print).or_insert_with(|| Name {
+            print,
+            home: None,
+            credential: is_credential(&field.name),
+            usage: Usage::since(common.moment, 1.0),
+            habits: Habits::new(field.name == ":path"),
+            learner: Learner::default(),
+        });
+        let column = name.settle(&field.name, draft, common);
+        let Some(home) = column.filter(|_| field.is_indexable(name.credential)) else {
+            return Choice { column, fit: None };
+        };
+
+        let mut fits = Fits::default();
+        fits.try_entries(position, home, true, draft, common);
+        if let Some(fit) = fits.best() {
+            common.residents[fit.cell()].usage.repeat(common.moment, &mut name.habits);
+            if fits.pending.is_none() {
+                return Choice { column, fit: fits.acknowledged };
+            }
+        }
+        let is_new = fits.best().is_none();
+        let public = !name.credential && field.sensitivity == Sensitivity::Normal;
+        if public {
+            fits.try_entries(position, home, false, draft, common);
+        }
+        let literal_bits = if fits.acknowledged.is_none() { literal_bits(&field.value) } else { 0 };
+        if is_new {
+            let full_bits = fits.best().map_or(literal_bits, Fit::bits);
+            let spared = fits.best().map_or(0, |fit| {
+                common.residents[fit.cell()].usage.touch(common.moment);
+                self.words.consider(fit, draft, common)
+            });
+            if name.admit_whole(position, home, full_bits - spared, fits.best().is_some(), draft, common) {
+                fits.try_entries(position, home, true, draft, common);
+            } else if public && name.learner.consider(position, home, fits.best(), full_bits, draft, common) {
+                fits.try_entries(position, home, false, draft, common);
+            }
+        }
+        if let Some(fit) = fits.pending {
+            let saving =
+                fits.acknowledged.as_ref().map_or(literal_bits, Fit::bits).saturating_sub(fit.bits());
+            common.offer(fit.index(), saving);
+            fits.acknowledged.iter().for_each(|fit| common.residents[fit.cell()].usage.touch(common.moment));
+            self.bolder.push(fit);
+        }
+        Choice { column, fit: fits.acknowledged }
+    }
+}
+
+impl Common {
+    fn offer(&mut self, index: Absolute, saving_bits: usize) {
+        self.offers.push(Offer { index, saving: saving_bits.div_ceil(8) });
+    }
+}
+
+impl Name {
+    #[inline]
+    fn column<'a>(&self, draft: &'a Draft<'_>) -> Option<&'a Stored> {
+        let (column, index) = self.home?;
+        draft.table().get(column.name()).filter(|stored| stored.index == index)
+    }
+
+    /// The name's column, which it is given if it has none and deserves one.
+    #[inline]
+    fn settle(&mut self, name: &[u8], draft: &mut Draft<'_>, common: &mut Common) -> Option<Column> {
+        let first_sight = self.usage.age(common.moment) == 0;
+        self.usage.touch(common.moment);
+        if self.column(draft).is_none() {
+            // Most names stay, so while there is room they need not prove it.
+            if first_sight && draft.table().free_bytes() < draft.table().capacity() / 8 {
+                return None;
+            }
+            let column = common.residents.vacant_column(draft, common.moment)?;
+            let entry = Entry::Name(name.to_vec().into());
+            let stored = common.residents.admit(
+                column,
+                0..1,
+                entry,
+                literal_bits(name),
+                self.usage,
+                common.moment,
+                draft,
+            )?;
+            self.home = Some((column, stored.index));
+        }
+        let stored = self.column(draft)?;
+        common.residents[stored.cell.into()].usage = self.usage;
+        if !draft.risk.known_received.includes(stored.index) {
+            common.offer(stored.index, literal_bits(name));
+        }
+        Some(stored.slot.column)
+    }
+
+    /// Inserts the value as it is, if it is forecast to come often enough. It takes `bits` now.
+    #[inline]
+    fn admit_whole(
+        &mut self,
+        position: usize,
+        column: Column,
+        bits: usize,
+        fitted: bool,
+        draft: &mut Draft<'_>,
+        common: &mut Common,
+    ) -> bool {
+        let value = &draft.field(position).value;
+        let Some(saving) = bits.checked_sub(VARIANT_BITS).filter(|&saving| saving > VARIANT_BITS) else {
+            return false;
+        };
+        let usage = common.history.see(self.print.and(value), common.moment, &mut self.habits);
+        let repeats = self.habits.expect(&usage);
+        let usable = draft.risk.allows(saving.div_ceil(8));
+        let hits = if usable { repeats.soon + repeats.late } else { repeats.late };
+        if hits * (saving as f32) < INSERT_BITS as f32 {
+            return false;
+        }
+        let cost = INSERT_BITS + if fitted { literal_bits(value) } else { bits };
+        let gain = (hits + f32::from(usable)) * saving as f32;
+        gain > cost as f32 + common.residents.rent(value.len(), draft) && {
+            let entry = Entry::Value(Pattern::constant(value));
+            let admitted = common
+                .residents
+                .admit(column, 1..VARIANTS, entry, saving, usage.with_chance(hits), common.moment, draft)
+                .is_some();
+            draft.stats.literal_fallbacks += u64::from(!admitted && !fitted);
+            admitted
+        }
+    }
+}
+
+impl Fits {
+    #[inline]
+    fn best(&self) -> Option<&Fit> {
+        self.pending.as_ref().or(self.acknowledged.as_ref())
+    }
+
+    /// Tries the column's constants, or else its patterns.
+    #[inline]
+    fn try_entries(
+        &mut self,
+        position: usize,
+        column: Column,
+        constants: bool,
+        draft: &mut Draft<'_>,
+        common: &Common,
+    ) {
+        let (known, value) = (draft.risk.known_received, &draft.field(position).value);
+        let wanted = |stored: &Stored| {
+            matches!(&stored.entry, Entry::Value(pattern) if pattern.is_constant() == constants)
+                && common.residents[stored.cell.into()].is_usable(known, common.moment)
+        };
+        // A pattern that is little more than one hole can be worse than a literal.
+        let worst = 6 * value.len() + INSERT_BITS;
+        draft.fit(position, column, wanted, |fit| {
+            let best = if known.includes(fit.index()) { &mut self.acknowledged } else { &mut self.pending };
+            if fit.bits() < best.as_ref().map_or(worst, Fit::bits) {
+                *best = Some(fit);
+            }
+        });
+        self.pending
+            .take_if(|pending| self.acknowledged.as_ref().is_some_and(|fit| fit.bits() <= pending.bits()));
+    }
+}
+
+/// An estimate that spares cutting the text into pieces.
+fn literal_bits(text: &[u8]) -> usize {
+    Alphabet::Text.bits(text).min(6 * text.len()) + 8
+}

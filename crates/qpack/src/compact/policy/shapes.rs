@@ -1,0 +1,169 @@
+//! Learns a template for each sequence of names that comes often.
+
+use std::hash::{Hash, Hasher};
+
+use rustc_hash::{FxHashMap, FxHasher};
+
+use super::{Common, INSERT_BITS};
+use crate::compact::bits::Count;
+use crate::compact::books::Draft;
+use crate::compact::header::TEMPLATES;
+use crate::compact::layout::{self, Forecast, LITERAL, Line, MAX_TEMPLATE_LINES, Template};
+use crate::compact::table::{Column, Entry, Stored};
+use crate::compact::write::Plan;
+use crate::encoder::forecast::Usage;
+use crate::index::Absolute;
+
+#[derive(Debug, Default)]
+pub(super) struct Shapes(FxHashMap<u64, Shape>);
+
+/// One sequence of columns.
+#[derive(Debug)]
+struct Shape {
+    lines: Vec<Record>,
+    usage: Usage,
+    /// The variant and the insert of its template, then of the one before.
+    templates: [Option<(u8, Absolute)>; 2],
+    /// Bits spent on layout since a new template was last considered.
+    regret: usize,
+}
+
+/// The past of one line.
+#[derive(Debug, Clone, Copy)]
+struct Record {
+    column: Column,
+    latest: u8,
+    /// A bit for each recent list, set where the variant changed.
+    changes: u16,
+    /// The likeliest variant, by majority vote.
+    usual: u8,
+    votes: u8,
+}
+
+const MAX_SHAPES: usize = 64;
+
+impl Shapes {
+    /// Learns from the plan's choices, and picks its template.
+    #[inline]
+    pub(super) fn choose(&mut self, plan: &mut Plan, draft: &mut Draft<'_>, common: &mut Common) {
+        let mut hasher = FxHasher::default();
+        plan.lines.clear();
+        plan.lines.extend(plan.choices.iter().map(|choice| {
+            choice.column.hash(&mut hasher);
+            let variant = choice.fit.as_ref().map_or(LITERAL, |fit| fit.slot().variant);
+            Line { column: choice.column, variant, never_index: false }
+        }));
+        if self.0.len() >= MAX_SHAPES {
+            self.0.retain(|_, shape| shape.usage.idle(common.moment) < MAX_SHAPES as u32 / 2);
+        }
+        let shape = self.0.entry(hasher.finish()).or_insert_with(|| Shape::new(&plan.lines, common));
+        shape.record(&plan.lines, common);
+
+        let templates =
+            || draft.table().column(Column::TEMPLATES, 0).filter(|stored| plan.reach.includes(stored.index));
+        let own = shape.templates.iter().flatten().find_map(|&(variant, index)| {
+            draft
+                .table()
+                .get(Column::TEMPLATES.slot(variant))
+                .filter(|stored| stored.index == index && plan.reach.includes(index))
+        });
+        let priced = |stored| (layout_bits(stored, &plan.lines), stored);
+        let (bits, chosen) = match own {
+            Some(own) => priced(Some(own)),
+            None => templates()
+                .map(|stored| priced(Some(stored)))
+                .fold(priced(None), |best, other| if other.0 < best.0 { other } else { best }),
+        };
+        plan.template = chosen.map(|stored| stored.slot.variant);
+        if let Some(stored) = chosen {
+            common.residents[stored.cell.into()].usage.touch(common.moment);
+        }
+
+        shape.regret += bits - 1;
+        let cost = INSERT_BITS + 5 * shape.lines.len();
+        if shape.regret as f32 >= cost as f32 * 2.0 {
+            shape.regret = 0;
+            shape.renew(bits, cost, plan, draft, common);
+        }
+    }
+}
+
+impl Shape {
+    fn new(lines: &[Line], common: &Common) -> Self {
+        let record = |line: &Line| {
+            Some(Record {
+                column: line.column?,
+                latest: line.variant,
+                changes: 0,
+                usual: line.variant,
+                votes: 0,
+            })
+        };
+        let lines = lines.iter().filter_map(record).take(MAX_TEMPLATE_LINES).collect();
+        Self { lines, usage: Usage::since(common.moment, 1.0), templates: [None; 2], regret: 0 }
+    }
+
+    #[inline]
+    fn record(&mut self, lines: &[Line], common: &Common) {
+        self.usage.touch(common.moment);
+        for (record, line) in self.lines.iter_mut().zip(lines.iter().filter(|line| line.column.is_some())) {
+            record.changes = record.changes << 1 | u16::from(line.variant != record.latest);
+            record.latest = line.variant;
+            if line.variant == record.usual {
+                record.votes = (record.votes + 1).min(5.0 as u8);
+            } else if record.votes == 0 {
+                record.usual = line.variant;
+            } else {
+                record.votes -= 1;
+            }
+        }
+    }
+
+    /// Inserts a new template if it would be clearly better than the one that took `bits` just now.
+    fn renew(
+        &mut self,
+        bits: usize,
+        cost: usize,
+        plan: &mut Plan,
+        draft: &mut Draft<'_>,
+        common: &mut Common,
+    ) {
+        let forecast = |record: &Record| Forecast {
+            column: record.column,
+            variant: record.usual,
+            open: record.changes.count_ones() as f32 >= 1.0,
+        };
+        let template: Template = self.lines.iter().map(forecast).collect();
+        let new_bits = Count::of(|count| layout::write_edits(&template, &plan.lines, count));
+        let pending = self.templates[0].is_some_and(|(_, index)| !draft.risk.known_received.includes(index));
+        if pending || (bits.saturating_sub(new_bits) as f32) * 12.0 < cost as f32 {
+            return;
+        }
+        let saving = Count::of(|count| layout::write_listed(&plan.lines, count));
+        let entry = Entry::Template(template);
+        let waits_anyway = draft.risk.is_free() || plan.reach > draft.risk.known_received;
+        let Some(stored) = common.residents.admit(
+            Column::TEMPLATES,
+            0..TEMPLATES,
+            entry,
+            saving,
+            self.usage,
+            common.moment,
+            draft,
+        ) else {
+            return;
+        };
+        self.templates = [Some((stored.slot.variant, stored.index)), self.templates[0]];
+        if waits_anyway && stored.index.0 == plan.reach.0 {
+            (plan.template, plan.reach) = (Some(stored.slot.variant), stored.index.required());
+        }
+    }
+}
+
+#[inline]
+fn layout_bits(template: Option<&Stored>, lines: &[Line]) -> usize {
+    Count::of(|count| match template {
+        Some(Stored { entry: Entry::Template(template), .. }) => layout::write_edits(template, lines, count),
+        _ => layout::write_listed(lines, count),
+    })
+}

@@ -1,0 +1,215 @@
+//! The table of compact blocks, the same at both ends.
+//!
+//! Entries sit in *slots*, which the encoder names. A slot is a *column* and a *variant*. Most
+//! columns belong to one field name: variant 0 holds the name and the others hold its values and
+//! patterns, so that picking among them takes a few bits.
+
+use bytes::Bytes;
+
+use super::layout::Template;
+use super::pattern::{Hole, Pattern};
+use crate::Fault;
+use crate::index::{Absolute, InsertCount};
+use crate::minter::Key;
+
+/// The most entries that a table holds, whatever its capacity.
+pub(super) const MAX_ENTRIES: usize = 128;
+pub(super) const VARIANTS: u8 = 32;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Column(pub(super) u8);
+
+impl Column {
+    pub(super) const BITS: u32 = 6;
+    pub(super) const TEMPLATES: Self = Self(0);
+    /// Identifiers and long runs that several values share.
+    pub(super) const WORDS: Self = Self(1);
+    /// Minting keys.
+    pub(super) const KEYS: Self = Self(2);
+    const FIRST_FIELD: u8 = 3;
+
+    pub(super) fn fields() -> impl Iterator<Item = Self> {
+        (Self::FIRST_FIELD..1 << Self::BITS).map(Self)
+    }
+
+    pub(super) fn is_field(self) -> bool {
+        self.0 >= Self::FIRST_FIELD
+    }
+
+    pub(super) fn slot(self, variant: u8) -> Slot {
+        Slot { column: self, variant }
+    }
+
+    pub(super) fn name(self) -> Slot {
+        self.slot(0)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Slot {
+    pub(super) column: Column,
+    pub(super) variant: u8,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub(super) enum Entry {
+    Name(Bytes),
+    /// A value or a pattern. In the column of words, a run.
+    Value(Pattern),
+    Template(Template),
+    Id([u8; 16]),
+    /// A minting key, and the counter that blocks count from.
+    Key(Key, u64),
+}
+
+/// A name and one value come to the 32 bytes that QPACK charges for the pair.
+const ENTRY_OVERHEAD: usize = 16;
+const HOLE_BYTES: usize = 8;
+
+impl Entry {
+    /// What the entry counts for against the capacity.
+    pub(super) fn size(&self) -> usize {
+        ENTRY_OVERHEAD
+            + match self {
+                Self::Name(name) => name.len(),
+                Self::Value(pattern) => pattern.text.len() + HOLE_BYTES * pattern.holes.len(),
+                Self::Template(template) => 2 * template.len(),
+                Self::Id(_) => 16,
+                Self::Key(..) => 24,
+            }
+    }
+
+    fn heap_bytes(&self) -> usize {
+        match self {
+            Self::Name(name) => name.len() + SHARING_BYTES,
+            Self::Value(pattern) => pattern.text.len() + SHARING_BYTES + size_of_val(&*pattern.holes),
+            Self::Template(template) => size_of_val(&**template),
+            Self::Id(_) | Self::Key(..) => 0,
+        }
+    }
+}
+
+/// The reference count of a shared text.
+const SHARING_BYTES: usize = 24;
+
+/// An entry in its slot.
+#[derive(Debug)]
+pub(super) struct Stored {
+    pub(super) entry: Entry,
+    pub(super) slot: Slot,
+    /// The insert that made it. Unlike the slot, this is never used again.
+    pub(super) index: Absolute,
+    /// A number below [`MAX_ENTRIES`] that no other present entry has.
+    pub(super) cell: u8,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Table {
+    cells: Vec<Option<Stored>>,
+    rows: Vec<Row>,
+    inserts: InsertCount,
+    size: usize,
+    len: usize,
+    capacity: usize,
+}
+
+/// The cells of one column's variants.
+#[derive(Debug, Clone, Copy, Default)]
+struct Row {
+    taken: u32,
+    cells: [u8; VARIANTS as usize],
+}
+
+impl Table {
+    pub(super) fn new(capacity: usize) -> Self {
+        Self { capacity, ..Self::default() }
+    }
+
+    pub(crate) fn insert_count(&self) -> InsertCount {
+        self.inserts
+    }
+
+    pub(super) fn capacity(&self) -> usize {
+        self.capacity
+    }
+
+    pub(super) fn free_bytes(&self) -> usize {
+        self.capacity - self.size
+    }
+
+    pub(super) fn free_cells(&self) -> usize {
+        MAX_ENTRIES - self.len
+    }
+
+    #[inline]
+    pub(super) fn get(&self, slot: Slot) -> Option<&Stored> {
+        let row = self.rows.get(usize::from(slot.column.0))?;
+        let cell = row.cells.get(usize::from(slot.variant)).filter(|_| row.taken >> slot.variant & 1 == 1)?;
+        self.cells[usize::from(*cell)].as_ref()
+    }
+
+    /// The entries of a column from variant `first` on, in order.
+    #[inline]
+    pub(super) fn column(&self, column: Column, first: u8) -> impl Iterator<Item = &Stored> {
+        let row = self.rows.get(usize::from(column.0));
+        let mut taken = row.map_or(0, |row| row.taken >> first << first);
+        std::iter::from_fn(move || {
+            let cell = row?.cells.get(taken.trailing_zeros() as usize)?;
+            taken &= taken - 1;
+            self.cells[usize::from(*cell)].as_ref()
+        })
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Stored> {
+        self.cells.iter().flatten()
+    }
+
+    /// Whether `entry` fits if it takes the place of whatever is in `slot`.
+    pub(super) fn fits(&self, slot: Slot, entry: &Entry) -> bool {
+        let old = self.get(slot).map(|old| old.entry.size());
+        entry.size() <= self.free_bytes() + old.unwrap_or(0) && (old.is_some() || self.free_cells() > 0)
+    }
+
+    pub(super) fn insert(&mut self, slot: Slot, entry: Entry) -> Result<&Stored, Fault> {
+        if slot.variant >= VARIANTS || !self.fits(slot, &entry) {
+            return Err(Fault::EntryTooLarge);
+        }
+        self.remove(slot);
+        let cell = self.cells.iter().position(Option::is_none).unwrap_or(self.cells.len());
+        if cell == self.cells.len() {
+            self.cells.push(None);
+        }
+        let column = usize::from(slot.column.0);
+        if column >= self.rows.len() {
+            self.rows.reserve_exact((column + 1).next_multiple_of(8) - self.rows.len());
+            self.rows.resize(column + 1, Row::default());
+        }
+        self.rows[column].taken |= 1 << slot.variant;
+        self.rows[column].cells[usize::from(slot.variant)] = cell as u8;
+        (self.size, self.len) = (self.size + entry.size(), self.len + 1);
+        let index = Absolute(self.inserts.0);
+        self.inserts = index.required();
+        Ok(self.cells[cell].insert(Stored { entry, slot, index, cell: cell as u8 }))
+    }
+
+    pub(super) fn remove(&mut self, slot: Slot) -> Option<Stored> {
+        let cell = self.get(slot)?.cell;
+        let stored = self.cells[usize::from(cell)].take()?;
+        self.rows[usize::from(slot.column.0)].taken &= !(1 << slot.variant);
+        (self.size, self.len) = (self.size - stored.entry.size(), self.len - 1);
+        Some(stored)
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.cells.capacity() * size_of::<Option<Stored>>()
+            + self.rows.capacity() * size_of::<Row>()
+            + self.iter().map(|stored| stored.entry.heap_bytes()).sum::<usize>()
+    }
+
+    /// Holes take the most heap for what they are charged.
+    pub(crate) fn memory_bound(capacity: usize) -> usize {
+        MAX_ENTRIES * size_of::<Option<Stored>>()
+            + (size_of::<Row>() << Column::BITS)
+            + capacity * size_of::<(u32, Hole)>().div_ceil(HOLE_BYTES)
+    }
+}

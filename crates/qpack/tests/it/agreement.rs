@@ -1,0 +1,70 @@
+//! Never silently wrong: under any delay, reordering, reset and policy, a list arrives exactly.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use larkwire_qpack::Field;
+use proptest::prelude::*;
+
+use crate::chaos::{self, Mode};
+use crate::pair::{Pair, limits};
+
+fn holds_for_many_seeds(mode: Mode) {
+    let runs: Vec<_> = (0..120).map(|seed| chaos::run(mode, seed, 600)).collect();
+    assert!(runs.iter().any(|stats| stats.inserts > 256), "no insert count wrapped around");
+    assert!(
+        runs.iter().any(|stats| stats.risked_sections > 0)
+            && runs.iter().any(|stats| stats.refused_inserts > 0)
+    );
+}
+
+#[test]
+fn standard_blocks_arrive_exactly() {
+    holds_for_many_seeds(Mode::Standard);
+}
+
+#[test]
+fn compact_blocks_arrive_exactly() {
+    holds_for_many_seeds(Mode::Compact);
+}
+
+#[test]
+fn a_naive_policy_cannot_break_agreement() {
+    holds_for_many_seeds(Mode::Naive);
+}
+
+#[test]
+fn a_reckless_policy_cannot_break_agreement() {
+    holds_for_many_seeds(Mode::Reckless);
+}
+
+proptest! {
+    #[test]
+    fn any_bytes_round_trip(fields: Vec<(Vec<u8>, Vec<u8>)>, compact: bool) {
+        let fields: Vec<_> = fields.into_iter().map(|(name, value)| Field::new(name, value)).collect();
+        let mut pair = Pair::new(limits(compact));
+        for _ in 0..3 {
+            pair.send(&fields);
+        }
+    }
+}
+
+#[test]
+#[ignore = "takes about an hour of CPU time; run it with --release"]
+fn a_hundred_million_lists_arrive_exactly() {
+    const LISTS_PER_SEED: u64 = 4000;
+    const MODES: [Mode; 5] = [Mode::Standard, Mode::Compact, Mode::Compact, Mode::Reckless, Mode::Naive];
+    let next_seed = AtomicU64::new(0);
+    let work = || {
+        let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
+        let seeds = seeds.take_while(|&seed| seed < 100_000_000 / LISTS_PER_SEED);
+        seeds
+            .map(|seed| chaos::run(MODES[seed as usize % MODES.len()], seed, LISTS_PER_SEED).sections)
+            .sum::<u64>()
+    };
+    let total: u64 = std::thread::scope(|scope| {
+        let threads: Vec<_> =
+            (0..std::thread::available_parallelism().unwrap().get()).map(|_| scope.spawn(work)).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).sum()
+    });
+    assert_eq!(total, 100_000_000);
+}

@@ -1,0 +1,106 @@
+//! What the size of a block reveals (RFC 9204 section 7.1). See `docs/security.md`.
+
+use larkwire_qpack::{Field, Sensitivity};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::pair::{Pair, decode, limits};
+use crate::values::{BASE64, HEX, text};
+
+/// The size of each of `guesses`, sent in turn on a connection that also carries `secrets`.
+fn sizes(compact: bool, secrets: &[Field], guesses: &[Field]) -> Vec<usize> {
+    let mut pair = Pair::new(limits(compact));
+    let size = |guess| {
+        for secret in secrets.iter().chain(secrets) {
+            pair.send(std::slice::from_ref(secret));
+        }
+        pair.send(std::slice::from_ref(guess))
+    };
+    guesses.iter().map(size).collect()
+}
+
+/// Whether guesses that share ever more with one secret cost anything else than they do beside an
+/// unrelated secret of the same form.
+fn leaks(compact: bool, field: impl Fn(String) -> Field, form: impl Fn(&mut SmallRng) -> String) -> bool {
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let (secret, unrelated, wrong) = (form(rng), form(rng), form(rng));
+    let spliced =
+        |at| [format!("{}{}", &secret[..at], &wrong[at..]), format!("{}{}", &wrong[..at], &secret[at..])];
+    let guesses: Vec<_> =
+        (1..secret.len()).flat_map(spliced).filter(|guess| *guess != secret).map(&field).collect();
+    sizes(compact, &[field(secret.clone())], &guesses) != sizes(compact, &[field(unrelated)], &guesses)
+}
+
+fn token(rng: &mut SmallRng) -> String {
+    format!("Bearer {}.{}.{}", text(rng, BASE64, 20), text(rng, BASE64, 40), text(rng, BASE64, 43))
+}
+
+fn cookies(rng: &mut SmallRng) -> String {
+    format!("sid={}; csrf={}; n={}", text(rng, BASE64, 32), text(rng, HEX, 32), text(rng, "123456789", 9))
+}
+
+#[test]
+fn a_partly_right_guess_at_a_credential_or_a_cookie_costs_the_same_as_a_wrong_one() {
+    for compact in [false, true] {
+        for name in
+            ["authorization", "proxy-authorization", "cookie", "set-cookie", "x-api-key", "x-csrf-token"]
+        {
+            assert!(!leaks(compact, |value| Field::new(name, value), token), "{name}");
+            assert!(!leaks(compact, |value| Field::new(name, value), cookies), "{name}");
+        }
+        let marked = |value| Field::new("x-any", value).with_sensitivity(Sensitivity::Sensitive);
+        assert!(!leaks(compact, marked, cookies));
+    }
+}
+
+/// This shows that the test above is able to fail.
+#[test]
+fn compact_blocks_do_share_whole_tokens_of_an_ordinary_field() {
+    let secrets = |id: &str| {
+        [10, 11, 12, 13].map(|page| Field::new("x-any", format!("/api/v2/users/{id}/trips/{page}")))
+    };
+    let guess = [Field::new("x-any", "/api/v2/users/margaret/trips/7")];
+    assert!(sizes(true, &secrets("margaret"), &guess) < sizes(true, &secrets("jonathan"), &guess));
+}
+
+#[test]
+fn part_of_a_token_in_an_ordinary_field_costs_the_same_as_none_of_it() {
+    let secrets = |id: &str| {
+        [10, 11, 12, 13].map(|page| Field::new("x-any", format!("/api/v2/users/{id}/trips/{page}")))
+    };
+    let guesses = ["mxxxxxxx", "margxxxx", "margarex", "xargaret"]
+        .map(|id| Field::new("x-any", format!("/api/v2/users/{id}/trips/7")));
+    for guess in guesses.chunks(1) {
+        assert_eq!(sizes(true, &secrets("margaret"), guess), sizes(true, &secrets("tergaram"), guess));
+    }
+}
+
+#[test]
+fn even_a_right_guess_at_a_short_secret_costs_the_same_as_a_wrong_one() {
+    for compact in [false, true] {
+        let guess = [Field::new("cookie", "pin=4821")];
+        assert_eq!(
+            sizes(compact, &guess, &guess),
+            sizes(compact, &[Field::new("cookie", "pin=1248")], &guess)
+        );
+    }
+}
+
+#[test]
+fn a_never_indexed_value_stays_out_of_the_table_and_keeps_its_mark() {
+    for compact in [false, true] {
+        let plain = Field::new("x-any", "a".repeat(100));
+        let never = [plain.clone().with_sensitivity(Sensitivity::NeverIndex)];
+        let mut pair = Pair::new(limits(compact));
+        (0..5).for_each(|_| _ = pair.send(std::slice::from_ref(&plain)));
+        let (stream, block) = pair.encode(&never);
+        pair.exchange();
+        assert!(block.len() > 50);
+        assert_eq!(decode(&mut pair.decoder, stream, &block).unwrap(), never);
+    }
+}
+
+#[test]
+fn credentials_stay_out_of_debug_output() {
+    assert!(!format!("{:?}", Field::new("authorization", "Bearer abc")).contains("abc"));
+}
