@@ -103,7 +103,7 @@ impl Builder {
     /// Checks the settings. Nothing is sent until the client is used.
     pub fn build(self) -> Result<Client, BuildError> {
         let edges = self.edges.into_iter().map(|edge| Host::parse(&edge).ok_or(BuildError::Edge(edge)));
-        let edges = edges.collect::<Result<_, _>>()?;
+        let edges: Vec<_> = edges.collect::<Result<_, _>>()?;
         if let Some(name) = self.server_name.as_deref().filter(|name| ServerName::try_from(*name).is_err()) {
             return Err(BuildError::ServerName(name.to_owned()));
         }
@@ -121,12 +121,15 @@ impl Builder {
         if self.standard {
             quic.protocol = Arc::new(Arc::unwrap_or_clone(quic.protocol).standard());
         }
+        // Whoever is sent the minter's key can predict its IDs, so only the app's own edges are.
+        let minter = Minter::new(rand::random());
+        quic.minter = (!edges.is_empty()).then(|| minter.clone());
         let context = Context {
             quic,
             tcp,
             server_name: self.server_name,
             timeouts: self.timeouts,
-            minter: Minter::new(rand::random()),
+            minter,
             network_changes: Default::default(),
             stats: Default::default(),
         };
