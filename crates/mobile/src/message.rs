@@ -162,7 +162,7 @@ impl Request {
         for Header { name, value } in self.headers {
             let invalid =
                 || RequestError::invalid(format!("the header {name:?} has a character that HTTP forbids"));
-            let value = HeaderValue::try_from(value).map_err(|_| invalid())?;
+            let value = HeaderValue::from_bytes(value.as_bytes()).map_err(|_| invalid())?;
             let name = HeaderName::try_from(&name).map_err(|_| invalid())?;
             request.headers_mut().try_append(name, value).map_err(RequestError::invalid)?;
         }

@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# Builds the library for this machine and writes OUT/python, OUT/kotlin and OUT/swift: generate.sh OUT [PROFILE]
+set -euo pipefail
+out=$(realpath -m "${1:?usage: generate.sh OUT [PROFILE]}")
+profile=${2:-release}
+cd "$(dirname "$0")"
+target=${CARGO_TARGET_DIR:-$PWD/../../target}
+
+# The generator is built apart, so that its features stay out of the library.
+cargo build -q -p larkwire-mobile --features bindgen --bin larkwire-bindgen
+cargo build -q -p larkwire-mobile --lib --profile "$profile"
+library=$target/${profile/#dev/debug}/liblarkwire_mobile.so
+[[ $OSTYPE == darwin* ]] && library=${library%.so}.dylib
+
+for language in python kotlin swift; do
+    "$target/debug/larkwire-bindgen" generate --library "$library" --language $language --no-format \
+        --out-dir "$out/$language" >/dev/null
+    cp "$library" "$out/$language/"
+done
+cp -R kotlin swift "$out/"

@@ -1,0 +1,111 @@
+// The Kotlin binding and the OkHttp interceptor against a live edge. Run it with test.sh.
+import java.io.IOException
+import java.util.UUID
+import kotlin.concurrent.thread
+import kotlin.test.assertEquals
+import kotlin.test.assertFailsWith
+import kotlin.test.assertIs
+import kotlin.test.assertNull
+import kotlinx.coroutines.async
+import kotlinx.coroutines.awaitAll
+import kotlinx.coroutines.coroutineScope
+import kotlinx.coroutines.delay
+import kotlinx.coroutines.flow.first
+import kotlinx.coroutines.flow.fold
+import kotlinx.coroutines.withTimeout
+import kotlinx.coroutines.withTimeoutOrNull
+import larkwire.*
+import okhttp3.OkHttpClient
+import okhttp3.RequestBody
+
+const val URL = "https://api.test"
+val config = Config(edges = listOf(System.getenv("EDGE")), rootPem = System.getenv("ROOT_PEM"))
+val client = Client(config)
+val okHttp: OkHttpClient = OkHttpClient.Builder().addInterceptor(LarkwireInterceptor(client)).build()
+
+suspend fun test(behaviour: String, body: suspend (name: String) -> Unit) {
+    withTimeout(60_000) { body(UUID.randomUUID().toString()) }
+    println("ok: $behaviour")
+}
+
+suspend fun count(name: String) = client.send(Request("$URL/count/$name")).body.decodeToString().toInt()
+
+fun request(path: String): okhttp3.Request.Builder = okhttp3.Request.Builder().url(URL + path)
+
+fun payment(path: String): okhttp3.Request.Builder = request(path).post(RequestBody.create(null, "12.50"))
+
+fun okhttp3.Request.Builder.text(): String = okHttp.newCall(build()).execute().body()!!.string()
+
+suspend fun main() {
+    binding()
+    interceptor()
+}
+
+suspend fun binding() {
+    test("many requests run at once") {
+        val sizes = coroutineScope { List(200) { async { client.send(Request("$URL/bytes/$it")).body.size } }.awaitAll() }
+        assertEquals(List(200) { it }, sizes)
+    }
+    test("a streamed body is whole") {
+        val size = client.start(Request("$URL/bytes/3000000")).use { it.body().fold(0) { sum, chunk -> sum + chunk.size } }
+        assertEquals(3_000_000, size)
+    }
+    test("a collector that stops ends the stream at the backend") { name ->
+        client.start(Request("$URL/events/$name", urgency = 1)).body().first()
+        while (count(name) == 0) delay(20)
+    }
+    test("cancelling a coroutine ends its request at the backend") { name ->
+        assertNull(withTimeoutOrNull(2000) { client.send(Request("$URL/events/$name")) })
+        while (count(name) == 0) delay(20)
+    }
+    test("a stored payment runs once across a restart") { name ->
+        val payment = Request("$URL/pay/$name", "POST", body = "12.50".toByteArray())
+        val handle = client.prepare(payment)
+        client.send(payment.copy(handle = handle))
+        val restarted = Client(config.copy(savedState = client.saveState()))
+        assertEquals("paid 12.50", restarted.send(payment.copy(handle = Handle.parse(handle.stored()))).body.decodeToString())
+        assertIs<PaymentStatus.Answered>(restarted.status(handle, payment))
+        assertEquals(1, count(name))
+    }
+    test("the platform's roots load, and do not trust a stranger") {
+        val stranger = Client(config.copy(rootPem = platformRoots()))
+        assertEquals(Cause.TLS, assertFailsWith<RequestException.NotProcessed> { stranger.connect() }.kind)
+    }
+}
+
+suspend fun interceptor() {
+    test("OkHttp gets whole responses, with their headers") {
+        assertEquals("/bytes/3000000".repeat(300_000).take(3_000_000), request("/bytes/3000000").text())
+        assertEquals("a,b", request("/header/x-id").addHeader("X-Id", "a").addHeader("X-Id", "b").text())
+        assertEquals("", request("/bytes/10").head().text())
+    }
+    test("OkHttp gets responses unzipped, and redirects followed") { name ->
+        assertEquals(name, request("/zipped/$name").text())
+        assertEquals("1", payment("/see-other/$name").text())
+    }
+    test("OkHttp never gets a short body as a success") {
+        assertFailsWith<IOException> { request("/cut/short").text() }
+    }
+    test("an OkHttp payment in doubt gives its handle, and is not run again") { name ->
+        val failure = assertFailsWith<LarkwireException> { payment("/crash/$name").text() }
+        val handle = assertIs<RequestException.OutcomeUnknown>(failure.outcome).handle
+        assertFailsWith<LarkwireException> { payment("/crash/$name").tag(Handle::class.java, handle).text() }
+        assertEquals(1, count(name))
+    }
+    test("an OkHttp call can be cancelled from another thread") {
+        val call = okHttp.newCall(request("/hang/on").build())
+        thread { Thread.sleep(300).also { call.cancel() } }
+        assertIs<RequestException.Cancelled>(assertFailsWith<LarkwireException> { call.execute() }.outcome)
+    }
+    test("closing an OkHttp response ends its stream at the backend") { name ->
+        okHttp.newCall(request("/events/$name").build()).execute().use {
+            assertEquals("data: tick", it.body()!!.source().readUtf8Line())
+        }
+        while (count(name) == 0) delay(20)
+    }
+    test("what the interceptor does not take goes on to OkHttp") {
+        val next = okhttp3.Interceptor { throw IOException("passed on") }
+        val picky = OkHttpClient.Builder().addInterceptor(LarkwireInterceptor(client) { false }).addInterceptor(next)
+        assertEquals("passed on", assertFailsWith<IOException> { picky.build().newCall(request("/").build()).execute() }.message)
+    }
+}

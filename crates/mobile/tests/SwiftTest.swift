@@ -1,0 +1,54 @@
+// The Swift binding against a live edge. Run it with test.sh.
+import Foundation
+
+let url = "https://api.test"
+let environment = ProcessInfo.processInfo.environment
+
+func test(_ behaviour: String, _ body: (Client, String) async throws -> Bool) async throws {
+    let client = try Client(config: Config(edges: [environment["EDGE"]!], rootPem: environment["ROOT_PEM"]))
+    guard try await body(client, UUID().uuidString) else { fatalError("failed: \(behaviour)") }
+    print("ok: \(behaviour)")
+}
+
+func count(_ client: Client, _ name: String) async throws -> Int {
+    Int(String(decoding: try await client.send(request: Request(url: "\(url)/count/\(name)")).body, as: UTF8.self))!
+}
+
+@main
+struct SwiftTest {
+    static func main() async throws {
+        try await test("a streamed body is whole") { client, _ in
+            var size = 0
+            for try await chunk in client.start(request: Request(url: "\(url)/bytes/3000000")).body() {
+                size += chunk.count
+            }
+            return size == 3_000_000
+        }
+        try await test("cancelling a task ends its request at the backend") { client, name in
+            let call = client.start(request: Request(url: "\(url)/events/\(name)", urgency: 1))
+            _ = try await call.head()
+            let task = Task { try await call.response() }
+            task.cancel()
+            guard case .failure(RequestError.Cancelled) = await task.result else { return false }
+            while try await count(client, name) == 0 { try await Task.sleep(nanoseconds: 20_000_000) }
+            return true
+        }
+        try await test("a stored payment runs once") { client, name in
+            var payment = Request(url: "\(url)/pay/\(name)", method: "POST", body: Data("12.50".utf8))
+            let stored = try await client.prepare(request: payment).stored()
+            for _ in 0..<2 {
+                payment.handle = try Handle.parse(stored: stored)
+                guard try await client.send(request: payment).body == Data("paid 12.50".utf8) else { return false }
+            }
+            return try await count(client, name) == 1
+        }
+        try await test("a payment in doubt gives its handle") { client, name in
+            do {
+                _ = try await client.send(request: Request(url: "\(url)/crash/\(name)", method: "POST"))
+                return false
+            } catch RequestError.OutcomeUnknown(_, _, let handle) {
+                return handle != nil
+            }
+        }
+    }
+}
