@@ -39,7 +39,7 @@ run_kotlin() {
     local classes=$work/classes:$lib/kotlin-stdlib.jar:$lib/kotlin-test.jar:$lib/kotlinx-coroutines-core-jvm.jar
     classes+=:$java/jna.jar:$java/okhttp.jar:$java/okio.jar
     mkdir "$work/classes"
-    "$tools/kotlin/bin/kotlinc" -nowarn -cp "$classes" -d "$work/classes" "$work/kotlin" $program
+    "$lib/../bin/kotlinc" -nowarn -cp "$classes" -d "$work/classes" "$work/kotlin" $program
     javac -cp "$classes" -d "$work/classes" "$work"/kotlin/larkwire/*.java
     against_edge java -cp "$classes" -Djna.library.path="$work/kotlin" $main
 }

@@ -94,7 +94,7 @@ impl Call {
             if let Some(answer) = answer(&progress.borrow_and_update()) {
                 return answer;
             }
-            progress.changed().await.expect("`self` holds a sender");
+            runtime::for_app(progress.changed()).await.expect("`self` holds a sender");
         }
     }
 }

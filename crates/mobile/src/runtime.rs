@@ -1,6 +1,9 @@
 //! The one thread on which every client's work is done, so that none falls to an app's main thread.
 
-use std::sync::LazyLock;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::{Arc, LazyLock};
+use std::task::{Context, Wake, Waker};
 
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::task::AbortOnDropHandle;
@@ -20,5 +23,23 @@ pub(crate) fn spawn<T: Send + 'static>(
 /// Does `work` for a caller on any executor. Cancelling the caller cancels it.
 pub(crate) async fn run<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
     // Only dropping this future aborts the task, so an error is a panic, which UniFFI hands to the app.
-    spawn(work).await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    for_app(spawn(work)).await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
+
+/// Awaits `future` on an app's behalf, and wakes the app from a spare thread.
+///
+/// A wake-up is a call into the app's language. It waits for Python's lock or attaches to the JVM, and a
+/// coroutine without a dispatcher carries on inside it. None of that may hold up the connections.
+pub(crate) async fn for_app<T>(future: impl Future<Output = T>) -> T {
+    let mut future = pin!(future);
+    poll_fn(|cx| future.as_mut().poll(&mut Context::from_waker(&Arc::new(Relay(cx.waker().clone())).into())))
+        .await
+}
+
+struct Relay(Waker);
+
+impl Wake for Relay {
+    fn wake(self: Arc<Self>) {
+        RUNTIME.spawn_blocking(move || self.0.wake_by_ref());
+    }
 }

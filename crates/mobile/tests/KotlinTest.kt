@@ -6,12 +6,15 @@ import kotlin.test.assertEquals
 import kotlin.test.assertFailsWith
 import kotlin.test.assertIs
 import kotlin.test.assertNull
+import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.async
 import kotlinx.coroutines.awaitAll
 import kotlinx.coroutines.coroutineScope
 import kotlinx.coroutines.delay
 import kotlinx.coroutines.flow.first
 import kotlinx.coroutines.flow.fold
+import kotlinx.coroutines.runBlocking
+import kotlinx.coroutines.withContext
 import kotlinx.coroutines.withTimeout
 import kotlinx.coroutines.withTimeoutOrNull
 import larkwire.*
@@ -36,7 +39,7 @@ fun payment(path: String): okhttp3.Request.Builder = request(path).post(RequestB
 
 fun okhttp3.Request.Builder.text(): String = okHttp.newCall(build()).execute().body()!!.string()
 
-suspend fun main() {
+fun main() = runBlocking {
     binding()
     interceptor()
 }
@@ -45,6 +48,12 @@ suspend fun binding() {
     test("many requests run at once") {
         val sizes = coroutineScope { List(200) { async { client.send(Request("$URL/bytes/$it")).body.size } }.awaitAll() }
         assertEquals(List(200) { it }, sizes)
+    }
+    test("a coroutine without a dispatcher does not run on the network's thread") { name ->
+        withContext(Dispatchers.Unconfined) {
+            count(name)
+            assertEquals("0", request("/count/$name").text())
+        }
     }
     test("a streamed body is whole") {
         val size = client.start(Request("$URL/bytes/3000000")).use { it.body().fold(0) { sum, chunk -> sum + chunk.size } }

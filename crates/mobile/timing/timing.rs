@@ -7,7 +7,8 @@ use std::time::Instant;
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), larkwire::BoxError> {
-    let client = larkwire::Client::builder().edge(env::var("EDGE")?).root_pem(env::var("ROOT_PEM")?).build()?;
+    let client =
+        larkwire::Client::builder().edge(env::var("EDGE")?).root_pem(env::var("ROOT_PEM")?).build()?;
     for (size, runs) in [(100, 10_000), (1_000_000, 200)] {
         let mut waits = Vec::new();
         for _ in 0..runs {
