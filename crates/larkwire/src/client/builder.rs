@@ -118,6 +118,7 @@ impl Builder {
         quic.handshake_timeout = race::DIAL_LIFETIME;
         quic.network = self.network.unwrap_or(quic.network);
         quic.protocol = self.protocol.unwrap_or(quic.protocol);
+
         if self.standard {
             quic.protocol = Arc::new(Arc::unwrap_or_clone(quic.protocol).standard());
         }

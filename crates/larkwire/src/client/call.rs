@@ -8,28 +8,20 @@ use http::request::Parts;
 use http::{Request, Response};
 use http_body::Body as _;
 use http_body_util::BodyExt;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::keys::{self, Announcement, Prepared};
 use super::link::Link;
-use super::race::jittered;
 use super::route::{Route, Routes};
+use super::setback::{Remedy, Setback, Tally, edge_error, left_behind};
 use super::uplink::{Need, Uplink};
 use super::upload::Upload;
 use super::{Attempts, REPLAY_LIMIT};
 use crate::payment::{self, Handle, Stamp, Verdict};
 use crate::{Body, Error, ErrorKind, Outcome, Timeouts};
 
-/// How many connections may fail under one request. It could be the request that brings them down.
-const MAX_LOST_LINKS: u32 = 8;
-/// How many times a request may be turned away before the app is told.
-const MAX_REFUSALS: u32 = 4;
-/// The mean pause after a refusal doubles from the first of these to the second.
-const REFUSAL_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(2)];
 /// How long a refused request waits for another edge before it asks the first again.
 const DETOUR_PATIENCE: Duration = Duration::from_millis(1500);
-/// How long to wait for an edge's explanation of its verdict, and the most of it that is read.
-const EXPLANATION: (Duration, usize) = (Duration::from_millis(250), 1024);
 
 pub(super) struct Call {
     route: Arc<Route>,
@@ -40,31 +32,13 @@ pub(super) struct Call {
     handle_is_shared: bool,
     /// Some attempt may have run. Nothing clears this: a later "not processed" is about that attempt alone.
     may_have_run: bool,
-    timeouts: Timeouts,
+    pub(super) timeouts: Timeouts,
     accepted: Instant,
     deadline: Instant,
     attempts: u32,
-    lost_links: u32,
-    refusals: u32,
+    tally: Tally,
     /// The uplink to another edge, after a refusal.
     detour: Option<Arc<Uplink>>,
-}
-
-/// An attempt that brought no response for the app, and what to do about it if another is safe.
-struct Setback {
-    error: Error,
-    remedy: Remedy,
-}
-
-enum Remedy {
-    /// Another attempt would end the same way.
-    None,
-    /// Try at once, on whatever link there is.
-    Resend,
-    /// The edge is up but did not serve this. Pause at least so long, and try another if there is one.
-    BackOff(Duration),
-    /// An earlier attempt is still running. Ask for its result after so long.
-    AskAgain(Duration),
 }
 
 impl Call {
@@ -112,8 +86,7 @@ impl Call {
             accepted,
             deadline: after(accepted, timeouts.head),
             attempts: 0,
-            lost_links: 0,
-            refusals: 0,
+            tally: Tally::default(),
             detour: None,
         })
     }
@@ -129,6 +102,7 @@ impl Call {
             match self.attempt(&link).await {
                 Ok(mut response) => {
                     self.may_have_run = true;
+                    self.route.budget.earn();
                     self.keep_detour();
                     response.extensions_mut().insert(Attempts(self.attempts));
                     return Ok((response, link));
@@ -138,13 +112,14 @@ impl Call {
         }
     }
 
-    /// Goes on after the response's body has failed on `link`. The deadline is that of a stalled body.
+    /// Goes on after the response's body has failed on `link`. The new head must come by `deadline`.
     pub(super) async fn run_again(
         &mut self,
         link: &Link,
         error: Error,
+        deadline: Instant,
     ) -> Result<(Response<Body>, Link), Error> {
-        self.deadline = after(Instant::now(), self.timeouts.body_stall);
+        self.deadline = deadline;
         self.recover(link, Setback::on(link, error)).await?;
         self.run().await
     }
@@ -277,7 +252,7 @@ impl Call {
                     *link.announcement.lock() = Some(Announcement::new(Some(stamp)));
                 }
                 // A fixed stamp may yet suit another edge, but no amount of waiting makes it suit this one.
-                let worth_trying = self.may_restamp() || self.refusals == 0;
+                let worth_trying = self.may_restamp() || self.tally.refusals == 0;
                 (NotProcessed, if worth_trying { Remedy::BackOff(Duration::ZERO) } else { Remedy::None })
             }
             Verdict::Running => (OutcomeUnknown, Remedy::AskAgain(retry_after)),
@@ -301,11 +276,15 @@ impl Call {
     async fn recover(&mut self, link: &Link, Setback { error, remedy }: Setback) -> Result<(), Error> {
         self.may_have_run |= error.outcome() == Outcome::OutcomeUnknown;
         let is_safe = if self.may_have_run { self.may_repeat() } else { self.body.can_replay() };
-        let pause =
-            self.pause_for(&remedy).filter(|pause| is_safe && Instant::now() + *pause < self.deadline);
-        let Some(pause) = pause else { return Err(self.fail(error)) };
+        let pause = self.tally.pause_for(remedy, self.may_have_run && self.handle.is_some());
+        let Some(pause) = pause.filter(|pause| is_safe && Instant::now() + *pause < self.deadline) else {
+            return Err(self.fail(error));
+        };
+        if remedy == Remedy::Shed && self.handle.is_none() && !self.route.budget.spend() {
+            return self.follow_the_others(link).await.then_some(()).ok_or_else(|| self.fail(error));
+        }
         tracing::debug!(%error, ?pause, "sending a request again");
-        if matches!(remedy, Remedy::BackOff(_)) {
+        if matches!(remedy, Remedy::BackOff(_) | Remedy::Shed) {
             // Turns are taken, since the fault may be in either edge.
             self.detour = self.detour.take().map_or_else(|| self.route.detour(&link.target), |_| None);
         }
@@ -315,23 +294,11 @@ impl Call {
         Ok(())
     }
 
-    fn pause_for(&mut self, remedy: &Remedy) -> Option<Duration> {
-        let [first, longest] = REFUSAL_PAUSES;
-        match *remedy {
-            Remedy::None => None,
-            Remedy::Resend => {
-                self.lost_links += 1;
-                (self.lost_links <= MAX_LOST_LINKS).then_some(Duration::ZERO)
-            }
-            Remedy::BackOff(at_least) => {
-                let pause = longest.min(first * 2u32.pow(self.refusals.min(8)));
-                self.refusals += 1;
-                // Doubt about a payment is the worst result for its payer, and worth the whole deadline.
-                let in_doubt = self.may_have_run && self.handle.is_some();
-                (self.refusals <= MAX_REFUSALS || in_doubt).then(|| at_least + jittered(pause))
-            }
-            Remedy::AskAgain(at_least) => Some(at_least + jittered(first)),
-        }
+    /// With no budget for a retry of its own, waits to see whether those of others find a better edge.
+    async fn follow_the_others(&mut self, overloaded: &Link) -> bool {
+        let was_on_detour = self.detour.take().is_some();
+        let give_up = self.deadline.min(Instant::now() + DETOUR_PATIENCE);
+        !was_on_detour && timeout_at(give_up, self.route.leaves(&overloaded.target)).await.is_ok()
     }
 
     fn remaining(&self) -> Timeouts {
@@ -339,41 +306,9 @@ impl Call {
     }
 }
 
-impl Setback {
-    fn on(link: &Link, error: Error) -> Self {
-        let remedy = match error.kind() {
-            ErrorKind::Rejected | ErrorKind::Reset if link.takes_requests() => {
-                Remedy::BackOff(Duration::ZERO)
-            }
-            ErrorKind::Rejected | ErrorKind::Reset => Remedy::Resend,
-            ErrorKind::Connect | ErrorKind::Silent | ErrorKind::ConnectionLost => Remedy::Resend,
-            // One stream's fault can end the connection, and with it the requests that did nothing wrong.
-            ErrorKind::Protocol if !link.takes_requests() => Remedy::Resend,
-            _ => Remedy::None,
-        };
-        Self { error, remedy }
-    }
-}
-
 /// The time `wait` after `time`, where a wait too long to add is as good as for ever.
 pub(super) fn after(time: Instant, wait: Duration) -> Instant {
     time + wait.min(Duration::from_secs(u32::MAX.into()))
-}
-
-/// The end of an attempt whose link was abandoned.
-pub(super) fn left_behind() -> Error {
-    Error::new(Outcome::OutcomeUnknown, ErrorKind::Silent, "the edge stopped answering")
-}
-
-/// An error in the words of the edge that sent `response`.
-pub(super) async fn edge_error(outcome: Outcome, response: Response<Body>) -> Error {
-    let (status, (wait, limit)) = (response.status(), EXPLANATION);
-    let words = timeout(wait, response.into_body().bytes(limit)).await.ok().and_then(Result::ok);
-    let cause = match words.filter(|words| !words.is_empty()) {
-        Some(words) => format!("the edge answered {status}: {}", words.trim_ascii().escape_ascii()),
-        None => format!("the edge answered {status}"),
-    };
-    Error::new(outcome, ErrorKind::Rejected, cause)
 }
 
 fn conclude(error: Error, may_have_run: bool, handle: Option<&Handle>) -> Error {

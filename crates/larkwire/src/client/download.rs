@@ -13,11 +13,13 @@ use http::header::{CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE
 use http::{HeaderValue, Response, StatusCode};
 use http_body::{Body as _, Frame, SizeHint};
 use http_body_util::BodyExt;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::ReusableBoxFuture;
 
 use super::REPLAY_LIMIT;
-use super::call::{Call, left_behind};
+use super::call::{Call, after};
 use super::link::Link;
+use super::setback::left_behind;
 use crate::{Body, Error, ErrorKind, Outcome};
 
 type Next = Option<Result<Frame<Bytes>, Error>>;
@@ -82,6 +84,8 @@ impl Download {
     }
 
     async fn read(&mut self) -> Result<Option<Frame<Bytes>>, Error> {
+        // A link limits its own stalls, but the app's wait goes on through a second fetch and the skipped bytes.
+        let (stalled_at, mut fetched_again) = (after(Instant::now(), self.call.timeouts.body_stall), false);
         loop {
             // An event stream cannot be taken up, but the app can open another: tell it without delay.
             let leaves = self.is_event_stream || (self.delivered.is_some() && self.call.may_repeat());
@@ -89,6 +93,7 @@ impl Download {
                 biased;
                 next = self.body.frame() => next,
                 () = self.link.abandoned(), if leaves => Some(Err(left_behind())),
+                () = async { sleep_until(stalled_at).await }, if fetched_again => return Err(stalled()),
             };
             match next.transpose() {
                 Ok(frame) => match frame.map(Frame::into_data) {
@@ -104,7 +109,10 @@ impl Download {
                     }
                     None => return Ok(None),
                 },
-                Err(error) => Box::pin(self.fetch_again(error)).await?,
+                Err(error) => {
+                    Box::pin(self.fetch_again(error, stalled_at)).await?;
+                    fetched_again = true;
+                }
             }
         }
     }
@@ -130,17 +138,22 @@ impl Download {
         Ok(Some(data))
     }
 
-    async fn fetch_again(&mut self, error: Error) -> Result<(), Error> {
+    async fn fetch_again(&mut self, error: Error, deadline: Instant) -> Result<(), Error> {
         let Some(delivered) = &self.delivered else { return Err(error) };
         self.to_skip = delivered.iter().cloned().collect();
         self.body = Body::empty();
-        let (response, link) = self.call.run_again(&self.link, error).await?;
+        let (response, link) = self.call.run_again(&self.link, error, deadline).await?;
         if Identity::of(&response) != self.identity {
             return Err(changed());
         }
         (self.body, self.link) = (response.into_body(), link);
         Ok(())
     }
+}
+
+fn stalled() -> Error {
+    let cause = "the response was cut short, and fetching it again took too long";
+    Error::new(Outcome::OutcomeUnknown, ErrorKind::Timeout, cause)
 }
 
 fn changed() -> Error {

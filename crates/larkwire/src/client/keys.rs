@@ -9,8 +9,8 @@ use http::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 use tokio::time::Instant;
 
 use super::REPLAY_LIMIT;
-use super::call::edge_error;
 use super::link::Link;
+use super::setback::edge_error;
 use crate::payment::{self, Handle, Query, Stamp, Verdict};
 use crate::{Body, Error, Outcome, Timeouts};
 

@@ -15,10 +15,10 @@ use super::route::Context;
 use super::tcp::Tcp;
 use crate::{Body, Connection, Error, Timeouts};
 
-/// The least silence that counts, however short the round trip.
-const MIN_PATIENCE: Duration = Duration::from_millis(500);
-/// How many round trips of silence count. One lost packet and its probe take a little over two.
-const PATIENCE_ROUND_TRIPS: u32 = 3;
+/// How much later than a round trip an answer may be, for delayed acknowledgements and jitter.
+const ANSWER_SLACK: Duration = Duration::from_millis(100);
+/// How long after that the pings must also go unanswered before it counts as silence.
+pub(super) const PING_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Transport {
@@ -135,13 +135,18 @@ impl Link {
         self.quic().inspect(|connection| _ = connection.rebind());
     }
 
-    /// Whether the edge has left a packet unanswered for longer than loss usually explains.
+    /// Whether an answer is overdue by more than loss usually explains.
     pub(super) fn is_silent(&self) -> bool {
-        self.silent_for() >= self.patience()
+        self.silent_for() >= self.answer_time() + PING_TIME
     }
 
-    pub(super) fn patience(&self) -> Duration {
-        MIN_PATIENCE.max(self.rtt() * PATIENCE_ROUND_TRIPS)
+    /// Whether an answer is overdue, which on a lossy link is an everyday event.
+    pub(super) fn is_unanswered(&self) -> bool {
+        self.silent_for() >= self.answer_time()
+    }
+
+    pub(super) fn answer_time(&self) -> Duration {
+        self.rtt() + ANSWER_SLACK
     }
 
     pub(super) fn silent_for(&self) -> Duration {

@@ -27,6 +27,7 @@ mod link;
 mod otel;
 mod race;
 mod route;
+mod setback;
 mod tcp;
 mod uplink;
 mod upload;

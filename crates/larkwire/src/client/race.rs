@@ -1,8 +1,8 @@
 //! Dials edges until one answers.
 //!
-//! Dials overlap, as in RFC 8305: IPv6 with IPv4, one edge with the next, and TCP with QUIC. A lost handshake
-//! packet is resent only after a second, and then two, so the race goes on starting fresh dials, to the same
-//! address if there is no other. That also finds the end of a tunnel within one stagger.
+//! Dials overlap, as in RFC 8305: IPv6 with IPv4, one edge with the next, and TCP with QUIC. One handshake's
+//! retransmissions soon come seconds apart, so the race goes on starting fresh dials, to the same address if
+//! there is no other. That finds the end of a tunnel within one stagger.
 
 use std::collections::HashMap;
 use std::io;
@@ -23,10 +23,11 @@ use crate::{Error, ErrorKind, Outcome};
 
 /// How long one dial is waited for. Divided by the stagger, it bounds the sockets that a race holds.
 pub(super) const DIAL_LIFETIME: Duration = Duration::from_secs(4);
-/// The mean time between QUIC dials.
-const QUIC_STAGGER: Duration = Duration::from_millis(350);
-/// The mean time between TCP dials.
-const TCP_STAGGER: Duration = Duration::from_millis(700);
+/// The mean time between dials over one transport.
+const STAGGER: Duration = Duration::from_millis(700);
+/// The same after the first few QUIC dials, while a dead edge is still likelier than a dead network.
+const EAGER_STAGGER: Duration = Duration::from_millis(350);
+const EAGER_DIALS: u32 = 2;
 /// How long QUIC races alone, unless UDP is known to be blocked.
 const QUIC_HEAD_START: Duration = Duration::from_millis(400);
 /// How long known addresses wait for the lookups, lest the name that resolves first get every phone.
@@ -76,8 +77,7 @@ impl Race {
         let now = Instant::now();
         let (names, udp_blocked, needs_lookup) = {
             let edges = edges.lock();
-            let names = edges.names().count();
-            (names, edges.udp_blocked, edges.targets().is_empty())
+            (edges.names().count(), edges.udp_blocked, edges.targets().is_empty())
         };
         let next_quic = if names > 1 && needs_lookup { now + RESOLUTION_DELAY } else { now };
         let head_start = if udp_blocked { Duration::ZERO } else { QUIC_HEAD_START };
@@ -164,12 +164,13 @@ impl Race {
         let tried = |target: &Target| self.tried(transport, target);
         let due = self.targets().filter(|target| tried(target).not_before.is_none_or(|time| time <= now));
         let target = due.min_by_key(|target| tried(target).dials);
-        match transport {
-            Transport::Quic if target.is_none() => self.next_quic = now + RESOLUTION_DELAY,
-            Transport::Quic => self.next_quic = now + jittered(QUIC_STAGGER),
-            Transport::Tcp if target.is_none() => self.next_tcp = Some(now + RESOLUTION_DELAY),
-            Transport::Tcp => self.next_tcp = Some(now + jittered(TCP_STAGGER)),
-        }
+        let dials: u32 = self.tried.values().map(|tried| tried.dials).sum();
+        let is_eager = transport == Transport::Quic && dials < EAGER_DIALS;
+        let pause = match target {
+            None => RESOLUTION_DELAY,
+            Some(_) => jittered(if is_eager { EAGER_STAGGER } else { STAGGER }),
+        };
+        self.schedule(transport, now + pause);
         let (target, context) = (target?, self.context.clone());
         self.tried.entry((transport, target.address)).or_default().dials += 1;
         context.stats.lock().dials += 1;
@@ -192,20 +193,24 @@ impl Race {
         // An edge that answers in order to refuse is overloaded or draining, and more dials would add to its
         // load. Silence, or a socket error, is most likely the phone's own network, and may end at any moment.
         if !matches!(error.kind(), ErrorKind::Connect | ErrorKind::Silent | ErrorKind::Timeout) {
-            let pause = QUIC_STAGGER * 2u32.pow(tried.refusals.min(8));
+            let pause = EAGER_STAGGER * 2u32.pow(tried.refusals.min(8));
             tried.not_before = Some(now + jittered(pause.min(MAX_REFUSAL_PAUSE)));
             tried.refusals += 1;
         }
         if self.targets().any(|target| self.tried(transport, &target).dials == 0) {
-            match transport {
-                Transport::Quic => self.next_quic = now,
-                Transport::Tcp => self.next_tcp = Some(now),
-            }
+            self.schedule(transport, now);
         }
         match transport {
             Transport::Quic => Some(self.judge(error)),
             // A captive portal answers TCP with its own certificate, and then goes away.
             Transport::Tcp => (error.kind() == ErrorKind::Tls).then_some(Progress::Setback(error)),
+        }
+    }
+
+    fn schedule(&mut self, transport: Transport, next_dial: Instant) {
+        match transport {
+            Transport::Quic => self.next_quic = next_dial,
+            Transport::Tcp => self.next_tcp = Some(next_dial),
         }
     }
 

@@ -5,10 +5,11 @@ use std::sync::{Arc, Weak};
 use http::Uri;
 use http::uri::Scheme;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::edges::{Edges, Host, SavedState, Target};
 use super::link::Link;
+use super::setback::Budget;
 use super::uplink::Uplink;
 use super::{Minter, Stats};
 use crate::{ConnectOptions, Connection, Error, ErrorKind, Outcome, Timeouts};
@@ -101,15 +102,24 @@ impl Routes {
 /// where it is when the whole fleet has lost its ledger.
 pub(super) struct Route {
     pub(super) context: Arc<Context>,
+    pub(super) budget: Budget,
     edges: Arc<Mutex<Edges>>,
     main: Mutex<Option<Arc<Uplink>>>,
     detour: Mutex<Weak<Uplink>>,
+    promoted: Notify,
 }
 
 impl Route {
     fn new(context: &Arc<Context>, edges: Edges) -> Arc<Self> {
         let edges = Arc::new(Mutex::new(edges));
-        Arc::new(Self { context: context.clone(), edges, main: Mutex::default(), detour: Mutex::default() })
+        Arc::new(Self {
+            context: context.clone(),
+            edges,
+            main: Mutex::default(),
+            detour: Mutex::default(),
+            promoted: Notify::new(),
+            budget: Budget::default(),
+        })
     }
 
     pub(super) fn main(&self) -> Arc<Uplink> {
@@ -143,6 +153,15 @@ impl Route {
         if detour.as_ptr() == Arc::as_ptr(uplink) {
             *detour = Weak::new();
             *self.main.lock() = Some(uplink.clone());
+            self.promoted.notify_waiters();
+        }
+    }
+
+    /// Waits for the main uplink to be to some other address than `target`'s.
+    pub(super) async fn leaves(&self, target: &Target) {
+        let promoted = self.promoted.notified();
+        if self.current().is_some_and(|link| link.target == *target) {
+            promoted.await;
         }
     }
 }

@@ -14,7 +14,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::edges::Edges;
-use super::link::Link;
+use super::link::{Link, PING_TIME};
 use super::race::{Progress, Race, jittered};
 use super::route::Context;
 use crate::{Error, ErrorKind, Outcome};
@@ -22,7 +22,10 @@ use crate::{Error, ErrorKind, Outcome};
 /// How often a silent link is checked for an answer.
 const LISTEN_INTERVAL: Duration = Duration::from_millis(25);
 /// How often a silent link is pinged. QUIC's own probes back off, and would miss the end of a long tunnel.
-const PING_INTERVAL: Duration = Duration::from_millis(150);
+const PING_INTERVAL: Duration = Duration::from_millis(100);
+/// How long the old link has after a dial is answered. If a tunnel has just ended, one ping has left since the
+/// dial did, and its answer is at most an interval and a delayed acknowledgement behind.
+const GRACE: Duration = Duration::from_millis(150);
 /// The least mean time between one connection and the next, against an edge that accepts and then closes.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(350);
 /// How long each try at returning from TCP to QUIC lasts.
@@ -207,9 +210,11 @@ impl Supervisor {
             biased;
             () = link.stops_taking_requests() => None,
             successor = self.rescue(link) => {
-                tracing::info!(from = %link.target.address, to = %successor.target.address, "left a silent edge");
+                tracing::debug!(from = %link.target.address, to = %successor.target.address, "left a silent edge");
                 self.shared.context.stats.lock().moves += 1;
                 link.abandon();
+                // The fault may be in the old socket or its NAT mapping, and some requests cannot move.
+                link.rebind();
                 Some(successor)
             }
             successor = self.return_to_quic(link), if link.quic().is_none() => Some(successor),
@@ -227,36 +232,29 @@ impl Supervisor {
     /// Returns a link that answered at a time when `link` did not.
     async fn rescue(&self, link: &Link) -> Link {
         loop {
-            while !link.is_silent() || self.is_idle(link) {
-                let woken = self.is_idle(link);
-                if woken {
-                    self.shared.activity.notified().await;
-                }
-                if !(woken && link.is_silent()) {
-                    sleep(link.patience().saturating_sub(link.silent_for()).max(LISTEN_INTERVAL)).await;
-                }
-                if !link.is_silent() {
-                    self.shared.note(|state| state.dark_since = None);
-                }
-            }
+            self.wait_for_silence(link).await;
             self.shared.note(|state| state.dark_since = Instant::now().checked_sub(link.silent_for()));
-            self.edges.lock().demote(&link.target);
-            let mut race = self.race();
-            let second_opinion = async {
-                let successor = race.winner().await;
-                // The network works, so either the edge is dead, or the old socket or its NAT mapping is, or
-                // a tunnel has just ended. One round trip from a new socket tells the first from the others.
-                link.rebind();
-                sleep(successor.rtt()).await;
-                successor
-            };
             tokio::select! {
                 biased;
-                () = self.ping_while_silent(link) => self.edges.lock().prefer(&link.target),
-                successor = second_opinion => if link.is_silent() { return successor },
+                () = self.ping_while_silent(link) => {}
+                successor = self.second_opinion(link) => if link.is_unanswered() { return successor },
             }
-            if !link.is_silent() {
+        }
+    }
+
+    async fn wait_for_silence(&self, link: &Link) {
+        loop {
+            if !link.is_unanswered() {
                 self.shared.note(|state| state.dark_since = None);
+            }
+            if self.is_idle(link) {
+                self.shared.activity.notified().await;
+                // The request that woke us has yet to be sent.
+                sleep(LISTEN_INTERVAL).await;
+            } else if link.is_unanswered() {
+                return;
+            } else {
+                sleep(link.answer_time().saturating_sub(link.silent_for()).max(LISTEN_INTERVAL)).await;
             }
         }
     }
@@ -264,13 +262,23 @@ impl Supervisor {
     /// Returns once `link` is heard from, or no request is left to care.
     async fn ping_while_silent(&self, link: &Link) {
         let mut next_ping = Instant::now();
-        while link.is_silent() && !self.is_idle(link) {
+        while link.is_unanswered() && !self.is_idle(link) {
             if Instant::now() >= next_ping {
                 link.ping();
                 next_ping = Instant::now() + PING_INTERVAL;
             }
             sleep(LISTEN_INTERVAL).await;
         }
+    }
+
+    /// Dials, other edges first, once the pings have had their chance.
+    async fn second_opinion(&self, link: &Link) -> Link {
+        sleep((link.answer_time() + PING_TIME).saturating_sub(link.silent_for())).await;
+        self.edges.lock().demote(&link.target);
+        let successor = self.race().winner().await;
+
+        sleep(GRACE).await;
+        successor
     }
 
     /// Tries QUIC now and then, for as long as the TCP link `link` is in use.

@@ -1,0 +1,121 @@
+//! Attempts that bring no response, and how soon and how often they are followed by another.
+
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use http::Response;
+use tokio::time::timeout;
+
+use super::link::Link;
+use super::race::jittered;
+use crate::{Body, Error, ErrorKind, Outcome};
+
+/// How many connections may fail under one request. It could be the request that brings them down.
+const MAX_LOST_LINKS: u32 = 8;
+/// How many times a request may be turned away before the app is told.
+const MAX_REFUSALS: u32 = 4;
+/// The mean pause after a refusal doubles from the first of these to the second.
+const REFUSAL_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(2)];
+/// How long to wait for an edge's explanation of its verdict, and the most of it that is read.
+const EXPLANATION: (Duration, usize) = (Duration::from_millis(250), 1024);
+
+/// An attempt that brought no response for the app, and what to do about it if another is safe.
+pub(super) struct Setback {
+    pub(super) error: Error,
+    pub(super) remedy: Remedy,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Remedy {
+    /// Another attempt would end the same way.
+    None,
+    /// Try at once, on whatever link there is.
+    Resend,
+    /// The edge is up but did not serve this. Pause at least so long, and try another if there is one.
+    BackOff(Duration),
+    /// The edge is overloaded. Back off, and only within the [`Budget`].
+    Shed,
+    /// An earlier attempt is still running. Ask for its result after so long.
+    AskAgain(Duration),
+}
+
+impl Setback {
+    pub(super) fn on(link: &Link, error: Error) -> Self {
+        let remedy = match (error.kind(), link.takes_requests()) {
+            (ErrorKind::Rejected, true) => Remedy::Shed,
+            (ErrorKind::Reset, true) => Remedy::BackOff(Duration::ZERO),
+            // One stream's fault can end the connection, and with it the requests that did nothing wrong.
+            (ErrorKind::Rejected | ErrorKind::Reset | ErrorKind::Protocol, false)
+            | (ErrorKind::Connect | ErrorKind::Silent | ErrorKind::ConnectionLost, _) => Remedy::Resend,
+            _ => Remedy::None,
+        };
+        Self { error, remedy }
+    }
+}
+
+/// One request's setbacks so far.
+#[derive(Default)]
+pub(super) struct Tally {
+    lost_links: u32,
+    pub(super) refusals: u32,
+}
+
+impl Tally {
+    /// Counts a setback, and returns how long to pause, or `None` to give up.
+    pub(super) fn pause_for(&mut self, remedy: Remedy, payment_in_doubt: bool) -> Option<Duration> {
+        let [first, longest] = REFUSAL_PAUSES;
+        let at_least = match remedy {
+            Remedy::None => return None,
+            Remedy::Resend => {
+                self.lost_links += 1;
+                return (self.lost_links <= MAX_LOST_LINKS).then_some(Duration::ZERO);
+            }
+            Remedy::AskAgain(at_least) => return Some(at_least + jittered(first)),
+            Remedy::BackOff(at_least) => at_least,
+            Remedy::Shed => Duration::ZERO,
+        };
+        let pause = longest.min(first * 2u32.pow(self.refusals.min(8)));
+        self.refusals += 1;
+        // Doubt about a payment is the worst result for its payer, and worth the whole deadline.
+        (self.refusals <= MAX_REFUSALS || payment_in_doubt).then(|| at_least + jittered(pause))
+    }
+}
+
+/// Holds the retries of shed requests to one for every ten responses, after a burst of five. Turning a request
+/// away costs an edge a good part of serving it, so free retries would keep it overloaded.
+#[derive(Default)]
+pub(super) struct Budget {
+    /// How many responses it will take to pay for the retries so far.
+    debt: AtomicU32,
+}
+
+impl Budget {
+    const RETRY: u32 = 10;
+    const MAX_DEBT: u32 = 5 * Self::RETRY;
+
+    pub(super) fn spend(&self) -> bool {
+        let borrow = |debt| Some(debt + Self::RETRY).filter(|debt| *debt <= Self::MAX_DEBT);
+        self.debt.fetch_update(Relaxed, Relaxed, borrow).is_ok()
+    }
+
+    pub(super) fn earn(&self) {
+        _ = self.debt.fetch_update(Relaxed, Relaxed, |debt| debt.checked_sub(1));
+    }
+}
+
+/// The end of an attempt whose link was abandoned.
+pub(super) fn left_behind() -> Error {
+    Error::new(Outcome::OutcomeUnknown, ErrorKind::Silent, "the edge stopped answering")
+}
+
+/// An error in the words of the edge that sent `response`.
+pub(super) async fn edge_error(outcome: Outcome, response: Response<Body>) -> Error {
+    let (status, (wait, limit)) = (response.status(), EXPLANATION);
+    let words = timeout(wait, response.into_body().bytes(limit)).await.ok().and_then(Result::ok);
+    let cause = match words.filter(|words| !words.is_empty()) {
+        Some(words) => format!("the edge answered {status}: {}", words.trim_ascii().escape_ascii()),
+        None => format!("the edge answered {status}"),
+    };
+    Error::new(outcome, ErrorKind::Rejected, cause)
+}
