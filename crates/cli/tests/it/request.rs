@@ -1,0 +1,66 @@
+use std::net::{SocketAddr, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
+
+use larkwire_lab::stage::Stage;
+use tokio::net::TcpListener;
+
+use crate::{ANY_PORT, SERVER_NAME, stage, text};
+
+/// Returns the exit code, standard output and standard error.
+async fn request(stage: &Stage, edge: SocketAddr, path: &str, args: &[&str]) -> (i32, String, String) {
+    let mut command =
+        stage.command(["request", &format!("https://{edge}{path}"), "--server-name", SERVER_NAME]);
+    let output = command.arg("--ca").arg(stage.certificate()).args(args).output().await.unwrap();
+    (output.status.code().unwrap(), text(&output.stdout).into(), text(&output.stderr).into())
+}
+
+#[tokio::test]
+async fn any_response_exits_with_0_and_a_stored_payment_runs_once() {
+    let (_folder, stage) = stage();
+    let backend =
+        stage.serve("backend", &mut stage.command(["backend", "--listen", ANY_PORT])).await.unwrap();
+    let mut edge = stage.edge(ANY_PORT, backend.address(), stage.file("ledger"));
+    let edge = stage.serve("edge", &mut edge).await.unwrap();
+    let request = async |path, args: &[&str]| request(&stage, edge.address(), path, args).await;
+
+    let (code, out, _) = request("/bytes/12", &["-i", "--http3-only", "-H", "Accept: */*"]).await;
+    assert!(code == 0 && out.starts_with("HTTP/3 200\r\n") && out.ends_with("\r\n\r\n/bytes/12/by"), "{out}");
+    let (code, out, _) = request("/pay", &["-i", "-X", "POST", "--no-key"]).await;
+    assert!(code == 0 && out.contains(" 400\r\n"), "{out}");
+
+    let handle = stage.file("handle");
+    let pay = ["-i", "-d", "12.50", "--handle", handle.to_str().unwrap()];
+    assert!(!request("/pay", &pay).await.1.contains("replayed"));
+    assert_eq!(handle.metadata().unwrap().permissions().mode() & 0o077, 0);
+    assert!(request("/pay", &pay).await.1.contains("larkwire-verdict: replayed"));
+    assert_eq!(request("/pay", &["--status", pay[3], pay[4]]).await.1, "/pay");
+    assert!(request("/_backend/executions", &[]).await.1.ends_with("\":1}"));
+
+    std::fs::write(&handle, "").unwrap();
+    let (code, _, error) = request("/pay", &pay).await;
+    assert!(code == 1 && error.contains("not a valid payment handle"), "{error}");
+}
+
+#[tokio::test]
+async fn a_server_that_never_answers_exits_with_3() {
+    let (_folder, stage) = stage();
+    let silent = UdpSocket::bind(ANY_PORT).unwrap();
+    let args = ["-d", "12.50", "--timeout", "0.5", "--http3-only"];
+    let (code, _, error) = request(&stage, silent.local_addr().unwrap(), "/pay", &args).await;
+    assert!(code == 3 && error.contains("not processed"), "{error}");
+}
+
+#[tokio::test]
+async fn a_backend_that_dies_holding_a_payment_exits_with_4() {
+    let (_folder, stage) = stage();
+    let backend = TcpListener::bind(ANY_PORT).await.unwrap();
+    let mut edge = stage.edge(ANY_PORT, backend.local_addr().unwrap(), stage.file("ledger"));
+    let edge = stage.serve("edge", &mut edge).await.unwrap();
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = backend.accept().await {
+            tokio::spawn(async move { stream.peek(&mut [0]).await });
+        }
+    });
+    let (code, _, error) = request(&stage, edge.address(), "/pay", &["-d", "12.50"]).await;
+    assert!(code == 4 && error.contains("outcome unknown") && error.contains("idempotency key"), "{error}");
+}

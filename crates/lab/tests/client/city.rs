@@ -1,0 +1,123 @@
+//! Faults under the rush-hour workload, on links that lose 8% of packets. Run with `--nocapture` for figures.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use http::{Request, Response};
+use larkwire::client::Attempts;
+use larkwire::{Body, Client};
+use larkwire_lab::link::LinkSpec;
+use larkwire_lab::workload::{self, Generator, Kind, Workload, right_body};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::world::{Phone, World, address, get};
+
+const FAULT_AT: Duration = Duration::from_secs(4);
+
+fn city(edges: usize) -> World {
+    let mut world = World::new(edges, async |_, request: Request<Body>| {
+        let path = request.uri().path_and_query().unwrap().as_str().as_bytes();
+        let length = workload::built_in_response_bytes(path).unwrap_or(100);
+        Response::new(right_body(path, length).into())
+    });
+    world.link = LinkSpec::city();
+    world
+}
+
+struct Span {
+    start: Instant,
+    end: Instant,
+    /// The first attempt brought the head.
+    had_head: bool,
+}
+
+/// Runs the workload. Every request must get the right answer.
+async fn drive(phones: &[Phone], duration: Duration) -> Vec<Vec<Span>> {
+    let workload = Workload::generated(Generator::new(Kind::RushHour, phones.len() as u32, duration, 1));
+    let epoch = Instant::now();
+    join_all(phones.iter().zip(workload.phones()).map(|(phone, id)| {
+        let fetches =
+            workload.requests(id).map(|line| tokio::spawn(fetch(phone.client.clone(), epoch, line)));
+        let fetches = join_all(fetches);
+        async { fetches.await.into_iter().map(Result::unwrap).collect() }
+    }))
+    .await
+}
+
+async fn fetch(client: Client, epoch: Instant, line: workload::Request) -> Span {
+    sleep_until(epoch + line.at).await;
+    let uri = [b"https://api.test", &line.path[..]].concat();
+    let request = Request::builder().method(line.method.clone()).uri(uri);
+    let request =
+        line.headers.iter().fold(request, |request, (name, value)| request.header(&name[..], &value[..]));
+    let response = client.send(request.body(line.body()).unwrap()).await.unwrap();
+    let had_head = response.extensions().get() == Some(&Attempts(1));
+    assert_eq!(
+        response.into_body().bytes(usize::MAX).await.unwrap(),
+        right_body(&line.path, line.response_bytes)
+    );
+    Span { start: epoch + line.at, end: Instant::now(), had_head }
+}
+
+fn p99(what: &str, mut waits: Vec<Duration>) -> Duration {
+    waits.sort();
+    let [p50, p99, max] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
+    println!("{what}: {} requests, p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?}", waits.len());
+    p99
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_caught_by_a_dead_edge_finish_elsewhere_with_p99_under_three_seconds() {
+    let world = city(3);
+    let phones = join_all((0..600).map(|_| world.phone_at(0))).await;
+    let fault = Instant::now() + FAULT_AT;
+    let pause = async {
+        sleep_until(fault).await;
+        world.internet.pause(address(0));
+    };
+    let (spans, ()) = tokio::join!(drive(&phones, FAULT_AT + Duration::from_secs(1)), pause);
+
+    // The first edge's last packets have arrived within two round trips.
+    let mut spans: Vec<_> = spans.into_iter().flatten().collect();
+    spans.retain(|span| span.end > fault + world.link.rtt * 2);
+    let in_mid_body = spans.iter().filter(|span| span.had_head && span.start < fault).count();
+    println!("{in_mid_body} of those caught were in mid-body");
+    let waits: Vec<_> = spans.iter().map(|span| span.end - span.start).collect();
+    assert!(waits.len() > 1000);
+    assert!(p99("caught by a dead edge", waits) <= Duration::from_secs(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_alone_seldom_causes_a_dial_and_hardly_ever_a_move() {
+    let world = city(3);
+    let phones = join_all((0..100).map(|_| world.connected_phone())).await;
+    let count =
+        |of: fn(larkwire::client::Stats) -> u64| phones.iter().map(|phone| of(phone.client.stats())).sum();
+    let first_dials: u64 = count(|stats| stats.dials);
+    drive(&phones, Duration::from_secs(60)).await;
+    let (dials, moves) = (count(|stats| stats.dials) - first_dials, count(|stats| stats.moves));
+    println!("100 phones for a minute: {first_dials} dials to connect, then {dials} dials and {moves} moves");
+    assert!(dials <= 100 && moves <= 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_requests_flow_within_a_second_and_a_half_of_the_end_of_any_outage() {
+    let world = city(3);
+    let waits = join_all((0..300).map(async |index| {
+        let phone = world.connected_phone().await;
+        let outage = Duration::from_millis(1000 + index * 39_000 / 299);
+        sleep(Duration::from_secs(2)).await;
+        phone.radio.set_in_tunnel(true);
+        // The app keeps asking, as a map does.
+        let back = Instant::now() + outage;
+        while Instant::now() < back {
+            drop(phone.fetch(get()));
+            sleep_until(back.min(Instant::now() + Duration::from_secs(2))).await;
+        }
+        phone.radio.set_in_tunnel(false);
+        phone.fetch(get()).await.unwrap().unwrap();
+        back.elapsed()
+    }))
+    .await;
+    assert!(p99("first request after an outage", waits) <= Duration::from_millis(1500));
+}

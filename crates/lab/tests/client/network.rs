@@ -1,0 +1,201 @@
+//! A network in memory: each phone has a radio link and a NAT, and each edge a switch to cut it off.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::BytesMut;
+use larkwire::net::{Datagram, Network, Socket, Transmit};
+use larkwire_lab::link::{Direction, Link, LinkSpec};
+use parking_lot::Mutex;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::{Instant, sleep_until};
+
+type Inbox = UnboundedSender<Datagram>;
+type Delivery = Arc<dyn Fn() + Send + Sync>;
+
+#[derive(Clone, Default)]
+pub(crate) struct Internet(Arc<Mutex<Hosts>>);
+
+#[derive(Default)]
+struct Hosts {
+    edges: HashMap<SocketAddr, Port>,
+    mappings: HashMap<SocketAddr, (Radio, Inbox)>,
+    addresses_used: u32,
+}
+
+struct Port {
+    inbox: Inbox,
+    /// While the edge is paused, what its kernel has queued for it.
+    backlog: Option<Vec<Datagram>>,
+}
+
+impl Internet {
+    /// Replaces whatever was listening at `address`.
+    pub(crate) fn listen(&self, address: SocketAddr) -> Box<dyn Socket> {
+        let (inbox, received) = unbounded_channel();
+        self.0.lock().edges.insert(address, Port { inbox: inbox.clone(), backlog: None });
+        let hosts = self.0.clone();
+        let send = move |to, payload: BytesMut| {
+            let hosts = hosts.lock();
+            let port = hosts.edges.get(&address);
+            let is_up = port.is_some_and(|port| port.inbox.same_channel(&inbox) && port.backlog.is_none());
+            if let Some((radio, inbox)) = hosts.mappings.get(&to).filter(|_| is_up).cloned() {
+                let bytes = payload.len();
+                radio.carry(Direction::Down, bytes, move || {
+                    _ = inbox.send(Datagram::new(address, payload.clone()))
+                });
+            }
+            Ok(())
+        };
+        Box::new(MemorySocket { received, send })
+    }
+
+    pub(crate) fn unplug(&self, edge: SocketAddr) {
+        self.0.lock().edges.remove(&edge);
+    }
+
+    pub(crate) fn pause(&self, edge: SocketAddr) {
+        self.0.lock().edges.get_mut(&edge).unwrap().backlog = Some(Vec::new());
+    }
+
+    pub(crate) fn resume(&self, edge: SocketAddr) {
+        let mut hosts = self.0.lock();
+        let port = hosts.edges.get_mut(&edge).unwrap();
+        port.backlog.take().unwrap().into_iter().for_each(|datagram| _ = port.inbox.send(datagram));
+    }
+
+    fn deliver(&self, to: SocketAddr, datagram: Datagram) {
+        match self.0.lock().edges.get_mut(&to) {
+            Some(Port { backlog: Some(backlog), .. }) => backlog.push(datagram),
+            Some(port) => _ = port.inbox.send(datagram),
+            None => {}
+        }
+    }
+}
+
+/// One phone's way to the internet.
+#[derive(Clone)]
+pub(crate) struct Radio(Arc<RadioInner>);
+
+struct RadioInner {
+    internet: Internet,
+    up: UnboundedSender<(usize, Delivery)>,
+    down: UnboundedSender<(usize, Delivery)>,
+    state: Mutex<RadioState>,
+}
+
+#[derive(Default)]
+struct RadioState {
+    in_tunnel: bool,
+    /// Sockets opened on an earlier network no longer send.
+    network: u32,
+    packets_sent: u64,
+}
+
+impl Radio {
+    pub(crate) fn new(internet: &Internet, link: &LinkSpec, id: u64) -> Self {
+        let [up, down] = [Direction::Up, Direction::Down].map(|direction| {
+            let (sender, packets) = unbounded_channel();
+            tokio::spawn(pump(
+                Link::new(Arc::new(link.clone()), direction, id, Instant::now().into_std()),
+                packets,
+            ));
+            sender
+        });
+        Self(Arc::new(RadioInner { internet: internet.clone(), up, down, state: Mutex::default() }))
+    }
+
+    pub(crate) fn set_in_tunnel(&self, in_tunnel: bool) {
+        self.0.state.lock().in_tunnel = in_tunnel;
+    }
+
+    /// Nothing reaches the phone until it sends again, and then it has another address.
+    pub(crate) fn expire_nat_mappings(&self) {
+        self.0.internet.0.lock().mappings.retain(|_, (radio, _)| !Arc::ptr_eq(&radio.0, &self.0));
+    }
+
+    /// Every socket that is open now goes dead.
+    pub(crate) fn switch_network(&self) {
+        self.0.state.lock().network += 1;
+        self.expire_nat_mappings();
+    }
+
+    pub(crate) fn packets_sent(&self) -> u64 {
+        self.0.state.lock().packets_sent
+    }
+
+    fn carry(&self, direction: Direction, bytes: usize, arrive: impl Fn() + Send + Sync + 'static) {
+        if !self.0.state.lock().in_tunnel {
+            let pipe = if direction == Direction::Up { &self.0.up } else { &self.0.down };
+            _ = pipe.send((bytes, Arc::new(arrive)));
+        }
+    }
+}
+
+impl Network for Radio {
+    fn open(&self, _: SocketAddr) -> io::Result<Box<dyn Socket>> {
+        let (inbox, received) = unbounded_channel();
+        let (radio, network, mut public) = (self.clone(), self.0.state.lock().network, None);
+        let send = move |to, payload: BytesMut| {
+            if radio.0.state.lock().network != network {
+                return Err(io::ErrorKind::NetworkUnreachable.into());
+            }
+            radio.0.state.lock().packets_sent += 1;
+            let internet = radio.0.internet.clone();
+            let mut hosts = internet.0.lock();
+            public.take_if(|public| !hosts.mappings.contains_key(public));
+            let from = *public.get_or_insert_with(|| {
+                hosts.addresses_used += 1;
+                let address =
+                    SocketAddr::new(Ipv4Addr::from(0x7f10_0000 + hosts.addresses_used).into(), 5000);
+                hosts.mappings.insert(address, (radio.clone(), inbox.clone()));
+                address
+            });
+            drop(hosts);
+            radio.carry(Direction::Up, payload.len(), move || {
+                internet.deliver(to, Datagram::new(from, payload.clone()))
+            });
+            Ok(())
+        };
+        Ok(Box::new(MemorySocket { received, send }))
+    }
+}
+
+impl std::fmt::Debug for Radio {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Radio")
+    }
+}
+
+async fn pump(mut link: Link<Delivery>, mut packets: UnboundedReceiver<(usize, Delivery)>) {
+    loop {
+        let next_at = link.next_at().map(Instant::from_std);
+        tokio::select! {
+            packet = packets.recv() => {
+                let Some((bytes, arrive)) = packet else { return };
+                link.push(Instant::now().into_std(), bytes, arrive);
+            }
+            () = sleep_until(next_at.unwrap_or_else(Instant::now)), if next_at.is_some() => {
+                std::iter::from_fn(|| link.pop(Instant::now().into_std())).for_each(|arrive| arrive());
+            }
+        }
+    }
+}
+
+struct MemorySocket<F> {
+    received: UnboundedReceiver<Datagram>,
+    send: F,
+}
+
+impl<F: FnMut(SocketAddr, BytesMut) -> io::Result<()> + Send + 'static> Socket for MemorySocket<F> {
+    fn poll_recv(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) -> Poll<io::Result<()>> {
+        self.received.poll_recv_many(cx, out, 64).map(|_| Ok(()))
+    }
+
+    fn poll_send(&mut self, _: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready((self.send)(transmit.destination, transmit.contents.into()))
+    }
+}

@@ -1,0 +1,234 @@
+//! What is sent again, and what is not.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use http::{Request, Response};
+use http_body_util::{BodyExt, Full};
+use larkwire::client::{Attempts, REPLAY_LIMIT, Unkeyed};
+use larkwire::payment::{KEY, Verdict};
+use larkwire::server::Rejected;
+use larkwire::{Body, ErrorKind, Outcome, Timeouts};
+use tokio::time::Instant;
+use tower::ServiceExt;
+
+use crate::payments::verdict;
+use crate::world::{Visit, World, get, ok, pass, post, slowly, streamed, trickle};
+
+fn rejected() -> Response<Body> {
+    Response::builder().extension(Rejected).body(Body::empty()).unwrap()
+}
+
+async fn echo_slowly(_: Visit, request: Request<Body>) -> Response<Body> {
+    let body = request.into_body().bytes(usize::MAX).await.unwrap_or_default();
+    pass(1000).await;
+    Response::new(body.into())
+}
+
+/// Sends `request`, kills its edge after `after_ms`, and reads the whole response.
+async fn fetch_through_a_kill(
+    world: &mut World,
+    request: Request<Body>,
+    after_ms: u64,
+) -> Result<Bytes, larkwire::Error> {
+    let phone = world.connected_phone().await;
+    let caught = phone.fetch(request);
+    pass(after_ms).await;
+    world.kill(phone.edge());
+    caught.await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_was_not_processed_is_sent_again_whatever_its_method() {
+    let world = World::new(1, async |visit: Visit, _| match visit.earlier {
+        0 => rejected(),
+        1 => verdict(Verdict::Unavailable),
+        _ => ok(),
+    });
+    let mut request = post();
+    request.extensions_mut().insert(Unkeyed);
+    let response = world.phone().client.send(request).await.unwrap();
+    assert_eq!(response.extensions().get(), Some(&Attempts(3)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backends_own_503_is_a_response() {
+    let world = World::new(2, async |_, _| Response::builder().status(503).body(Body::empty()).unwrap());
+    assert_eq!(world.phone().client.send(get()).await.unwrap().status(), 503);
+    assert_eq!(world.seen().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_phone_leaves_an_edge_that_turns_it_away_only_for_one_that_serves_it() {
+    let world = World::new(2, async |visit: Visit, request: Request<Body>| {
+        if visit.edge == 0 || request.method() == "POST" { verdict(Verdict::Unavailable) } else { ok() }
+    });
+    let phone = world.phone_at(0).await;
+    let error = phone.fetch(post()).await.unwrap().unwrap_err();
+    assert_eq!((error.outcome(), error.handle(), phone.edge()), (Outcome::NotProcessed, None, 0));
+    assert!(error.to_string().contains("because of the test"), "{error}");
+    assert_eq!(world.seen().iter().map(|(edge, _)| *edge).collect::<Vec<_>>(), [0, 1, 0, 1, 0]);
+
+    assert_eq!(phone.fetch(get()).await.unwrap().unwrap(), "ok");
+    assert_eq!(phone.edge(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn once_an_attempt_is_unknown_the_request_never_ends_as_not_processed() {
+    let mut world = World::new(2, async |visit: Visit, request| match visit.earlier {
+        0 => slowly(visit, request).await,
+        _ => rejected(),
+    });
+    let error = fetch_through_a_kill(&mut world, get(), 500).await.unwrap_err();
+    assert_eq!((error.outcome(), error.kind()), (Outcome::OutcomeUnknown, ErrorKind::Rejected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_post_without_a_key_is_never_repeated_once_it_may_have_run() {
+    let mut world = World::new(2, slowly);
+    let mut request = post();
+    request.extensions_mut().insert(Unkeyed);
+    let error = fetch_through_a_kill(&mut world, request, 500).await.unwrap_err();
+    assert_eq!((error.outcome(), world.seen().len()), (Outcome::OutcomeUnknown, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_attempts_share_one_deadline() {
+    let mut world = World::new(2, async |_, _| std::future::pending().await);
+    let mut request = get();
+    request.extensions_mut().insert(Timeouts { head: Duration::from_secs(5), body_stall: Duration::MAX });
+    let started = Instant::now();
+    let error = fetch_through_a_kill(&mut world, request, 500).await.unwrap_err();
+    assert_eq!((error.kind(), world.seen().len()), (ErrorKind::Timeout, 2));
+    assert!(started.elapsed() < Duration::from_millis(5200), "{:?}", started.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_streamed_upload_is_sent_again_from_its_start_up_to_the_limit() {
+    for (length, is_replayed) in [(REPLAY_LIMIT, true), (REPLAY_LIMIT + 1, false)] {
+        let mut world = World::new(2, echo_slowly);
+        let content: Bytes = (0..length).map(|index| (index % 251) as u8).collect();
+        let chunks = [content.slice(..10), content.slice(10..20), content.slice(20..)];
+        // The edge dies between the chunks of the short body, and after those of the long one.
+        let body = trickle(chunks, if is_replayed { 1500 } else { 10 });
+        let request = Request::put("https://api.test/photo").body(body).unwrap();
+        match fetch_through_a_kill(&mut world, request, 1600).await {
+            Ok(echoed) => assert!(is_replayed && echoed == content),
+            Err(error) => assert!(!is_replayed && error.outcome() == Outcome::OutcomeUnknown, "{error}"),
+        }
+        assert_eq!(world.seen().len(), 1 + usize::from(is_replayed));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_whose_source_fails_is_not_sent_again() {
+    let world = World::new(2, echo_slowly);
+    let chunks = futures_util::stream::iter([Ok("half".into()), Err(std::io::Error::other("disk"))]);
+    let request = Request::put("https://api.test/photo").body(streamed(chunks)).unwrap();
+    assert_eq!(world.phone().fetch(request).await.unwrap().unwrap_err().kind(), ErrorKind::Body);
+    assert!(world.seen().len() <= 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_response_cut_by_a_dead_edge_is_finished_by_another() {
+    let mut world = World::new(2, async |visit: Visit, _| {
+        // The second edge cuts the same bytes in other places.
+        Response::new(trickle(if visit.earlier == 0 { ["ab", "cd", "ef"] } else { ["a", "bcde", "f"] }, 1000))
+    });
+    assert_eq!(fetch_through_a_kill(&mut world, get(), 2500).await.unwrap(), "abcdef");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_response_that_differs_when_fetched_again_is_an_error_and_never_a_splice() {
+    for (second, etag) in [(["ab", "cX", "ef"], "1"), (["ab", "c", ""], "1"), (["ab", "cd", "ef"], "2")] {
+        let mut world = World::new(2, move |visit: Visit, _| async move {
+            let (chunks, etag) = if visit.earlier == 0 { (["ab", "cd", "ef"], "1") } else { (second, etag) };
+            Response::builder().header("etag", etag).body(trickle(chunks, 1000)).unwrap()
+        });
+        let error = fetch_through_a_kill(&mut world, get(), 2500).await.unwrap_err();
+        assert!(error.to_string().contains("different"), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_event_stream_fails_as_soon_as_its_edge_is_left_and_keeps_failing() {
+    let mut world = World::new(2, async |_, _| {
+        let events = futures_util::stream::once(async { Ok("data: 1\n\n".into()) });
+        let body = streamed(events.chain(futures_util::stream::pending()));
+        Response::builder().header("content-type", "text/event-stream").body(body).unwrap()
+    });
+    let phone = world.connected_phone().await;
+    let mut events = phone.client.send(get()).await.unwrap().into_body();
+    events.frame().await.unwrap().unwrap();
+    world.kill(phone.edge());
+    let killed = Instant::now();
+    assert!(events.frame().await.unwrap().is_err() && events.frame().await.unwrap().is_err());
+    assert!(killed.elapsed() < Duration::from_secs(3));
+    assert_eq!(world.seen().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_short_post_or_patch_is_given_a_key() {
+    let world = World::new(1, async |_, request: Request<Body>| {
+        Response::new(request.headers().contains_key(KEY).to_string().into())
+    });
+    let client = world.phone().client;
+    let request = |method, kind, body| {
+        Request::builder()
+            .method(method)
+            .uri("https://api.test/")
+            .header("content-type", kind)
+            .body(body)
+            .unwrap()
+    };
+    for (request, is_keyed) in [
+        (request("POST", "text/plain", Body::empty()), true),
+        (request("PATCH", "text/plain", Body::new(Full::new(Bytes::from("foreign body type")))), true),
+        (request("PUT", "text/plain", "x".into()), false),
+        (request("POST", "application/grpc+proto", "x".into()), false),
+        (request("POST", "text/plain", trickle(["x"], 0)), false),
+        (request("POST", "text/plain", vec![0; REPLAY_LIMIT + 1].into()), false),
+    ] {
+        let response = client.clone().oneshot(request).await.unwrap();
+        assert_eq!(response.into_body().bytes(5).await.unwrap(), is_keyed.to_string());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_uri_that_is_not_absolute_https_is_refused_unsent() {
+    let world = World::new(1, slowly);
+    let phone = world.phone();
+    for uri in ["/tiles", "http://api.test/", "api.test:443"] {
+        let error = phone.client.send(Request::get(uri).body(()).unwrap()).await.unwrap_err();
+        assert_eq!((error.outcome(), error.kind()), (Outcome::NotProcessed, ErrorKind::InvalidRequest));
+    }
+    assert_eq!(phone.radio.packets_sent(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fetching_a_body_again_does_not_stretch_the_limit_on_a_stall() {
+    let mut world = World::new(2, async |visit: Visit, _| {
+        Response::new(trickle(["a", "b", "c", "d"], if visit.earlier == 0 { 1000 } else { 4000 }))
+    });
+    let mut request = get();
+    request.extensions_mut().insert(Timeouts { head: Duration::MAX, body_stall: Duration::from_secs(5) });
+    let started = Instant::now();
+    let error = fetch_through_a_kill(&mut world, request, 3500).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Timeout);
+    assert!(started.elapsed() < Duration::from_millis(3400 + 5000), "{:?}", started.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shed_burst_is_not_repeated_at_an_overloaded_fleet_but_follows_to_an_edge_with_room() {
+    for has_room in [false, true] {
+        let world = World::new(2, move |visit: Visit, _| async move {
+            if has_room && visit.edge == 1 { ok() } else { rejected() }
+        });
+        let phone = world.phone_at(0).await;
+        let fetched = join_all((0..60).map(|_| phone.fetch(get()))).await;
+        assert!(fetched.into_iter().all(|fetched| fetched.unwrap().is_ok() == has_room));
+        assert_eq!(world.seen().len(), if has_room { 120 } else { 65 });
+    }
+}
