@@ -200,7 +200,7 @@ async fn only_a_short_post_or_patch_is_given_a_key() {
 async fn a_uri_that_is_not_absolute_https_is_refused_unsent() {
     let world = World::new(1, slowly);
     let phone = world.phone();
-    for uri in ["/tiles", "http://api.test/", "api.test:443"] {
+    for uri in ["/tiles", "http://api.test/", "api.test:443", "https://me:secret@api.test/"] {
         let error = phone.client.send(Request::get(uri).body(()).unwrap()).await.unwrap_err();
         assert_eq!((error.outcome(), error.kind()), (Outcome::NotProcessed, ErrorKind::InvalidRequest));
     }

@@ -17,6 +17,8 @@ use crate::{Body, Connection, Error, Timeouts};
 
 /// How much later than a round trip an answer may be, for delayed acknowledgements and jitter.
 const ANSWER_SLACK: Duration = Duration::from_millis(100);
+/// Over TCP a ping also waits behind lost and queued bytes.
+const TCP_ANSWER_SLACK: Duration = Duration::from_secs(1);
 /// How long after that the pings must also go unanswered before it counts as silence.
 pub(super) const PING_TIME: Duration = Duration::from_millis(100);
 
@@ -146,7 +148,7 @@ impl Link {
     }
 
     pub(super) fn answer_time(&self) -> Duration {
-        self.rtt() + ANSWER_SLACK
+        self.rtt() + if self.quic().is_some() { ANSWER_SLACK } else { TCP_ANSWER_SLACK }
     }
 
     pub(super) fn silent_for(&self) -> Duration {

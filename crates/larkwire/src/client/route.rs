@@ -60,6 +60,9 @@ impl Routes {
         };
         let authority =
             uri.authority().filter(|_| uri.scheme() == Some(&Scheme::HTTPS)).ok_or_else(invalid)?;
+        if authority.as_str().contains('@') {
+            return Err(invalid());
+        }
         if let Some(route) = &self.to_edges {
             return Ok(route.clone());
         }

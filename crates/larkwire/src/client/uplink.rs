@@ -232,17 +232,18 @@ impl Supervisor {
     /// Returns a link that answered at a time when `link` did not.
     async fn rescue(&self, link: &Link) -> Link {
         loop {
-            self.wait_for_silence(link).await;
+            self.wait_for_overdue_answer(link).await;
             self.shared.note(|state| state.dark_since = Instant::now().checked_sub(link.silent_for()));
             tokio::select! {
                 biased;
-                () = self.ping_while_silent(link) => {}
+                () = self.ping_until_heard(link) => {}
                 successor = self.second_opinion(link) => if link.is_unanswered() { return successor },
             }
+            self.edges.lock().prefer(&link.target);
         }
     }
 
-    async fn wait_for_silence(&self, link: &Link) {
+    async fn wait_for_overdue_answer(&self, link: &Link) {
         loop {
             if !link.is_unanswered() {
                 self.shared.note(|state| state.dark_since = None);
@@ -260,7 +261,7 @@ impl Supervisor {
     }
 
     /// Returns once `link` is heard from, or no request is left to care.
-    async fn ping_while_silent(&self, link: &Link) {
+    async fn ping_until_heard(&self, link: &Link) {
         let mut next_ping = Instant::now();
         while link.is_unanswered() && !self.is_idle(link) {
             if Instant::now() >= next_ping {
@@ -276,7 +277,6 @@ impl Supervisor {
         sleep((link.answer_time() + PING_TIME).saturating_sub(link.silent_for())).await;
         self.edges.lock().demote(&link.target);
         let successor = self.race().winner().await;
-
         sleep(GRACE).await;
         successor
     }

@@ -26,7 +26,7 @@ pub(super) struct Liveness(Mutex<State>);
 #[derive(Default)]
 struct State {
     open_requests: usize,
-    /// The later of the last byte read and the end of the last idle spell.
+    /// The later of the last sign of life and the end of the last idle spell.
     quiet_since: Option<Instant>,
 }
 
@@ -61,15 +61,20 @@ impl Drop for OpenRequest {
     }
 }
 
-/// A TCP stream that reports what it reads.
+/// A TCP stream that reports each sign of life.
 pub(super) struct Watched {
     stream: TcpStream,
     liveness: Arc<Liveness>,
+    was_full: bool,
 }
 
 impl Watched {
     pub(super) fn new(stream: TcpStream, liveness: Arc<Liveness>) -> Self {
-        Self { stream, liveness }
+        Self { stream, liveness, was_full: false }
+    }
+
+    fn on_life(&self) {
+        self.liveness.0.lock().quiet_since = Some(Instant::now());
     }
 }
 
@@ -80,14 +85,19 @@ impl AsyncRead for Watched {
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         ready!(Pin::new(&mut self.stream).poll_read(cx, buf))?;
-        self.liveness.0.lock().quiet_since = Some(Instant::now());
+        self.on_life();
         Poll::Ready(Ok(()))
     }
 }
 
 impl AsyncWrite for Watched {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(cx, buf)
+        let written = Pin::new(&mut self.stream).poll_write(cx, buf);
+        // Room in a buffer that was full was made by acknowledgements. A slow upload may bring no other news.
+        if std::mem::replace(&mut self.was_full, written.is_pending()) && written.is_ready() {
+            self.on_life();
+        }
+        written
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -30,6 +30,9 @@ use crate::{Body, BoxError, Error, ErrorKind, Outcome, Timeouts};
 pub(super) const ALPN: &[&[u8]] = &[b"h2", b"http/1.1"];
 /// How many idle HTTP/1.1 connections are kept.
 const MAX_IDLE: usize = 8;
+/// How much of an upload the kernel may hold unsent, ahead of pings and other requests.
+#[cfg(any(target_os = "android", target_os = "linux"))]
+const MAX_UNSENT_BYTES: u32 = 16 * 1024;
 
 /// An HTTP/2 connection, or the HTTP/1.1 connections that stand in for one.
 pub(super) struct Tcp {
@@ -181,6 +184,8 @@ impl Dialer {
         let dial = async {
             let stream = TcpStream::connect(self.address).await?;
             stream.set_nodelay(true)?;
+            #[cfg(any(target_os = "android", target_os = "linux"))]
+            socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
             self.tls.connect(self.name.clone(), Watched::new(stream, self.liveness.clone())).await
         };
         timeout(DIAL_LIFETIME, dial).await.unwrap_or_else(|late| Err(late.into())).map_err(|error| {
