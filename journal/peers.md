@@ -61,6 +61,13 @@ threshold at both ends.
 Two settings that were left out beat these on one figure each. Untuned quiche had an interactive p99 of 2,103 on
 `rural`, by leaving 1,703 requests unfinished. Both ends wide 100 had a tile p99 of 6,017 there.
 
+## Cold start
+
+A lower assumed round trip resends a lost handshake packet sooner. With 100, 50 and 25 ms, quinn's p99 from connecting
+to the first answer was 4,202, 3,539 and 3,340 (900 phones, the worse of seeds 1 and 2), so it assumes 25. The runs
+above assumed 100, which matters only until the first sample. quiche, at 4,628 where quinn had 2,879 on another seed,
+was left at 100.
+
 ## Wrong guesses
 
 - That the peers needed only a larger window. It helps tiles, but an unpaced client fills the uplink's queue with

@@ -18,7 +18,7 @@ pub(crate) struct Tuning {
     #[arg(long, default_value_t = 200)]
     initial_window_packets: u64,
     /// The round trip assumed before one is measured
-    #[arg(long, default_value_t = 100)]
+    #[arg(long, default_value_t = 25)]
     initial_rtt_ms: u64,
     /// Streams of equal urgency take turns, and do not go one after another
     #[arg(long, default_value_t = true, action = clap::ArgAction::Set)]
