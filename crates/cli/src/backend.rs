@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use larkwire_lab::backend::{self, Backend};
@@ -25,6 +26,9 @@ pub(crate) struct Args {
     /// Record every execution here, for `larkwire check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    /// How long a request with an idempotency key takes
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    payment_ms: u32,
     /// How many threads serve [default: one a core, up to 4]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -33,6 +37,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     process::raise_open_file_limit();
     let workload = args.workload.as_deref().map(Workload::read).transpose()?;
+    let payment_time = Duration::from_millis(args.payment_ms.into());
     let threads = args.threads.map_or(process::cores().min(4), NonZeroUsize::get);
     tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?.block_on(
         async {
@@ -41,7 +46,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
                 backend::listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
             let history =
                 args.history.map(|path| history::Writer::create(&path, Role::Backend)).transpose()?;
-            let backend = Arc::new(Backend::new(workload, history));
+            let backend = Arc::new(Backend::new(workload, history).with_payment_time(payment_time));
             println!("listening on {}", listener.local_addr()?);
             tokio::spawn(backend.clone().serve(listener));
             stop.await;

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::OptionFuture;
 use http::header::CONTENT_TYPE;
 use http::{HeaderName, HeaderValue, Request, Response};
 use http_body_util::{BodyExt, Full};
@@ -20,6 +21,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::time::sleep;
 
 use crate::history::{self, Event, Executed, Fingerprinter};
 use crate::workload::{self, Workload};
@@ -40,13 +42,20 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub struct Backend {
     workload: Option<Workload>,
     history: Option<history::Writer>,
+    payment_time: Duration,
     executions: Mutex<BTreeMap<String, u32>>,
 }
 
 impl Backend {
     /// A backend that knows the paths of `workload` besides the built-in ones, and writes each request that it executes to `history`.
     pub fn new(workload: Option<Workload>, history: Option<history::Writer>) -> Self {
-        Self { workload, history, executions: Mutex::default() }
+        Self { workload, history, payment_time: Duration::ZERO, executions: Mutex::default() }
+    }
+
+    /// Makes a keyed request take this long, with its execution in the middle.
+    #[must_use]
+    pub fn with_payment_time(self, payment_time: Duration) -> Self {
+        Self { payment_time, ..self }
     }
 
     /// Serves until the future is dropped.
@@ -80,6 +89,8 @@ impl Backend {
             .header(CONTENT_TYPE, HeaderValue::from_static("text/plain"))
             .header(RECEIVED, fingerprint.to_string());
         let mut executed = Executed { fingerprint, key: history::key_of(&head.headers), execution: None };
+        let pause = (executed.key.is_some() && !self.payment_time.is_zero()).then_some(self.payment_time / 2);
+        OptionFuture::from(pause.map(sleep)).await;
         if let Some(key) = &executed.key {
             *self.executions.lock().entry(key.clone()).or_default() += 1;
             let execution = executed.execution.insert(format!("{:016x}", rand::random::<u64>()));
@@ -90,6 +101,7 @@ impl Backend {
             // An execution that is missing from the history must not be confirmed.
             history.verify()?;
         }
+        OptionFuture::from(pause.map(sleep)).await;
         Ok(response.body(Full::new(self.body(path.as_bytes())))?)
     }
 
@@ -141,7 +153,7 @@ where
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_PAUSE).await;
+                sleep(ACCEPT_PAUSE).await;
             }
         }
     }

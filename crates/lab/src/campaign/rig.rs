@@ -25,6 +25,8 @@ pub(super) const BACKENDS: usize = 2;
 pub(super) const SERVER_NAME: &str = "api.larkspur.example";
 /// It is below the ephemeral range, so nothing takes it while its server is down.
 const PORT: u16 = 4433;
+/// With an instant backend, a fault would seldom find one of the load's payments between claim and stored response.
+const PAYMENT_MS: &str = "100";
 
 pub(super) struct Rig {
     pub(super) stage: Stage,
@@ -163,8 +165,8 @@ impl Rig {
     async fn start_backend(&mut self, index: usize) -> anyhow::Result<()> {
         let history = self.stage.file(format!("backend-{}.jsonl", self.histories.len()));
         let address = self.backends[index].address.to_string();
-        let mut command =
-            self.stage.command(["backend", "--threads", "1", "--listen", &address, "--history"]);
+        let mut command = self.stage.command(["backend", "--threads", "1", "--payment-ms", PAYMENT_MS]);
+        command.args(["--listen", &address, "--history"]);
         self.backends[index].process = Some(self.stage.serve("backends", command.arg(&history)).await?);
         self.histories.push(history);
         Ok(())
