@@ -6,8 +6,6 @@ use crate::{connection, qpack, quic};
 
 /// QUIC's and TLS's state for a connection that has been busy, as a counting allocator sees it.
 const CONNECTION_STATE_BYTES: usize = 96 * 1024;
-/// QUIC's state and ours for one open request, less its data.
-const STREAM_STATE_BYTES: usize = 704;
 
 /// How one end of a connection behaves. Start from [`Config::client`] or [`Config::server`].
 #[derive(Debug, Clone)]
@@ -41,7 +39,7 @@ impl Config {
                 table_bytes: 4096,
                 blocked_streams: 100,
                 section_bytes: 64 * 1024,
-                compact: false,
+                compact: true,
             },
             encoder_table_bytes: 4096,
             handshake_limit: Duration::from_secs(10),
@@ -79,9 +77,9 @@ impl Config {
     /// instructions that the peer will not take.
     pub fn decoder_memory_bound(&self) -> usize {
         CONNECTION_STATE_BYTES
-            + STREAM_STATE_BYTES * self.quic.bidi_streams as usize
+            + quic::STREAM_STATE_BYTES * self.quic.bidi_streams as usize
             + self.headers.memory_bound()
-            + self.quic.connection_window as usize
+            + self.quic.receive_bytes()
             + connection::held_overshoot(self.headers.section_bytes)
             + connection::MAX_QUEUED_INSTRUCTIONS
     }
@@ -89,7 +87,7 @@ impl Config {
     /// The most memory that one connection takes, apart from [`queued_bytes`](crate::Connection::queued_bytes).
     pub fn memory_bound(&self) -> usize {
         self.decoder_memory_bound() + self.encoder_table_bytes + self.quic.buffer_bytes()
-            - self.quic.connection_window as usize
+            - self.quic.receive_bytes()
     }
 }
 
