@@ -63,7 +63,7 @@ impl Config {
             stream_window: 96 * KIB,
             connection_window: 128 * KIB,
             send_buffer: 340_u32 * KIB,
-            initial_window: 32_u32 * 1200,
+            initial_window: 40_u32 * 1200,
             idle_timeout: Duration::from_secs(300),
             repair: true,
             #[cfg(feature = "qlog")]
@@ -99,7 +99,7 @@ impl Config {
             // The schedule keeps to the send buffer, and sets the order.
             .send_window(u64::MAX)
             .initial_rtt(INITIAL_RTT)
-            .packet_threshold(14_u32)
+            .packet_threshold(3_u32)
             .max_idle_timeout(Some(idle_timeout))
             // Takes no DATAGRAM frames, but lets repair queue its placeholders.
             .datagram_receive_buffer_size(Some(0))

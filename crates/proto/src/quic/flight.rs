@@ -28,8 +28,8 @@ impl Flight {
         self.bytes
     }
 
-    pub(super) fn oldest(&self) -> Option<u64> {
-        self.packets.front().map(|(number, _)| *number)
+    pub(super) fn oldest(&self) -> Option<(u64, Sent)> {
+        self.packets.front().copied()
     }
 
     pub(super) fn get(&self, number: u64) -> Option<&Sent> {

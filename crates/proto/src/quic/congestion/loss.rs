@@ -98,7 +98,9 @@ impl LossTest {
         // Until gentle packets say otherwise, assume a poor radio, so that a first burst is not slowed.
         const PRIOR: (f64, f64) = (0.07, 40.0);
         let trials = self.gentle.packets - self.gentle.lost + self.gentle.runs;
-        let radio = ((self.gentle.runs + PRIOR.0 * PRIOR.1) / (trials + PRIOR.1)).clamp(0.01, 0.25);
+        let radio = (self.gentle.runs + PRIOR.0 * PRIOR.1) / (trials + PRIOR.1);
+        // Few packets give a rough estimate, so give the radio the benefit of the doubt.
+        let radio = (radio + 1.5 * (radio / (trials + PRIOR.1)).sqrt()).clamp(0.02, 0.25);
         (radio, 1.5 * radio + 0.05)
     }
 }

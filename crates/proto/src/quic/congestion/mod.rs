@@ -68,6 +68,8 @@ pub(super) struct Controller {
     initial_window: u64,
     /// Bytes a second that the bottleneck passes for this flow.
     rate: Option<f64>,
+    /// The path has yet to show a queue or congestion.
+    starting: bool,
     /// An index into [`PROBE_GAINS`].
     probe: usize,
     /// The rate when there last was a queue, or when `probe` last rose. It must be beaten for a rise.
@@ -120,6 +122,7 @@ impl Controller {
             mtu: 1200,
             initial_window,
             rate: None,
+            starting: true,
             probe: PROBE_GAINS.len() - 1,
             probed_rate: 0.0,
             proven_window: initial_window,
@@ -323,7 +326,7 @@ impl Controller {
         self.round.best_rate = Some(self.round.best_rate.unwrap_or(0.0).max(sample.proven));
         if sample.saturated || self.rtt.queue() > self.rtt.target_queue() / 2.0 {
             self.round.queued = true;
-            self.probe = 0;
+            (self.probe, self.starting) = (0, false);
         }
     }
 
@@ -363,7 +366,7 @@ impl Controller {
         self.backed_off_at = Some(now);
         // No later rate may be measured across packets that were dropped.
         self.period = self.period.wrapping_add(1);
-        self.probe = 0;
+        (self.probe, self.starting) = (0, false);
         // One ceiling may have been set too high. When the next loses as much, the loss is the radio's.
         let strikes = self
             .ceiling
@@ -384,6 +387,7 @@ impl Controller {
 
     fn forget_rate(&mut self, now: Instant) {
         (self.rate, self.probe, self.proven_window) = (None, PROBE_GAINS.len() - 1, self.initial_window);
+        self.starting = true;
         self.loss.forget_evidence();
         self.on_idle();
         self.steer(now);
@@ -405,7 +409,7 @@ impl Controller {
                 let correction = (self.own_queue(rate) - self.queue_ahead) / (1.25 * base.max(0.05));
                 let gain = (1.0 + correction).clamp(0.5, 1.5);
                 let probe = PROBE_GAINS[self.probe];
-                let slack = self.own_queue(rate) + 0.03;
+                let slack = self.own_queue(rate) + 0.05;
                 let window = rate * (base + slack).max(probe * base) + 2.0 * mtu;
                 (
                     rate * if self.probe > 0 { gain.max(probe) } else { gain },
@@ -413,6 +417,11 @@ impl Controller {
                 )
             }
         };
+        if self.starting && self.rate.is_some() {
+            // The first samples span the pause after the first flight, and say too little of the link.
+            pace = pace.max(4.0 * self.initial_window as f64 / base);
+            window = window.max(self.proven_window.min(3 * self.initial_window) as f64);
+        }
         if let Some(ceiling) = &self.ceiling {
             pace = pace.min(ceiling.rate());
         }

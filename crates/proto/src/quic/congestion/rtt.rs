@@ -79,6 +79,6 @@ impl Rtt {
 
     /// The queue to aim for: enough to keep the link busy, little beside the round trip.
     pub(super) fn target_queue(&self) -> f64 {
-        (self.min / 8.0).max(0.02)
+        (self.min / 10.0).max(0.016)
     }
 }

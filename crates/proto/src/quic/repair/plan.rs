@@ -17,7 +17,7 @@ impl Volley {
     /// The wait before the next copy. Close copies beat a short run of losses soonest, and the growing gaps
     /// outlast a long one.
     pub(super) fn gap(&self, copies_sent: u8) -> Duration {
-        let at = |copy: u8| (f64::from(copy) / f64::from(self.copies.max(3_u8))).powf(1.7);
+        let at = |copy: u8| (f64::from(copy) / f64::from(self.copies.max(3_u8))).powf(2.0);
         self.span.mul_f64(at(copies_sent + 1) - at(copies_sent))
     }
 }
@@ -40,9 +40,9 @@ impl Losses {
     pub(in crate::quic) fn volley(&self, care: Care, len: usize, packet_rate: f64) -> Volley {
         // Long runs are most likely fades, which only time gets a copy past.
         let fading = ((self.again - 0.55) / 0.15).clamp(0.0, 1.0);
-        let span = 0.07 + 0.04 * fading;
+        let span = 0.09 + 0.045 * fading;
         let per_kilobyte = match care {
-            Care::Urgent => 0.004,
+            Care::Urgent => 0.006,
             Care::Modest => 0.1,
             Care::Bulk => 0.03,
             Care::Overdue => return Volley::default(),
@@ -54,7 +54,7 @@ impl Losses {
             let memory = ((self.again - self.rate) / (1.0 - self.rate)).clamp(0.0, 0.55);
             let again = self.rate + (1.0 - self.rate) * memory.powf(apart);
             ((tolerated / self.rate).log(again).ceil() as u8).min(7_u8)
-        } else if care == Care::Urgent && self.packets < 60.0 {
+        } else if care == Care::Urgent && self.packets < 100.0 {
             // A link that has lost nothing may just have been lucky, until it has carried a few packets.
             1_u8
         } else {

@@ -27,6 +27,8 @@ const PACKET_OVERHEAD: u64 = 32;
 const ACK_ROOM: u64 = 32;
 /// How often a client that hears nothing probes, so that it notices soon when an outage ends.
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// How many quick probes follow an overdue acknowledgement.
+const NUDGES: u8 = 4;
 /// After this much silence, probing is left to noq's slower timer.
 const PROBE_FOR: Duration = Duration::from_secs(60);
 
@@ -81,8 +83,11 @@ pub(super) struct Sender {
     urgent_backlog: bool,
     /// A PING must go out, whatever the window.
     probe: bool,
+    /// PING frames sent since the peer was last heard.
+    nudges: u8,
     /// When the last ack-eliciting packet left.
     sent_at: Instant,
+    heard_at: Instant,
     wake_at: Option<Instant>,
 }
 
@@ -124,7 +129,9 @@ impl Sender {
             uncovered: 0,
             urgent_backlog: false,
             probe: false,
+            nudges: 0,
             sent_at: now,
+            heard_at: now,
             wake_at: None,
         }
     }
@@ -176,6 +183,7 @@ impl Sender {
         let probe = std::mem::take(&mut self.probe) || self.probe_at().is_some_and(|at| at <= now);
         if probe {
             noq.ping();
+            self.nudges = self.nudges.saturating_add(1);
         }
 
         // What noq still holds leaves first, so it comes out of the room. Only the urgent part of it
@@ -246,9 +254,20 @@ impl Sender {
         }
     }
 
+    /// When to send a PING, if the peer stays silent.
     fn probe_at(&self) -> Option<Instant> {
-        let since = self.unanswered_since.filter(|_| self.side.is_client() && self.confirmed)?;
-        let at = self.sent_at + PROBE_INTERVAL.max(2 * self.controller.rtt());
-        (at < since + PROBE_FOR).then_some(at)
+        let rtt = self.controller.rtt();
+        // If the last few acknowledgements were lost, no more will come unless something asks for one.
+        let nudge = self
+            .flight
+            .oldest()
+            .filter(|_| self.repair && self.confirmed && self.radio.has_lost() && self.nudges < NUDGES);
+        if let Some((_, oldest)) = nudge.filter(|_| self.flight.bytes() > 4 * u64::from(self.mtu)) {
+            let gap = (rtt / 4).max(self.peer.max_ack_delay);
+            return Some((self.sent_at.max(self.heard_at) + gap).max(oldest.at + self.patience()));
+        }
+        let since = self.unanswered_since.filter(|_| self.confirmed)?;
+        let at = self.sent_at + PROBE_INTERVAL.max(2 * rtt);
+        (self.side.is_client() && at < since + PROBE_FOR).then_some(at)
     }
 }

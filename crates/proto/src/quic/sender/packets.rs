@@ -67,7 +67,7 @@ impl Sender {
         if !self.established {
             return true;
         }
-        self.unanswered_since = None;
+        (self.unanswered_since, self.heard_at, self.nudges) = (None, self.now, 0);
         self.radio.on_heard(number);
         if let Some(recovery) = &mut self.recovery {
             recovery.on_packet(self.now, number, payload, self.radio.has_lost());
@@ -121,7 +121,7 @@ impl Sender {
 
     fn on_ack(&mut self, ack: &Ack<'_>) {
         self.confirmed = true;
-        let Some(oldest) = self.flight.oldest() else { return };
+        let Some((oldest, _)) = self.flight.oldest() else { return };
         let mut newest = None;
         for range in ack.ranges().take_while(|range| *range.end() >= oldest) {
             let acked =

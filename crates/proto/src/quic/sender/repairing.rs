@@ -31,7 +31,7 @@ impl Sender {
             if !again {
                 self.uncovered += data.len();
             }
-            if !again || self.schedule.is_busy() || !self.burst_is_older(3.5) {
+            if !again || self.send_parity || self.schedule.is_busy() || !self.burst_is_older(3.5) {
                 return;
             }
         }
@@ -83,7 +83,7 @@ impl Sender {
             return;
         }
         if std::mem::take(&mut self.tail_exposed) {
-            if self.send_parity && self.burst_is_older(2.0) && !self.controller.is_congested() {
+            if self.send_parity && self.burst_is_older(3.0) && !self.controller.is_congested() {
                 self.encode_parity();
             }
             let mut volley = self.volley(Care::Modest, 0);
