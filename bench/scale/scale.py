@@ -130,13 +130,13 @@ def storm(rig: Rig, args: argparse.Namespace) -> None:
 
 
 def churn(rig: Rig, args: argparse.Namespace) -> None:
-    """Resident size while 250 new phones come every 10 s and stay for 40. One group in four is killed."""
+    """Resident size while 100 new phones come every 10 s and stay for 40. One group in four is killed."""
     row("minutes", "resident MiB: median, highest", "requests", "failed")
     with rig.proxy("edge", args.workers or 2) as proxy:
         groups: list[Phones] = []
         began, sizes, requests, failed = time.monotonic(), [], 0, 0
         for number in range((args.seconds or 1800) // 10):
-            groups.append(rig.fleet(proxy, *CITY, "--phones", 250, "--seconds", 35))
+            groups.append(rig.fleet(proxy, *CITY, "--phones", args.phones or 100, "--seconds", 35))
             if number % 4 == 3:
                 groups.pop(-2).process.kill()
             while time.monotonic() < began + 10 * (number + 1):

@@ -85,20 +85,16 @@ impl Driver {
         session
     }
 
-    /// Reads the socket, and says whether that emptied it.
-    pub(crate) fn receive(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) -> bool {
+    /// Reads the socket, up to a turn's worth.
+    pub(crate) fn receive(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) {
         while out.len() < DATAGRAMS_PER_TURN {
             match self.outbox.socket.poll_recv(cx, out) {
                 Poll::Ready(Ok(())) => {}
-                Poll::Ready(Err(error)) => {
-                    tracing::debug!(%error, "the socket has failed");
-                    return true;
-                }
-                Poll::Pending => return true,
+                Poll::Ready(Err(error)) => return tracing::debug!(%error, "the socket has failed"),
+                Poll::Pending => return,
             }
         }
         cx.waker().wake_by_ref();
-        false
     }
 
     /// Hands a datagram to its connection, or returns the attempt to start one.

@@ -188,8 +188,8 @@ impl Offers {
     /// The best offer that `budget` can afford, with its reservation.
     pub(super) fn make(&self, budget: &Arc<Budget>) -> Option<(Arc<Config>, Arc<Account>)> {
         let config = match budget.reserved() + reservation(&self.full) {
-            total if total <= budget.limit / 8 => &self.full,
-            total if total <= budget.limit / 3 => &self.narrow,
+            total if total <= budget.limit / 16 => &self.full,
+            total if total <= budget.limit / 4 => &self.narrow,
             _ => &self.frugal,
         };
         Some((config.clone(), budget.open(reservation(config))?))

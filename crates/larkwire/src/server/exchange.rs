@@ -1,7 +1,7 @@
 //! One HTTP/3 request, from a server's side.
 
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::{Arc, Weak};
 use std::task::Poll;
 
@@ -10,6 +10,7 @@ use http::{Method, Request, Response, StatusCode, header};
 use larkwire_proto::{StreamId, Timeouts};
 use tower_service::Service;
 
+use super::admission::Share;
 use super::budget::Loan;
 use super::{Peer, Rejected, heads};
 use crate::driver::{Head, Receiver, Sender, Session};
@@ -30,6 +31,7 @@ pub(super) struct Exchange {
     pub(super) receiver: Option<Receiver>,
     pub(super) sender: Sender,
     pub(super) loan: Loan,
+    pub(super) share: Arc<Share>,
 }
 
 impl Interim {
@@ -59,21 +61,17 @@ impl Exchange {
         S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>>,
         B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
     {
-        let Self { head, peer, receiver, mut sender, loan: _loan } = self;
+        let Self { head, peer, receiver, mut sender, loan: _loan, share } = self;
+        match unless_stopped(&sender, pin!(share.take_turn(head.interactive))).await {
+            Some(true) => {}
+            Some(false) => return sender.reject(),
+            None => return,
+        }
         let Ok(request) = request(head, peer, receiver, &sender) else {
             return send_status(&mut sender, StatusCode::BAD_REQUEST);
         };
         let is_head = request.method() == Method::HEAD;
-        let response = {
-            let mut call = pin!(call(service, request));
-            // Cancellation is checked first, so a request that was reset on arrival never reaches the service.
-            let unless_stopped = poll_fn(|cx| match sender.poll_stopped(cx) {
-                Poll::Ready(()) => Poll::Ready(None),
-                Poll::Pending => call.as_mut().poll(cx).map(Some),
-            });
-            let Some(response) = unless_stopped.await else { return };
-            response
-        };
+        let Some(response) = unless_stopped(&sender, pin!(call(service, request))).await else { return };
         let Some(body) = send_head(&mut sender, response, is_head) else { return };
         let mut body = pin!(body);
         poll_fn(|cx| sender.poll_body(cx, body.as_mut())).await;
@@ -87,6 +85,15 @@ where
 {
     poll_fn(|cx| service.poll_ready(cx).map_err(Into::into)).await?;
     service.call(request).await.map_err(Into::into)
+}
+
+/// Cancellation is checked first, so a request that was reset on arrival never reaches the service.
+async fn unless_stopped<F: Future>(sender: &Sender, mut work: Pin<&mut F>) -> Option<F::Output> {
+    poll_fn(|cx| match sender.poll_stopped(cx) {
+        Poll::Ready(()) => Poll::Ready(None),
+        Poll::Pending => work.as_mut().poll(cx).map(Some),
+    })
+    .await
 }
 
 fn request(

@@ -25,7 +25,7 @@ mod cid;
 mod door;
 mod exchange;
 mod heads;
-mod load;
+mod line;
 mod phone;
 mod rhythm;
 mod sockets;

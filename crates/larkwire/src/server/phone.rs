@@ -31,7 +31,7 @@ impl Phone {
     /// Takes a request on, or rejects it as not processed.
     pub(super) fn admit(
         &mut self,
-        share: &Share,
+        share: &Arc<Share>,
         state: &mut State,
         now: Instant,
         id: StreamId,
@@ -48,6 +48,7 @@ impl Phone {
             sender: Sender::new(&self.session, state, id),
             head,
             loan,
+            share: share.clone(),
         })
     }
 

@@ -35,7 +35,7 @@ pub struct Stats {
     pub shed_resetting: u64,
     /// Packets that reached the wrong worker and were passed on.
     pub stray_packets: u64,
-    /// How long work now waits for the most loaded worker.
+    /// How long requests now wait for their turn on the most loaded worker.
     pub lag: Duration,
 
     /// The memory budget.

@@ -147,11 +147,13 @@ where
         mut request: Request<Incoming>,
     ) -> Result<Response<Either<Running<B>, Empty<Bytes>>>, BoxError> {
         client.running.send_replace(());
+        let presence = client.running.subscribe();
         let priority = request.headers().get("priority").map(|field| Priority::parse(field.as_bytes()));
         let interactive = priority.and_then(Priority::interactive).unwrap_or(!request.method().is_safe());
-        let loan = client.standing.borrow_mut().admit(&self.share, driver::now(), interactive);
-        let mut response = if let Some(loan) = loan {
-            let presence = client.running.subscribe();
+        let loan = client.standing.borrow().admit(&self.share, driver::now(), interactive);
+        let mut response = if let Some(loan) = loan
+            && self.share.take_turn(interactive).await
+        {
             request.extensions_mut().insert(client.peer);
             let mut unanswered = Unanswered(Some(&client));
             let response = exchange::call(self.service.clone(), request.map(Body::new)).await;

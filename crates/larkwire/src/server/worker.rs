@@ -81,7 +81,7 @@ impl Worker {
     /// Serves until the server is dropped. `start` gives each request a task.
     pub(super) async fn run(mut self, mut start: impl FnMut(Exchange)) {
         let share = self.share.clone();
-        let _watch = AbortOnDropHandle::new(tokio::spawn(async move { share.load.watch().await }));
+        let _keeper = AbortOnDropHandle::new(tokio::spawn(async move { share.line.keep().await }));
         // Polling a token takes its lock, so each worker has tokens of its own.
         let (draining, closing) = (self.common.draining.child_token(), self.common.closing.child_token());
         let stopping = self.common.stopping.child_token();
@@ -151,10 +151,9 @@ impl Worker {
 
     fn receive(&mut self, cx: &mut Context<'_>) {
         let mut datagrams = std::mem::take(&mut self.datagrams);
-        let emptied = self.driver.receive(cx, &mut datagrams);
+        self.driver.receive(cx, &mut datagrams);
         while self.strays.poll_recv_many(cx, &mut datagrams, usize::MAX).is_ready() {}
         let now = driver::now();
-        self.share.load.on_receive(now, emptied);
         for datagram in datagrams.drain(..) {
             // Here, another worker's packet would be answered with a valid reset.
             let owner = self.steering.worker_of(&datagram.payload);
@@ -162,7 +161,7 @@ impl Worker {
                 self.share.tally.count(|stats| stats.stray_packets += 1);
                 let _ = self.siblings[owner].try_send(datagram);
             } else if let Some(incoming) = self.driver.route(cx, now, datagram)
-                && let Some(decision) = self.door.knock(now, incoming, self.share.load.is_overloaded())
+                && let Some(decision) = self.door.knock(now, incoming, self.share.is_overloaded())
             {
                 self.carry_out(cx, now, decision);
             }

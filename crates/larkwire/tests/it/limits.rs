@@ -154,14 +154,14 @@ async fn a_flood_of_handshakes_from_addresses_that_never_answer_meets_retry() {
 #[tokio::test]
 async fn a_worker_that_cannot_keep_up_sheds_bulk_requests_as_not_processed() {
     let service = handler(async |_| {
-        std::thread::sleep(Duration::from_millis(5));
+        std::thread::sleep(Duration::from_millis(10));
         Response::default()
     });
     let identity = Identity::new();
     let server =
         Server::builder(identity.server()).workers(1).bind(ANY_PORT).unwrap().serve(service).unwrap();
     let phone = identity.connect(server.local_addr()).await.unwrap();
-    let until_shed = (0..200).map(|_| {
+    let until_shed = (0..500).map(|_| {
         Box::pin(async {
             loop {
                 if let Err(error) = fetch(&phone, with_urgency(5)).await {
