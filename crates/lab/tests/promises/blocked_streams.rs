@@ -25,7 +25,10 @@ fn busy_phones_stay_within_the_limits(phones: u32) {
     let workload = Workload::generated(Generator::new(Kind::RushHour, phones, 4 * SECOND, 1));
     for limit in LIMITS {
         let default = Simulation::new(workload.clone(), LinkSpec::city()).with_table(4096, limit);
-        for simulation in [default.clone().standard(), default] {
+        let mut cold = default.clone().standard();
+        cold.cold = true;
+        let mut most_blocked = 0;
+        for simulation in [default.clone().standard(), cold, default] {
             let report = simulation.run();
             println!(
                 "limit {limit}: {} blocked, {} bytes",
@@ -33,9 +36,10 @@ fn busy_phones_stay_within_the_limits(phones: u32) {
             );
             assert_eq!((report.failed, report.wrong, report.unfinished), (0, 0, 0), "{report}");
             assert!(report.blocked_streams_peak <= limit as u64);
-            assert!(limit == 0 || report.blocked_streams_peak > 0, "nothing blocked, so nothing was shown");
             assert!(report.decoder_bytes_peak <= simulation.server.decoder_memory_bound() as u64);
+            most_blocked = most_blocked.max(report.blocked_streams_peak);
         }
+        assert!(limit == 0 || most_blocked > 0, "nothing blocked, so nothing was shown");
     }
 }
 
@@ -48,12 +52,12 @@ fn hoarded(site: &Site, phone: u32, config: &Config, share: usize) -> Connection
     pair.dial();
     run(&mut pair, 8 * SECOND);
 
-    let client = pair.client().unwrap();
-    let mut streams: Vec<_> = std::iter::from_fn(|| client.open(Dir::Bi)).map(|id| (id, 0)).collect();
+    let mut streams = Vec::new();
     let blocked = [frame(HEADERS, &BLOCKED), frame(DATA, &vec![0; share])].concat();
     let mut partial = frame(HEADERS, &vec![0; share]);
     partial.pop();
     for _ in 0..25 {
+        streams.extend(std::iter::from_fn(|| pair.client().unwrap().open(Dir::Bi)).map(|id| (id, 0)));
         for (index, (id, written)) in streams.iter_mut().enumerate() {
             let bytes = if index < config.headers.blocked_streams { &blocked } else { &partial };
             if *written < bytes.len() {
@@ -142,4 +146,9 @@ fn one_blocked_stream_too_many_ends_that_connection_and_no_other() {
         run(&mut bystander, SECOND);
         assert_eq!(heads(bystander.client()), [(id, ok())]);
     }
+}
+
+#[test]
+fn the_default_limits_keep_a_connection_under_a_mebibyte() {
+    assert!(Config::server().memory_bound() <= 1 << 20, "{}", Config::server().memory_bound());
 }

@@ -7,4 +7,5 @@ mod exchange;
 mod harness;
 mod lost_acknowledgements;
 mod malformed;
+mod pinned_table;
 mod shutdown;

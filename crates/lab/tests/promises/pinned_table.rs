@@ -1,0 +1,69 @@
+//! The first failure at scale: late acknowledgements must not pin the table. The naive policy that does
+//! collapse on this traffic is in the tests of `larkwire-qpack`.
+
+use std::time::Duration;
+
+use larkwire_lab::link::{LinkSpec, Rates};
+use larkwire_lab::report::Report;
+use larkwire_lab::sim::Simulation;
+use larkwire_lab::workload::{Generator, Kind, Workload};
+
+use crate::harness::SECOND;
+
+/// 200 streams in flight for long enough that every token rotates.
+fn flood(blocked_streams: usize) -> Simulation {
+    let link = LinkSpec {
+        rtt: Duration::from_millis(300),
+        loss: 0.05,
+        rates: Rates { up_kbit: 4000, down_kbit: 12_000 },
+        ..LinkSpec::clean()
+    };
+    let workload = Workload::generated(Generator::new(Kind::Flood, 2, 65 * SECOND, 1));
+    Simulation::new(workload, link).with_table(4096, blocked_streams)
+}
+
+fn rush_hour(loss: f64) -> Simulation {
+    Simulation::new(
+        Workload::generated(Generator::new(Kind::RushHour, 100, 60 * SECOND, 1)),
+        LinkSpec { loss, ..LinkSpec::city() },
+    )
+}
+
+fn run_without_failure(simulation: &Simulation) -> Report {
+    let report = simulation.run();
+    assert_eq!((report.failed, report.wrong, report.unfinished), (0, 0, 0), "{report}");
+    report
+}
+
+#[test]
+fn a_flood_compresses_to_under_a_tenth_in_every_window() {
+    for simulation in [flood(100), flood(16), flood(100).standard(), flood(16).standard()] {
+        let report = run_without_failure(&simulation);
+        assert_eq!(report.windows.len(), 13);
+        for window in report.windows {
+            assert!(window.header_bytes.median * 10 < window.header_bytes.raw_median, "{window:?}");
+        }
+    }
+}
+
+#[test]
+fn a_collapse_is_counted() {
+    // The table is too small for this traffic, and the uplink wide enough for the literals.
+    let mut simulation = flood(100).with_table(1024, 100).standard();
+    std::sync::Arc::make_mut(&mut simulation.link).rates.up_kbit = 20_000;
+    simulation.server.quic.connection_window = 1 << 20;
+    let report = run_without_failure(&simulation);
+    assert!(report.header_bytes.median * 4 > report.header_bytes.raw_median, "{report}");
+    assert!(
+        report.counters["refused_inserts"] + report.counters["literal_fallbacks"] > report.requests,
+        "{report}"
+    );
+}
+
+#[test]
+fn standard_blocks_stay_small_under_sustained_loss() {
+    for loss in [0.05, 0.10] {
+        let bytes = run_without_failure(&rush_hour(loss).standard()).header_bytes;
+        assert!(bytes.median <= 125 && bytes.mean <= 150.0, "{bytes:?} at a loss of {loss}");
+    }
+}
