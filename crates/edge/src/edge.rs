@@ -128,7 +128,9 @@ impl Edge {
 
 fn bind(config: &Config, workers: usize, stamp: Option<Stamp>) -> io::Result<Listener> {
     let settings = &config.settings;
+    #[cfg_attr(not(feature = "qlog"), expect(unused_mut))]
     let mut protocol = settings.http3.protocol();
+    #[cfg(feature = "qlog")]
     protocol.quic.qlog_dir.clone_from(&config.qlog_dir);
     let mut builder = Server::builder(config.tls.clone())
         .workers(workers)

@@ -105,11 +105,12 @@ async fn tls_secrets_and_traces_are_written_only_on_request() {
     for asked in [false, true] {
         let site = Site::new().await;
         fs::create_dir(site.stage.file("traces")).unwrap();
-        let top = if asked { "key_log = true\nqlog_dir = 'traces'" } else { "" };
+        let traced = asked && cfg!(feature = "qlog");
+        let top = &format!("key_log = {asked}\n{}", if traced { "qlog_dir = 'traces'" } else { "" });
         let mut edge = site.stage.serve("edge", &mut site.configure(top, "")).await.unwrap();
         site.request(&edge, "/bytes/8", &[]).await;
         edge.terminate().await.unwrap();
         assert_eq!(site.stage.file("secrets").exists(), asked);
-        assert_eq!(fs::read_dir(site.stage.file("traces")).unwrap().next().is_some(), asked);
+        assert_eq!(fs::read_dir(site.stage.file("traces")).unwrap().next().is_some(), traced);
     }
 }

@@ -149,6 +149,10 @@ impl Source<'_> {
             .map(|(name, pool)| Ok((name.clone(), self.pool(pool)?)))
             .collect::<Result<_, _>>()?;
         let routes = self.routes(&file)?;
+        if let Some(dir) = file.qlog_dir.as_ref().filter(|_| !cfg!(feature = "qlog")) {
+            let advice = "this build cannot write traces: build it with `--features qlog`";
+            return Err(self.error(Some(dir.span()), advice.to_owned()));
+        }
         let qlog_dir =
             file.qlog_dir.as_ref().map(|dir| self.read(dir, |it| fs::read_dir(it).map(|_| it.into())));
         Ok(Config {
