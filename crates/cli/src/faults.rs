@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use larkwire_lab::campaign::{self, Fault, Ledger, Options};
@@ -22,6 +22,9 @@ pub(crate) struct Args {
     /// Only these kinds [default: all that the other flags allow]
     #[arg(long, value_name = "KIND", value_delimiter = ',')]
     only: Vec<Fault>,
+    /// Wait this long after each recovery, to time faults one by one
+    #[arg(long, value_name = "S", default_value_t = 0)]
+    rest_seconds: u16,
     /// How many phones carry the load, each with a payment a second
     #[arg(long, value_name = "N", default_value = "100")]
     phones: NonZeroU32,
@@ -40,7 +43,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { out, faults, only, phones, seed, cluster, small_disk, faketime } = args;
+    let Args { out, faults, only, rest_seconds, phones, seed, cluster, small_disk, faketime } = args;
     process::raise_open_file_limit();
     let faketime = faketime.map(|path| path.canonicalize().context("cannot find --faketime")).transpose()?;
     std::fs::create_dir(&out).with_context(|| format!("cannot make the new folder {}", out.display()))?;
@@ -51,6 +54,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         faketime,
         kinds: only,
         faults,
+        rest: Duration::from_secs(rest_seconds.into()),
         phones: phones.get(),
         seed,
     };

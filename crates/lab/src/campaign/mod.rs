@@ -60,6 +60,8 @@ pub struct Options {
     pub kinds: Vec<Fault>,
     /// How many faults to deal. Each kind comes at least once, however few this is.
     pub faults: usize,
+    /// The pause after each recovery. With none, requests that one fault delayed are often caught by the next.
+    pub rest: Duration,
     /// How many phones carry the load. Each makes a payment a second, besides the rides and tiles of rush hour.
     pub phones: u32,
     /// Decides the faults, their order and lengths, the load and the links.
@@ -106,6 +108,7 @@ pub async fn run(options: &Options, announce: impl Fn(usize, usize, Fault)) -> a
             problems.push(format!("fault {} ({fault}): {problem:#}", index + 1));
         }
         campaign.mend().await.with_context(|| format!("no recovery from fault {} ({fault})", index + 1))?;
+        tokio::time::sleep(options.rest).await;
     }
 
     load.stop();
