@@ -23,7 +23,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let phones = traffic::read(&args.file)?;
     let mut totals = [[Duration::ZERO; 2]; 3];
     for messages in &phones {
-        // Lists that were just built lie together in memory, and so do these copies.
+        // Both codecs read each list from one buffer.
         let messages: Vec<_> = messages.iter().map(repacked).collect();
         let lists: Vec<_> = messages.iter().map(|message| lsqpack::List::new(&message.fields)).collect();
         let mut timers: [Box<dyn FnMut() -> [Duration; 2]>; 3] =
@@ -46,7 +46,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 fn repacked(message: &Message) -> Message {
-    let fields = message.fields.iter().map(|field| Field::new(field.name.to_vec(), field.value.to_vec()));
+    let mut text = Field::new("", lsqpack::List::new(&message.fields).text).value;
+    let fields = message.fields.iter().map(|field| Field::new(text.split_to(field.name.len()), text.split_to(field.value.len())));
     Message { fields: fields.collect(), ..*message }
 }
 

@@ -17,6 +17,8 @@ struct Request {
     headers: Vec<(String, String)>,
 }
 
+const BURST_MS: u64 = 50;
+
 pub(crate) fn read(path: &Path) -> anyhow::Result<Vec<Vec<Message>>> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     if path.extension().is_some_and(|extension| extension == "qif") {
@@ -25,8 +27,10 @@ pub(crate) fn read(path: &Path) -> anyhow::Result<Vec<Vec<Message>>> {
     let mut phones = BTreeMap::<_, Vec<_>>::new();
     for line in text.lines() {
         let Request { phone, at_ms, method, path, headers } = serde_json::from_str(line)?;
-        // With no signal, a request with a small head counts as interactive: the harder case.
-        let interactive = headers.iter().all(|(name, value)| name != "priority" || value.as_str() < "u=3");
+        let messages: &mut Vec<Message> = phones.entry(phone).or_default();
+        // With no priority, a request counts as interactive unless it is part of a burst.
+        let alone = messages.iter().nth_back(1).is_none_or(|earlier| earlier.at_ms + BURST_MS < at_ms);
+        let interactive = headers.iter().find(|(name, _)| name == "priority").map_or(alone, |(_, value)| value.as_str() < "u=3");
         let start = [
             (":method", &*method),
             (":scheme", "https"),
@@ -35,7 +39,7 @@ pub(crate) fn read(path: &Path) -> anyhow::Result<Vec<Vec<Message>>> {
         ];
         let start = start.into_iter().map(|(name, value)| Field::new(name, value.to_owned()));
         let fields = start.chain(headers.into_iter().map(|(name, value)| Field::new(name, value))).collect();
-        phones.entry(phone).or_default().push(Message { at_ms, interactive, fields });
+        messages.push(Message { at_ms, interactive, fields });
     }
     Ok(phones.into_values().collect())
 }

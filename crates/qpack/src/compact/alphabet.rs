@@ -16,13 +16,15 @@ pub(super) enum Alphabet {
     LowerBase32,
     Base64Url,
     Base64,
+    /// As in CloudFront's signed URLs.
+    Base64Tilde,
     /// Any bytes, in the Huffman code of RFC 7541.
     Text,
     /// Any bytes, as they are.
     Raw,
 }
 
-const CHARACTERS: [&[u8]; 7] = [
+const CHARACTERS: [&[u8]; 8] = [
     b"0123456789",
     b"0123456789abcdef",
     b"0123456789ABCDEF",
@@ -30,13 +32,14 @@ const CHARACTERS: [&[u8]; 7] = [
     b"0123456789abcdefghjkmnpqrstvwxyz",
     b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_",
     b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/",
+    b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-~",
 ];
 
 const ABSENT: u8 = 0x80;
 
 /// Each byte's digit in each packed alphabet, and the set of those alphabets that hold it.
-static DIGITS: ([[u8; 256]; 7], [u8; 256]) = {
-    let (mut digits, mut members) = ([[ABSENT; 256]; 7], [0; 256]);
+static DIGITS: ([[u8; 256]; 8], [u8; 256]) = {
+    let (mut digits, mut members) = ([[ABSENT; 256]; 8], [0; 256]);
     let mut alphabet = 0;
     while alphabet < CHARACTERS.len() {
         let mut digit = 0;
@@ -53,7 +56,7 @@ static DIGITS: ([[u8; 256]; 7], [u8; 256]) = {
 
 impl Alphabet {
     /// Narrowest first.
-    pub(super) const ALL: [Self; 9] = [
+    pub(super) const ALL: [Self; 10] = [
         Self::Digits,
         Self::LowerHex,
         Self::UpperHex,
@@ -61,6 +64,7 @@ impl Alphabet {
         Self::LowerBase32,
         Self::Base64Url,
         Self::Base64,
+        Self::Base64Tilde,
         Self::Text,
         Self::Raw,
     ];
@@ -68,7 +72,7 @@ impl Alphabet {
     /// The alphabet that codes all of `texts` in the fewest bits.
     pub(super) fn best(texts: &[&[u8]]) -> Self {
         let members =
-            texts.iter().copied().flatten().fold(0x7f, |set, &byte| set & DIGITS.1[usize::from(byte)]);
+            texts.iter().copied().flatten().fold(u8::MAX, |set, &byte| set & DIGITS.1[usize::from(byte)]);
         let packed = if members == 0 { Self::Raw } else { Self::ALL[members.trailing_zeros() as usize] };
         let bits = |alphabet: Self| texts.iter().map(|text| alphabet.bits(text)).sum::<usize>();
         if packed.width() < 5 || bits(packed) <= bits(Self::Text) { packed } else { Self::Text }
@@ -163,7 +167,7 @@ impl Alphabet {
         match self {
             Self::Digits | Self::LowerHex | Self::UpperHex => 4,
             Self::UpperBase32 | Self::LowerBase32 => 5,
-            Self::Base64Url | Self::Base64 => 6,
+            Self::Base64Url | Self::Base64 | Self::Base64Tilde => 6,
             Self::Text | Self::Raw => 8,
         }
     }

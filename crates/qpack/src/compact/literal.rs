@@ -27,12 +27,12 @@ enum Piece<'a> {
     Hole(Hole),
 }
 
-/// The kinds of piece that follow the nine alphabets.
-const UUID: u64 = 9;
-const HTTP_DATE: u64 = 10;
-const STATIC_NAME: u64 = 11;
-const STATIC_VALUE: u64 = 12;
-const HOLE: u64 = 13;
+/// The kinds of piece that follow the ten alphabets.
+const UUID: u64 = 10;
+const HTTP_DATE: u64 = 11;
+const STATIC_NAME: u64 = 12;
+const STATIC_VALUE: u64 = 13;
+const HOLE: u64 = 14;
 
 /// Enough for the year 9999.
 const DATE_BITS: u32 = 38;

@@ -149,11 +149,6 @@ impl Draft<'_> {
         self.books.outstanding.blocking_room(self.stream, self.books.peer.blocked_streams)
     }
 
-    /// Whether someone is waiting on this message. See [`Hints::interactive`].
-    pub fn is_interactive(&self) -> bool {
-        self.hints.interactive
-    }
-
     pub(super) fn risk(&self) -> Risk {
         self.books.outstanding.risk(
             self.stream,

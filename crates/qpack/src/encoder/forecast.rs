@@ -8,6 +8,21 @@ use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 
+/// How quickly the expected pause follows a longer one, and a shorter one. What matters is the
+/// pause between bursts, not the many short ones inside them.
+const PAUSE_RISE: f32 = 0.25;
+const PAUSE_FALL: f32 = 0.025;
+/// A value that stays away for this many of its pauses has probably been replaced.
+const OVERDUE_PAUSES: f32 = 6.0;
+/// How likely a new value is to come again, for each repeat that is expected of it.
+const CHANCE_PER_REPEAT: f32 = 0.6;
+/// The repeats that a name is credited with before its habits are known.
+const BENEFIT_OF_DOUBT: f32 = 8.0;
+/// Habits rest on about this many values.
+const REMEMBERED_VALUES: f32 = 256.0;
+/// The history holds this many sets of values.
+const SETS: usize = 64;
+
 /// The moment at which a list is encoded.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Moment {
@@ -82,7 +97,7 @@ impl Usage {
     #[inline]
     pub(crate) fn touch(&mut self, moment: Moment) {
         let pause = self.idle(moment) as f32;
-        let rate = if pause > self.pause { 0.25 } else { 0.02 };
+        let rate = if pause > self.pause { PAUSE_RISE } else { PAUSE_FALL };
         self.pause += (pause - self.pause) * rate;
         self.last = moment.now;
     }
@@ -96,13 +111,13 @@ impl Usage {
     /// token is.
     pub(crate) fn rate(&self, moment: Moment) -> f32 {
         let (idle, pause) = (self.idle(moment) as f32, self.pause.max(1.0));
-        let overdue = idle / (pause * 6.0);
+        let overdue = idle / (pause * OVERDUE_PAUSES);
         1.0 / ((pause + idle) * (1.0 + overdue * overdue))
     }
 
     /// The usage of a value that may well never come again, if `repeats` are expected of it.
     pub(crate) fn with_chance(self, repeats: f32) -> Self {
-        Self { pause: self.pause / (repeats * 1.0).clamp(0.01, 1.0), ..self }
+        Self { pause: self.pause / (repeats * CHANCE_PER_REPEAT).clamp(0.01, 1.0), ..self }
     }
 
     pub(crate) fn is_repeat(&self) -> bool {
@@ -170,7 +185,11 @@ struct Stage {
 impl Habits {
     /// The habits of a new name. Most fields never change, so unless `varied`, hope for that.
     pub(crate) fn new(varied: bool) -> Self {
-        Self { stages: Default::default(), first_pause: 1.0, hope: if varied { 0.0 } else { 8.0 } }
+        Self {
+            stages: Default::default(),
+            first_pause: 1.0,
+            hope: if varied { 0.0 } else { BENEFIT_OF_DOUBT },
+        }
     }
 
     /// How often a value is expected again.
@@ -186,7 +205,7 @@ impl Habits {
         let prior = match usage.repeats() {
             0 if self.stages.iter().map(|kind| kind[0].values).sum::<f32>() <= 1.0 => self.hope,
             0 => 0.0,
-            _ => 8.0,
+            _ => BENEFIT_OF_DOUBT,
         };
         let values = stage.values.max(1.0);
         Repeats { soon: stage.repeats.soon / values, late: (stage.repeats.late + prior) / values }
@@ -200,7 +219,7 @@ impl Habits {
 impl Stage {
     /// Old values fade, so that habits can change.
     fn add_value(&mut self) {
-        if self.values >= 128.0 {
+        if self.values >= REMEMBERED_VALUES {
             self.values /= 2.0;
             self.repeats = Repeats { soon: self.repeats.soon / 2.0, late: self.repeats.late / 2.0 };
         }
@@ -239,11 +258,10 @@ impl History {
     /// once must not wash out those that repeat, so the latter age more slowly.
     #[inline]
     fn slot(&mut self, value: Fingerprint, moment: Moment) -> (u32, &mut (u32, Usage)) {
-        let sets = 64.0 as usize;
         if self.sets.is_empty() {
-            self.sets = vec![Default::default(); sets];
+            self.sets = vec![Default::default(); SETS];
         }
-        let (tag, set) = ((value.0 >> 32) as u32 | 1, &mut self.sets[value.0 as usize % sets]);
+        let (tag, set) = ((value.0 >> 32) as u32 | 1, &mut self.sets[value.0 as usize % SETS]);
         let staleness = |&(other, usage): &(u32, Usage)| match other {
             _ if other == tag => u32::MAX,
             0 => u32::MAX - 1,

@@ -3,6 +3,7 @@
 mod block;
 mod books;
 pub(crate) mod forecast;
+pub(crate) mod names;
 pub(crate) mod outstanding;
 pub mod policy;
 pub(crate) mod risk;

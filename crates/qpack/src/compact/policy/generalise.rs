@@ -199,6 +199,14 @@ impl Builder {
         } else if all_same(tokens.iter()) {
             return self.text.extend_from_slice(tokens[0]);
         }
+        for padding in [&b"__"[..], b"%3D"] {
+            if let Some(unpadded) =
+                tokens.iter().map(|token| token.strip_suffix(padding)).collect::<Option<Vec<_>>>()
+            {
+                self.opaque(&unpadded);
+                return self.text.extend_from_slice(padding);
+            }
+        }
         let len = tokens[tokens.len() - 1].len().min(u16::MAX.into());
         let fixed = tokens.iter().all(|token| token.len() == len) && (len >= 8 || tokens.len() >= 4);
         self.hole(Hole::Run { alphabet: Alphabet::best(tokens), len: len as u16, fixed });
@@ -208,7 +216,7 @@ impl Builder {
         let latest = numbers[numbers.len() - 1];
         let (base, scale) = if numbers.len() >= 4 && numbers.is_sorted() && numbers[0] < latest {
             // A clock or a counter goes on rising.
-            (latest, scale_of(spread(numbers) as i64).saturating_add(1.0 as u8).min(64))
+            (latest, scale_of(spread(numbers) as i64))
         } else {
             let mut sorted = numbers.to_vec();
             sorted.sort_unstable();

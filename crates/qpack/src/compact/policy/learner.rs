@@ -11,6 +11,13 @@ use crate::compact::pattern::Pattern;
 use crate::compact::table::{Column, Entry, VARIANTS};
 use crate::encoder::forecast::Usage;
 
+/// How many values of each kind are learned from.
+const KEPT_SAMPLES: usize = 8;
+/// How many times over a pattern is expected to repeat what it would have saved on the samples:
+/// one that betters another, and one for values that have none.
+const HIT_HORIZON: f32 = 1.5;
+const MISS_HORIZON: f32 = 16.0;
+
 #[derive(Debug, Default)]
 pub(super) struct Learner {
     /// Values that fitted no pattern, and values that did. They are kept apart so that a burst of
@@ -40,6 +47,9 @@ struct Sample {
     outline: Option<Outline>,
 }
 
+/// The fewest and the most values between two attempts to learn.
+const HIT_PATIENCE: (usize, usize) = (4, 48);
+const MISS_PATIENCE: (usize, usize) = (0, 1);
 const MAX_SAMPLE_BYTES: usize = 2048;
 
 impl Learner {
@@ -60,20 +70,16 @@ impl Learner {
             return false;
         }
         let hit = fit.is_some();
-        let (samples, kept) = if hit { (&mut self.hits, 8.0) } else { (&mut self.misses, 16.0) };
-        samples.push(&field.value, bits, common.moment.now, kept as usize);
+        let samples = if hit { &mut self.hits } else { &mut self.misses };
+        samples.push(&field.value, bits, common.moment.now);
         if samples.waited <= samples.patience {
             return false;
         }
         let learned = self.attempt(hit, &field.name, column, draft, common);
-        let (samples, least, most) = if hit {
-            (&mut self.hits, 4.0 as usize, 32.0 as usize)
-        } else {
-            (&mut self.misses, 0, 2.0 as usize)
-        };
+        let (samples, (least, most)) =
+            if hit { (&mut self.hits, HIT_PATIENCE) } else { (&mut self.misses, MISS_PATIENCE) };
         samples.waited = 0;
-        samples.patience =
-            if learned { least } else { (2 * samples.patience + 1).clamp(least, most.max(least)) };
+        samples.patience = if learned { least } else { (2 * samples.patience + 1).clamp(least, most) };
         learned
     }
 
@@ -112,7 +118,7 @@ impl Learner {
         let new_bits: Vec<_> = group.iter().map(|sample| pattern.capture(&sample.value, contents)).collect();
         let saved: usize =
             group.iter().zip(&new_bits).filter_map(|(sample, &bits)| sample.bits.checked_sub(bits?)).sum();
-        let gain = saved as f32 * if hit { 1.5 } else { 3.0 };
+        let gain = saved as f32 * if hit { HIT_HORIZON } else { MISS_HORIZON };
         let cost = || INSERT_BITS + Count::of(|count| literal::write_pattern(name, &pattern, count));
         let entry = Entry::Value(pattern.clone());
         if gain < INSERT_BITS as f32 || gain < cost() as f32 + common.residents.rent(entry.size(), draft) {
@@ -156,9 +162,9 @@ impl Learner {
 
 impl Samples {
     #[inline]
-    fn push(&mut self, value: &[u8], bits: usize, seen: u32, kept: usize) {
+    fn push(&mut self, value: &[u8], bits: usize, seen: u32) {
         let mut buffer = Vec::new();
-        while (self.recent.len() >= kept || self.bytes + value.len() > 2 * MAX_SAMPLE_BYTES)
+        while (self.recent.len() >= KEPT_SAMPLES || self.bytes + value.len() > 2 * MAX_SAMPLE_BYTES)
             && let Some(oldest) = self.recent.pop_front()
         {
             self.bytes -= oldest.value.len();

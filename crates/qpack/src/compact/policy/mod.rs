@@ -9,8 +9,6 @@ mod residents;
 mod shapes;
 mod words;
 
-use rustc_hash::FxHashMap;
-
 use self::learner::Learner;
 use self::residents::Residents;
 use self::shapes::Shapes;
@@ -21,14 +19,14 @@ use super::pattern::Pattern;
 use super::table::{Column, Entry, Stored, VARIANTS};
 use super::write::{Choice, Plan};
 use crate::Sensitivity;
-use crate::encoder::forecast::{Fingerprint, Habits, History, Moment, Usage};
+use crate::encoder::forecast::{History, Moment, Usage};
+use crate::encoder::names::{Name, Names};
 use crate::encoder::risk::Offer;
-use crate::field::is_credential;
 use crate::index::Absolute;
 
 #[derive(Debug, Default)]
 pub(super) struct Policy {
-    names: FxHashMap<Fingerprint, Name>,
+    names: Names<Home>,
     common: Common,
     words: Words,
     shapes: Shapes,
@@ -46,15 +44,12 @@ struct Common {
     offers: Vec<Offer>,
 }
 
-/// What is known about one field name.
-#[derive(Debug)]
-struct Name {
-    print: Fingerprint,
+/// Where one name lives in the table, and what is being learned about its values.
+#[derive(Debug, Default)]
+struct Home {
     /// The column that holds the name, and the insert that put it there.
-    home: Option<(Column, Absolute)>,
-    credential: bool,
-    usage: Usage,
-    habits: Habits,
+    column: Option<(Column, Absolute)>,
+    usage: Option<Usage>,
     learner: Learner,
 }
 
@@ -66,8 +61,6 @@ struct Fits {
     pending: Option<Fit>,
 }
 
-/// Beyond this, names that have no column are forgotten.
-const MAX_NAMES: usize = 224;
 /// About what an insert costs beside its contents.
 const INSERT_BITS: usize = 24;
 /// About what it costs a block to name a variant that its template does not.
@@ -79,9 +72,7 @@ impl Policy {
         self.common.moment = self.common.moment.next(risk.open_sections, risk.interactive);
         self.common.offers.clear();
         self.words.start_block();
-        if self.names.len() >= MAX_NAMES {
-            self.names.retain(|_, name| name.column(draft).is_some());
-        }
+        self.names.start_list(|home| home.stored(draft).is_some());
         plan.choices.clear();
         for position in 0..draft.message.fields.len() {
             let choice = self.choose(position, draft);
@@ -103,16 +94,8 @@ impl Policy {
     #[inline]
     fn choose(&mut self, position: usize, draft: &mut Draft<'_>) -> Choice {
         let (field, common) = (draft.field(position), &mut self.common);
-        let print = Fingerprint::of(&field.name);
-        let name = self.names.entry(print).or_insert_with(|| Name {
-            print,
-            home: None,
-            credential: is_credential(&field.name),
-            usage: Usage::since(common.moment, 1.0),
-            habits: Habits::new(field.name == ":path"),
-            learner: Learner::default(),
-        });
-        let column = name.settle(&field.name, draft, common);
+        let name = self.names.next(&field.name);
+        let column = name.state.settle(&field.name, draft, common);
         let Some(home) = column.filter(|_| field.is_indexable(name.credential)) else {
             return Choice { column, fit: None };
         };
@@ -139,7 +122,9 @@ impl Policy {
             });
             if name.admit_whole(position, home, full_bits - spared, fits.best().is_some(), draft, common) {
                 fits.try_entries(position, home, true, draft, common);
-            } else if public && name.learner.consider(position, home, fits.best(), full_bits, draft, common) {
+            } else if public
+                && name.state.learner.consider(position, home, fits.best(), full_bits, draft, common)
+            {
                 fits.try_entries(position, home, false, draft, common);
             }
         }
@@ -160,19 +145,21 @@ impl Common {
     }
 }
 
-impl Name {
+impl Home {
     #[inline]
-    fn column<'a>(&self, draft: &'a Draft<'_>) -> Option<&'a Stored> {
-        let (column, index) = self.home?;
+    fn stored<'a>(&self, draft: &'a Draft<'_>) -> Option<&'a Stored> {
+        let (column, index) = self.column?;
         draft.table().get(column.name()).filter(|stored| stored.index == index)
     }
 
     /// The name's column, which it is given if it has none and deserves one.
     #[inline]
     fn settle(&mut self, name: &[u8], draft: &mut Draft<'_>, common: &mut Common) -> Option<Column> {
-        let first_sight = self.usage.age(common.moment) == 0;
-        self.usage.touch(common.moment);
-        if self.column(draft).is_none() {
+        let first_sight = self.usage.is_none();
+        let usage = self.usage.get_or_insert(Usage::since(common.moment, 1.0));
+        usage.touch(common.moment);
+        let usage = *usage;
+        if self.stored(draft).is_none() {
             // Most names stay, so while there is room they need not prove it.
             if first_sight && draft.table().free_bytes() < draft.table().capacity() / 8 {
                 return None;
@@ -184,20 +171,22 @@ impl Name {
                 0..1,
                 entry,
                 literal_bits(name),
-                self.usage,
+                usage,
                 common.moment,
                 draft,
             )?;
-            self.home = Some((column, stored.index));
+            self.column = Some((column, stored.index));
         }
-        let stored = self.column(draft)?;
-        common.residents[stored.cell.into()].usage = self.usage;
+        let stored = self.stored(draft)?;
+        common.residents[stored.cell.into()].usage = usage;
         if !draft.risk.known_received.includes(stored.index) {
             common.offer(stored.index, literal_bits(name));
         }
         Some(stored.slot.column)
     }
+}
 
+impl Name<Home> {
     /// Inserts the value as it is, if it is forecast to come often enough. It takes `bits` now.
     #[inline]
     fn admit_whole(

@@ -7,6 +7,15 @@ use crate::compact::table::{Column, Entry, Slot, Stored};
 use crate::encoder::forecast::{Habits, Moment, Usage};
 use crate::index::{Absolute, InsertCount};
 
+/// The bits that an insert must save for each byte of table that it takes, beyond its own cost.
+const RENT: f32 = 1.75;
+/// The same while a quarter of the table is free.
+const SPACIOUS_RENT: f32 = 1.0;
+/// A newcomer's worth is only a forecast, and counts for this much against an entry's proven one.
+const NEWCOMER_DISCOUNT: f32 = 0.05;
+/// An entry worth less than this gives up its slot even when there is room.
+const SPENT: f32 = 0.012;
+
 /// What the policy knows about each entry, by its cell.
 #[derive(Debug, Default)]
 pub(super) struct Residents(Vec<Resident>);
@@ -36,7 +45,7 @@ impl Residents {
     /// What `bytes` of table must save, in bits, to be worth the entries that they displace.
     pub(super) fn rent(&self, bytes: usize, draft: &Draft<'_>) -> f32 {
         let crowded = draft.table().free_bytes() < draft.table().capacity() / 4;
-        (bytes + 16) as f32 * if crowded { 1.5 } else { 0.5 }
+        (bytes + 16) as f32 * if crowded { RENT } else { SPACIOUS_RENT }
     }
 
     /// Inserts `entry` as one of `variants`, if there is room or it is worth more than what must go.
@@ -52,7 +61,7 @@ impl Residents {
         draft: &'a mut Draft<'_>,
     ) -> Option<&'a Stored> {
         let resident = Resident { usage, saving, ..Resident::default() };
-        let worth = saving as f32 * usage.rate(moment) / entry.size() as f32 * 0.1;
+        let worth = saving as f32 * usage.rate(moment) / entry.size() as f32 * NEWCOMER_DISCOUNT;
         let pinned = draft.pinned_cells();
         let slot = self
             .pick_slot(column, variants, worth, pinned, moment, draft)
@@ -102,7 +111,7 @@ impl Residents {
         };
         let least =
             || slots().min_by(|&a, &b| loss(a).total_cmp(&loss(b))).filter(|&slot| loss(slot) < worth);
-        slots().find(|&slot| loss(slot) < 0.01).or_else(least)
+        slots().find(|&slot| loss(slot) < SPENT).or_else(least)
     }
 
     /// Removes the entries worth least until `entry` fits in `slot`, or removes nothing.

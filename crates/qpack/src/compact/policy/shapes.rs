@@ -40,6 +40,13 @@ struct Record {
     votes: u8,
 }
 
+/// A new template is considered once layouts have taken this many times what it would cost.
+const REGRET_PER_COST: usize = 2;
+/// It must then pay for itself within this many lists.
+const PAYBACK_LISTS: usize = 12;
+/// A variant that has been usual for long is given up after this many lists without it.
+const MAX_VOTES: u8 = 5;
+
 const MAX_SHAPES: usize = 64;
 
 impl Shapes {
@@ -81,7 +88,7 @@ impl Shapes {
 
         shape.regret += bits - 1;
         let cost = INSERT_BITS + 5 * shape.lines.len();
-        if shape.regret as f32 >= cost as f32 * 2.0 {
+        if shape.regret >= cost * REGRET_PER_COST {
             shape.regret = 0;
             shape.renew(bits, cost, plan, draft, common);
         }
@@ -110,7 +117,7 @@ impl Shape {
             record.changes = record.changes << 1 | u16::from(line.variant != record.latest);
             record.latest = line.variant;
             if line.variant == record.usual {
-                record.votes = (record.votes + 1).min(5.0 as u8);
+                record.votes = (record.votes + 1).min(MAX_VOTES);
             } else if record.votes == 0 {
                 record.usual = line.variant;
             } else {
@@ -131,12 +138,12 @@ impl Shape {
         let forecast = |record: &Record| Forecast {
             column: record.column,
             variant: record.usual,
-            open: record.changes.count_ones() as f32 >= 1.0,
+            open: record.changes != 0,
         };
         let template: Template = self.lines.iter().map(forecast).collect();
         let new_bits = Count::of(|count| layout::write_edits(&template, &plan.lines, count));
         let pending = self.templates[0].is_some_and(|(_, index)| !draft.risk.known_received.includes(index));
-        if pending || (bits.saturating_sub(new_bits) as f32) * 12.0 < cost as f32 {
+        if pending || bits.saturating_sub(new_bits) * PAYBACK_LISTS < cost {
             return;
         }
         let saving = Count::of(|count| layout::write_listed(&plan.lines, count));

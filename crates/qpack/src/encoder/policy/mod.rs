@@ -6,6 +6,7 @@
 
 mod ring;
 mod thrifty;
+mod upkeep;
 
 pub use super::books::{Draft, Refusal};
 use crate::Field;

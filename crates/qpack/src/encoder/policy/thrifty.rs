@@ -1,33 +1,44 @@
 //! The default policy: insert what is forecast to pay, and keep it clear of the old end.
 
-use rustc_hash::FxHashMap;
-
-use super::ring::{Newcomer, Ring};
+use super::ring::{Resident, Ring};
+use super::upkeep::{Newcomer, Upkeep};
 use super::{Absolute, Draft, Policy, Source, StaticIndex};
 use crate::Field;
 use crate::encoder::forecast::{Fingerprint, Habits, History, Moment, Usage};
-use crate::encoder::risk::{Offer, Risk};
-use crate::field::{ENTRY_OVERHEAD, is_credential};
-use crate::index::InsertCount;
+use crate::encoder::names::{Name, Names};
+use crate::encoder::risk::{Offer, Risk, TOKEN_BYTES};
+use crate::field::ENTRY_OVERHEAD;
 use crate::wire::huffman;
+
+/// What an insert must save for each byte of table that it takes, beyond its own cost.
+const RENT: f32 = 0.3;
+/// The same while nothing is in flight and half of the table is free.
+const SPACIOUS_RENT: f32 = 0.05;
+/// An insert that its own block cannot use sends the value twice, so its forecast is trusted less.
+const CAUTION: f32 = 0.7;
+/// A value that is expected again less often than this is not worth weighing.
+const LEAST_REPEATS: f32 = 0.1;
+/// How often the table is looked over when nothing asks for room, in lists.
+const REVIEW_INTERVAL: u32 = 8;
+/// With more blocks in flight than this, a value may wait long for room, so its name goes in too.
+const LONG_LAG: u32 = 16;
+/// The static indices that fit in the first byte of a literal, and in that of an insert.
+const SHORT_INDICES: (u64, u64) = (15, 63);
 
 #[derive(Debug, Default)]
 pub(crate) struct Thrifty {
     moment: Moment,
-    names: FxHashMap<Fingerprint, Name>,
+    /// With each name, the entry that its last value was found in.
+    names: Names<Option<Absolute>>,
     history: History,
     ring: Ring,
+    regret: usize,
+    /// The last list changed the table, so this one may be able to carry on.
+    unsettled: bool,
     /// The fields of the current list that the static table does not settle.
     wishes: Vec<Wish>,
     newcomers: Vec<Newcomer>,
     offers: Vec<Offer>,
-}
-
-#[derive(Debug)]
-struct Name {
-    statics: &'static [StaticIndex],
-    credential: bool,
-    habits: Habits,
 }
 
 /// The entries that one field would like to use.
@@ -36,46 +47,45 @@ struct Wish {
     position: usize,
     /// The whole field, if it is in the table or ought to be.
     whole: Option<Fingerprint>,
+    /// Where that was found.
+    found: Option<Absolute>,
     /// Its name, unless the static table has it within one byte's reach.
     name: Option<Fingerprint>,
-    /// Where `whole` was found.
-    found: Option<Absolute>,
 }
-
-/// Beyond this, all names are learned afresh.
-const MAX_NAMES: usize = 224;
 
 impl Policy for Thrifty {
     fn plan(&mut self, fields: &[Field], draft: &mut Draft<'_>, plan: &mut [Option<Source>]) {
         if draft.capacity() < ENTRY_OVERHEAD {
             return;
         }
-        self.moment = self.moment.next(draft.open_sections(), draft.is_interactive());
         let risk = draft.risk();
+        self.moment = self.moment.next(risk.open_sections, risk.interactive);
+        self.names.start_list(|_| false);
         self.wishes.clear();
         self.newcomers.clear();
         for (position, field) in fields.iter().enumerate() {
-            plan[position] = self.observe(
-                position,
-                field,
-                &risk,
-                risk.open_sections == 0 && draft.free_bytes() > draft.capacity() / 2,
-            );
+            plan[position] = self.observe(position, field, &risk, draft).map(Source::Static);
         }
-        let changed =
-            self.ring.update(fields, &mut self.newcomers, self.moment, &risk, draft, &mut self.history);
-        if changed {
-            for wish in &mut self.wishes {
-                wish.found = wish.whole.and_then(|whole| self.ring.find(whole));
-            }
+        if self.unsettled || !self.newcomers.is_empty() || self.moment.now.is_multiple_of(REVIEW_INTERVAL) {
+            self.change_table(fields, risk, draft);
         }
-        let reach = self.reach(&risk, draft);
+
+        self.offers.clear();
+        if !risk.known_received.includes(Absolute(self.ring.end().0.saturating_sub(1))) {
+            let wanted =
+                self.wishes.iter().filter_map(|wish| wish.found.or_else(|| self.ring.find(wish.name?)));
+            self.offers.extend(wanted.filter_map(|index| self.ring.offer(index, risk.known_received)));
+        }
+        let reach = risk.reach(&self.offers);
         for wish in &self.wishes {
             let whole = wish.found.and_then(|index| self.ring.usable_copy(index, reach));
             if wish.whole.is_some() && whole.is_none() {
                 draft.count_fallback();
             }
-            let name = || self.ring.name_holder(wish.name?, &fields[wish.position].name, reach, draft);
+            let name = || {
+                let own = self.ring.find(wish.name?).and_then(|index| self.ring.usable_copy(index, reach));
+                own.or_else(|| self.ring.namesake(&fields[wish.position].name, reach, draft))
+            };
             if let Some(index) = whole.or_else(name) {
                 plan[wish.position] = Some(Source::Dynamic(index));
             }
@@ -87,104 +97,111 @@ impl Thrifty {
     /// Learns from a field, notes what it wants of the dynamic table, and returns what the static
     /// table offers.
     #[inline]
-    fn observe(&mut self, position: usize, field: &Field, risk: &Risk, spacious: bool) -> Option<Source> {
-        let name_print = Fingerprint::of(&field.name);
-        if self.names.len() >= MAX_NAMES {
-            self.names.clear();
-        }
-        let name = self.names.entry(name_print).or_insert_with(|| Name {
-            statics: StaticIndex::with_name(&field.name),
-            credential: is_credential(&field.name),
-            habits: Habits::new(field.name == ":path"),
-        });
+    fn observe(
+        &mut self,
+        position: usize,
+        field: &Field,
+        risk: &Risk,
+        draft: &Draft<'_>,
+    ) -> Option<StaticIndex> {
+        let (name, moment) = (self.names.next(&field.name), self.moment);
         if let Some(&index) = name.statics.iter().find(|index| index.value() == field.value) {
-            return Some(Source::Static(index));
+            return Some(index);
         }
         let fixed = name.statics.first().copied();
-        let mut wish = Wish {
-            position,
-            whole: None,
-            name: fixed.is_none_or(|index| index.get() >= 15).then_some(name_print),
-            found: None,
-        };
+        let far = fixed.is_none_or(|index| index.get() >= SHORT_INDICES.0);
+        let mut wish = Wish { position, whole: None, found: None, name: far.then_some(name.print) };
 
         if field.is_indexable(name.credential) {
-            let print = name_print.and(&field.value);
-            wish.found = self.ring.see(print, |usage| usage.repeat(self.moment, &mut name.habits));
-            if wish.found.is_some() {
+            // Comparing with the last value is quicker than hashing a token.
+            let unchanged = name
+                .state
+                .filter(|&index| draft.entry(index).is_some_and(|entry| entry.value == field.value));
+            let known = unchanged.and_then(|index| self.ring.get(index)).map(|resident| resident.print);
+            let print = known.unwrap_or_else(|| name.print.and(&field.value));
+            wish.found = self.ring.find(print);
+            name.state = wish.found;
+            if let Some(index) = wish.found {
+                self.ring.resident(index).usage.repeat(moment, &mut name.habits);
                 wish.whole = Some(print);
             } else {
-                let usage = self.history.see(print, self.moment, &mut name.habits);
-                if let Some(newcomer) =
-                    weigh(field, position, print, usage, &name.habits, fixed, risk, spacious)
-                {
+                let usage = self.history.see(print, moment, &mut name.habits);
+                if let Some(resident) = weigh(field, print, usage, name, risk, draft) {
                     wish.whole = Some(print);
-                    if self.newcomers.iter().all(|other| other.print != print) {
-                        self.newcomers.push(newcomer);
-                    }
+                    self.welcome(Newcomer { position, whole: true, resident });
                 }
             }
         }
-        if wish.found.is_none()
-            && fixed.is_none()
-            && self.ring.see(name_print, |usage| usage.touch(self.moment)).is_none()
-        {
-            let mut habits = Habits::new(true);
-            let usage = self.history.see(name_print, self.moment, &mut habits);
-            if usage.is_repeat()
-                && (wish.whole.is_none() || risk.open_sections > 16)
-                && self.newcomers.iter().all(|other| other.print != name_print)
-            {
-                let (size, saving) = (field.name.len() + ENTRY_OVERHEAD, coded_len(&field.name));
-                self.newcomers.push(Newcomer::new(name_print, position, false, size, saving, usage));
-            }
+        if let Some(print) = wish.name.filter(|_| wish.found.is_none() && fixed.is_none()) {
+            self.observe_name(print, field, &wish);
         }
         self.wishes.push(wish);
-        fixed.map(Source::Static)
+        fixed
     }
 
-    /// The inserts that this block may depend on.
-    fn reach(&mut self, risk: &Risk, draft: &Draft<'_>) -> InsertCount {
-        if draft.entry(draft.first_unacknowledged()).is_none() {
-            return risk.known_received;
+    /// A name whose values travel as literals gets an entry of its own, the second time.
+    fn observe_name(&mut self, print: Fingerprint, field: &Field, wish: &Wish) {
+        if let Some(index) = self.ring.find(print) {
+            return self.ring.resident(index).usage.touch(self.moment);
         }
-        self.offers.clear();
-        for wish in &self.wishes {
-            let index = wish.found.or_else(|| self.ring.find(wish.name?));
-            self.offers.extend(index.and_then(|index| self.ring.offer(index, risk.known_received)));
+        let usage = self.history.see(print, self.moment, &mut Habits::new(true));
+        if usage.is_repeat() && (wish.whole.is_none() || self.moment.lag > LONG_LAG) {
+            let resident =
+                Resident::new(print, field.name.len() + ENTRY_OVERHEAD, coded_len(&field.name), usage);
+            self.welcome(Newcomer { position: wish.position, whole: false, resident });
         }
-        risk.reach(&self.offers)
+    }
+
+    fn welcome(&mut self, newcomer: Newcomer) {
+        let is_new =
+            |others: &[Newcomer]| others.iter().all(|other| other.resident.print != newcomer.resident.print);
+        if self.newcomers.len() < MAX_NEWCOMERS && is_new(&self.newcomers) {
+            self.newcomers.push(newcomer);
+        }
+    }
+
+    fn change_table(&mut self, fields: &[Field], risk: Risk, draft: &mut Draft<'_>) {
+        let end = self.ring.end();
+        let new_token = risk.room > 0 && self.newcomers.iter().any(|new| new.resident.saving >= TOKEN_BYTES);
+        let Self { ring, history, regret, moment, .. } = self;
+        let (first_pinned, may_wait) = (draft.first_pinned(), risk.is_free() || new_token);
+        Upkeep { ring, draft, history, regret, moment: *moment, risk, first_pinned, may_wait }
+            .run(fields, &mut self.newcomers);
+        self.unsettled = self.ring.end() > end;
+        for wish in self.wishes.iter_mut().filter(|_| self.unsettled) {
+            wish.found = wish.whole.and_then(|whole| self.ring.find(whole));
+        }
     }
 }
 
+/// Keeps the work for a list linear in its length.
+const MAX_NEWCOMERS: usize = 64;
+
 /// The field as a candidate for the table, if the bytes that it should save outweigh its cost.
-fn weigh(
+#[inline]
+fn weigh<T>(
     field: &Field,
-    position: usize,
     print: Fingerprint,
     usage: Usage,
-    habits: &Habits,
-    fixed: Option<StaticIndex>,
+    name: &Name<T>,
     risk: &Risk,
-    spacious: bool,
-) -> Option<Newcomer> {
-    let repeats = habits.expect(&usage);
-    if repeats.soon + repeats.late < 0.25 {
+    draft: &Draft<'_>,
+) -> Option<Resident> {
+    let repeats = name.habits.expect(&usage);
+    let spacious = risk.open_sections == 0 && draft.free_bytes() > draft.capacity() / 2;
+    let rent = field.size() as f32 * if spacious { SPACIOUS_RENT } else { RENT };
+    let most = repeats.soon + repeats.late;
+    if most < LEAST_REPEATS || most * (field.value.len() + 2) as f32 <= rent {
         return None;
     }
-    let name_bytes = fixed.map_or(0, |index| usize::from(index.get() >= 15));
-    let saving = coded_len(&field.value) + 1 + name_bytes;
-    // An insert that its own block cannot use sends the value twice.
-    let now = fixed.is_none_or(|index| !(15..63).contains(&index.get()));
-    let (hits, cost) = if risk.allows(saving) {
-        (repeats.soon + repeats.late, usize::from(now))
-    } else {
-        (repeats.late * 0.7, saving + 1)
+    let index = name.statics.first().map_or(0, |index| index.get());
+    let saving = coded_len(&field.value) + 1 + usize::from(index >= SHORT_INDICES.0);
+    let (hits, cost) = match risk.allows(saving) {
+        true => (most, usize::from(!(SHORT_INDICES.0..SHORT_INDICES.1).contains(&index))),
+        false => (repeats.late * CAUTION, saving + 1),
     };
-    let usage = usage.with_chance(hits);
-    let rent = field.size() as f32 * if spacious { 0.05 } else { 0.25 };
     (hits * saving as f32 > cost as f32 + rent)
-        .then(|| Newcomer::new(print, position, true, field.size(), saving, usage))
+        .then(|| Resident::new(print, field.size(), saving, usage.with_chance(hits)))
 }
 
 fn coded_len(text: &[u8]) -> usize {

@@ -1,0 +1,72 @@
+//! What a policy remembers about each field name.
+
+use rustc_hash::FxHashMap;
+
+use super::forecast::{Fingerprint, Habits};
+use crate::field::is_credential;
+use crate::static_table::StaticIndex;
+
+/// Beyond this, names are forgotten. A list with more names of its own still adds them all.
+const MAX_NAMES: usize = 192;
+
+/// The names of a connection, each with a policy's own state `T`.
+#[derive(Debug, Default)]
+pub(crate) struct Names<T> {
+    all: Vec<Name<T>>,
+    positions: FxHashMap<Box<[u8]>, usize>,
+    /// The name of the previous field.
+    previous: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Name<T> {
+    pub(crate) print: Fingerprint,
+    pub(crate) statics: &'static [StaticIndex],
+    pub(crate) credential: bool,
+    pub(crate) habits: Habits,
+    pub(crate) state: T,
+    text: Box<[u8]>,
+    /// The name that came after this one last time. Lists seldom change their order.
+    follower: usize,
+}
+
+impl<T: Default> Names<T> {
+    /// If there are too many names, forgets all but those to `keep`.
+    #[inline]
+    pub(crate) fn start_list(&mut self, keep: impl Fn(&T) -> bool) {
+        if self.all.len() > MAX_NAMES {
+            self.all.retain(|name| keep(&name.state));
+            self.all.shrink_to(MAX_NAMES);
+            self.positions = self.all.iter().map(|name| name.text.clone()).zip(0..).collect();
+        }
+    }
+
+    /// The name of the next field.
+    #[inline]
+    pub(crate) fn next(&mut self, text: &[u8]) -> &mut Name<T> {
+        let guess = self.all.get(self.previous).map_or(0, |previous| previous.follower);
+        let right = self.all.get(guess).is_some_and(|name| *name.text == *text);
+        self.previous = if right { guess } else { self.look_up(text) };
+        &mut self.all[self.previous]
+    }
+
+    fn look_up(&mut self, text: &[u8]) -> usize {
+        let position = self.positions.get(text).copied().unwrap_or_else(|| {
+            self.all.push(Name {
+                print: Fingerprint::of(text),
+                statics: StaticIndex::with_name(text),
+                credential: is_credential(text),
+                habits: Habits::new(text == b":path"),
+                state: T::default(),
+                text: text.into(),
+                follower: 0,
+            });
+            self.positions.insert(text.into(), self.all.len() - 1);
+            self.all.len() - 1
+        });
+        if let Some(previous) = self.all.get_mut(self.previous) {
+            previous.follower = position;
+        }
+        position
+    }
+}
