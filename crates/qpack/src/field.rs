@@ -73,6 +73,22 @@ impl std::fmt::Debug for Field {
     }
 }
 
+/// `a == b`, without a call to `memcmp` for the short texts that most names and values are.
+#[inline]
+pub(crate) fn same(a: &[u8], b: &[u8]) -> bool {
+    fn ends<const N: usize>(a: &[u8], b: &[u8]) -> bool {
+        a.first_chunk::<N>() == b.first_chunk() && a.last_chunk::<N>() == b.last_chunk()
+    }
+    a.len() == b.len()
+        && match a.len() {
+            0..4 => a.iter().zip(b).all(|(a, b)| a == b),
+            4..8 => ends::<4>(a, b),
+            8..16 => ends::<8>(a, b),
+            16..=32 => ends::<16>(a, b),
+            _ => a == b,
+        }
+}
+
 pub(crate) const ENTRY_OVERHEAD: usize = 32;
 
 /// A sensitive value shorter than this could be found by trying whole values.

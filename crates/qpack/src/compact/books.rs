@@ -11,6 +11,7 @@ use crate::encoder::outstanding::Outstanding;
 use crate::encoder::policy::Refusal;
 use crate::encoder::risk::Risk;
 use crate::encoder::{Message, Stats};
+use crate::field::same;
 use crate::index::{Absolute, InsertCount};
 use crate::{Field, Limits, Sensitivity};
 
@@ -124,7 +125,7 @@ impl<'a> Draft<'a> {
             let bits = if !wanted(stored) {
                 continue;
             } else if pattern.is_constant() {
-                (pattern.text == field.value && field.is_indexable(false)).then_some(0)
+                (same(&pattern.text, &field.value) && field.is_indexable(false)).then_some(0)
             } else if field.sensitivity == Sensitivity::Normal {
                 pattern.capture(&field.value, contents)
             } else {

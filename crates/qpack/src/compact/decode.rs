@@ -12,6 +12,7 @@ use super::pattern::{Hole, LENGTH_SCALE, Pattern};
 use super::table::{Column, Entry, Slot, Table};
 use crate::field::ENTRY_OVERHEAD;
 use crate::minter::Key;
+use crate::wire::primitive::USUAL_TEXT_BYTES;
 use crate::{Error, Fault, Field};
 
 /// Decodes a block into at most `room` bytes of fields.
@@ -47,8 +48,6 @@ struct Decoding<'a> {
     /// The key and counter of the latest minted identifier.
     counter: Option<(Key, u64)>,
 }
-
-const USUAL_VALUE_BYTES: usize = 128;
 
 impl<'a> Decoding<'a> {
     fn fields(&mut self, header: Header) -> Result<Vec<Field>, Fault> {
@@ -93,7 +92,7 @@ impl<'a> Decoding<'a> {
 
     fn fill(&mut self, pattern: &Pattern) -> Result<Bytes, Fault> {
         self.text.clear();
-        self.text.reserve(USUAL_VALUE_BYTES);
+        self.text.reserve(USUAL_TEXT_BYTES);
         for (text, hole) in pattern.parts() {
             self.text.extend_from_slice(text);
             self.hole(hole)?;

@@ -9,6 +9,7 @@ use super::bits::{BitReader, Count, Sink};
 use super::id::{IdForm, Origin};
 use super::number::{Format, MAX_DIGITS};
 use crate::Fault;
+use crate::field::same;
 
 /// Constant text with holes in it. With none, it is a plain value.
 #[derive(Debug, Clone, Default, PartialEq)]
@@ -101,12 +102,6 @@ impl Pattern {
         };
         self.text == other.text && self.holes.iter().map(plain).eq(other.holes.iter().map(plain))
     }
-}
-
-/// Most texts around holes are a byte or none, too short to be worth a call to `memcmp`.
-#[inline]
-fn same(a: &[u8], b: &[u8]) -> bool {
-    if b.len() <= 4 { a.iter().zip(b).all(|(a, b)| a == b) } else { a == b }
 }
 
 #[inline]

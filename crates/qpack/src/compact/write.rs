@@ -9,6 +9,7 @@ use super::literal;
 use super::pattern::{Content, Hole};
 use super::table::{Column, Entry, Slot, Stored};
 use crate::Sensitivity;
+use crate::field::same;
 use crate::index::InsertCount;
 
 /// What the policy proposes for one block.
@@ -146,7 +147,7 @@ impl<'a> Uses<'a, '_> {
         {
             choice.column = choice.column.filter(|column| {
                 let named =
-                    |stored: &&Stored| matches!(&stored.entry, Entry::Name(name) if *name == field.name);
+                    |stored: &&Stored| matches!(&stored.entry, Entry::Name(name) if same(name, &field.name));
                 table.get(column.name()).filter(named).is_some_and(|stored| self.take(stored))
             });
             let valid = choice.fit.as_ref().is_some_and(|fit| {

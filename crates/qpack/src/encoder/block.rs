@@ -1,6 +1,7 @@
 //! Carries out a policy's plan for one block, trusting none of it.
 
 use super::books::Draft;
+use crate::field::same;
 use crate::index::{Absolute, InsertCount};
 use crate::static_table::StaticIndex;
 use crate::wire::section::{Line, Prefix, Source};
@@ -13,7 +14,10 @@ pub(super) fn write(mut draft: Draft<'_>, fields: &[Field], plan: &[Option<Sourc
         fields.iter().zip(plan).map(|(field, &source)| check(&mut draft, reach, field, source)).collect();
 
     let referenced = || lines.iter().filter_map(dynamic_index);
-    let required = referenced().max().map_or(InsertCount::ZERO, Absolute::required);
+    let (oldest, required) = referenced()
+        .fold((Absolute(u64::MAX), InsertCount::ZERO), |(oldest, required), index| {
+            (oldest.min(index), required.max(index.required()))
+        });
     let base = best_base(&lines, required);
     Prefix { required, base }.write(draft.books.peer.max_entries(), out);
     for line in &lines {
@@ -25,7 +29,7 @@ pub(super) fn write(mut draft: Draft<'_>, fields: &[Field], plan: &[Option<Sourc
         let unused = (known.0..required.0).any(|index| referenced().all(|used| used.0 != index));
         draft.stats.count_risk(draft.hints, unused);
     }
-    if let Some(oldest) = referenced().min() {
+    if required > InsertCount::ZERO {
         draft.books.outstanding.open(draft.stream, required, oldest);
     }
 }
@@ -47,8 +51,8 @@ fn check<'a>(
         }
     });
     match held {
-        Some((source, name, value, indexable)) if name == field.name => {
-            if indexable && value == field.value {
+        Some((source, name, value, indexable)) if same(name, &field.name) => {
+            if indexable && same(value, &field.value) {
                 Line::Indexed(source)
             } else {
                 Line::NameReference { name: source, value: &field.value, never_index }
@@ -82,8 +86,10 @@ fn best_base(lines: &[Line<&[u8]>], required: InsertCount) -> InsertCount {
             dynamic_index(line).map(|index| (index.0 + 1).saturating_sub(after)..=index.0 + before)
         })
     };
-    let highest = windows().map(|window| *window.end()).fold(required.0, u64::min);
-    if windows().all(|window| window.contains(&highest)) && required.0 - highest < 127 {
+    let (lowest, highest) = windows().fold((0, required.0), |(lowest, highest), window| {
+        (lowest.max(*window.start()), highest.min(*window.end()))
+    });
+    if lowest <= highest && required.0 - highest < 127 {
         return InsertCount(highest);
     }
     let misses = |base: &u64| windows().filter(|window| !window.contains(base)).count();

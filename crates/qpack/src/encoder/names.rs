@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use super::forecast::{Fingerprint, Habits};
-use crate::field::is_credential;
+use crate::field::{is_credential, same};
 use crate::static_table::StaticIndex;
 
 /// Beyond this, names are forgotten. A list with more names of its own still adds them all.
@@ -45,7 +45,7 @@ impl<T: Default> Names<T> {
     #[inline]
     pub(crate) fn next(&mut self, text: &[u8]) -> &mut Name<T> {
         let guess = self.all.get(self.previous).map_or(0, |previous| previous.follower);
-        let right = self.all.get(guess).is_some_and(|name| *name.text == *text);
+        let right = self.all.get(guess).is_some_and(|name| same(&name.text, text));
         self.previous = if right { guess } else { self.look_up(text) };
         &mut self.all[self.previous]
     }

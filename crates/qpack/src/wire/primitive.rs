@@ -8,6 +8,9 @@ use crate::Fault;
 /// A prefix and nine groups of seven bits hold any 62-bit integer.
 pub(crate) const MAX_INTEGER_BYTES: usize = 10;
 
+/// Enough that a scratch buffer seldom has to grow.
+pub(crate) const USUAL_TEXT_BYTES: usize = 256;
+
 /// Appends `value` with a prefix of `bits` bits, below the bits of `flags`.
 #[inline]
 pub(crate) fn put_integer(out: &mut Vec<u8>, flags: u8, bits: u32, value: u64) {
@@ -109,6 +112,7 @@ impl Literal<'_> {
             return Ok(Bytes::copy_from_slice(self.bytes));
         }
         scratch.clear();
+        scratch.reserve(USUAL_TEXT_BYTES);
         huffman::decode(self.bytes, scratch).ok_or(Fault::BadHuffman)?;
         Ok(Bytes::copy_from_slice(scratch))
     }

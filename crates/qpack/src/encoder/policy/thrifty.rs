@@ -7,7 +7,7 @@ use crate::Field;
 use crate::encoder::forecast::{Fingerprint, Habits, History, Moment, Usage};
 use crate::encoder::names::{Name, Names};
 use crate::encoder::risk::{Offer, Risk, TOKEN_BYTES};
-use crate::field::ENTRY_OVERHEAD;
+use crate::field::{ENTRY_OVERHEAD, same};
 use crate::wire::huffman;
 
 /// What an insert must save for each byte of table that it takes, beyond its own cost.
@@ -105,7 +105,7 @@ impl Thrifty {
         draft: &Draft<'_>,
     ) -> Option<StaticIndex> {
         let (name, moment) = (self.names.next(&field.name), self.moment);
-        if let Some(&index) = name.statics.iter().find(|index| index.value() == field.value) {
+        if let Some(&index) = name.statics.iter().find(|index| same(index.value(), &field.value)) {
             return Some(index);
         }
         let fixed = name.statics.first().copied();
@@ -116,7 +116,7 @@ impl Thrifty {
             // Comparing with the last value is quicker than hashing a token.
             let unchanged = name
                 .state
-                .filter(|&index| draft.entry(index).is_some_and(|entry| entry.value == field.value));
+                .filter(|&index| draft.entry(index).is_some_and(|entry| same(&entry.value, &field.value)));
             let known = unchanged.and_then(|index| self.ring.get(index)).map(|resident| resident.print);
             let print = known.unwrap_or_else(|| name.print.and(&field.value));
             wish.found = self.ring.find(print);

@@ -177,8 +177,11 @@ impl Upkeep<'_, '_> {
     /// With nothing in flight, only the current block holds the old end. It spells out what is in
     /// the way if that costs less than one more literal of the newcomer.
     fn force_room(&mut self, new: &Resident) -> bool {
-        let in_the_way = self.runways().filter(|&(_, resident, runway)| runway < new.size && self.is_busy(resident));
-        if self.moment.lag > 0 || in_the_way.map(|(_, resident, _)| resident.saving).sum::<usize>() > new.saving {
+        let in_the_way =
+            self.runways().filter(|&(_, resident, runway)| runway < new.size && self.is_busy(resident));
+        if self.moment.lag > 0
+            || in_the_way.map(|(_, resident, _)| resident.saving).sum::<usize>() > new.saving
+        {
             return false;
         }
         self.may_wait = true;
