@@ -34,14 +34,17 @@ const OPENINGS: [(Dir, &[u8]); 6] = [
 static SITE: LazyLock<Site> = LazyLock::new(|| Site::new(1));
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
-    let mut pair = Pair::new(&SITE, &Arc::new(LinkSpec::clean()), 0, Config::client(), Config::server(), Instant::now());
+    let mut pair =
+        Pair::new(&SITE, &Arc::new(LinkSpec::clean()), 0, Config::client(), Config::server(), Instant::now());
     pair.dial();
     serve(&mut pair);
     let mut streams = Vec::new();
     for step in steps {
         let Some(client) = pair.client() else { return };
         let stream = |number: u8| streams.get(usize::from(number) % streams.len().max(1)).copied();
-        let write = |client: &mut Quic, id, bytes| client.write(id, &mut &mut [Bytes::copy_from_slice(bytes)][..]).ok();
+        let write = |client: &mut Quic, id, bytes| {
+            client.write(id, &mut &mut [Bytes::copy_from_slice(bytes)][..]).ok()
+        };
         match step {
             Step::Open(opening) => {
                 let (dir, bytes) = OPENINGS[usize::from(opening) % OPENINGS.len()];

@@ -30,7 +30,12 @@ libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
 });
 
 fn run(Input { table_bytes, blocked_streams, compact, honest_lists, steps }: Input<'_>) -> Result<(), Error> {
-    let limits = Limits { table_bytes: table_bytes.into(), blocked_streams: blocked_streams.into(), section_bytes: 4096, compact };
+    let limits = Limits {
+        table_bytes: table_bytes.into(),
+        blocked_streams: blocked_streams.into(),
+        section_bytes: 4096,
+        compact,
+    };
     let mut decoder = Decoder::new(limits);
     let honest = warm_up(&mut decoder, limits, honest_lists % 8);
     let mut blocked = Vec::new();
@@ -42,27 +47,35 @@ fn run(Input { table_bytes, blocked_streams, compact, honest_lists, steps }: Inp
                 decoder.cancel(StreamId(stream.into()));
                 blocked.retain(|&(other, ..)| other != StreamId(stream.into()));
             }
-            Step::Block(bytes) => blocked.extend(decoder.begin(stream, bytes)?.map(|section| (stream, section, bytes.to_vec()))),
+            Step::Block(bytes) => {
+                blocked.extend(decoder.begin(stream, bytes)?.map(|section| (stream, section, bytes.to_vec())))
+            }
             Step::Damaged(at, change) => {
                 block.get_mut(usize::from(at)).into_iter().for_each(|byte| *byte ^= change);
                 blocked.extend(decoder.begin(stream, &block)?.map(|section| (stream, section, block)));
             }
         }
-        for (stream, section, block) in blocked.extract_if(.., |(_, section, _)| decoder.is_ready(section)).collect::<Vec<_>>() {
+        for (stream, section, block) in
+            blocked.extract_if(.., |(_, section, _)| decoder.is_ready(section)).collect::<Vec<_>>()
+        {
             match decoder.decode(section, &block) {
                 Err(Error::SectionTooLarge) => decoder.cancel(stream),
                 fields => assert!(fields?.iter().map(Field::size).sum::<usize>() <= limits.section_bytes),
             }
         }
         decoder.take_instructions(&mut Vec::new());
-        assert!(decoder.blocked_streams() <= limits.blocked_streams && decoder.memory_bytes() <= limits.memory_bound());
+        assert!(
+            decoder.blocked_streams() <= limits.blocked_streams
+                && decoder.memory_bytes() <= limits.memory_bound()
+        );
     }
     Ok(())
 }
 
 /// Sends honest lists, and returns the last block.
 fn warm_up(decoder: &mut Decoder, limits: Limits, lists: u8) -> Vec<u8> {
-    let (mut encoder, minter, mut block) = (Encoder::new(limits.table_bytes), Minter::new([7; 16]), Vec::new());
+    let (mut encoder, minter, mut block) =
+        (Encoder::new(limits.table_bytes), Minter::new([7; 16]), Vec::new());
     encoder.set_peer_limits(limits);
     encoder.set_minter(minter.clone());
     for number in 0..u64::from(lists) {

@@ -35,7 +35,12 @@ const VALUES: [&str; 8] = [
 ];
 
 libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
-    let limits = Limits { table_bytes: input.table_bytes.into(), section_bytes: usize::MAX, compact: input.compact, ..Limits::default() };
+    let limits = Limits {
+        table_bytes: input.table_bytes.into(),
+        section_bytes: usize::MAX,
+        compact: input.compact,
+        ..Limits::default()
+    };
     let (mut encoder, mut decoder) = (Encoder::new(limits.table_bytes), Decoder::new(limits));
     encoder.set_peer_limits(limits);
     let mut values = VALUES.map(Vec::from);

@@ -47,7 +47,10 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
 
 fn repacked(message: &Message) -> Message {
     let mut text = Field::new("", lsqpack::List::new(&message.fields).text).value;
-    let fields = message.fields.iter().map(|field| Field::new(text.split_to(field.name.len()), text.split_to(field.value.len())));
+    let fields = message
+        .fields
+        .iter()
+        .map(|field| Field::new(text.split_to(field.name.len()), text.split_to(field.value.len())));
     Message { fields: fields.collect(), ..*message }
 }
 

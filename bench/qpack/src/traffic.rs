@@ -30,7 +30,10 @@ pub(crate) fn read(path: &Path) -> anyhow::Result<Vec<Vec<Message>>> {
         let messages: &mut Vec<Message> = phones.entry(phone).or_default();
         // With no priority, a request counts as interactive unless it is part of a burst.
         let alone = messages.iter().nth_back(1).is_none_or(|earlier| earlier.at_ms + BURST_MS < at_ms);
-        let interactive = headers.iter().find(|(name, _)| name == "priority").map_or(alone, |(_, value)| value.as_str() < "u=3");
+        let interactive = headers
+            .iter()
+            .find(|(name, _)| name == "priority")
+            .map_or(alone, |(_, value)| value.as_str() < "u=3");
         let start = [
             (":method", &*method),
             (":scheme", "https"),

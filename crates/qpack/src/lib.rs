@@ -24,6 +24,9 @@
 //! # Ok::<(), larkwire_qpack::Error>(())
 //! ```
 //!
+//! With [`Limits::compact`] agreed, the same calls produce *compact blocks*, which leave little but
+//! the bits that are new in each list. A [`Minter`] makes IDs that need not travel at all.
+//!
 //! [RFC 9204]: https://www.rfc-editor.org/rfc/rfc9204
 
 mod compact;

@@ -5,6 +5,7 @@ mod demo;
 mod faults;
 mod fleet;
 mod ledger;
+mod qpack;
 mod request;
 
 use larkwire_lab::stage::Stage;

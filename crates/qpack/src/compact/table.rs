@@ -113,6 +113,9 @@ pub(crate) struct Table {
     capacity: usize,
 }
 
+/// An edge holds a table for each phone, so they grow in small steps and not by doubling.
+const GROWTH_STEP: usize = 8;
+
 /// The cells of one column's variants.
 #[derive(Debug, Clone, Copy, Default)]
 struct Row {
@@ -177,11 +180,12 @@ impl Table {
         self.remove(slot);
         let cell = self.cells.iter().position(Option::is_none).unwrap_or(self.cells.len());
         if cell == self.cells.len() {
+            self.cells.reserve_exact((cell + 1).next_multiple_of(GROWTH_STEP) - cell);
             self.cells.push(None);
         }
         let column = usize::from(slot.column.0);
         if column >= self.rows.len() {
-            self.rows.reserve_exact((column + 1).next_multiple_of(8) - self.rows.len());
+            self.rows.reserve_exact((column + 1).next_multiple_of(GROWTH_STEP) - self.rows.len());
             self.rows.resize(column + 1, Row::default());
         }
         self.rows[column].taken |= 1 << slot.variant;

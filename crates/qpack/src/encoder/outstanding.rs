@@ -11,6 +11,7 @@ use crate::{Fault, Hints, Limits, StreamId};
 /// alone, so a peer that never acknowledges costs bytes and not memory.
 pub const MAX_OPEN_SECTIONS: usize = 1024;
 
+const IDLE_SECTIONS: usize = 8;
 const REMEMBERED_CANCELLATIONS: usize = 255;
 
 /// The blocks and inserts that the decoder has not acknowledged. `P` says what a block pins.
@@ -133,6 +134,11 @@ impl<P> Outstanding<P> {
                 }
                 self.received(InsertCount(self.known_received.0 + increment));
             }
+        }
+        // An idle connection should not keep the room of its largest burst.
+        if self.sections.is_empty() {
+            self.sections.shrink_to(IDLE_SECTIONS);
+            self.at_risk.shrink_to(IDLE_SECTIONS);
         }
         Ok(())
     }

@@ -24,7 +24,7 @@ pub struct Stats {
     /// Blocks that referred to an unacknowledged insert, and so could block.
     pub risked_sections: u64,
     /// Interactive blocks that could wait for an insert that they do not use. The default policy
-    /// allows this only on a cold start or for a large new value, such as a token.
+    /// lets them wait at all only on a cold start or for a large new value, such as a token.
     pub risked_on_unused_inserts: u64,
 }
 

@@ -49,7 +49,7 @@ proptest! {
 }
 
 #[test]
-#[ignore = "takes about an hour of CPU time; run it with --release"]
+#[ignore = "takes many minutes; run it with --release"]
 fn a_hundred_million_lists_arrive_exactly() {
     const LISTS_PER_SEED: u64 = 4000;
     const MODES: [Mode; 5] = [Mode::Standard, Mode::Compact, Mode::Compact, Mode::Reckless, Mode::Naive];

@@ -98,8 +98,7 @@ fn exactly_as_many_streams_as_the_limit_may_block() {
     for blocked_streams in [0, 1, 16, 100] {
         let limits = Limits { blocked_streams, ..SMALL };
         let mut decoder = Decoder::new(limits);
-        (0..blocked_streams as u64)
-            .for_each(|stream| drop(decoder.begin(StreamId(stream), &[2, 0]).unwrap()));
+        (0..blocked_streams as u64).for_each(|stream| _ = decoder.begin(StreamId(stream), &[2, 0]).unwrap());
         assert_eq!(
             decoder.begin(StreamId(999), &[2, 0]).unwrap_err(),
             Error::Block(Fault::TooManyBlockedStreams)
@@ -118,7 +117,7 @@ fn an_unblocked_or_reset_stream_is_no_longer_counted() {
     for round in 0..1000 {
         let (block, streams) =
             ([(round + 1) as u8 % 8 + 1, 0], [StreamId(8 * round), StreamId(8 * round + 4)]);
-        streams.iter().for_each(|&stream| drop(decoder.begin(stream, &block).unwrap()));
+        streams.iter().for_each(|&stream| _ = decoder.begin(stream, &block).unwrap());
         assert_eq!(decoder.blocked_streams(), 2);
         decoder.cancel(streams[0]);
         decoder.on_encoder_stream(b"\x41x\x00").unwrap();

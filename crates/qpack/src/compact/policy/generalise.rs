@@ -239,8 +239,11 @@ fn names_secret(key: &[u8]) -> bool {
     is_credential(key) || [&b"code"[..], b"sig", b"sid"].contains(&key)
 }
 
-/// A date, or the timestamp of a time-ordered identifier, at the start of each token, and the rests.
-fn leading_time<'a>(tokens: Tokens<'_, 'a>) -> Option<(Format, Vec<u64>, Vec<&'a [u8]>)> {
+/// The format of some times, their values, and what follows each.
+type Times<'a> = (Format, Vec<u64>, Vec<&'a [u8]>);
+
+/// A date, or the timestamp of a time-ordered identifier, at the start of each token.
+fn leading_time<'a>(tokens: Tokens<'_, 'a>) -> Option<Times<'a>> {
     /// The years 2020 to 2050, in seconds.
     const NOW: std::ops::Range<u64> = 1_577_836_800..2_524_608_000;
     let len = tokens[0].len();

@@ -27,12 +27,11 @@ const FILL: f32 = 0.9;
 const LARGEST_RESERVED: f32 = 2.5;
 /// An entry that this share of lists uses may take even that room.
 const STEADY_RATE: f32 = 0.5;
-/// With this many blocks in flight, room comes back so slowly that it is rationed in full.
-const CROWDED_LAG: f32 = 40.0;
-/// The share of the table that must then stay free to circulate: the first for an insert that saves
-/// next to nothing, the second for one that saves [`AMPLE_SAVING`] bytes a list.
-const CIRCULATION: (f32, f32) = (0.7, 0.2);
-const AMPLE_SAVING: f32 = 150.0;
+/// With this many blocks in flight, room comes back so slowly that it is rationed in full: the less
+/// an insert saves, the more of the table it must leave free to circulate.
+const CROWDED_LAG: f32 = 96.0;
+/// An insert that saves this many bytes a list is not rationed.
+const AMPLE_SAVING: f32 = 100.0;
 /// With this many blocks in flight, entries move as soon as there is any room to win.
 const EAGER_LAG: usize = 192;
 /// Moving is not worth it for less than this share of the table.
@@ -143,7 +142,7 @@ impl Upkeep<'_, '_> {
         }
         let merit = (saving as f32 * usage.rate(moment) / AMPLE_SAVING).min(1.0);
         let crowding = (moment.lag as f32 / CROWDED_LAG).min(1.0);
-        let circulating = self.share(crowding * (CIRCULATION.0 * (1.0 - merit)).max(CIRCULATION.1));
+        let circulating = self.share(crowding * (1.0 - merit));
         let enough =
             self.runways().filter(|(_, resident, _)| self.is_busy(resident)).all(|(_, resident, runway)| {
                 runway >= size + circulating.max(if runway < resident.size { 0 } else { resident.size })
@@ -223,7 +222,7 @@ impl Upkeep<'_, '_> {
             };
             // While earlier moves are still draining, leave some room for urgent inserts.
             let room = self.room_now().0;
-            let hold_back = lag > 0 && runway > reserve.max(room) && room < resident.size + reserve * 2 / 5;
+            let hold_back = lag > 0 && runway > reserve.max(room) && room < resident.size + capacity / 16;
             if hold_back || !self.relocate(index) {
                 return;
             }
