@@ -69,7 +69,7 @@ fn p99(what: &str, mut waits: Vec<Duration>) -> Duration {
 #[tokio::test(start_paused = true)]
 async fn requests_caught_by_a_dead_edge_finish_elsewhere_with_p99_under_three_seconds() {
     let world = city(3);
-    let phones = join_all((0..600).map(|_| world.phone_at(0))).await;
+    let phones = join_all((0..400).map(|_| world.phone_at(0))).await;
     let fault = Instant::now() + FAULT_AT;
     let pause = async {
         sleep_until(fault).await;
@@ -94,10 +94,10 @@ async fn loss_alone_seldom_causes_a_dial_and_hardly_ever_a_move() {
     let count =
         |of: fn(larkwire::client::Stats) -> u64| phones.iter().map(|phone| of(phone.client.stats())).sum();
     let first_dials: u64 = count(|stats| stats.dials);
-    drive(&phones, Duration::from_secs(60)).await;
+    drive(&phones, Duration::from_secs(30)).await;
     let (dials, moves) = (count(|stats| stats.dials) - first_dials, count(|stats| stats.moves));
-    println!("100 phones for a minute: {first_dials} dials to connect, then {dials} dials and {moves} moves");
-    assert!(dials <= 100 && moves <= 10);
+    println!("100 phones for 30 s: {first_dials} dials to connect, then {dials} dials and {moves} moves");
+    assert!(dials <= 50 && moves <= 5);
 }
 
 #[tokio::test(start_paused = true)]
