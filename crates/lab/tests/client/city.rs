@@ -103,7 +103,7 @@ async fn loss_alone_seldom_causes_a_dial_and_hardly_ever_a_move() {
 #[tokio::test(start_paused = true)]
 async fn new_requests_flow_within_a_second_and_a_half_of_the_end_of_any_outage() {
     let world = city(3);
-    let waits = join_all((0..300).map(async |index| {
+    let (waits, sent): (_, Vec<_>) = join_all((0..300).map(async |index| {
         let phone = world.connected_phone().await;
         let outage = Duration::from_millis(1000 + index * 39_000 / 299);
         sleep(Duration::from_secs(2)).await;
@@ -115,9 +115,15 @@ async fn new_requests_flow_within_a_second_and_a_half_of_the_end_of_any_outage()
             sleep_until(back.min(Instant::now() + Duration::from_secs(2))).await;
         }
         phone.radio.set_in_tunnel(false);
+        let sent = phone.radio.packets_sent();
         phone.fetch(get()).await.unwrap().unwrap();
-        back.elapsed()
+        (back.elapsed(), (sent, outage))
     }))
-    .await;
+    .await
+    .into_iter()
+    .unzip();
+    let long = sent.iter().filter(|(_, outage)| outage.as_secs() >= 35);
+    let (packets, time) = long.fold((0, Duration::ZERO), |sum, phone| (sum.0 + phone.0, sum.1 + phone.1));
+    println!("{} packets a second go into a long outage", packets / time.as_secs());
     assert!(p99("first request after an outage", waits) <= Duration::from_millis(1500));
 }

@@ -2,7 +2,7 @@
 //!
 //! Dials overlap, as in RFC 8305: IPv6 with IPv4, one edge with the next, and TCP with QUIC. One handshake's
 //! retransmissions soon come seconds apart, so the race goes on starting fresh dials, to the same address if
-//! there is no other. That finds the end of a tunnel within one stagger.
+//! there is no other.
 
 use std::collections::HashMap;
 use std::io;
@@ -23,11 +23,6 @@ use crate::{Error, ErrorKind, Outcome};
 
 /// How long one dial is waited for. Divided by the stagger, it bounds the sockets that a race holds.
 pub(super) const DIAL_LIFETIME: Duration = Duration::from_secs(4);
-/// The mean time between dials over one transport.
-const STAGGER: Duration = Duration::from_millis(700);
-/// The same after the first few QUIC dials, while a dead edge is still likelier than a dead network.
-const EAGER_STAGGER: Duration = Duration::from_millis(350);
-const EAGER_DIALS: u32 = 2;
 /// How long QUIC races alone, unless UDP is known to be blocked.
 const QUIC_HEAD_START: Duration = Duration::from_millis(400);
 /// How long known addresses wait for the lookups, lest the name that resolves first get every phone.
@@ -36,6 +31,19 @@ const RESOLUTION_DELAY: Duration = Duration::from_millis(50);
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest mean pause before dialling an edge that keeps refusing.
 const MAX_REFUSAL_PAUSE: Duration = Duration::from_secs(4);
+
+/// The mean time from a dial to the next over the same transport.
+///
+/// It is short while one dead edge is the likely cause, then just short enough to notice the end of a tunnel
+/// within a second and a half. After 50 s this is no tunnel, and a fleet of phones must not swamp its edges.
+fn stagger(earlier_dials: u32) -> Duration {
+    Duration::from_millis(match earlier_dials {
+        0..2 => 350,
+        2..4 => 700,
+        4..36 => 1500,
+        _ => 6000,
+    })
+}
 
 /// Spreads a wait by a quarter either way, so that phones which failed together do not return together.
 pub(super) fn jittered(wait: Duration) -> Duration {
@@ -164,12 +172,9 @@ impl Race {
         let tried = |target: &Target| self.tried(transport, target);
         let due = self.targets().filter(|target| tried(target).not_before.is_none_or(|time| time <= now));
         let target = due.min_by_key(|target| tried(target).dials);
-        let dials: u32 = self.tried.values().map(|tried| tried.dials).sum();
-        let is_eager = transport == Transport::Quic && dials < EAGER_DIALS;
-        let pause = match target {
-            None => RESOLUTION_DELAY,
-            Some(_) => jittered(if is_eager { EAGER_STAGGER } else { STAGGER }),
-        };
+        let of_transport = self.tried.iter().filter(|((over, _), _)| *over == transport);
+        let earlier_dials = of_transport.map(|(_, tried)| tried.dials).sum();
+        let pause = if target.is_some() { jittered(stagger(earlier_dials)) } else { RESOLUTION_DELAY };
         self.schedule(transport, now + pause);
         let (target, context) = (target?, self.context.clone());
         self.tried.entry((transport, target.address)).or_default().dials += 1;
@@ -193,7 +198,7 @@ impl Race {
         // An edge that answers in order to refuse is overloaded or draining, and more dials would add to its
         // load. Silence, or a socket error, is most likely the phone's own network, and may end at any moment.
         if !matches!(error.kind(), ErrorKind::Connect | ErrorKind::Silent | ErrorKind::Timeout) {
-            let pause = EAGER_STAGGER * 2u32.pow(tried.refusals.min(8));
+            let pause = stagger(0) * 2u32.pow(tried.refusals.min(8));
             tried.not_before = Some(now + jittered(pause.min(MAX_REFUSAL_PAUSE)));
             tried.refusals += 1;
         }
