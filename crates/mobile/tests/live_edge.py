@@ -15,6 +15,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from typing import ClassVar
 
 CONFIG = """
 listen = "127.0.0.1:0"
@@ -32,7 +33,7 @@ route = [{{ path = "/", pool = "test" }}, {{ path = "/bytes", pool = "fast" }}]
 class Backend(BaseHTTPRequestHandler):
     """Each path ends in a name that keeps one test's counts apart from another's."""
 
-    counts: Counter[str] = Counter()
+    counts: ClassVar[Counter[str]] = Counter()
 
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["content-length"] or 0))

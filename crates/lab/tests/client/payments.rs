@@ -8,7 +8,7 @@ use larkwire::payment::{Handle, KEY, QUERY, SECRET, STAMP, Stamp, VERDICT, Verdi
 use larkwire::{Body, Outcome};
 use tokio::time::Instant;
 
-use crate::world::{Visit, World, ok, pass, post, slowly, stamp};
+use crate::world::{Visit, World, ok, pass, post, slowly, stamp, trickle};
 
 pub(crate) fn verdict(verdict: Verdict) -> Response<Body> {
     let response = Response::builder().status(if verdict == Verdict::Replayed { 200 } else { 503 });
@@ -77,7 +77,8 @@ async fn a_payment_in_doubt_never_goes_to_a_server_without_a_ledger() {
 
 #[tokio::test(start_paused = true)]
 async fn no_later_refusal_clears_the_doubt_about_a_payment() {
-    let refusals: [fn(Visit) -> Response<Body>; 4] = [
+    let refusals: [fn(Visit) -> Response<Body>; 5] = [
+        |_| verdict(Verdict::Completed),
         |_| verdict(Verdict::Stale),
         |_| verdict(Verdict::Invalid),
         |_| verdict(Verdict::Unavailable),
@@ -193,4 +194,25 @@ async fn an_edge_is_asked_for_its_stamp_if_it_announced_none_and_again_after_an_
     }
     stamps.dedup();
     assert_eq!((stamps.len(), &stamps[0][..]), (2, stamp(1).to_string().as_bytes()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_that_is_cut_short_does_not_send_the_payment_again() {
+    let mut world =
+        World::new(2, async |_, _| verdict(Verdict::Invalid).map(|_| trickle(["too ", "many"], 400)));
+    let phone = world.connected_phone().await;
+    let caught = phone.fetch(post());
+    pass(600).await;
+    world.kill(phone.edge());
+    assert!(caught.await.unwrap().is_err());
+    assert_eq!(world.seen().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_handle_applied_by_hand_is_refused_rather_than_replaced() {
+    let world = World::new(1, slowly);
+    let mut request = post();
+    Handle::new(Some(stamp(2))).apply(request.headers_mut());
+    let error = world.phone().client.send(request).await.unwrap_err();
+    assert_eq!((error.outcome(), world.seen().len()), (Outcome::OutcomeUnknown, 0));
 }

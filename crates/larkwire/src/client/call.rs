@@ -49,6 +49,10 @@ impl Call {
         let handle = prepared.map(|prepared| prepared.handle().clone());
         let fail = |error| conclude(error, may_have_run, handle.as_ref());
 
+        if handle.is_none() && head.headers.contains_key(payment::STAMP) {
+            let cause = "the request has a handle's headers: pass the handle to `Client::resume` instead";
+            return Err(Error::new(Outcome::OutcomeUnknown, ErrorKind::InvalidRequest, cause));
+        }
         let mut call = Self::start(routes, head).map_err(fail)?;
         if body.as_bytes().is_none()
             && body.size_hint().exact().is_some_and(|size| size <= REPLAY_LIMIT as u64)
@@ -256,18 +260,17 @@ impl Call {
                 (NotProcessed, if worth_trying { Remedy::BackOff(Duration::ZERO) } else { Remedy::None })
             }
             Verdict::Running => (OutcomeUnknown, Remedy::AskAgain(retry_after)),
+            // It ran, but a 410 would read as a failure, and the app might pay again.
+            Verdict::Completed => (OutcomeUnknown, Remedy::None),
             Verdict::Unknown if self.handle.is_some() => (OutcomeUnknown, Remedy::None),
             Verdict::Unknown => (OutcomeUnknown, Remedy::BackOff(retry_after)),
             // A 4xx would read as "it did not run", which holds for this attempt only.
             Verdict::Invalid if self.may_have_run && !self.head.method.is_safe() => {
                 (NotProcessed, Remedy::None)
             }
-            Verdict::Invalid
-            | Verdict::Mismatch
-            | Verdict::Taken
-            | Verdict::Replayed
-            | Verdict::Completed
-            | Verdict::Absent => return Ok(response),
+            Verdict::Invalid | Verdict::Mismatch | Verdict::Taken | Verdict::Replayed | Verdict::Absent => {
+                return Ok(response);
+            }
         };
         Err(Setback { error: Box::pin(edge_error(outcome, response)).await, remedy })
     }

@@ -20,6 +20,7 @@ use super::REPLAY_LIMIT;
 use super::call::{Call, after};
 use super::link::Link;
 use super::setback::left_behind;
+use crate::payment::Verdict;
 use crate::{Body, Error, ErrorKind, Outcome};
 
 type Next = Option<Result<Frame<Bytes>, Error>>;
@@ -34,11 +35,13 @@ pub(super) async fn fetch(mut call: Call) -> Result<Response<Body>, Error> {
         .headers()
         .get(CONTENT_TYPE)
         .is_some_and(|kind| kind.as_bytes().starts_with(b"text/event-stream"));
+    let is_refusal = Verdict::from_headers(response.headers()) == Some(Verdict::Invalid);
     let identity = Identity::of(&response);
     Ok(response.map(|body| {
         let remaining = body.size_hint().exact();
         // An event stream does not start again from its beginning. Only the app knows how to take it up.
-        let delivered = (!is_event_stream).then(Vec::new);
+        // A refusal leaves the key free, so a second fetch could run what the app has just seen refused.
+        let delivered = (!is_event_stream && !is_refusal).then(Vec::new);
         let download = Box::new(Download {
             call,
             link,

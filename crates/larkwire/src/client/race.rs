@@ -57,11 +57,13 @@ pub(super) struct Race {
     avoid: Option<SocketAddr>,
     lookups: FuturesUnordered<BoxFuture<'static, (Host, io::Result<Vec<SocketAddr>>)>>,
     look_up_again: Option<Instant>,
-    dials: FuturesUnordered<BoxFuture<'static, (Transport, SocketAddr, Result<Link, Error>)>>,
+    dials: FuturesUnordered<Dial>,
     tried: HashMap<(Transport, SocketAddr), Tried>,
     next_quic: Instant,
     next_tcp: Option<Instant>,
 }
+
+type Dial = BoxFuture<'static, (Transport, SocketAddr, Result<Link, Error>)>;
 
 #[derive(Clone, Copy, Default)]
 struct Tried {
