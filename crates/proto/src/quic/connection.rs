@@ -11,6 +11,7 @@ use noq_proto::{
 };
 
 use super::config::FIRST_STREAMS;
+use super::migration::{Migration, is_detour};
 use super::opening::Opening;
 use super::tap::Tap;
 use super::{Class, Config, Piece};
@@ -23,6 +24,12 @@ pub struct Quic {
     inner: noq_proto::Connection,
     tap: Tap,
     opening: Option<Box<Opening>>,
+    migration: Migration,
+    /// Only 1-RTT packets are left (RFC 9001 section 4.1.2).
+    confirmed: bool,
+    /// The most loss probes that noq may have left to send.
+    possible_probes: u8,
+    idle_timeout: Duration,
     connection_window: u32,
     /// The full stream limit, while part of it is held back.
     full_streams: Option<u32>,
@@ -52,13 +59,23 @@ pub struct Stats {
 }
 
 impl Quic {
-    pub(super) fn new(inner: noq_proto::Connection, tap: Tap, config: &Config, address_proven: bool) -> Self {
+    pub(super) fn new(
+        inner: noq_proto::Connection,
+        tap: Tap,
+        config: &Config,
+        address_proven: bool,
+        migration: Migration,
+    ) -> Self {
         let opening = Some(Box::new(Opening::new(config.repair, address_proven)));
         let full_streams = (config.spare_streams() > 0).then_some(config.bidi_streams);
         Self {
             inner,
             tap,
             opening,
+            migration,
+            confirmed: false,
+            possible_probes: 0,
+            idle_timeout: config.idle_timeout,
             connection_window: config.connection_window,
             full_streams,
             streams_wanted: false,
@@ -75,17 +92,23 @@ impl Quic {
         }
         self.inner.handle_event(event);
         self.close_sent = false;
-        if self.opening.is_some()
-            && let Some(rtt) = self.inner.rtt(PathId::ZERO)
-        {
-            self.tap.lock().controller.seed_rtt(now, rtt);
-        }
+        let (Ok(path), Some(rtt)) = (self.inner.network_path(PathId::ZERO), self.inner.rtt(PathId::ZERO))
+        else {
+            return;
+        };
+        let mut sender = self.tap.lock();
+        sender.controller.seed_rtt(now, rtt);
+        self.migration.on_packet(now, path.remote(), &mut sender.acking, rtt);
     }
 
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Instant) {
-        self.tap.lock().now = now;
-        self.inner.handle_timeout(now);
+        if self.inner.poll_timeout().is_some_and(|due| due <= now) {
+            self.tap.lock().now = now;
+            self.inner.handle_timeout(now);
+            // RFC 9002 section 6.2.4.
+            self.possible_probes = self.possible_probes.saturating_add(2);
+        }
     }
 
     /// When [`Quic::handle_timeout`] and [`Quic::poll_transmit`] are next due.
@@ -100,48 +123,15 @@ impl Quic {
     pub fn poll_transmit(
         &mut self,
         now: Instant,
-        mut max_datagrams: NonZeroUsize,
+        max_datagrams: NonZeroUsize,
         buf: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        if self.inner.is_closed() {
-            // In mid-handshake, noq repeats its close for ever if a transmit cannot hold every space's.
-            let owed = !std::mem::replace(&mut self.close_sent, true);
-            return owed.then(|| self.inner.poll_transmit(now, max_datagrams, buf))?;
-        }
-        if let Some(opening) = &mut self.opening {
-            let (heard_handshake, confirmed) = {
-                let sender = self.tap.lock();
-                (sender.heard_handshake, sender.confirmed)
-            };
-            if !opening.update(&mut self.inner, heard_handshake, confirmed) {
-                self.opening = None;
-            } else if let Some(transmit) = opening.poll_transmit(now, &mut self.tap.lock(), buf) {
-                return Some(transmit);
-            } else if opening.holds_back(self.inner.current_mtu()) {
-                self.tap.lock().on_held_back();
-                return None;
-            } else if !opening.is_fresh() {
-                max_datagrams = NonZeroUsize::MIN;
+        loop {
+            match self.next_transmit(now, max_datagrams, buf) {
+                Some(transmit) if is_detour(transmit.destination) => buf.clear(),
+                transmit => return transmit,
             }
         }
-        if let Some(full) =
-            self.full_streams.take_if(|_| self.streams_wanted && self.tap.lock().schedule.repay_loan())
-        {
-            self.inner.set_max_concurrent_streams(Dir::Bi, full.into());
-        }
-        let max_datagrams = self.tap.lock().prepare(now, &mut self.inner, max_datagrams);
-        let Some(transmit) = self.inner.poll_transmit(now, max_datagrams, buf) else {
-            self.tap.lock().on_drained(now);
-            return None;
-        };
-        if self
-            .opening
-            .as_mut()
-            .is_some_and(|opening| opening.on_transmit(now, &mut self.inner, &transmit, buf))
-        {
-            self.tap.lock().unanswered_since.get_or_insert(now);
-        }
-        Some(transmit)
     }
 
     /// The next event for [`Endpoint::handle_event`](super::Endpoint::handle_event).
@@ -163,7 +153,7 @@ impl Quic {
             Event::Stream(StreamEvent::Finished { id } | StreamEvent::Stopped { id, .. }) => {
                 self.tap.lock().forget(id)
             }
-            Event::HandshakeConfirmed => self.opening = None,
+            Event::HandshakeConfirmed => (self.opening, self.confirmed) = (None, true),
             _ => {}
         }
         Some(event)
@@ -284,6 +274,11 @@ impl Quic {
         self.tap.lock().unanswered_since
     }
 
+    /// How long the connection may be silent: the lower of the two ends' limits (RFC 9000 section 10.1).
+    pub fn idle_timeout(&self) -> Duration {
+        self.tap.lock().peer.idle_timeout.map_or(self.idle_timeout, |theirs| theirs.min(self.idle_timeout))
+    }
+
     /// Which end this is.
     pub fn side(&self) -> Side {
         self.inner.side()
@@ -291,7 +286,7 @@ impl Quic {
 
     /// The peer's current address, until the connection has drained.
     pub fn remote_address(&self) -> Option<SocketAddr> {
-        self.inner.network_path(PathId::ZERO).ok().map(|path| path.remote())
+        self.inner.network_path(PathId::ZERO).is_ok().then_some(self.migration.remote)
     }
 
     /// What the connection has measured and sent.
@@ -317,5 +312,63 @@ impl Quic {
     /// The connection underneath. Use it only to read, and to change what the peer may send.
     pub fn inner_mut(&mut self) -> &mut noq_proto::Connection {
         &mut self.inner
+    }
+
+    fn next_transmit(
+        &mut self,
+        now: Instant,
+        mut max_datagrams: NonZeroUsize,
+        buf: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        if self.inner.is_closed() {
+            // In mid-handshake, noq repeats its close for ever if a transmit cannot hold every space's.
+            let owed = !std::mem::replace(&mut self.close_sent, true);
+            return owed.then(|| self.inner.poll_transmit(now, max_datagrams, buf))?;
+        }
+        if let Some(opening) = &mut self.opening {
+            let (heard_handshake, confirmed) = {
+                let sender = self.tap.lock();
+                (sender.heard_handshake, sender.confirmed)
+            };
+            if !opening.update(&mut self.inner, heard_handshake, confirmed) {
+                self.opening = None;
+            } else if let Some(transmit) = opening.poll_transmit(now, &mut self.tap.lock(), buf) {
+                return Some(transmit);
+            } else if opening.holds_back(self.inner.current_mtu()) {
+                self.tap.lock().on_held_back();
+                return None;
+            }
+        }
+        if !self.confirmed || self.possible_probes > 0 {
+            // noq cuts a batch to the size of its first datagram. A loss probe or a packet of another
+            // number space can follow a tiny one, and noq panics when its frames do not fit.
+            max_datagrams = NonZeroUsize::MIN;
+        }
+        if let Some(full) =
+            self.full_streams.take_if(|_| self.streams_wanted && self.tap.lock().schedule.repay_loan())
+        {
+            self.inner.set_max_concurrent_streams(Dir::Bi, full.into());
+        }
+        let max_datagrams = self.tap.lock().prepare(now, &mut self.inner, max_datagrams);
+        let Some(transmit) = self.inner.poll_transmit(now, max_datagrams, buf) else {
+            let mut sender = self.tap.lock();
+            sender.on_drained(now);
+            // Only a path that is not validated holds probes back.
+            if self.confirmed && sender.acking {
+                self.possible_probes = 0;
+            }
+            return None;
+        };
+        if self
+            .opening
+            .as_mut()
+            .is_some_and(|opening| opening.on_transmit(now, &mut self.inner, &transmit, buf))
+        {
+            self.tap.lock().unanswered_since.get_or_insert(now);
+        }
+        if self.possible_probes > 0 {
+            self.possible_probes -= u8::from(self.confirmed && self.tap.lock().acking);
+        }
+        Some(transmit)
     }
 }

@@ -15,9 +15,10 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use ring::hmac;
 
+use super::migration::{Migration, Stranded, is_detour};
 use super::secrets::{RandomCids, TokenKey};
 use super::sender::Sender;
-use super::tap::Tap;
+use super::tap::{Tap, is_short_header};
 use super::{Config, Quic};
 
 /// The QUIC state of one UDP socket.
@@ -25,6 +26,7 @@ pub struct Endpoint {
     inner: noq_proto::Endpoint,
     server: Option<ServerConfig>,
     token_key: Arc<TokenKey>,
+    stranded: Stranded,
     rng: StdRng,
 }
 
@@ -79,6 +81,7 @@ impl Endpoint {
             inner: noq_proto::Endpoint::new(Arc::new(config), None, true),
             server: None,
             token_key: Arc::new(TokenKey::new(&token_key)),
+            stranded: Stranded::default(),
             rng,
         };
         endpoint.set_tls(tls)?;
@@ -102,7 +105,9 @@ impl Endpoint {
         datagram: BytesMut,
         buf: &mut Vec<u8>,
     ) -> Option<DatagramEvent> {
-        self.inner.handle(now, path, ecn, datagram, buf)
+        let path = if is_short_header(&datagram) { self.stranded.detour(path) } else { path };
+        let event = self.inner.handle(now, path, ecn, datagram, buf);
+        event.filter(|event| !matches!(event, DatagramEvent::Response(reset) if is_detour(reset.destination)))
     }
 
     /// Takes in an event from [`Quic::poll_endpoint_events`]. The answer goes to [`Quic::handle_event`].
@@ -132,7 +137,7 @@ impl Endpoint {
             .token_store(Arc::new(NoneTokenStore))
             .initial_dst_cid_provider(Arc::new(move || first_cid));
         let (handle, connection) = self.inner.connect(now, client, remote, server_name)?;
-        Ok((handle, Quic::new(connection, tap, config, true)))
+        Ok((handle, Quic::new(connection, tap, config, true, Migration::new(self.stranded.clone(), remote))))
     }
 
     /// Accepts a connection. Streams may be opened and written at once, and go out with the handshake.
@@ -150,9 +155,10 @@ impl Endpoint {
         let tap = Tap::new(Sender::new(now, Side::Server, config));
         server.crypto = Arc::new(tap.wrap(server.crypto));
         server.transport_config(transport(config, Side::Server, &tap));
+        let migration = Migration::new(self.stranded.clone(), incoming.remote_address());
         let address_proven = incoming.remote_address_validated();
         let (handle, connection) = self.inner.accept(incoming, now, buf, Some(Arc::new(server)))?;
-        Ok((handle, Quic::new(connection, tap, config, address_proven)))
+        Ok((handle, Quic::new(connection, tap, config, address_proven, migration)))
     }
 
     /// Turns a connection away with CONNECTION_REFUSED.

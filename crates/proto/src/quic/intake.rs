@@ -3,17 +3,20 @@
 //! Flow control counts stream bytes, but noq keeps the whole packet around each unread frame, duplicates
 //! included. So copies, or tiny frames in padded packets, could hold many times the window.
 
-use std::ops::Range;
-
+use bytes::BytesMut;
 use noq_proto::{Connection, Dir};
 
-use super::tap::frame::{Frame, PADDING, PING, Piece, frames};
+use super::tap::frame::{Frame, Piece, cut, frames};
 
 /// What noq keeps for a frame, and what a packet takes beside its payload.
 const FRAME_BYTES: usize = 64;
 const PACKET_BYTES: usize = 48;
 /// Room past the limit for packets that may let the reader go on.
 const RESERVE_BYTES: usize = 16 * 1024;
+/// A stream may hold this many frames shorter than `CRUMB_BYTES`. More are refused, and come back joined
+/// up, so that one slow stream of tiny writes cannot take the room of all.
+const MAX_CRUMBS: usize = 128;
+const CRUMB_BYTES: u16 = 256;
 /// How many of the latest frames a new one is compared with.
 const LOOKBACK: usize = 256;
 
@@ -53,35 +56,38 @@ impl Intake {
         window as usize + window as usize / 8 + 2 * RESERVE_BYTES
     }
 
-    /// Blanks out the packet's duplicate frames. Returns false if the packet must be dropped unread and
+    /// Cuts out the packet's duplicate frames. Returns false if the packet must be dropped unread and
     /// unacknowledged, which the peer takes for a loss.
-    pub(super) fn admit(&mut self, number: u64, payload: &mut [u8]) -> bool {
+    pub(super) fn admit(&mut self, number: u64, payload: &mut BytesMut) -> bool {
         let (before, certain) = (self.held.len(), number >= self.next_number);
         let packet_bytes = (payload.len() + PACKET_BYTES).min(u16::MAX.into()) as u16;
-        let (mut duplicates, mut unblocks): (Vec<Range<usize>>, bool) = (Vec::new(), false);
+        let (mut duplicates, mut unblocks, mut crumbs) = (Vec::new(), false, false);
         for (place, frame) in frames(payload) {
             let Frame::Stream(piece, _) = frame else { continue };
-            let mut earlier =
+            let earlier =
                 self.held.iter().rev().take(LOOKBACK).filter(|held| held.piece.stream == piece.stream);
             if earlier.clone().any(|held| held.certain && covers(held.piece, piece)) {
                 duplicates.push(place);
                 continue;
             }
-            unblocks |=
-                piece.stream.dir() == Dir::Uni || earlier.any(|held| held.piece.offset > piece.offset);
+            let may_unblock = piece.stream.dir() == Dir::Uni
+                || earlier.clone().any(|held| held.piece.offset > piece.offset);
+            let is_crumb = |piece: Piece| piece.len < CRUMB_BYTES && !piece.fin;
+            unblocks |= may_unblock;
+            crumbs |= !may_unblock
+                && is_crumb(piece)
+                && earlier.filter(|held| is_crumb(held.piece)).count() >= MAX_CRUMBS;
             self.held.push(Held { piece, packet: number, packet_bytes, certain });
         }
         let bytes = self.bytes + cost(&self.held[before..]);
-        if bytes > self.bytes && bytes > self.limit + if unblocks { RESERVE_BYTES } else { 0 } {
+        if crumbs || bytes > self.bytes && bytes > self.limit + if unblocks { RESERVE_BYTES } else { 0 } {
             self.held.truncate(before);
+            self.sweep_at = 0;
             return false;
         }
         self.bytes = bytes;
         self.next_number = self.next_number.max(number + 1);
-        for place in duplicates {
-            payload[place.clone()].fill(PADDING);
-            payload[place.start] = PING;
-        }
+        cut(payload, &duplicates);
         true
     }
 
@@ -94,7 +100,11 @@ impl Intake {
         self.held.retain(|Held { piece, .. }| {
             // noq panics if asked about a stream on which only this end sends.
             let readable = piece.stream.dir() == Dir::Bi || piece.stream.initiator() != side;
-            readable && noq.recv_stream(piece.stream).bytes_read().is_ok_and(|read| read < piece.end())
+            readable && {
+                let stream = noq.recv_stream(piece.stream);
+                // The first fails once a stream is stopped, and its buffer cleared.
+                stream.is_ordered().is_ok() && stream.bytes_read().is_ok_and(|read| read < piece.end())
+            }
         });
         self.bytes = cost(&self.held);
         self.sweep_at = 2 * self.held.len() + 8;

@@ -7,6 +7,7 @@ mod connection;
 mod endpoint;
 mod flight;
 mod intake;
+mod migration;
 mod opening;
 mod repair;
 mod schedule;

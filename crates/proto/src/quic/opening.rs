@@ -9,6 +9,8 @@ use super::sender::Sender;
 
 /// RFC 9000 section 8.1.
 const AMPLIFICATION_LIMIT: u64 = 3;
+/// noq's statistics leave out the datagram that started a connection, which is at least this long.
+const FIRST_DATAGRAM_BYTES: u64 = 1200;
 
 /// What a connection keeps until both ends have finished the handshake.
 pub(super) struct Opening {
@@ -42,7 +44,7 @@ impl Opening {
         self.address_proven |= heard_handshake;
         self.allowance = match self.address_proven {
             true => u64::MAX,
-            false => (AMPLIFICATION_LIMIT * stats.udp_rx.bytes)
+            false => (AMPLIFICATION_LIMIT * (FIRST_DATAGRAM_BYTES + stats.udp_rx.bytes))
                 .saturating_sub(stats.udp_tx.bytes + self.replayed_bytes),
         };
         let over = match noq.side() {
@@ -59,10 +61,6 @@ impl Opening {
     /// Whether replays have used up what noq thinks that it may still send.
     pub(super) fn holds_back(&self, mtu: u16) -> bool {
         self.replayed_bytes > 0 && self.allowance < mtu.into()
-    }
-
-    pub(super) fn is_fresh(&self) -> bool {
-        self.replayed_bytes == 0 || self.address_proven
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
@@ -100,12 +98,16 @@ impl Opening {
             (self.replay, self.finishing) = (Some(Replay::finished(now, transmit, bytes)), true);
             return true;
         }
-        // A client's later hello follows a Retry or a timeout, and replaces the earlier one. A server's
-        // flight may leave in parts, as the client's packets allow.
-        self.replay.take_if(|replay| noq.side().is_client() && replay.recorded_at < now);
-        if self.replayed_bytes == 0 || noq.side().is_client() {
-            self.replay.get_or_insert_with(|| Replay::hello(now, transmit)).record(transmit, bytes);
+        let replay = self.replay.get_or_insert_with(|| Replay::hello(now, transmit));
+        if noq.side().is_client() {
+            // A later hello follows a Retry or a timeout. It inherits the replays that are left, so that
+            // an edge which is down or overloaded gets no more than one round of them.
+            replay.supersede(now);
+        } else if self.replayed_bytes > 0 {
+            return true;
         }
+        // A server's flight may leave in parts, as the client's packets allow.
+        replay.record(transmit, bytes);
         true
     }
 }

@@ -24,7 +24,7 @@ pub(in crate::quic) struct Replay {
     /// The next datagram of the replay under way.
     cursor: usize,
     gaps: &'static [u16],
-    pub(in crate::quic) recorded_at: Instant,
+    recorded_at: Instant,
     last_sent: Instant,
 }
 
@@ -39,6 +39,13 @@ impl Replay {
     pub(in crate::quic) fn finished(now: Instant, transmit: &Transmit, bytes: &[u8]) -> Self {
         let datagrams = datagrams(transmit, bytes).filter_map(handshake_packet).map(<[u8]>::to_vec).collect();
         Self { datagrams, gaps: FINISHED_GAPS, ..Self::hello(now, transmit) }
+    }
+
+    /// Drops what was recorded before `now`.
+    pub(in crate::quic) fn supersede(&mut self, now: Instant) {
+        if self.recorded_at < now {
+            (self.datagrams, self.cursor, self.recorded_at, self.last_sent) = (Vec::new(), 0, now, now);
+        }
     }
 
     pub(in crate::quic) fn record(&mut self, transmit: &Transmit, bytes: &[u8]) {

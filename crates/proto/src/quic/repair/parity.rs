@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::BytesMut;
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 
-use crate::quic::tap::frame::{Frame, PADDING, PARITY, PING, Reader, frames, put_varint};
+use crate::quic::tap::frame::{Frame, PARITY, Reader, cut, frames, put_varint};
 
 /// The widest span of packet numbers that one block covers.
 pub(in crate::quic) const MAX_BLOCK_PACKETS: usize = 192;
@@ -100,10 +100,7 @@ impl Recovery {
             self.kept.drain(..self.kept.len().saturating_sub(MAX_BLOCK_PACKETS));
             self.kept.push_back((number, source));
         }
-        for place in &parity_frames {
-            payload[place.clone()].fill(PADDING);
-            payload[place.start] = PING;
-        }
+        cut(payload, &parity_frames);
         if !parity_frames.is_empty()
             && let Some(mut rebuilt) = self.rebuild()
         {

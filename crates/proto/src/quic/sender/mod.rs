@@ -26,7 +26,7 @@ const PACKET_OVERHEAD: u64 = 32;
 /// Left free in each transmit for an ACK frame, which would otherwise spill data into a packet of its own.
 const ACK_ROOM: u64 = 32;
 /// How often a client that hears nothing probes, so that it notices soon when an outage ends.
-const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// How many quick probes follow an overdue acknowledgement.
 const NUDGES: u8 = 4;
 /// After this much silence, probing is left to noq's slower timer.
@@ -45,6 +45,8 @@ pub(super) struct Sender {
     pub(super) heard_handshake: bool,
     /// The peer has acknowledged a 1-RTT packet, so it has finished the handshake too.
     pub(super) confirmed: bool,
+    /// noq has sent an ACK frame since this was last cleared.
+    pub(super) acking: bool,
     /// noq may send only acknowledgements and loss probes.
     pub(super) gate_shut: bool,
     pub(super) unanswered_since: Option<Instant>,
@@ -53,16 +55,21 @@ pub(super) struct Sender {
     pub(super) replayed_bytes: u64,
     /// The pieces sent since this was last emptied, if someone wants them.
     pub(super) log: Option<Vec<Piece>>,
-    peer: PeerParams,
+    pub(super) peer: PeerParams,
     /// How many of the peer's bidirectional streams the application has accepted.
     accepted: u64,
+    bidi_streams: u64,
     flight: Flight,
+    /// Room in the window that packets lost in an outage give up, until noq has declared them lost.
+    written_off: u64,
     mtu: u16,
     overhead: u64,
     repair: bool,
     copies: Copies,
     /// What the placeholders in noq's queue stand for.
     parcels: VecDeque<Parcel>,
+    /// What noq reports as free in that queue when it is empty.
+    empty_queue_space: usize,
     /// The most that a parcel can hold.
     parcel_room: usize,
     radio: Radio,
@@ -105,6 +112,7 @@ impl Sender {
             established: false,
             heard_handshake: false,
             confirmed: false,
+            acking: false,
             gate_shut: false,
             unanswered_since: None,
             repair_bytes: 0,
@@ -112,12 +120,15 @@ impl Sender {
             log: None,
             peer: PeerParams::default(),
             accepted: 0,
+            bidi_streams: config.bidi_streams.into(),
             flight: Flight::default(),
+            written_off: 0,
             mtu: 1200,
             overhead: PACKET_OVERHEAD,
             repair: config.repair,
             copies: Copies::default(),
             parcels: VecDeque::new(),
+            empty_queue_space: 0,
             parcel_room: 0,
             radio: Radio::default(),
             budget: Budget::new(now),
@@ -140,6 +151,9 @@ impl Sender {
     pub(super) fn on_stream(&mut self, id: StreamId) {
         if id.initiator() != self.side {
             self.accepted = id.index() + 1;
+        } else {
+            // If the link has been silent, this request would like to know at once whether it is back.
+            self.nudges = 0;
         }
         self.schedule.allow(id, self.peer.max_stream_data(self.side, id));
     }
@@ -176,9 +190,13 @@ impl Sender {
     ) -> NonZeroUsize {
         self.now = now;
         self.mtu = noq.current_mtu();
+        // noq drops placeholders that no longer fit when the path's MTU shrinks.
+        if !self.parcels.is_empty() && noq.datagrams().send_buffer_space() == self.empty_queue_space {
+            self.parcels.clear();
+        }
         let mtu = u64::from(self.mtu);
         let packet = mtu - self.overhead;
-        let room = self.controller.room(now, self.flight.bytes(), self.mtu);
+        let room = self.controller.room(now, self.in_flight(), self.mtu);
         let packets = |bytes: u64| (bytes / mtu).min(max_datagrams.get() as u64);
         let probe = std::mem::take(&mut self.probe) || self.probe_at().is_some_and(|at| at <= now);
         if probe {
@@ -186,11 +204,10 @@ impl Sender {
             self.nudges = self.nudges.saturating_add(1);
         }
 
-        // What noq still holds leaves first, so it comes out of the room. Only the urgent part of it
-        // may delay urgent data, and that is little.
+        // What noq still holds leaves before new bulk data, but not before urgent data.
         let backlog = self.schedule.backlog();
         let frames = |packets: u64, taken: u64| (packets * packet).saturating_sub(taken + ACK_ROOM);
-        let urgent_room = frames(packets(room.urgent), if backlog > self.window() { backlog } else { 0 });
+        let urgent_room = frames(packets(room.urgent), 0);
         let copies_due = self.copies.due().is_some_and(|due| due <= now);
         let company = copies_due || probe || self.schedule.has_waiting() && room.bulk > 0;
         self.schedule.release_lingering(
@@ -224,7 +241,7 @@ impl Sender {
         // If noq kept what it was free to send, it waits for keys or for a path to be validated, and only
         // the peer can change that.
         let stalled = !self.gate_shut && (backlog || !self.parcels.is_empty());
-        let in_flight = self.flight.bytes();
+        let in_flight = self.in_flight();
         let urgent_at = self.controller.next_send(in_flight, true);
         let data_at = match self.schedule.waiting() {
             Some(Lane::Control | Lane::Express) => urgent_at,
@@ -254,6 +271,10 @@ impl Sender {
         }
     }
 
+    fn in_flight(&self) -> u64 {
+        self.flight.bytes().saturating_sub(self.written_off)
+    }
+
     /// When to send a PING, if the peer stays silent.
     fn probe_at(&self) -> Option<Instant> {
         let rtt = self.controller.rtt();
@@ -267,7 +288,7 @@ impl Sender {
             return Some((self.sent_at.max(self.heard_at) + gap).max(oldest.at + self.patience()));
         }
         let since = self.unanswered_since.filter(|_| self.confirmed)?;
-        let at = self.sent_at + PROBE_INTERVAL.max(2 * rtt);
+        let at = self.sent_at + PROBE_INTERVAL.max(rtt + rtt / 2);
         (self.side.is_client() && at < since + PROBE_FOR).then_some(at)
     }
 }

@@ -46,6 +46,7 @@ impl Sender {
                 Frame::MaxData(_) | Frame::MaxStreamData(..) | Frame::MaxStreams => {
                     self.watch(number, None, &payload[place], Care::Modest);
                 }
+                Frame::Ack(_) => self.acking = true,
                 Frame::Datagram => placeholder = Some(place),
                 _ => {}
             }
@@ -67,6 +68,7 @@ impl Sender {
         if !self.established {
             return true;
         }
+        let silence = self.now - self.heard_at;
         (self.unanswered_since, self.heard_at, self.nudges) = (None, self.now, 0);
         self.radio.on_heard(number);
         if let Some(recovery) = &mut self.recovery {
@@ -86,7 +88,12 @@ impl Sender {
             }
         }
         // The peer is back from an outage. One acknowledged packet will show noq that the rest were lost.
-        self.probe |= self.flight.bytes() > 0 && self.now - self.sent_at > 2 * self.patience();
+        // Meanwhile there is room for a few answers.
+        let long = 2 * self.patience();
+        if silence > long && self.flight.oldest().is_some_and(|(_, oldest)| self.now - oldest.at > long) {
+            self.probe = true;
+            self.written_off = self.flight.bytes().saturating_sub(self.window());
+        }
         true
     }
 
@@ -135,7 +142,10 @@ impl Sender {
             }
         }
         if let Some((number, sent)) = newest {
-            let delay = (number == ack.largest).then(|| self.peer.ack_delay(ack.delay));
+            self.written_off = 0;
+            // A delay well past the peer's own limit (RFC 9002 section 5.3) is not to be trusted either way.
+            let delay = Some(self.peer.ack_delay(ack.delay));
+            let delay = delay.filter(|delay| number == ack.largest && *delay <= 2 * self.peer.max_ack_delay);
             self.controller.on_ack_frame(self.now, &sent, delay);
         }
     }
@@ -145,8 +155,9 @@ impl Sender {
         self.controller.slow_rtt() + self.peer.max_ack_delay
     }
 
-    /// Credit may come for a request that the application has yet to accept. noq limits how many.
+    /// Credit may come for a request that the application has yet to accept.
     fn awaits_accept(&self, id: StreamId) -> bool {
-        id.dir() == Dir::Bi && id.initiator() != self.side && id.index() >= self.accepted
+        let allowed = self.accepted..self.accepted + self.bidi_streams;
+        id.dir() == Dir::Bi && id.initiator() != self.side && allowed.contains(&id.index())
     }
 }

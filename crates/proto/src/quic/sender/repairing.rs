@@ -127,6 +127,9 @@ impl Sender {
         // The frames take the place of the DATAGRAM frame's type and length as well.
         let len = parcel.frames.len();
         let payload = len.saturating_sub(1 + varint_len(len.saturating_sub(3) as u64));
+        if self.parcels.is_empty() {
+            self.empty_queue_space = noq.datagrams().send_buffer_space();
+        }
         if noq.datagrams().send(Bytes::from_static(&PLACEHOLDER[..payload]), false).is_err() {
             return 0;
         }

@@ -107,6 +107,20 @@ impl Ack<'_> {
     }
 }
 
+/// Takes the frames at `places`, which are in order, out of a packet. Each leaves a PING, so that the
+/// packet is still acknowledged.
+pub(in crate::quic) fn cut(payload: &mut bytes::BytesMut, places: &[Range<usize>]) {
+    let Some(first) = places.first() else { return };
+    let mut len = first.start;
+    for (n, place) in places.iter().enumerate() {
+        let kept = place.end..places.get(n + 1).map_or(payload.len(), |next| next.start);
+        payload[len] = PING;
+        payload.copy_within(kept.clone(), len + 1);
+        len += 1 + kept.len();
+    }
+    payload.truncate(len);
+}
+
 pub(in crate::quic) fn put_varint(value: u64, out: &mut impl bytes::BufMut) {
     VarInt::from_u64(value).expect("QUIC's numbers stay below 2^62").encode(out);
 }

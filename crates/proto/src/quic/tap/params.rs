@@ -11,6 +11,7 @@ const MAX_DATAGRAM_FRAME_SIZE: u64 = 0x20;
 
 #[derive(Debug, Clone, Copy)]
 pub(in crate::quic) struct PeerParams {
+    pub(in crate::quic) idle_timeout: Option<Duration>,
     pub(in crate::quic) max_data: u64,
     max_stream_data_bidi_local: u64,
     max_stream_data_bidi_remote: u64,
@@ -22,6 +23,7 @@ pub(in crate::quic) struct PeerParams {
 impl Default for PeerParams {
     fn default() -> Self {
         Self {
+            idle_timeout: None,
             max_data: 0,
             max_stream_data_bidi_local: 0,
             max_stream_data_bidi_remote: 0,
@@ -36,6 +38,7 @@ impl PeerParams {
     pub(super) fn new(params: &TransportParameters) -> Self {
         let mut peer = Self::default();
         for_each(params, |id, value| match (id, Reader(value).varint()) {
+            (0x01, Some(value @ 1..)) => peer.idle_timeout = Some(Duration::from_millis(value)),
             (0x04, Some(value)) => peer.max_data = value,
             (0x05, Some(value)) => peer.max_stream_data_bidi_local = value,
             (0x06, Some(value)) => peer.max_stream_data_bidi_remote = value,
