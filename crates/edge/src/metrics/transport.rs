@@ -38,6 +38,7 @@ impl Snapshot {
             ("refused_connections", "Connections turned away", stats.refused_connections),
             ("shed_bulk", "Background requests turned away", stats.shed_bulk),
             ("shed_interactive", "Interactive requests turned away", stats.shed_interactive),
+            ("connection_panics", "Connections that a bug ended", stats.panics),
             ("shed_resetting", "Requests turned away for a flood of resets", stats.shed_resetting),
             ("stray_packets", "Packets passed between workers", stats.stray_packets),
             ("request_header_raw_bytes", "Request headers before compression", received.raw),

@@ -4,6 +4,8 @@
 //! the driver shares only with the requests on that connection. A request changes the state machine itself
 //! and rings the [`Bell`], and the driver then sends what every request has written in the meantime, so
 //! neighbours share packets and system calls, and no body passes through a channel.
+//!
+//! A panic in one connection's state machine ends that connection alone.
 
 mod bell;
 mod outbox;
@@ -16,7 +18,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Instant;
 
-use larkwire_proto::quic::{ConnectionHandle, DatagramEvent, EcnCodepoint, Endpoint, FourTuple, Incoming};
+use larkwire_proto::quic::{
+    ConnectionHandle, DatagramEvent, EcnCodepoint, Endpoint, EndpointEvent, FourTuple, Incoming,
+};
 use tokio::time::Sleep;
 
 use self::bell::Bell;
@@ -54,6 +58,11 @@ pub(crate) struct Driver {
 struct Entry {
     session: Arc<Session>,
     timer: Option<Instant>,
+}
+
+enum Visit {
+    Lives { timer: Option<Instant> },
+    Drained,
 }
 
 impl Driver {
@@ -111,7 +120,7 @@ impl Driver {
             DatagramEvent::Response(transmit) => self.outbox.send(cx, transmit),
             DatagramEvent::ConnectionEvent(handle, event) => {
                 let mut state = self.entries.get(handle.0)?.as_ref()?.session.lock();
-                state.h3.handle_event(now, event);
+                let _ = state.guard(|state| state.h3.handle_event(now, event));
                 self.ready.extend(state.enqueue().then_some(handle));
             }
         }
@@ -132,7 +141,7 @@ impl Driver {
             let Some(entry) = &mut self.entries[handle.0] else { continue };
             entry.timer = None;
             let mut state = entry.session.lock();
-            state.h3.handle_timeout(now);
+            let _ = state.guard(|state| state.h3.handle_timeout(now));
             self.ready.extend(state.enqueue().then_some(handle));
         }
         self.bell.answer(cx.waker(), &mut self.ready);
@@ -154,54 +163,87 @@ impl Driver {
         handle: ConnectionHandle,
         notify: &mut impl FnMut(&Arc<Session>, &mut State, Notice),
     ) {
-        let Some(entry) = &mut self.entries[handle.0] else { return };
-        let mut state = entry.session.lock();
-        let now = now();
+        let Some(Entry { session, timer: old_timer }) = self.entries[handle.0].take() else { return };
+        let mut state = session.lock();
         state.dequeue();
-        while let Some(notice) = state.dispatch() {
-            notify(&entry.session, &mut state, notice);
-        }
-        let mut transmits = 0;
-        loop {
-            if self.outbox.is_blocked() {
-                self.held.insert(handle);
-                break;
+        let mut notify = |state: &mut State, notice| notify(&session, state, notice);
+        let visit = (!state.wrecked).then(|| state.guard(|state| self.visit(cx, handle, state, &mut notify)));
+        let (gone, timer) = match visit {
+            Some(Ok(Visit::Lives { timer })) => (false, timer),
+            Some(Ok(Visit::Drained)) => (true, None),
+            Some(Err(_)) | None => {
+                // The peer's next packet will be answered with a stateless reset.
+                self.endpoint.handle_event(handle, EndpointEvent::drained());
+                notify(&mut state, Notice::Status);
+                (true, None)
             }
-            if transmits == TRANSMITS_PER_TURN {
-                self.ready.extend(state.enqueue().then_some(handle));
-                break;
-            }
-            let segments = self.outbox.max_segments();
-            let Some(transmit) = state.h3.poll_transmit(now, segments, self.outbox.buffer()) else { break };
-            self.outbox.send(cx, transmit);
-            transmits += 1;
+        };
+        if gone {
+            notify(&mut state, Notice::Gone);
         }
-        // Sending can raise events of its own, which the next turn hands out.
-        let mut drained = false;
-        while let Some(event) = state.h3.poll_endpoint_events() {
-            drained |= event.is_drained();
-            if let Some(answer) = self.endpoint.handle_event(handle, event) {
-                state.h3.handle_event(now, answer);
-                self.ready.extend(state.enqueue().then_some(handle));
-            }
-        }
-        while let Some(notice) = state.dispatch() {
-            notify(&entry.session, &mut state, notice);
-            self.ready.extend(state.enqueue().then_some(handle));
-        }
-        notify(&entry.session, &mut state, if drained { Notice::Gone } else { Notice::Advanced });
-
-        let timer = state.h3.poll_timeout().filter(|_| !drained);
         drop(state);
-        if timer != entry.timer {
-            if let Some(old) = std::mem::replace(&mut entry.timer, timer) {
+        if timer != old_timer {
+            if let Some(old) = old_timer {
                 self.timers.remove(&(old, handle));
             }
             self.timers.extend(timer.map(|timer| (timer, handle)));
         }
-        if drained {
-            self.entries[handle.0] = None;
+        self.entries[handle.0] = (!gone).then_some(Entry { session, timer });
+    }
+
+    /// Takes all that one state machine has to hand out.
+    fn visit(
+        &mut self,
+        cx: &mut Context<'_>,
+        handle: ConnectionHandle,
+        state: &mut State,
+        notify: &mut impl FnMut(&mut State, Notice),
+    ) -> Visit {
+        let now = now();
+        while let Some(notice) = state.dispatch() {
+            notify(state, notice);
         }
+        let mut again = self.transmit(cx, now, handle, state);
+        // Sending can raise events of its own, and acting on those can leave more to send.
+        while let Some(notice) = state.dispatch() {
+            notify(state, notice);
+            again = true;
+        }
+        while let Some(event) = state.h3.poll_endpoint_events() {
+            let drained = event.is_drained();
+            if let Some(answer) = self.endpoint.handle_event(handle, event) {
+                state.h3.handle_event(now, answer);
+                again = true;
+            }
+            if drained {
+                return Visit::Drained;
+            }
+        }
+        notify(state, Notice::Advanced);
+        self.ready.extend((again && state.enqueue()).then_some(handle));
+        Visit::Lives { timer: state.h3.poll_timeout() }
+    }
+
+    /// Sends a turn's worth of packets, and says whether there may be more.
+    fn transmit(
+        &mut self,
+        cx: &mut Context<'_>,
+        now: Instant,
+        handle: ConnectionHandle,
+        state: &mut State,
+    ) -> bool {
+        for _ in 0..TRANSMITS_PER_TURN {
+            if self.outbox.is_blocked() {
+                self.held.insert(handle);
+                return false;
+            }
+            let segments = self.outbox.max_segments();
+            let Some(transmit) = state.h3.poll_transmit(now, segments, self.outbox.buffer()) else {
+                return false;
+            };
+            self.outbox.send(cx, transmit);
+        }
+        true
     }
 
     /// Arranges a wake-up for the first deadline, and says whether it has already passed.
@@ -218,7 +260,7 @@ impl Drop for Driver {
     /// No request may be left waiting for a driver that is gone, and peers are told if the socket allows.
     fn drop(&mut self) {
         for entry in self.entries.iter().flatten() {
-            entry.session.update(|state, now| state.h3.close(now));
+            let _ = entry.session.lock().guard(|state| state.h3.close(now()));
         }
         let mut cx = Context::from_waker(std::task::Waker::noop());
         for index in 0..self.entries.len() {

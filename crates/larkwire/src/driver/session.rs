@@ -1,5 +1,6 @@
 //! One connection's state machine, and the tasks that wait on it.
 
+use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Instant;
@@ -10,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 
 use super::{Bell, now};
-use crate::Error;
+use crate::{Error, ErrorKind, Outcome};
 
 /// A connection, as its driver and its requests share it.
 ///
@@ -29,6 +30,8 @@ pub(crate) struct State {
     pub(super) slots: FxHashMap<StreamId, Slot>,
     /// Whether the driver already means to visit this connection.
     queued: bool,
+    /// A panic has left the state machine unfit to call.
+    pub(crate) wrecked: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -77,7 +80,13 @@ pub(crate) enum Notice {
 
 impl Session {
     pub(super) fn new(handle: ConnectionHandle, h3: larkwire_proto::Connection, bell: Arc<Bell>) -> Self {
-        let state = State { h3, phase: Phase::Handshaking, slots: FxHashMap::default(), queued: false };
+        let state = State {
+            h3,
+            phase: Phase::Handshaking,
+            slots: FxHashMap::default(),
+            queued: false,
+            wrecked: false,
+        };
         Self { handle, state: Mutex::new(state), bell }
     }
 
@@ -89,13 +98,13 @@ impl Session {
     /// Changes the state machine, and has the driver send what comes of it.
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut State, Instant) -> T) -> T {
         let mut state = self.lock();
-        let result = change(&mut state, now());
+        let result = state.guard(|state| change(state, now()));
         let ring = state.enqueue();
         drop(state);
         if ring {
             self.bell.ring(self.handle);
         }
-        result
+        result.unwrap_or_else(|panic| panic::resume_unwind(panic))
     }
 
     pub(crate) fn wake_driver(&self) {
@@ -107,6 +116,21 @@ impl State {
     /// Whether any task still holds a stream.
     pub(crate) fn has_streams(&self) -> bool {
         !self.slots.is_empty()
+    }
+
+    /// Runs `change`. If it panics, this connection ends and no other.
+    pub(super) fn guard<T>(&mut self, change: impl FnOnce(&mut Self) -> T) -> std::thread::Result<T> {
+        panic::catch_unwind(AssertUnwindSafe(|| change(self))).inspect_err(|_| self.wreck())
+    }
+
+    /// Fails every stream, without the state machine's help.
+    pub(super) fn wreck(&mut self) {
+        (self.wrecked, self.phase) = (true, Phase::Closed(ConnectionError::Closed));
+        let error =
+            Error::new(Outcome::OutcomeUnknown, ErrorKind::ConnectionLost, "a bug ended the connection");
+        for id in self.slots.keys().copied().collect::<Vec<_>>() {
+            self.fail(id, error.clone());
+        }
     }
 
     /// Marks the connection as waiting for the driver, and says whether it was not already.

@@ -14,24 +14,24 @@ use super::admission::Share;
 
 /// With fewer connections there is little to gather, and one of them may be waiting on each answer in turn.
 const CROWD: usize = 100;
+/// A request waits for up to two of these: once as it arrives, and once as its backend answers.
+const BEAT: Duration = Duration::from_millis(2);
 
 pub(super) struct Rhythm {
     share: Arc<Share>,
     began: Mutex<Instant>,
-    beat: Duration,
 }
 
 impl Rhythm {
     pub(super) fn new(share: Arc<Share>) -> Self {
-        let beat = Duration::from_micros(std::env::var("BEAT").map_or(1000, |v| v.parse().unwrap()));
-        Self { share, began: Mutex::new(Instant::now()), beat }
+        Self { share, began: Mutex::new(Instant::now()) }
     }
 
     /// Called when the worker's runtime has nothing left to run.
     pub(super) fn rest(&self) {
         let mut began = self.began.lock();
         if self.share.tally.connections() >= CROWD {
-            thread::sleep(self.beat.saturating_sub(began.elapsed()));
+            thread::sleep(BEAT.saturating_sub(began.elapsed()));
         }
         *began = Instant::now();
     }

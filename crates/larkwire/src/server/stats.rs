@@ -33,6 +33,8 @@ pub struct Stats {
     pub shed_interactive: u64,
     /// Requests turned away because their connection had been cancelling too many.
     pub shed_resetting: u64,
+    /// Connections that ended because a bug made their code panic.
+    pub panics: u64,
     /// Packets that reached the wrong worker and were passed on.
     pub stray_packets: u64,
     /// How long requests now wait for their turn on the most loaded worker.
@@ -145,7 +147,7 @@ impl Stats {
         macro_rules! sum {
             ($($field:ident)*) => { $(self.$field += other.$field;)* };
         }
-        sum!(tcp_connections handshakes retries refused_connections requests stray_packets);
+        sum!(tcp_connections handshakes retries refused_connections requests stray_packets panics);
         sum!(shed_bulk shed_interactive shed_resetting header_bytes refused_inserts literal_fallbacks);
         sum!(received_header_bytes sent_bytes received_bytes repair_bytes sent_packets lost_packets);
         self.blocked_streams_peak = self.blocked_streams_peak.max(other.blocked_streams_peak);

@@ -1,6 +1,7 @@
 //! One core's share of a server: its socket, its HTTP/3 connections, and the loop that serves them.
 
 use std::future::{pending, poll_fn};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -131,9 +132,7 @@ impl Worker {
                 Notice::Request(id, head) => admitted.extend(phone.admit(share, state, now, id, head)),
                 Notice::Failed => phone.standing.on_cancel(now),
                 Notice::Advanced => phone.settle(state),
-                Notice::Status | Notice::Gone
-                    if phone.handshaking && !matches!(state.phase, Phase::Handshaking) =>
-                {
+                Notice::Status if phone.handshaking && !matches!(state.phase, Phase::Handshaking) => {
                     phone.handshaking = false;
                     door.handshaking -= 1;
                     share
@@ -143,6 +142,7 @@ impl Worker {
                 Notice::Status => {}
                 Notice::Gone => {
                     share.tally.retire(session, &state.h3.stats());
+                    share.tally.count(|stats| stats.panics += u64::from(state.wrecked));
                     phones.remove(&session.handle.0);
                 }
             }
@@ -189,7 +189,12 @@ impl Worker {
     fn carry_out(&mut self, cx: &mut Context<'_>, now: Instant, decision: Decision) {
         let Driver { endpoint, outbox, .. } = &mut self.driver;
         match decision {
-            Decision::Accept(incoming) => self.accept(cx, now, incoming),
+            Decision::Accept(incoming) => {
+                // This reads a stranger's first packets, which must not be able to stop the worker.
+                if catch_unwind(AssertUnwindSafe(|| self.accept(cx, now, incoming))).is_err() {
+                    self.share.tally.count(|stats| stats.panics += 1);
+                }
+            }
             Decision::Retry(incoming) => match endpoint.retry(incoming, outbox.buffer()) {
                 Ok(retry) => {
                     outbox.send(cx, retry);

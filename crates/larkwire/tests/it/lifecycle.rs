@@ -159,3 +159,20 @@ async fn a_request_survives_a_change_of_address() {
     assert_eq!(request.extensions().get::<Peer>().unwrap().addr, site.wire.newest_phone());
     assert_eq!(site.server.stats().handshakes, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_panic_at_either_end_fails_that_connections_requests_and_no_others() {
+    for at_the_server in [true, false] {
+        let site = Site::new(echo());
+        let (bystander, victim) = (site.connect().await, site.connect().await);
+        sleep(5 * SECOND).await;
+        site.wire.curse(if at_the_server { site.wire.newest_phone() } else { EDGE });
+        let error = timeout(2 * SECOND, fetch(&victim, post("lost"))).await.unwrap().unwrap_err();
+        assert_eq!((error.outcome(), error.kind()), (Outcome::OutcomeUnknown, ErrorKind::ConnectionLost));
+        victim.closed().await;
+        assert_eq!(site.server.stats().panics, u64::from(at_the_server));
+        for phone in [bystander, site.connect().await] {
+            assert_eq!(fetch(&phone, post("served")).await.unwrap(), "served");
+        }
+    }
+}

@@ -159,6 +159,7 @@ pub(crate) struct Wire(Arc<Mutex<Routes>>);
 struct Routes {
     hosts: HashMap<SocketAddr, mpsc::UnboundedSender<Datagram>>,
     cut: bool,
+    cursed: Option<SocketAddr>,
     phones: u32,
 }
 
@@ -177,6 +178,11 @@ impl Wire {
     /// While the wire is cut, every packet is lost.
     pub(crate) fn set_cut(&self, cut: bool) {
         self.0.lock().cut = cut;
+    }
+
+    /// Makes the next attempt to send to `addr` panic.
+    pub(crate) fn curse(&self, addr: SocketAddr) {
+        self.0.lock().cursed = Some(addr);
     }
 
     /// Makes what is sent to `addr` go nowhere.
@@ -212,7 +218,8 @@ impl Socket for Plug {
     }
 
     fn poll_send(&mut self, _: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>> {
-        let routes = self.wire.0.lock();
+        let mut routes = self.wire.0.lock();
+        assert!(routes.cursed.take_if(|addr| *addr == transmit.destination).is_none(), "a panic on purpose");
         if let Some(host) = routes.hosts.get(&transmit.destination).filter(|_| !routes.cut).cloned() {
             let datagram = Datagram::new(self.addr, transmit.contents.into());
             tokio::spawn(async move {
