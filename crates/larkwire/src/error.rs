@@ -106,6 +106,11 @@ impl Error {
         }
     }
 
+    /// For a message whose head has been sent. The outcome and handle of its source are another request's.
+    pub(crate) fn from_source(cause: impl Into<BoxError>) -> Self {
+        Self { outcome: Outcome::OutcomeUnknown, handle: None, ..Self::from_body(cause) }
+    }
+
     /// A message that HTTP/3 allows and the `http` crate cannot hold.
     pub(crate) fn unrepresentable(cause: http::Error) -> Self {
         Self::new(Outcome::OutcomeUnknown, ErrorKind::Protocol, cause)

@@ -95,15 +95,16 @@ pub(crate) fn fields(
     length: Option<u64>,
 ) -> Vec<Field> {
     let plain = |name, value| Line { name: str::as_bytes(name), value, sensitivity: Sensitivity::Normal };
+    let is_request = pseudo.first().is_some_and(|&(name, _)| name == ":method");
     let mut digits = itoa::Buffer::new();
     let mut lines = Vec::with_capacity(pseudo.len() + headers.len() + 1);
     lines.extend(pseudo.iter().map(|&(name, value)| plain(name, value)));
-    lines.extend(headers.iter().filter(|(name, value)| is_end_to_end(name, value)).map(|(name, value)| {
-        Line {
+    lines.extend(headers.iter().filter(|(name, value)| is_end_to_end(name, value, is_request)).map(
+        |(name, value)| Line {
             sensitivity: if value.is_sensitive() { Sensitivity::Sensitive } else { Sensitivity::Normal },
             ..plain(name.as_str(), value.as_bytes())
-        }
-    }));
+        },
+    ));
     if let Some(HeaderList(order)) = order {
         arrange(&mut lines[pseudo.len()..], order);
     }
@@ -140,10 +141,10 @@ fn arrange(mut lines: &mut [Line<'_>], order: &[Field]) {
 }
 
 /// HTTP/3 has no connection-specific fields (RFC 9114 section 4.2), and `:authority` stands for `host`.
-fn is_end_to_end(name: &HeaderName, value: &HeaderValue) -> bool {
+fn is_end_to_end(name: &HeaderName, value: &HeaderValue, is_request: bool) -> bool {
     match name.as_str() {
         "connection" | "host" | "keep-alive" | "proxy-connection" | "transfer-encoding" | "upgrade" => false,
-        "te" => value == "trailers",
+        "te" => is_request && value == "trailers",
         _ => true,
     }
 }

@@ -16,7 +16,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use larkwire_proto::quic::{
     ConnectionHandle, DatagramEvent, EcnCodepoint, Endpoint, EndpointEvent, FourTuple, Incoming,
@@ -33,6 +33,8 @@ use crate::net::{Datagram, Socket};
 const DATAGRAMS_PER_TURN: usize = 512;
 /// How many transmits one connection gets before the next has its turn.
 const TRANSMITS_PER_TURN: usize = 8;
+/// How late a connection's timers may be while the socket is full.
+const HELD_TIMER: Duration = Duration::from_millis(20);
 
 /// The clock, which tokio's tests can pause.
 pub(crate) fn now() -> Instant {
@@ -221,7 +223,9 @@ impl Driver {
         }
         notify(state, Notice::Advanced);
         self.ready.extend((again && state.enqueue()).then_some(handle));
-        Visit::Lives { timer: state.h3.poll_timeout() }
+        // What a held connection could not send stays due, and must not keep the task spinning.
+        let soonest = if self.outbox.is_blocked() { now + HELD_TIMER } else { now };
+        Visit::Lives { timer: state.h3.poll_timeout().map(|timer| timer.max(soonest)) }
     }
 
     /// Sends a turn's worth of packets, and says whether there may be more.

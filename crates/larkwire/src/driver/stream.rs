@@ -133,7 +133,7 @@ impl Sender {
                 self.stream.finished = true;
                 break;
             }
-            let frame = ready!(body.as_mut().poll_frame(cx)).transpose().map_err(Error::from_body);
+            let frame = ready!(body.as_mut().poll_frame(cx)).transpose().map_err(Error::from_source);
             if let Err(error) = frame.and_then(|frame| self.send_frame(frame, body.is_end_stream())) {
                 tracing::debug!(%error, "a body could not be sent");
                 self.stream.finished = true;

@@ -10,6 +10,8 @@ use super::stats::Tally;
 
 /// What a running request is taken to cost in its task and in the service's buffers.
 const REQUEST_BYTES: usize = 32 * 1024;
+/// And for each of its fields, which can be a single byte on the wire.
+const FIELD_BYTES: usize = 256;
 /// A map that is flung about cancels whole screens of tiles, so the allowance is wide: this many at once...
 const CANCEL_BURST: u32 = 1000;
 /// ...and then one in each of these.
@@ -73,13 +75,19 @@ impl Standing {
     }
 
     /// Finds the memory for a request, which holds the loan until it ends.
-    pub(super) fn admit(&self, share: &Share, now: Instant, interactive: bool) -> Option<Loan> {
+    pub(super) fn admit(
+        &self,
+        share: &Share,
+        now: Instant,
+        fields: usize,
+        interactive: bool,
+    ) -> Option<Loan> {
         // Stream limits do not bound the work of a peer that resets each request as soon as it has begun.
         if self.cancels_paid_at > now + CANCEL_BURST * CANCEL_INTERVAL {
             share.tally.count(|stats| stats.shed_resetting += 1);
             return None;
         }
-        let loan = self.account.borrow(REQUEST_BYTES, interactive);
+        let loan = self.account.borrow(REQUEST_BYTES + fields * FIELD_BYTES, interactive);
         if loan.is_none() {
             share.count_shed(interactive);
         }

@@ -30,8 +30,9 @@ pub(super) fn response_fields(head: &response::Parts, length: Option<u64>) -> Ve
     fields(&[(":status", head.status.as_str().as_bytes())], &head.headers, head.extensions.get(), length)
 }
 
-/// An application must see one `cookie` field, however many carried it (RFC 9114 section 4.2.1).
-fn join_cookies(headers: &mut HeaderMap) -> Result<(), http::Error> {
+/// An application must see one `cookie` field, however many carried it (RFC 9114 section 4.2.1, RFC
+/// 9113 section 8.2.3).
+pub(super) fn join_cookies(headers: &mut HeaderMap) -> Result<(), http::Error> {
     let crumbs = headers.get_all(header::COOKIE);
     if crumbs.iter().nth(1).is_some() {
         let joined = crumbs.iter().map(HeaderValue::as_bytes).collect::<Vec<_>>().join(&b"; "[..]);

@@ -37,7 +37,7 @@ impl Phone {
         id: StreamId,
         head: Head,
     ) -> Option<Exchange> {
-        let loan = self.standing.admit(share, now, head.interactive);
+        let loan = self.standing.admit(share, now, head.fields.len(), head.interactive);
         let (Some(loan), Some(addr)) = (loan, state.h3.quic().remote_address()) else {
             state.h3.reject(id);
             return None;

@@ -128,17 +128,17 @@ impl Worker {
         let Self { driver, phones, share, door, admitted, .. } = self;
         driver.advance(cx, now, |session, state, notice| {
             let Some(phone) = phones.get_mut(&session.handle.0) else { return };
+            let closed = matches!(state.phase, Phase::Closed(_));
+            if phone.handshaking && (closed || !state.h3.quic().inner().is_handshaking()) {
+                let failed = state.h3.quic().inner().is_closed() || closed;
+                phone.handshaking = false;
+                door.handshaking -= 1;
+                share.tally.count(|stats| stats.handshakes += u64::from(!failed));
+            }
             match notice {
                 Notice::Request(id, head) => admitted.extend(phone.admit(share, state, now, id, head)),
                 Notice::Failed => phone.standing.on_cancel(now),
                 Notice::Advanced => phone.settle(state),
-                Notice::Status if phone.handshaking && !matches!(state.phase, Phase::Handshaking) => {
-                    phone.handshaking = false;
-                    door.handshaking -= 1;
-                    share
-                        .tally
-                        .count(|stats| stats.handshakes += u64::from(matches!(state.phase, Phase::Open)));
-                }
                 Notice::Status => {}
                 Notice::Gone => {
                     share.tally.retire(session, &state.h3.stats());

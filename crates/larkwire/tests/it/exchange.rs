@@ -86,7 +86,7 @@ async fn more_requests_than_the_stream_limit_wait_their_turn() {
 #[tokio::test(start_paused = true)]
 async fn a_head_response_keeps_its_length_and_has_no_body() {
     let site = Site::new(handler(async |_| {
-        Response::builder().header("content-length", 4).body("body".into()).unwrap()
+        Response::builder().header("te", "trailers").header("content-length", 4).body("body".into()).unwrap()
     }));
     let mut request = get("/");
     *request.method_mut() = Method::HEAD;
@@ -158,9 +158,10 @@ async fn an_upload_whose_source_fails_is_an_error_at_both_ends() {
     let connection = site.connect().await;
     let response = tokio::spawn(connection.send(post(body)));
     let (request, _answer) = requests.recv().await.unwrap();
-    feed.send(Err("the disk failed".into())).await.unwrap();
+    let not_ours = larkwire::Error::new(Outcome::NotProcessed, ErrorKind::Connect, "its source failed");
+    feed.send(Err(not_ours.into())).await.unwrap();
     let error = response.await.unwrap().unwrap_err();
-    assert_eq!(error.to_string(), "outcome unknown: the disk failed");
+    assert_eq!(error.to_string(), "outcome unknown: its source failed");
     assert!(request.into_body().bytes(100).await.is_err());
 }
 

@@ -100,3 +100,29 @@ async fn a_request_that_is_shed_gets_a_verdict_of_not_processed() {
         (503, Some(Verdict::Unavailable))
     );
 }
+
+#[tokio::test]
+async fn cookie_crumbs_reach_the_service_as_one_field() {
+    let (identity, server) = start(echo(), |builder| builder);
+    let mut request = get("/");
+    for crumb in ["a=1", "b=2"] {
+        request.headers_mut().append("cookie", crumb.parse().unwrap());
+    }
+    let response = dial_http2(&identity, &server).await.send_request(request).await.unwrap();
+    assert_eq!(response.headers()["cookie"], "a=1; b=2");
+}
+
+#[tokio::test]
+async fn a_client_that_stops_reading_loses_its_response() {
+    let mut config = Config::server();
+    config.timeouts.body_stall = Duration::from_millis(200);
+    let (service, mut requests) = by_hand();
+    let (identity, server) = start(service, |builder| builder.protocol(config));
+    let mut client = dial_http2(&identity, &server).await;
+    let _unread = tokio::spawn(client.send_request(get("/")));
+    let (feed, body) = fed_body();
+    requests.recv().await.unwrap().1.send(Response::new(body)).unwrap();
+    let pour = async { while feed.send(Ok(http_body::Frame::data(vec![0; 16_384].into()))).await.is_ok() {} };
+    tokio::time::timeout(Duration::from_secs(50), pour).await.unwrap();
+    until("its memory to return", || server.stats().memory_lent == 0).await;
+}

@@ -1,32 +1,34 @@
 //! HTTP/2 and HTTP/1.1 over TLS, for networks that block UDP. hyper speaks both.
 
+mod running;
+
 use std::cell::RefCell;
 use std::net::SocketAddr;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::{self, HeaderValue};
 use http::{Request, Response, StatusCode};
-use http_body::{Frame, SizeHint};
 use http_body_util::{Either, Empty};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
-use larkwire_proto::Priority;
+use larkwire_proto::{Priority, Timeouts};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use tower_service::Service;
 
+use self::running::{Running, Watchdog};
 use super::admission::{Share, Standing};
-use super::budget::{Account, Loan};
-use super::{Common, Peer, Protocol, exchange};
+use super::budget::Account;
+use super::{Common, Peer, Protocol, exchange, heads};
 use crate::payment::{self, Verdict};
 use crate::{Body, BoxError, driver};
 
@@ -35,6 +37,7 @@ const CONNECTION_BYTES: usize = 192 * 1024;
 /// What hyper may buffer of one message.
 const BUFFER_BYTES: usize = 32 * 1024;
 const STREAMS: u32 = 256;
+const STALLED: &str = "the client stopped reading a response";
 
 /// One worker's TCP side.
 pub(super) struct Front<S> {
@@ -52,6 +55,9 @@ struct Client {
     standing: RefCell<Standing>,
     /// Each running request holds a receiver, and its start counts as a change.
     running: watch::Sender<()>,
+    timeouts: Timeouts,
+    /// Cancelled when the client has stopped reading a response. hyper offers no way to end only that one.
+    stalled: CancellationToken,
 }
 
 impl<S, B> Front<S>
@@ -125,18 +131,25 @@ where
             _ => (builder.http1_only(), Protocol::Http1),
         };
         let standing = RefCell::new(Standing::new(account, driver::now()));
-        let client =
-            Rc::new(Client { peer: Peer::new(addr, protocol), standing, running: watch::Sender::new(()) });
+        let client = Rc::new(Client {
+            peer: Peer::new(addr, protocol),
+            standing,
+            running: watch::Sender::new(()),
+            timeouts: config.timeouts,
+            stalled: CancellationToken::new(),
+        });
         let service = hyper::service::service_fn(|request| self.clone().answer(client.clone(), request));
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
             result = connection.as_mut() => return result,
+            () = client.stalled.cancelled() => return Err(STALLED.into()),
             () = self.common.draining.child_token().cancelled_owned() => {}
             () = client.idle_for(config.quic.idle_timeout) => {}
         }
         connection.as_mut().graceful_shutdown();
         tokio::select! {
             result = connection => result,
+            () = client.stalled.cancelled() => Err(STALLED.into()),
             () = client.idle_for(config.handshake_limit) => Ok(()),
         }
     }
@@ -150,15 +163,20 @@ where
         let presence = client.running.subscribe();
         let priority = request.headers().get("priority").map(|field| Priority::parse(field.as_bytes()));
         let interactive = priority.and_then(Priority::interactive).unwrap_or(!request.method().is_safe());
-        let loan = client.standing.borrow().admit(&self.share, driver::now(), interactive);
+        let loan =
+            client.standing.borrow().admit(&self.share, driver::now(), request.headers().len(), interactive);
         let mut response = if let Some(loan) = loan
             && self.share.take_turn(interactive).await
         {
             request.extensions_mut().insert(client.peer);
+            heads::join_cookies(request.headers_mut())?;
             let mut unanswered = Unanswered(Some(&client));
             let response = exchange::call(self.service.clone(), request.map(Body::new)).await;
             unanswered.0.take();
-            response?.map(|body| Either::Left(Running { body, _loan: loan, _presence: presence }))
+            let response = response?;
+            let limit = response.extensions().get::<Timeouts>().unwrap_or(&client.timeouts).body_stall;
+            let watchdog = Watchdog::start(limit, client.stalled.clone());
+            response.map(|body| Either::Left(Running { body, watchdog, held: (loan, presence) }))
         } else {
             Response::builder()
                 .status(StatusCode::SERVICE_UNAVAILABLE)
@@ -191,36 +209,6 @@ impl Drop for Unanswered<'_> {
         if let Some(client) = self.0 {
             client.standing.borrow_mut().on_cancel(driver::now());
         }
-    }
-}
-
-pin_project_lite::pin_project! {
-    /// A response body, whose request counts as running until it is dropped.
-    struct Running<B> {
-        #[pin]
-        body: B,
-        _loan: Loan,
-        _presence: watch::Receiver<()>,
-    }
-}
-
-impl<B: http_body::Body> http_body::Body for Running<B> {
-    type Data = B::Data;
-    type Error = B::Error;
-
-    fn poll_frame(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
-        self.project().body.poll_frame(cx)
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
     }
 }
 
