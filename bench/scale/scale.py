@@ -44,7 +44,7 @@ def cost(rig: Rig, kind: str, client: str, workload: Path, link: list[str]) -> t
 
 def memory(rig: Rig, args: argparse.Namespace) -> None:
     """Growth of resident size for each phone: connected, at its peak, and after 15 s of rest."""
-    count, seconds, rest = args.phones or 1000, args.seconds or 20, 20
+    count, seconds, rest = args.phones or 2000, args.seconds or 15, 17
     workload = rig.workload(count, seconds, EVERYTHING)
     with workload.open("a") as file:
         last = {"at_ms": (seconds + rest) * 1000, "method": "GET", "path": "/bytes/1", "headers": [], "class": "other"}
@@ -53,7 +53,7 @@ def memory(rig: Rig, args: argparse.Namespace) -> None:
     row("proxy", "link", "fresh, KiB", "busy, KiB", "idle after, KiB")
     for link in args.links:
         for kind in ("edge", "nginx"):
-            with rig.proxy(kind, 1) as proxy:
+            with rig.proxy(kind, args.workers or 4) as proxy:
                 empty = proxy.sample()
                 phones = rig.fleet(proxy, "--workload", workload, *([] if link == "none" else ["--link", link]))
                 samples = phones.watch(proxy)
@@ -66,9 +66,9 @@ def memory(rig: Rig, args: argparse.Namespace) -> None:
 def crowd(rig: Rig, args: argparse.Namespace) -> None:
     """Waits on `city` with 100 phones, 7,500 busy ones, and 30,000 at a quarter of the rate."""
     row("phones", "requests/s", "failed", "interactive p50 / p99", "tile p50 / p99", "cores", "KiB a phone")
-    seconds = args.seconds or 30
-    for count, percent, warm_up in ((100, 100, 5), (7500, 100, 5), (30_000, 25, 15)):
-        with rig.proxy("edge", args.workers or 8) as proxy:
+    busy, seconds = args.phones or 7500, args.seconds or 30
+    for count, percent, warm_up in ((100, 100, 5), (busy, 100, 5), (4 * busy, 25, 15)):
+        with rig.proxy("edge", args.workers or 14) as proxy:
             empty = proxy.sample()
             flags = ["--rate-percent", percent, "--warm-up-seconds", warm_up]
             phones = rig.fleet(proxy, *CITY, "--phones", count, "--seconds", seconds, *flags)
@@ -91,10 +91,10 @@ def scaling(rig: Rig, args: argparse.Namespace) -> None:
 def overload(rig: Rig, args: argparse.Namespace) -> None:
     """One worker offered up to twice its capacity."""
     row("offered/s", "answered/s", "cores", "lag, ms", "interactive p50 / p99", "shed: bulk, interactive", "resident, MiB")
-    for factor in (0.8, 1.0, 1.2, 2.0):
+    for factor in (0.9, 1.2, 2.0):
         with rig.proxy("edge", 1) as proxy:
             offered, answered, cores, phones = saturate(rig, proxy, args.capacity * factor, args.seconds or 20)
-            lag, resident = proxy.metric("larkwire_.*lag_seconds") * 1000, proxy.sample().resident_kib // 1024
+            lag, resident = proxy.metric("larkwire_lag_seconds") * 1000, proxy.sample().resident_kib // 1024
             report = phones.report()
             shed = ", ".join(str(round(proxy.metric(f"larkwire_shed.*{kind}"))) for kind in ("bulk", "interactive"))
         row(round(offered), round(answered), f"{cores:.2f}", round(lag), waits(report, "interactive"), shed, resident)
@@ -120,7 +120,7 @@ def storm(rig: Rig, args: argparse.Namespace) -> None:
         first = {"method": "GET", "path": "/bytes/600", "headers": [], "request_bytes": 0, "response_bytes": 600}
         for phone in range(count):
             print(json.dumps({"phone": phone, "at_ms": phone * 4000 // count, "class": "ride", **first}), file=file)
-    with rig.proxy("edge", args.workers or 2) as proxy:
+    with rig.proxy("edge", args.workers or 8) as proxy:
         residents = rig.fleet(proxy, *CITY, "--phones", 1000, "--seconds", 20)
         residents.wait_until(WARM_UP_S + 10)
         newcomers = rig.fleet(proxy, *CITY, "--workload", arrivals, "--cold").report()
@@ -177,7 +177,7 @@ def main() -> None:
     parser.add_argument("--nginx", type=Path, default=root / "bench/target/peers/nginx/bin/nginx")
     for flag in ("--phones", "--seconds", "--workers"):
         parser.add_argument(flag, type=int, help="in place of the scenario's own")
-    parser.add_argument("--capacity", type=int, default=20_000, help="about how many requests a second one worker serves")
+    parser.add_argument("--capacity", type=int, default=10_000, help="about how many requests a second one worker serves")
     parser.add_argument("--requests", nargs="+", choices=["all", "tiles", "small"], default=["all", "tiles", "small"])
     parser.add_argument("--clients", nargs="+", choices=["larkwire", "stock"], default=["larkwire", "stock"])
     parser.add_argument("--links", nargs="+", default=["none", "city"], help="presets, or none for bare loopback")

@@ -121,14 +121,18 @@ impl Future for Task {
         driver.advance(cx, now, |_, state, notice| match notice {
             Notice::Status => control.status.notify_waiters(),
             Notice::Advanced => {
-                let open = !matches!(state.phase, Phase::Closed(_));
+                let open = !matches!(state.phase, Phase::Closed(_)) && !state.h3.is_going_away();
                 unused = open && !state.has_streams() && control.abandoned.load(Ordering::Relaxed);
             }
             Notice::Gone => gone = true,
             Notice::Request(..) | Notice::Failed => {}
         });
         if unused {
-            session.update(|state, now| state.h3.close(now));
+            // An upload that was answered early may still be on its way, so this lingers.
+            session.update(|state, now| match state.phase {
+                Phase::Handshaking => state.h3.close(now),
+                _ => state.h3.go_away(now),
+            });
         }
         if gone { Poll::Ready(()) } else { Poll::Pending }
     }
