@@ -2,6 +2,8 @@
 //!
 //! They apply to what we send as well as to what we receive.
 
+use std::borrow::Cow;
+
 use thiserror::Error;
 
 use crate::Field;
@@ -44,7 +46,7 @@ pub(crate) struct Head<'a> {
     pub(crate) path: &'a [u8],
     pub(crate) status: u16,
     pub(crate) content_length: Option<u64>,
-    pub(crate) priority: Option<&'a [u8]>,
+    pub(crate) priority: Option<Cow<'a, [u8]>>,
     host: Option<&'a [u8]>,
     te: bool,
 }
@@ -65,13 +67,13 @@ impl<'a> Head<'a> {
             true
         } else {
             let scheme = scheme.filter(|scheme| is_scheme(scheme)).ok_or(Malformed::Scheme)?;
-            head.path = path.filter(|path| is_visible(path)).ok_or(Malformed::Path)?;
+            head.path = path.filter(|path| is_path(path)).ok_or(Malformed::Path)?;
             let web = scheme.eq_ignore_ascii_case(b"https") || scheme.eq_ignore_ascii_case(b"http");
             let asterisk = head.path == b"*" && head.method == b"OPTIONS";
             require(!web || asterisk || head.path.starts_with(b"/"), Malformed::Path)?;
             web
         };
-        require(!needs_authority || authority.or(head.host).is_some_and(is_authority), Malformed::Authority)?;
+        require(authority.or(head.host).map_or(!needs_authority, is_authority), Malformed::Authority)?;
         Ok(head)
     }
 
@@ -149,7 +151,11 @@ fn split<'a, const N: usize>(
                 require(*head.content_length.get_or_insert(length) == length, Malformed::ContentLength)?;
             }
             b"host" => require(head.host.replace(value).is_none(), Malformed::Authority)?,
-            b"priority" => head.priority = Some(value),
+            // The lines of a structured field are parsed as one (RFC 8941 section 4.2).
+            b"priority" => match &mut head.priority {
+                Some(earlier) => earlier.to_mut().extend(b",".iter().chain(value)),
+                None => head.priority = Some(value.into()),
+            },
             _ => {}
         }
     }
@@ -181,8 +187,9 @@ fn is_authority(bytes: &[u8]) -> bool {
         && all(bytes, |byte| byte.is_ascii_graphic() && !matches!(byte, b'@' | b'/' | b'\\' | b'?' | b'#'))
 }
 
-fn is_visible(bytes: &[u8]) -> bool {
-    all(bytes, |byte| byte > b' ' && byte != 0x7f)
+/// A fragment is no part of a request, and parsers differ on whether to cut it off.
+fn is_path(bytes: &[u8]) -> bool {
+    all(bytes, |byte| byte > b' ' && byte != 0x7f && byte != b'#')
 }
 
 /// Unlike `Iterator::all` this has no early exit, which lets it check a long token in vector registers.

@@ -12,6 +12,8 @@ const COMPACT_BLOCKS: u64 = 0x4c57_0001;
 /// The sender's transport reads PARITY frames. The value is the format's version.
 const PARITY: u64 = 0x4c57_0002;
 const VERSION: u64 = 1;
+/// Has no meaning, and keeps peers in the habit of ignoring settings (RFC 9114 section 7.2.4.1).
+const RESERVED: u64 = 0x21;
 
 /// What one end announced, as identifier and value.
 #[derive(Debug)]
@@ -24,6 +26,7 @@ impl Settings {
             (QPACK_MAX_TABLE_CAPACITY, limits.table_bytes as u64),
             (MAX_FIELD_SECTION_SIZE, limits.section_bytes as u64),
             (QPACK_BLOCKED_STREAMS, limits.blocked_streams as u64),
+            (RESERVED, 0),
         ];
         pairs.extend(limits.compact.then_some((COMPACT_BLOCKS, VERSION)));
         pairs.extend(takes_parity.then_some((PARITY, VERSION)));

@@ -152,6 +152,14 @@ fn a_priority_update_reorders_responses_that_are_already_written() {
 }
 
 #[test]
+fn a_priority_may_be_spread_over_several_field_lines() {
+    let mut pair: Pair = connect();
+    send(&mut pair, &request("GET", &[("priority", "u=5"), ("priority", "i")]), true);
+    run(&mut pair, SECOND);
+    assert!(matches!(events(pair.server())[..], [.., Event::Head { interactive: false, .. }]));
+}
+
+#[test]
 fn a_simulation_repeats_exactly_from_its_seed() {
     let run = |seed| {
         let workload = Workload::generated(Generator::new(Kind::RushHour, 8, 20 * SECOND, 1));

@@ -5,6 +5,7 @@ mod credit;
 mod deadlines;
 mod exchange;
 mod harness;
+mod hoarding;
 mod lost_acknowledgements;
 mod malformed;
 mod pinned_table;

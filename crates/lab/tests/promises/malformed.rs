@@ -1,5 +1,6 @@
 //! Malformed input ends its stream or its connection with the RFC's code, and never panics.
 
+use larkwire_lab::link::Direction;
 use larkwire_lab::sim::Pair;
 use larkwire_proto::quic::{Dir, Quic};
 use larkwire_proto::{Cause, Code, Connection, Event, Recv};
@@ -48,6 +49,11 @@ fn a_broken_control_stream_closes_the_connection() {
         ("a falling MAX_PUSH_ID", after_settings(&[frame(0x0d, &[4]), frame(0x0d, &[3])]), Code::ID_ERROR),
         ("CANCEL_PUSH", after_settings(&[frame(0x03, &[0])]), Code::ID_ERROR),
         ("a priority for no request", after_settings(&[frame(0xf0700, b"\x02u=1")]), Code::ID_ERROR),
+        (
+            "a priority past the stream limit",
+            after_settings(&[frame(0xf0700, &varints(&[4000]))]),
+            Code::ID_ERROR,
+        ),
         ("a push stream", vec![1], Code::STREAM_CREATION_ERROR),
         ("a table over the limit", vec![2, 0x3f, 0xff, 0xff, 0x7f], Code::ENCODER_STREAM_ERROR),
         ("an increment past the inserts", vec![3, 0x05], Code::DECODER_STREAM_ERROR),
@@ -136,6 +142,8 @@ fn a_malformed_request_loses_only_its_own_stream() {
         changed(3, ":path", ""),
         changed(3, ":path", "*"),
         changed(3, ":path", "/a b"),
+        changed(3, ":path", "/a#b"),
+        fields(&[(":method", "GET"), (":scheme", "x"), (":authority", "a\r\nb: c"), (":path", "/")]),
     ];
     lists.extend((0..4).map(without));
 
@@ -225,6 +233,25 @@ fn trailers_cannot_expand_past_the_limit() {
         client_reads(&[headers(&ok()), trailers].concat()),
         (Err(Cause::HeadersTooLarge(_)), None)
     ));
+}
+
+#[test]
+fn interim_responses_cannot_pile_up_past_the_limit() {
+    let hints = frame(HEADERS, &[&[0, 0, 0xc0 | 24][..], &[0xc0 | 31; 200]].concat());
+    assert_eq!(client_reads(&[hints.repeat(4), headers(&ok())].concat()), (Ok(Vec::new()), None));
+
+    // With the first packet lost, they all become readable at once.
+    let mut pair: Pair<Connection, Quic> = connect();
+    let id = send(&mut pair, &request("GET", &[]), true);
+    run(&mut pair, SECOND);
+    let mut first = true;
+    pair.saboteur = Some(Box::new(move |way, _| way == Direction::Down && std::mem::take(&mut first)));
+    let server = pair.server().unwrap();
+    server.accept(Dir::Bi);
+    server.put(id, &hints.repeat(200));
+    run(&mut pair, SECOND);
+    let seen = failures(pair.client());
+    assert!(matches!(&seen[..], [(_, failure)] if matches!(failure.cause, Cause::HeadersTooLarge(_))));
 }
 
 /// Mostly well-formed pieces, since random bytes rarely get past the first frame.

@@ -56,6 +56,21 @@ fn goaway_marks_exactly_the_later_requests_as_not_processed() {
 }
 
 #[test]
+fn a_drain_lets_an_upload_arrive_that_was_answered_early() {
+    let mut pair: Pair = connect();
+    let id = send(&mut pair, &request("POST", &[]), false);
+    run(&mut pair, SECOND);
+    let now = pair.now;
+    pair.server().unwrap().send_response(now, id, &ok(), true).unwrap();
+    pair.server().unwrap().go_away(now);
+    run(&mut pair, SECOND);
+    let now = pair.now;
+    pair.client().unwrap().send_body(now, id, vec![7; 50_000].into(), true).unwrap();
+    run(&mut pair, 5 * SECOND);
+    assert!(matches!(drain(pair.now, pair.server(), id), (body, Recv::End) if body.len() == 50_000));
+}
+
+#[test]
 fn a_body_that_a_close_cuts_short_is_an_error() {
     let mut pair: Pair = connect();
     let id = send(&mut pair, &request("GET", &[]), true);

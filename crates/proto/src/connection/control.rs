@@ -261,8 +261,12 @@ impl Connection {
         }
         let id = frame::take_varint(&mut payload)?;
         let names_request = id.is_multiple_of(4);
+        // No stream limit that we have given reaches this far (RFC 9218 section 7.2).
+        let out_of_reach = self.next_request + 4 * u64::from(self.config.quic.bidi_streams);
         match kind {
-            frame::PRIORITY_UPDATE if names_request => self.on_priority_update(id, Priority::parse(payload)),
+            frame::PRIORITY_UPDATE if names_request && id < out_of_reach => {
+                self.on_priority_update(id, Priority::parse(payload))
+            }
             frame::GOAWAY | frame::MAX_PUSH_ID | frame::CANCEL_PUSH if !payload.is_empty() => {
                 return Err(ConnectionError::violation(
                     Code::FRAME_ERROR,
@@ -292,7 +296,7 @@ impl Connection {
     fn on_priority_update(&mut self, id: u64, priority: Priority) {
         if id < self.next_request {
             self.reprioritize(stream_id(id), priority);
-        } else if self.early_priorities.len() < self.config.quic.bidi_streams as usize {
+        } else {
             self.early_priorities.insert(id, priority);
         }
     }

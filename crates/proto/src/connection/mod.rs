@@ -54,6 +54,8 @@ pub struct Connection {
     burst: Burst,
     /// Bytes of header blocks that have left QUIC's buffers but cannot be decoded yet.
     held: usize,
+    /// The part of `held` by which the connection's window has been shrunk.
+    charged: usize,
     /// Bytes of our messages that wait for flow control.
     queued: usize,
     liveness: Liveness,
@@ -114,8 +116,8 @@ pub enum Event {
     GoingAway,
     /// The connection is over, and each open request has had its [`Event::Failed`].
     ///
-    /// The exception is a response whose head was delivered: [`Connection::recv`] still gives what had
-    /// arrived, and then its end or the failure.
+    /// The exceptions are a response whose head was delivered and an upload that has been answered:
+    /// [`Connection::recv`] still gives what had arrived, and then its end or the failure.
     Closed(ConnectionError),
 }
 
@@ -155,6 +157,7 @@ impl Connection {
             early_priorities: FxHashMap::default(),
             burst: Burst::default(),
             held: 0,
+            charged: 0,
             queued: 0,
             liveness: Liveness::new(now),
             shutdown: Shutdown::Open,

@@ -16,7 +16,8 @@ use crate::message::{self, Head, Malformed};
 use crate::quic::{Dir, StreamId};
 use crate::{Field, qpack};
 
-/// Held bytes shrink the connection's window in steps of this size, so that the usual few cost no MAX_DATA.
+/// Held bytes shrink the connection's window by at least this much at a time, so that the usual few cost no
+/// MAX_DATA.
 const HELD_STEP: usize = 4096;
 
 /// How far held blocks can pass the window that they are charged to: a block is charged just after it has
@@ -110,9 +111,13 @@ impl Connection {
     }
 
     /// Charges blocks that we hold to the connection's window, as if they were still unread.
+    ///
+    /// QUIC grants credit as soon as the window grows, but takes it back only out of later reads. So the
+    /// charge rises only by bytes read since it last changed, or a peer could pump the window up.
     pub(super) fn set_held(&mut self, held: usize) {
-        if held / HELD_STEP != self.held / HELD_STEP {
-            self.quic.set_held(held / HELD_STEP * HELD_STEP);
+        if held < self.charged || held >= self.charged + HELD_STEP {
+            self.charged = held;
+            self.quic.set_held(held);
         }
         self.held = held;
         self.note_decoder_peaks();
@@ -125,11 +130,14 @@ impl Connection {
 
     fn read_head(&mut self, now: Instant, id: StreamId) -> Result<(), Stop> {
         let server = self.is_server();
+        // 1xx heads that arrive together share one head's limit, since each may expand many times over.
+        let mut room = self.config.headers.section_bytes;
         loop {
             let blocked = self.request(id).inbound.blocked.is_some();
             let fields = self.read_fields(id)?;
             let head = if server { Head::request(&fields) } else { Head::response(&fields) }?;
             if head.is_interim() {
+                room = room.checked_sub(fields.iter().map(Field::size).sum()).ok_or(Stop::TooLarge)?;
                 self.events.push_back(Event::Interim { id, fields });
                 continue;
             }
@@ -142,7 +150,7 @@ impl Connection {
             request.inbound.deadline = None;
             if server {
                 request.head_only = head.method == b"HEAD";
-                if let Some(field) = head.priority.filter(|_| !request.reprioritized) {
+                if let Some(field) = head.priority.as_ref().filter(|_| !request.reprioritized) {
                     request.priority = request.priority.merge(field);
                 }
                 request.interactive = self.burst.is_interactive(now, head.path, request.priority);
@@ -234,6 +242,10 @@ impl Connection {
         let server = self.is_server();
         let before_head = self.request(id).inbound.phase == Phase::Head;
         let (code, failure) = match stop {
+            Stop::Halt(Halt::Pending) if server && before_head && self.crowds_the_window(id) => {
+                self.reject(id);
+                return Ok(Recv::Pending);
+            }
             Stop::Halt(Halt::Pending) => return Ok(Recv::Pending),
             Stop::Halt(Halt::Truncated) => {
                 return Err(ConnectionError::violation(Code::FRAME_ERROR, "a stream ends inside a frame"));
@@ -263,6 +275,14 @@ impl Connection {
         };
         self.fail(id, code, failure.clone());
         Ok(Recv::Failed(failure))
+    }
+
+    /// Whether a partial block must make way. Were such blocks to fill the window, none could complete.
+    fn crowds_the_window(&mut self, id: StreamId) -> bool {
+        let partial = self.request(id).inbound.frames.held();
+        let limit =
+            (self.config.quic.connection_window as usize / 4 * 3).max(self.config.headers.section_bytes);
+        partial > 0 && self.held > limit
     }
 
     fn unexpected(&self, kind: u64) -> Stop {

@@ -127,14 +127,16 @@ impl Connection {
 
     /// The peer sent STOP_SENDING.
     pub(super) fn on_stopped(&mut self, id: StreamId, code: Code) {
+        // A client repeats the code (RFC 9000 section 3.5), or a server that only declined the upload could
+        // take the reset for a cancellation and drop its response.
+        let answer = if self.is_server() { self.giving_up_code(id) } else { code };
         if self.is_server() {
-            let answer = self.giving_up_code(id);
             self.fail(id, answer, Failure::unknown(Cause::Reset(code)));
         } else {
             self.stop_sending(id);
         }
         // Also for a forgotten request: a cancelled tile may lie whole in QUIC's send buffer.
-        self.quic.reset(id, Code::REQUEST_CANCELLED.into());
+        self.quic.reset(id, answer.into());
     }
 
     /// Drops the rest of our message, and tells the application if there was any.

@@ -65,7 +65,7 @@ impl Connection {
 
         let mut request = Request::new(timeouts);
         request.head_only = head.method == b"HEAD";
-        request.priority = head.priority.map(Priority::parse).unwrap_or_default();
+        request.priority = head.priority.as_deref().map(Priority::parse).unwrap_or_default();
         request.outbound.length = length;
         request.outbound.size = if end { Some(0) } else { length.0 };
         let interactive = self.burst.is_interactive(now, head.path, request.priority);
@@ -100,7 +100,8 @@ impl Connection {
             request.outbound.length = head.body_length(request.head_only).after(0, end)?;
             request.outbound.size = if end { Some(0) } else { request.outbound.length.0 };
             // The backend knows its response better than the phone did (RFC 9218 section 8).
-            request.priority = head.priority.map_or(request.priority, |field| request.priority.merge(field));
+            request.priority =
+                head.priority.as_ref().map_or(request.priority, |field| request.priority.merge(field));
             if end { Phase::End } else { Phase::Body }
         };
         let small = request.outbound.size.is_none_or(|size| size <= SMALL_BODY_BYTES);

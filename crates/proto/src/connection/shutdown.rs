@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-use super::request::Phase;
+use super::request::{Phase, Request};
 use super::{Connection, Event};
 use crate::error::{Cause, Code, ConnectionError, Failure};
 use crate::quic::StreamId;
@@ -89,9 +89,10 @@ impl Connection {
             return;
         }
         if let Shutdown::Draining { first_refused, .. } = self.shutdown {
-            // Closing would discard responses that the client has not acknowledged.
+            // Closing would discard responses, or uploads that were answered early, that are still on their way.
             let unacknowledged = self.quic.inner_mut().streams().send_streams() > self.ours.open_streams();
-            if self.is_server() && unacknowledged {
+            let silence = self.quic.unanswered_since().map(|since| now.saturating_duration_since(since));
+            if unacknowledged && silence.is_none_or(|silence| silence < self.config.silence_limit) {
                 self.shutdown = Shutdown::Draining { first_refused, linger: now + SHORTEST_STEP };
             } else {
                 self.close(now);
@@ -114,11 +115,17 @@ impl Connection {
         };
         self.quic.close(now, code.into(), reason);
 
-        let may_read_on = !self.is_server() && !matches!(error, ConnectionError::Violation { .. });
+        // The whole message may have arrived while the application was slow to read it. A server has a use
+        // for it only if it has already answered.
+        let (server, trusted) = (self.is_server(), !matches!(error, ConnectionError::Violation { .. }));
+        let may_read_on = |request: &Request| {
+            trusted
+                && matches!(request.inbound.phase, Phase::Body | Phase::End)
+                && (!server || request.outbound.phase == Phase::Over)
+        };
         for id in self.request_ids() {
             match self.requests.get(&id) {
-                // The whole response may have arrived while the application was slow to read it.
-                Some(request) if may_read_on && matches!(request.inbound.phase, Phase::Body | Phase::End) => {
+                Some(request) if may_read_on(request) => {
                     self.stop_sending(id);
                     self.events.push_back(Event::Readable(id));
                 }

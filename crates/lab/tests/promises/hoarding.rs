@@ -1,0 +1,48 @@
+//! Header blocks that arrive in part take bounded memory, and cannot wedge a connection.
+
+use larkwire_lab::sim::Pair;
+use larkwire_proto::quic::{Dir, Quic};
+use larkwire_proto::{Code, Config, Connection};
+
+use crate::harness::*;
+
+/// The first `bytes` of a header block that never completes.
+fn partial_head(bytes: usize) -> Vec<u8> {
+    [varints(&[HEADERS, 30_000]), vec![0; bytes]].concat()
+}
+
+#[test]
+fn a_byte_that_is_held_and_dropped_over_and_over_earns_no_credit() {
+    let mut pair: Pair<Quic, Connection> = connect();
+    pair.client().unwrap().start(Dir::Bi, &partial_head(4095));
+    for _ in 0..150 {
+        let id = pair.client().unwrap().start(Dir::Bi, &partial_head(1));
+        run(&mut pair, SECOND / 15);
+        pair.client().unwrap().reset(id, Code::REQUEST_CANCELLED.into());
+        run(&mut pair, SECOND / 15);
+    }
+    let (client, mut credit) = (pair.client().unwrap(), 0);
+    while let Some(id) = client.open(Dir::Bi) {
+        credit += client.put(id, &partial_head(29_000));
+    }
+    assert!(credit <= Config::server().quic.connection_window as usize, "{credit} bytes");
+}
+
+#[test]
+fn interleaved_heads_that_fill_the_window_are_served_or_rejected_without_delay() {
+    let mut pair: Pair<Quic, Connection> = connect();
+    let head = headers(&request("GET", &[("cookie", &"~".repeat(8000))]));
+    let mut streams: Vec<_> = (0..60).map(|_| (pair.client().unwrap().open(Dir::Bi).unwrap(), 0)).collect();
+    // A packet's worth from each stream in turn, as a fair sender does.
+    for _ in 0..50 {
+        for (id, written) in &mut streams {
+            *written += pair.client().unwrap().put(*id, &head[*written..head.len().min(*written + 1200)]);
+        }
+        run(&mut pair, SECOND / 5);
+    }
+    let served = heads(pair.server()).len();
+    let rejected =
+        streams.iter().filter(|(id, _)| pair.client().unwrap().take(*id) == Err(Code::REQUEST_REJECTED));
+    assert_eq!(served + rejected.count(), 60);
+    assert!(served >= 10, "{served}");
+}
