@@ -38,7 +38,7 @@ impl Sender {
         }
         self.overhead = (size - payload.len()) as u64;
         self.parcel_room = usize::from(self.mtu) - self.overhead as usize - DATAGRAM_MARGIN;
-        let (mut placeholder, mut eliciting) = (None, 0);
+        let (mut placeholders, mut eliciting) = (Vec::new(), 0);
         for (place, frame) in frames(payload) {
             eliciting += usize::from(frame.is_ack_eliciting());
             match frame {
@@ -47,11 +47,11 @@ impl Sender {
                     self.watch(number, None, &payload[place], Care::Modest);
                 }
                 Frame::Ack(_) => self.acking = true,
-                Frame::Datagram => placeholder = Some(place),
+                Frame::Datagram => placeholders.push(place),
                 _ => {}
             }
         }
-        if let Some(place) = placeholder {
+        for place in placeholders {
             self.repair_bytes += if eliciting == 1 { size } else { place.len() } as u64;
             self.unpack_parcel(number, &mut payload[place]);
         }

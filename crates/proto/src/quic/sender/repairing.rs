@@ -124,9 +124,10 @@ impl Sender {
     }
 
     fn post(&mut self, noq: &mut Connection, parcel: Parcel) -> u64 {
-        // The frames take the place of the DATAGRAM frame's type and length as well.
+        // The frames take the place of the DATAGRAM frame's type and length as well. An empty one would not
+        // show in the queue's size.
         let len = parcel.frames.len();
-        let payload = len.saturating_sub(1 + varint_len(len.saturating_sub(3) as u64));
+        let payload = len.saturating_sub(1 + varint_len(len.saturating_sub(3) as u64)).max(1);
         if self.parcels.is_empty() {
             self.empty_queue_space = noq.datagrams().send_buffer_space();
         }
