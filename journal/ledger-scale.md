@@ -1,7 +1,8 @@
 # 400 edges on one primary
 
 The aim was 10,000 payments a second from 400 processes, with 10 million keys stored and expiry running, adding at
-most 20 ms at p99. **The rate holds and the wait does not: 105 ms.** Every run had the clients and all three
+most 20 ms at p99. **The rate holds and the wait does not: 105 ms.** At 5,000 a second, with few keys, it is 12 ms.
+Every run had the clients and all three
 PostgreSQL nodes on one 32-core virtual machine (AMD EPYC) and one disk. Each row is one run of
 `bench/ledger/run.py`, and no run had a wrong answer or left a claim unsettled.
 
@@ -35,6 +36,7 @@ is flat: nothing in PostgreSQL is over 1% of the machine, and about 40% of its t
 | 10,000 | 10 million | | 21 / 105 | 1.19 | 2.8 | 112 |
 | 10,000 | 100,000 | | 26 / 96 | 1.15 | 2.0 | 104 |
 | 10,000 | 100,000 | `commit_delay=1000` | 29 / 86 | 1.13 | 2.0 | 116 |
+| 5,000 | 100,000 | | 7.0 / 12.4 | 1.27 | 2.1 | 2 |
 
 A hundred times the keys costs 3% more CPU and no clear change in the wait. The extra WAL is about one copy of the
 key index after the checkpoint. `commit_delay` changed nothing that one run can show, so it is not set.
