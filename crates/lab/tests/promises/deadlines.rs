@@ -76,9 +76,13 @@ fn an_upload_may_outlast_the_head_deadline_while_it_advances() {
 
 #[test]
 fn the_idle_timeout_spares_a_request_that_the_backend_is_working_on() {
-    // Like most stock clients, this one never pings and gives up after 30 s of silence.
+    [30 * SECOND, 8 * SECOND, 3 * SECOND].into_iter().for_each(wait_ten_minutes_for_a_response);
+}
+
+/// Like most stock clients, this one never pings and gives up after a silence.
+fn wait_ten_minutes_for_a_response(idle_timeout: Duration) {
     let mut stock = Config::client();
-    stock.quic.idle_timeout = 30 * SECOND;
+    stock.quic.idle_timeout = idle_timeout;
     let mut pair: Pair<Quic, Connection> = connect_with(LinkSpec::clean(), stock, Config::server());
     let id = pair.client().unwrap().start(Dir::Bi, &headers(&request("GET", &[])));
     pair.client().unwrap().finish(id).unwrap();

@@ -14,6 +14,8 @@ const SUSPENSION: Duration = Duration::from_secs(2);
 
 /// Short enough to keep a NAT mapping alive.
 const RESTING_PING_INTERVAL: Duration = Duration::from_secs(10);
+/// However short an idle timeout the peer asks for, it cannot make us ping faster than this.
+const SHORTEST_PING_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The clocks of a connection. None of them runs while it is idle.
 pub(super) struct Liveness {
@@ -167,7 +169,8 @@ impl Connection {
             None if resting => self.config.ping_interval.max(RESTING_PING_INTERVAL),
             _ => self.config.ping_interval,
         };
-        last_contact.checked_add(interval)
+        // A peer may ask for an idle timeout that is shorter than either (RFC 9114 section 5.1).
+        last_contact.checked_add(interval.min((self.quic.idle_timeout() / 3).max(SHORTEST_PING_INTERVAL)))
     }
 
     fn silence_deadline(&self) -> Option<Instant> {
