@@ -1,7 +1,6 @@
 //! Scenes that stop one payment at an exact step, and check what becomes of it.
 
 use anyhow::{Context, bail, ensure};
-use larkwire::payment::Verdict;
 use larkwire_ledger::operator::{Entry, Resolution, ResolveError, State, Unsettled};
 use rand::RngExt;
 use tokio::task::JoinHandle;
@@ -258,6 +257,7 @@ impl Campaign {
 
 async fn assert_settled_as_run(probe: &Probe) -> anyhow::Result<()> {
     let finished = probe.send(Purpose::Resume, None).await;
-    ensure!(finished.verdict == Some(Verdict::Completed), "a settled payment got {:?}", finished.outcome);
+    let is_gone = matches!(&finished.outcome, Outcome::Unknown(why) if why.contains("410"));
+    ensure!(is_gone, "a settled payment got {:?}", finished.outcome);
     probe.assert_executions(1)
 }
