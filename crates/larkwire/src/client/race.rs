@@ -40,7 +40,7 @@ fn stagger(earlier_dials: u32) -> Duration {
     Duration::from_millis(match earlier_dials {
         0..2 => 350,
         2..4 => 700,
-        4..36 => 1500,
+        4..48 => 1100,
         _ => 6000,
     })
 }
