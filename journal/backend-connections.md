@@ -12,9 +12,16 @@ began to write it (`try_send_request`). Its pooled client retries by rules of it
 | Reuse only connections idle for under a second or so | It narrows the race, but a backend that reloads, or closes after N requests without saying so, still hits it. |
 | A new connection each time | Chosen. It costs a handshake, at 12.5 payments a second for each of 400 edges. |
 
-The request says `connection: close`, so the backend holds the port in TIME_WAIT and not the edge. HTTP/2 shares
+At first the request said `connection: close`, so that the backend held the port in TIME_WAIT and not the edge. But that
+lets a backend end its body with the close (RFC 9112 section 6.3), and then a crash in mid-body would be stored as the
+payment's whole response. Now the edge closes with a reset. That holds no port either, and the kernel stops resending a
+request whose claim has been abandoned, which an operator may by then have settled as not run. HTTP/2 shares
 connections, since GOAWAY and REFUSED_STREAM say what was not processed. We read h2 0.4.21 to confirm that a stream fails
 with the *peer's* GOAWAY only if it is past the last ID, and a test plays both cases in raw frames.
+
+We also assumed that every HTTP/2 backend allows 100 streams. Past a lower limit hyper queues a request unsent, so a
+payment behind two event streams waited out its timeout and fell into doubt. The edge now reads the limit from each
+connection, and a new connection waits for the backend's SETTINGS.
 
 ## The proxy's share of the edge
 

@@ -3,7 +3,7 @@
 //! Fields that cross keep their bytes and their order, except that [`HeaderMap`] moves the repeats of a
 //! name up behind the first, which RFC 9110 section 5.3 allows.
 
-use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, COOKIE, HOST, TE, TRANSFER_ENCODING, VIA};
+use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, HOST, TE, TRANSFER_ENCODING, VIA};
 use http::uri::Authority;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use larkwire::server::{Peer, Protocol};
@@ -48,15 +48,6 @@ pub(crate) fn add_forwarding(headers: &mut HeaderMap, authority: &Authority, pee
     headers.append(VIA, via);
     // Last, so that taking it out for HTTP/2 moves no other field.
     headers.insert(HOST, host);
-}
-
-/// HTTP/1.1 allows one cookie field only (RFC 9114 section 4.2.1).
-pub(crate) fn join_cookies(headers: &mut HeaderMap) {
-    let crumbs = headers.get_all(COOKIE);
-    if crumbs.iter().nth(1).is_some() {
-        let joined = crumbs.iter().map(HeaderValue::as_bytes).collect::<Vec<_>>().join(&b"; "[..]);
-        headers.insert(COOKIE, HeaderValue::try_from(joined).expect("made of valid values"));
-    }
 }
 
 /// Whether the body is a series of messages, which must pass at once and may pause for long.

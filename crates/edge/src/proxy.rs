@@ -120,7 +120,7 @@ impl Worker {
         }
         // A key counts on every route, because clients retry on the strength of it.
         let keyed = is_query || (!head.method.is_safe() && head.headers.contains_key(KEY));
-        if !keyed && route.rules.require_key && matches!(head.method, Method::POST | Method::PATCH) {
+        if !keyed && route.rules.require_key && needs_key(&head.method) {
             return Err(Refusal::NO_KEY);
         }
         let proof = keyed.then(|| Proof::read(&head.headers)).transpose()?;
@@ -191,6 +191,11 @@ fn make_absolute(head: &mut Parts) -> Result<Authority, Refusal> {
         head.uri = uri.build().map_err(|_| Refusal::BAD_HOST)?;
     }
     head.uri.authority().filter(|host| !host.as_str().contains('@')).cloned().ok_or(Refusal::BAD_HOST)
+}
+
+/// Methods are case-sensitive (RFC 9110 section 9.1), but some backends read `post` as POST.
+fn needs_key(method: &Method) -> bool {
+    ["POST", "PATCH"].iter().any(|name| name.eq_ignore_ascii_case(method.as_str()))
 }
 
 fn query(head: &Parts) -> Option<Query> {

@@ -45,6 +45,20 @@ impl Routes {
     /// The longest prefix among the routes of this host, or else among those that name no host.
     pub(crate) fn find(&self, authority: &Authority, path: &str) -> Result<&Arc<Route>, Refusal> {
         let host = host_name(authority);
+        let route = self.find_loosely(host, path)?;
+        let prefix = route.rules.path.as_bytes();
+        // Servlet containers drop parameters before they decode, and so with any escaped slash in them.
+        let is_certain = whole_segments(path.as_bytes(), prefix.len()) == Some(prefix)
+            && (!path.contains(';')
+                || Arc::ptr_eq(route, self.find_loosely(host, &without_parameters(path))?));
+        is_certain.then_some(route).ok_or(Refusal::BAD_PATH)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Arc<Route>> {
+        self.0.iter()
+    }
+
+    fn find_loosely(&self, host: &str, path: &str) -> Result<&Arc<Route>, Refusal> {
         let loose = loosest_reading(path).ok_or(Refusal::BAD_PATH)?;
         let fits = |route: &&Arc<Route>| {
             let prefix = route.rules.path.as_bytes();
@@ -52,15 +66,7 @@ impl Routes {
                 && whole_segments(&loose, prefix.len())
                     .is_some_and(|start| start.eq_ignore_ascii_case(prefix))
         };
-        let route = self.0.iter().find(fits).ok_or(Refusal::NO_ROUTE)?;
-        let prefix = route.rules.path.as_bytes();
-        (whole_segments(path.as_bytes(), prefix.len()) == Some(prefix))
-            .then_some(route)
-            .ok_or(Refusal::BAD_PATH)
-    }
-
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &Arc<Route>> {
-        self.0.iter()
+        self.0.iter().find(fits).ok_or(Refusal::NO_ROUTE)
     }
 }
 
@@ -73,6 +79,10 @@ pub(crate) fn host_name(authority: &Authority) -> &str {
 fn whole_segments(path: &[u8], length: usize) -> Option<&[u8]> {
     let (start, rest) = path.split_at_checked(length)?;
     matches!(rest, [] | [b'/', ..]).then_some(start)
+}
+
+fn without_parameters(path: &str) -> String {
+    path.split('/').filter_map(|segment| segment.split(';').next()).collect::<Vec<_>>().join("/")
 }
 
 /// `None` if any reading has a dot segment, which a client resolves before sending (RFC 3986 section 5.2.4).

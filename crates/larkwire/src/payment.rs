@@ -266,8 +266,8 @@ pub enum Verdict {
     /// This attempt was not processed, and another may succeed: the edge is overloaded, or cannot
     /// reach a backend or the ledger (503). It says nothing about earlier attempts.
     Unavailable,
-    /// This attempt was not processed, and the same request never will be: it has no route, lacks a
-    /// key or breaks a limit (4xx). The body says which.
+    /// This attempt was not processed, and repeating it at once will not help: it has no route, lacks a key
+    /// or breaks a limit (4xx), or its backend turned it down before running it. The response says which.
     Invalid,
     /// This attempt was not processed, as its stamp is another ledger's or is older than the retention
     /// (412). What became of earlier attempts cannot be known. The response has the current stamp.
@@ -279,7 +279,8 @@ pub enum Verdict {
     /// An earlier attempt is still running (409). Ask again after `Retry-After`.
     Running,
     /// The request may have reached a backend, and no response is on record (502 or 504). A keyed
-    /// request is not forwarded again, unless its backend deduplicates.
+    /// request is not forwarded again, unless its backend deduplicates. If that one turns it down, this
+    /// verdict comes on the backend's own response.
     Unknown,
     /// This is the stored response of an earlier attempt, with its own status.
     Replayed,

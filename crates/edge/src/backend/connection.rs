@@ -4,7 +4,7 @@ use std::error::Error as _;
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::Context;
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use hyper::client::conn::{TrySendError, http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use larkwire::server::Interim;
 use larkwire::{Body, BoxError};
+use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -24,16 +25,20 @@ use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
 
 use super::Delivery;
+use super::short_reads::ShortReads;
 use crate::config::{BackendUrl, PoolConfig};
 use crate::headers;
 
-/// The longest response head, and the most that is read ahead of a slow phone.
+/// The longest response head, and the most that HTTP/2 reads ahead of a slow phone.
 const BUFFER_BYTES: u32 = 32 * 1024;
 /// The least that RFC 9113 section 6.5.2 recommends a server to allow. More requests get another connection.
 const HTTP2_STREAMS: u32 = 100;
+/// hyper gives no signal when a backend's settings arrive, so a new connection looks this often.
+const HTTP2_SETTINGS_POLL: Duration = Duration::from_millis(1);
 const HTTP2_PING_AFTER: Duration = Duration::from_secs(300);
 
-type Io = TokioIo<Either<TcpStream, Box<TlsStream<TcpStream>>>>;
+type Io = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+type Http2Driver = http2::Connection<TokioIo<Io>, Body, TokioExecutor>;
 
 /// Opens connections to one backend.
 pub(super) struct Dialer {
@@ -52,7 +57,9 @@ pub(super) enum Connection {
 /// dropping the request closes the socket at once.
 pub(super) struct Http1 {
     sender: http1::SendRequest<Body>,
-    driver: Option<http1::Connection<Io, Body>>,
+    driver: Option<http1::Connection<TokioIo<ShortReads<Io>>, Body>>,
+    /// A request that took a connection of its own leaves none behind, or idle ones would pile up.
+    single_use: bool,
 }
 
 /// A share of a connection that runs as a task. Each clone stands for one stream.
@@ -60,6 +67,8 @@ pub(super) struct Http1 {
 pub(super) struct Http2 {
     sender: http2::SendRequest<Body>,
     scheme: Arc<Scheme>,
+    /// Only the driver knows the backend's limit on streams.
+    driver: Weak<Mutex<Http2Driver>>,
 }
 
 pub(super) enum SendError {
@@ -90,22 +99,26 @@ impl Dialer {
     async fn open_io(&self) -> io::Result<Io> {
         let tcp = TcpStream::connect((self.url.host(), self.url.port())).await?;
         tcp.set_nodelay(true)?;
-        let Some((connector, name)) = &self.tls else { return Ok(TokioIo::new(Either::Left(tcp))) };
+        // After a plain close the kernel would go on sending a request that the edge has given up, perhaps
+        // until an operator has settled it as not run. It would also hold the port for a minute.
+        tcp.set_zero_linger()?;
+        let Some((connector, name)) = &self.tls else { return Ok(Either::Left(tcp)) };
         let tls =
             connector.connect(ServerName::try_from(name.clone()).map_err(io::Error::other)?, tcp).await?;
         if self.url.http2 && tls.get_ref().1.alpn_protocol() != Some(b"h2") {
             return Err(io::Error::other("the backend does not offer HTTP/2: use https:// for it"));
         }
-        Ok(TokioIo::new(Either::Right(Box::new(tls))))
+        Ok(Either::Right(Box::new(tls)))
     }
 
-    async fn http1(io: Io) -> hyper::Result<Connection> {
+    async fn http1(io: Io) -> Result<Connection, BoxError> {
+        let io = TokioIo::new(ShortReads::new(io));
         let (sender, driver) =
             http1::Builder::new().max_buf_size(BUFFER_BYTES as usize).handshake(io).await?;
-        Ok(Connection::Http1(Box::new(Http1 { sender, driver: Some(driver) })))
+        Ok(Connection::Http1(Box::new(Http1 { sender, driver: Some(driver), single_use: false })))
     }
 
-    async fn http2(&self, io: Io) -> hyper::Result<Connection> {
+    async fn http2(&self, io: Io) -> Result<Connection, BoxError> {
         let (sender, driver) = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .keep_alive_interval(HTTP2_PING_AFTER)
@@ -114,11 +127,22 @@ impl Dialer {
             .initial_stream_window_size(BUFFER_BYTES)
             // Room for every stream's window, so that a slow phone holds up no other.
             .initial_connection_window_size(BUFFER_BYTES * HTTP2_STREAMS)
-            .handshake(io)
+            .initial_max_send_streams(0)
+            .handshake(TokioIo::new(io))
             .await?;
-        tokio::spawn(driver);
+        let running = Arc::new(Mutex::new(driver));
+        let driver = Arc::downgrade(&running);
+        tokio::spawn(poll_fn(move |cx| Pin::new(&mut *running.lock()).poll(cx)));
         let scheme = Arc::new(if self.url.tls { Scheme::HTTPS } else { Scheme::HTTP });
-        Ok(Connection::Http2(Http2 { sender, scheme }))
+        let connection = Http2 { sender, scheme, driver };
+        // A burst sent before the backend has stated its limit would be refused, or wait unsent.
+        while connection.stream_limit() == 0 {
+            if connection.is_closed() {
+                return Err("the backend closed the connection: does it speak HTTP/2?".into());
+            }
+            tokio::time::sleep(HTTP2_SETTINGS_POLL).await;
+        }
+        Ok(Connection::Http2(connection))
     }
 }
 
@@ -135,7 +159,9 @@ impl Connection {
         *request.headers_mut() = head.headers.clone();
         let response = match self {
             Self::Http1(connection) => {
-                Http1::adapt(&mut request, head, delivery);
+                Http1::adapt(&mut request, head);
+                // `connection: close` would let the backend end its body with a close, as a crash does.
+                connection.single_use = delivery == Delivery::AtMostOnce;
                 let mut response = pin!(connection.sender.try_send_request(request));
                 poll_fn(|cx| {
                     connection.drive(cx);
@@ -164,14 +190,13 @@ impl Http1 {
     }
 
     pub(super) fn is_reusable(&self) -> bool {
-        self.driver.is_some() && self.sender.is_ready()
+        !self.single_use && self.driver.is_some() && self.sender.is_ready()
     }
 
-    fn adapt(request: &mut Request<Body>, head: &Parts, delivery: Delivery) {
+    fn adapt(request: &mut Request<Body>, head: &Parts) {
         *request.uri_mut() = head.uri.path_and_query().cloned().map_or_else(Uri::default, Uri::from);
         let length = request.body().as_bytes().map(|bytes| bytes.len());
         let headers = request.headers_mut();
-        headers::join_cookies(headers);
         match length {
             // Without this hyper drops the body of a GET.
             None if !headers.contains_key(CONTENT_LENGTH) => {
@@ -186,10 +211,6 @@ impl Http1 {
         if headers.contains_key(TE) {
             // RFC 9110 section 10.1.4
             headers.append(CONNECTION, HeaderValue::from_static("te"));
-        }
-        if delivery == Delivery::AtMostOnce {
-            // The side that closes first holds the port for a minute. The edge would run out of them.
-            headers.append(CONNECTION, HeaderValue::from_static("close"));
         }
         if let Some(interim) = head.extensions.get::<Interim>().cloned() {
             hyper::ext::on_informational(request, move |early| {
@@ -209,7 +230,7 @@ impl Http2 {
     }
 
     pub(super) fn has_room(&self) -> bool {
-        self.streams() < HTTP2_STREAMS as usize
+        self.streams() < self.stream_limit()
     }
 
     pub(super) fn is_closed(&self) -> bool {
@@ -218,6 +239,11 @@ impl Http2 {
 
     pub(super) fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.scheme, &other.scheme)
+    }
+
+    fn stream_limit(&self) -> usize {
+        let backends = self.driver.upgrade().map_or(0, |driver| driver.lock().current_max_send_streams());
+        backends.min(HTTP2_STREAMS as usize)
     }
 
     fn adapt(&self, request: &mut Request<Body>, head: &Parts) {

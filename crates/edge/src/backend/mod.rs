@@ -10,6 +10,7 @@ mod connection;
 mod health;
 mod lane;
 mod relay;
+mod short_reads;
 mod upload;
 
 use std::sync::Arc;

@@ -17,8 +17,6 @@ use super::lane::Slot;
 use crate::config::RouteSettings;
 use crate::headers;
 
-const COPY_BELOW_BYTES: usize = 16 * 1024;
-
 type Polled = Poll<Option<Result<Frame<Bytes>, BoxError>>>;
 
 /// Cleans a backend's response. Its body holds the connection and the slot until it ends.
@@ -89,13 +87,9 @@ impl Relay {
                 slot.finish(connection);
             }
         }
-        Poll::Ready(frame.map(|frame| Ok(frame.map_data(unpin))))
+        // A chunk is kept until the phone acknowledges it, and would keep hyper's whole read buffer with it.
+        Poll::Ready(frame.map(|frame| Ok(frame.map_data(|chunk| Bytes::copy_from_slice(&chunk)))))
     }
-}
-
-/// A chunk is kept until the phone acknowledges it, and would keep hyper's whole read buffer with it.
-fn unpin(chunk: Bytes) -> Bytes {
-    if chunk.len() < COPY_BELOW_BYTES { Bytes::copy_from_slice(&chunk) } else { chunk }
 }
 
 impl HttpBody for Relay {

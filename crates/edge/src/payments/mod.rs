@@ -12,7 +12,7 @@ use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Response};
 use larkwire::Body;
 use larkwire::payment::{self, LedgerId, Stamp, Verdict};
-use larkwire_ledger::{Attempt, Caller, Claim, Decision, Key, Ledger, Payment, Reclaim, Status};
+use larkwire_ledger::{Attempt, Caller, Claim, Decision, Error, Key, Ledger, Payment, Reclaim, Status};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::TaskTracker;
@@ -110,7 +110,12 @@ impl Payments {
 
         let _step = self.metrics.at_step(Step::Store);
         let answer = match forwarded {
-            Forwarded::NotRun(answer) => {
+            Forwarded::NotRun(mut answer) => {
+                // With no verdict, a backend's refusal would pass for the outcome of every attempt.
+                if let Ok(refused) = &mut answer {
+                    let verdict = if claim.is_reclaimed() { Verdict::Unknown } else { Verdict::Invalid };
+                    refused.headers_mut().insert(payment::VERDICT, verdict.into());
+                }
                 // If this fails the ledger keeps trying. Either way this attempt did not run.
                 claim.release().await.inspect_err(|error| _ = ledger_failed(error)).ok();
                 return answer;
@@ -188,8 +193,8 @@ async fn store(claim: Claim, response: Response<Buffer>) -> Answer {
     match committed {
         Ok(()) => Ok(response.map(Body::from)),
         // The ledger keeps trying, so a retry will be answered once it is back.
-        Err(larkwire_ledger::Error::Unavailable { .. }) => Err(Refusal::NOT_STORED),
-        Err(_) => Err(Refusal::IN_DOUBT),
+        Err(Error::Unavailable(_) | Error::Unusable(_)) => Err(Refusal::NOT_STORED),
+        Err(Error::Superseded | Error::Damaged) => Err(Refusal::IN_DOUBT),
     }
 }
 
@@ -209,7 +214,7 @@ fn answer(status: Status) -> Answer {
 }
 
 /// The ledger logs its own outages, once each.
-fn ledger_failed(error: &larkwire_ledger::Error) -> Refusal {
+fn ledger_failed(error: &Error) -> Refusal {
     tracing::debug!(%error, "the ledger gave no answer");
     Refusal::LEDGER_DOWN
 }

@@ -25,14 +25,14 @@ struct Backend {
 }
 
 impl Backend {
-    async fn start(tls: Option<TlsAcceptor>) -> Self {
+    async fn start(tls: Option<TlsAcceptor>, limit: u32) -> Self {
         let (listener, url) = listen(if tls.is_some() { "h2" } else { "h2c" }).await;
         let (sender, streams) = mpsc::unbounded_channel();
         tokio::spawn(async move {
             while let Ok((tcp, _)) = listener.accept().await {
                 match &tls {
-                    Some(tls) => tokio::spawn(serve(tls.accept(tcp).await.unwrap(), sender.clone())),
-                    None => tokio::spawn(serve(tcp, sender.clone())),
+                    Some(tls) => tokio::spawn(serve(tls.accept(tcp).await.unwrap(), limit, sender.clone())),
+                    None => tokio::spawn(serve(tcp, limit, sender.clone())),
                 };
             }
         });
@@ -40,7 +40,7 @@ impl Backend {
     }
 
     async fn with_site(rules: &str) -> (Site, Self) {
-        let backend = Self::start(None).await;
+        let backend = Self::start(None, 100).await;
         (Site::start(&one_route(&[&backend.url], rules)).await, backend)
     }
 
@@ -55,8 +55,8 @@ async fn listen(scheme: &str) -> (TcpListener, String) {
     (listener, url)
 }
 
-async fn serve(io: impl AsyncRead + AsyncWrite + Unpin, streams: mpsc::UnboundedSender<Stream>) {
-    let Ok(mut connection) = h2::server::Builder::new().max_concurrent_streams(100).handshake(io).await
+async fn serve(io: impl AsyncRead + AsyncWrite + Unpin, limit: u32, streams: mpsc::UnboundedSender<Stream>) {
+    let Ok(mut connection) = h2::server::Builder::new().max_concurrent_streams(limit).handshake(io).await
     else {
         return;
     };
@@ -124,6 +124,35 @@ async fn open_streams_past_a_connections_limit_hold_up_no_request() {
 }
 
 #[tokio::test]
+async fn a_backends_own_limit_on_streams_holds_up_no_payment() {
+    let mut backend = Backend::start(None, 2).await;
+    let site = Site::start(&one_route(&[&backend.url], "head_timeout = '1h'")).await;
+    let _burst: Vec<_> = (0..20).map(|_| site.open(get("/events"))).collect();
+    let mut held = Vec::new();
+    for _ in 0..20 {
+        held.push(backend.next().await);
+    }
+    let answer = site.send(payment());
+    ok(backend.next().await);
+    assert_eq!(answer.await.unwrap().gist(), (200, None));
+}
+
+#[tokio::test]
+async fn a_reset_in_mid_body_is_an_error_whatever_its_code() {
+    let (site, mut backend) = Backend::with_site("").await;
+    for reason in [Reason::NO_ERROR, Reason::CANCEL, Reason::REFUSED_STREAM] {
+        let response = site.open(get("/"));
+        let (_request, mut respond) = backend.next().await;
+        let mut sending = respond.send_response(Response::new(()), false).unwrap();
+        sending.send_data("half".into(), false).unwrap();
+        let mut body = response.await.unwrap().unwrap().into_body();
+        assert_eq!(next_data(&mut body).await, "half");
+        sending.send_reset(reason);
+        assert!(body.bytes(100).await.is_err(), "{reason:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_payment_is_sent_again_only_if_its_stream_was_refused() {
     let (site, mut backend) = Backend::with_site("").await;
     let answer = site.send(payment());
@@ -156,7 +185,7 @@ async fn a_payment_is_sent_again_only_if_goaway_leaves_it_out() {
 #[tokio::test]
 async fn http2_works_over_tls() {
     let folder = folder();
-    let mut backend = Backend::start(Some(acceptor(folder.path(), b"h2"))).await;
+    let mut backend = Backend::start(Some(acceptor(folder.path(), b"h2")), 100).await;
     let rules = "pool.ca = 'cert.pem'\npool.server_name = 'localhost'";
     let site = Site::start_in(folder, &one_route(&[&backend.url], rules)).await;
     let answer = site.send(get("/"));

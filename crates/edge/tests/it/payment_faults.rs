@@ -86,6 +86,38 @@ async fn a_backend_that_deduplicates_gets_a_claim_in_doubt_again() {
 }
 
 #[tokio::test]
+async fn a_refusal_does_not_hide_the_doubt_about_an_earlier_attempt() {
+    let rules = format!("{PATIENT}\nbackend_deduplicates = true\nrefused_statuses = [429]");
+    let (site, mut backend) = Site::with_mock(&rules).await;
+    let first = site.send(payment());
+    drop(backend.next().await);
+    first.await.unwrap();
+    let second = site.send(payment());
+    backend.next().await.respond("HTTP/1.1 429 \r\ncontent-length: 0\r\n\r\n").await;
+    assert_eq!(second.await.unwrap().gist(), (429, Some(Unknown)));
+    assert_eq!(site.ask(status_query()).await.gist(), (502, Some(Unknown)));
+}
+
+#[tokio::test]
+async fn a_payment_does_not_invite_a_response_that_only_a_close_would_end() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let answer = site.send(payment());
+    let mut exchange = backend.next().await;
+    assert!(!exchange.lines().iter().any(|line| line.starts_with("connection")));
+    exchange.body().await;
+    exchange.write(PAID).await;
+    assert_eq!(answer.await.unwrap().gist(), (201, None));
+    exchange.closed().await;
+}
+
+#[tokio::test]
+async fn a_payment_that_was_given_up_leaves_nothing_for_the_kernel_to_send() {
+    let (site, mut backend) = Site::with_mock("head_timeout = '2s'").await;
+    let _answer = site.send(payment());
+    assert!(backend.next().await.was_reset().await);
+}
+
+#[tokio::test]
 async fn a_payment_that_reached_no_backend_frees_its_key() {
     let dead = Vacancy::new();
     let site = Site::start(&one_route(&[&dead.url], "")).await;
@@ -148,4 +180,18 @@ async fn a_response_is_withheld_until_the_ledger_has_it() {
     drop(lock);
     eventually("a replay", async || site.ask(payment()).await.gist() == (201, Some(Replayed))).await;
     assert_eq!(backend.requests(), 1);
+}
+
+#[tokio::test]
+async fn a_response_held_for_a_ledger_that_needs_a_person_is_not_in_doubt() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let first = site.send(payment());
+    let exchange = backend.next().await;
+    let [home, away] = ["ledger.db", "moved.db"].map(|name| site.folder.path().join(name));
+    std::fs::rename(&home, &away).unwrap();
+    exchange.respond(PAID).await;
+    assert_eq!(first.await.unwrap().gist(), (409, Some(Running)));
+
+    std::fs::rename(away, home).unwrap();
+    eventually("a replay", async || site.ask(payment()).await.gist() == (201, Some(Replayed))).await;
 }

@@ -1,8 +1,12 @@
 //! The table of key states, row by row.
 
+use std::time::{Duration, Instant};
+
 use http::Request;
 use larkwire::Body;
-use larkwire::payment::Verdict::{Absent, Completed, Invalid, Mismatch, Replayed, Running, Stale, Taken};
+use larkwire::payment::Verdict::{
+    Absent, Completed, Invalid, Mismatch, Replayed, Running, Stale, Taken, Unavailable,
+};
 use larkwire::payment::{Handle, LedgerId, Stamp};
 
 use crate::support::{KEY, Mock, PAID, Site, eventually, one_route, payment, request, soon, with};
@@ -114,7 +118,7 @@ async fn a_missing_short_long_or_doubled_key_gets_400() {
     let long = "k".repeat(256);
     for keys in [&[][..], &[""], &["123456789012345"], &[&long], &[KEY, KEY]] {
         let headers: Vec<_> = keys.iter().map(|key| ("idempotency-key", *key)).collect();
-        for method in ["POST", "PATCH"] {
+        for method in ["POST", "PATCH", "post"] {
             assert_eq!(
                 site.ask(request(method, "/pay", &headers, "x")).await.gist(),
                 (400, Some(Invalid)),
@@ -139,11 +143,11 @@ async fn a_route_that_opts_out_still_honours_a_key_and_a_get_ignores_one() {
 
 #[tokio::test]
 async fn a_listed_refusal_frees_the_key_and_an_unlisted_one_does_not() {
-    for (rules, requests) in [("refused_statuses = [401]", 2), ("", 1)] {
+    for (rules, verdict, requests) in [("refused_statuses = [401]", Some(Invalid), 2), ("", None, 1)] {
         let (site, mut backend) = Site::with_mock(rules).await;
         let first = site.send(payment());
         backend.next().await.respond("HTTP/1.1 401 \r\ncontent-length: 0\r\n\r\n").await;
-        assert_eq!(first.await.unwrap().gist(), (401, None));
+        assert_eq!(first.await.unwrap().gist(), (401, verdict));
         backend.always("paid");
         site.ask(payment()).await;
         assert_eq!(backend.requests(), requests);
@@ -180,8 +184,24 @@ async fn a_route_names_its_own_credential_headers_and_empty_ones_prove_nothing()
     assert_eq!(site.ask(with(payment(), &[("x-api-key", "a"), ("authorization", "new")])).await.body, "paid");
 
     let anonymous = || with(payment(), &[("x-api-key", ""), ("idempotency-key", "another-key-0123456789")]);
-    site.ask(anonymous()).await;
-    assert_eq!((site.ask(anonymous()).await.gist(), backend.requests()), ((403, Some(Taken)), 2));
+    let first = site.ask(anonymous()).await;
+    assert_eq!((first.gist(), &*first.body), ((200, None), "paid"));
+    let query = with(status_query(), &[("x-api-key", ""), ("idempotency-key", "another-key-0123456789")]);
+    for later in [anonymous(), with(anonymous(), &[("x-api-key", "a")]), query] {
+        let answer = site.ask(later).await;
+        assert_eq!((answer.gist(), backend.requests()), ((403, Some(Taken)), 2));
+        assert!(!answer.body.contains("paid"));
+    }
+}
+
+#[tokio::test]
+async fn a_caller_is_known_by_its_cookies_however_they_are_split() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("paid");
+    site.ask(request("POST", "/pay", &[("idempotency-key", KEY), ("cookie", "a=1; b=2")], ())).await;
+    let head = format!("POST /pay HTTP/1.1\r\nhost: api.test\r\nconnection: close\r\nidempotency-key: {KEY}");
+    let response = site.send_http1(&format!("{head}\r\ncookie: a=1\r\ncookie: b=2\r\n\r\n")).await.unwrap();
+    assert!(response.ends_with("paid"), "{response}");
 }
 
 #[tokio::test]
@@ -204,18 +224,29 @@ async fn a_retry_whose_key_has_expired_is_refused_and_a_new_payment_is_not() {
         let answer = site.ask(request("OPTIONS", "/", &[("larkwire-query", "stamp")], ())).await;
         Handle::new(Some(Stamp::from_headers(&answer.headers).unwrap()))
     };
+    // On a loaded machine a stamp can age past so short a retention before it is used.
     let pay_anew = async || {
         loop {
-            let handle = fresh_handle().await;
-            if site.ask(under(&handle, payment())).await.verdict.is_none() {
-                return handle;
+            let (sent, handle) = (Instant::now(), fresh_handle().await);
+            match site.ask(under(&handle, payment())).await.gist() {
+                (200, None) => return (sent, handle),
+                (412, Some(Stale)) | (503, Some(Unavailable)) => {}
+                other => panic!("a new payment got {other:?}"),
             }
         }
     };
-    let old = soon("a payment", pay_anew()).await;
-    eventually("expiry", async || site.ask(under(&old, payment())).await.gist() == (412, Some(Stale))).await;
+    let (sent, old) = soon("a payment", pay_anew()).await;
+    let has_expired = async || match site.ask(under(&old, payment())).await.gist() {
+        (200, Some(Replayed)) | (503, Some(Unavailable)) => false,
+        (412, Some(Stale)) => true,
+        other => panic!("a retry got {other:?}"),
+    };
+    eventually("expiry", has_expired).await;
+    assert!(sent.elapsed() >= Duration::from_secs(2), "the key fell short of its retention");
+    assert_eq!(site.ask(under(&old, status_query())).await.gist(), (412, Some(Stale)));
     assert_eq!(backend.requests(), 1);
     soon("a later payment", pay_anew()).await;
+    assert_eq!(backend.requests(), 2);
 }
 
 #[tokio::test]

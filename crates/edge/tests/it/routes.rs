@@ -23,7 +23,7 @@ async fn the_longest_prefix_of_whole_segments_wins() {
         ("/v2/pay?to=/../x", "pay"),
         ("/v2/pay/7", "pay"),
         ("/v2/payroll", "api"),
-        ("/v2/pay/a%2Fb//c;d/.e", "pay"),
+        ("/v2/pay/a%2Fb//c;d%2Ff/.e", "pay"),
     ] {
         assert_eq!(site.ask(get(path)).await.body, pool, "{path}");
     }
@@ -56,6 +56,8 @@ async fn no_spelling_of_a_path_escapes_its_routes_rules() {
         "/v2%5Cpay",
         "/v2;a=b/pay",
         "/v2/pay;a=b",
+        "/v2;a%2Fb/pay",
+        "/;a%5Cb/v2/pay",
         "/v2/pay%00",
         "/v2/pay%20",
         "/V2/Pay",

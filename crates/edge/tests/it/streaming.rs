@@ -35,6 +35,21 @@ async fn large_bodies_arrive_whole_both_ways() {
 }
 
 #[tokio::test]
+async fn a_long_body_is_read_in_small_steps_and_a_long_head_still_fits() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let (long, body) = ("h".repeat(30_000), "b".repeat(500_000));
+    let response = site.send_http1("GET / HTTP/1.1\r\nhost: api.test\r\nconnection: close\r\n\r\n");
+    let head = format!("HTTP/1.1 200 \r\nlong: {long}\r\ntransfer-encoding: chunked\r\n\r\n");
+    backend.next().await.respond(format!("{head}{:x}\r\n{body}\r\n0\r\n\r\n", body.len())).await;
+
+    // Each read becomes one chunk of the edge's own response.
+    let response = response.await.unwrap();
+    let chunks: Vec<_> = response.lines().filter(|line| line.starts_with("bbbbb")).map(str::len).collect();
+    assert!(response.contains(&long) && chunks.len() > 60, "{chunks:?}");
+    assert!(chunks.iter().all(|&length| length <= 8192), "{chunks:?}");
+}
+
+#[tokio::test]
 async fn an_upload_streams_before_it_ends_and_its_trailers_are_cleaned() {
     let (site, mut backend) = Site::with_mock("").await;
     let (upload, body) = channel();

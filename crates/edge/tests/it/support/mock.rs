@@ -129,8 +129,13 @@ impl Exchange {
     }
 
     /// Waits until the edge closes the connection.
-    pub(crate) async fn closed(mut self) {
-        soon("the connection closing", self.stream.read_to_end(&mut Vec::new())).await.ok();
+    pub(crate) async fn closed(self) {
+        self.was_reset().await;
+    }
+
+    /// The same, and tells whether it did so with a reset.
+    pub(crate) async fn was_reset(mut self) -> bool {
+        soon("the connection closing", self.stream.read_to_end(&mut Vec::new())).await.is_err()
     }
 }
 
