@@ -28,6 +28,10 @@ leads. The fault campaign met a second symptom: a leader that could never name a
 The launcher picks v2 below 3.0.4 and v3 from there on, and the operators' file says the same. Only v2 has been run
 since. With v3 the test lost commits in its one run. With v2 it passed in all seven.
 
+The v2 API has a price, which only separate machines showed: its keys expire by the wall clock. With clocks 3 and 6
+hours apart the leader key expired at once, and payments stopped until the clocks were reset. So the docs ask for a
+later Patroni, and v2 is the fallback.
+
 No payment ran twice even in the bad run, because of the identity change. Retries from stock clients would have.
 
 ## Finding the primary

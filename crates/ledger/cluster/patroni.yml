@@ -6,6 +6,7 @@
 #
 # Before Patroni 3.0.4 (Debian 12 has 3.0.2), write `etcd`, not `etcd3`, and run etcd with --enable-v2.
 # With `etcd3`, a paused primary can take the leader key back when it wakes, and commits are lost.
+# The v2 API needs the etcd machines' clocks to agree, so prefer a later Patroni.
 scope: larkwire
 
 bootstrap:

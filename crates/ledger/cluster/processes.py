@@ -62,7 +62,7 @@ class Service:
         """The keeper first, then parents before their children."""
         try:
             keeper, started = self.name.with_suffix(".pid").read_text().split()
-        except FileNotFoundError:
+        except (FileNotFoundError, ValueError):  # A power cut can leave the file empty.
             return []
         table = {int(name): found for name in os.listdir("/proc") if name.isdigit() and (found := stat(int(name)))}
         # The start time tells the keeper from a stranger that has been given its ID since.
