@@ -4,7 +4,7 @@ use larkwire_lab::link::LinkSpec;
 use larkwire_lab::sim::{Pair, Simulation};
 use larkwire_lab::workload::{Generator, Kind, Workload};
 use larkwire_proto::quic::{Dir, Quic, Side};
-use larkwire_proto::{Code, Config, Connection, StreamId};
+use larkwire_proto::{Code, Config, Connection, StreamId, qpack};
 
 use crate::harness::*;
 
@@ -15,8 +15,42 @@ fn stingy<C: larkwire_lab::sim::Node>() -> Pair<C, Connection> {
     connect_with(LinkSpec::clean(), client, Config::server())
 }
 
+/// The server reads nothing, so the credit runs out somewhere among the blocks and their inserts.
 #[test]
 fn a_block_never_holds_the_credit_that_its_insert_needs() {
+    let mut relied_on_inserts = 0;
+    for window in (300..3000).step_by(13) {
+        let mut server = Config::server();
+        server.quic.connection_window = window;
+        let mut pair: Pair<Connection, Quic> = connect_with(LinkSpec::clean(), Config::client(), server);
+        pair.server().unwrap().start(Dir::Uni, &control(&[1, 4096, 7, 100]));
+        run(&mut pair, SECOND);
+        let mut streams = Vec::new();
+        for number in 0..30 {
+            let token = format!("Bearer {:~>300}", number / 3);
+            streams.push(send(&mut pair, &request("GET", &[("authorization", &token)]), true));
+            run(&mut pair, SECOND / 10);
+        }
+
+        let (server, mut decoder) = (pair.server().unwrap(), qpack::Decoder::new(qpack::Limits::default()));
+        let inserts = server.take(StreamId::new(Side::Client, Dir::Uni, 1)).unwrap();
+        decoder.on_encoder_stream(&inserts[1..]).unwrap();
+        for id in streams {
+            let bytes = server.take(id).unwrap();
+            let Some(block) = bytes.get(1).and_then(|length| bytes.get(1 + (1 << (length >> 6))..)) else {
+                continue;
+            };
+            if let Some(section) = decoder.begin(qpack::StreamId(id.into()), block).unwrap() {
+                assert!(decoder.is_ready(&section), "{id} waits in a window of {window}");
+                relied_on_inserts += section.required_insert_count().min(1);
+            }
+        }
+    }
+    assert!(relied_on_inserts > 100, "{relied_on_inserts}");
+}
+
+#[test]
+fn busy_phones_get_through_a_window_of_a_few_heads() {
     let workload = Workload::generated(Generator::new(Kind::RushHour, 20, 70 * SECOND, 1));
     let mut simulation = Simulation::new(workload, LinkSpec::city());
     simulation.server.quic.connection_window = 3000;

@@ -1,4 +1,4 @@
-//! Header blocks that arrive in part take bounded memory, and cannot wedge a connection.
+//! Partial header blocks and unread bodies take bounded memory, and cannot wedge a connection.
 
 use larkwire_lab::sim::Pair;
 use larkwire_proto::quic::{Dir, Quic};
@@ -45,4 +45,17 @@ fn interleaved_heads_that_fill_the_window_are_served_or_rejected_without_delay()
         streams.iter().filter(|(id, _)| pair.client().unwrap().take(*id) == Err(Code::REQUEST_REJECTED));
     assert_eq!(served + rejected.count(), 60);
     assert!(served >= 10, "{served}");
+}
+
+#[test]
+fn an_unread_body_of_tiny_pieces_holds_up_no_other_request() {
+    let mut pair: Pair<Quic, Connection> = connect();
+    let upload = pair.client().unwrap().start(Dir::Bi, &headers(&request("POST", &[])));
+    for _ in 0..2000 {
+        pair.client().unwrap().put(upload, &frame(DATA, b"0123456789"));
+        run(&mut pair, SECOND / 200);
+    }
+    let id = pair.client().unwrap().start(Dir::Bi, &headers(&request("GET", &[("a", &"~".repeat(600))])));
+    run(&mut pair, 5 * SECOND);
+    assert!(heads(pair.server()).iter().any(|head| head.0 == id));
 }
