@@ -8,11 +8,7 @@ use super::congestion::INITIAL_RTT;
 use super::intake::Intake;
 use super::repair::MAX_WATCHED_BYTES;
 use super::schedule::CONTROL_BUFFER_BYTES;
-
-/// QUIC's state and HTTP/3's for one open request, less its data, as a counting allocator sees it.
-pub const STREAM_STATE_BYTES: usize = 704;
-/// The most requests that a peer may open before it has shown a need for more.
-pub(super) const FIRST_STREAMS: u32 = 208;
+use super::stream_limit::StreamLimit;
 
 const KIB: u32 = 1024;
 
@@ -20,7 +16,8 @@ const KIB: u32 = 1024;
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Config {
-    /// How many requests the peer may have open at once.
+    /// How many requests the peer may have open at once. It starts with 208 at the most, and gets the rest as
+    /// it needs them. Until then their memory adds to the send buffer.
     pub bidi_streams: u32,
     /// How many unidirectional streams the peer may have open at once.
     pub uni_streams: u32,
@@ -57,12 +54,12 @@ impl Config {
     /// The defaults for an edge, which keep a connection under 1 MiB in all.
     pub fn server() -> Self {
         Self {
-            // A finished stream's credit takes a round trip to return, and more if it is lost.
-            bidi_streams: 384,
+            // A finished stream's credit takes two round trips to return, so this keeps about 220 in flight.
+            bidi_streams: 512,
             uni_streams: 8,
             stream_window: 96 * KIB,
             connection_window: 128 * KIB,
-            send_buffer: 340_u32 * KIB,
+            send_buffer: 252_u32 * KIB,
             initial_window: 40_u32 * 1200,
             idle_timeout: Duration::from_secs(300),
             repair: true,
@@ -81,25 +78,17 @@ impl Config {
         self.receive_bytes() + self.send_buffer as usize + CONTROL_BUFFER_BYTES as usize + MAX_WATCHED_BYTES
     }
 
-    /// Few phones come near the stream limit, while a download on a lossy link wants all the send buffer
-    /// that it can get. So this many streams are held back, and their memory lent to the send buffer, until
-    /// the peer shows a need for them.
-    pub(super) fn spare_streams(&self) -> u32 {
-        self.bidi_streams.saturating_sub(FIRST_STREAMS)
-    }
-
     pub(super) fn transport(&self, side: Side) -> TransportConfig {
         let idle_timeout = IdleTimeout::try_from(self.idle_timeout).unwrap_or(VarInt::MAX.into());
         let mut transport = TransportConfig::default();
         transport
-            .max_concurrent_bidi_streams((self.bidi_streams - self.spare_streams()).into())
+            .max_concurrent_bidi_streams(StreamLimit::new(self).current.into())
             .max_concurrent_uni_streams(self.uni_streams.into())
             .stream_receive_window(self.stream_window.into())
             .receive_window(self.connection_window.into())
             // The schedule keeps to the send buffer, and sets the order.
             .send_window(u64::MAX)
             .initial_rtt(INITIAL_RTT)
-            .packet_threshold(3_u32)
             .max_idle_timeout(Some(idle_timeout))
             // Takes no DATAGRAM frames, but lets repair queue its placeholders.
             .datagram_receive_buffer_size(Some(0))

@@ -10,9 +10,9 @@ use noq_proto::{
     Transmit, VarInt, WriteError,
 };
 
-use super::config::FIRST_STREAMS;
 use super::migration::{Migration, is_detour};
 use super::opening::Opening;
+use super::stream_limit::StreamLimit;
 use super::tap::Tap;
 use super::{Class, Config, Piece};
 
@@ -31,9 +31,7 @@ pub struct Quic {
     possible_probes: u8,
     idle_timeout: Duration,
     connection_window: u32,
-    /// The full stream limit, while part of it is held back.
-    full_streams: Option<u32>,
-    streams_wanted: bool,
+    stream_limit: StreamLimit,
     /// CONNECTION_CLOSE has been sent since the peer was last heard.
     close_sent: bool,
 }
@@ -67,7 +65,6 @@ impl Quic {
         migration: Migration,
     ) -> Self {
         let opening = Some(Box::new(Opening::new(config.repair, address_proven)));
-        let full_streams = (config.spare_streams() > 0).then_some(config.bidi_streams);
         Self {
             inner,
             tap,
@@ -77,8 +74,7 @@ impl Quic {
             possible_probes: 0,
             idle_timeout: config.idle_timeout,
             connection_window: config.connection_window,
-            full_streams,
-            streams_wanted: false,
+            stream_limit: StreamLimit::new(config),
             close_sent: false,
         }
     }
@@ -169,7 +165,7 @@ impl Quic {
         let id = self.inner.streams().accept(dir)?;
         if dir == Dir::Bi {
             self.tap.lock().on_stream(id);
-            self.streams_wanted |= self.inner.streams().remote_open_streams(dir) > (FIRST_STREAMS / 2).into();
+            self.stream_limit.on_open(self.inner.streams().remote_open_streams(dir));
         }
         Some(id)
     }
@@ -344,11 +340,7 @@ impl Quic {
             // number space can follow a tiny one, and noq panics when its frames do not fit.
             max_datagrams = NonZeroUsize::MIN;
         }
-        if let Some(full) =
-            self.full_streams.take_if(|_| self.streams_wanted && self.tap.lock().schedule.repay_loan())
-        {
-            self.inner.set_max_concurrent_streams(Dir::Bi, full.into());
-        }
+        self.stream_limit.apply(&mut self.inner, &self.tap);
         let max_datagrams = self.tap.lock().prepare(now, &mut self.inner, max_datagrams);
         let Some(transmit) = self.inner.poll_transmit(now, max_datagrams, buf) else {
             let mut sender = self.tap.lock();

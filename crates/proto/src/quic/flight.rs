@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::time::Instant;
 
 use super::congestion::Sent;
 use super::repair::CopyId;
@@ -13,6 +14,8 @@ pub(super) struct Flight {
     packets: VecDeque<(u64, Sent)>,
     cargo: VecDeque<(u64, Cargo)>,
     bytes: u64,
+    /// Packets that noq has declared lost, but that may only have been overtaken.
+    suspects: VecDeque<(u64, Sent)>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -28,8 +31,8 @@ impl Flight {
         self.bytes
     }
 
-    pub(super) fn oldest(&self) -> Option<(u64, Sent)> {
-        self.packets.front().copied()
+    pub(super) fn oldest(&self) -> Option<&Sent> {
+        self.packets.front().map(|(_, sent)| sent)
     }
 
     pub(super) fn get(&self, number: u64) -> Option<&Sent> {
@@ -53,6 +56,26 @@ impl Flight {
         self.packets.drain(span(&self.packets, numbers)).inspect(|(_, sent)| *bytes -= u64::from(sent.size))
     }
 
+    /// Takes a packet out of flight, as noq has given up on it.
+    pub(super) fn suspect(&mut self, number: u64) {
+        let packet = self.take_packets(&(number..=number)).last();
+        self.suspects.extend(packet);
+    }
+
+    pub(super) fn take_suspects(&mut self, numbers: &RangeInclusive<u64>) -> impl Iterator<Item = Sent> {
+        self.suspects.drain(span(&self.suspects, numbers)).map(|(_, sent)| sent)
+    }
+
+    /// The next suspect that was sent before `time`.
+    pub(super) fn convict(&mut self, time: Instant) -> Option<Sent> {
+        self.suspects.pop_front_if(|(_, sent)| sent.at <= time).map(|(_, sent)| sent)
+    }
+
+    /// The lowest number whose acknowledgement would be news.
+    pub(super) fn first_open(&self) -> Option<u64> {
+        self.suspects.front().into_iter().chain(self.packets.front()).map(|(number, _)| *number).min()
+    }
+
     pub(super) fn take_cargo(&mut self, numbers: &RangeInclusive<u64>) -> impl Iterator<Item = Cargo> {
         self.cargo.drain(span(&self.cargo, numbers)).map(|(_, cargo)| cargo)
     }
@@ -69,6 +92,7 @@ impl Flight {
     pub(super) fn shrink(&mut self) {
         self.packets.shrink_to(8);
         self.cargo.shrink_to(16);
+        self.suspects.shrink_to(4);
     }
 }
 

@@ -13,6 +13,7 @@ mod repair;
 mod schedule;
 mod secrets;
 mod sender;
+mod stream_limit;
 mod tap;
 
 pub use noq_proto as noq;
@@ -23,7 +24,8 @@ pub use noq_proto::{
 };
 
 pub use self::class::Class;
-pub use self::config::{Config, STREAM_STATE_BYTES};
+pub use self::config::Config;
 pub use self::connection::{Quic, Stats};
 pub use self::endpoint::{CidGeneratorFactory, DialError, Endpoint, EndpointOptions, TlsError};
+pub use self::stream_limit::STREAM_STATE_BYTES;
 pub use self::tap::frame::Piece;

@@ -7,7 +7,7 @@ use super::rate::seconds;
 /// Steps from backing off to being back at the level. A step is a busy round trip, or three seconds.
 const STEPS_TO_LEVEL: f64 = 12.0;
 
-/// Starts below the rate that was being delivered, lingers near it, and then climbs ever faster, in the
+/// Starts below the rate that was being delivered, lingers just under it, and then climbs ever faster, in the
 /// shape of Cubic's curve (RFC 9438).
 #[derive(Debug)]
 pub(super) struct Ceiling {
@@ -40,12 +40,12 @@ impl Ceiling {
     }
 
     pub(super) fn rate(&self) -> f64 {
-        self.level * (1.0 + 0.15 * (self.steps / STEPS_TO_LEVEL - 1.0).powi(3))
+        self.level * (0.96 + 0.12 * (self.steps / STEPS_TO_LEVEL - 1.0).powi(3))
     }
 
     /// Whether the rate is below what the link has delivered, so that any loss is the radio's.
     pub(super) fn is_gentle(&self) -> bool {
-        self.rate() < 0.96 * self.delivered
+        self.rate() < 0.94 * self.delivered
     }
 
     /// Whether the rate has climbed so far that the congestion must be gone.

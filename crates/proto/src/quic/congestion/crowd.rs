@@ -23,6 +23,8 @@ pub(super) struct Crowd {
     /// The rate before those, in bytes a second.
     rate_before: f64,
     rate: f64,
+    lost_at: Option<Instant>,
+    drained_at: Option<Instant>,
     drain: Option<Drain>,
     rival: Option<Rival>,
 }
@@ -66,6 +68,7 @@ impl Crowd {
                 let starved = rival.cubic.packets(now, rtt).max(rate * least_rtt / mtu) < STARVED_PACKETS;
                 starved || now - rival.checked_at > RECHECK
             }
+            None if self.drained_at.is_some_and(|at| now - at < RECHECK / 4) => false,
             None => self.queued_rounds >= 4_u32 || rtt.min_is_stale(now),
         };
         if due && self.drain.is_none() {
@@ -81,10 +84,16 @@ impl Crowd {
             return;
         }
         let least = drain.least_rtt;
-        (self.drain, self.queued_rounds) = (None, 0);
+        (self.drain, self.drained_at, self.queued_rounds) = (None, Some(now), 0);
         if least <= rtt.base() + rtt.target_queue() / 2.0 {
             self.rival = None;
             return rtt.set_min(now, least);
+        }
+        // A short queue that never overflows is another flow like this one, or this one's other direction.
+        let overflows = self.lost_at.is_some_and(|at| now - at < 2 * RECHECK);
+        if least <= rtt.base() + 3.0 * rtt.target_queue() && !overflows {
+            self.rival = None;
+            return rtt.set_min(now, rtt.min());
         }
         let cubic = Cubic { first: true, ..Cubic::new(now, self.rate_before * rtt.smoothed() / mtu) };
         let rival = self.rival.get_or_insert(Rival { since: now, checked_at: now, least_rtt: least, cubic });
@@ -102,6 +111,7 @@ impl Crowd {
     }
 
     pub(super) fn on_lost(&mut self, now: Instant, sent_at: Instant, rtt: &Rtt) {
+        self.lost_at = Some(now);
         if let Some(Rival { cubic, .. }) = &mut self.rival
             && sent_at > cubic.since
         {

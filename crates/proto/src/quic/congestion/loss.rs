@@ -4,6 +4,11 @@ use super::{Load, Sent};
 
 /// Estimates follow about this many of the latest packets.
 const MEMORY: f64 = 1000.0;
+/// The log-likelihood ratio at which the test says congestion: odds of 400 to 1.
+const EVIDENCE: f64 = 6.0;
+/// More loss in a round trip than this, over the radio's, in this many runs, is no fade.
+const FLOOD_SHARE: f64 = 0.3;
+const FADE_RUNS: f64 = 6.0;
 
 /// How the link loses packets.
 #[derive(Debug, Clone, Copy, Default)]
@@ -37,6 +42,9 @@ pub(super) struct LossTest {
     /// The `total_bytes` of the packet that was lost last.
     last_lost: Option<u64>,
     run: u32,
+    /// The round trip under way, and the share lost in the one before.
+    round: LossCount,
+    last_round_share: f64,
     /// The log-likelihood ratio in favour of congestion.
     evidence: f64,
 }
@@ -60,12 +68,17 @@ impl LossTest {
             let (radio, congested) = self.hypotheses();
             self.evidence += (congested / radio).ln();
         }
-        self.evidence > 6.0
+        self.evidence > EVIDENCE || self.is_flooding()
+    }
+
+    pub(super) fn end_round(&mut self) {
+        self.last_round_share = self.round.lost / self.round.packets.max(1.0);
+        self.round = LossCount::default();
     }
 
     /// Whether the last loss was part of a run too long for a full buffer to have caused.
     pub(super) fn in_fade(&self) -> bool {
-        self.run > 8
+        self.run > if self.round.runs < FADE_RUNS { 8 } else { 32 }
     }
 
     /// The share of packets that the radio loses, at the least.
@@ -81,11 +94,21 @@ impl LossTest {
     }
 
     pub(super) fn forget_evidence(&mut self) {
-        self.evidence = 0.0;
+        (self.evidence, self.round, self.last_round_share) = (0.0, LossCount::default(), 0.0);
+    }
+
+    /// Far above the link's rate a full buffer takes long runs too, and too few for the test. Unlike a fade
+    /// it takes several in a round trip, or goes on into the next.
+    fn is_flooding(&self) -> bool {
+        let share = FLOOD_SHARE + self.radio_share().min(0.2);
+        let heavy = self.round.lost >= 16.0 && self.round.lost > share * self.round.packets;
+        heavy
+            && (self.round.runs >= FADE_RUNS || self.round.runs >= 3.0 && self.last_round_share > share + 0.1)
     }
 
     fn count(&mut self, sent: &Sent, lost: f64, runs: f64) {
         self.all.add(1.0, lost, runs);
+        self.round.add(1.0, lost, runs);
         match sent.load {
             Load::Light => self.gentle.add(1.0, lost, runs),
             Load::UnderCeiling => self.on_trial.add(1.0, lost, runs),
@@ -100,7 +123,7 @@ impl LossTest {
         let trials = self.gentle.packets - self.gentle.lost + self.gentle.runs;
         let radio = (self.gentle.runs + PRIOR.0 * PRIOR.1) / (trials + PRIOR.1);
         // Few packets give a rough estimate, so give the radio the benefit of the doubt.
-        let radio = (radio + 1.5 * (radio / (trials + PRIOR.1)).sqrt()).clamp(0.02, 0.25);
+        let radio = (radio + 1.5 * (radio / (trials + PRIOR.1)).sqrt()).clamp(0.01, 0.25);
         (radio, 1.5 * radio + 0.05)
     }
 }

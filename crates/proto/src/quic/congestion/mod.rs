@@ -106,13 +106,11 @@ struct Round {
     /// The highest rate sampled. Without one the sender was short of data.
     best_rate: Option<f64>,
     queued: bool,
-    acked: u32,
-    lost: u32,
 }
 
 impl Round {
     fn new(from: Instant) -> Self {
-        Self { from, least_rtt: f64::INFINITY, best_rate: None, queued: false, acked: 0, lost: 0 }
+        Self { from, least_rtt: f64::INFINITY, best_rate: None, queued: false }
     }
 }
 
@@ -209,7 +207,6 @@ impl Controller {
     /// Takes in each newly acknowledged packet. [`Controller::on_ack_frame`] follows.
     pub(super) fn on_acked(&mut self, sent: &Sent) {
         self.acked_bytes += u64::from(sent.size);
-        self.round.acked += 1;
         if sent.at >= self.started_at {
             self.loss.on_acked(&self.review(sent));
             if self.round.best_rate.is_some() || !sent.alone {
@@ -258,9 +255,9 @@ impl Controller {
         if sent.at < self.started_at {
             return;
         }
-        self.round.lost += 1;
         self.crowd.on_lost(now, sent.at, &self.rtt);
         if self.loss.on_lost(&self.review(sent)) {
+            self.loss.forget_evidence();
             self.back_off(now, sent.at);
         }
         if self.loss.in_fade() {
@@ -332,6 +329,7 @@ impl Controller {
 
     fn end_round(&mut self, now: Instant) {
         let round = std::mem::replace(&mut self.round, Round::new(now));
+        self.loss.end_round();
         if let Some(ceiling) = &mut self.ceiling {
             ceiling.on_round(now, round.best_rate.is_some());
             if !ceiling.is_gentle() {
@@ -359,7 +357,6 @@ impl Controller {
     }
 
     fn back_off(&mut self, now: Instant, sent_at: Instant) {
-        self.loss.forget_evidence();
         if self.backed_off_at.is_some_and(|at| sent_at <= at) {
             return;
         }

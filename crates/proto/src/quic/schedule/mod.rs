@@ -62,9 +62,9 @@ impl Schedule {
         self.room_grew = true;
     }
 
-    /// Stops using the memory that was lent. Returns whether it is free yet.
-    pub(super) fn repay_loan(&mut self) -> bool {
-        self.send_buffer -= std::mem::take(&mut self.loan);
+    /// Gives back all but `loan` of the memory that was lent. Returns whether it is free yet.
+    pub(super) fn reduce_loan(&mut self, loan: u64) -> bool {
+        self.send_buffer = self.send_buffer - std::mem::replace(&mut self.loan, loan) + loan;
         self.held[Lane::Express as usize] + self.held[Lane::Bulk as usize] <= self.send_buffer
     }
 

@@ -11,15 +11,16 @@ use std::time::{Duration, Instant};
 
 use noq_proto::{Connection, Side, StreamId};
 
+use super::Config;
 use super::class::Lane;
 use super::congestion::{Controller, Room};
 use super::flight::Flight;
 use super::intake::Intake;
 use super::repair::{Budget, Copies, Parcel, Radio, Recovery};
 use super::schedule::Schedule;
+use super::stream_limit::StreamLimit;
 use super::tap::PeerParams;
 use super::tap::frame::Piece;
-use super::{Config, STREAM_STATE_BYTES};
 
 /// A 1-RTT packet's header and tag, with the longest connection ID that we issue. The tap corrects it.
 const PACKET_OVERHEAD: u64 = 32;
@@ -103,10 +104,7 @@ impl Sender {
         Self {
             side,
             now,
-            schedule: Schedule::new(
-                config.send_buffer.into(),
-                u64::from(config.spare_streams()) * STREAM_STATE_BYTES as u64,
-            ),
+            schedule: Schedule::new(config.send_buffer.into(), StreamLimit::new(config).loan()),
             controller: Controller::new(now, config.initial_window.into()),
             intake: Intake::new(config.connection_window),
             established: false,
@@ -283,7 +281,7 @@ impl Sender {
             .flight
             .oldest()
             .filter(|_| self.repair && self.confirmed && self.radio.has_lost() && self.nudges < NUDGES);
-        if let Some((_, oldest)) = nudge.filter(|_| self.flight.bytes() > 4 * u64::from(self.mtu)) {
+        if let Some(oldest) = nudge.filter(|_| self.flight.bytes() > 4 * u64::from(self.mtu)) {
             let gap = (rtt / 4).max(self.peer.max_ack_delay);
             return Some((self.sent_at.max(self.heard_at) + gap).max(oldest.at + self.patience()));
         }

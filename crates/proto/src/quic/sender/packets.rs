@@ -90,7 +90,7 @@ impl Sender {
         // The peer is back from an outage. One acknowledged packet will show noq that the rest were lost.
         // Meanwhile there is room for a few answers.
         let long = 2 * self.patience();
-        if silence > long && self.flight.oldest().is_some_and(|(_, oldest)| self.now - oldest.at > long) {
+        if silence > long && self.flight.oldest().is_some_and(|oldest| self.now - oldest.at > long) {
             self.probe = true;
             self.written_off = self.flight.bytes().saturating_sub(self.window());
         }
@@ -101,11 +101,10 @@ impl Sender {
     pub(in crate::quic) fn on_lost(&mut self, number: u64, size: u16) {
         // noq does not say which number space it means. A 1-RTT packet is lost only once a later one has
         // been acknowledged, and by then the handshake is over.
-        let Some(&sent) = self.flight.get(number).filter(|sent| self.confirmed && sent.size == size) else {
+        if !self.confirmed || self.flight.get(number).is_none_or(|sent| sent.size != size) {
             return;
-        };
-        self.flight.take_packets(&(number..=number)).for_each(drop);
-        self.controller.on_lost(self.now, &sent);
+        }
+        self.flight.suspect(number);
         for cargo in self.flight.take_cargo(&(number..=number)) {
             if let Cargo::Stream(piece) = cargo {
                 self.urgent_backlog |= self.schedule.on_lost(piece);
@@ -128,12 +127,13 @@ impl Sender {
 
     fn on_ack(&mut self, ack: &Ack<'_>) {
         self.confirmed = true;
-        let Some((oldest, _)) = self.flight.oldest() else { return };
+        let Some(oldest) = self.flight.first_open() else { return };
         let mut newest = None;
         for range in ack.ranges().take_while(|range| *range.end() >= oldest) {
             let acked =
                 self.flight.take_packets(&range).inspect(|(_, sent)| self.controller.on_acked(sent)).last();
             newest = newest.or(acked);
+            self.flight.take_suspects(&range).for_each(|sent| self.controller.on_acked(&sent));
             for cargo in self.flight.take_cargo(&range) {
                 match cargo {
                     Cargo::Stream(piece) => self.schedule.on_acked(piece),
@@ -143,6 +143,12 @@ impl Sender {
         }
         if let Some((number, sent)) = newest {
             self.written_off = 0;
+            // noq retransmits after three later packets, which is quick. The controller waits longer, or
+            // reordering would pass for congestion.
+            let overtaken_until = sent.at.checked_sub(self.controller.rtt() / 6).unwrap_or(sent.at);
+            while let Some(lost) = self.flight.convict(overtaken_until) {
+                self.controller.on_lost(self.now, &lost);
+            }
             // A delay well past the peer's own limit (RFC 9002 section 5.3) is not to be trusted either way.
             let delay = Some(self.peer.ack_delay(ack.delay));
             let delay = delay.filter(|delay| number == ack.largest && *delay <= 2 * self.peer.max_ack_delay);

@@ -1,0 +1,9 @@
+//! Congestion control, scheduling and repair, in virtual time.
+
+mod citizen;
+mod copies;
+mod end;
+mod net;
+mod recovery;
+mod scheduling;
+mod tail;

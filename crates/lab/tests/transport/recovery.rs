@@ -1,0 +1,187 @@
+//! Handshakes through loss, outages, and changes of address and keys, with repair on.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use larkwire_lab::link::{Direction, LinkSpec, Outage};
+use larkwire_proto::quic::Config;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use crate::end::{End, Stack};
+use crate::net::{Ask, Meddle, Net, address, ms, percentile, secs};
+
+fn cold_start_p99(client: &Stack, server: &Stack) -> Duration {
+    let waits = (1..=500).map(|seed| {
+        let mut net = Net::new(LinkSpec { seed, ..LinkSpec::city() });
+        net.add(client.clone(), server.clone());
+        net.ask(0, Ask::RIDE);
+        net.run(secs(20));
+        net.flows[0].exchanges[0].wait.unwrap_or(secs(20))
+    });
+    percentile(waits, 0.99)
+}
+
+#[test]
+fn a_cold_start_takes_under_half_as_long_as_a_stock_one_at_p99() {
+    let (client, server) = (Stack::Larkwire(Config::client()), Stack::Larkwire(Config::server()));
+    let (ours, stock) = (cold_start_p99(&client, &server), cold_start_p99(&Stack::Stock, &Stack::Stock));
+    let (stock_client, stock_server) =
+        (cold_start_p99(&Stack::Stock, &server), cold_start_p99(&client, &Stack::Stock));
+    println!(
+        "p99: ours {ours:.2?}, stock {stock:.2?}, stock client {stock_client:.2?}, stock server {stock_server:.2?}"
+    );
+    assert!(ours < stock / 2 && stock_client < stock && stock_server < stock);
+}
+
+#[test]
+fn handshakes_survive_heavy_loss_and_long_delays() {
+    for seed in 1..=3000 {
+        let mut net = Net::with_phone(LinkSpec { seed, ..LinkSpec::clean() });
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let (loss, late) = (rng.random_range(0.0..0.5), rng.random_range(1..3000));
+        net.meddler = Some(Box::new(move |_, _, _| match rng.random::<f64>() {
+            draw if draw < loss => Meddle::Drop,
+            draw if draw < loss + 0.3 => Meddle::Hold(ms(rng.random_range(0..late))),
+            _ => Meddle::Pass,
+        }));
+        net.time(Ask::RIDE);
+    }
+}
+
+#[test]
+fn replays_keep_to_the_amplification_limit() {
+    let mut net = Net::with_phone(LinkSpec::clean());
+    let bytes = Rc::new([Cell::new(0), Cell::new(0)]);
+    let seen = bytes.clone();
+    // Only the first datagram arrives, as if its source address were forged.
+    net.meddler = Some(Box::new(move |direction, datagram, _| {
+        let count = &seen[direction as usize];
+        if direction == Direction::Up && count.get() > 0 {
+            return Meddle::Drop;
+        }
+        count.set(count.get() + datagram.len());
+        if direction == Direction::Up { Meddle::Pass } else { Meddle::Drop }
+    }));
+    net.run(secs(30));
+    assert!(net.server().stats().repair_bytes > 0);
+    assert!(bytes[1].get() <= 3 * bytes[0].get(), "{bytes:?}");
+}
+
+#[test]
+fn dialling_a_dead_edge_sends_little() {
+    let mut net = Net::with_phone(LinkSpec { loss: 1.0, ..LinkSpec::clean() });
+    net.run(secs(10));
+    let packets = net.links[Direction::Up as usize].stats().packets;
+    assert!(packets <= 20, "{packets}");
+}
+
+#[test]
+fn a_handshake_that_fails_is_closed_with_a_few_packets() {
+    let mut net = Net::with_phone(LinkSpec::clean());
+    net.flows[0].client = End::new(Stack::Larkwire(Config::client()), 7);
+    net.flows[0].client.dial(net.now, address(1, 443), Some("other.example"));
+    net.run(secs(10));
+    assert!(net.flows[0].error.is_some());
+    assert!(net.links[Direction::Up as usize].stats().packets < 10);
+}
+
+#[test]
+fn requests_flow_within_a_second_and_a_half_of_an_outage() {
+    let mut waits = Vec::new();
+    for (seed, seconds) in (1..).zip([1, 2, 3, 5, 9, 17, 28, 40].repeat(6)) {
+        let outage = Outage { at: secs(5), length: secs(seconds) + ms(seed * 37) };
+        let mut net = Net::with_phone(LinkSpec { seed, outages: vec![outage], ..LinkSpec::city() });
+        // Both windows are full when the link goes, and requests pile up while it is gone.
+        let transfers = [net.ask(0, Ask::download(8_000_000)), net.ask(0, Ask::upload(1_500_000))];
+        net.run(outage.at + ms(500));
+        let caught: Vec<_> = (0..60).map(|_| net.ask(0, Ask::RIDE)).collect();
+        net.run(outage.length - ms(500));
+        waits.push(net.time(Ask::RIDE));
+        for exchange in transfers.into_iter().chain(caught) {
+            net.finish(exchange);
+        }
+    }
+    println!(
+        "first answer after an outage: p50 {:.0?}, worst {:.2?}",
+        percentile(waits.clone(), 0.5),
+        percentile(waits.clone(), 1.0)
+    );
+    assert!(percentile(waits.clone(), 1.0) < ms(1500), "{waits:.2?}");
+}
+
+#[test]
+fn an_idle_connection_is_silent() {
+    let mut net = Net::with_phone(LinkSpec::city());
+    net.time(Ask::download(500_000));
+    net.run(secs(10));
+    let sent = net.links.each_ref().map(|link| link.stats().packets);
+    net.run(secs(200));
+    assert_eq!(net.links.each_ref().map(|link| link.stats().packets), sent);
+    assert!(net.time(Ask::RIDE) < ms(500));
+}
+
+/// Runs tiles and rides on `city`, calling `disturb` every 700 ms. Every byte is checked on the way.
+fn everything_arrives(mut disturb: impl FnMut(&mut Net, u16)) {
+    for seed in 1..=10 {
+        let mut net = Net::with_phone(LinkSpec { seed, ..LinkSpec::city() });
+        net.time(Ask::RIDE);
+        for round in 0..30 {
+            for _ in 0..if round % 2 == 0 { 50 } else { 0 } {
+                net.ask(0, Ask::download(12_000));
+            }
+            net.run(ms(round as u64 * 20));
+            net.ask(0, Ask::RIDE);
+            net.run(ms(5));
+            disturb(&mut net, round);
+            net.run(ms(700));
+        }
+        net.run(secs(20));
+        let unanswered =
+            net.flows[0].exchanges.iter().filter(|exchange| exchange.runs != 1 || exchange.wait.is_none());
+        assert_eq!(unanswered.count(), 0, "seed {seed}: {:?}", net.flows[0].error);
+        assert_eq!((net.client().unacked_bytes(), net.server().unacked_bytes()), (0, 0));
+        assert!(net.client().stats().repair_bytes > 0 && net.server().stats().repair_bytes > 0);
+    }
+}
+
+#[test]
+fn repair_carries_on_through_key_updates() {
+    everything_arrives(|net, round| {
+        if round % 2 == 0 { net.client() } else { net.server() }.inner_mut().force_key_update();
+    });
+}
+
+#[test]
+fn repair_carries_on_through_nat_rebinding() {
+    everything_arrives(|net, round| net.flows[0].address = address(2, 40_000 + round / 3));
+}
+
+#[test]
+fn repair_carries_on_through_a_change_of_network() {
+    everything_arrives(|net, round| {
+        if round % 3 == 0 {
+            net.flows[0].address = address(10 + round as u8, 50_000);
+            let now = net.now;
+            net.client().network_changed(now);
+        }
+    });
+}
+
+#[test]
+fn a_new_address_is_challenged_until_it_answers() {
+    for client in [Stack::Larkwire(Config::client()), Stack::Stock] {
+        let mut net = Net::new(LinkSpec::clean());
+        net.add(client, Stack::Larkwire(Config::server()));
+        net.time(Ask::RIDE);
+        net.flows[0].address = address(2, 40_000);
+        net.meddler = Some(Box::new(
+            |direction, _, _| if direction == Direction::Down { Meddle::Drop } else { Meddle::Pass },
+        ));
+        let ride = net.ask(0, Ask::RIDE);
+        net.run(secs(3));
+        net.meddler = None;
+        assert!(net.finish(ride) < secs(15));
+    }
+}

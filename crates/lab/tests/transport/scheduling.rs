@@ -1,0 +1,103 @@
+//! Who goes first, and that nobody waits for ever.
+
+use larkwire_lab::link::{LinkSpec, Rates};
+use larkwire_proto::quic::Config;
+
+use crate::end::Stack;
+use crate::net::{Ask, Net, ms, percentile, secs};
+
+fn warm(spec: LinkSpec) -> Net {
+    let mut net = Net::with_phone(spec);
+    net.time(Ask { up: 300_000, down: 1_000_000, urgency: None });
+    net
+}
+
+#[test]
+fn with_no_signal_small_messages_pass_large_ones_in_both_directions() {
+    let mut net = warm(LinkSpec::clean());
+    for _ in 0..4 {
+        net.ask(0, Ask::download(20_000_000));
+        net.ask(0, Ask::upload(20_000_000));
+    }
+    let slowest = percentile((0..100).map(|_| net.time(Ask::RIDE)), 1.0);
+    assert!(slowest < ms(260), "{slowest:?}");
+}
+
+#[test]
+fn a_stated_urgency_outranks_size() {
+    let mut net = warm(LinkSpec::clean());
+    let lesser: Vec<_> =
+        (0..10).map(|_| net.ask(0, Ask { urgency: Some(5), ..Ask::download(30_000) })).collect();
+    net.time(Ask { urgency: Some(1), ..Ask::download(150_000) });
+    assert!(lesser.iter().filter(|&&tile| net.flows[0].exchanges[tile].wait.is_some()).count() <= 2);
+}
+
+#[test]
+fn tiles_share_the_link_with_a_download_of_the_same_urgency() {
+    let mut net = warm(LinkSpec::clean());
+    net.ask(0, Ask::download(50_000_000));
+    net.run(secs(2));
+    let tiles: Vec<_> = (0..40).map(|_| net.ask(0, Ask::download(8_000))).collect();
+    let slowest = percentile(tiles.into_iter().map(|tile| net.finish(tile)), 1.0);
+    assert!(slowest < secs(1), "{slowest:?}");
+}
+
+#[test]
+fn a_response_that_is_not_read_holds_up_nobody() {
+    let mut client = Config::client();
+    (client.stream_window, client.connection_window) = (100_000, 400_000);
+    let mut net = Net::new(LinkSpec::clean());
+    net.add(Stack::Larkwire(client), Stack::Larkwire(Config::server()));
+    // Together they want more than the connection's credit.
+    net.flows[0].unread = (0..5).map(|_| net.ask(0, Ask::download(1_000_000))).collect();
+    net.run(secs(5));
+    for _ in 0..20 {
+        assert!(net.time(Ask::RIDE) < ms(150));
+    }
+}
+
+#[test]
+fn a_flood_of_urgent_requests_leaves_tiles_their_share_and_repair_keeps_to_its_budget() {
+    const RATE: f64 = 250_000.0;
+    let mut net = warm(LinkSpec { rates: Rates { up_kbit: 4_000, down_kbit: 2_000 }, ..LinkSpec::city() });
+    let (start, before) = (net.now, net.server().stats().repair_bytes);
+    let tiles: Vec<_> =
+        (0..60).map(|_| net.ask(0, Ask { urgency: Some(5), ..Ask::download(10_000) })).collect();
+    // Twice what the link carries.
+    while tiles.iter().any(|&tile| net.flows[0].exchanges[tile].wait.is_none()) && net.now - start < secs(60)
+    {
+        net.ask(0, Ask { up: 50, down: 1_000, urgency: Some(0) });
+        net.run(ms(2));
+    }
+    let seconds = (net.now - start).as_secs_f64();
+    let (share, repair) = (600_000.0 / seconds / RATE, (net.server().stats().repair_bytes - before) as f64);
+    println!("tiles had {share:.2} of the link, and repair {:.2}", repair / seconds / RATE);
+    assert!(share > 0.15, "{share:.2}");
+    assert!(repair < 0.25 * RATE * seconds + 24.0 * 1024.0);
+}
+
+#[test]
+fn two_hundred_requests_can_be_in_flight_at_300_ms() {
+    let mut net = Net::with_phone(LinkSpec { rtt: ms(300), ..LinkSpec::clean() });
+    net.time(Ask::RIDE);
+    for _ in 0..4_000 {
+        net.ask(0, Ask { up: 60, down: 200, urgency: None });
+        net.run(ms(3) / 2);
+    }
+    net.run(secs(2));
+    let median = percentile(net.flows[0].waits(|_| true), 0.5);
+    assert!(median < ms(380), "{median:?}");
+}
+
+#[test]
+fn the_send_buffer_holds_against_a_peer_that_stops_acknowledging() {
+    let mut net = warm(LinkSpec::clean());
+    for _ in 0..90 {
+        net.ask(0, Ask::download(1_000_000));
+    }
+    net.run(ms(300));
+    net.meddler = Some(Box::new(|_, _, _| crate::net::Meddle::Drop));
+    net.run(secs(5));
+    let lent = (Config::server().bidi_streams as usize - 208) * larkwire_proto::quic::STREAM_STATE_BYTES;
+    assert!(net.server().unacked_bytes() <= Config::server().send_buffer as usize + lent);
+}
