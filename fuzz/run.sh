@@ -6,4 +6,4 @@ cd "$(dirname "$0")/.."
 # The code under test is safe Rust, so a sanitizer would only slow it down.
 cargo +nightly fuzz build --sanitizer none --debug-assertions
 cargo +nightly fuzz list | xargs -P 0 -I {} \
-    cargo +nightly fuzz run --sanitizer none --debug-assertions {} -- -max_total_time="${1:-60}" -verbosity=0 -print_final_stats=1
+    cargo +nightly fuzz run --sanitizer none --debug-assertions {} -- -max_total_time="${1:-60}" -verbosity=0 -print_funcs=0 -print_final_stats=1

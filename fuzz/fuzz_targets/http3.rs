@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -31,11 +31,15 @@ const OPENINGS: [(Dir, &[u8]); 6] = [
     (Dir::Bi, b"\x01\x08\x00\x00\xd4\xd7\xc1\x50\x01a"), // POST https://a/
 ];
 
-static SITE: LazyLock<Site> = LazyLock::new(|| Site::new(1));
-
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
-    let mut pair =
-        Pair::new(&SITE, &Arc::new(LinkSpec::clean()), 0, Config::client(), Config::server(), Instant::now());
+    let mut pair = Pair::new(
+        &Site::new(1),
+        &Arc::new(LinkSpec::clean()),
+        0,
+        Config::client(),
+        Config::server(),
+        Instant::now(),
+    );
     pair.dial();
     serve(&mut pair);
     let mut streams = Vec::new();

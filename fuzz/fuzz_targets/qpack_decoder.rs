@@ -4,7 +4,7 @@
 
 #![no_main]
 
-use larkwire_qpack::{Decoder, Encoder, Error, Field, Hints, Limits, Minter, StreamId};
+use larkwire_qpack::{Decoder, Encoder, Error, Field, Hints, Limits, Minter, Section, StreamId};
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 
 #[derive(Debug, Arbitrary)]
@@ -38,7 +38,7 @@ fn run(Input { table_bytes, blocked_streams, compact, honest_lists, steps }: Inp
     };
     let mut decoder = Decoder::new(limits);
     let honest = warm_up(&mut decoder, limits, honest_lists % 8);
-    let mut blocked = Vec::new();
+    let mut blocked: Vec<(StreamId, Section, Vec<u8>)> = Vec::new();
     for (stream, step) in (0..).map(StreamId).zip(steps) {
         let mut block = honest.clone();
         match step {

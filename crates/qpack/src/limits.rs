@@ -20,7 +20,7 @@ pub struct Limits {
 
 impl Limits {
     /// The most heap that a [`Decoder`] with these limits keeps between calls, whatever the peer
-    /// sends, provided that the caller takes its instructions. Decoded lists belong to the caller.
+    /// sends, provided that the caller takes its instructions and its unblocked streams. Decoded lists belong to the caller.
     pub fn memory_bound(&self) -> usize {
         Decoder::memory_bound(self)
     }

@@ -7,28 +7,28 @@ use rand::rngs::SmallRng;
 use crate::pair::{Pair, decode, limits};
 use crate::values::{BASE64, HEX, text};
 
-/// The size of each of `guesses`, sent in turn on a connection that also carries `secrets`.
-fn sizes(compact: bool, secrets: &[Field], guesses: &[Field]) -> Vec<usize> {
+/// The size of `guess` on a connection that has carried `secrets`, each twice.
+fn size(compact: bool, secrets: &[Field], guess: &Field) -> usize {
     let mut pair = Pair::new(limits(compact));
-    let size = |guess| {
-        for secret in secrets.iter().chain(secrets) {
-            pair.send(std::slice::from_ref(secret));
-        }
-        pair.send(std::slice::from_ref(guess))
-    };
-    guesses.iter().map(size).collect()
+    for secret in secrets.iter().chain(secrets) {
+        pair.send(std::slice::from_ref(secret));
+    }
+    pair.send(std::slice::from_ref(guess))
 }
 
 /// Whether guesses that share ever more with one secret cost anything else than they do beside an
-/// unrelated secret of the same form.
+/// unrelated secret of the same form. A counter follows the secret, which invites a pattern.
 fn leaks(compact: bool, field: impl Fn(String) -> Field, form: impl Fn(&mut SmallRng) -> String) -> bool {
     let rng = &mut SmallRng::seed_from_u64(1);
     let (secret, unrelated, wrong) = (form(rng), form(rng), form(rng));
     let spliced =
         |at| [format!("{}{}", &secret[..at], &wrong[at..]), format!("{}{}", &wrong[..at], &secret[at..])];
-    let guesses: Vec<_> =
-        (1..secret.len()).flat_map(spliced).filter(|guess| *guess != secret).map(&field).collect();
-    sizes(compact, &[field(secret.clone())], &guesses) != sizes(compact, &[field(unrelated)], &guesses)
+    let traffic =
+        |secret: &str| (1000..1008).map(|count| field(format!("{secret}; n={count}"))).collect::<Vec<_>>();
+    (1..=secret.len()).flat_map(spliced).any(|guess| {
+        let guess = field(format!("{guess}; n=2000"));
+        size(compact, &traffic(&secret), &guess) != size(compact, &traffic(&unrelated), &guess)
+    })
 }
 
 fn token(rng: &mut SmallRng) -> String {
@@ -36,7 +36,7 @@ fn token(rng: &mut SmallRng) -> String {
 }
 
 fn cookies(rng: &mut SmallRng) -> String {
-    format!("sid={}; csrf={}; n={}", text(rng, BASE64, 32), text(rng, HEX, 32), text(rng, "123456789", 9))
+    format!("sid={}; csrf={}; user={}", text(rng, BASE64, 32), text(rng, HEX, 32), text(rng, "123456789", 9))
 }
 
 #[test]
@@ -56,33 +56,26 @@ fn a_partly_right_guess_at_a_credential_or_a_cookie_costs_the_same_as_a_wrong_on
 /// This shows that the test above is able to fail.
 #[test]
 fn compact_blocks_do_share_whole_tokens_of_an_ordinary_field() {
-    let secrets = |id: &str| {
-        [10, 11, 12, 13].map(|page| Field::new("x-any", format!("/api/v2/users/{id}/trips/{page}")))
-    };
-    let guess = [Field::new("x-any", "/api/v2/users/margaret/trips/7")];
-    assert!(sizes(true, &secrets("margaret"), &guess) < sizes(true, &secrets("jonathan"), &guess));
+    assert!(leaks(true, |value| Field::new("x-any", value), token));
+    assert!(leaks(true, |value| Field::new("x-any", value), cookies));
 }
 
 #[test]
 fn part_of_a_token_in_an_ordinary_field_costs_the_same_as_none_of_it() {
-    let secrets = |id: &str| {
-        [10, 11, 12, 13].map(|page| Field::new("x-any", format!("/api/v2/users/{id}/trips/{page}")))
-    };
-    let guesses = ["mxxxxxxx", "margxxxx", "margarex", "xargaret"]
-        .map(|id| Field::new("x-any", format!("/api/v2/users/{id}/trips/7")));
-    for guess in guesses.chunks(1) {
-        assert_eq!(sizes(true, &secrets("margaret"), guess), sizes(true, &secrets("tergaram"), guess));
+    let path = |user: &str, page: u32| Field::new("x-any", format!("/api/v2/users/{user}/trips/{page}"));
+    let beside = |user, guess| size(true, &[10, 11, 12, 13].map(|page| path(user, page)), &path(guess, 7));
+    assert!(beside("margaret", "margaret") < beside("tergaram", "margaret"));
+    for guess in ["mxxxxxxx", "margxxxx", "margarex", "xargaret"] {
+        assert_eq!(beside("margaret", guess), beside("tergaram", guess));
     }
 }
 
 #[test]
 fn even_a_right_guess_at_a_short_secret_costs_the_same_as_a_wrong_one() {
     for compact in [false, true] {
-        let guess = [Field::new("cookie", "pin=4821")];
-        assert_eq!(
-            sizes(compact, &guess, &guess),
-            sizes(compact, &[Field::new("cookie", "pin=1248")], &guess)
-        );
+        let beside =
+            |secret| size(compact, &[Field::new("cookie", secret)], &Field::new("cookie", "pin=4821"));
+        assert_eq!(beside("pin=4821"), beside("pin=1248"));
     }
 }
 

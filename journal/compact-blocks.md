@@ -1,0 +1,85 @@
+# Compact blocks
+
+Standard QPACK takes 121 bytes for a reference request, of which about 23 are new random bits. It pays a byte for each of
+22 lines and spells each changed value in full, in a Huffman code that is poor at hex. Figures are from `bench/qpack`
+(`sizes`) with a 4,096-byte table, 120 ms and 5% loss, inserts and cold start counted, unless they say otherwise.
+
+## A general compressor first
+
+zstd at level 9, flattered: its dictionary is the latest 4 KB of lists that could have been acknowledged, and neither
+naming it nor the frame header is counted. A single zstd stream is no candidate, since a lost packet would stall every later
+request and it matches inside credentials, but it shows what an unbounded window can do. Median / mean bytes; the four
+apps are 10 phones each:
+
+| Traffic | ls-qpack, no loss | zstd, dictionary | zstd, one stream | Compact |
+| --- | --- | --- | --- | --- |
+| Reference (16 phones, 130 s) | 120 / 125 | 141 / 153 | 72 / 76 | 32 / 39 |
+| Banking | 197 / 225 | 142 / 176 | 99 / 114 | 63 / 112 |
+| Food delivery | 158 / 241 | 167 / 267 | 79 / 136 | 67 / 145 |
+| Photo sharing | 758 / 599 | 116 / 271 | 90 / 104 | 54 / 110 |
+| Scooter rental | 139 / 152 | 126 / 142 | 88 / 108 | 75 / 85 |
+| fb-req, total | 52,436 | 32,292 | 20,421 | 29,670 |
+| fb-resp, total | 51,887 | 50,422 | 32,962 | 32,744 |
+
+A dictionary is no better than QPACK on the reference: it cannot pack hex or subtract clocks, and pays for each match.
+
+## Slots in place of a queue
+
+The plan was to make templates entries of QPACK's first-in, first-out table. I did not build that. By then the standard
+policy had shown what the queue costs (`qpack-policy.md`): on the reference workload it makes 14,000 duplicates and
+refuses 15,000 inserts for 52,000 requests, and each move would also have made every template that names the entry stale.
+Both ends are ours, so an insert names its slot and the encoder says what leaves. On the same run nothing is duplicated or
+refused. The rules that keep agreement are unchanged and share their code: ordered inserts, insert counts,
+acknowledgements, no eviction of what is unacknowledged or in use.
+
+It follows that a block that uses only acknowledged entries needs no insert count, so a repeated list is one byte. One new
+rule was needed. An entry can now be older than any number of later inserts, so the encoder must not get 128 inserts past the
+count of a block that is still unacknowledged, or the count would wrap.
+
+A template holds slot numbers, not entries. A new token takes a new variant and the block says so in 11 bits until a new template
+pays. Absent and extra lines are edits too, so optional headers do not multiply templates.
+
+## What was tried
+
+| Step | Reference | Minted | fb-req | fb-resp |
+| --- | --- | --- | --- | --- |
+| Patterns, templates, words (10% loss) | 33 / 40.8 | | 32,016 | 39,522 |
+| A newcomer must be worth ten times what it displaces, and pay more rent | 33 / 40.7 | | 29,642 | 32,679 |
+| IDs minted as they are sent | | 13 / 18.5 | | |
+| One bit for "the next counter", bases set ahead, cheaper origin codes | 33 / 40.8 | 12 / 17.4 | | |
+
+- **A burst's trace ID is a word**, an entry that any hole can name. I first meant to insert a copy of the pattern with the
+  ID filled in. Apps send one ID in several fields and spellings, so that would have taken an insert for each. Within a
+  block, an echo does the same job.
+- **Numbers** send their bit length relative to an expected one, then the bits. A clock's distance from its base varies by
+  a factor of thousands, and Exp-Golomb charges two bits for each doubling beyond its guess where this charges about one.
+- **Copying stretches of an earlier value** was planned for fb-req's long queries. Patterns alone passed the target by a
+  fifth, so it was not built. The stream column above suggests that a third more is there.
+- **The first minted figure, 14 / 23.6, was the harness's fault.** It minted a whole run's IDs beforehand, and a minter remembers
+  its last 1,024.
+- **A keyed permutation** would let the encoder recognise an ID with no memory. A UUID overwrites six bits, and I did not
+  want a cipher of our own, so the minter keeps 4 KB of recent IDs and SipHash does the rest.
+
+The constants came from hill-climbing on the reference, the two fb files and the four apps, so those are not held out.
+
+## Where it falls short
+
+Through `larkwire sim` on `city`, 20 phones for 120 s. The target for the median is a third of ls-qpack's, or the fresh bytes
+plus 14 if that is more:
+
+| App | Target | Compact | Standard | |
+| --- | --- | --- | --- | --- |
+| Banking | 66 | 61 / 118 | 161 / 221 | Met |
+| Photo sharing | 251 | 56 / 124 | 753 / 603 | Met |
+| Food delivery | 58 | 73 / 150 | 156 / 241 | Missed |
+| Scooter rental | 61 | 77 / 92 | 143 / 154 | Missed |
+
+- Food delivery revisits URLs with 256-byte signatures. They count as nothing fresh, but a 4 KB table cannot hold them. Its
+  paired interactive requests also share a trace ID some 20 ms apart, and the second may not wait for an insert.
+- Scooter rental sends its position as two doubles in base64, 15 bytes a request that are not counted as fresh. Sharing them
+  would mean matching inside a token.
+- Banking's cookie line costs 12.5 bytes a request because one of its three cookies changes. Matching each cookie apart
+  would save most of that, and would confirm a guess at one cookie on its own. I kept to whole values.
+
+Number holes have a price that whole tokens do not: a size shows how near a number is to an earlier one. They are never used
+in sensitive fields, and `docs/security.md` says so plainly.
