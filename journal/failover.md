@@ -1,0 +1,80 @@
+# Telling a tunnel from a dead edge
+
+From the phone, a tunnel, a run of lost packets and a dead edge all look the same: silence. Requests caught by a
+dead edge must finish elsewhere with p99 at most 3 s. Yet a move costs a handshake, a cold header table and a cold
+window, and in a tunnel it gains nothing.
+
+The figures are from `crates/lab/tests/client/city.rs`: the real client and servers in virtual time, on `city`
+links with the rush-hour workload, three edges and one of them paused. A wait runs from the request's own start.
+Jitter is not seeded, so a range is over repeated runs.
+
+## When to look for another edge
+
+The client dials a second edge on silence, and moves only if that one answers while the first still does not. So
+a false alarm costs a handshake and no more, and the client can afford to be jumpy. With repair on, and 300 phones
+on the paused edge:
+
+| Dial after this much silence | Caught, p50 / p99, s | Needless dials, 100 phones for 60 s | Needless moves |
+| --- | --- | --- | --- |
+| Never: wait for the 10 s limit | requests fail | | |
+| 2 RTT + 300 ms | 1.23-1.25 / 2.55-2.66 | 12-20 | 0 |
+| RTT + 350 ms | 1.14-1.19 / 2.36-2.58 | 9-20 | 0 |
+| **RTT + 200 ms** (600 phones) | 1.09-1.13 / 2.07-2.27 | 22-42 | 0 |
+| RTT + 100 ms | 0.95 / 2.20 | 38 | 0 |
+
+The last row was not taken, because the same threshold holds back new POSTs and it leaves no time for one ping.
+
+Wrong guesses:
+
+- **A multiple of the round trip**, as timers usually are. The first version waited three. But the smoothed RTT is
+  highest during a tile burst, which is when the most requests get caught. One RTT plus a constant did better.
+- **Pinging a quiet edge sooner**, after 250 ms in place of 500. p99 was 2.56-2.63 s against 2.55-2.66.
+- **Trying the old connection from a new socket before moving**, in case only the NAT mapping had died. At the end
+  of a tunnel, the answer to the last ping was still on its way to the old socket, and was thrown away with it.
+  That version made 15 needless moves in 100 phone-minutes. Now the old link gets 150 ms of grace, and is rebound
+  only after the move, for the requests that cannot leave it. With pings every 100 ms that left 0 or 1.
+
+## Responses that were already begun
+
+About 3% of the caught requests (194-237 of 7,400) had their head delivered, so the app already held the response.
+Failing those would miss a p99 target whatever the timers. Buffering whole responses would end streaming, and a
+`Range` request needs a backend that supports it and does nothing for a payment. So the client fetches again, and
+checks the new body against every byte that it has delivered. If they match, the app has read exactly the second
+response.
+
+The history checker found a fault in the first version. Each new fetch restarted the limit on a stalled body, and
+554 bodies made no progress for over 30 s. The limit now runs from when the app began to wait.
+
+## How often to dial through an outage
+
+New requests must flow within 1.5 s of the end of an outage of 1 to 40 s. Before the handshake had repair, a dial
+every 350 ms still gave a p99 of 2.2 to 3.0 s. With it, 350 ms and 700 ms both gave about 0.8 s, so the dials were
+slowed. Then 7,500 phones whose only edge was dead sent it 3.5 GB in 25 s. A trace showed 30 datagrams for each
+unanswered dial, as every probe timeout restarted the replays of the hello. With that fixed, over 300 outages, four
+runs each:
+
+| Time between dials | First request, p50 / p99, ms | Packets a second into a long outage |
+| --- | --- | --- |
+| 800 ms | 375-388 / 695-872 | 22 |
+| **1,100 ms** | 392-415 / 810-1,010 | 18 |
+| 1,500 ms | 410-429 / 968-1,060 | 15 |
+
+The target holds at p99, not for every request: the slowest of 1,200 at the chosen rate took 1.62 s. The packet
+count is still high. It includes the pings of the first 10 s, which are small. After 50 s the dials slow to one in
+6 s, and they stop whenever no request is waiting.
+
+## An edge that answers, but refuses
+
+Moving on a refusal would send every paying phone to another edge each time the shared ledger fails over, and
+tiles would notice. So a refused request takes a detour to a second edge, and the phone follows only if that edge
+serves it.
+
+Free retries made overload worse: at a saturated edge, 61,705 requests made 195,360 retries. Shed requests now
+share a budget of five, then one for every ten responses. A burst of 60 at an overloaded fleet makes 65 attempts.
+If one of the five finds an edge with room, the other 55 follow it.
+
+## The thread that wakes an app
+
+The first Kotlin test deadlocked. A coroutine with no dispatcher carries on inside UniFFI's wake-up callback, which
+ran on the library's network thread, and it then waited there for another request. Wake-ups now come from a spare
+thread, at the price of one more hand-over for each call. That also keeps Python's lock off the network thread.
