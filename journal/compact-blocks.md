@@ -83,3 +83,15 @@ plus 14 if that is more:
 
 Number holes have a price that whole tokens do not: a size shows how near a number is to an earlier one. They are never used
 in sensitive fields, and `docs/security.md` says so plainly.
+
+## Speed
+
+`bench/qpack` (`speed`), reference lists, beside ls-qpack 2.5.4 writing into one reused buffer, codecs taking turns on a busy
+32-core AMD EPYC. Encoding plus decoding took 0.57 to 0.62 of ls-qpack's time in standard blocks, against an aim of half, and 0.75
+to 0.82 in compact ones, against an aim of 1. With three times as many runnable threads as cores the ratios were 0.46 to 0.53 and 0.65
+to 0.72, which flatters us. Guessing each name from the one before, comparing a value with the last one before hashing it, and comparing
+short texts inline were the changes after a first 0.71, but the benchmark's layout of lists in memory changed too.
+
+Encoding takes about half of ls-qpack's time and decoding about the same as its. A decoded field owns its name and value, which costs
+four atomic operations where ls-qpack copies into the caller's buffer. On fb-req, one short connection on which it never stops
+learning, the compact codec takes 2.2 times as long as ls-qpack.

@@ -30,8 +30,8 @@ second, half of which passes before the insert is acknowledged. Letting the curs
 spoiled 3 of 16 windows that held a new token; keeping it out spoiled 1, and 0 with 256 bytes held back from early moves.
 The margin is thin by nature: a window with a new token, a route plan and two surge tickets spends nearly half its
 time waiting for acknowledgements whatever the policy does. In the harness, at least one window of a 130 s flood on two
-phones still reaches 14.3%. In `larkwire sim`, which allowed 200 streams, the worst window was 174 bytes with 16 blocked
-streams, on three seeds.
+phones still reaches 14.3%. In `larkwire sim`, which pools the two phones, the worst window is 174 bytes with 100 and with 16
+blocked streams, on two seeds.
 
 **The wrong guess that cost most.** For several rounds the results were bimodal, 177 or 280 to 440 after tiny changes
 of a constant, and I took that for a collapse of circulation and added rules against it. The cause was the history of
@@ -40,8 +40,13 @@ twice. Each sighting then taught its name that values never repeat. A four-way s
 
 **Acknowledgements block each other.** With a decoder-stream packet for each block, about 200 are in flight, one is nearly
 always lost, and news of an insert queues behind it. Batching acknowledgements every 75 ms, with increments sent at once,
-took the compact mean from 141 to 92 bytes in the harness, which now batches. In `larkwire sim` acknowledgements already
-shared packets, and the same change gave 79 to 73 (standard: 209 to 201).
+took the compact mean from 141 to 92 bytes in the harness, which now batches. In `larkwire sim` it first seemed to matter little, but
+that version allowed only 200 streams and so slowed the flood down. At the full rate, on two seeds:
+
+| Acknowledgements | Standard, worst 5 s | Compact, median / mean |
+| --- | --- | --- |
+| In the next packet | 269 to 270 | 87 to 88 / 125 to 128 |
+| Every fifth of a round trip | 173 to 174 | 72 / 84 to 85 |
 
 ## What to insert
 
@@ -92,3 +97,10 @@ With `--standard` there is no repair, and the two are level (one seed): 837 and 
 
 A Stream Cancellation can overtake its STOP_SENDING. A response encoded in between is never acknowledged, and would pin
 its entries for the life of the connection. The encoder remembers the 255 highest cancelled streams and gives them literals.
+
+## Checks
+
+100 million lists (25,000 seeds of delay, reordering, resets, scarce credit and changes of capacity, under the default,
+compact, naive and random policies) arrived exactly, in 52 minutes of CPU time. Three minutes of each fuzz target found nothing.
+Of 13 faults put in by hand, 12 failed a test at once. The survivor removed the guard on credentials: the length test's secret
+never changed, so it was inserted whole and no pattern was ever learned from it. Its secrets now carry a counter.
