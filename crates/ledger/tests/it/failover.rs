@@ -70,7 +70,8 @@ async fn a_deposed_primary_that_nobody_demotes_is_left_and_answers_nothing() {
     let primary = run.ask("primary").await;
     let (login, hosts) = run.url.split_once('@').unwrap();
     let host = hosts.split([',', '/']).nth(primary.parse().unwrap()).unwrap();
-    let loyal = open_with(&format!("{login}@{host}/larkwire"), Options::default()).await;
+    let old_url = format!("{login}@{host}/larkwire");
+    let loyal = open_with(&old_url, Options::default()).await;
 
     // With only its Patroni stopped, PostgreSQL goes on as a primary after its successor has taken over.
     let keeper =
@@ -88,6 +89,11 @@ async fn a_deposed_primary_that_nobody_demotes_is_left_and_answers_nothing() {
     let successor = open(&run.url).await;
     pay(&successor, &unheard_of).await;
     assert!(loyal.status(&unheard_of).await.is_err());
+
+    // That error proves something only if the old server still takes itself for the primary.
+    let (old, connection) = tokio_postgres::connect(&old_url, tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    assert!(!old.query_one("SELECT pg_is_in_recovery()", &[]).await.unwrap().get::<_, bool>(0));
     run.check().await;
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use larkwire_ledger::{Error, Ledger, Options, Reclaim, Status};
 use rcgen::generate_simple_self_signed;
 
-use crate::sqlite::assert_unusable;
+use crate::sqlite::{assert_holds_the_dumped_keys, assert_unusable};
 use crate::support::*;
 
 fn impatient() -> Options {
@@ -156,6 +156,14 @@ async fn a_restored_or_wiped_store_runs_no_payment_again() {
     let wipe = async || admin.batch_execute("DROP SCHEMA larkwire CASCADE").await.is_ok();
     until("the wipe gets its locks", wipe).await;
     assert_eq!(refusal(&ledger, &wiped).await, Status::WrongLedger);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_ledger_stored_in_format_1_still_answers() {
+    let server = Postgres::start(&[]);
+    server.admin().await.batch_execute(include_str!("format-1-postgres.sql")).await.unwrap();
+    assert_holds_the_dumped_keys(&server.url()).await;
 }
 
 #[tokio::test]

@@ -15,14 +15,19 @@ use crate::support::*;
 #[tokio::test]
 async fn a_ledger_stored_in_format_1_still_answers() {
     let (_folder, path) = sqlite_file();
-    Connection::open(&path).unwrap().execute_batch(include_str!("format-1.sql")).unwrap();
-    let ledger = open(&path).await;
+    Connection::open(&path).unwrap().execute_batch(include_str!("format-1-sqlite.sql")).unwrap();
+    assert_holds_the_dumped_keys(&path).await;
+}
+
+/// Each store's dump holds the same records.
+pub(crate) async fn assert_holds_the_dumped_keys(location: &str) {
+    let ledger = open(location).await;
     assert_eq!(refusal(&ledger, &Attempt { caller: caller(TOKEN, ""), ..attempt("paid") }).await, paid());
     assert_eq!(refusal(&ledger, &Attempt { caller: caller("", SECRET), ..attempt("paid") }).await, paid());
     assert_eq!(refusal(&ledger, &attempt("unstored")).await, Status::Unstored { status: 200 });
     assert_eq!(refusal(&ledger, &attempt("resolved")).await, Status::Completed(receipt("by hand")));
     assert_eq!(refusal(&ledger, &attempt("doubtful")).await, Status::InDoubt);
-    assert_eq!(Operator::open(&path).await.unwrap().list().await.unwrap()[0].key, key("doubtful"));
+    assert_eq!(Operator::open(location).await.unwrap().list().await.unwrap()[0].key, key("doubtful"));
     pay(&ledger, &stamped("new", &ledger)).await;
 }
 
@@ -37,7 +42,7 @@ async fn anything_but_a_ledger_of_this_format_is_refused_and_left_as_it_is() {
     };
     let write = |sql: &str| Connection::open(&path).unwrap().execute_batch(sql).unwrap();
 
-    write(&format!("{} PRAGMA user_version = 2", include_str!("format-1.sql")));
+    write(&format!("{} PRAGMA user_version = 2", include_str!("format-1-sqlite.sql")));
     refused("format 2").await;
     write("CREATE TABLE notes (text)");
     refused("not a Larkwire ledger").await;
