@@ -78,6 +78,28 @@ That is 14 to 36% less memory for no CPU that we could see. So the edge copies, 
 uncopied. Four earlier pairs with compact blocks and repair on showed no difference, but most of those edges shed load, and
 all took 700 to 1,280 KiB a phone either way.
 
+## A slow phone with many large responses
+
+The aim is that no connection passes 1 MiB. We had phones read 1 MiB responses at 10 KB/s each, from an HTTP/1.1 backend on
+loopback, and took the peak resident size of a release build with one worker. An edge grows by about 10 MiB once, even for a
+single download, so the table gives the cost of one more phone. Ranges are over three runs.
+
+| Each phone has open | Reads of up to 32 KiB | Reads under 8 KiB, all chunks copied |
+| --- | --- | --- |
+| 380 large responses | 18 to 23 MiB | 12.5 to 13.3 MiB |
+| 60 large responses | 2.8 to 5.2 MiB | 2.7 to 3.0 MiB |
+| Edge CPU for one 300 MiB download | 1.62 to 1.75 s | 1.62 to 1.72 s |
+
+A burst of 60 tiles of 6 KB cost 0.6 to 0.7 MiB a phone, leaving out one run in which the 10 MiB step fell inside the comparison.
+
+hyper doubles its buffer whenever a read fills it, and a blocked response holds that and a chunk as large. Reads that never
+fill it bring a response to about 35 KiB, near the 32 KiB that the worker's budget lends for it. That budget is what protects
+the edge, and it had been counting about 60% of the truth.
+
+The aim is still missed. It would take a cap of about 20 backend requests for each phone, since nobody knows a response's size
+before asking, and a screen of 60 tiles would then wait for the backend three times. We did not build that. Nor do these figures
+count the kernel's receive buffer of each backend connection.
+
 ## Finding a paused backend
 
 A stopped process still accepts connections, in the kernel. At first only a request's timeout made a backend suspect, so
