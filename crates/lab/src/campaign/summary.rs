@@ -90,8 +90,9 @@ impl Summary {
                 let is_its_node = blow.edge.is_none_or(|(_, process)| process == claim.claimant.pid);
                 blow.touches(seen) && is_its_node && blow.fault != Fault::RollingRestart
             };
-            // A payment can be open across several faults, and one that struck its own edge is the likelier cause.
-            match blows.iter().filter(explains).min_by_key(|blow| blow.edge.is_none()) {
+            // A payment can be open across several faults. The likeliest cause is the one nearest its edge.
+            let distance = |blow: &&Blow| (blow.edge.is_none(), blow.fault.strikes_ledger());
+            match blows.iter().filter(explains).min_by_key(distance) {
                 Some(blow) => *self.in_doubt.entry(blow.fault).or_default() += 1,
                 None => self.problems.push(format!(
                     "key {} is in doubt ({:?}), but no fault struck its edge, process {}, while it ran",
