@@ -1,6 +1,6 @@
 //! The unidirectional streams: control, QPACK encoder and QPACK decoder (RFC 9114 section 6.2).
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
@@ -20,6 +20,8 @@ const DECODER_STREAM: u8 = 0x03;
 
 /// A peer that leaves this much of our control and decoder streams without credit loses the connection.
 pub(crate) const MAX_QUEUED_INSTRUCTIONS: usize = 16 * 1024;
+const BATCHES_PER_ROUND_TRIP: u32 = 5;
+const LONGEST_BATCH: Duration = Duration::from_millis(100);
 const MAX_CONTROL_FRAME_BYTES: u64 = 1024;
 
 /// The three streams that we write.
@@ -27,6 +29,16 @@ pub(super) struct OurStreams {
     control: Critical,
     encoder: Critical,
     decoder: Critical,
+    feedback: Feedback,
+}
+
+/// Decoder instructions that wait for the next batch.
+#[derive(Default)]
+struct Feedback {
+    batch: Vec<u8>,
+    next: Option<Instant>,
+    /// The inserts that the peer has been told of.
+    inserts: u64,
 }
 
 /// A stream that lives as long as the connection. It opens once the peer's limits are known.
@@ -57,6 +69,7 @@ impl OurStreams {
             control,
             encoder: Critical::new(ENCODER_STREAM, Class::Control),
             decoder: Critical::new(DECODER_STREAM, Class::Feedback),
+            feedback: Feedback::default(),
         }
     }
 
@@ -132,11 +145,24 @@ impl Connection {
         }
     }
 
-    /// Writes what the decoder has to tell the peer's encoder.
-    pub(super) fn send_feedback(&mut self) {
-        let mut instructions = Vec::new();
-        self.decoder.take_instructions(&mut instructions);
-        self.ours.decoder.send(&mut self.quic, instructions.into());
+    /// Writes what the decoder has to tell the peer's encoder: new inserts at once, the rest in batches.
+    ///
+    /// The decoder stream is ordered. With a packet for each block, one of them would nearly always be
+    /// lost, and news of an insert would queue behind it.
+    pub(super) fn send_feedback(&mut self, now: Instant) {
+        let (feedback, inserts) = (&mut self.ours.feedback, self.decoder.insert_count());
+        self.decoder.take_instructions(&mut feedback.batch);
+        if !feedback.batch.is_empty()
+            && (inserts > feedback.inserts || feedback.next.is_none_or(|next| next <= now))
+        {
+            let gap = (self.quic.stats().rtt / BATCHES_PER_ROUND_TRIP).min(LONGEST_BATCH);
+            (feedback.inserts, feedback.next) = (inserts, Some(now + gap));
+            self.ours.decoder.send(&mut self.quic, std::mem::take(&mut feedback.batch).into());
+        }
+    }
+
+    pub(super) fn feedback_due(&self) -> Option<Instant> {
+        self.ours.feedback.next.filter(|_| !self.ours.feedback.batch.is_empty())
     }
 
     /// Takes in the peer's new streams, and reads whatever inserts have arrived.

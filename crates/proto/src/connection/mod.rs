@@ -190,13 +190,14 @@ impl Connection {
         if self.closed.is_none() {
             self.check_liveness(now);
             self.check_shutdown(now);
+            self.send_feedback(now);
         }
     }
 
     /// When [`Self::handle_timeout`] is next due.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let ours = match self.closed {
-            None => earliest([self.liveness_due(), self.shutdown_due()]),
+            None => earliest([self.liveness_due(), self.shutdown_due(), self.feedback_due()]),
             Some(_) => None,
         };
         earliest([ours, self.quic.poll_timeout()])
@@ -209,7 +210,7 @@ impl Connection {
         max_datagrams: NonZeroUsize,
         buf: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        self.send_feedback();
+        self.send_feedback(now);
         self.quic.poll_transmit(now, max_datagrams, buf)
     }
 
