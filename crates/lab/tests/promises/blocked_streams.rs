@@ -27,19 +27,21 @@ fn busy_phones_stay_within_the_limits(phones: u32) {
         let default = Simulation::new(workload.clone(), LinkSpec::city()).with_table(4096, limit);
         let mut cold = default.clone().standard();
         cold.cold = true;
-        let mut most_blocked = 0;
-        for simulation in [default.clone().standard(), cold, default] {
+        // A run shows nothing unless it presses on the limit. No burst reaches 100, and a warm standard
+        // encoder finds no use for a single blocked stream.
+        let some = limit.min(1);
+        let full = if limit <= 16 { limit } else { some };
+        let warm = if limit == 1 { 0 } else { some };
+        for (simulation, least) in [(default.clone().standard(), warm), (cold, full), (default, full)] {
             let report = simulation.run();
             println!(
                 "limit {limit}: {} blocked, {} bytes",
                 report.blocked_streams_peak, report.decoder_bytes_peak
             );
             assert_eq!((report.failed, report.wrong, report.unfinished), (0, 0, 0), "{report}");
-            assert!(report.blocked_streams_peak <= limit as u64);
+            assert!((least..=limit).contains(&(report.blocked_streams_peak as usize)), "{report}");
             assert!(report.decoder_bytes_peak <= simulation.server.decoder_memory_bound() as u64);
-            most_blocked = most_blocked.max(report.blocked_streams_peak);
         }
-        assert!(limit == 0 || most_blocked > 0, "nothing blocked, so nothing was shown");
     }
 }
 
