@@ -106,7 +106,9 @@ class Rig:
                 flags += ["--backend", f"http://{backend}", "--ledger", self.new_file("db")]
                 pid, addresses = self.serve(self.larkwire, "edge", *flags)
             else:
-                pid, addresses = self.serve(self.compare, "serve-nginx", "--program", self.nginx, "--backend", backend, *flags)
+                pid, addresses = self.serve(
+                    self.compare, "serve-nginx", "--program", self.nginx, "--backend", backend, *flags
+                )
             yield Proxy(pid, addresses[0], addresses[-1])
 
     def fleet(self, proxy: Proxy, *flags: object) -> Phones:

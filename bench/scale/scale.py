@@ -25,18 +25,32 @@ def cpu(rig: Rig, args: argparse.Namespace) -> None:
     """CPU per request, beside nginx: 600 phones on one worker, handshakes left out."""
     row("requests", "client", "link", "edge, µs", "nginx, µs", "ratio", "failed: edge, nginx")
     for name in args.requests:
-        workload = rig.workload(args.phones or 600, args.seconds or 12, {"tiles": {"tile"}, "small": {"ride"}}.get(name, EVERYTHING))
+        workload = rig.workload(
+            args.phones or 600, args.seconds or 12, {"tiles": {"tile"}, "small": {"ride"}}.get(name, EVERYTHING)
+        )
         for client in args.clients:
             for link in args.links:
                 flags = [] if link == "none" else ["--link", link]
-                (ours, failed), (theirs, their_failed) = (cost(rig, kind, client, workload, flags) for kind in ("edge", "nginx"))
-                row(name, client, link, f"{ours:.1f}", f"{theirs:.1f}", f"{ours / theirs:.2f}", f"{failed}, {their_failed}")
+                (ours, failed), (theirs, their_failed) = (
+                    cost(rig, kind, client, workload, flags) for kind in ("edge", "nginx")
+                )
+                row(
+                    name,
+                    client,
+                    link,
+                    f"{ours:.1f}",
+                    f"{theirs:.1f}",
+                    f"{ours / theirs:.2f}",
+                    f"{failed}, {their_failed}",
+                )
         workload.unlink()
 
 
 def cost(rig: Rig, kind: str, client: str, workload: Path, link: list[str]) -> tuple[float, int]:
     with rig.proxy(kind, 1) as proxy:
-        phones = rig.stock(proxy, workload, link) if client == "stock" else rig.fleet(proxy, "--workload", workload, *link)
+        phones = (
+            rig.stock(proxy, workload, link) if client == "stock" else rig.fleet(proxy, "--workload", workload, *link)
+        )
         phones.wait_until(WARM_UP_S)
         samples, report = phones.watch(proxy), phones.report()
     return (samples[-1].cpu_s - samples[0].cpu_s) * 1e6 / (report["requests"] - lost(report)), lost(report)
@@ -47,7 +61,13 @@ def memory(rig: Rig, args: argparse.Namespace) -> None:
     count, seconds, rest = args.phones or 2000, args.seconds or 15, 17
     workload = rig.workload(count, seconds, EVERYTHING)
     with workload.open("a") as file:
-        last = {"at_ms": (seconds + rest) * 1000, "method": "GET", "path": "/bytes/1", "headers": [], "class": "other"}
+        last: Report = {
+            "at_ms": (seconds + rest) * 1000,
+            "method": "GET",
+            "path": "/bytes/1",
+            "headers": [],
+            "class": "other",
+        }
         for phone in range(count):
             print(json.dumps({"phone": phone, "request_bytes": 0, "response_bytes": 1, **last}), file=file)
     row("proxy", "link", "fresh, KiB", "busy, KiB", "idle after, KiB")
@@ -58,7 +78,9 @@ def memory(rig: Rig, args: argparse.Namespace) -> None:
                 phones = rig.fleet(proxy, "--workload", workload, *([] if link == "none" else ["--link", link]))
                 samples = phones.watch(proxy)
                 phones.report()
-            grown = {sample.at - phones.started: (sample.resident_kib - empty.resident_kib) // count for sample in samples}
+            grown = {
+                sample.at - phones.started: (sample.resident_kib - empty.resident_kib) // count for sample in samples
+            }
             fresh, idle = (grown[max(at for at in grown if at < by)] for by in (WARM_UP_S, WARM_UP_S + seconds + 15))
             row(kind, link, fresh, max(grown.values()), idle)
 
@@ -76,7 +98,15 @@ def crowd(rig: Rig, args: argparse.Namespace) -> None:
             samples, report = phones.watch(proxy), phones.report()
         cores = (samples[-1].cpu_s - samples[0].cpu_s) / seconds
         grown = (max(sample.resident_kib for sample in samples) - empty.resident_kib) // count
-        row(count, report["requests"] // seconds, lost(report), waits(report, "interactive"), waits(report, "tile"), f"{cores:.2f}", grown)
+        row(
+            count,
+            report["requests"] // seconds,
+            lost(report),
+            waits(report, "interactive"),
+            waits(report, "tile"),
+            f"{cores:.2f}",
+            grown,
+        )
 
 
 def scaling(rig: Rig, args: argparse.Namespace) -> None:
@@ -90,7 +120,15 @@ def scaling(rig: Rig, args: argparse.Namespace) -> None:
 
 def overload(rig: Rig, args: argparse.Namespace) -> None:
     """One worker offered up to twice its capacity."""
-    row("offered/s", "answered/s", "cores", "lag, ms", "interactive p50 / p99", "shed: bulk, interactive", "resident, MiB")
+    row(
+        "offered/s",
+        "answered/s",
+        "cores",
+        "lag, ms",
+        "interactive p50 / p99",
+        "shed: bulk, interactive",
+        "resident, MiB",
+    )
     for factor in (0.9, 1.2, 2.0):
         with rig.proxy("edge", 1) as proxy:
             offered, answered, cores, phones = saturate(rig, proxy, args.capacity * factor, args.seconds or 20)
@@ -155,7 +193,9 @@ def lost(report: Report) -> int:
 
 
 def waits(report: Report, kind: str) -> str:
-    return " / ".join("never" if ms >= 1e9 else f"{ms:.0f}" for ms in (report[f"{kind}_ms"][at] for at in ("p50", "p99")))
+    return " / ".join(
+        "never" if ms >= 1e9 else f"{ms:.0f}" for ms in (report[f"{kind}_ms"][at] for at in ("p50", "p99"))
+    )
 
 
 def row(*cells: object) -> None:
@@ -170,14 +210,18 @@ SCENARIOS: dict[str, Callable[[Rig, argparse.Namespace], None]] = {
 def main() -> None:
     root = Path(__file__).resolve().parents[2]
     scenarios = "\n".join(f"  {name:9} {scenario.__doc__}" for name, scenario in SCENARIOS.items())
-    parser = argparse.ArgumentParser(description=__doc__, epilog=scenarios, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, epilog=scenarios, formatter_class=argparse.RawTextHelpFormatter
+    )
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
     parser.add_argument("--larkwire", type=Path, default=root / "target/release/larkwire")
     parser.add_argument("--compare", type=Path, default=root / "bench/target/release/compare")
     parser.add_argument("--nginx", type=Path, default=root / "bench/target/peers/nginx/bin/nginx")
     for flag in ("--phones", "--seconds", "--workers"):
         parser.add_argument(flag, type=int, help="in place of the scenario's own")
-    parser.add_argument("--capacity", type=int, default=10_000, help="about how many requests a second one worker serves")
+    parser.add_argument(
+        "--capacity", type=int, default=8_000, help="about how many requests a second one worker serves"
+    )
     parser.add_argument("--requests", nargs="+", choices=["all", "tiles", "small"], default=["all", "tiles", "small"])
     parser.add_argument("--clients", nargs="+", choices=["larkwire", "stock"], default=["larkwire", "stock"])
     parser.add_argument("--links", nargs="+", default=["none", "city"], help="presets, or none for bare loopback")

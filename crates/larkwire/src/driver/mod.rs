@@ -13,7 +13,7 @@ mod session;
 mod stream;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -39,6 +39,12 @@ const HELD_TIMER: Duration = Duration::from_millis(20);
 /// The clock, which tokio's tests can pause.
 pub(crate) fn now() -> Instant {
     tokio::time::Instant::now().into_std()
+}
+
+/// Asks for another turn after the runtime has polled its sockets. A plain wake-up would let a busy driver take
+/// dozens of turns while backends' answers lie unseen.
+pub(crate) fn yield_turn(cx: &mut Context<'_>) {
+    let _ = pin!(tokio::task::yield_now()).poll(cx);
 }
 
 /// One socket and the connections on it.
@@ -105,7 +111,7 @@ impl Driver {
                 Poll::Pending => return,
             }
         }
-        cx.waker().wake_by_ref();
+        yield_turn(cx);
     }
 
     /// Hands a datagram to its connection, or returns the attempt to start one.
@@ -155,7 +161,7 @@ impl Driver {
             self.advance_one(cx, handle, &mut notify);
         }
         if !self.ready.is_empty() || self.set_alarm(cx) {
-            cx.waker().wake_by_ref();
+            yield_turn(cx);
         }
     }
 

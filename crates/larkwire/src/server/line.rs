@@ -7,17 +7,20 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{Notify, Semaphore};
 
 use crate::driver;
 
-/// Enough for a screen of tiles to share packets, and few enough for a round to last milliseconds.
-const STARTS_PER_ROUND: usize = 48;
+/// A round also reads a turn's worth of packets. With far fewer starts, that would be all a full worker did.
+const STARTS_PER_ROUND: usize = 256;
 /// A rejection costs a good part of what an answer does and invites a retry, so a passing peak is sat out.
 const BULK_PATIENCE: Duration = Duration::from_secs(2);
 const INTERACTIVE_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Waits end on a grid this coarse, so that a burst is turned away in one packet.
+const GRID: Duration = Duration::from_millis(250);
 
 /// One worker's line.
 pub(super) struct Line {
@@ -25,12 +28,13 @@ pub(super) struct Line {
     bulk: Semaphore,
     someone_waits: Notify,
     lag_micros: AtomicU64,
+    epoch: Instant,
 }
 
 impl Line {
     pub(super) fn new() -> Self {
         let [interactive, bulk] = [STARTS_PER_ROUND; 2].map(Semaphore::new);
-        Self { interactive, bulk, someone_waits: Notify::new(), lag_micros: 0.into() }
+        Self { interactive, bulk, someone_waits: Notify::new(), lag_micros: 0.into(), epoch: driver::now() }
     }
 
     /// Waits for a request's turn to start, and says whether it came in time.
@@ -42,6 +46,8 @@ impl Line {
         }
         self.someone_waits.notify_one();
         let since = driver::now();
+        let patience =
+            patience - Duration::from_nanos(((since - self.epoch).as_nanos() % GRID.as_nanos()) as u64);
         // Boxed, so that only those who wait pay for the timer's size.
         let turn = Box::pin(tokio::time::timeout(patience, starts.acquire())).await;
         self.lag_micros.store((driver::now() - since).as_micros() as u64, Relaxed);
@@ -107,7 +113,7 @@ mod tests {
         let line = Line::new();
         for (interactive, patience) in [(false, 2), (true, 5)] {
             let began = driver::now();
-            let turns = join_all((0..100).map(|_| line.wait(interactive))).await;
+            let turns = join_all((0..600).map(|_| line.wait(interactive))).await;
             assert_eq!(turns.iter().filter(|&&came| came).count(), STARTS_PER_ROUND);
             assert_eq!((driver::now() - began).as_secs(), patience);
         }

@@ -182,7 +182,7 @@ impl Worker {
             now = driver::now();
         }
         if !self.door.is_empty() {
-            cx.waker().wake_by_ref();
+            driver::yield_turn(cx);
         }
     }
 

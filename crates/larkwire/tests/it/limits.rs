@@ -160,11 +160,11 @@ async fn a_worker_that_cannot_keep_up_sheds_bulk_requests_as_not_processed() {
     let identity = Identity::new();
     let server =
         Server::builder(identity.server()).workers(1).bind(ANY_PORT).unwrap().serve(service).unwrap();
-    let phone = identity.connect(server.local_addr()).await.unwrap();
-    let until_shed = (0..500).map(|_| {
-        Box::pin(async {
+    let phones = join_all((0..4).map(|_| identity.connect(server.local_addr()))).await;
+    let until_shed = phones.iter().cycle().take(1200).map(|phone| {
+        Box::pin(async move {
             loop {
-                if let Err(error) = fetch(&phone, with_urgency(5)).await {
+                if let Err(error) = fetch(phone.as_ref().unwrap(), with_urgency(5)).await {
                     return error;
                 }
             }
