@@ -121,11 +121,20 @@ impl Probe {
 
     /// Sends it with `token`, or else with one never used before, so that only the handle links its attempts.
     pub(super) async fn send(&self, purpose: Purpose, token: Option<&str>) -> Finished {
+        self.call(token, Handling::Again(&self.handle, purpose)).await
+    }
+
+    /// Sends it without its stored handle, so that the client knows that no earlier attempt can have run.
+    pub(super) async fn send_as_new(&self, token: &str) -> Finished {
+        self.call(Some(token), Handling::None).await
+    }
+
+    async fn call(&self, token: Option<&str>, handling: Handling<'_>) -> Finished {
         let token = token.map_or_else(|| format!("Bearer {}", uuid::Uuid::new_v4()), str::to_owned);
         let mut request = request(Class::Payment, &self.gate.path, self.gate.path.len() as u64);
         request.headers.push((Bytes::from_static(b"authorization"), token.into()));
         request.headers.push((Bytes::from_static(b"idempotency-key"), self.key.clone().into()));
-        self.phone.call(&request, Handling::Again(&self.handle, purpose)).await
+        self.phone.call(&request, handling).await
     }
 
     /// Resumes it until it is confirmed, and checks that it ran exactly once.

@@ -141,7 +141,7 @@ impl Campaign {
     /// A refusal must not use up the key, and a payment that ran must be replayed whatever the token is by then.
     pub(super) async fn expire_token(&mut self) -> anyhow::Result<()> {
         let probe = self.probes.payment(None, Hold::AfterExecution).await?;
-        let refused = probe.send(Purpose::First, Some(EXPIRED_TOKEN)).await.outcome;
+        let refused = probe.send_as_new(EXPIRED_TOKEN).await.outcome;
         ensure!(
             matches!(refused, Outcome::Response(Response { status: 401, .. })),
             "an old token got {refused:?}"
