@@ -21,7 +21,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "FILE", conflicts_with_all = ["listen", "backend", "cert", "key", "workers", "admin"])]
     config: Option<PathBuf>,
     /// The address for HTTP/3, and for HTTP/2 and HTTP/1.1 over TLS
-    #[arg(long, value_name = "ADDR", required_unless_present = "config")]
+    #[arg(long, value_name = "ADDR", value_parser = address, required_unless_present = "config")]
     listen: Option<SocketAddr>,
     /// http://HOST:PORT or https://, or h2c:// or h2:// for HTTP/2. Repeat it for a pool
     #[arg(long, value_name = "URL", required_unless_present = "config")]
@@ -40,7 +40,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "N")]
     workers: Option<NonZeroU16>,
     /// The address for /metrics, /health and /ready [default: a free port on loopback]
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = address)]
     admin: Option<SocketAddr>,
     /// Checks the settings and the files that they name, and exits
     #[arg(long)]
@@ -74,6 +74,10 @@ async fn serve(args: &Args, config: Config) -> anyhow::Result<ExitCode> {
         () = edge.drain() => Ok(ExitCode::SUCCESS),
         () = stop_now => anyhow::bail!("stopped before the drain ended, so payments in flight may be in doubt"),
     }
+}
+
+fn address(text: &str) -> Result<SocketAddr, &'static str> {
+    text.parse().map_err(|_| "write an IP address and a port, such as 127.0.0.1:4433 or [::]:443")
 }
 
 fn reload(args: &Args, edge: &Edge) {

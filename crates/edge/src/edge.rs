@@ -39,11 +39,14 @@ pub struct Edge {
 /// Why an edge could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
-    /// An address is taken or not allowed.
-    #[error("cannot listen on {0}")]
-    Listen(SocketAddr, #[source] io::Error),
+    /// The phones' address is taken or not allowed, or a worker cannot be started.
+    #[error(transparent)]
+    Serve(io::Error),
+    /// The admin address is taken or not allowed.
+    #[error("cannot listen on the admin address {0}")]
+    Admin(SocketAddr, #[source] io::Error),
     /// The ledger's location or settings are wrong. One that is merely down is no error.
-    #[error("cannot open the ledger")]
+    #[error(transparent)]
     Ledger(#[from] larkwire_ledger::Error),
 }
 
@@ -68,7 +71,7 @@ impl Edge {
         let metrics = Arc::new(Metrics::new());
         let payments = Arc::new(Payments::new(Ledger::open(&config.ledger, options).await?, metrics.clone()));
 
-        let admin_failed = |error| StartError::Listen(settings.admin, error);
+        let admin_failed = |error| StartError::Admin(settings.admin, error);
         let admin = TcpListener::bind(settings.admin).await.map_err(admin_failed)?;
         let admin_addr = admin.local_addr().map_err(admin_failed)?;
 
@@ -83,7 +86,7 @@ impl Edge {
         };
         let server = (bind(&config, count, payments.stamp()))
             .and_then(|listener| listener.serve_each(make_proxy))
-            .map_err(|error| StartError::Listen(config.listen, error))?;
+            .map_err(StartError::Serve)?;
 
         let running = Arc::new(Running { server, workers, payments, metrics, draining: false.into() });
         let mut tasks = JoinSet::new();

@@ -33,11 +33,11 @@ refusals! {
     BAD_BODY: Invalid, 400, "bad_body", "The request body broke off.";
     BAD_QUERY: Invalid, 400, "bad_query", "A larkwire-query is `stamp` or `status`, sent with OPTIONS.";
     NO_ROUTE: Invalid, 404, "no_route", "No route matches this host and path.";
-    NO_KEY: Invalid, 400, "no_key", "Add an idempotency-key header, such as a random UUID, and keep it for retries.";
+    NO_KEY: Invalid, 400, "no_key", "Add an idempotency-key header, such as a random UUID, and keep it for retries. A route with require_key = false takes requests without one, such as uploads.";
     BAD_KEY: Invalid, 400, "bad_key", "Send one idempotency-key of 16 to 255 bytes, such as a random UUID.";
     BAD_HANDLE: Invalid, 400, "bad_handle", "The larkwire-secret or larkwire-stamp header is malformed.";
     BAD_TOKEN: Invalid, 401, "bad_token", "A keyed request on this route needs a valid bearer token.";
-    TOO_LARGE: Invalid, 413, "too_large", "The body of a keyed request may be 256 KiB at most.";
+    TOO_LARGE: Invalid, 413, "too_large", "The body of a keyed request may be 256 KiB at most. Send a larger one without a key, to a route with require_key = false.";
 
     SLOW_BODY: Unavailable, 408, "slow_body", "The request body did not arrive in time. It was not processed.";
     EDGE_BUSY: Unavailable, 503, "edge_busy", "The edge is overloaded. This attempt was not processed.";

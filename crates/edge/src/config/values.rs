@@ -99,9 +99,10 @@ macro_rules! checked {
 
 checked! {
     /// A length of time with its unit.
-    Span(Duration) from "String", |text: String| {
+    Span(Duration) from "toml::Value", |value: toml::Value| {
         const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
-        humantime::parse_duration(&text)
+        let text = value.as_str().ok_or("write a time with its unit and in quotes, such as \"30s\"")?;
+        humantime::parse_duration(text)
             .ok()
             .filter(|span| !span.is_zero() && *span <= YEAR)
             .ok_or_else(|| format!("`{text}` is not a time above zero and up to a year, such as \"30s\""))

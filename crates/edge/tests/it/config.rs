@@ -23,6 +23,7 @@ fn a_bad_setting_is_named_with_its_line() {
     for (more, expected) in [
         ("requre_key = false", "line 9: `requre_key`: unknown field"),
         ("require_key = 'no'", "line 9: `require_key`: invalid type"),
+        ("head_timeout = 5", "line 9: `head_timeout`: write a time with its unit"),
         ("head_timeout = '5'", "line 9: `head_timeout`: `5` is not a time"),
         ("path = '/v2/*'", "line 9: `path`: `/v2/*` is not a plain path prefix"),
         ("host = 'https://a.test'", "line 9: `host`: `https://a.test` is not a host name"),
