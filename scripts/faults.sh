@@ -2,7 +2,7 @@
 # Runs the fault campaign on SQLite and on PostgreSQL under Patroni, side by side. It needs root, for small disks.
 #
 #     scripts/faults.sh small [SEED]   every kind of fault once, in about 5 minutes
-#     scripts/faults.sh full [SEED]    over 500 faults and 100,000 payments, in about 15 minutes on 8 cores
+#     scripts/faults.sh full [SEED]    over 500 faults and 100,000 payments, as eight campaigns of 10 minutes and 2 cores each
 #
 # LARKWIRE names a binary to use in place of building one. Logs and histories are kept if a campaign fails, or KEEP is set.
 set -euo pipefail
@@ -51,8 +51,8 @@ small)
     on_postgres --phones 10 --only primary-cut-off,replica-old-disk,replica-empty-disk,ledger-clock
     ;;
 full)
-    for _ in 1 2 3; do on_sqlite --phones 100 --faults 120; done
-    for _ in 1 2 3; do on_postgres --phones 100 --faults 60; done
+    for _ in 1 2 3 4; do on_sqlite --phones 100 --faults 85; done
+    for _ in 1 2 3 4; do on_postgres --phones 100 --faults 45; done
     ;;
 *)
     echo "the size is small or full" >&2
