@@ -38,7 +38,8 @@ A phone needs no socket of its own, but peers that tell clients apart by address
 connection a socket while the limit on open files allows, and beyond that shares them, telling phones apart by a tag in
 their connection IDs. A stateless reset carries no tag, so it goes to every phone on that socket and edge.
 
-7,500 phones and 5,800 requests a second fit in three threads of a 4-core machine, with under 0.6% of requests started
-over 50 ms late. The profile is flat, and the link model is about 1% of it. On a machine with a load of 70 on 32 cores
+7,500 phones and 5,800 requests a second fit in three threads of a 4-core virtual machine: on 13 of 16 such machines
+under 0.4% of requests started over 50 ms late, and on the worst 8%. The profile is flat.
+On a machine with a load of 70 on 32 cores
 the same code started 60% of its requests late: its threads spent more time waiting for a core than running. A load
 generator that falls behind blames the server, so the fleet now counts late starts and warns.

@@ -104,11 +104,9 @@ async fn perform(args: &Args, stage: &Stage, cast: &mut Cast) -> anyhow::Result<
     command.arg("--ca").arg(stage.certificate()).arg("--history").arg(&histories[1]);
     command.args(args.standard.then_some("--standard")).args(args.mint_ids.then_some("--mint-ids"));
     let LinkSpec { rtt, loss, .. } = args.link.spec();
-    eprintln!(
-        "Connecting {} phones. A round trip takes {rtt:?}, and {:.0}% of packets are lost each way.",
-        args.phones,
-        loss * 100.0
-    );
+    let about_links =
+        format!("A round trip takes {rtt:?}, and {:.0}% of packets are lost each way.", loss * 100.0);
+    eprintln!("Connecting {} phones. {about_links}", args.phones);
     let phones = cast.phones.insert(Process::start(command.stdout(Stdio::piped()))?);
 
     let mut markers = Vec::new();
@@ -135,6 +133,11 @@ async fn perform(args: &Args, stage: &Stage, cast: &mut Cast) -> anyhow::Result<
         payments.executed = Some(findings.payments.executed);
         payments.executed_twice = Some(findings.payments.executed_twice);
     }
+    let (count, seconds, broken) = (args.phones, args.seconds, findings.violations.len());
+    report.notes.insert(0, format!("{count} phones used {EDGES} edges for {seconds} s. {about_links}"));
+    report
+        .notes
+        .insert(1, format!("The histories of the phones and the backend show {broken} broken promises."));
     Ok((report, findings))
 }
 

@@ -21,10 +21,14 @@ const SPARE_FILES: usize = 64;
 const FILES_PER_THREAD: usize = 4;
 /// More would use up the ephemeral ports that an edge on the same machine needs.
 const MAX_SOCKETS: usize = 8192;
+const BEHIND: &str =
+    "The phones were short of CPU, which added to every wait. Use fewer phones or more cores.";
 const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
-#[command(after_help = "Exits with 1 if any request got a wrong answer or never ended.")]
+#[command(
+    after_help = "Exits with 1 if any request got a wrong answer or never ended, or if all of them failed."
+)]
 pub(crate) struct Args {
     /// The servers, of which each phone picks one
     #[arg(long, value_name = "ADDR", value_delimiter = ',', required = true)]
@@ -60,14 +64,15 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let options = args.options()?;
     let show_progress = args.progress || std::io::IsTerminal::is_terminal(&std::io::stderr());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let report = runtime.block_on(watch(options, show_progress))?;
+    let mut report = runtime.block_on(watch(options, show_progress))?;
 
     if report.counters.get("requests_started_late").is_some_and(|late| late * 100 > report.requests) {
-        tracing::warn!(
-            "the fleet fell behind its workload, which adds to every wait: give it more --threads"
-        );
+        tracing::warn!("{BEHIND}");
+        report.notes.push(BEHIND.into());
     }
-    args.output.show(&report)
+    let code = args.output.show(&report)?;
+    anyhow::ensure!(report.requests == 0 || report.failed < report.requests, "every request failed");
+    Ok(code)
 }
 
 impl Args {

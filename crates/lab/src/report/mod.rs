@@ -61,6 +61,8 @@ pub struct Report {
     pub payments: Option<Payments>,
     /// Faults and other events, to mark on the time axis.
     pub markers: Vec<Marker>,
+    /// Sentences for whoever reads the figures: what was run, and what to beware of.
+    pub notes: Vec<String>,
     /// Any further counts, by a name in `snake_case`.
     pub counters: BTreeMap<String, u64>,
 }

@@ -33,6 +33,7 @@ impl Report {
         let counters =
             self.counters.iter().map(|(name, n)| format!("{}: {}", name.replace('_', " "), grouped(*n)));
         let topics = [
+            ("Notes", self.notes.clone()),
             ("Requests", self.request_findings()),
             ("Headers", self.header_findings()),
             ("Payments", self.payment_findings()),
