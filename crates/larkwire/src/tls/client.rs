@@ -3,10 +3,10 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use rustls::client::{ClientSessionStore, Resumption};
+use rustls::client::{ClientSessionStore, Resumption, WebPkiServerVerifier};
 use rustls::{ClientConfig, KeyLogFile, RootCertStore};
-use rustls_platform_verifier::BuilderVerifierExt;
 
+use super::verifier::Verifier;
 use super::{Error, certificates, provider, read};
 
 /// A client's trust roots and resumption tickets. Clones share the tickets.
@@ -16,20 +16,26 @@ pub struct ClientTls(Arc<ClientConfig>);
 impl ClientTls {
     /// Trusts what the operating system trusts.
     pub fn platform() -> Result<Self, Error> {
-        let builder =
-            ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
-        Ok(Self::from_rustls(builder.with_platform_verifier()?.with_no_client_auth()))
+        let standard = Arc::new(rustls_platform_verifier::Verifier::new(provider())?);
+        Self::trusting(Verifier { standard, roots: Vec::new() })
     }
 
-    /// Trusts only the certificates in `roots`.
+    /// Trusts only the certificates in `roots`, and those that they have signed.
     pub fn from_pem(roots: &[u8]) -> Result<Self, Error> {
-        let mut store = RootCertStore::empty();
-        for root in certificates(roots)? {
-            store.add(root)?;
+        let (roots, mut store) = (certificates(roots)?, RootCertStore::empty());
+        for root in &roots {
+            store.add(root.clone())?;
         }
+        // With no revocation lists, the only way to fail is to have no roots.
+        let standard = WebPkiServerVerifier::builder_with_provider(store.into(), provider()).build();
+        Self::trusting(Verifier { standard: standard.map_err(|_| Error::Missing("certificate"))?, roots })
+    }
+
+    fn trusting(verifier: Verifier) -> Result<Self, Error> {
         let builder =
             ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
-        Ok(Self::from_rustls(builder.with_root_certificates(store).with_no_client_auth()))
+        let builder = builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier));
+        Ok(Self::from_rustls(builder.with_no_client_auth()))
     }
 
     /// Trusts only the certificates in a PEM file.

@@ -7,6 +7,7 @@ mod secret;
 mod server;
 #[cfg(feature = "server")]
 mod tickets;
+mod verifier;
 
 use std::io;
 use std::path::{Path, PathBuf};

@@ -20,6 +20,33 @@ async fn an_untrusted_certificate_or_a_wrong_name_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_authority_may_serve_only_if_it_is_itself_trusted_current_and_rightly_named() {
+    let authority = |last_year| {
+        let mut params = rcgen::CertificateParams::new([NAME.to_owned()]).unwrap();
+        params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        params.not_after = rcgen::date_time_ymd(last_year, 1, 1);
+        let key = rcgen::KeyPair::generate().unwrap();
+        Identity { certificate: params.self_signed(&key).unwrap().pem(), key: key.serialize_pem() }
+    };
+    let (current, other, expired) = (authority(4000), authority(4000), authority(2000));
+    let site = Site::new(echo());
+    for (served, trusted, name, problem) in [
+        (&current, &current, NAME, None),
+        (&current, &current, "other.test", Some("not valid for name")),
+        (&current, &other, NAME, Some("UnknownIssuer")),
+        (&expired, &expired, NAME, Some("expired")),
+    ] {
+        site.server.set_tls(served.server());
+        let mut options = site.options();
+        options.tls = trusted.client();
+        match (Connection::connect(EDGE, name, &options).await, problem) {
+            (Err(error), Some(problem)) => assert!(error.to_string().contains(problem), "{error}"),
+            (connected, _) => assert_eq!((connected.err().map(|error| error.kind()), problem), (None, None)),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_handshake_takes_one_round_trip() {
     let site = Site::new(echo());
     let began = tokio::time::Instant::now();
