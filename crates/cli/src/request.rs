@@ -15,7 +15,7 @@ use http_body_util::BodyExt;
 use larkwire::client::{Status, Unkeyed};
 use larkwire::payment::Handle;
 use larkwire::tls::ClientTls;
-use larkwire::{Body, Client, Outcome, Timeouts};
+use larkwire::{Body, Client, ErrorKind, Outcome, Timeouts};
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 0 for any response, 3 if the request was not processed, \
@@ -39,6 +39,12 @@ pub(crate) struct Args {
     /// Print the response's status and headers too
     #[arg(short, long)]
     include: bool,
+    /// Send HEAD, and print the response's status and headers
+    #[arg(short = 'I', long, conflicts_with_all = ["data", "method"])]
+    head: bool,
+    /// Changes nothing, as there is no progress meter to hide
+    #[arg(short, long)]
+    silent: bool,
     /// Send it through one of these edges, whatever host the URL names
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     edge: Vec<String>,
@@ -80,6 +86,9 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         Err(Err(other)) => Err(other),
         Err(Ok(error)) => {
             eprintln!("larkwire: {error}");
+            if error.kind() == ErrorKind::Tls {
+                eprintln!("larkwire: --ca says whom to trust, and --server-name which name to expect");
+            }
             if let Some(handle) = error.handle() {
                 eprintln!("larkwire: its idempotency key is {}", handle.key().as_bytes().escape_ascii());
             }
@@ -97,7 +106,10 @@ fn exit_code(outcome: Outcome) -> ExitCode {
 
 impl Args {
     fn client(&self) -> Result<Client> {
-        let tls = self.ca.as_ref().map_or_else(ClientTls::platform, ClientTls::from_pem_file)?;
+        let tls = match &self.ca {
+            Some(path) => ClientTls::from_pem_file(path).context("cannot use --ca")?,
+            None => ClientTls::platform()?,
+        };
         let mut builder = self.edge.iter().fold(Client::builder(), |builder, edge| builder.edge(edge));
         if let Some(name) = &self.server_name {
             builder = builder.server_name(name);
@@ -110,7 +122,11 @@ impl Args {
 
     fn request(&self) -> Result<Request<Vec<u8>>> {
         let mut request = Request::new(self.data.clone().map(read_body).transpose()?.unwrap_or_default());
-        let implied = if self.data.is_some() { Method::POST } else { Method::GET };
+        let implied = match self.data {
+            Some(_) => Method::POST,
+            None if self.head => Method::HEAD,
+            None => Method::GET,
+        };
         *request.method_mut() = self.method.clone().unwrap_or(implied);
         *request.uri_mut() = self.url.clone();
         request.headers_mut().extend(self.headers.iter().cloned());
@@ -142,7 +158,7 @@ async fn exchange(args: &Args, client: &Client, mut request: Request<Vec<u8>>) -
             },
         },
     };
-    match print(response, args.include).await {
+    match print(response, args.include || args.head).await {
         // As in `larkwire request ... | head`.
         Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {}
         printed => printed?,

@@ -25,6 +25,8 @@ async fn any_response_exits_with_0_and_a_stored_payment_runs_once() {
 
     let (code, out, _) = request("/bytes/12", &["-i", "--http3-only", "-H", "Accept: */*"]).await;
     assert!(code == 0 && out.starts_with("HTTP/3 200\r\n") && out.ends_with("\r\n\r\n/bytes/12/by"), "{out}");
+    let (code, out, _) = request("/bytes/12", &["-sI"]).await;
+    assert!(code == 0 && out.contains(" 200\r\n") && out.ends_with("\r\n\r\n"), "{out}");
     let (code, out, _) = request("/pay", &["-i", "-X", "POST", "--no-key"]).await;
     assert!(code == 0 && out.contains(" 400\r\n"), "{out}");
 
