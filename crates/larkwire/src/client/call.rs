@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use http::header::RETRY_AFTER;
 use http::request::Parts;
-use http::{Request, Response};
+use http::{Request, Response, StatusCode};
 use http_body::Body as _;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -263,6 +263,12 @@ impl Call {
             // It ran, but a 410 would read as a failure, and the app might pay again.
             Verdict::Completed => (OutcomeUnknown, Remedy::None),
             Verdict::Unknown if self.handle.is_some() => (OutcomeUnknown, Remedy::None),
+            // One backend may be stuck. After two the request itself is slow, and more copies only add load.
+            Verdict::Unknown
+                if response.status() == StatusCode::GATEWAY_TIMEOUT && self.tally.refusals > 0 =>
+            {
+                (OutcomeUnknown, Remedy::None)
+            }
             Verdict::Unknown => (OutcomeUnknown, Remedy::BackOff(retry_after)),
             // A 4xx would read as "it did not run", which holds for this attempt only.
             Verdict::Invalid if self.may_have_run && !self.head.method.is_safe() => {

@@ -2,6 +2,8 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use http::{Request, Response};
@@ -39,6 +41,7 @@ pub(super) struct Inner {
     wire: Wire,
     abandoned: CancellationToken,
     used: Notify,
+    has_served: AtomicBool,
 }
 
 enum Wire {
@@ -66,6 +69,7 @@ impl Link {
             wire,
             abandoned: CancellationToken::new(),
             used: Notify::new(),
+            has_served: AtomicBool::new(false),
         })))
     }
 
@@ -75,13 +79,20 @@ impl Link {
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
         self.used.notify_waiters();
-        match &self.wire {
+        let response = match &self.wire {
             Wire::Quic(connection) => {
                 request.extensions_mut().insert(timeouts);
                 connection.send(request).await
             }
             Wire::Tcp(tcp) => Box::pin(tcp.send(request, timeouts)).await,
-        }
+        }?;
+        self.has_served.store(true, Relaxed);
+        Ok(response)
+    }
+
+    /// Whether any response has come over it.
+    pub(super) fn has_served(&self) -> bool {
+        self.has_served.load(Relaxed)
     }
 
     pub(super) fn quic(&self) -> Option<&Connection> {

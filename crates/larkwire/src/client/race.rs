@@ -25,6 +25,8 @@ use crate::{Error, ErrorKind, Outcome};
 pub(super) const DIAL_LIFETIME: Duration = Duration::from_secs(4);
 /// How long QUIC races alone, unless UDP is known to be blocked.
 const QUIC_HEAD_START: Duration = Duration::from_millis(400);
+/// How long TCP races alone where QUIC's handshakes succeed and nothing after them does.
+const TCP_HEAD_START: Duration = Duration::from_secs(1);
 /// How long known addresses wait for the lookups, lest the name that resolves first get every phone.
 const RESOLUTION_DELAY: Duration = Duration::from_millis(50);
 /// The mean time between lookups while one fails.
@@ -61,6 +63,7 @@ pub(super) struct Race {
     tried: HashMap<(Transport, SocketAddr), Tried>,
     next_quic: Instant,
     next_tcp: Option<Instant>,
+    tcp_leads: bool,
 }
 
 type Dial = BoxFuture<'static, (Transport, SocketAddr, Result<Link, Error>)>;
@@ -94,6 +97,7 @@ impl Race {
         Self {
             next_quic,
             next_tcp: context.tcp.is_some().then_some(next_quic + head_start),
+            tcp_leads: false,
             context,
             edges,
             avoid,
@@ -106,6 +110,14 @@ impl Race {
 
     pub(super) fn without_tcp(self) -> Self {
         Self { next_tcp: None, ..self }
+    }
+
+    pub(super) fn tcp_first(self) -> Self {
+        let now = Instant::now();
+        match self.next_tcp {
+            Some(_) => Self { next_tcp: Some(now), next_quic: now + TCP_HEAD_START, tcp_leads: true, ..self },
+            None => self,
+        }
     }
 
     /// Runs until a dial succeeds, however long that takes.
@@ -152,7 +164,7 @@ impl Race {
         match found {
             Ok(addresses) => {
                 self.edges.lock().update(host, addresses);
-                if self.lookups.is_empty() && self.dials.is_empty() {
+                if self.lookups.is_empty() && self.dials.is_empty() && !self.tcp_leads {
                     self.next_quic = Instant::now();
                 }
                 None

@@ -28,7 +28,9 @@ const PING_INTERVAL: Duration = Duration::from_millis(100);
 const GRACE: Duration = Duration::from_millis(150);
 /// The least mean time between one connection and the next, against an edge that accepts and then closes.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(350);
-/// How long each try at returning from TCP to QUIC lasts.
+/// How long a QUIC connection must go on answering pings before it replaces a TCP one that works.
+const PROBATION: Duration = Duration::from_secs(1);
+/// How long each try at returning from TCP to QUIC waits for a handshake.
 const UPGRADE_WINDOW: Duration = Duration::from_millis(1500);
 /// The mean pause after such a try doubles from the first of these to the second.
 const UPGRADE_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
@@ -76,7 +78,13 @@ impl Uplink {
         avoid: Option<SocketAddr>,
     ) -> Arc<Self> {
         let shared = Arc::new(Shared { context, state: watch::Sender::default(), activity: Notify::new() });
-        let supervisor = Supervisor { shared: shared.clone(), edges, avoid, reconnect_at: Instant::now() };
+        let supervisor = Supervisor {
+            shared: shared.clone(),
+            edges,
+            avoid,
+            reconnect_at: Instant::now(),
+            last_quic_was_barren: false,
+        };
         Arc::new(Self { shared, supervisor: tokio::spawn(supervisor.run()).abort_handle() })
     }
 
@@ -152,6 +160,8 @@ struct Supervisor {
     edges: Arc<Mutex<Edges>>,
     avoid: Option<SocketAddr>,
     reconnect_at: Instant,
+    /// The last QUIC link ended without bringing a single response.
+    last_quic_was_barren: bool,
 }
 
 impl Supervisor {
@@ -219,6 +229,9 @@ impl Supervisor {
             }
             successor = self.return_to_quic(link), if link.quic().is_none() => Some(successor),
         };
+        if link.quic().is_some() {
+            self.last_quic_was_barren = !link.has_served();
+        }
         tokio::spawn(see_out(link.clone(), self.shared.context.network_changes.subscribe()));
         match successor {
             Some(successor) => self.adopt(successor),
@@ -276,7 +289,11 @@ impl Supervisor {
     async fn second_opinion(&self, link: &Link) -> Link {
         sleep((link.answer_time() + PING_TIME).saturating_sub(link.silent_for())).await;
         self.edges.lock().demote(&link.target);
-        let successor = self.race().winner().await;
+        // One such link may be a dead edge. Two in a row look like a firewall that lets only handshakes through,
+        // where QUIC would win every race and never serve.
+        let udp_is_suspect = self.last_quic_was_barren && link.quic().is_some() && !link.has_served();
+        let mut race = if udp_is_suspect { self.race().tcp_first() } else { self.race() };
+        let successor = race.winner().await;
         sleep(GRACE).await;
         successor
     }
@@ -285,7 +302,9 @@ impl Supervisor {
     async fn return_to_quic(&self, link: &Link) -> Link {
         let [mut pause, longest] = UPGRADE_PAUSES;
         loop {
-            if let Ok(link) = timeout(UPGRADE_WINDOW, self.race().without_tcp().winner()).await {
+            if let Ok(link) = timeout(UPGRADE_WINDOW, self.race().without_tcp().winner()).await
+                && keeps_answering(&link).await
+            {
                 return link;
             }
             sleep(jittered(pause)).await;
@@ -319,6 +338,19 @@ impl Supervisor {
             *state = State { link: Some(link), hopeless_races: state.hopeless_races, ..State::default() };
         });
     }
+}
+
+/// Whether `link` outlives its handshake, which on some networks is all of a UDP flow that passes.
+async fn keeps_answering(link: &Link) -> bool {
+    let end = Instant::now() + PROBATION + link.rtt();
+    while !link.is_silent() && link.takes_requests() {
+        if Instant::now() >= end {
+            return true;
+        }
+        link.ping();
+        sleep(PING_INTERVAL).await;
+    }
+    false
 }
 
 /// Watches a link that takes no new requests until its last one ends. There is no reason to be patient with

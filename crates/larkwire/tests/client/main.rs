@@ -24,13 +24,20 @@ use tokio::sync::mpsc;
 #[derive(Clone, Debug, Default)]
 struct Firewall {
     blocks: Arc<AtomicBool>,
+    /// Even while it blocks.
+    passes_handshakes: bool,
 }
 
 struct Filtered(Box<dyn Socket>, Firewall);
 
 impl Firewall {
     fn blocking() -> Self {
-        Self { blocks: Arc::new(true.into()) }
+        Self { blocks: Arc::new(true.into()), passes_handshakes: false }
+    }
+
+    fn passes(&self, datagram: &[u8]) -> bool {
+        let has_long_header = datagram[0] & 0x80 != 0;
+        !self.blocks.load(Ordering::Relaxed) || (self.passes_handshakes && has_long_header)
     }
 }
 
@@ -42,15 +49,13 @@ impl Network for Firewall {
 
 impl Socket for Filtered {
     fn poll_recv(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) -> Poll<io::Result<()>> {
-        self.0.poll_recv(cx, out)
+        let polled = self.0.poll_recv(cx, out);
+        out.retain(|datagram| self.1.passes(&datagram.payload));
+        polled
     }
 
     fn poll_send(&mut self, cx: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>> {
-        if self.1.blocks.load(Ordering::Relaxed) {
-            Poll::Ready(Ok(()))
-        } else {
-            self.0.poll_send(cx, transmit)
-        }
+        if self.1.passes(transmit.contents) { self.0.poll_send(cx, transmit) } else { Poll::Ready(Ok(())) }
     }
 }
 
@@ -80,6 +85,8 @@ impl Site {
                     let stamp = Stamp { ledger: LedgerId::new(7).unwrap(), time: 1 };
                     response =
                         response.status(if has_ledger { 204 } else { 405 }).header(payment::STAMP, stamp);
+                } else if request.uri().path() == "/too-slow" {
+                    response = response.status(504).header(payment::VERDICT, payment::Verdict::Unknown);
                 } else if request.uri().path() == "/first-hangs" {
                     let hangs = !hung.swap(true, Ordering::Relaxed);
                     _ = arrived.send(
@@ -156,6 +163,39 @@ async fn the_client_uses_tcp_while_udp_is_blocked_and_returns_to_quic() {
         }
         firewall.blocks.store(true, Ordering::Relaxed);
     }
+}
+
+#[tokio::test]
+async fn a_network_that_passes_only_quic_handshakes_counts_as_blocking_udp() {
+    let (site, firewall) = (Site::new(), Firewall { passes_handshakes: true, ..Firewall::blocking() });
+    let server = site.serve(false);
+    let client = site.client_behind(&firewall, &[server.local_addr()]);
+    // Handshakes go on succeeding meanwhile, and none may lure the client back.
+    let quic_connections = || client.stats().connections - client.stats().tcp_connections;
+    assert_eq!(echo(&client, "https://api.test/").await, Version::HTTP_2);
+    let (before, dials) = (quic_connections(), client.stats().dials);
+    while client.stats().dials < dials + 2 {
+        assert_eq!(echo(&client, "https://api.test/").await, Version::HTTP_2);
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    assert_eq!(quic_connections(), before);
+
+    firewall.blocks.store(false, Ordering::Relaxed);
+    while echo(&client, "https://api.test/").await != Version::HTTP_3 {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_is_too_slow_for_the_edge_is_sent_only_twice() {
+    let site = Site::new();
+    let server = site.serve(false);
+    let client = site.client().edge(server.local_addr()).tcp_fallback(false).build().unwrap();
+    let error = client.send(Request::get("https://api.test/too-slow").body(()).unwrap()).await.unwrap_err();
+    assert!(error.to_string().contains("504"), "{error}");
+    // A busy machine may add a move from a connection that seemed silent.
+    let stats = client.stats();
+    assert!((1..=1 + stats.moves).contains(&stats.retries), "{stats:?}");
 }
 
 /// Sends a POST over TCP, and kills the server that holds it. A second server is ready.
