@@ -59,3 +59,19 @@ fn an_unread_body_of_tiny_pieces_holds_up_no_other_request() {
     run(&mut pair, 5 * SECOND);
     assert!(heads(pair.server()).iter().any(|head| head.0 == id));
 }
+
+#[test]
+fn events_that_wait_unread_cost_no_packet_and_are_all_there_when_asked_for() {
+    let mut pair: Pair = connect();
+    let id = send(&mut pair, &request("GET", &[]), true);
+    run(&mut pair, SECOND);
+    respond(&mut pair, id, Vec::new(), false);
+    for _ in 0..140 {
+        let now = pair.now;
+        pair.server().unwrap().send_body(now, id, "0123456789".into(), false).unwrap();
+        run(&mut pair, SECOND / 10);
+    }
+    run(&mut pair, 10 * SECOND);
+    let lost = pair.server().unwrap().stats().quic.lost_packets;
+    assert_eq!((lost, drain(pair.now, pair.client(), id).0.len()), (0, 1400));
+}

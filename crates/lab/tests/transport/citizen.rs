@@ -3,7 +3,7 @@
 use larkwire_lab::link::{Direction, LinkSpec, LossRuns, Policer, RateChange, Rates};
 
 use crate::end::Stack;
-use crate::net::{Ask, Net, ms, percentile, secs};
+use crate::net::{Ask, Meddle, Net, ms, percentile, secs};
 
 const ENDLESS: Ask = Ask::download(1 << 40);
 /// The presets' downlink, in bytes a second.
@@ -217,5 +217,22 @@ fn it_follows_a_rate_that_changes_tenfold() {
             "slow {slow:.2}, dropped {dropped:.3}, p50 delay {delay:.0?}; each half second {rising:.2?}; then {fast:.2}"
         );
         assert!(slow > 0.8 && dropped < 0.05 && delay < ms(150) && fast > 0.85);
+    }
+}
+
+#[test]
+fn it_takes_up_a_longer_route_in_mid_download() {
+    for (spec, extra) in [(LinkSpec::clean(), 40), (LinkSpec::city(), 40), (LinkSpec::city(), 150)] {
+        let mut net =
+            Net::with_phone(LinkSpec { rates: Rates { up_kbit: 1_500, down_kbit: 4_000 }, ..spec.clone() });
+        net.ask(0, ENDLESS);
+        net.run(secs(5));
+        net.meddler = Some(Box::new(move |direction, _, _| match direction {
+            Direction::Up => Meddle::Hold(ms(60 + extra)),
+            Direction::Down => Meddle::Pass,
+        }));
+        net.run(secs(45));
+        let share = net.rates(secs(10))[0] / (DOWN / 2.0 * (1.0 - spec.loss));
+        assert!(share > 0.8, "{extra} ms more at loss {}: {share:.2}", spec.loss);
     }
 }

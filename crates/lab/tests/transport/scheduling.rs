@@ -98,6 +98,6 @@ fn the_send_buffer_holds_against_a_peer_that_stops_acknowledging() {
     net.run(ms(300));
     net.meddler = Some(Box::new(|_, _, _| crate::net::Meddle::Drop));
     net.run(secs(5));
-    let lent = (Config::server().bidi_streams as usize - 208) * larkwire_proto::quic::STREAM_STATE_BYTES;
+    let lent = (Config::server().bidi_streams as usize - 176) * larkwire_proto::quic::STREAM_STATE_BYTES;
     assert!(net.server().unacked_bytes() <= Config::server().send_buffer as usize + lent);
 }

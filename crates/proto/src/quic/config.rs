@@ -16,7 +16,7 @@ const KIB: u32 = 1024;
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Config {
-    /// How many requests the peer may have open at once. It starts with 208 at the most, and gets the rest as
+    /// How many requests the peer may have open at once. It starts with 176 at the most, and gets the rest as
     /// it needs them. Until then their memory adds to the send buffer.
     pub bidi_streams: u32,
     /// How many unidirectional streams the peer may have open at once.
@@ -33,6 +33,8 @@ pub struct Config {
     pub idle_timeout: Duration,
     /// Whether to send copies of urgent data before it is known to be lost.
     pub repair: bool,
+    /// Whether a copy is the identical datagram again, and not a frame in a new packet.
+    pub identical_copies: bool,
     /// A folder in which to write a qlog file for each connection. Copies show in it as DATAGRAM frames.
     #[cfg(feature = "qlog")]
     pub qlog_dir: Option<std::path::PathBuf>,
@@ -59,10 +61,12 @@ impl Config {
             uni_streams: 8,
             stream_window: 96 * KIB,
             connection_window: 128 * KIB,
-            send_buffer: 252_u32 * KIB,
-            initial_window: 40_u32 * 1200,
+            send_buffer: 252 * KIB,
+            // Enough for the first flight to measure the link. It is paced.
+            initial_window: 40 * 1200,
             idle_timeout: Duration::from_secs(300),
             repair: true,
+            identical_copies: false,
             #[cfg(feature = "qlog")]
             qlog_dir: None,
         }
@@ -102,10 +106,10 @@ impl Config {
             Side::Client => transport.mtu_discovery_config(None),
             Side::Server => {
                 let mut mtu = MtuDiscoveryConfig::default();
-                mtu.minimum_change(50_u16);
+                mtu.minimum_change(50);
                 // Reading acknowledgements is much of an edge's work.
                 let mut acks = AckFrequencyConfig::default();
-                acks.ack_eliciting_threshold((7_u32).into()).reordering_threshold((3_u32).into());
+                acks.ack_eliciting_threshold(7u32.into()).reordering_threshold(3u32.into());
                 transport.mtu_discovery_config(Some(mtu)).ack_frequency_config(Some(acks))
             }
         };

@@ -13,8 +13,8 @@ const FRAME_BYTES: usize = 64;
 const PACKET_BYTES: usize = 48;
 /// Room past the limit for packets that may let the reader go on.
 const RESERVE_BYTES: usize = 16 * 1024;
-/// A stream may hold this many frames shorter than `CRUMB_BYTES`. More are refused, and come back joined
-/// up, so that one slow stream of tiny writes cannot take the room of all.
+/// Once half of the room is taken, a stream may hold only this many frames shorter than `CRUMB_BYTES`. More
+/// are refused, and come back joined up, so that one slow stream of tiny writes cannot take the room of all.
 const MAX_CRUMBS: usize = 128;
 const CRUMB_BYTES: u16 = 256;
 /// How many of the latest frames a new one is compared with.
@@ -80,7 +80,9 @@ impl Intake {
             self.held.push(Held { piece, packet: number, packet_bytes, certain });
         }
         let bytes = self.bytes + cost(&self.held[before..]);
-        if crumbs || bytes > self.bytes && bytes > self.limit + if unblocks { RESERVE_BYTES } else { 0 } {
+        if crumbs && bytes > self.limit / 2
+            || bytes > self.bytes && bytes > self.limit + if unblocks { RESERVE_BYTES } else { 0 }
+        {
             self.held.truncate(before);
             self.sweep_at = 0;
             return false;

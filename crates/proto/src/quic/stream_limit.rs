@@ -10,7 +10,7 @@ use super::tap::Tap;
 
 /// QUIC's state and HTTP/3's for one open request, less its data, as a counting allocator sees it.
 pub const STREAM_STATE_BYTES: usize = 704;
-const FIRST_LIMIT: u32 = 208;
+const FIRST_LIMIT: u32 = 176;
 
 #[derive(Debug)]
 pub(super) struct StreamLimit {

@@ -25,8 +25,16 @@ pub(super) struct Ceiling {
 }
 
 impl Ceiling {
-    pub(super) fn new(now: Instant, level: f64, strikes: u8) -> Self {
-        Self { delivered: 0.0, level, failed: level, strikes, since: now, rounds: 0, steps: 0.0 }
+    pub(super) fn new(now: Instant, rate: f64, lost_share: f64, strikes: u8) -> Self {
+        Self {
+            delivered: 0.0,
+            level: rate * (1.0 - lost_share.min(0.5)),
+            failed: rate,
+            strikes,
+            since: now,
+            rounds: 0,
+            steps: 0.0,
+        }
     }
 
     pub(super) fn measure(&mut self, delivered: f64, radio_loss: f64) {

@@ -1,7 +1,7 @@
 //! Holds a fair share against a flow that fills the buffer.
 //!
 //! A sender that keeps the queue short gives way to one that does not, until it has nothing left. So when a
-//! queue persists, the sender drains: it halves its rate for a round trip. If the queue was its own, it is
+//! queue persists, the sender drains: it halves its rate for a while. If the queue was its own, it is
 //! then gone. If not, the sender runs Cubic's window beside its own law, until a later drain finds no queue.
 
 use std::time::{Duration, Instant};
@@ -9,12 +9,15 @@ use std::time::{Duration, Instant};
 use super::rate::seconds;
 use super::rtt::Rtt;
 
+/// How many round trips a queue must last before the sender drains.
+const QUEUED_ROUNDS: u32 = 4;
 /// How often a sender that competes checks whether it still has to.
 const RECHECK: Duration = Duration::from_secs(6);
 /// How long the empty path's round trip is remembered while another flow hides it.
 const EMPTY_RTT_LIFETIME: Duration = Duration::from_secs(30);
-/// With fewer packets a round trip than this, the sender has all but stopped.
-const STARVED_PACKETS: f64 = 6.0;
+const FEW_PACKETS: f64 = 6.0;
+/// How long the sender gives way to a delay that no rival explains, before it takes that for the route's.
+const YIELD_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(super) struct Crowd {
@@ -23,6 +26,8 @@ pub(super) struct Crowd {
     /// The rate before those, in bytes a second.
     rate_before: f64,
     rate: f64,
+    peak_rate: f64,
+    yielding_since: Option<Instant>,
     lost_at: Option<Instant>,
     drained_at: Option<Instant>,
     drain: Option<Drain>,
@@ -47,16 +52,8 @@ struct Rival {
 
 impl Crowd {
     /// Takes in a round trip in which the sender was busy, with its least RTT sample.
-    pub(super) fn on_round(
-        &mut self,
-        now: Instant,
-        least_rtt: f64,
-        rate: f64,
-        rtt: &Rtt,
-        own_queue: f64,
-        mtu: f64,
-    ) {
-        self.rate = rate;
+    pub(super) fn on_round(&mut self, now: Instant, least_rtt: f64, rate: f64, rtt: &Rtt, own_queue: f64) {
+        (self.rate, self.peak_rate) = (rate, self.peak_rate.max(rate));
         if least_rtt > rtt.base() + own_queue {
             self.queued_rounds += 1;
         } else {
@@ -64,15 +61,17 @@ impl Crowd {
             self.rate_before = rate;
         }
         let due = match &self.rival {
-            Some(rival) => {
-                let starved = rival.cubic.packets(now, rtt).max(rate * least_rtt / mtu) < STARVED_PACKETS;
-                starved || now - rival.checked_at > RECHECK
+            Some(rival) if rival.cubic.packets(now, rtt) < FEW_PACKETS => {
+                now - rival.checked_at > RECHECK / 3
             }
+            Some(rival) => now - rival.checked_at > RECHECK,
             None if self.drained_at.is_some_and(|at| now - at < RECHECK / 4) => false,
-            None => self.queued_rounds >= 4_u32 || rtt.min_is_stale(now),
+            None => self.queued_rounds >= QUEUED_ROUNDS || rtt.min_is_stale(now),
         };
         if due && self.drain.is_none() {
-            let until = now + Duration::from_secs_f64(rtt.smoothed().max(4.0 * rtt.target_queue()));
+            // At half the rate, a queue of our own takes twice its length to go.
+            let length = rtt.smoothed().max(2.5 * rtt.queue()).max(4.0 * rtt.target_queue());
+            let until = now + Duration::from_secs_f64(length);
             self.drain = Some(Drain { from: now, until, least_rtt: f64::INFINITY });
         }
     }
@@ -86,14 +85,25 @@ impl Crowd {
         let least = drain.least_rtt;
         (self.drain, self.drained_at, self.queued_rounds) = (None, Some(now), 0);
         if least <= rtt.base() + rtt.target_queue() / 2.0 {
-            self.rival = None;
+            (self.rival, self.yielding_since) = (None, None);
             return rtt.set_min(now, least);
         }
-        // A short queue that never overflows is another flow like this one, or this one's other direction.
-        let overflows = self.lost_at.is_some_and(|at| now - at < 2 * RECHECK);
-        if least <= rtt.base() + 3.0 * rtt.target_queue() && !overflows {
+        // A loss-based flow makes a long queue, or overflows a short one. It can do neither through so much
+        // loss that Cubic's window here is next to nothing.
+        let stunted = self.cubic_packets(now, rtt).is_some_and(|packets| packets < 2.0 * FEW_PACKETS);
+        let overflows = !stunted && self.lost_at.is_some_and(|at| now - at < 2 * RECHECK);
+        let starved = stunted && self.rate * least / mtu < FEW_PACKETS && self.rate < self.peak_rate / 8.0;
+        if starved || least <= rtt.base() + 3.0 * rtt.target_queue() && !overflows {
+            // So this is a flow like our own, our own other direction, or a longer route. Yielding is right for
+            // the first two, up to a point.
             self.rival = None;
-            return rtt.set_min(now, rtt.min());
+            let since = *self.yielding_since.get_or_insert(now);
+            let give_in = (stunted || now - since > YIELD_FOR) && self.rate < self.peak_rate / 2.0
+                || now - since > EMPTY_RTT_LIFETIME / 2;
+            if give_in {
+                (self.yielding_since, self.peak_rate) = (None, self.rate);
+            }
+            return rtt.set_min(now, if give_in { least } else { rtt.min() });
         }
         let cubic = Cubic { first: true, ..Cubic::new(now, self.rate_before * rtt.smoothed() / mtu) };
         let rival = self.rival.get_or_insert(Rival { since: now, checked_at: now, least_rtt: least, cubic });
@@ -101,12 +111,6 @@ impl Crowd {
         if now - rival.since > EMPTY_RTT_LIFETIME {
             rtt.set_min(now, rival.least_rtt);
             (rival.since, rival.least_rtt) = (now, f64::INFINITY);
-        } else if rival.since < now
-            && rival.cubic.packets(now, rtt).max(self.rate * least / mtu) < STARVED_PACKETS
-        {
-            // No loss-based flow could fill a buffer through this much loss, so the route has changed.
-            self.rival = None;
-            rtt.set_min(now, least);
         }
     }
 
@@ -141,7 +145,7 @@ struct Cubic {
 
 impl Cubic {
     const C: f64 = 0.4;
-    /// Cubic's is 0.7. The drains cost about the difference.
+    /// Cubic's is 0.7. The difference makes up for the drains, and for joining late.
     const BETA: f64 = 0.8;
     const ALPHA: f64 = 3.0 * (1.0 - Self::BETA) / (1.0 + Self::BETA);
 
@@ -152,7 +156,7 @@ impl Cubic {
     fn packets(&self, now: Instant, rtt: &Rtt) -> f64 {
         let t = seconds(self.since, now);
         if self.first {
-            return self.w_max * f64::powf(1.2, (t / rtt.smoothed()).min(8.0)).max(1.0 + t / 8.0);
+            return self.w_max * f64::powf(1.35, (t / rtt.smoothed()).min(5.0)).max(1.0 + t / 8.0);
         }
         let reno = self.w_max * Self::BETA + Self::ALPHA * t / rtt.smoothed();
         (Self::C * (t - self.k).powi(3) + self.w_max).max(reno)

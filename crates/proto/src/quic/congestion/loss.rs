@@ -71,8 +71,13 @@ impl LossTest {
         self.evidence > EVIDENCE || self.is_flooding()
     }
 
+    /// The share lost in the round trip under way.
+    pub(super) fn round_share(&self) -> f64 {
+        self.round.lost / self.round.packets.max(1.0)
+    }
+
     pub(super) fn end_round(&mut self) {
-        self.last_round_share = self.round.lost / self.round.packets.max(1.0);
+        self.last_round_share = self.round_share();
         self.round = LossCount::default();
     }
 

@@ -28,6 +28,26 @@ pub(super) const INITIAL_RTT: Duration = Duration::from_millis(150);
 const RATE_LIFETIME: Duration = Duration::from_secs(60);
 /// The rate's gain in successive round trips that meet no queue. A new path starts at the last.
 const PROBE_GAINS: [f64; 4] = [1.0, 1.25, 1.5, 2.0];
+/// The pace of the first flight, and the least pace after it, in initial windows a round trip.
+const FIRST_PACE: f64 = 4.5;
+const STARTING_PACE: f64 = 4.0;
+/// How much the rate must have grown with no queue, for the next gain to be tried.
+const PROBE_GROWTH: f64 = 1.2;
+/// The round trips in which to close the gap between the queue and its target.
+const STEERING_ROUNDS: f64 = 1.25;
+/// The packets that each flow aims to add to the target queue.
+const OWN_PACKETS: f64 = 1.5;
+/// Seconds by which acknowledgements may be late before the window, and not the pacer, holds data back.
+const WINDOW_SLACK: f64 = 0.05;
+/// In seconds. It keeps rates finite on a link with no delay.
+const MIN_RTT: f64 = 0.000_05;
+/// In bytes a second.
+const MIN_RATE: f64 = 4_000.0;
+/// How many seconds of the link leave at once. Each burst costs a wake-up and a system call, and delays an
+/// urgent packet by half its length. A link that drops without queueing gets shorter ones.
+const BURST: f64 = 0.0075;
+const SHALLOW_BURST: f64 = 0.005;
+const MAX_BURST_PACKETS: u64 = 32;
 /// Packets that urgent data may add to a full window, or send ahead of the pacer.
 const URGENT_PACKETS: u64 = 6;
 
@@ -166,8 +186,8 @@ impl Controller {
         }
         let credit = URGENT_PACKETS * self.mtu;
         let unused = self.window.saturating_sub(in_flight) / self.mtu * self.mtu;
-        let bulk = self.pacer.room(now, self.pace, self.mtu).min(unused);
-        let urgent = self.pacer.urgent_room(now, self.pace, credit + self.mtu * self.burst_packets());
+        let bulk = self.pacer.room(now, self.burst()).min(unused);
+        let urgent = self.pacer.urgent_room(now, self.pace, credit + self.burst());
         Room { bulk, urgent: urgent.min((self.window + credit).saturating_sub(in_flight)).max(bulk) }
     }
 
@@ -244,7 +264,7 @@ impl Controller {
         let since = (self.sent_bytes - newest.total_bytes) as f64
             / self.rate.unwrap_or(self.pace).max(MIN_RATE)
             - seconds(newest.at, now);
-        self.queue_ahead = (self.rtt.queue() + 1.0 * since).max(0.0);
+        self.queue_ahead = (self.rtt.queue() + since).max(0.0);
         if newest.at > self.round.from {
             self.end_round(now);
         }
@@ -257,8 +277,8 @@ impl Controller {
         }
         self.crowd.on_lost(now, sent.at, &self.rtt);
         if self.loss.on_lost(&self.review(sent)) {
-            self.loss.forget_evidence();
             self.back_off(now, sent.at);
+            self.loss.forget_evidence();
         }
         if self.loss.in_fade() {
             self.acked_bytes += u64::from(sent.size);
@@ -305,8 +325,10 @@ impl Controller {
         Sent { load: if void { Load::Full } else { sent.load }, ..*sent }
     }
 
-    fn burst_packets(&self) -> u64 {
-        ((self.pace * 0.006) as u64 / self.mtu).min(32)
+    /// A few milliseconds of the link, in whole packets.
+    fn burst(&self) -> u64 {
+        let length = if self.is_congested() { SHALLOW_BURST } else { BURST };
+        ((self.pace * length) as u64 / self.mtu).clamp(1, MAX_BURST_PACKETS) * self.mtu
     }
 
     fn on_rate(&mut self, newest: &Sent, sample: Sample) {
@@ -339,19 +361,12 @@ impl Controller {
         self.ceiling.take_if(|ceiling| ceiling.is_outgrown());
         if round.queued {
             self.probed_rate = self.rate();
-        } else if round.best_rate.is_some_and(|best| best > 1.2 * self.probed_rate) {
+        } else if round.best_rate.is_some_and(|best| best > PROBE_GROWTH * self.probed_rate) {
             self.probed_rate = self.rate();
             self.probe = (self.probe + 1).min(PROBE_GAINS.len() - 1);
         }
         if let Some(rate) = round.best_rate {
-            self.crowd.on_round(
-                now,
-                round.least_rtt,
-                rate,
-                &self.rtt,
-                self.own_queue(rate).min(0.1),
-                self.mtu as f64,
-            );
+            self.crowd.on_round(now, round.least_rtt, rate, &self.rtt, self.own_queue(rate).min(0.1));
         }
         self.proven_window = self.proven_window.min(3 * self.window.max(self.initial_window));
     }
@@ -377,7 +392,7 @@ impl Controller {
         }
         // Where a long queue shows the congestion too, the delay law is enough, and follows a change sooner.
         if self.rtt.queue() < 3.0 * self.rtt.target_queue() {
-            self.ceiling = Some(Ceiling::new(now, self.rate(), strikes));
+            self.ceiling = Some(Ceiling::new(now, self.rate(), self.loss.round_share(), strikes));
         }
         self.steer(now);
     }
@@ -393,20 +408,21 @@ impl Controller {
     /// The queue, in seconds, at which a flow of this rate holds steady. It is longer for a slower flow, so
     /// in a shared queue slow flows gain and fast ones yield until they are equal.
     fn own_queue(&self, rate: f64) -> f64 {
-        self.rtt.target_queue() + 1.5 * self.mtu as f64 / rate
+        self.rtt.target_queue() + OWN_PACKETS * self.mtu as f64 / rate
     }
 
     fn steer(&mut self, now: Instant) {
         let (base, mtu) = (self.rtt.base(), self.mtu as f64);
         let (mut pace, mut window) = match self.rate {
             // A first flight that is faster than the link comes back spread out at the link's rate.
-            None => (6.0 * self.initial_window as f64 / base, self.proven_window as f64),
+            None => (FIRST_PACE * self.initial_window as f64 / base, self.proven_window as f64),
             Some(rate) => {
                 let rate = rate.max(MIN_RATE);
-                let correction = (self.own_queue(rate) - self.queue_ahead) / (1.25 * base.max(0.05));
+                let correction =
+                    (self.own_queue(rate) - self.queue_ahead) / (STEERING_ROUNDS * base.max(0.05));
                 let gain = (1.0 + correction).clamp(0.5, 1.5);
                 let probe = PROBE_GAINS[self.probe];
-                let slack = self.own_queue(rate) + 0.05;
+                let slack = self.own_queue(rate) + WINDOW_SLACK;
                 let window = rate * (base + slack).max(probe * base) + 2.0 * mtu;
                 (
                     rate * if self.probe > 0 { gain.max(probe) } else { gain },
@@ -416,7 +432,7 @@ impl Controller {
         };
         if self.starting && self.rate.is_some() {
             // The first samples span the pause after the first flight, and say too little of the link.
-            pace = pace.max(4.0 * self.initial_window as f64 / base);
+            pace = pace.max(STARTING_PACE * self.initial_window as f64 / base);
             window = window.max(self.proven_window.min(3 * self.initial_window) as f64);
         }
         if let Some(ceiling) = &self.ceiling {
@@ -434,8 +450,3 @@ impl Controller {
         self.window = (window as u64).max(4 * self.mtu);
     }
 }
-
-/// In seconds. It keeps rates finite on a link with no delay.
-const MIN_RTT: f64 = 0.000_05;
-/// In bytes a second.
-const MIN_RATE: f64 = 4_000.0;

@@ -22,10 +22,10 @@ impl Pacer {
         self.paid_at
     }
 
-    /// Bytes that may leave now. A burst is a few milliseconds of the link, in whole packets.
-    pub(super) fn room(&mut self, now: Instant, rate: f64, mtu: u64) -> u64 {
+    /// Bytes that may leave now, in bursts of `burst`.
+    pub(super) fn room(&mut self, now: Instant, burst: u64) -> u64 {
         if self.paid_at <= now {
-            self.burst = ((rate * 0.006) as u64 / mtu).clamp(1, 32) * mtu;
+            self.burst = burst;
         }
         self.burst
     }

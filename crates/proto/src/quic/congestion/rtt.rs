@@ -2,6 +2,10 @@
 
 use std::time::{Duration, Instant};
 
+/// Steps between samples, to the jitter that a busy link adds to a round trip.
+const STEPS_IN_JITTER: f64 = 3.0;
+/// The shortest queue to aim for, in seconds.
+const MIN_TARGET_QUEUE: f64 = 0.016;
 /// A minimum that no sample has come near for this long may belong to a route that is gone.
 const MIN_LIFETIME: Duration = Duration::from_secs(10);
 /// A packet that has the path to itself meets no queue of ours, so it can replace the minimum sooner.
@@ -65,7 +69,7 @@ impl Rtt {
 
     /// How much jitter adds to the minimum when the link is busy but has no queue.
     pub(super) fn jitter(&self) -> f64 {
-        3.0 * self.step
+        STEPS_IN_JITTER * self.step
     }
 
     /// The round trip with no queue.
@@ -79,6 +83,6 @@ impl Rtt {
 
     /// The queue to aim for: enough to keep the link busy, little beside the round trip.
     pub(super) fn target_queue(&self) -> f64 {
-        (self.min / 10.0).max(0.016)
+        (self.min / 10.0).max(MIN_TARGET_QUEUE)
     }
 }

@@ -1,6 +1,7 @@
 //! Gets urgent data through a lossy link without waiting for a retransmission.
 
 mod copies;
+mod echo;
 mod handshake;
 mod parity;
 mod plan;
@@ -8,6 +9,7 @@ mod plan;
 use std::time::Instant;
 
 pub(super) use self::copies::{Copies, CopyId, MAX_WATCHED_BYTES, Parcel, Plan};
+pub(super) use self::echo::Echo;
 pub(super) use self::handshake::Replay;
 pub(super) use self::parity::{MAX_BLOCK_PACKETS, Recovery, protect};
 pub(super) use self::plan::{Losses, Radio, Volley};
@@ -32,10 +34,10 @@ impl Budget {
         self.bytes = (self.bytes + Self::SHARE * link_rate * elapsed.as_secs_f64()).min(Self::BURST_BYTES);
     }
 
-    /// Takes `bytes` if they are there. What is not urgent leaves half of the burst to what is.
+    /// Takes `bytes` if they are there. What is not urgent leaves a quarter of the burst to what is.
     pub(super) fn spend(&mut self, bytes: usize, urgent: bool) -> bool {
         let left = self.bytes - bytes as f64;
-        let enough = left >= if urgent { 0.0 } else { Self::BURST_BYTES * 0.25 };
+        let enough = left >= if urgent { 0.0 } else { Self::BURST_BYTES / 4.0 };
         if enough {
             self.bytes = left;
         }

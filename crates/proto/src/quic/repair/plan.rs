@@ -5,6 +5,18 @@ use std::time::Duration;
 use crate::quic::class::Care;
 use crate::quic::congestion::LossCount;
 
+/// The most copies of a frame that go out before its acknowledgement could be back.
+const MAX_COPIES: u8 = 7;
+/// How long after a frame its last copy goes, in seconds: among short runs of losses, and among fades.
+const SPAN: f64 = 0.09;
+const FADING_SPAN: f64 = 0.135;
+/// A link that has lost nothing may just have been lucky. Until it has carried this many packets, urgent
+/// frames get a few copies.
+const UNPROVEN_PACKETS: f64 = 60.0;
+const UNPROVEN_COPIES: u8 = 2;
+/// The most packets' worth of weight that the other direction's losses have.
+const HEARD_WEIGHT: f64 = 100.0;
+
 /// The copies of one frame that go out before its acknowledgement could be back.
 #[derive(Debug, Clone, Copy, Default)]
 pub(in crate::quic) struct Volley {
@@ -17,7 +29,7 @@ impl Volley {
     /// The wait before the next copy. Close copies beat a short run of losses soonest, and the growing gaps
     /// outlast a long one.
     pub(super) fn gap(&self, copies_sent: u8) -> Duration {
-        let at = |copy: u8| (f64::from(copy) / f64::from(self.copies.max(3_u8))).powf(2.0);
+        let at = |copy: u8| (f64::from(copy) / f64::from(self.copies.max(3))).powi(2);
         self.span.mul_f64(at(copies_sent + 1) - at(copies_sent))
     }
 }
@@ -40,9 +52,9 @@ impl Losses {
     pub(in crate::quic) fn volley(&self, care: Care, len: usize, packet_rate: f64) -> Volley {
         // Long runs are most likely fades, which only time gets a copy past.
         let fading = ((self.again - 0.55) / 0.15).clamp(0.0, 1.0);
-        let span = 0.09 + 0.045 * fading;
+        let span = SPAN + (FADING_SPAN - SPAN) * fading;
         let per_kilobyte = match care {
-            Care::Urgent => 0.006,
+            Care::Urgent => 0.005,
             Care::Modest => 0.1,
             Care::Bulk => 0.03,
             Care::Overdue => return Volley::default(),
@@ -53,10 +65,9 @@ impl Losses {
             let apart = 1.0 + packet_rate * (1.0 - fading) * 0.003;
             let memory = ((self.again - self.rate) / (1.0 - self.rate)).clamp(0.0, 0.55);
             let again = self.rate + (1.0 - self.rate) * memory.powf(apart);
-            ((tolerated / self.rate).log(again).ceil() as u8).min(7_u8)
-        } else if care == Care::Urgent && self.packets < 100.0 {
-            // A link that has lost nothing may just have been lucky, until it has carried a few packets.
-            1_u8
+            ((tolerated / self.rate).log(again).ceil() as u8).min(MAX_COPIES)
+        } else if care == Care::Urgent && self.packets < UNPROVEN_PACKETS {
+            UNPROVEN_COPIES
         } else {
             0
         };
@@ -67,7 +78,7 @@ impl Losses {
     pub(in crate::quic) fn among(&self, packets: usize) -> usize {
         let mean = packets as f64 * self.rate;
         let variance = mean * (1.0 + self.again) / (1.0 - self.again);
-        ((mean + 1.0 * variance.sqrt()) / (1.0 - self.rate)).round() as usize
+        ((mean + variance.sqrt()) / (1.0 - self.rate)).round() as usize
     }
 }
 
@@ -101,7 +112,7 @@ impl Radio {
 
     /// Weighs the fates of the packets sent with those of the packets heard.
     pub(in crate::quic) fn losses(&self, sent: LossCount) -> Losses {
-        let weight = (100.0 / self.heard.packets).min(1.0);
+        let weight = (HEARD_WEIGHT / self.heard.packets).min(1.0);
         let packets = sent.packets + weight * self.heard.packets;
         let lost = sent.lost + weight * self.heard.lost;
         // One loss in the first few packets most likely means a poor link, and one in a thousand does not.

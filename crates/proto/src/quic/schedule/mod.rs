@@ -65,7 +65,8 @@ impl Schedule {
     /// Gives back all but `loan` of the memory that was lent. Returns whether it is free yet.
     pub(super) fn reduce_loan(&mut self, loan: u64) -> bool {
         self.send_buffer = self.send_buffer - std::mem::replace(&mut self.loan, loan) + loan;
-        self.held[Lane::Express as usize] + self.held[Lane::Bulk as usize] <= self.send_buffer
+        self.held[Lane::Express as usize].max(self.express_reserve()) + self.held[Lane::Bulk as usize]
+            <= self.send_buffer
     }
 
     pub(super) fn on_initial_max_data(&mut self, limit: u64) {
@@ -180,7 +181,11 @@ impl Schedule {
                 break;
             }
             let fed = stream.feed(to.send_stream(next.id), left.min(wanted));
-            if fed == 0 {
+            if fed == 0 && to.send_stream(next.id).stopped() != Ok(None) {
+                // The peer has stopped it, and the application has yet to hear.
+                self.remove(next.id);
+                continue;
+            } else if fed == 0 {
                 break;
             }
             used += fed + FRAME_OVERHEAD;
@@ -302,15 +307,22 @@ impl Schedule {
             .saturating_sub(self.held[Lane::Express as usize] + self.held[Lane::Bulk as usize]);
         let own = |limit: u64| limit.saturating_sub(self.held[stream.rank.lane as usize]);
         match stream.rank.lane {
-            // Half for each, so that a peer which starves one control stream does not stop the others.
+            // A part for each, so that a peer which starves one control stream does not stop the others.
             Lane::Control => {
                 own(CONTROL_BUFFER_BYTES).min((CONTROL_BUFFER_BYTES * 3 / 8).saturating_sub(stream.held()))
             }
-            Lane::Express => own(self.send_buffer - self.send_buffer / 4).min(shared),
-            Lane::Bulk => own(self.send_buffer - self.send_buffer / 32)
+            Lane::Express => {
+                own(self.send_buffer - self.send_buffer / 4).min(shared).max(own(self.express_reserve()))
+            }
+            Lane::Bulk => own(self.send_buffer - self.express_reserve())
                 .min(shared)
                 .min(STREAM_QUEUE_BYTES.saturating_sub(stream.queued())),
         }
+    }
+
+    /// Express data has this much even while bulk data overfills a buffer that has just shrunk.
+    fn express_reserve(&self) -> u64 {
+        self.send_buffer / 32
     }
 
     fn credit(&self, stream: &Stream) -> u64 {

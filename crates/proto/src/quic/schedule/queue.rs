@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use noq_proto::StreamId;
 
+/// How many neighbouring streams are sorted by length.
+const GROUP: u64 = 16;
 /// While less urgent streams wait, they get one byte for each this many that go to more urgent ones.
 const URGENT_SHARE: u64 = 3;
 
@@ -57,7 +59,7 @@ impl Queue {
 
     /// Queues a stream to send `bytes`. With no `length` it has had a turn, and goes to the back.
     pub(super) fn push(&mut self, id: StreamId, level: u8, length: Option<u32>, bytes: u64) -> Turn {
-        let group = id.index() / 16_u64;
+        let group = id.index() / GROUP;
         self.last_group = self.last_group.max(group);
         self.turns_taken += 1;
         let place = match length {

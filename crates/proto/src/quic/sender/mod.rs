@@ -66,6 +66,9 @@ pub(super) struct Sender {
     mtu: u16,
     overhead: u64,
     repair: bool,
+    pub(super) identical_copies: bool,
+    pub(super) echoes: Vec<super::repair::Echo>,
+    echo_next: Option<(u64, super::repair::Volley)>,
     copies: Copies,
     /// What the placeholders in noq's queue stand for.
     parcels: VecDeque<Parcel>,
@@ -124,6 +127,9 @@ impl Sender {
             mtu: 1200,
             overhead: PACKET_OVERHEAD,
             repair: config.repair,
+            identical_copies: config.identical_copies,
+            echoes: Vec::new(),
+            echo_next: None,
             copies: Copies::default(),
             parcels: VecDeque::new(),
             empty_queue_space: 0,
@@ -176,7 +182,7 @@ impl Sender {
 
     /// When there is next something to send, short of news from the peer or the application.
     pub(super) fn wake_at(&self) -> Option<Instant> {
-        self.wake_at
+        self.echoes.iter().map(|echo| echo.due).chain(self.wake_at).min()
     }
 
     /// Hands noq what may leave now, and returns how many datagrams it may make of that.

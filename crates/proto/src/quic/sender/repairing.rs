@@ -9,6 +9,12 @@ use crate::quic::flight::Cargo;
 use crate::quic::repair::{Losses, MAX_BLOCK_PACKETS, Parcel, Plan, Volley, protect};
 use crate::quic::tap::frame::{Frame, PADDING, PING, Piece, frames, varint_len};
 
+/// The round trips that a burst must have lasted for its end to get parity or, at a peer that takes none,
+/// copies of retransmissions. Shorter bursts are on time even with a loss.
+const PARITY_AFTER: f64 = 3.0;
+const COPIES_AFTER: f64 = 3.5;
+/// PING frames after a burst: enough for noq's threshold of three, with one lost.
+const TRAILING_PINGS: u8 = 4;
 /// The most that a STREAM frame adds to its data.
 const STREAM_HEADER_BYTES: usize = 19;
 
@@ -31,7 +37,7 @@ impl Sender {
             if !again {
                 self.uncovered += data.len();
             }
-            if !again || self.send_parity || self.schedule.is_busy() || !self.burst_is_older(3.5) {
+            if !again || self.send_parity || self.schedule.is_busy() || !self.burst_is_older(COPIES_AFTER) {
                 return;
             }
         }
@@ -49,12 +55,38 @@ impl Sender {
         if !self.repair {
             return;
         }
-        let plan = Plan { care, volley: self.volley(care, bytes.len()), patience: self.patience() };
+        let mut plan = Plan { care, volley: self.volley(care, bytes.len()), patience: self.patience() };
+        if self.identical_copies {
+            let volley = std::mem::take(&mut plan.volley);
+            if self.echo_next.is_none_or(|(_, other)| other.copies < volley.copies) {
+                self.echo_next = Some((number, volley));
+            }
+        }
         match (self.copies.watch(self.now, piece, bytes, plan), piece) {
             (Some(id), _) => self.flight.load(number, Cargo::Watched(id)),
             (None, Some(piece)) => self.schedule.on_unwatched(piece.stream),
             (None, None) => {}
         }
+    }
+
+    /// Keeps the datagram that has just left, if it is to be sent again.
+    pub(in crate::quic) fn keep_echo(&mut self, transmit: &noq_proto::Transmit, datagram: &[u8]) {
+        if let Some((number, volley)) = self.echo_next.take() {
+            self.echoes.push(crate::quic::repair::Echo::new(self.now, number, volley, transmit, datagram));
+        }
+    }
+
+    pub(in crate::quic) fn poll_echo(
+        &mut self,
+        now: std::time::Instant,
+        buf: &mut Vec<u8>,
+    ) -> Option<noq_proto::Transmit> {
+        self.echoes.retain(|echo| !echo.is_spent() && self.flight.get(echo.number).is_some());
+        let transmit = self.echoes.iter_mut().find(|echo| echo.due <= now)?.send(now, buf);
+        // noq knows nothing of it, so the pacer is charged by hand.
+        self.controller.on_sent(now, transmit.size as u16, self.flight.bytes());
+        self.repair_bytes += transmit.size as u64;
+        Some(transmit)
     }
 
     /// Queues the copies that are due, and returns their length.
@@ -83,12 +115,12 @@ impl Sender {
             return;
         }
         if std::mem::take(&mut self.tail_exposed) {
-            if self.send_parity && self.burst_is_older(3.0) && !self.controller.is_congested() {
+            if self.send_parity && self.burst_is_older(PARITY_AFTER) && !self.controller.is_congested() {
                 self.encode_parity();
             }
             let mut volley = self.volley(Care::Modest, 0);
             if self.parity.is_empty() && volley.copies > 0 {
-                volley.copies = 4_u8;
+                volley.copies = TRAILING_PINGS;
                 self.copies.trail(self.now, volley);
             }
         }
