@@ -33,8 +33,6 @@ pub struct Config {
     pub idle_timeout: Duration,
     /// Whether to send copies of urgent data before it is known to be lost.
     pub repair: bool,
-    /// Whether a copy is the identical datagram again, and not a frame in a new packet.
-    pub identical_copies: bool,
     /// A folder in which to write a qlog file for each connection. Copies show in it as DATAGRAM frames.
     #[cfg(feature = "qlog")]
     pub qlog_dir: Option<std::path::PathBuf>,
@@ -66,7 +64,6 @@ impl Config {
             initial_window: 40 * 1200,
             idle_timeout: Duration::from_secs(300),
             repair: true,
-            identical_copies: false,
             #[cfg(feature = "qlog")]
             qlog_dir: None,
         }

@@ -340,12 +340,6 @@ impl Quic {
             // number space can follow a tiny one, and noq panics when its frames do not fit.
             max_datagrams = NonZeroUsize::MIN;
         }
-        if self.tap.lock().identical_copies {
-            max_datagrams = NonZeroUsize::MIN;
-            if let Some(transmit) = self.tap.lock().poll_echo(now, buf) {
-                return Some(transmit);
-            }
-        }
         self.stream_limit.apply(&mut self.inner, &self.tap);
         let max_datagrams = self.tap.lock().prepare(now, &mut self.inner, max_datagrams);
         let Some(transmit) = self.inner.poll_transmit(now, max_datagrams, buf) else {
@@ -364,7 +358,6 @@ impl Quic {
         {
             self.tap.lock().unanswered_since.get_or_insert(now);
         }
-        self.tap.lock().keep_echo(&transmit, buf);
         if self.possible_probes > 0 {
             self.possible_probes -= u8::from(self.confirmed && self.tap.lock().acking);
         }

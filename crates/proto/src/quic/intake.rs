@@ -93,6 +93,11 @@ impl Intake {
         true
     }
 
+    /// noq has dropped a packet that came before the handshake's end, and will drop it if it comes again.
+    pub(super) fn on_dropped(&mut self, number: u64) {
+        self.next_number = self.next_number.max(number + 1);
+    }
+
     /// Forgets the frames that have been read, when enough have gathered. Call it before each packet.
     pub(super) fn sweep(&mut self, noq: &mut Connection) {
         if self.held.len() < self.sweep_at && self.bytes < self.limit - RESERVE_BYTES / 2 {

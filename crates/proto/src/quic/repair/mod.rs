@@ -1,7 +1,6 @@
 //! Gets urgent data through a lossy link without waiting for a retransmission.
 
 mod copies;
-mod echo;
 mod handshake;
 mod parity;
 mod plan;
@@ -9,7 +8,6 @@ mod plan;
 use std::time::Instant;
 
 pub(super) use self::copies::{Copies, CopyId, MAX_WATCHED_BYTES, Parcel, Plan};
-pub(super) use self::echo::Echo;
 pub(super) use self::handshake::Replay;
 pub(super) use self::parity::{MAX_BLOCK_PACKETS, Recovery, protect};
 pub(super) use self::plan::{Losses, Radio, Volley};

@@ -66,9 +66,6 @@ pub(super) struct Sender {
     mtu: u16,
     overhead: u64,
     repair: bool,
-    pub(super) identical_copies: bool,
-    pub(super) echoes: Vec<super::repair::Echo>,
-    echo_next: Option<(u64, super::repair::Volley)>,
     copies: Copies,
     /// What the placeholders in noq's queue stand for.
     parcels: VecDeque<Parcel>,
@@ -127,9 +124,6 @@ impl Sender {
             mtu: 1200,
             overhead: PACKET_OVERHEAD,
             repair: config.repair,
-            identical_copies: config.identical_copies,
-            echoes: Vec::new(),
-            echo_next: None,
             copies: Copies::default(),
             parcels: VecDeque::new(),
             empty_queue_space: 0,
@@ -182,7 +176,7 @@ impl Sender {
 
     /// When there is next something to send, short of news from the peer or the application.
     pub(super) fn wake_at(&self) -> Option<Instant> {
-        self.echoes.iter().map(|echo| echo.due).chain(self.wake_at).min()
+        self.wake_at
     }
 
     /// Hands noq what may leave now, and returns how many datagrams it may make of that.

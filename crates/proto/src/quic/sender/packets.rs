@@ -66,6 +66,7 @@ impl Sender {
     /// A packet has been decrypted, and noq is about to read it. Returns false if it must not.
     pub(in crate::quic) fn on_opened(&mut self, number: u64, payload: &mut BytesMut) -> bool {
         if !self.established {
+            self.intake.on_dropped(number);
             return true;
         }
         let silence = self.now - self.heard_at;

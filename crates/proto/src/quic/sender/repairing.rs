@@ -55,38 +55,12 @@ impl Sender {
         if !self.repair {
             return;
         }
-        let mut plan = Plan { care, volley: self.volley(care, bytes.len()), patience: self.patience() };
-        if self.identical_copies {
-            let volley = std::mem::take(&mut plan.volley);
-            if self.echo_next.is_none_or(|(_, other)| other.copies < volley.copies) {
-                self.echo_next = Some((number, volley));
-            }
-        }
+        let plan = Plan { care, volley: self.volley(care, bytes.len()), patience: self.patience() };
         match (self.copies.watch(self.now, piece, bytes, plan), piece) {
             (Some(id), _) => self.flight.load(number, Cargo::Watched(id)),
             (None, Some(piece)) => self.schedule.on_unwatched(piece.stream),
             (None, None) => {}
         }
-    }
-
-    /// Keeps the datagram that has just left, if it is to be sent again.
-    pub(in crate::quic) fn keep_echo(&mut self, transmit: &noq_proto::Transmit, datagram: &[u8]) {
-        if let Some((number, volley)) = self.echo_next.take() {
-            self.echoes.push(crate::quic::repair::Echo::new(self.now, number, volley, transmit, datagram));
-        }
-    }
-
-    pub(in crate::quic) fn poll_echo(
-        &mut self,
-        now: std::time::Instant,
-        buf: &mut Vec<u8>,
-    ) -> Option<noq_proto::Transmit> {
-        self.echoes.retain(|echo| !echo.is_spent() && self.flight.get(echo.number).is_some());
-        let transmit = self.echoes.iter_mut().find(|echo| echo.due <= now)?.send(now, buf);
-        // noq knows nothing of it, so the pacer is charged by hand.
-        self.controller.on_sent(now, transmit.size as u16, self.flight.bytes());
-        self.repair_bytes += transmit.size as u64;
-        Some(transmit)
     }
 
     /// Queues the copies that are due, and returns their length.
