@@ -45,6 +45,18 @@ response.
 The history checker found a fault in the first version. Each new fetch restarted the limit on a stalled body, and
 554 bodies made no progress for over 30 s. The limit now runs from when the app began to wait.
 
+The second version compared only the status and six headers that describe the body. An app could then get one
+execution's `set-cookie` or signature with another's body. Now the whole head must match but for `date`, `age`,
+`alt-svc` and the verdict. The price is that a backend which stamps each response with a fresh ID gets an error where it
+had a second fetch.
+
+## A firewall that passes handshakes
+
+Where UDP is dropped only after the handshake, QUIC won every race, and the client went from one silent connection to
+the next. Dialling TCP first after one such connection would also send phones to TCP whenever an edge died before their
+first response, so it takes two in a row. A handshake is then no proof on the way back either: a QUIC connection has to
+answer pings for a second, while TCP goes on serving.
+
 ## How often to dial through an outage
 
 New requests must flow within 1.5 s of the end of an outage of 1 to 40 s. Before the handshake had repair, a dial

@@ -153,6 +153,20 @@ async fn a_response_that_differs_when_fetched_again_is_an_error_and_never_a_spli
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_executions_head_never_goes_with_the_body_of_another() {
+    for (name, may_differ) in [("set-cookie", false), ("x-signature", false), ("date", true), ("age", true)] {
+        let mut world = World::new(2, move |visit: Visit, _| async move {
+            let response = Response::builder().header("etag", "\"1\"").header(name, visit.earlier);
+            response.body(trickle(["ab", "cd", "ef"], 1000)).unwrap()
+        });
+        match fetch_through_a_kill(&mut world, get(), 2500).await {
+            Ok(body) => assert!(may_differ && body == "abcdef", "{name}"),
+            Err(error) => assert!(!may_differ && error.to_string().contains("different"), "{name}: {error}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_event_stream_fails_as_soon_as_its_edge_is_left_and_keeps_failing() {
     let mut world = World::new(2, async |_, _| {
         let events = futures_util::stream::once(async { Ok("data: 1\n\n".into()) });

@@ -1,16 +1,16 @@
 //! A response body that outlives its edge.
 //!
 //! A tile's head arrives long before its last byte, so most requests that a dying edge catches have already
-//! been handed to the app. Such a request is sent again, and the new body is checked against every byte that
-//! was delivered. If they match, what the app reads is exactly the second response. If not, it gets an error.
+//! been handed to the app. Such a request is sent again, and the new head and body are checked against all
+//! that was delivered. If they match, what the app reads is exactly the second response. If not, it gets an error.
 
 use std::collections::VecDeque;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
-use http::header::{CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, ETAG, LAST_MODIFIED};
-use http::{HeaderValue, Response, StatusCode};
+use http::header::{AGE, ALT_SVC, CONTENT_TYPE, DATE};
+use http::{HeaderMap, Response, StatusCode};
 use http_body::{Body as _, Frame, SizeHint};
 use http_body_util::BodyExt;
 use tokio::time::{Instant, sleep_until};
@@ -20,7 +20,7 @@ use super::REPLAY_LIMIT;
 use super::call::{Call, after};
 use super::link::Link;
 use super::setback::left_behind;
-use crate::payment::Verdict;
+use crate::payment::{VERDICT, Verdict};
 use crate::{Body, Error, ErrorKind, Outcome};
 
 type Next = Option<Result<Frame<Bytes>, Error>>;
@@ -56,14 +56,18 @@ pub(super) async fn fetch(mut call: Call) -> Result<Response<Body>, Error> {
     }))
 }
 
-/// The parts of a head that say what its body is.
+/// A head, less the fields that say only when and how it was delivered. Any other, such as a cookie or a
+/// signature, may belong with the body of its own execution.
 #[derive(PartialEq)]
-struct Identity(StatusCode, [Option<HeaderValue>; 6]);
+struct Identity(StatusCode, HeaderMap);
 
 impl Identity {
     fn of(response: &Response<Body>) -> Self {
-        let names = [CONTENT_LENGTH, CONTENT_TYPE, CONTENT_ENCODING, CONTENT_RANGE, ETAG, LAST_MODIFIED];
-        Self(response.status(), names.map(|name| response.headers().get(name).cloned()))
+        let mut headers = response.headers().clone();
+        for name in [DATE, AGE, ALT_SVC, VERDICT] {
+            headers.remove(name);
+        }
+        Self(response.status(), headers)
     }
 }
 
