@@ -233,8 +233,13 @@ class Bench:
         primary = output(CLUSTER, self.folder, "primary")
         postmaster = (self.folder / f"node{primary}/disk/data/postmaster.pid").read_text().split()[0]
         family = [postmaster, *Path(f"/proc/{postmaster}/task/{postmaster}/children").read_text().split()]
+        sender = self.sql("SELECT pid FROM pg_stat_replication WHERE sync_state = 'sync'")
+        running, queued, _ = map(int, Path(f"/proc/{sender}/schedstat").read_text().split())
         return counters | {
             "primary_cpu_us": sum(map(cpu_microseconds, family)),
+            # This one process wakes every commit's connection, so its time caps the rate.
+            "sender_cpu_us": running / 1000,
+            "sender_queued_us": queued / 1000,
             "wal_bytes": self.number("SELECT pg_current_wal_lsn() - '0/0'"),
             "commits": self.number("SELECT sum(sequence) FROM larkwire.sessions"),
             "expired": self.number("SELECT n_tup_del FROM pg_stat_user_tables WHERE relname = 'settled'"),
