@@ -147,7 +147,8 @@ class Rig:
     def start(self, command: list[object], stdout: int) -> subprocess.Popen[str]:
         quiet = {"RUST_LOG": "error", **os.environ}
         process = self.running.enter_context(subprocess.Popen(map_str(command), stdout=stdout, text=True, env=quiet))
-        self.running.callback(process.terminate)
+        # An edge would drain, and a fleet wait for its requests. nginx needs to stop its workers.
+        self.running.callback(process.kill if command[0] == self.larkwire else process.terminate)
         return process
 
 
