@@ -9,6 +9,8 @@ use larkwire_lab::link::{Direction, LinkSpec};
 use larkwire_lab::sim::Simulation;
 use larkwire_lab::workload::{Generator, Kind, Workload};
 use larkwire_proto::quic::Piece;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 
 use crate::net::{Ask, Meddle, Net, ms, secs};
 
@@ -125,8 +127,11 @@ fn stale_copies_never_corrupt_a_table_that_wraps_all_the_time() {
 
 #[test]
 fn a_first_request_may_overtake_the_handshake_and_then_arrive_again() {
-    for seed in 1..=400 {
-        let mut net = Net::with_phone(LinkSpec { seed, duplicate: 0.3, reorder: 0.3, ..LinkSpec::city() });
+    for seed in 1..=300 {
+        let mut net = Net::with_phone(LinkSpec { seed, ..LinkSpec::clean() });
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+        net.meddler =
+            Some(Box::new(move |_, _, _| Meddle::Repeat([(); 2].map(|()| ms(rng.random_range(60..90))))));
         let wait = net.time(Ask::upload(1_500));
         assert!(wait < secs(10), "seed {seed}: {wait:?}");
     }

@@ -79,7 +79,10 @@ pub(crate) struct Flow {
 pub(crate) enum Meddle {
     Pass,
     Drop,
+    /// Delivers it after just this long.
     Hold(Duration),
+    /// Delivers it after each of these times.
+    Repeat([Duration; 2]),
 }
 
 type Packet = (usize, SocketAddr, BytesMut);
@@ -256,6 +259,10 @@ impl Net {
                             _ => {}
                         },
                         Meddle::Hold(delay) => self.held.push((self.now + delay, direction, packet)),
+                        Meddle::Repeat(delays) => {
+                            self.held
+                                .extend(delays.map(|delay| (self.now + delay, direction, packet.clone())));
+                        }
                         Meddle::Drop => {}
                     }
                 }

@@ -185,3 +185,16 @@ fn a_new_address_is_challenged_until_it_answers() {
         assert!(net.finish(ride) < secs(15));
     }
 }
+
+#[test]
+fn a_paused_edge_wakes_to_many_timeouts_at_once() {
+    for seed in 1..=1500 {
+        let mut net = Net::with_phone(LinkSpec { seed, loss: 0.4, ..LinkSpec::city() });
+        let ride = net.ask(0, Ask::RIDE);
+        for pause in [2, 4, 14] {
+            net.run(ms(150 + seed % 300));
+            net.now += secs(pause);
+        }
+        net.finish(ride);
+    }
+}

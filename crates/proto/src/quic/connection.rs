@@ -16,6 +16,8 @@ use super::stream_limit::StreamLimit;
 use super::tap::Tap;
 use super::{Class, Config, Piece};
 
+const MAX_PROBE_BYTES: usize = 1200;
+
 /// One QUIC connection: events and time go in through `handle_*`, and work comes out through `poll_*`.
 ///
 /// Call [`Quic::poll_transmit`] until it returns `None` after every other call, and then
@@ -27,8 +29,8 @@ pub struct Quic {
     migration: Migration,
     /// Only 1-RTT packets are left (RFC 9001 section 4.1.2).
     confirmed: bool,
-    /// The most loss probes that noq may have left to send.
-    possible_probes: u8,
+    /// noq may have loss probes to send: two for each timeout, of which a pause can run many at once.
+    may_probe: bool,
     idle_timeout: Duration,
     connection_window: u32,
     stream_limit: StreamLimit,
@@ -71,7 +73,7 @@ impl Quic {
             opening,
             migration,
             confirmed: false,
-            possible_probes: 0,
+            may_probe: false,
             idle_timeout: config.idle_timeout,
             connection_window: config.connection_window,
             stream_limit: StreamLimit::new(config),
@@ -102,8 +104,7 @@ impl Quic {
         if self.inner.poll_timeout().is_some_and(|due| due <= now) {
             self.tap.lock().now = now;
             self.inner.handle_timeout(now);
-            // RFC 9002 section 6.2.4.
-            self.possible_probes = self.possible_probes.saturating_add(2);
+            self.may_probe = true;
         }
     }
 
@@ -335,7 +336,7 @@ impl Quic {
                 return None;
             }
         }
-        if !self.confirmed || self.possible_probes > 0 {
+        if !self.confirmed || self.may_probe {
             // noq cuts a batch to the size of its first datagram. A loss probe or a packet of another
             // number space can follow a tiny one, and noq panics when its frames do not fit.
             max_datagrams = NonZeroUsize::MIN;
@@ -346,9 +347,7 @@ impl Quic {
             let mut sender = self.tap.lock();
             sender.on_drained(now);
             // Only a path that is not validated holds probes back.
-            if self.confirmed && sender.acking {
-                self.possible_probes = 0;
-            }
+            self.may_probe &= !(self.confirmed && sender.acking);
             return None;
         };
         if self
@@ -358,9 +357,8 @@ impl Quic {
         {
             self.tap.lock().unanswered_since.get_or_insert(now);
         }
-        if self.possible_probes > 0 {
-            self.possible_probes -= u8::from(self.confirmed && self.tap.lock().acking);
-        }
+        // Probes go first, and are never this long.
+        self.may_probe &= transmit.size <= MAX_PROBE_BYTES;
         Some(transmit)
     }
 }
