@@ -7,8 +7,8 @@ cd "$(dirname "$0")"
 target=${CARGO_TARGET_DIR:-$PWD/../../target}
 
 # The generator is built apart, so that its features stay out of the library.
-cargo build -q -p larkwire-mobile --features bindgen --bin larkwire-bindgen
-cargo build -q -p larkwire-mobile --lib --profile "$profile"
+cargo build -p larkwire-mobile --features bindgen --bin larkwire-bindgen
+cargo build -p larkwire-mobile --lib --profile "$profile"
 library=$target/${profile/#dev/debug}/liblarkwire_mobile.so
 [[ $OSTYPE == darwin* ]] && library=${library%.so}.dylib
 
