@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{connection, qpack, quic};
-
-/// QUIC's and TLS's state for a connection that has been busy, as a counting allocator sees it.
-const CONNECTION_STATE_BYTES: usize = 96 * 1024;
+use crate::{qpack, quic};
 
 /// How one end of a connection behaves. Start from [`Config::client`] or [`Config::server`].
 #[derive(Debug, Clone)]
@@ -70,24 +67,6 @@ impl Config {
         self.headers.compact = false;
         self.quic.repair = false;
         self
-    }
-
-    /// The most memory that one connection takes to receive: its own state and that of every stream that
-    /// the peer may open, the header table, header blocks that are partial or blocked, unread bodies, and
-    /// instructions that the peer will not take.
-    pub fn decoder_memory_bound(&self) -> usize {
-        CONNECTION_STATE_BYTES
-            + quic::STREAM_STATE_BYTES * self.quic.bidi_streams as usize
-            + self.headers.memory_bound()
-            + self.quic.receive_bytes()
-            + connection::held_overshoot(self.headers.section_bytes)
-            + connection::MAX_QUEUED_INSTRUCTIONS
-    }
-
-    /// The most memory that one connection takes, apart from [`queued_bytes`](crate::Connection::queued_bytes).
-    pub fn memory_bound(&self) -> usize {
-        self.decoder_memory_bound() + self.encoder_table_bytes + self.quic.buffer_bytes()
-            - self.quic.receive_bytes()
     }
 }
 

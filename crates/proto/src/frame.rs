@@ -19,6 +19,12 @@ pub(crate) const MAX_PUSH_ID: u64 = 0x0d;
 pub(crate) const PRIORITY_UPDATE: u64 = 0xf0700;
 pub(crate) const PRIORITY_UPDATE_PUSH: u64 = 0xf0701;
 
+// Stream types (RFC 9114 section 6.2, RFC 9204 section 4.2).
+pub(crate) const CONTROL_STREAM: u8 = 0x00;
+pub(crate) const PUSH_STREAM: u8 = 0x01;
+pub(crate) const ENCODER_STREAM: u8 = 0x02;
+pub(crate) const DECODER_STREAM: u8 = 0x03;
+
 /// Whether a frame type has a meaning, or is one of HTTP/2's that section 7.2.8 bans. Others are skipped.
 fn is_defined(kind: u64) -> bool {
     matches!(kind, 0x00..=0x09 | MAX_PUSH_ID | PRIORITY_UPDATE | PRIORITY_UPDATE_PUSH)

@@ -4,7 +4,10 @@
 
 mod control;
 mod liveness;
+mod memory;
+mod our_streams;
 mod outbox;
+mod peer_streams;
 mod receive;
 mod request;
 mod send;
@@ -18,18 +21,18 @@ use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::control::MAX_QUEUED_INSTRUCTIONS;
-use self::control::{OurStreams, PeerStreams};
+use self::control::Control;
 use self::liveness::Liveness;
+use self::our_streams::OurStreams;
+use self::peer_streams::PeerStreams;
 pub use self::receive::Recv;
-pub(crate) use self::receive::held_overshoot;
 use self::request::Request;
 pub use self::send::{HeaderBytes, Sent};
 use self::shutdown::Shutdown;
 use crate::config::Config;
 use crate::error::{ConnectionError, Failure};
 use crate::priority::{Burst, Priority};
-use crate::quic::{self, ConnectionEvent, Dir, EndpointEvent, Quic, StreamEvent, StreamId, Transmit};
+use crate::quic::{self, ConnectionEvent, Dir, EndpointEvent, Quic, StreamEvent, StreamId, Transmit, VarInt};
 use crate::settings::Settings;
 use crate::{Field, qpack};
 
@@ -45,6 +48,7 @@ pub struct Connection {
     decoder: qpack::Decoder,
     ours: OurStreams,
     peers: PeerStreams,
+    control: Control,
     peer_settings: Option<Settings>,
     requests: FxHashMap<StreamId, Box<Request>>,
     /// The ID that the next request stream from the peer will have.
@@ -151,6 +155,7 @@ impl Connection {
             decoder: qpack::Decoder::new(config.headers),
             ours: OurStreams::new(&Settings::ours(&config, quic.takes_parity())),
             peers: PeerStreams::default(),
+            control: Control::default(),
             peer_settings: None,
             requests: FxHashMap::default(),
             next_request: 0,
@@ -307,7 +312,9 @@ impl Connection {
             }
             StreamEvent::Readable { id } if id.dir() == Dir::Uni => self.read_peer_stream(now, id),
             StreamEvent::Readable { id } => self.on_readable(now, id),
-            StreamEvent::Stopped { id, .. } if id.dir() == Dir::Uni => Err(control::critical_stream_closed()),
+            StreamEvent::Stopped { id, .. } if id.dir() == Dir::Uni => {
+                Err(peer_streams::critical_stream_closed())
+            }
             StreamEvent::Stopped { id, error_code } => {
                 self.on_stopped(id, error_code.into());
                 Ok(())
@@ -341,4 +348,8 @@ fn earliest(times: impl IntoIterator<Item = Option<Instant>>) -> Option<Instant>
 
 fn qpack_id(id: StreamId) -> qpack::StreamId {
     qpack::StreamId(id.into())
+}
+
+fn stream_id(id: u64) -> StreamId {
+    VarInt::from_u64(id).expect("the ID came from a varint").into()
 }

@@ -22,7 +22,7 @@ const HELD_STEP: usize = 4096;
 
 /// How far held blocks can pass the window that they are charged to: a block is charged just after it has
 /// been read.
-pub(crate) fn held_overshoot(section_bytes: usize) -> usize {
+pub(super) fn held_overshoot(section_bytes: usize) -> usize {
     section_bytes + HELD_STEP
 }
 
