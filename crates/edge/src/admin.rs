@@ -16,8 +16,8 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use crate::backend::Health;
-use crate::edge::Running;
 use crate::metrics::Snapshot;
+use crate::running::Running;
 
 pub(crate) async fn serve(listener: TcpListener, edge: Arc<Running>) {
     let mut connections = JoinSet::new();

@@ -5,7 +5,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -24,6 +23,7 @@ use crate::metrics::Metrics;
 use crate::payments::{MAX_STORED_BYTES, Payments};
 use crate::proxy::{Live, Proxy};
 use crate::routes::Routes;
+use crate::running::Running;
 
 /// A running edge. Dropping it stops it at once, as a crash would. [`Edge::drain`] stops it gently.
 ///
@@ -48,15 +48,6 @@ pub enum StartError {
     /// The ledger's location or settings are wrong. One that is merely down is no error.
     #[error(transparent)]
     Ledger(#[from] larkwire_ledger::Error),
-}
-
-/// What the edge shares with its background tasks.
-pub(crate) struct Running {
-    pub(crate) server: Server,
-    pub(crate) workers: Vec<Arc<Mutex<Live>>>,
-    pub(crate) payments: Arc<Payments>,
-    pub(crate) metrics: Arc<Metrics>,
-    pub(crate) draining: AtomicBool,
 }
 
 impl Edge {

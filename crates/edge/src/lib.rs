@@ -25,6 +25,8 @@ mod payments;
 mod proxy;
 mod refusal;
 mod routes;
+mod running;
+mod users;
 
 pub use config::{BackendUrl, Config, ConfigError, Flags};
 pub use edge::{Edge, StartError};

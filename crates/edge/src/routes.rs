@@ -15,8 +15,8 @@ use http::uri::Authority;
 use crate::backend::Pool;
 use crate::config::{Config, RouteSettings};
 use crate::metrics::{Metrics, RouteMeter};
-use crate::payments::Users;
 use crate::refusal::Refusal;
+use crate::users::Users;
 
 /// One worker's own copy of the routes, so that no reference count is shared between cores.
 #[derive(Default)]

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use super::values::{BackendUrl, ErrorStatus, Header, Host, Location, Prefix, Span, Target};
+use crate::users::UserSettings;
 
 #[derive(Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -145,13 +146,4 @@ impl Default for RouteSettings {
             user: None,
         }
     }
-}
-
-#[derive(Clone, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct UserSettings {
-    pub(crate) jwks: Spanned<PathBuf>,
-    pub(crate) claim: Option<String>,
-    pub(crate) issuer: Option<String>,
-    pub(crate) audience: Option<String>,
 }

@@ -15,10 +15,10 @@ use std::sync::Arc;
 use larkwire::tls::{ClientTls, ServerTls};
 use toml::Spanned;
 
-pub(crate) use self::file::{File, PoolSettings, RouteSettings, UserSettings};
+pub(crate) use self::file::{File, PoolSettings, RouteSettings};
 pub use self::values::BackendUrl;
 use self::values::Location;
-use crate::payments::Users;
+use crate::users::Users;
 
 /// An edge's settings, checked, with every file that they name already read.
 #[derive(Clone)]

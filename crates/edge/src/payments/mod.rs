@@ -2,7 +2,6 @@
 
 mod budget;
 mod stored;
-mod users;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +17,6 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::TaskTracker;
 
 pub(crate) use self::budget::Budget;
-pub(crate) use self::users::Users;
 use crate::backend::Delivery;
 use crate::buffer::Buffer;
 use crate::headers;

@@ -2,16 +2,25 @@
 //!
 //! The edge trusts nothing that a phone merely says, so the user's ID comes from a signed JSON Web Token.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use http::HeaderMap;
 use http::header::AUTHORIZATION;
 use jsonwebtoken::jwk::{AlgorithmParameters, JwkSet};
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use larkwire::BoxError;
+use serde::Deserialize;
 use serde_json::{Map, Value};
+use toml::Spanned;
 
-use crate::config::UserSettings;
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct UserSettings {
+    pub(crate) jwks: Spanned<PathBuf>,
+    pub(crate) claim: Option<String>,
+    pub(crate) issuer: Option<String>,
+    pub(crate) audience: Option<String>,
+}
 
 pub(crate) struct Users {
     /// Public keys, each with its `kid`.
@@ -46,7 +55,7 @@ impl Users {
     }
 
     /// The user of the request's bearer token, if that is valid.
-    pub(super) fn verify(&self, headers: &HeaderMap) -> Option<String> {
+    pub(crate) fn verify(&self, headers: &HeaderMap) -> Option<String> {
         let (scheme, token) = crate::headers::only(headers, AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
         let header =
             jsonwebtoken::decode_header(token).ok().filter(|_| scheme.eq_ignore_ascii_case("bearer"))?;
