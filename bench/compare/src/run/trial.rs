@@ -8,13 +8,13 @@ use anyhow::Context;
 use larkwire_lab::link::RelayStats;
 use larkwire_lab::report::{LinkBytes, Report};
 use larkwire_lab::stage::{Process, Stage};
+use larkwire_lab::workload::SERVER_NAME;
 use serde::Serialize;
 
 use super::Args;
 use super::case::{Case, Traffic};
 use super::stack::Stack;
 
-const SERVER_NAME: &str = "api.larkspur.example";
 
 pub(super) struct Trial<'a> {
     pub(super) case: Case,

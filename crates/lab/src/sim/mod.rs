@@ -8,6 +8,8 @@ mod edge;
 mod mint;
 mod pair;
 mod site;
+mod tls;
+mod totals;
 mod trip;
 
 use std::num::NonZeroUsize;
@@ -19,8 +21,10 @@ use larkwire_proto::Config;
 
 pub use self::mint::with_minted_ids;
 pub use self::pair::{Node, Pair};
-pub use self::site::{SERVER_NAME, Site};
-pub use self::trip::{Ended, Totals, Trip};
+pub use self::site::Site;
+pub use self::tls::Tls;
+pub use self::totals::Totals;
+pub use self::trip::{Ended, Trip};
 use crate::link::LinkSpec;
 use crate::report::{Recorder, Report};
 use crate::workload::{IdSwapper, Workload};

@@ -11,8 +11,9 @@ use larkwire_proto::quic::{
 };
 use larkwire_proto::{Config, Connection};
 
-use super::site::{self, SERVER_NAME, Site, TLS};
+use super::site::{self, Site, TLS};
 use crate::link::{Direction, Link, LinkSpec};
+use crate::workload::SERVER_NAME;
 
 /// Only ever a label: no packet of a simulation leaves the process.
 const EDGE_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 443);

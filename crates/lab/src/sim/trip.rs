@@ -1,6 +1,6 @@
 //! One phone's whole workload, replayed against the simulated edge with every answer checked.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::iter::Peekable;
 use std::time::{Duration, Instant};
 
@@ -9,7 +9,7 @@ use larkwire_qpack::Minter;
 use rustc_hash::FxHashMap;
 
 use super::edge::{Arrived, Edge};
-use super::{Pair, SERVER_NAME, Simulation, Site, with_minted_ids};
+use super::{Pair, Simulation, Site, Totals, with_minted_ids};
 use crate::report::{Ending, LinkBytes, Recorder};
 use crate::workload::{BodyCheck, Request, Requests};
 
@@ -47,19 +47,6 @@ pub struct Ended {
     pub request_blocked: bool,
     /// Whether the response's head waited for table inserts at the phone.
     pub response_blocked: bool,
-}
-
-/// What connections and links have counted.
-#[derive(Debug, Clone, Default)]
-pub struct Totals {
-    /// All UDP payload sent.
-    pub link_bytes: LinkBytes,
-    /// The most blocked streams on any one of the edge's connections.
-    pub blocked_streams_peak: u64,
-    /// The most decoder memory on any one of the edge's connections.
-    pub decoder_bytes_peak: u64,
-    /// Further counts, by name.
-    pub counters: BTreeMap<&'static str, u64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -265,21 +252,6 @@ impl Trip {
 }
 
 impl Request {
-    /// The header list that a phone sends for this request.
-    pub fn fields(&self) -> Vec<Field> {
-        let mut fields = vec![
-            Field::new(":method", self.method.to_string()),
-            Field::new(":scheme", "https"),
-            Field::new(":authority", SERVER_NAME),
-            Field::new(":path", self.path.clone()),
-        ];
-        fields.extend(self.headers.iter().map(|(name, value)| Field::new(name.clone(), value.clone())));
-        if self.request_bytes > 0 && self.header("content-length").is_none() {
-            fields.push(Field::new("content-length", self.request_bytes.to_string()));
-        }
-        fields
-    }
-
     fn is_overdue(&self, clock: Duration) -> bool {
         clock >= self.at + Timeouts::default().head
     }
@@ -333,19 +305,5 @@ impl Ended {
             recorder.header_bytes(self.request.at, bytes.raw as usize, bytes.encoded as usize);
         }
         recorder.ended(self.request.class, self.request.at, self.ending);
-    }
-}
-
-impl Totals {
-    pub(super) fn add(&mut self, other: &Self) {
-        self.link_bytes.up += other.link_bytes.up;
-        self.link_bytes.down += other.link_bytes.down;
-        self.blocked_streams_peak = self.blocked_streams_peak.max(other.blocked_streams_peak);
-        self.decoder_bytes_peak = self.decoder_bytes_peak.max(other.decoder_bytes_peak);
-        other.counters.iter().for_each(|(name, count)| self.count(name, *count));
-    }
-
-    fn count(&mut self, name: &'static str, count: u64) {
-        *self.counters.entry(name).or_default() += count;
     }
 }

@@ -1,6 +1,5 @@
 //! Workload files: one JSON request a line.
 
-use std::borrow::Cow;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::Path;
@@ -9,10 +8,10 @@ use std::time::Duration;
 
 use http::uri::PathAndQuery;
 use http::{HeaderName, HeaderValue, Method};
-use serde::{Deserialize, Serialize};
 
+use super::line::{Header, Line};
 use super::recorded::Builder;
-use super::{Class, Request, Source, Workload};
+use super::{Request, Source, Workload};
 
 /// The largest request or response body that a workload may name. Bodies are built in memory.
 pub(super) const MAX_BODY_BYTES: u64 = 1 << 30;
@@ -42,29 +41,6 @@ pub enum ReadError {
     #[error("the workload {0} has no requests; write one JSON request a line")]
     Empty(String),
 }
-
-#[derive(Serialize, Deserialize)]
-#[serde(expecting = "a JSON object for one request")]
-pub(super) struct Line<'a> {
-    pub(super) phone: u32,
-    pub(super) at_ms: serde_json::Number,
-    #[serde(borrow)]
-    pub(super) method: Cow<'a, str>,
-    #[serde(borrow)]
-    pub(super) path: Cow<'a, str>,
-    #[serde(borrow)]
-    pub(super) headers: Vec<Header<'a>>,
-    pub(super) request_bytes: u64,
-    pub(super) response_bytes: u64,
-    pub(super) class: Class,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(expecting = "a header as [\"name\", \"value\"]")]
-pub(super) struct Header<'a>(
-    #[serde(borrow)] pub(super) Cow<'a, str>,
-    #[serde(borrow)] pub(super) Cow<'a, str>,
-);
 
 impl Workload {
     /// Reads a workload file. Its lines may come in any order.

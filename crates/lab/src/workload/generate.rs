@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http::Method;
 use rand::{Rng, RngExt};
 
-use super::rider::{Call, Rider, base64, header, uuid};
+use super::headers::{Call, Rider, base64, header, uuid};
 use super::{Class, Request, Requests};
 
 /// The settings of a built-in workload. A phone's requests depend on nothing but these and its number.

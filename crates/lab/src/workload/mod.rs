@@ -3,9 +3,10 @@
 mod body;
 mod file;
 mod generate;
+mod headers;
 mod ids;
+mod line;
 mod recorded;
-mod rider;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::Method;
+use larkwire_qpack::Field;
 use serde::{Deserialize, Serialize};
 
 pub use self::body::{BodyCheck, built_in_response_bytes, right_body};
@@ -21,6 +23,9 @@ pub use self::file::ReadError;
 pub use self::generate::{Generator, Kind};
 pub use self::ids::{IdForm, IdSwapper};
 use self::recorded::Recorded;
+
+/// The host that a workload's requests are for.
+pub const SERVER_NAME: &str = "api.larkspur.example";
 
 /// The requests of many phones. Cloning is cheap.
 #[derive(Debug, Clone)]
@@ -148,6 +153,21 @@ impl Request {
     /// The request's body.
     pub fn body(&self) -> Bytes {
         vec![b'x'; self.request_bytes as usize].into()
+    }
+
+    /// The header list that a phone sends for this request.
+    pub fn fields(&self) -> Vec<Field> {
+        let mut fields = vec![
+            Field::new(":method", self.method.to_string()),
+            Field::new(":scheme", "https"),
+            Field::new(":authority", SERVER_NAME),
+            Field::new(":path", self.path.clone()),
+        ];
+        fields.extend(self.headers.iter().map(|(name, value)| Field::new(name.clone(), value.clone())));
+        if self.request_bytes > 0 && self.header("content-length").is_none() {
+            fields.push(Field::new("content-length", self.request_bytes.to_string()));
+        }
+        fields
     }
 
     /// Something to check the response's body with, as it arrives.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::Method;
 
-use super::file::{Header, Line};
+use super::line::{Header, Line};
 use super::{Class, Request};
 
 /// How many of a phone's distinct headers are searched for a repeat.
