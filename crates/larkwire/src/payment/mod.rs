@@ -1,0 +1,105 @@
+//! What a client and an edge say to each other so that a keyed request runs at most once.
+//!
+//! Everything travels in headers, so it is the same over HTTP/3 and TCP.
+//!
+//! 1. The edge announces a [`Stamp`]: its ledger's identity and that ledger's clock. It does so in
+//!    HTTP/3 SETTINGS, in answer to [`Query::Stamp`], and with every [`Verdict::Stale`].
+//! 2. Before the first attempt the client fixes a [`Handle`]: a key, a secret and the latest stamp.
+//!    Every attempt carries the same three.
+//! 3. The ledger runs a key that it does not know only if the stamp is its own and is newer than
+//!    every record it has expired. Otherwise an earlier attempt may have run and been forgotten.
+//!
+//! The phone's clock takes no part, so it may be wrong or jump.
+
+mod handle;
+mod query;
+mod stamp;
+mod verdict;
+
+use http::HeaderName;
+
+pub use self::handle::Handle;
+pub use self::query::Query;
+pub use self::stamp::{LedgerId, Stamp};
+pub use self::verdict::Verdict;
+
+/// Request header: names one payment across all of its attempts.
+pub const KEY: HeaderName = HeaderName::from_static("idempotency-key");
+/// Request header: proves that a retry comes from the first sender. It never reaches a backend.
+pub const SECRET: HeaderName = HeaderName::from_static("larkwire-secret");
+/// A [`Stamp`]: on a request the handle's, and on a response the edge's current one.
+pub const STAMP: HeaderName = HeaderName::from_static("larkwire-stamp");
+/// Request header: a [`Query`].
+pub const QUERY: HeaderName = HeaderName::from_static("larkwire-query");
+/// Response header: a [`Verdict`]. The edge strips it from backends' responses.
+pub const VERDICT: HeaderName = HeaderName::from_static("larkwire-verdict");
+
+/// The shortest key or secret that an edge takes. Shorter ones would collide among many phones.
+pub const MIN_KEY_BYTES: usize = 16;
+/// The longest key or secret that an edge takes.
+pub const MAX_KEY_BYTES: usize = 255;
+
+/// The HTTP/3 setting that holds [`Stamp::ledger`]. Every edge sends it and no other server does.
+/// Zero means that the edge has not reached its ledger yet: ask with [`Query::Stamp`].
+pub const SETTING_LEDGER_ID: u64 = 0x1a4c_1d01;
+/// The HTTP/3 setting that holds [`Stamp::time`].
+pub const SETTING_LEDGER_TIME: u64 = 0x1a4c_1d02;
+
+/// Text that is not a stored [`Handle`] or a [`Stamp`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("not a valid {0}")]
+pub struct ParseError(&'static str);
+
+#[cfg(test)]
+mod tests {
+    use http::{HeaderMap, HeaderValue};
+
+    use super::*;
+
+    fn stamp() -> Stamp {
+        Stamp { ledger: LedgerId::new(0xabc).unwrap(), time: 1_800_000_000 }
+    }
+
+    #[test]
+    fn a_stored_handle_comes_back_whole_whatever_its_key() {
+        for stamp in [None, Some(stamp())] {
+            let handle = Handle::with_key(HeaderValue::from_bytes(b"a:b \xff\"").unwrap(), stamp);
+            let stored = serde_json::to_string(&handle).unwrap();
+            assert_eq!(serde_json::from_str::<Handle>(&stored).unwrap(), handle);
+        }
+    }
+
+    #[test]
+    fn a_handle_of_another_version_or_cut_short_is_refused() {
+        let stored = String::from(Handle::new(Some(stamp())));
+        assert!(stored.replacen("v1", "v2", 1).parse::<Handle>().is_err());
+        assert!(stored[..stored.len() - 11].parse::<Handle>().is_err());
+    }
+
+    #[test]
+    fn the_secret_goes_only_to_an_edge_and_never_to_a_log() {
+        let mut headers = HeaderMap::new();
+        Handle::new(None).apply(&mut headers);
+        assert!(headers.contains_key(KEY) && !headers.contains_key(SECRET));
+
+        let handle = Handle::new(Some(stamp()));
+        handle.apply(&mut headers);
+        assert_eq!(Stamp::from_headers(&headers), Some(stamp()));
+        assert!(!format!("{handle:?} {headers:?}").contains(headers[SECRET].to_str().unwrap()));
+    }
+
+    #[test]
+    fn settings_carry_a_stamp_or_the_lack_of_one() {
+        for stamp in [None, Some(stamp())] {
+            let settings = Stamp::to_settings(stamp);
+            let setting = |id| settings.iter().find(|setting| setting.0 == id).map(|setting| setting.1);
+            assert_eq!(Stamp::from_settings(setting), stamp);
+        }
+    }
+
+    #[test]
+    fn the_settings_are_not_reserved_for_greasing() {
+        // RFC 9114 section 7.2.4.1
+        assert!([SETTING_LEDGER_ID, SETTING_LEDGER_TIME].iter().all(|id| (id - 0x21) % 0x1f != 0));
+    }
+}
