@@ -5,8 +5,9 @@ use std::sync::Arc;
 use larkwire_proto::Config;
 use rustls::pki_types::ServerName;
 
+use super::context::Context;
 use super::edges::{Host, SavedState};
-use super::route::{Context, Routes};
+use super::route::Routes;
 use super::{Client, Minter, race, tcp};
 use crate::net::Network;
 use crate::tls::{self, ClientTls};

@@ -10,8 +10,9 @@ use http_body::Body as _;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::keys::{self, Announcement, Prepared};
+use super::announcement::Announcement;
 use super::link::Link;
+use super::payments::{self, Prepared};
 use super::route::{Route, Routes};
 use super::setback::{Remedy, Setback, Tally, edge_error, left_behind};
 use super::uplink::{Need, Uplink};
@@ -62,7 +63,7 @@ impl Call {
         call.may_have_run = may_have_run;
         call.handle_is_shared = handle.is_some();
         call.handle = handle.or_else(|| {
-            keys::wants_handle(&call.head, &body).then(|| keys::new_handle(&call.head.headers, None))
+            payments::wants_handle(&call.head, &body).then(|| payments::new_handle(&call.head.headers, None))
         });
         call.body = Upload::new(body);
         Ok(call)
@@ -234,7 +235,7 @@ impl Call {
     async fn stamp_of(&mut self, link: &Link) -> Result<Option<Stamp>, Setback> {
         let stamp = tokio::select! {
             biased;
-            stamp = keys::stamp_of(link, &self.head.uri, self.remaining()) => stamp,
+            stamp = payments::stamp_of(link, &self.head.uri, self.remaining()) => stamp,
             () = link.abandoned() => Err(left_behind().with_outcome(Outcome::NotProcessed)),
         };
         stamp.map_err(|error| Setback::on(link, error))

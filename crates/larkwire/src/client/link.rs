@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
+use super::announcement::Announcement;
+use super::context::Context;
 use super::edges::Target;
-use super::keys::Announcement;
-use super::route::Context;
 use super::tcp::Tcp;
 use crate::{Body, Connection, Error, Timeouts};
 

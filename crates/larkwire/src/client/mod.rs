@@ -17,14 +17,16 @@
 
 // From the request down: a `call` makes attempts, on links that a `route` gives it. A route's `uplink` keeps
 // one `link` alive, and replaces it with the winner of a `race` among the known `edges`.
+mod announcement;
 mod builder;
 mod call;
+mod context;
 mod download;
 mod edges;
-mod keys;
 mod link;
 #[cfg(feature = "opentelemetry")]
 mod otel;
+mod payments;
 mod race;
 mod route;
 mod setback;
@@ -44,10 +46,10 @@ use tokio::time::Instant;
 pub use self::builder::{BuildError, Builder};
 use self::call::Call;
 pub use self::edges::SavedState;
-use self::keys::Prepared;
-pub use self::keys::{Status, Unkeyed};
 #[cfg(feature = "opentelemetry")]
 pub use self::otel::MintedIds;
+use self::payments::Prepared;
+pub use self::payments::{Status, Unkeyed};
 use self::route::Routes;
 use crate::payment::Handle;
 use crate::{Body, BoxError, Connection, Error, ErrorKind, Outcome};
@@ -90,7 +92,7 @@ impl Client {
             return Ok(prepared.handle().clone());
         }
         let call = Call::bodiless(&self.routes, request)?;
-        let handle = keys::new_handle(request.headers(), call.stamp().await?);
+        let handle = payments::new_handle(request.headers(), call.stamp().await?);
         request.extensions_mut().insert(Prepared::unsent(handle.clone()));
         Ok(handle)
     }
@@ -115,7 +117,7 @@ impl Client {
         if handle.stamp().is_none() {
             return Ok(Status::Unknown);
         }
-        let query = keys::status_query(handle, request);
+        let query = payments::status_query(handle, request);
         Status::from_answer(self.send(query).await?, handle).await
     }
 

@@ -16,9 +16,9 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use super::context::Context;
 use super::edges::{Edges, Host, Target};
 use super::link::{Link, Transport};
-use super::route::Context;
 use crate::{Error, ErrorKind, Outcome};
 
 /// How long one dial is waited for. Divided by the stagger, it bounds the sockets that a race holds.

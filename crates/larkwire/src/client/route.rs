@@ -5,28 +5,17 @@ use std::sync::{Arc, Weak};
 use http::Uri;
 use http::uri::Scheme;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
+use super::context::Context;
 use super::edges::{Edges, Host, SavedState, Target};
 use super::link::Link;
 use super::setback::Budget;
 use super::uplink::Uplink;
-use super::{Minter, Stats};
-use crate::{ConnectOptions, Connection, Error, ErrorKind, Outcome, Timeouts};
+use crate::{Connection, Error, ErrorKind, Outcome};
 
 /// How many hosts a client without edges stays connected to.
 const MAX_DIRECT_ROUTES: usize = 64;
-
-/// What every part of one client shares.
-pub(super) struct Context {
-    pub(super) quic: ConnectOptions,
-    pub(super) tcp: Option<Arc<rustls::ClientConfig>>,
-    pub(super) server_name: Option<String>,
-    pub(super) timeouts: Timeouts,
-    pub(super) minter: Minter,
-    pub(super) network_changes: watch::Sender<()>,
-    pub(super) stats: Mutex<Stats>,
-}
 
 /// One route to the configured edges, or else one for each host that requests name.
 pub(super) struct Routes {

@@ -13,10 +13,10 @@ use tokio::sync::{Notify, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use super::context::Context;
 use super::edges::Edges;
 use super::link::{Link, PING_TIME};
 use super::race::{Progress, Race, jittered};
-use super::route::Context;
 use crate::{Error, ErrorKind, Outcome};
 
 /// How often a silent link is checked for an answer.

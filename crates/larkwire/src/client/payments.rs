@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::request::Parts;
 use http::{HeaderMap, Method, Request, Response, StatusCode, Uri};
-use tokio::time::Instant;
 
 use super::REPLAY_LIMIT;
+use super::announcement::Announcement;
 use super::link::Link;
 use super::setback::edge_error;
 use crate::payment::{self, Handle, Query, Stamp, Verdict};
@@ -110,26 +110,6 @@ pub(super) fn new_handle(headers: &HeaderMap, stamp: Option<Stamp>) -> Handle {
     match headers.get(payment::KEY) {
         Some(key) => Handle::with_key(key.clone(), stamp),
         None => Handle::new(stamp),
-    }
-}
-
-/// What a server said about its ledger, and when.
-#[derive(Clone, Copy)]
-pub(super) struct Announcement {
-    /// `None` from a server that keeps no ledger.
-    stamp: Option<Stamp>,
-    heard: Instant,
-}
-
-impl Announcement {
-    pub(super) fn new(stamp: Option<Stamp>) -> Self {
-        Self { stamp, heard: Instant::now() }
-    }
-
-    /// Returns `None` for an edge that has yet to reach its ledger, and so must be asked.
-    pub(super) fn from_settings(setting: impl Fn(u64) -> Option<u64>) -> Option<Self> {
-        let stamp = Stamp::from_settings(&setting);
-        (stamp.is_some() || setting(payment::SETTING_LEDGER_ID).is_none()).then(|| Self::new(stamp))
     }
 }
 

@@ -1,0 +1,19 @@
+//! What every part of one client shares.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::{Minter, Stats};
+use crate::{ConnectOptions, Timeouts};
+
+pub(super) struct Context {
+    pub(super) quic: ConnectOptions,
+    pub(super) tcp: Option<Arc<rustls::ClientConfig>>,
+    pub(super) server_name: Option<String>,
+    pub(super) timeouts: Timeouts,
+    pub(super) minter: Minter,
+    pub(super) network_changes: watch::Sender<()>,
+    pub(super) stats: Mutex<Stats>,
+}
