@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use rustls::client::{ClientSessionStore, Resumption, WebPkiServerVerifier};
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::{ClientConfig, KeyLogFile, RootCertStore};
 
 use super::verifier::Verifier;
@@ -53,13 +53,6 @@ impl ClientTls {
     #[must_use]
     pub fn with_key_log(mut self) -> Self {
         Arc::make_mut(&mut self.0).key_log = Arc::new(KeyLogFile::new());
-        self
-    }
-
-    /// Keeps resumption tickets in `store`.
-    #[must_use]
-    pub fn with_session_store(mut self, store: Arc<dyn ClientSessionStore>) -> Self {
-        Arc::make_mut(&mut self.0).resumption = Resumption::store(store);
         self
     }
 
