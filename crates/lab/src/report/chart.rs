@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display};
 
-use super::html::Text;
+use super::markup::Text;
 use super::{Waits, grouped};
 
 const WIDTH: f64 = 780.0;

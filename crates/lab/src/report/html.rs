@@ -1,12 +1,10 @@
 //! The report as one web page, with no scripts and nothing loaded from outside.
 
-use std::fmt::{self, Display, Write};
+use std::fmt::{self, Display};
 
+use super::markup::Text;
 use super::text::COUNTERS;
 use super::{Chart, NEVER_MS, Report, WINDOW, Window, grouped, wait_text};
-
-/// Displays a string so that HTML and SVG take it for text.
-pub(super) struct Text<'a>(pub(super) &'a str);
 
 struct Page<'a> {
     title: &'a str,
@@ -92,18 +90,4 @@ fn list(f: &mut fmt::Formatter<'_>, findings: Vec<(&str, Vec<String>)>) -> fmt::
         lines.iter().try_for_each(|line| writeln!(f, "<dd>{}", Text(line)))?;
     }
     f.write_str("</dl>\n")
-}
-
-impl Display for Text<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.chars().try_for_each(|character| match character {
-            '&' => f.write_str("&amp;"),
-            '<' => f.write_str("&lt;"),
-            '>' => f.write_str("&gt;"),
-            '"' => f.write_str("&quot;"),
-            // XML has no way to write most of these.
-            control if control.is_control() => f.write_char(' '),
-            other => f.write_char(other),
-        })
-    }
 }

@@ -2,6 +2,7 @@
 
 mod chart;
 mod html;
+mod markup;
 mod recorder;
 #[cfg(test)]
 mod tests;
