@@ -4,7 +4,6 @@ from pathlib import Path
 from threading import Thread
 
 import pytest
-
 from mirror import Mirror
 from rig import Rig
 

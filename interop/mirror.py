@@ -61,6 +61,4 @@ def body_for(path: str) -> bytes:
 def headers_for(number: int) -> list[tuple[str, str]]:
     """Values that last for 100, 7 and 1 requests, so a table of 4 kB keeps inserting and evicting."""
     lives = [("x-test-token", 100, 300), ("x-test-cursor", 7, 60), ("x-test-id", 1, 8)]
-    return [
-        (name, random.Random(f"{name}{number // life}").randbytes(size).hex()) for name, life, size in lives
-    ]
+    return [(name, random.Random(f"{name}{number // life}").randbytes(size).hex()) for name, life, size in lives]

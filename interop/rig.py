@@ -31,9 +31,7 @@ class Rig:
     def start(self, name: str, *command: object) -> subprocess.Popen[bytes]:
         """Starts a process whose output goes to `log(name)`."""
         with (self.folder / f"{name}.log").open("wb") as log:
-            process = subprocess.Popen(
-                list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log
-            )
+            process = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         self.cleanup.callback(process.wait)
         self.cleanup.callback(process.kill)
         return process
@@ -70,21 +68,15 @@ class Rig:
         builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - day, now + day)
         issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(key.public_key())
         builder = builder.add_extension(issuer, critical=False)
-        cert = builder.add_extension(x509.SubjectAlternativeName(names), critical=False).sign(
-            key, hashes.SHA256()
-        )
+        cert = builder.add_extension(x509.SubjectAlternativeName(names), critical=False).sign(key, hashes.SHA256())
         pem = serialization.Encoding.PEM
         self.cert.write_bytes(cert.public_bytes(pem))
-        self.key.write_bytes(
-            key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-        )
+        self.key.write_bytes(key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()))
 
 
 def run(*command: object) -> subprocess.CompletedProcess[str]:
     """Runs a command that must succeed."""
     words = list(map(str, command))
-    done = subprocess.run(
-        words, capture_output=True, text=True, errors="replace", timeout=PATIENCE_S, check=False
-    )
+    done = subprocess.run(words, capture_output=True, text=True, errors="replace", timeout=PATIENCE_S, check=False)
     assert done.returncode == 0, done.stdout[-4000:] + done.stderr[-4000:]
     return done

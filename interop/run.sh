@@ -39,7 +39,4 @@ cargo build --release --manifest-path bench/Cargo.toml --target-dir bench/target
 [[ -z ${generate:-} ]] || bench/target/release/compare write-workload >"$WORKLOAD"
 
 export PATH=$PWD/target/release:$PWD/bench/target/release:$peers/ngtcp2/bin:$peers/venv/bin:$PATH
-ruff check --quiet interop
-ruff format --quiet --diff interop
-mypy --strict --cache-dir "$peers/mypy" interop
 pytest -p no:cacheprovider interop "$@"

@@ -10,7 +10,6 @@ from aioquic.h3.events import DataReceived, Headers, HeadersReceived
 from aioquic.quic.configuration import QuicConfiguration
 from aioquic.quic.connection import QuicConnection
 from aioquic.quic.events import ConnectionTerminated, QuicEvent, StreamReset
-
 from mirror import POLICY, body_for, headers_for
 from rig import HOST, PATIENCE_S, Rig
 
@@ -72,9 +71,7 @@ class Client(QuicConnectionProtocol):
 
     def quic_event_received(self, event: QuicEvent) -> None:
         if isinstance(event, ConnectionTerminated | StreamReset):
-            for waiting in (
-                response.ended for response in self.responses.values() if not response.ended.done()
-            ):
+            for waiting in (response.ended for response in self.responses.values() if not response.ended.done()):
                 waiting.set_exception(ConnectionError(event))
         for part in self.http.handle_event(event):
             assert isinstance(part, HeadersReceived | DataReceived)

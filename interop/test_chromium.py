@@ -9,7 +9,6 @@ from statistics import median
 
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
-
 from mirror import POLICY, Mirror
 from rig import HOST, PATIENCE_S, Rig
 
@@ -25,9 +24,7 @@ OFFLINE = [
 
 def test_a_page_and_its_requests_load_with_both_tables_in_use(rig: Rig, mirror: Mirror, port: int) -> None:
     key = x509.load_pem_x509_certificate(rig.cert.read_bytes()).public_key()
-    pin = base64.b64encode(
-        hashlib.sha256(key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)).digest()
-    )
+    pin = base64.b64encode(hashlib.sha256(key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)).digest())
     net_log = rig.folder / "net.json"
     flags = [
         "--headless",
@@ -48,9 +45,7 @@ def test_a_page_and_its_requests_load_with_both_tables_in_use(rig: Rig, mirror: 
     # One event a line. The end of the log may be cut off.
     lines = net_log.read_text().splitlines()[:-1]
     events = [json.loads(line.rstrip("],"))["params"] for line in lines if line.startswith('{"params"')]
-    received = [
-        event["compressed_headers_length"] for event in events if "compressed_headers_length" in event
-    ]
+    received = [event["compressed_headers_length"] for event in events if "compressed_headers_length" in event]
     stream_bytes: Counter[int] = Counter()
     for frame in (event for event in events if event.keys() == {"stream_id", "fin", "offset", "length"}):
         if frame["fin"] and frame["stream_id"] % 4 == 0:

@@ -7,7 +7,6 @@ from collections import defaultdict
 from pathlib import Path
 
 import pytest
-
 from mirror import POLICY, body_for, headers_for
 from rig import HOST, Rig, run
 
@@ -87,9 +86,7 @@ def test_its_server_decodes_every_request_of_our_client(rig: Rig, mode: list[str
     assert report["header_bytes"]["median"] < report["header_bytes"]["raw_median"] / 5
 
     log = rig.log("gtlsserver")
-    decoded = {
-        head[":path"]: [h for h in head.items() if h[0].startswith("x-test-")] for head in header_lists(log)
-    }
+    decoded = {head[":path"]: [h for h in head.items() if h[0].startswith("x-test-")] for head in header_lists(log)}
     assert decoded == sent
     assert_both_tables_were_used(log)
 

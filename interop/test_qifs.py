@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pylsqpack
 import pytest
-
 from rig import run
 
 HeaderList = list[tuple[bytes, bytes]]
@@ -51,9 +50,7 @@ def test_every_other_encoder_is_decoded_exactly(qifs: Path, tmp_path: Path) -> N
     expected = {path.stem: read_qif(path) for path in qifs.glob("qifs/*.qif")}
     for path in encoded:
         name, _, table, blocked, _ = path.name.split(".")
-        assert read_qif(qpack("decode", table, blocked, False, path, tmp_path / "out")) == expected[name], (
-            path
-        )
+        assert read_qif(qpack("decode", table, blocked, False, path, tmp_path / "out")) == expected[name], path
 
 
 @pytest.mark.parametrize("ack", [False, True])

@@ -15,9 +15,7 @@ class App:
     def __init__(self, phone: Phone) -> None:
         self.phone = phone
         self.session = Expiring(phone, 600, lambda _: phone.base64url(120))
-        self.bot_check = Expiring(
-            phone, 90, lambda at_s: f"{phone.base64url(32)}-{at_s}-1.0.1.1"
-        )
+        self.bot_check = Expiring(phone, 90, lambda at_s: f"{phone.base64url(32)}-{at_s}-1.0.1.1")
         self.rum_expiry = Expiring(phone, 10, lambda at_s: f"{(at_s + 900) * 1000}")
         self.rum_session = phone.uuid()
         self.visitor = self.decimal(31)
@@ -58,16 +56,12 @@ class App:
     def beacon(self) -> Iterator[Request]:
         path = f"/collect?seq={self.phone.sequence}&t={self.phone.unix_ms}"
         headers = [*self.browser("*/*", "empty"), ("content-type", "text/plain")]
-        yield Request(
-            "other", "POST", path, headers, 20, self.phone.rng.randrange(400, 3000)
-        )
+        yield Request("other", "POST", path, headers, 20, self.phone.rng.randrange(400, 3000))
 
     def buy(self) -> Iterator[Request]:
         self.navigate(f"/checkout/{self.listing}")
         headers = [*self.api(), ("content-type", "application/json")]
-        yield Request(
-            "payment", "POST", "/graphql?operationName=Buy", headers, 800, 900
-        )
+        yield Request("payment", "POST", "/graphql?operationName=Buy", headers, 800, 900)
         self.csrf = self.phone.base64url(24)
 
     def navigate(self, page: str) -> None:
@@ -81,9 +75,7 @@ class App:
             headers = self.browser("image/avif,image/webp,image/*,*/*;q=0.8", "image")
             yield Request("tile", "GET", path, headers, 11_000)
 
-    def query(
-        self, kind: Class, operation: str, variables: object, size: int
-    ) -> Request:
+    def query(self, kind: Class, operation: str, variables: object, size: int) -> Request:
         digest = hashlib.sha256(operation.encode()).hexdigest()
         if digest not in self.known_queries:
             self.known_queries.add(self.phone.record(digest, 256))

@@ -25,9 +25,7 @@ class App:
         )
         self.credentials = Expiring(phone, 900, lambda _: self.security_token())
         self.feed_etag = Expiring(phone, 40, lambda _: f'"{phone.hex(16)}"')
-        self.feed_date = Expiring(
-            phone, 40, lambda at_s: phone.http_date(phone.unix_s - at_s)
-        )
+        self.feed_date = Expiring(phone, 40, lambda at_s: phone.http_date(phone.unix_s - at_s))
         self.albums = [phone.ulid(phone.rng.randrange(10**7)) for _ in range(4)]
         self.photo = phone.ulid()
 
@@ -62,9 +60,7 @@ class App:
 
     def like(self) -> Iterator[Request]:
         headers = [*self.api(), ("content-type", "application/json")]
-        yield Request(
-            "ride", "POST", f"/prod/photos/{self.photo}/likes", headers, 90, 40
-        )
+        yield Request("ride", "POST", f"/prod/photos/{self.photo}/likes", headers, 90, 40)
 
     def upload(self) -> Iterator[Request]:
         phone = self.phone
@@ -74,9 +70,7 @@ class App:
             ("content-type", "image/heic"),
             ("content-md5", phone.base64(16)),
         ]
-        yield Request(
-            "other", "PUT", path, headers, 60, phone.rng.randrange(8000, 20_000)
-        )
+        yield Request("other", "PUT", path, headers, 60, phone.rng.randrange(8000, 20_000))
 
     def order(self) -> Iterator[Request]:
         headers = [*self.api(), ("content-type", "application/json")]
@@ -95,10 +89,7 @@ class App:
             "X-Amz-Expires": "900",
             "X-Amz-SignedHeaders": "host",
         }
-        return (
-            f"{path}?{urlencode(query)}&X-Amz-Security-Token={self.credentials}"
-            f"&X-Amz-Signature={self.phone.hex(32)}"
-        )
+        return f"{path}?{urlencode(query)}&X-Amz-Security-Token={self.credentials}&X-Amz-Signature={self.phone.hex(32)}"
 
     def client(self) -> Headers:
         return [
