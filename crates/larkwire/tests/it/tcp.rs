@@ -126,3 +126,16 @@ async fn a_client_that_stops_reading_loses_its_response() {
     tokio::time::timeout(Duration::from_secs(50), pour).await.unwrap();
     until("its memory to return", || server.stats().memory_lent == 0).await;
 }
+
+#[tokio::test]
+async fn an_early_answer_resets_an_http2_request_only_after_its_body_has_had_time() {
+    let (identity, server) = start(handler(async |_| Response::new("refused".into())), |builder| builder);
+    let (mut sender, connection) =
+        h2::client::handshake(dial(&identity, &server, b"h2").await).await.unwrap();
+    tokio::spawn(connection);
+    let began = std::time::Instant::now();
+    let (response, mut upload) = sender.send_request(post("").map(drop), false).unwrap();
+    assert_eq!(response.await.unwrap().into_body().data().await.unwrap().unwrap(), "refused");
+    let reason = std::future::poll_fn(|cx| upload.poll_reset(cx)).await;
+    assert!(began.elapsed() >= Duration::from_secs(2), "{reason:?} after {:?}", began.elapsed());
+}

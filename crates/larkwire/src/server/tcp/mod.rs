@@ -1,6 +1,7 @@
 //! HTTP/2 and HTTP/1.1 over TLS, for networks that block UDP. hyper speaks both.
 
 mod running;
+mod unread;
 
 use std::cell::RefCell;
 use std::net::SocketAddr;
@@ -171,7 +172,7 @@ where
             request.extensions_mut().insert(client.peer);
             heads::join_cookies(request.headers_mut())?;
             let mut unanswered = Unanswered(Some(&client));
-            let response = exchange::call(self.service.clone(), request.map(Body::new)).await;
+            let response = exchange::call(self.service.clone(), unread::discard_rest(request)).await;
             unanswered.0.take();
             let response = response?;
             let limit = response.extensions().get::<Timeouts>().unwrap_or(&client.timeouts).body_stall;
