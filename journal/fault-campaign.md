@@ -54,7 +54,8 @@ own check and by the histories.
 
 Back to back, the p99 of safe requests caught by a killed or frozen edge was about 2.1 s in most campaigns and 5.8 s in
 two of ten figures. A phone that has just moved is on the busiest edge, which is the next to be struck. Leaving such
-requests out would drop the slowest on purpose, so both are reported: back to back, and with 5 s of rest.
+requests out would drop the slowest on purpose, so both are reported: back to back, and with 5 s of rest, where the
+p99 was 2.0 s. An edge that is cut off takes longer to leave than a dead one, 3.2 s with rest. Why was not pursued.
 
 ## Losing a third of the edges
 
