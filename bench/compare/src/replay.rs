@@ -7,16 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use http::header::CONTENT_LENGTH;
+use http::uri::Authority;
 use larkwire_lab::backend::RECEIVED;
 use larkwire_lab::history::Fingerprint;
 use larkwire_lab::report::{Ending, Recorder};
-use larkwire_lab::workload::{Class, Request, Workload};
+use larkwire_lab::workload::{Class, Request, WARM_UP, Workload};
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
-
-/// Phones connect during the first half of this time, before the workload's clock starts.
-const WARM_UP: Duration = Duration::from_secs(5);
 
 /// What to replay, and against whom. The flags are those of `larkwire fleet`.
 #[derive(Clone, clap::Args)]
@@ -62,7 +61,7 @@ pub trait Client: Send + Sync + 'static {
 
 struct Phone<C: Client> {
     client: Arc<C>,
-    authority: String,
+    authority: Authority,
     connection: OnceCell<C::Connection>,
     epoch: Instant,
     give_up: Instant,
@@ -79,7 +78,7 @@ pub async fn run<C: Client>(args: &Args, client: C) -> anyhow::Result<ExitCode> 
     for (index, &number) in numbers.iter().enumerate() {
         let phone = Arc::new(Phone {
             client: client.clone(),
-            authority: args.server_name.clone(),
+            authority: args.server_name.parse()?,
             connection: OnceCell::new(),
             epoch,
             give_up,
@@ -130,15 +129,10 @@ impl<C: Client> Phone<C> {
     }
 
     async fn exchange(&self, request: &Request) -> anyhow::Result<Ending> {
-        let uri = [b"https://", self.authority.as_bytes(), &request.path].concat();
-        let mut head = http::Request::builder().method(&request.method).uri(uri);
-        for (name, value) in &request.headers {
-            head = head.header(&name[..], &value[..]);
-        }
+        let mut message = request.to_http(self.authority.clone());
         if request.request_bytes > 0 && request.header("content-length").is_none() {
-            head = head.header("content-length", request.request_bytes);
+            message.headers_mut().insert(CONTENT_LENGTH, request.request_bytes.into());
         }
-        let message = head.body(request.body())?;
         let sent = Fingerprint::of(message.method(), message.uri(), message.headers(), message.body());
 
         let response = self.client.send(self.connection().await?, message).await?;

@@ -15,7 +15,6 @@ use super::Args;
 use super::case::{Case, Traffic};
 use super::stack::Stack;
 
-
 pub(super) struct Trial<'a> {
     pub(super) case: Case,
     pub(super) stack: &'a Stack,

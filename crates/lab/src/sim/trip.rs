@@ -11,9 +11,8 @@ use rustc_hash::FxHashMap;
 use super::edge::{Arrived, Edge};
 use super::{Pair, Simulation, Site, Totals, with_minted_ids};
 use crate::report::{Ending, LinkBytes, Recorder};
-use crate::workload::{BodyCheck, Request, Requests};
+use crate::workload::{BodyCheck, Request, Requests, WARM_UP};
 
-const WARM_UP: Duration = Duration::from_secs(5);
 /// How long the run goes on after the last request has started or ended. What is left is unfinished.
 const PATIENCE: Duration = Duration::from_secs(600);
 

@@ -14,7 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::Method;
+use http::uri::{Authority, PathAndQuery, Scheme};
+use http::{HeaderName, HeaderValue, Method, Uri};
 use larkwire_qpack::Field;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,9 @@ pub use self::file::ReadError;
 pub use self::generate::{Generator, Kind};
 pub use self::ids::{IdForm, IdSwapper};
 use self::recorded::Recorded;
+
+/// The time that phones have to connect before the workload's clock starts, unless told otherwise.
+pub const WARM_UP: Duration = Duration::from_secs(5);
 
 /// The host that a workload's requests are for.
 pub const SERVER_NAME: &str = "api.larkspur.example";
@@ -168,6 +172,23 @@ impl Request {
             fields.push(Field::new("content-length", self.request_bytes.to_string()));
         }
         fields
+    }
+
+    /// The request in the types of the `http` crate, addressed to `authority`.
+    pub fn to_http(&self, authority: Authority) -> http::Request<Bytes> {
+        const VALID: &str = "a workload holds only valid requests";
+        let path = PathAndQuery::from_maybe_shared(self.path.clone()).expect(VALID);
+        let uri = Uri::builder().scheme(Scheme::HTTPS).authority(authority).path_and_query(path);
+        let mut message = http::Request::new(self.body());
+        *message.method_mut() = self.method.clone();
+        *message.uri_mut() = uri.build().expect(VALID);
+        let headers = message.headers_mut();
+        headers.reserve(self.headers.len());
+        for (name, value) in &self.headers {
+            let value = HeaderValue::from_maybe_shared(value.clone()).expect(VALID);
+            headers.append(HeaderName::from_bytes(name).expect(VALID), value);
+        }
+        message
     }
 
     /// Something to check the response's body with, as it arrives.

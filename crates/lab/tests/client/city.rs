@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use http::uri::Authority;
 use http::{Request, Response};
 use larkwire::client::Attempts;
 use larkwire::{Body, Client};
@@ -46,11 +47,7 @@ async fn drive(phones: &[Phone], duration: Duration) -> Vec<Vec<Span>> {
 
 async fn fetch(client: Client, epoch: Instant, line: workload::Request) -> Span {
     sleep_until(epoch + line.at).await;
-    let uri = [b"https://api.test", &line.path[..]].concat();
-    let request = Request::builder().method(line.method.clone()).uri(uri);
-    let request =
-        line.headers.iter().fold(request, |request, (name, value)| request.header(&name[..], &value[..]));
-    let response = client.send(request.body(line.body()).unwrap()).await.unwrap();
+    let response = client.send(line.to_http(Authority::from_static("api.test"))).await.unwrap();
     let had_head = response.extensions().get() == Some(&Attempts(1));
     assert_eq!(
         response.into_body().bytes(usize::MAX).await.unwrap(),
