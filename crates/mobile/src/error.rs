@@ -79,19 +79,14 @@ impl From<larkwire::Error> for RequestError {
     }
 }
 
-/// A setting or a stored handle that cannot be used.
-#[derive(Debug, thiserror::Error, uniffi::Error)]
-pub enum InvalidInput {
-    /// It is malformed.
-    #[error("{reason}")]
-    Malformed {
-        /// What is wrong with it.
-        reason: String,
-    },
-}
-
-impl InvalidInput {
-    pub(crate) fn new(reason: impl ToString) -> Self {
-        Self::Malformed { reason: reason.to_string() }
+impl Handle {
+    /// A malformed attempt says nothing of the attempts before it.
+    pub(crate) fn in_doubt(self: &Arc<Self>, error: RequestError) -> RequestError {
+        match error {
+            RequestError::NotProcessed { kind, reason } => {
+                RequestError::OutcomeUnknown { kind, reason, handle: Some(self.clone()) }
+            }
+            other => other,
+        }
     }
 }

@@ -4,14 +4,18 @@
 
 mod call;
 mod error;
+mod handle;
+mod invalid_input;
 mod message;
 mod runtime;
 
 use std::sync::Arc;
 
 pub use self::call::Call;
-pub use self::error::{Cause, InvalidInput, RequestError};
-pub use self::message::{Handle, Head, Header, PaymentStatus, Request, Response};
+pub use self::error::{Cause, RequestError};
+pub use self::handle::Handle;
+pub use self::invalid_input::InvalidInput;
+pub use self::message::{Head, Header, PaymentStatus, Request, Response};
 
 uniffi::setup_scaffolding!("larkwire");
 

@@ -1,13 +1,13 @@
-//! Requests, responses and handles, and their conversion to and from `http`'s types.
+//! Requests and responses, and their conversion to and from `http`'s types.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::{Extensions, HeaderMap, HeaderName, HeaderValue};
+use http::{HeaderMap, HeaderName, HeaderValue};
 use larkwire::client::{Status, Unkeyed};
-use larkwire::{Body, Timeouts, payment};
+use larkwire::{Body, Timeouts};
 
-use crate::{InvalidInput, RequestError};
+use crate::{Handle, RequestError};
 
 /// The longest body that is handed over in one piece.
 const WHOLE_BODY_LIMIT: usize = 64 << 20;
@@ -89,57 +89,6 @@ pub enum PaymentStatus {
     Unknown,
 }
 
-/// What it takes to send a payment again, or ask about it, without it running twice.
-#[derive(Debug, uniffi::Object)]
-pub struct Handle {
-    inner: payment::Handle,
-    /// What `prepare` put on the request. It lets the first send end as "not processed".
-    prepared: Option<Extensions>,
-}
-
-#[uniffi::export]
-impl Handle {
-    /// Reads what `stored` gave.
-    #[uniffi::constructor]
-    pub fn parse(stored: &str) -> Result<Self, InvalidInput> {
-        stored.trim().parse().map(Self::sent).map_err(InvalidInput::new)
-    }
-
-    /// The text to store. It holds a secret: keep it as you would a session token.
-    pub fn stored(&self) -> String {
-        self.inner.clone().into()
-    }
-
-    /// The idempotency key, by which an operator can find the payment.
-    pub fn key(&self) -> String {
-        text(self.inner.key())
-    }
-}
-
-impl Handle {
-    pub(crate) fn prepared(inner: payment::Handle, extensions: Extensions) -> Self {
-        Self { inner, prepared: Some(extensions) }
-    }
-
-    pub(crate) fn sent(inner: payment::Handle) -> Self {
-        Self { inner, prepared: None }
-    }
-
-    pub(crate) fn inner(&self) -> &payment::Handle {
-        &self.inner
-    }
-
-    /// A malformed attempt says nothing of the attempts before it.
-    pub(crate) fn in_doubt(self: &Arc<Self>, error: RequestError) -> RequestError {
-        match error {
-            RequestError::NotProcessed { kind, reason } => {
-                RequestError::OutcomeUnknown { kind, reason, handle: Some(self.clone()) }
-            }
-            other => other,
-        }
-    }
-}
-
 impl Request {
     pub(crate) async fn send(
         mut self,
@@ -148,7 +97,7 @@ impl Request {
         let Some(handle) = self.handle.take() else { return Ok(client.send(self.into_http()?).await?) };
         let mut request = self.into_http().map_err(|error| handle.in_doubt(error))?;
         let Some(mut extensions) = handle.prepared.clone() else {
-            return Ok(client.resume(&handle.inner, request).await?);
+            return Ok(client.resume(handle.inner(), request).await?);
         };
         extensions.extend(std::mem::take(request.extensions_mut()));
         *request.extensions_mut() = extensions;
