@@ -1,0 +1,27 @@
+# Journal
+
+Why each design won: the problem, the options with their numbers, and the wrong guesses. An entry's figures are
+those of its day. Today's are in [performance.md](../docs/performance.md).
+
+The *reference workload* is a generated ride-hailing rush hour that is kept outside this repository. The built-in
+`rush-hour` of [the lab](../docs/lab.md#workloads) has the same shape, and `city` and `rural` are the lab's links.
+
+| Entry | Question |
+| --- | --- |
+| [baseline](baseline.md) | What are later versions measured against? |
+| [qpack-policy](qpack-policy.md) | What does the standard encoder insert, and how does it keep room? |
+| [compact-blocks](compact-blocks.md) | How do 1.5 kB of headers become a few dozen bytes? |
+| [held-header-blocks](held-header-blocks.md) | Where does a blocked header block wait, and who pays for it? |
+| [failover](failover.md) | How does a phone tell a tunnel from a dead edge? |
+| [workers](workers.md) | How do packets reach a worker, and requests the state machine? |
+| [edge-cpu](edge-cpu.md) | Where do the edge's CPU and memory go? |
+| [overload](overload.md) | What does an edge do past its capacity? |
+| [backend-connections](backend-connections.md) | Why does a payment take a new connection, and what does the proxy cost? |
+| [payment-stamps](payment-stamps.md) | How does a retry name its ledger and its age without the phone's clock? |
+| [ledger-store](ledger-store.md) | How does one set of rules hold on both SQLite and PostgreSQL? |
+| [ledger-failover](ledger-failover.md) | How did Patroni lose commits, and what prevents it? |
+| [ledger-scale](ledger-scale.md) | Can one primary serve 400 edges? |
+| [link](link.md) | How are links and workloads emulated cheaply? |
+| [checking-every-answer](checking-every-answer.md) | How is every header list and payment checked from outside? |
+| [fault-campaign](fault-campaign.md) | How is a payment stopped at an exact step with no hooks in the product? |
+| [peers](peers.md) | How were the other HTTP/3 stacks tuned for the comparison? |
