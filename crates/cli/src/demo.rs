@@ -8,17 +8,16 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::ValueEnum;
-use larkwire_lab::fleet::WARM_UP;
 use larkwire_lab::history::{self, Findings, millis};
 use larkwire_lab::link::{LinkSpec, Preset, RelayStats};
 use larkwire_lab::report::{Marker, Report};
 use larkwire_lab::stage::{Process, Stage};
+use larkwire_lab::workload::{SERVER_NAME, WARM_UP};
 
 use crate::process;
 use crate::scenario::Output;
 
 const EDGES: usize = 3;
-const SERVER_NAME: &str = "api.larkspur.example";
 const ANY_PORT: &str = "127.0.0.1:0";
 /// What a shell reports for a command that Ctrl-C ended.
 const INTERRUPTED: u8 = 130;

@@ -11,6 +11,7 @@ use larkwire::tls::ClientTls;
 use larkwire_lab::fleet::{self, Fleet, Options, Progress, Target};
 use larkwire_lab::history;
 use larkwire_lab::report::{Report, grouped};
+use larkwire_lab::workload::WARM_UP;
 
 use crate::process;
 use crate::scenario::{Output, Scenario};
@@ -82,8 +83,7 @@ impl Args {
         let Scenario { standard, mint_ids, cold, ref link, .. } = self.scenario;
         // The seed decides the idempotency keys too, and a ledger would replay those of an earlier run.
         let workload = self.scenario.workload_from(link.seed.unwrap_or_else(rand::random))?;
-        let warm_up =
-            self.warm_up_seconds.map_or(fleet::WARM_UP, |seconds| Duration::from_secs(seconds.into()));
+        let warm_up = self.warm_up_seconds.map_or(WARM_UP, |seconds| Duration::from_secs(seconds.into()));
         let wanted = workload.phones().len().div_ceil(fleet::PHONES_PER_THREAD);
         let threads = self.threads.map_or(wanted.min(process::cores().div_ceil(2)), NonZeroUsize::get);
         process::raise_open_file_limit();

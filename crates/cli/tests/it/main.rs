@@ -9,9 +9,9 @@ mod qpack;
 mod request;
 
 use larkwire_lab::stage::Stage;
+use larkwire_lab::workload::SERVER_NAME;
 use tempfile::TempDir;
 
-const SERVER_NAME: &str = "api.larkspur.example";
 const ANY_PORT: &str = "127.0.0.1:0";
 
 /// The binary under test, and a folder that lasts as long as the first of the pair.

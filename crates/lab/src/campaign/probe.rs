@@ -13,10 +13,10 @@ use tokio::task::JoinHandle;
 
 use super::eventually;
 use super::gate::{Gate, Gatehouse, Hold};
-use super::rig::SERVER_NAME;
 use crate::fleet::{Cuts, Finished, Handling, Phone, Target, Tower};
 use crate::history::{Outcome, Purpose, Writer};
 use crate::link::LinkSpec;
+use crate::workload::SERVER_NAME;
 use crate::workload::{Class, Request};
 
 /// The load's phones have lower numbers.

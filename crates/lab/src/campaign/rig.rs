@@ -19,10 +19,10 @@ use crate::fleet::{Cuts, Target};
 use crate::history::{Role, Writer};
 use crate::link::Direction;
 use crate::stage::{Process, Stage};
+use crate::workload::SERVER_NAME;
 
 pub(super) const EDGES: usize = 3;
 pub(super) const BACKENDS: usize = 2;
-pub(super) const SERVER_NAME: &str = "api.larkspur.example";
 /// It is below the ephemeral range, so nothing takes it while its server is down.
 const PORT: u16 = 4433;
 /// With an instant backend, a fault would seldom find one of the load's payments between claim and stored response.

@@ -25,10 +25,8 @@ pub use self::tower::{Cuts, Tower};
 use crate::history::{self, Role, millis};
 use crate::link::LinkSpec;
 use crate::report::Report;
+use crate::workload::WARM_UP;
 use crate::workload::{Request, Workload};
-
-/// The time that phones have to connect before the workload's clock starts, unless told otherwise.
-pub const WARM_UP: Duration = Duration::from_secs(5);
 
 /// How many phones in rush hour one thread carries with time to spare, so that it adds nothing to their waits.
 pub const PHONES_PER_THREAD: usize = 150;

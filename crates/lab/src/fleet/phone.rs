@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use http::uri::{Authority, PathAndQuery, Scheme};
-use http::{HeaderName, HeaderValue, Method, Uri};
+use http::uri::Authority;
+use http::{HeaderValue, Method};
 use http_body_util::BodyExt;
 use larkwire::client::Client;
 use larkwire::payment::{self, Handle, Verdict};
@@ -115,20 +115,9 @@ impl Phone {
     }
 
     fn message(&self, request: &Request) -> http::Request<Body> {
-        const VALID: &str = "a workload holds only valid requests";
-        let path = PathAndQuery::from_maybe_shared(request.path.clone()).expect(VALID);
-        let uri = Uri::builder().scheme(Scheme::HTTPS).authority(self.authority.clone()).path_and_query(path);
-        let mut message = http::Request::new(Body::from(request.body()));
-        *message.method_mut() = request.method.clone();
-        *message.uri_mut() = uri.build().expect(VALID);
-        let headers = message.headers_mut();
-        headers.reserve(request.headers.len());
-        for (name, value) in &request.headers {
-            let value = HeaderValue::from_maybe_shared(value.clone()).expect(VALID);
-            headers.append(HeaderName::from_bytes(name).expect(VALID), value);
-        }
+        let mut message = request.to_http(self.authority.clone()).map(Body::from);
         // A map keeps the order of the list unless a name repeats.
-        if headers.keys_len() < request.headers.len() {
+        if message.headers().keys_len() < request.headers.len() {
             let fields = request.headers.iter().map(|(name, value)| Field::new(name.clone(), value.clone()));
             message.extensions_mut().insert(HeaderList(fields.collect()));
         }

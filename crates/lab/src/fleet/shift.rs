@@ -18,7 +18,6 @@ use super::phone::add_missing_key;
 use super::{Finished, Handling, Observation, Options, Phone, Progress, Tower};
 use crate::history::Purpose;
 use crate::report::{Ending, LinkBytes, Payments, Recorder, Report};
-use crate::sim::with_minted_ids;
 use crate::workload::{Class, IdSwapper, Request};
 
 /// The least time that threads get to make their phones before the clock starts.
@@ -139,7 +138,7 @@ impl Shift {
     async fn follow_timetable(self: Arc<Self>, rider: Arc<Rider>, requests: TaskTracker) {
         let mut timetable = self.options.workload.requests(rider.phone.number);
         if let Some(swapper) = self.swapper.clone() {
-            timetable = with_minted_ids(timetable, swapper, rider.phone.client.minter().clone());
+            timetable = swapper.mint(timetable, rider.phone.client.minter().clone());
         }
         let timetable = async {
             for mut request in timetable {

@@ -5,7 +5,6 @@
 //! reports on every phone of a workload.
 
 mod edge;
-mod mint;
 mod pair;
 mod site;
 mod tls;
@@ -19,7 +18,6 @@ use std::thread;
 
 use larkwire_proto::Config;
 
-pub use self::mint::with_minted_ids;
 pub use self::pair::{Node, Pair};
 pub use self::site::Site;
 pub use self::tls::Tls;

@@ -9,7 +9,7 @@ use larkwire_qpack::Minter;
 use rustc_hash::FxHashMap;
 
 use super::edge::{Arrived, Edge};
-use super::{Pair, Simulation, Site, Totals, with_minted_ids};
+use super::{Pair, Simulation, Site, Totals};
 use crate::report::{Ending, LinkBytes, Recorder};
 use crate::workload::{BodyCheck, Request, Requests, WARM_UP};
 
@@ -78,7 +78,7 @@ impl Trip {
             .is_some()
             .then(|| Minter::new((u128::from(link.seed) << 32 | u128::from(phone)).to_le_bytes()));
         if let Some((swapper, minter)) = id_swapper.zip(minter.clone()) {
-            requests = with_minted_ids(requests, swapper, minter);
+            requests = swapper.mint(requests, minter);
         }
         Self {
             pair,

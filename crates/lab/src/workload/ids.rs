@@ -9,9 +9,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use larkwire_qpack::Minter;
 use rustc_hash::FxBuildHasher;
 
-use super::{Request, Workload};
+use super::{Request, Requests, Workload};
 
 const SAMPLE_PHONES: usize = 32;
 const SAMPLE_REQUESTS: usize = 500;
@@ -83,6 +84,19 @@ impl Workload {
 }
 
 impl IdSwapper {
+    /// One phone's `requests`, with each per-request and per-trace ID replaced by a minted one of the same form.
+    pub fn mint(mut self, requests: Requests, minter: Minter) -> Requests {
+        Box::new(requests.map(move |mut request| {
+            self.swap(&mut request, |form| match form {
+                IdForm::Hex(32) => Some(hex::encode(minter.trace_id())),
+                IdForm::Hex(16) => Some(hex::encode(minter.span_id())),
+                IdForm::Hex(_) => None,
+                IdForm::Uuid => Some(uuid::Uuid::from_bytes(minter.uuid()).to_string()),
+            });
+            request
+        }))
+    }
+
     /// Replaces each ID in `request` with one from `mint`, in the original's letter case.
     ///
     /// An ID stays as it is if `mint` has none of that form.

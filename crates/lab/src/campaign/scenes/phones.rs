@@ -11,12 +11,12 @@ use tokio::time::sleep_until;
 
 use crate::campaign::gate::Hold;
 use crate::campaign::probe::request;
-use crate::campaign::rig::SERVER_NAME;
 use crate::campaign::{Campaign, within};
 use crate::fleet::{Handling, Phone};
 use crate::link::{LinkSpec, Outage};
 use crate::stage::Process;
 use crate::workload::Class;
+use crate::workload::SERVER_NAME;
 
 /// One phone loses its coverage for each whole number of seconds up to this.
 const LONGEST_OUTAGE_SECONDS: u64 = 40;
