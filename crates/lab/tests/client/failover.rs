@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use larkwire::client::Unkeyed;
+use larkwire::payment::Verdict;
 use larkwire::{ErrorKind, Outcome};
 use tokio::time::Instant;
 
+use crate::payments::verdict;
 use crate::world::{World, address, get, ok, pass, post, slowly};
 
 const SILENCE_LIMIT_AND_A_SECOND: Duration = Duration::from_secs(11);
@@ -284,4 +286,22 @@ async fn a_dropped_client_finishes_its_responses_and_then_leaves_no_task() {
     assert_eq!(response.into_body().bytes(2).await.unwrap(), "ab");
     pass(10_000).await;
     assert_eq!(tasks(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_on_a_second_edge_does_not_wait_out_the_silence_limit_twice() {
+    let world = World::new(2, async |visit, request| match visit.earlier {
+        0 => verdict(Verdict::Unavailable),
+        _ => slowly(visit, request).await,
+    });
+    let phone = world.connected_phone().await;
+    let payment = phone.fetch(post());
+    while world.seen().len() < 2 {
+        pass(10).await;
+    }
+    phone.radio.set_in_tunnel(true);
+    let entered = Instant::now();
+
+    assert_eq!(payment.await.unwrap().unwrap_err().outcome(), Outcome::OutcomeUnknown);
+    assert!(entered.elapsed() <= SILENCE_LIMIT_AND_A_SECOND, "{:?}", entered.elapsed());
 }

@@ -202,7 +202,12 @@ impl Call {
         // `may_repeat` is asked late, since a streamed body may outgrow what is kept of it.
         let (timeouts, this) = (self.remaining(), &mut *self);
         let leave = async move {
-            link.abandoned().await;
+            // The main link is idle during a detour, so its silence limit has yet to start. Sitting out the
+            // detour's first would make the request wait for both.
+            tokio::select! {
+                () = link.abandoned() => {}
+                () = link.falls_silent(), if this.detour.is_some() => {}
+            }
             if !this.may_repeat() {
                 std::future::pending::<()>().await;
             }
@@ -297,6 +302,8 @@ impl Call {
         if matches!(remedy, Remedy::BackOff(_) | Remedy::Shed) {
             // Turns are taken, since the fault may be in either edge.
             self.detour = self.detour.take().map_or_else(|| self.route.detour(&link.target), |_| None);
+        } else if error.kind() == ErrorKind::Silent {
+            self.detour = None;
         }
         if !pause.is_zero() {
             sleep(pause).await;

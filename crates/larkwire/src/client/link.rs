@@ -130,6 +130,13 @@ impl Link {
         self.abandoned.cancelled().await;
     }
 
+    /// Waits until [`is_silent`](Self::is_silent).
+    pub(super) async fn falls_silent(&self) {
+        while !self.is_silent() {
+            tokio::time::sleep(PING_TIME).await;
+        }
+    }
+
     /// Waits for the next request.
     pub(super) async fn is_used(&self) {
         self.used.notified().await;
