@@ -64,7 +64,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         .tempdir()
         .context("cannot make a folder to work in")?;
     let stage = Stage::new(std::env::current_exe()?, folder.path().into(), SERVER_NAME)?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = process::runtime()?;
     let result = runtime.block_on(async {
         let interrupt = process::stop_signal()?;
         let mut cast = Cast::default();

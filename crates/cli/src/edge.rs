@@ -10,7 +10,7 @@ use anyhow::Context;
 use larkwire_edge::{BackendUrl, Config, Edge, Flags};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::process::{raise_open_file_limit, stop_signal};
+use crate::process::{self, raise_open_file_limit, stop_signal};
 
 #[derive(clap::Args)]
 #[command(
@@ -54,7 +54,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     raise_open_file_limit();
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(&args, config))
+    process::runtime()?.block_on(serve(&args, config))
 }
 
 async fn serve(args: &Args, config: Config) -> anyhow::Result<ExitCode> {

@@ -64,7 +64,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let options = args.options()?;
     let show_progress = args.progress || std::io::IsTerminal::is_terminal(&std::io::stderr());
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = process::runtime()?;
     let mut report = runtime.block_on(watch(options, show_progress))?;
 
     if report.counters.get("requests_started_late").is_some_and(|late| late * 100 > report.requests) {

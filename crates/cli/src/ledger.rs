@@ -12,6 +12,8 @@ use larkwire_ledger::operator::{Entry, Operator, Resolution, State, Unsettled};
 use larkwire_ledger::{Key, Options, Response};
 use serde_json::{Value, json};
 
+use crate::process;
+
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// A SQLite file or a postgres:// URL [default: the edge's, in the user's state folder]
@@ -83,7 +85,7 @@ struct Resolve {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = process::runtime()?;
     let lines = runtime.block_on(execute(args))?;
     match lines.iter().try_for_each(|line| writeln!(io::stdout(), "{line}")) {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),

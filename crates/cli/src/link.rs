@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use larkwire_lab::link::{LinkArgs, Relay};
 
-use crate::process::{raise_open_file_limit, stop_signal};
+use crate::process::{self, raise_open_file_limit, stop_signal};
 
 /// Beyond this, the relay itself shows in the waits that are measured through it.
 const LATE_WARNING_MS: f64 = 5.0;
@@ -39,7 +39,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     raise_open_file_limit();
     let relay = Relay::start(args.listen, args.to, args.link.spec(), args.workers)
         .with_context(|| format!("cannot relay from {}", args.listen))?;
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+    process::runtime()?.block_on(async {
         let stopped = stop_signal()?;
         println!("listening on {}", relay.local_addr());
         stopped.await;

@@ -1,8 +1,9 @@
-//! What the commands need from the process that they run in: logs, limits and signals.
+//! What the commands need from the process that they run in: logs, limits, a runtime and signals.
 
 use std::io::{self, IsTerminal};
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
@@ -58,6 +59,11 @@ pub(crate) fn open_file_limit() -> io::Result<usize> {
 /// How many cores this process may use.
 pub(crate) fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, Into::into)
+}
+
+/// A runtime on the calling thread.
+pub(crate) fn runtime() -> io::Result<Runtime> {
+    Builder::new_current_thread().enable_all().build()
 }
 
 /// Starts listening for SIGINT and SIGTERM, and returns a future that ends at the first of them.

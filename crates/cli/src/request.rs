@@ -17,6 +17,8 @@ use larkwire::payment::Handle;
 use larkwire::tls::ClientTls;
 use larkwire::{Body, Client, ErrorKind, Outcome, Timeouts};
 
+use crate::process;
+
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 0 for any response, 3 if the request was not processed, \
                         and 4 if its outcome is unknown.")]
@@ -73,7 +75,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     let (client, request) = (args.client()?, args.request()?);
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = process::runtime()?;
     let ended = runtime.block_on(async {
         let ended = exchange(&args, &client, request).await;
         client.close().await;
