@@ -191,7 +191,42 @@ mod tests {
         assert_eq!(decoded(&[0xff; 4]), None);
     }
 
+    /// Section 5.2 to the letter, a bit at a time.
+    fn decoded_slowly(coded: &[u8]) -> Option<Vec<u8>> {
+        let (mut text, mut pending, mut len) = (Vec::new(), 0, 0);
+        for bit in coded.iter().flat_map(|byte| (0..8).rev().map(move |at| byte >> at & 1)) {
+            (pending, len) = (pending << 1 | u64::from(bit), len + 1);
+            if let Some(byte) = (0..=u8::MAX).find(|&byte| code(byte) == (pending, len)) {
+                text.push(byte);
+                (pending, len) = (0, 0);
+            }
+        }
+        (len < 8 && pending == (1 << len) - 1).then_some(text)
+    }
+
+    #[test]
+    fn every_input_of_up_to_two_bytes_is_read_as_the_rfc_says() {
+        for pair in (0..=u16::MAX).map(u16::to_be_bytes) {
+            assert_eq!(decoded(&pair), decoded_slowly(&pair));
+            assert_eq!(decoded(&pair[..1]), decoded_slowly(&pair[..1]));
+        }
+        assert_eq!(decoded(&[]).unwrap(), b"");
+    }
+
     proptest! {
+        #[test]
+        fn any_ending_is_read_as_the_rfc_says(
+            text in "[ -~]{0,40}",
+            cut in 0..3usize,
+            ending in prop::collection::vec(prop_oneof![Just(0xff), Just(0), any::<u8>()], 0..6),
+        ) {
+            let mut coded = Vec::new();
+            encode(text.as_bytes(), &mut coded);
+            coded.truncate(coded.len().saturating_sub(cut));
+            coded.extend(ending);
+            prop_assert_eq!(decoded(&coded), decoded_slowly(&coded));
+        }
+
         #[test]
         fn any_bytes_round_trip(text: Vec<u8>) {
             let mut coded = Vec::new();
