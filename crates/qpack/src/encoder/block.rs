@@ -7,25 +7,47 @@ use crate::static_table::StaticIndex;
 use crate::wire::section::{Line, Prefix, Source};
 use crate::{Field, Sensitivity};
 
-/// Writes the block, and pins what it refers to.
-pub(super) fn write(mut draft: Draft<'_>, fields: &[Field], plan: &[Option<Source>], out: &mut Vec<u8>) {
-    let reach = draft.reach();
-    let lines: Vec<_> =
-        fields.iter().zip(plan).map(|(field, &source)| check(&mut draft, reach, field, source)).collect();
+/// What one field takes from a table.
+#[derive(Debug, Clone, Copy)]
+enum Use {
+    Whole(Source),
+    Name(Source),
+    Nothing,
+}
 
-    let referenced = || lines.iter().filter_map(dynamic_index);
-    let (oldest, required) = referenced()
-        .fold((Absolute(u64::MAX), InsertCount::ZERO), |(oldest, required), index| {
-            (oldest.min(index), required.max(index.required()))
+/// Writes the block, and pins what it refers to.
+pub(super) fn write(draft: Draft<'_>, fields: &[Field], plan: &[Option<Source>], out: &mut Vec<u8>) {
+    let reach = draft.reach();
+    let mut uses = Vec::with_capacity(fields.len());
+    let (mut oldest, mut required) = (Absolute(u64::MAX), InsertCount::ZERO);
+    for (field, &source) in fields.iter().zip(plan) {
+        let used = source.and_then(|source| check(&draft, reach, field, source)).unwrap_or_else(|| {
+            draft.stats.literal_fallbacks += u64::from(source.is_some());
+            StaticIndex::closest(&field.name, &field.value)
+                .and_then(|index| check(&draft, reach, field, Source::Static(index)))
+                .unwrap_or(Use::Nothing)
         });
-    let base = best_base(&lines, required);
+        if let Some(index) = used.dynamic_index() {
+            (oldest, required) = (oldest.min(index), required.max(index.required()));
+        }
+        uses.push(used);
+    }
+
+    let base = best_base(&uses, required);
     Prefix { required, base }.write(draft.books.peer.max_entries(), out);
-    for line in &lines {
+    for (field, &used) in fields.iter().zip(&uses) {
+        let (value, never_index) = (&field.value[..], field.sensitivity == Sensitivity::NeverIndex);
+        let line = match used {
+            Use::Whole(source) => Line::Indexed(source),
+            Use::Name(name) => Line::NameReference { name, value, never_index },
+            Use::Nothing => Line::Literal { name: &field.name[..], value, never_index },
+        };
         line.write(base, out);
     }
 
     let known = draft.books.outstanding.known_received();
     if required > known {
+        let referenced = || uses.iter().filter_map(|used| used.dynamic_index());
         let unused = (known.0..required.0).any(|index| referenced().all(|used| used.0 != index));
         draft.stats.count_risk(draft.hints, unused);
     }
@@ -34,56 +56,36 @@ pub(super) fn write(mut draft: Draft<'_>, fields: &[Field], plan: &[Option<Sourc
     }
 }
 
-/// The line that uses as much of `source` as truly matches the field and may be referred to.
-#[inline]
-fn check<'a>(
-    draft: &mut Draft<'_>,
-    reach: InsertCount,
-    field: &'a Field,
-    source: Option<Source>,
-) -> Line<&'a [u8]> {
-    let never_index = field.sensitivity == Sensitivity::NeverIndex;
-    let held = source.and_then(|source| match source {
-        Source::Static(index) => Some((source, index.name(), index.value(), !never_index)),
+/// As much of `source` as truly matches the field and may be referred to.
+#[inline(always)]
+fn check(draft: &Draft<'_>, reach: InsertCount, field: &Field, source: Source) -> Option<Use> {
+    let (name, value, indexable) = match source {
+        Source::Static(index) => (index.name(), index.value(), field.sensitivity != Sensitivity::NeverIndex),
         Source::Dynamic(index) => {
             let entry = draft.entry(index).filter(|_| reach.includes(index))?;
-            Some((source, &entry.name[..], &entry.value[..], field.is_indexable(false)))
+            (&entry.name[..], &entry.value[..], field.is_indexable(false))
         }
-    });
-    match held {
-        Some((source, name, value, indexable)) if same(name, &field.name) => {
-            if indexable && same(value, &field.value) {
-                Line::Indexed(source)
-            } else {
-                Line::NameReference { name: source, value: &field.value, never_index }
-            }
-        }
-        _ => {
-            draft.stats.literal_fallbacks += u64::from(source.is_some());
-            match StaticIndex::closest(&field.name, &field.value) {
-                Some(index) => check(draft, reach, field, Some(Source::Static(index))),
-                None => Line::Literal { name: &field.name, value: &field.value, never_index },
-            }
-        }
-    }
+    };
+    let whole = indexable && same(value, &field.value);
+    same(name, &field.name).then_some(if whole { Use::Whole(source) } else { Use::Name(source) })
 }
 
-fn dynamic_index(line: &Line<&[u8]>) -> Option<Absolute> {
-    match *line {
-        Line::Indexed(Source::Dynamic(index)) | Line::NameReference { name: Source::Dynamic(index), .. } => {
-            Some(index)
+impl Use {
+    fn dynamic_index(self) -> Option<Absolute> {
+        match self {
+            Self::Whole(Source::Dynamic(index)) | Self::Name(Source::Dynamic(index)) => Some(index),
+            _ => None,
         }
-        _ => None,
     }
 }
 
 /// The Base that lets most references fit in one byte. A name reference has the least room: 15
 /// entries before the Base and 7 after it, against 63 and 15 for a whole field.
-fn best_base(lines: &[Line<&[u8]>], required: InsertCount) -> InsertCount {
+fn best_base(uses: &[Use], required: InsertCount) -> InsertCount {
     let windows = || {
-        lines.iter().filter_map(|line| {
-            let (before, after) = if matches!(line, Line::Indexed(_)) { (63, 15) } else { (15, 7) };
-            dynamic_index(line).map(|index| (index.0 + 1).saturating_sub(after)..=index.0 + before)
+        uses.iter().filter_map(|used| {
+            let (before, after) = if matches!(used, Use::Whole(_)) { (63, 15) } else { (15, 7) };
+            used.dynamic_index().map(|index| (index.0 + 1).saturating_sub(after)..=index.0 + before)
         })
     };
     let (lowest, highest) = windows().fold((0, required.0), |(lowest, highest), window| {

@@ -89,6 +89,17 @@ impl Ring {
         Absolute(self.evicted + self.residents.len() as u64)
     }
 
+    /// The newest copy of an entry that is in the table.
+    #[inline]
+    pub(super) fn newest_copy(&self, mut index: Absolute) -> Option<(Absolute, &Resident)> {
+        loop {
+            match self.get(index)? {
+                &Resident { state: State::Copied(copy), .. } => index = copy,
+                resident => return Some((index, resident)),
+            }
+        }
+    }
+
     /// The newest copy of an entry that lies within `reach`.
     #[inline]
     pub(super) fn usable_copy(&self, mut index: Absolute, reach: InsertCount) -> Option<Absolute> {

@@ -113,13 +113,18 @@ impl Thrifty {
         let mut wish = Wish { position, whole: None, found: None, name: far.then_some(name.print) };
 
         if field.is_indexable(name.credential) {
-            // Comparing with the last value is quicker than hashing a token.
+            // Comparing with the last value is quicker than hashing a token and looking it up.
             let unchanged = name
                 .state
                 .filter(|&index| draft.entry(index).is_some_and(|entry| same(&entry.value, &field.value)));
-            let known = unchanged.and_then(|index| self.ring.get(index)).map(|resident| resident.print);
-            let print = known.unwrap_or_else(|| name.print.and(&field.value));
-            wish.found = self.ring.find(print);
+            let print;
+            (print, wish.found) = match unchanged.and_then(|index| self.ring.newest_copy(index)) {
+                Some((index, resident)) => (resident.print, Some(index)),
+                None => {
+                    let print = name.print.and(&field.value);
+                    (print, self.ring.find(print))
+                }
+            };
             name.state = wish.found;
             if let Some(index) = wish.found {
                 self.ring.resident(index).usage.repeat(moment, &mut name.habits);

@@ -9,6 +9,9 @@
 //!
 //! The constants come from a search over the workloads in `journal/qpack-policy.md`.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use super::ring::{Resident, Ring, State};
 use super::{Absolute, Draft};
 use crate::Field;
@@ -71,7 +74,7 @@ impl Upkeep<'_, '_> {
     pub(super) fn run(mut self, fields: &[Field], newcomers: &mut [Newcomer]) {
         self.choose_keepers(newcomers);
         if self.moment.lag > 0 {
-            newcomers.sort_by_key(|newcomer| std::cmp::Reverse(newcomer.resident.saving));
+            newcomers.sort_by_key(|newcomer| Reverse(newcomer.resident.saving));
         }
         // Once a newcomer waits for room that is draining, nothing else may take that room.
         let mut claimed = false;
@@ -101,32 +104,38 @@ impl Upkeep<'_, '_> {
         let reserve =
             if moment.lag == 0 { 0 } else { (self.largest_busy() as f32 * LARGEST_RESERVED) as usize };
         let budget = self.share(FILL).min(capacity - reserve.min(capacity / 2));
-        let mut total = 0;
-        for resident in
-            self.ring.residents.iter_mut().chain(newcomers.iter_mut().map(|new| &mut new.resident))
-        {
-            resident.state = match resident.state {
-                State::Copied(_) => continue,
-                _ if resident.worth(moment) < least => State::Expendable,
-                State::Retired => State::Retired,
-                _ => State::Kept,
-            };
-            total += if resident.is_kept() { resident.size } else { 0 };
-        }
-        if total <= budget {
+        let old = self.ring.residents.iter_mut().map(|resident| (1.0, resident));
+        let new = newcomers.iter_mut().map(|new| (NEWCOMER_DISCOUNT, &mut new.resident));
+        let (mut kept, mut taken) = (Vec::with_capacity(old.len() + new.len()), 0);
+        old.chain(new).for_each(|(trust, resident)| {
+            let worth = resident.worth(moment);
+            match resident.state {
+                State::Copied(_) => return,
+                _ if worth < least => return resident.state = State::Expendable,
+                State::Retired => {}
+                _ => resident.state = State::Kept,
+            }
+            taken += resident.size;
+            kept.push((worth * trust, resident));
+        });
+        if taken <= budget {
             return;
         }
-        let old = self.ring.residents.iter_mut().map(|resident| (resident.worth(moment), resident));
-        let new = newcomers
-            .iter_mut()
-            .map(|new| (new.resident.worth(moment) * NEWCOMER_DISCOUNT, &mut new.resident));
-        let mut ranked: Vec<_> = old.chain(new).filter(|(_, resident)| resident.is_kept()).collect();
-        ranked.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let mut taken = 0;
-        for (_, resident) in ranked {
-            if taken + resident.size
-                <= if resident.usage.rate(moment) > STEADY_RATE { capacity } else { budget }
-            {
+        // Only the few that are worth least are in doubt, so there is no need to sort them all.
+        // Positive floats are ordered as their bits are.
+        let rank = |(at, (worth, _)): (usize, &(f32, _))| (Reverse(worth.to_bits()), at as u32);
+        let mut poorest: BinaryHeap<_> = kept.iter().enumerate().map(rank).collect();
+        let mut doubtful = Vec::new();
+        while taken > budget
+            && let Some((_, at)) = poorest.pop()
+        {
+            taken -= kept[at as usize].1.size;
+            doubtful.push(at as usize);
+        }
+        for at in doubtful.into_iter().rev() {
+            let resident = &mut *kept[at].1;
+            let limit = if resident.usage.rate(moment) > STEADY_RATE { capacity } else { budget };
+            if taken + resident.size <= limit {
                 taken += resident.size;
             } else {
                 resident.state = State::Expendable;
