@@ -62,6 +62,17 @@ pays. Absent and extra lines are edits too, so optional headers do not multiply 
 
 The constants came from hill-climbing on the reference, the two fb files and the four apps, so those are not held out.
 
+## Held out
+
+Two more apps were kept unseen until the encoder was finished. Ours are from `larkwire sim` on `city` at 10% loss, and ls-qpack has no loss:
+
+| App | ls-qpack | Target | Compact | Standard | |
+| --- | --- | --- | --- | --- | --- |
+| Marketplace | 262 / 303 | 87 | 56 / 139 | 294 / 285 | Met |
+| Transit tickets | 159 / 194 | 53 | 39 / 61 | 162 / 182 | Met |
+
+In standard blocks both means beat ls-qpack's, and neither median does.
+
 ## Where it falls short
 
 Through `larkwire sim` on `city`, 20 phones for 120 s. The target for the median is a third of ls-qpack's, or the fresh bytes
@@ -81,16 +92,63 @@ plus 14 if that is more:
 - Banking's cookie line costs 12.5 bytes a request because one of its three cookies changes. Matching each cookie apart
   would save most of that, and would confirm a guess at one cookie on its own. I kept to whole values.
 
+### A second attempt at the two misses
+
+It closed neither, and the encoder's choices are unchanged. These figures are from `sizes` at 8% loss, where the two medians are
+69 and 75. Bytes by field, averaged over the tenth of requests around the median:
+
+| Food delivery | Bytes | Scooter rental | Bytes |
+| --- | --- | --- | --- |
+| Trace and span IDs | 24.8 | Trace, span and parent IDs | 32.4 |
+| Request ID | 15.4 | Idempotency key | 16.1 |
+| Path, mostly a store's or an order's UUID | 14.4 | Position | 18.0 |
+| Inserts | 7.9 | Clock, deadline and counter | 6.0 |
+| Layout | 4.2 | Layout | 2.0 |
+| Idempotency key and etag | 5.0 | | |
+
+Scooter rental's IDs are within about a byte of their random bits. With the position deleted from the workload the median is 57,
+which leaves 4 bytes for two doubles that each move by some 2^33 steps. Even a hole that knew protobuf would need 8.
+
+In food delivery 36% of requests are signed URLs of about 274 bytes, and 46% are polls that take 43 once their order is known.
+So the median falls among the menus and cart edits. A cart edit has 55 bytes of IDs before any layout, and so does a menu whose store is not
+in the table. I had blamed the size of the table, but four times as much gives only 64.
+
+| Tried | Food | Scooter | What else happened |
+| --- | --- | --- | --- |
+| Nothing | 69 | 75 | fb-req 29,670 |
+| New templates twice as soon | 68 | 75 | fb-req 29,832 |
+| Four times the hope in a narrower pattern | 70 | 74 | Banking 63 to 65 |
+| Samples kept for each pattern, so that photos cannot wash out menus | 69 | 75 | Reference 34 to 35 |
+| Try to learn at least every 12 values, not 48 | 68 | 75 | No size much worse, but more learning, and compact has no time to spare |
+| No patterns across paths whose words differ | 76 | 75 | fb-req 31,574 |
+| Keep long runs, such as signatures, out of the table | 70 | 75 | Photo sharing's mean 125 to 132 |
+| Keep idle entries in their slots for longer | 70 | 75 | fb-req 30,103 |
+| Let an interactive block wait for any insert that saves 12 bytes | 67 | 65 | Banking 63 to 72, and interactive requests wait for inserts, which they are promised not to |
+
 Number holes have a price that whole tokens do not: a size shows how near a number is to an earlier one. They are never used
 in sensitive fields, and `docs/security.md` says so plainly.
 
 ## Speed
 
 `bench/qpack` (`speed`), reference lists, beside ls-qpack 2.5.4 writing into one reused buffer, codecs taking turns on a busy
-32-core AMD EPYC. Encoding plus decoding took 0.57 to 0.62 of ls-qpack's time in standard blocks, against an aim of half, and 0.75
-to 0.82 in compact ones, against an aim of 1. With three times as many runnable threads as cores the ratios were 0.46 to 0.53 and 0.65
-to 0.72, which flatters us. Guessing each name from the one before, comparing a value with the last one before hashing it, and comparing
-short texts inline were the changes after a first 0.71, but the benchmark's layout of lists in memory changed too.
+32-core AMD EPYC. The aims for encoding plus decoding are half of ls-qpack's time in standard blocks, and no more than its time in compact ones.
+Guessing each name from the one before, comparing a value with the last one before hashing it, and comparing short texts inline
+took a first 0.71 to about 0.6, but the benchmark's layout of lists in memory changed too.
+
+**Load flatters us.** ls-qpack slows down more than we do. When it encodes a list in under 6 µs, standard blocks take about 0.6 of its time and compact ones
+up to 0.98. On an overloaded machine standard blocks have shown 0.39, which is not a pass.
+
+A second attempt, on ten phones' lists. Instructions are counted by Cachegrind, and times are from nine alternating runs:
+
+| Standard blocks | Instructions a list | Share of ls-qpack's time, median (range) | |
+| --- | --- | --- | --- |
+| Before | 31,848 | 0.60 (0.50 to 0.65) | |
+| A heap in place of sorting every entry by worth, no lookup for an unchanged value, a plan checked in one pass | 29,761 | 0.58 (0.51 to 0.62) | Kept. The bytes are the same |
+| That, and Huffman decoding in four branchless steps for each load | 29,641 | 0.55 (0.46 to 0.60) | Dropped. Decoding alone went from 0.88 of ls-qpack's to 0.86, which is noise |
+| The second row with no reference counts, by leaking the decoder's entries | 29,551 | 0.52 (0.42 to 0.56) | Only a bound on what fields borrowed from the table could give |
+
+So even a decoder that lends its fields would miss, and a request outlives the entries that it was decoded from. Of the remaining instructions
+a third forecast values and keep room in the table, which is what the flood needs, and a seventh check the plan and write it.
 
 Encoding takes about half of ls-qpack's time and decoding about the same as its. A decoded field owns its name and value, which costs
 four atomic operations where ls-qpack copies into the caller's buffer. On fb-req, one short connection on which it never stops
