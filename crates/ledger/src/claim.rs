@@ -4,8 +4,8 @@ use std::fmt;
 
 use bytes::Bytes;
 
-use crate::attempt::KeyId;
 use crate::driver::{Driver, IfLate};
+use crate::key::KeyId;
 use crate::record::{self, SettledRecord, Stored};
 use crate::seal::{Lock, RecordKey};
 use crate::store::{KeyOp, Op, Outcome, Row, Token};

@@ -4,40 +4,19 @@ use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::attempt::KeyId;
 use crate::claimant::{Claimant, Presence};
 use crate::clock::{self, View};
 use crate::driver::{Driver, IfLate};
+use crate::key::KeyId;
 use crate::record::{self, ClaimRecord, SettledRecord, Stored};
 use crate::seal::{Lock, RecordKey};
 use crate::store::{ClaimRow, IfMissing, KeyOp, Op, Outcome, Row, Session, Token};
-use crate::{Attempt, Claim, Error, Payment, Response, Stamp};
+use crate::{Attempt, Claim, Error, Options, Payment, Response, Stamp};
 
 /// A process's handle on the ledger. Clones share one connection, and work from any Tokio runtime.
 #[derive(Clone)]
 pub struct Ledger {
     driver: Driver,
-}
-
-/// How a [`Ledger`] behaves.
-#[derive(Clone, Copy, Debug)]
-pub struct Options {
-    /// How long a settled key is kept: 24 hours by default. Among edges the shortest wins.
-    pub retention: Duration,
-    /// How long a call waits for its commit: 5 s by default.
-    pub timeout: Duration,
-    /// The largest [`Response::size`] that is stored: 64 KiB by default, and at most 16 MiB.
-    pub max_response_bytes: usize,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            retention: Duration::from_secs(86_400),
-            timeout: Duration::from_secs(5),
-            max_response_bytes: 64 << 10,
-        }
-    }
 }
 
 /// Whether a claim in doubt may be taken over.

@@ -3,9 +3,9 @@
 use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime};
 
-use crate::attempt::KeyId;
 pub use crate::claimant::{Claimant, Presence};
 use crate::clock::{self, View};
+use crate::key::KeyId;
 use crate::ledger::is_running;
 use crate::record::{self, ClaimRecord, SettledRecord, Stored};
 use crate::seal::Lock;

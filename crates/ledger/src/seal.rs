@@ -9,7 +9,9 @@ use std::fmt;
 use ring::aead;
 use serde::{Deserialize, Serialize};
 
-use crate::attempt::{KeyId, Payment, hash};
+use crate::hash::hash;
+use crate::key::KeyId;
+use crate::payment::Payment;
 use crate::store::Token;
 
 /// The proofs that an attempt comes from whoever made the first. Any one of them is enough.

@@ -21,8 +21,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::attempt::KeyId;
 use crate::clock::{self, Clock, View};
+use crate::key::KeyId;
 
 /// The version of the tables and of the records in them.
 pub(crate) const FORMAT: i32 = 1;

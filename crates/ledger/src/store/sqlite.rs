@@ -15,8 +15,8 @@ use super::{
     ClaimRow, EXPIRY_STEP, FORMAT, Header, IfMissing, KeyOp, Op, Outcome, Row, SESSION_LIFE, Table, Token,
 };
 use crate::Error;
-use crate::attempt::KeyId;
 use crate::clock::{self, Clock, SILENCE, View};
+use crate::key::KeyId;
 
 /// "LARK", in the file's header.
 const APPLICATION_ID: i32 = 0x4c41_524b;

@@ -17,8 +17,8 @@ use self::connection::Connection;
 use self::target::Target;
 use super::{ClaimRow, EXPIRY_STEP, Header, IfMissing, KeyOp, Op, Outcome, Row, SESSION_LIFE, Table, Token};
 use crate::Error;
-use crate::attempt::KeyId;
 use crate::clock::{Clock, SILENCE, View};
+use crate::key::KeyId;
 
 /// How long a server may take to accept a connection or commit a batch before the others are tried.
 const PATIENCE: Duration = Duration::from_secs(5);

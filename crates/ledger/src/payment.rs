@@ -1,0 +1,32 @@
+//! The digest that tells a retry from another request under the same key.
+
+use std::fmt;
+
+use crate::hash::hash;
+
+/// What a key is used for. Headers are no part of it, since tokens and trace IDs change between tries.
+#[derive(Clone)]
+pub struct Payment {
+    pub(crate) digest: [u8; 32],
+    /// The method and path, for operators. The query is left out, as it may hold credentials.
+    pub(crate) summary: String,
+}
+
+impl Payment {
+    const SUMMARY_CHARS: usize = 200;
+
+    /// Hashes a whole request.
+    pub fn new(method: &str, path_and_query: &str, body: &[u8]) -> Self {
+        let path = path_and_query.chars().take_while(|&c| c != '?');
+        Self {
+            digest: hash("payment", [method.as_bytes(), path_and_query.as_bytes(), body]),
+            summary: method.chars().chain([' ']).chain(path).take(Self::SUMMARY_CHARS).collect(),
+        }
+    }
+}
+
+impl fmt::Debug for Payment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Payment").field(&self.summary).finish()
+    }
+}
