@@ -37,14 +37,16 @@ mod field;
 mod index;
 mod limits;
 mod minter;
+mod planning;
 mod static_table;
 mod table;
 mod wire;
 
 pub use decoder::{Decoder, MAX_PREFIX_BYTES, Section};
-pub use encoder::{Encoder, Hints, MAX_OPEN_SECTIONS, Stats, policy};
+pub use encoder::{Encoder, policy};
 pub use error::{Error, Fault};
 pub use field::{Field, Sensitivity};
 pub use index::StreamId;
 pub use limits::Limits;
 pub use minter::Minter;
+pub use planning::{Hints, MAX_OPEN_SECTIONS, Stats};

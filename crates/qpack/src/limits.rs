@@ -1,6 +1,5 @@
 //! What a decoder advertises.
 
-use crate::Decoder;
 use crate::field::ENTRY_OVERHEAD;
 
 /// The limits that a decoder announces in SETTINGS, and then enforces.
@@ -19,12 +18,6 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// The most heap that a [`Decoder`] with these limits keeps between calls, whatever the peer
-    /// sends, provided that the caller takes its instructions and its unblocked streams. Decoded lists belong to the caller.
-    pub fn memory_bound(&self) -> usize {
-        Decoder::memory_bound(self)
-    }
-
     /// MaxEntries of RFC 9204 section 4.5.1.1.
     pub(crate) fn max_entries(&self) -> u64 {
         (self.table_bytes / ENTRY_OVERHEAD) as u64

@@ -7,12 +7,12 @@ use super::id::IdForm;
 use super::instruction;
 use super::pattern::{Content, Hole};
 use super::table::{Column, Entry, Slot, Stored, Table};
-use crate::encoder::outstanding::Outstanding;
-use crate::encoder::policy::Refusal;
-use crate::encoder::risk::Risk;
-use crate::encoder::{Message, Stats};
 use crate::field::same;
 use crate::index::{Absolute, InsertCount};
+use crate::planning::Refusal;
+use crate::planning::outstanding::Outstanding;
+use crate::planning::risk::Risk;
+use crate::planning::{Message, Stats};
 use crate::{Field, Limits, Sensitivity};
 
 /// The encoder's copy of the table, and what the decoder may still need of it.

@@ -6,7 +6,8 @@
 use bytes::Bytes;
 
 use super::bits::{BitReader, BitWriter, Sink};
-use super::table::{Column, Entry, Slot, Table, VARIANTS};
+use super::layout::read_variant;
+use super::table::{Column, Entry, Slot, Table};
 use super::{layout, literal};
 use crate::minter::Key;
 use crate::wire::primitive::{MAX_INTEGER_BYTES, Reader, put_integer};
@@ -111,9 +112,4 @@ fn read_insert_body(input: &mut BitReader<'_>, room: usize) -> Result<(Slot, Ent
         _ => Entry::Value(literal::read_pattern(input, room)?),
     };
     input.finish().map(|()| (slot, entry))
-}
-
-#[inline]
-pub(super) fn read_variant(input: &mut BitReader<'_>) -> Result<u8, Fault> {
-    u8::try_from(input.golomb(1)?).ok().filter(|&variant| variant < VARIANTS).ok_or(Fault::NoSuchEntry)
 }

@@ -4,8 +4,7 @@
 //! nothing in the table: a block pins the entries that it ends up using, and no others.
 
 use super::bits::{BitReader, Sink};
-use super::instruction::read_variant;
-use super::table::Column;
+use super::table::{Column, Forecast, Template, VARIANTS};
 use crate::Fault;
 
 /// Where one field comes from.
@@ -21,22 +20,16 @@ pub(super) struct Line {
 
 pub(super) const LITERAL: u8 = 0;
 
-pub(super) type Template = Box<[Forecast]>;
-
-/// One line of a template.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct Forecast {
-    pub(super) column: Column,
-    pub(super) variant: u8,
-    /// The variant often differs, so each block spends a bit on saying whether it does.
-    pub(super) open: bool,
-}
-
 pub(super) const MAX_TEMPLATE_LINES: usize = 128;
 
 /// Codes that stand where a field's column would.
 const NO_COLUMN: Column = Column(0);
 const NEVER_INDEX: Column = Column(1);
+
+#[inline]
+pub(super) fn read_variant(input: &mut BitReader<'_>) -> Result<u8, Fault> {
+    u8::try_from(input.golomb(1)?).ok().filter(|&variant| variant < VARIANTS).ok_or(Fault::NoSuchEntry)
+}
 
 pub(super) fn write_listed(lines: &[Line], out: &mut impl Sink) {
     out.golomb(lines.len(), 4);

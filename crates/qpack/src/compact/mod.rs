@@ -31,8 +31,8 @@ pub(crate) use header::{Header, MARK};
 pub(crate) use instruction::{OPENING, apply, longest_instruction, read_opening};
 pub(crate) use table::Table;
 
-use crate::encoder::outstanding::Outstanding;
-use crate::encoder::{Message, Stats};
+use crate::planning::outstanding::Outstanding;
+use crate::planning::{Message, Stats};
 use crate::wire::instruction::DecoderInstruction;
 use crate::{Fault, Limits};
 

@@ -6,7 +6,6 @@
 
 use bytes::Bytes;
 
-use super::layout::Template;
 use super::pattern::{Hole, Pattern};
 use crate::Fault;
 use crate::index::{Absolute, InsertCount};
@@ -115,6 +114,17 @@ pub(crate) struct Table {
 
 /// An edge holds a table for each phone, so they grow in small steps and not by doubling.
 const GROWTH_STEP: usize = 8;
+
+pub(super) type Template = Box<[Forecast]>;
+
+/// One line of a template.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Forecast {
+    pub(super) column: Column,
+    pub(super) variant: u8,
+    /// The variant often differs, so each block spends a bit on saying whether it does.
+    pub(super) open: bool,
+}
 
 /// The cells of one column's variants.
 #[derive(Debug, Clone, Copy, Default)]

@@ -195,16 +195,6 @@ impl Decoder {
             + self.instructions.capacity()
     }
 
-    pub(crate) fn memory_bound(limits: &Limits) -> usize {
-        let longest_instruction = Literal::MAX_EXPANSION * (limits.table_bytes + 2) + 2 * MAX_INTEGER_BYTES;
-        let waiting =
-            limits.blocked_streams.next_power_of_two().max(4) * size_of::<(StreamId, InsertCount)>();
-        let standard = Table::memory_bound(limits.table_bytes) + longest_instruction;
-        let compact = compact::Table::memory_bound(limits.table_bytes)
-            + compact::longest_instruction(limits.table_bytes);
-        standard.max(if limits.compact { compact } else { 0 }) + waiting + KEPT_INSTRUCTION_BYTES
-    }
-
     /// A standard block with no references may come at any time, since the peer sends those until
     /// it has our SETTINGS.
     fn read_start(&self, block: &[u8]) -> Result<(Start, usize), Fault> {
@@ -231,3 +221,17 @@ impl Decoder {
 }
 
 const KEPT_INSTRUCTION_BYTES: usize = 64;
+
+impl Limits {
+    /// The most heap that a [`Decoder`] with these limits keeps between calls, whatever the peer
+    /// sends, provided that the caller takes its instructions and its unblocked streams.
+    /// Decoded lists belong to the caller.
+    pub fn memory_bound(&self) -> usize {
+        let longest_instruction = Literal::MAX_EXPANSION * (self.table_bytes + 2) + 2 * MAX_INTEGER_BYTES;
+        let waiting = self.blocked_streams.next_power_of_two().max(4) * size_of::<(StreamId, InsertCount)>();
+        let standard = Table::memory_bound(self.table_bytes) + longest_instruction;
+        let compact =
+            compact::Table::memory_bound(self.table_bytes) + compact::longest_instruction(self.table_bytes);
+        standard.max(if self.compact { compact } else { 0 }) + waiting + KEPT_INSTRUCTION_BYTES
+    }
+}

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 
-use super::outstanding::Outstanding;
-use super::risk::Risk;
-use super::{Hints, Stats};
 use crate::field::is_credential;
 use crate::index::{Absolute, InsertCount};
+use crate::planning::outstanding::Outstanding;
+use crate::planning::risk::Risk;
+use crate::planning::{Hints, Refusal, Stats};
 use crate::static_table::StaticIndex;
 use crate::table::{Entry, Table};
 use crate::wire::instruction::{EncoderInstruction, Name};
@@ -47,21 +47,6 @@ pub struct Draft<'a> {
     pub(super) stream: StreamId,
     /// `instruction_credit` falls as instructions are written.
     pub(super) hints: Hints,
-}
-
-/// Why the table was not changed.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Refusal {
-    /// It would evict an entry that is unacknowledged, or that an unacknowledged block refers to.
-    Pinned,
-    /// The encoder stream has too little flow-control credit (RFC 9204 section 2.1.3).
-    NoCredit,
-    /// The entry is larger than the table, or the capacity larger than the limit.
-    TooLarge,
-    /// The value must stay out of the table (RFC 9204 section 7.1).
-    Sensitive,
-    /// The entry to duplicate is not in the table.
-    NoSuchEntry,
 }
 
 impl Draft<'_> {

@@ -2,18 +2,12 @@
 
 mod block;
 mod books;
-pub(crate) mod forecast;
-pub(crate) mod names;
-pub(crate) mod outstanding;
 pub mod policy;
-pub(crate) mod risk;
-mod stats;
 
 use books::Books;
-pub use outstanding::MAX_OPEN_SECTIONS;
-use policy::{Policy, Refusal, Source};
-pub use stats::Stats;
+use policy::{Policy, Source};
 
+use crate::planning::{Hints, Message, Stats};
 use crate::wire::instruction::DecoderInstruction;
 use crate::wire::primitive::Reassembler;
 use crate::{Error, Field, Limits, Minter, StreamId, compact};
@@ -34,25 +28,6 @@ pub struct Encoder {
 enum Mode {
     Standard { books: Box<Books>, policy: Box<dyn Policy>, plan: Vec<Option<Source>> },
     Compact(Box<compact::Encoder>),
-}
-
-/// What the encoder should know about one message.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Hints {
-    /// Someone is waiting on this message. Outside a cold start or a new token, its block never
-    /// waits for an insert.
-    pub interactive: bool,
-    /// How many bytes the encoder stream can take now (RFC 9204 section 2.1.3).
-    pub instruction_credit: usize,
-}
-
-/// One header list on its way through the encoder.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Message<'a> {
-    pub(crate) stream: StreamId,
-    pub(crate) fields: &'a [Field],
-    pub(crate) hints: Hints,
-    pub(crate) minter: Option<&'a Minter>,
 }
 
 impl Encoder {
@@ -153,7 +128,7 @@ impl Encoder {
         applied.map_err(Error::DecoderStream)
     }
 
-    /// How many blocks are unacknowledged: at most [`MAX_OPEN_SECTIONS`].
+    /// How many blocks are unacknowledged: at most [`MAX_OPEN_SECTIONS`](crate::MAX_OPEN_SECTIONS).
     pub fn open_sections(&self) -> usize {
         match &self.mode {
             Mode::Standard { books, .. } => books.outstanding.len(),
@@ -164,23 +139,5 @@ impl Encoder {
     /// The counters so far.
     pub fn stats(&self) -> Stats {
         self.stats
-    }
-}
-
-impl Hints {
-    /// Charges the instruction that starts at `start` to the credit, or takes it back.
-    pub(crate) fn spend(&mut self, instructions: &mut Vec<u8>, start: usize) -> Result<(), Refusal> {
-        let Some(left) = self.instruction_credit.checked_sub(instructions.len() - start) else {
-            instructions.truncate(start);
-            return Err(Refusal::NoCredit);
-        };
-        self.instruction_credit = left;
-        Ok(())
-    }
-}
-
-impl Default for Hints {
-    fn default() -> Self {
-        Self { interactive: false, instruction_credit: usize::MAX }
     }
 }

@@ -9,7 +9,7 @@ use crate::compact::books::{Draft, Fit};
 use crate::compact::literal;
 use crate::compact::pattern::Pattern;
 use crate::compact::table::{Column, Entry, VARIANTS};
-use crate::encoder::forecast::Usage;
+use crate::planning::forecast::Usage;
 
 /// How many values of each kind are learned from.
 const KEPT_SAMPLES: usize = 8;

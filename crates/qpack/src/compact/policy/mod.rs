@@ -19,10 +19,10 @@ use super::pattern::Pattern;
 use super::table::{Column, Entry, Stored, VARIANTS};
 use super::write::{Choice, Plan};
 use crate::Sensitivity;
-use crate::encoder::forecast::{History, Moment, Usage};
-use crate::encoder::names::{Name, Names};
-use crate::encoder::risk::Offer;
 use crate::index::Absolute;
+use crate::planning::forecast::{History, Moment, Usage};
+use crate::planning::names::{Name, Names};
+use crate::planning::risk::Offer;
 
 #[derive(Debug, Default)]
 pub(super) struct Policy {

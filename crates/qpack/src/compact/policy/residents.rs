@@ -4,8 +4,8 @@ use std::ops::{Index, IndexMut, Range};
 
 use crate::compact::books::Draft;
 use crate::compact::table::{Column, Entry, Slot, Stored};
-use crate::encoder::forecast::{Habits, Moment, Usage};
 use crate::index::{Absolute, InsertCount};
+use crate::planning::forecast::{Habits, Moment, Usage};
 
 /// The bits that an insert must save for each byte of table that it takes, beyond its own cost.
 const RENT: f32 = 1.75;

@@ -8,11 +8,11 @@ use super::{Common, INSERT_BITS};
 use crate::compact::bits::Count;
 use crate::compact::books::Draft;
 use crate::compact::header::TEMPLATES;
-use crate::compact::layout::{self, Forecast, LITERAL, Line, MAX_TEMPLATE_LINES, Template};
-use crate::compact::table::{Column, Entry, Stored};
+use crate::compact::layout::{self, LITERAL, Line, MAX_TEMPLATE_LINES};
+use crate::compact::table::{Column, Entry, Forecast, Stored, Template};
 use crate::compact::write::Plan;
-use crate::encoder::forecast::Usage;
 use crate::index::Absolute;
+use crate::planning::forecast::Usage;
 
 #[derive(Debug, Default)]
 pub(super) struct Shapes(FxHashMap<u64, Shape>);

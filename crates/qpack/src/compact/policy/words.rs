@@ -6,7 +6,7 @@ use crate::compact::books::{Draft, Fit};
 use crate::compact::id::{Echoes, FIRST_COUNTER_SCALE};
 use crate::compact::pattern::{Content, Hole, MIN_WORD_BYTES, Pattern};
 use crate::compact::table::{Column, Entry, Stored, VARIANTS};
-use crate::encoder::forecast::{Fingerprint, Habits, Usage};
+use crate::planning::forecast::{Fingerprint, Habits, Usage};
 
 #[derive(Debug, Default)]
 pub(super) struct Words {

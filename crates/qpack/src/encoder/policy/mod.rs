@@ -8,9 +8,10 @@ mod ring;
 mod thrifty;
 mod upkeep;
 
-pub use super::books::{Draft, Refusal};
+pub use super::books::Draft;
 use crate::Field;
 pub use crate::index::Absolute;
+pub use crate::planning::Refusal;
 pub use crate::static_table::StaticIndex;
 pub use crate::table::Entry;
 pub use crate::wire::section::Source;

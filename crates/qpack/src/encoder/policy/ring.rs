@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 
 use super::{Absolute, Draft};
-use crate::encoder::forecast::{Fingerprint, History, Moment, Usage};
-use crate::encoder::risk::Offer;
 use crate::index::InsertCount;
+use crate::planning::forecast::{Fingerprint, History, Moment, Usage};
+use crate::planning::risk::Offer;
 
 /// One [`Resident`] for each entry, in the table's order.
 #[derive(Debug, Default)]

@@ -4,10 +4,10 @@ use super::ring::{Resident, Ring};
 use super::upkeep::{Newcomer, Upkeep};
 use super::{Absolute, Draft, Policy, Source, StaticIndex};
 use crate::Field;
-use crate::encoder::forecast::{Fingerprint, Habits, History, Moment, Usage};
-use crate::encoder::names::{Name, Names};
-use crate::encoder::risk::{Offer, Risk, TOKEN_BYTES};
 use crate::field::{ENTRY_OVERHEAD, same};
+use crate::planning::forecast::{Fingerprint, Habits, History, Moment, Usage};
+use crate::planning::names::{Name, Names};
+use crate::planning::risk::{Offer, Risk, TOKEN_BYTES};
 use crate::wire::huffman;
 
 /// What an insert must save for each byte of table that it takes, beyond its own cost.

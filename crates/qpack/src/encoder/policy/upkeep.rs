@@ -15,8 +15,8 @@ use std::collections::BinaryHeap;
 use super::ring::{Resident, Ring, State};
 use super::{Absolute, Draft};
 use crate::Field;
-use crate::encoder::forecast::{History, Moment};
-use crate::encoder::risk::{Risk, TOKEN_BYTES};
+use crate::planning::forecast::{History, Moment};
+use crate::planning::risk::{Risk, TOKEN_BYTES};
 
 /// An entry worth less than this, in bytes saved per list and per byte, is not worth a Duplicate.
 const LEAST_WORTH: f32 = 0.0025;
