@@ -6,6 +6,7 @@ mod deadlines;
 mod exchange;
 mod harness;
 mod hoarding;
+mod isolation;
 mod lost_acknowledgements;
 mod malformed;
 mod pinned_table;

@@ -222,9 +222,10 @@ fn it_follows_a_rate_that_changes_tenfold() {
 
 #[test]
 fn it_takes_up_a_longer_route_in_mid_download() {
+    // At this rate the send buffer is not the limit, even on the longest route.
     for (spec, extra) in [(LinkSpec::clean(), 40), (LinkSpec::city(), 40), (LinkSpec::city(), 150)] {
         let mut net =
-            Net::with_phone(LinkSpec { rates: Rates { up_kbit: 1_500, down_kbit: 4_000 }, ..spec.clone() });
+            Net::with_phone(LinkSpec { rates: Rates { up_kbit: 1_500, down_kbit: 2_000 }, ..spec.clone() });
         net.ask(0, ENDLESS);
         net.run(secs(5));
         net.meddler = Some(Box::new(move |direction, _, _| match direction {
@@ -232,7 +233,7 @@ fn it_takes_up_a_longer_route_in_mid_download() {
             Direction::Down => Meddle::Pass,
         }));
         net.run(secs(45));
-        let share = net.rates(secs(10))[0] / (DOWN / 2.0 * (1.0 - spec.loss));
+        let share = net.rates(secs(10))[0] / (DOWN / 4.0 * (1.0 - spec.loss));
         assert!(share > 0.8, "{extra} ms more at loss {}: {share:.2}", spec.loss);
     }
 }

@@ -19,8 +19,8 @@ fn with_no_signal_small_messages_pass_large_ones_in_both_directions() {
         net.ask(0, Ask::download(20_000_000));
         net.ask(0, Ask::upload(20_000_000));
     }
-    let slowest = percentile((0..100).map(|_| net.time(Ask::RIDE)), 1.0);
-    assert!(slowest < ms(260), "{slowest:?}");
+    let waits: Vec<_> = (0..100).map(|_| net.time(Ask::RIDE)).collect();
+    assert!(waits.iter().all(|wait| *wait < ms(260)), "{waits:.0?}");
 }
 
 #[test]

@@ -38,8 +38,8 @@ impl Ceiling {
     }
 
     pub(super) fn measure(&mut self, delivered: f64, radio_loss: f64) {
-        (self.delivered, self.level) =
-            (delivered, (delivered / (1.0 - radio_loss.min(0.1))).min(self.failed));
+        self.delivered = delivered;
+        self.level = (delivered / (1.0 - radio_loss.min(0.1))).min(self.failed);
     }
 
     pub(super) fn on_round(&mut self, now: Instant, busy: bool) {

@@ -18,6 +18,8 @@ const EMPTY_RTT_LIFETIME: Duration = Duration::from_secs(30);
 const FEW_PACKETS: f64 = 6.0;
 /// How long the sender gives way to a delay that no rival explains, before it takes that for the route's.
 const YIELD_FOR: Duration = Duration::from_secs(3);
+/// The same, while giving way costs less than half of the rate.
+const YIELD_AT_MOST: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Default)]
 pub(super) struct Crowd {
@@ -90,7 +92,7 @@ impl Crowd {
         }
         // A loss-based flow makes a long queue, or overflows a short one. It can do neither through so much
         // loss that Cubic's window here is next to nothing.
-        let stunted = self.cubic_packets(now, rtt).is_some_and(|packets| packets < 2.0 * FEW_PACKETS);
+        let stunted = self.cubic_packets(now, rtt).is_some_and(|packets| packets < FEW_PACKETS);
         let overflows = !stunted && self.lost_at.is_some_and(|at| now - at < 2 * RECHECK);
         let starved = stunted && self.rate * least / mtu < FEW_PACKETS && self.rate < self.peak_rate / 8.0;
         if starved || least <= rtt.base() + 3.0 * rtt.target_queue() && !overflows {
@@ -98,8 +100,8 @@ impl Crowd {
             // the first two, up to a point.
             self.rival = None;
             let since = *self.yielding_since.get_or_insert(now);
-            let give_in = (stunted || now - since > YIELD_FOR) && self.rate < self.peak_rate / 2.0
-                || now - since > EMPTY_RTT_LIFETIME / 2;
+            let give_in = (starved || now - since > YIELD_FOR) && self.rate < self.peak_rate / 2.0
+                || now - since > YIELD_AT_MOST;
             if give_in {
                 (self.yielding_since, self.peak_rate) = (None, self.rate);
             }

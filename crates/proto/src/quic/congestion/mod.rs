@@ -1,7 +1,7 @@
 //! A congestion controller for links that lose packets without being congested.
 //!
 //! It paces at the rate at which packets pass the bottleneck ([`rate`]): a little faster while the queue
-//! is under its target, and slower while it is over ([`rtt`]). The rate outlives idle time, so a burst of
+//! is under its target, and slower while it is over ([`rtt`], [`steering`]). The rate outlives idle time, so a burst of
 //! tiles starts at the link's speed. Loss matters only when there is more than the radio explains
 //! ([`loss`], [`ceiling`]), or when another flow keeps the buffer full ([`crowd`]).
 
@@ -11,6 +11,7 @@ mod loss;
 mod pacer;
 mod rate;
 mod rtt;
+mod steering;
 
 use std::time::{Duration, Instant};
 
@@ -26,28 +27,14 @@ use self::rtt::Rtt;
 pub(super) const INITIAL_RTT: Duration = Duration::from_millis(150);
 /// After this much idle time the link is measured afresh.
 const RATE_LIFETIME: Duration = Duration::from_secs(60);
-/// The rate's gain in successive round trips that meet no queue. A new path starts at the last.
+/// The rate's gain in successive round trips that meet no queue.
 const PROBE_GAINS: [f64; 4] = [1.0, 1.25, 1.5, 2.0];
-/// The pace of the first flight, and the least pace after it, in initial windows a round trip.
-const FIRST_PACE: f64 = 4.5;
-const STARTING_PACE: f64 = 4.0;
 /// How much the rate must have grown with no queue, for the next gain to be tried.
 const PROBE_GROWTH: f64 = 1.2;
-/// The round trips in which to close the gap between the queue and its target.
-const STEERING_ROUNDS: f64 = 1.25;
-/// The packets that each flow aims to add to the target queue.
-const OWN_PACKETS: f64 = 1.5;
-/// Seconds by which acknowledgements may be late before the window, and not the pacer, holds data back.
-const WINDOW_SLACK: f64 = 0.05;
 /// In seconds. It keeps rates finite on a link with no delay.
 const MIN_RTT: f64 = 0.000_05;
 /// In bytes a second.
 const MIN_RATE: f64 = 4_000.0;
-/// How many seconds of the link leave at once. Each burst costs a wake-up and a system call, and delays an
-/// urgent packet by half its length. A link that drops without queueing gets shorter ones.
-const BURST: f64 = 0.0075;
-const SHALLOW_BURST: f64 = 0.005;
-const MAX_BURST_PACKETS: u64 = 32;
 /// Packets that urgent data may add to a full window, or send ahead of the pacer.
 const URGENT_PACKETS: u64 = 6;
 
@@ -141,7 +128,7 @@ impl Controller {
             initial_window,
             rate: None,
             starting: true,
-            probe: PROBE_GAINS.len() - 1,
+            probe: 0,
             probed_rate: 0.0,
             proven_window: initial_window,
             queue_ahead: 0.0,
@@ -253,9 +240,13 @@ impl Controller {
             self.crowd.on_rtt(now, newest.at, sample, &mut self.rtt, self.mtu as f64);
             self.round.least_rtt = self.round.least_rtt.min(sample);
             let arrived_at = newest.at + Duration::from_secs_f64(sample);
-            if let Some(sample) =
-                self.sampler.on_ack(newest, arrived_at, self.acked_bytes, &self.rtt, self.probe > 0)
-            {
+            if let Some(sample) = self.sampler.on_ack(
+                newest,
+                arrived_at,
+                self.acked_bytes,
+                &self.rtt,
+                self.probe > 0 || self.starting,
+            ) {
                 self.on_rate(newest, sample);
             }
         }
@@ -325,12 +316,6 @@ impl Controller {
         Sent { load: if void { Load::Full } else { sent.load }, ..*sent }
     }
 
-    /// A few milliseconds of the link, in whole packets.
-    fn burst(&self) -> u64 {
-        let length = if self.is_congested() { SHALLOW_BURST } else { BURST };
-        ((self.pace * length) as u64 / self.mtu).clamp(1, MAX_BURST_PACKETS) * self.mtu
-    }
-
     fn on_rate(&mut self, newest: &Sent, sample: Sample) {
         let risen = self.rate.unwrap_or(0.0).max(sample.proven);
         let mut rate = if sample.saturated { sample.passed.min(risen) } else { risen };
@@ -338,7 +323,9 @@ impl Controller {
             // These packets were dropped at the bottleneck, so they never passed it.
             rate = sample.delivered;
             if let Some(ceiling) = &mut self.ceiling {
-                ceiling.measure(rate, self.loss.radio_share());
+                // Allowing for the radio's loss leaves few gentle packets to learn it from, so learn it first.
+                let learned = self.loss.gentle.packets > 500.0;
+                ceiling.measure(rate, if learned { self.loss.radio_share() } else { 0.0 });
             }
         }
         self.rate = Some(rate);
@@ -360,7 +347,8 @@ impl Controller {
         }
         self.ceiling.take_if(|ceiling| ceiling.is_outgrown());
         if round.queued {
-            self.probed_rate = self.rate();
+            // It sinks slowly, so that the return from a dip is not taken for a faster link.
+            self.probed_rate = self.rate().max(0.95 * self.probed_rate);
         } else if round.best_rate.is_some_and(|best| best > PROBE_GROWTH * self.probed_rate) {
             self.probed_rate = self.rate();
             self.probe = (self.probe + 1).min(PROBE_GAINS.len() - 1);
@@ -398,55 +386,10 @@ impl Controller {
     }
 
     fn forget_rate(&mut self, now: Instant) {
-        (self.rate, self.probe, self.proven_window) = (None, PROBE_GAINS.len() - 1, self.initial_window);
-        self.starting = true;
+        (self.rate, self.probe, self.proven_window) = (None, 0, self.initial_window);
+        (self.starting, self.probed_rate) = (true, 0.0);
         self.loss.forget_evidence();
         self.on_idle();
         self.steer(now);
-    }
-
-    /// The queue, in seconds, at which a flow of this rate holds steady. It is longer for a slower flow, so
-    /// in a shared queue slow flows gain and fast ones yield until they are equal.
-    fn own_queue(&self, rate: f64) -> f64 {
-        self.rtt.target_queue() + OWN_PACKETS * self.mtu as f64 / rate
-    }
-
-    fn steer(&mut self, now: Instant) {
-        let (base, mtu) = (self.rtt.base(), self.mtu as f64);
-        let (mut pace, mut window) = match self.rate {
-            // A first flight that is faster than the link comes back spread out at the link's rate.
-            None => (FIRST_PACE * self.initial_window as f64 / base, self.proven_window as f64),
-            Some(rate) => {
-                let rate = rate.max(MIN_RATE);
-                let correction =
-                    (self.own_queue(rate) - self.queue_ahead) / (STEERING_ROUNDS * base.max(0.05));
-                let gain = (1.0 + correction).clamp(0.5, 1.5);
-                let probe = PROBE_GAINS[self.probe];
-                let slack = self.own_queue(rate) + WINDOW_SLACK;
-                let window = rate * (base + slack).max(probe * base) + 2.0 * mtu;
-                (
-                    rate * if self.probe > 0 { gain.max(probe) } else { gain },
-                    window.min(self.proven_window as f64),
-                )
-            }
-        };
-        if self.starting && self.rate.is_some() {
-            // The first samples span the pause after the first flight, and say too little of the link.
-            pace = pace.max(STARTING_PACE * self.initial_window as f64 / base);
-            window = window.max(self.proven_window.min(3 * self.initial_window) as f64);
-        }
-        if let Some(ceiling) = &self.ceiling {
-            pace = pace.min(ceiling.rate());
-        }
-        if let Some(packets) = self.crowd.cubic_packets(now, &self.rtt)
-            && packets * mtu / self.rtt.smoothed() > pace
-        {
-            (pace, window) = (1.25 * packets * mtu / self.rtt.smoothed(), packets * mtu);
-        }
-        if self.crowd.is_draining(now) {
-            pace = pace.min(self.rate.unwrap_or(pace) / 2.0);
-        }
-        self.pace = pace.max(MIN_RATE);
-        self.window = (window as u64).max(4 * self.mtu);
     }
 }

@@ -1,0 +1,76 @@
+# Repair: copies, parity and the handshake
+
+Figures are from virtual time: the reference workload, 100 phones for 40 s, three times over with different link seeds.
+
+## The problem
+
+With our controller alone, interactive p99 on `city` is 783 ms, against 181 on `clean`. The rest is waiting for timers.
+
+## Two ways to copy
+
+**Frames.** We queue a placeholder DATAGRAM in noq and write STREAM frames over it just before encryption. The packet has
+its own number, so loss and round trips are measured truly, and any peer discards the duplicate.
+
+**Identical datagrams** (commit 6789ca0, since removed), on the same schedule and with the same overdue copies:
+
+| Link | Copies | Interactive p99 / p99.9, ms | Tile p99, ms | MB |
+| --- | --- | --- | --- | --- |
+| `city` | none | 783 / 1,412 | 951 | 259 |
+| | frames | 192 / 316 | 847 | 289 |
+| | identical | 195 / 351 | 853 | 291 |
+| `fading` | none | 822 / 1,319 | 997 | 259 |
+| | frames | 264 / 386 | 910 | 299 |
+| | identical | 313 / 393 | 1,380 | 297 |
+| `rural` | none | 2,066 / 4,950 | 4,924 | 252 |
+| | frames | 624 / 1,019 | 4,731 | 285 |
+| | identical | 779 / 1,470 | 4,825 | 286 |
+
+Frames won on every link. Identical datagrams hide the loss that decides the number of copies, and a late one inflates a
+round-trip sample. They remain for the handshake, which has no frame to put a copy in. Copies in real DATAGRAM frames
+were not built: they do nothing for a stock client.
+
+## How many, and when
+
+The chance of losing every copy is brought under a tolerance that grows with the frame's length, so a short request gets
+more copies than a long response. Copy k of n goes at (k/n)² of a span of 90 ms, or 135 ms when runs are long. The early
+ones beat runs counted in packets and the late ones outlast fades.
+
+- `fading` has a floor. A fade is under way 8% of the time in each direction and lasts 30 ms on average, so 1% of
+  requests lose over 80 ms whatever is sent: about 215 ms. A quarter of the best peer's 650 ms is out of reach.
+- A first loss is never protected unless copies start blind. Two blind copies for the first 60 packets cost 0.39% of a
+  clean link, and cut the p99 of a phone's first requests on `city` from 318 to 208 ms.
+- The largest single gain came from a bug. When the send buffer shrank, urgent data waited behind the overflow. Fixing that
+  took p99 from 206 to 192 ms, and p99.9 from 414 to 316.
+
+## Tiles
+
+I expected copies of retransmissions and parity to matter most. The controller mattered more.
+
+| At the end of a burst | Tile p99, ms | MB |
+| --- | --- | --- |
+| Nothing | 977 | 282 |
+| Copies of retransmissions, after 3.5 round trips | 927 | 289 |
+| Parity, after 3.5 round trips | 920 | 287 |
+| Much parity, on every burst | 904 | 306 |
+
+Both together gained nothing more. Only long bursts reach p99, so only they get parity. Stock clients get the copies. A
+single 440 kB burst takes 643 ms with parity and 754 without.
+
+Parity covers packets' STREAM frames, and the receiver puts what it rebuilds into the packet being read, so noq applies
+flow control and resets as usual. A parity packet needs a header, so it cannot hold a whole packet's worth: hence shards of
+64 bytes. `reed-solomon-simd` builds 8.5 MB of tables on first use. A code over GF(256) with small tables was not tried.
+
+## The handshake
+
+Connect and one answer on `city`, p99 of 500: stock noq 5.4 s, ours 0.72 s, a stock client at our edge 3.3 s, our client at
+a stock server 1.4 s. A hello is replayed only after 170 ms, so a clean link pays nothing. At first each probe timeout
+began a new round of replays, and a phone dialling a dead edge sent 390 packets in 25 s. Now there is one round.
+
+## What repair found in noq
+
+- It keeps a whole packet for each unread frame, duplicates too, so copies broke the memory bound. The tap now cuts out
+  duplicates and meters the rest. Its first version took a packet for received that noq had dropped for overtaking the
+  handshake, and one new connection in 100 hung when that packet came twice.
+- It cuts a batch to the size of its first datagram, and panics if a second loss probe does not fit. Counting two probes for
+  each timeout was not enough, since a pause runs many timeouts at once.
+- If the two or three challenges of a new path are lost, it never sends again. We make it migrate once more.
