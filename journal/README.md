@@ -12,6 +12,9 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [qpack-policy](qpack-policy.md) | What does the standard encoder insert, and how does it keep room? |
 | [compact-blocks](compact-blocks.md) | How do 1.5 kB of headers become a few dozen bytes? |
 | [held-header-blocks](held-header-blocks.md) | Where does a blocked header block wait, and who pays for it? |
+| [congestion-control](congestion-control.md) | How fast may a sender go when loss is not congestion? |
+| [scheduling](scheduling.md) | In what order do streams leave? |
+| [repair](repair.md) | What is sent again before it is known to be lost? |
 | [failover](failover.md) | How does a phone tell a tunnel from a dead edge? |
 | [workers](workers.md) | How do packets reach a worker, and requests the state machine? |
 | [edge-cpu](edge-cpu.md) | Where do the edge's CPU and memory go? |
