@@ -1,6 +1,7 @@
 //! The controller fills a link, shares it, and is not brittle. `--nocapture` shows the figures.
 
 use larkwire_lab::link::{Direction, LinkSpec, LossRuns, Policer, RateChange, Rates};
+use larkwire_proto::quic::Config;
 
 use crate::end::Stack;
 use crate::net::{Ask, Meddle, Net, ms, percentile, secs};
@@ -222,18 +223,23 @@ fn it_follows_a_rate_that_changes_tenfold() {
 
 #[test]
 fn it_takes_up_a_longer_route_in_mid_download() {
-    // At this rate the send buffer is not the limit, even on the longest route.
-    for (spec, extra) in [(LinkSpec::clean(), 40), (LinkSpec::city(), 40), (LinkSpec::city(), 150)] {
-        let mut net =
-            Net::with_phone(LinkSpec { rates: Rates { up_kbit: 1_500, down_kbit: 2_000 }, ..spec.clone() });
-        net.ask(0, ENDLESS);
-        net.run(secs(5));
-        net.meddler = Some(Box::new(move |direction, _, _| match direction {
-            Direction::Up => Meddle::Hold(ms(60 + extra)),
-            Direction::Down => Meddle::Pass,
-        }));
-        net.run(secs(45));
-        let share = net.rates(secs(10))[0] / (DOWN / 4.0 * (1.0 - spec.loss));
-        assert!(share > 0.8, "{extra} ms more at loss {}: {share:.2}", spec.loss);
+    // This is a test of the controller. At 4 Mbit/s on the longest route the default send buffer is the
+    // limit, so that rate gets a wider one.
+    let mut wide = Config::server();
+    wide.send_buffer = 1 << 20;
+    for (down_kbit, server) in [(2_000, Config::server()), (4_000, wide)] {
+        for (spec, extra) in [(LinkSpec::clean(), 40), (LinkSpec::city(), 40), (LinkSpec::city(), 150)] {
+            let mut net = Net::new(LinkSpec { rates: Rates { up_kbit: 1_500, down_kbit }, ..spec.clone() });
+            net.add(Stack::Larkwire(Config::client()), Stack::Larkwire(server.clone()));
+            net.ask(0, ENDLESS);
+            net.run(secs(5));
+            net.meddler = Some(Box::new(move |direction, _, _| match direction {
+                Direction::Up => Meddle::Hold(ms(60 + extra)),
+                Direction::Down => Meddle::Pass,
+            }));
+            net.run(secs(45));
+            let share = net.rates(secs(10))[0] / (f64::from(down_kbit) * 125.0 * (1.0 - spec.loss));
+            assert!(share > 0.8, "{extra} ms more at {down_kbit} kbit/s and loss {}: {share:.2}", spec.loss);
+        }
     }
 }
