@@ -6,12 +6,12 @@ use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
+use larkwire_lab::sim::Tls;
 use larkwire_proto::quic::noq::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use larkwire_proto::quic::{
     Class, Config, ConnectionHandle, DatagramEvent, Dir, Endpoint, EndpointOptions, Event, FourTuple, Quic,
     ReadError, StreamId, noq,
 };
-use rustls::pki_types::PrivatePkcs8KeyDer;
 
 const NAME: &str = "edge.example";
 
@@ -43,12 +43,12 @@ impl End {
         match stack {
             Stack::Larkwire(config) => {
                 let options = EndpointOptions { seed: Some(seed), ..EndpointOptions::default() };
-                Self::Larkwire(config, Endpoint::new(options, Some(TLS.1.clone())).unwrap().into(), None)
+                Self::Larkwire(config, Endpoint::new(options, Some(TLS.server.clone())).unwrap().into(), None)
             }
             Stack::Stock => {
                 let mut config = noq::EndpointConfig::default();
                 config.rng_seed(Some([seed as u8; 32]));
-                let crypto = Arc::new(QuicServerConfig::try_from(TLS.1.clone()).unwrap());
+                let crypto = Arc::new(QuicServerConfig::try_from(TLS.server.clone()).unwrap());
                 let server = Arc::new(noq::ServerConfig::with_crypto(crypto));
                 Self::Stock(noq::Endpoint::new(config.into(), Some(server), true).into(), None)
             }
@@ -59,12 +59,12 @@ impl End {
         let name = name.unwrap_or(NAME);
         match self {
             Self::Larkwire(config, endpoint, live) => {
-                let (handle, quic) = endpoint.connect(now, config, TLS.0.clone(), to, name).unwrap();
+                let (handle, quic) = endpoint.connect(now, config, TLS.client.clone(), to, name).unwrap();
                 *live = Some((handle, quic.into()));
             }
             Self::Stock(endpoint, live) => {
                 let config =
-                    noq::ClientConfig::new(Arc::new(QuicClientConfig::try_from(TLS.0.clone()).unwrap()));
+                    noq::ClientConfig::new(Arc::new(QuicClientConfig::try_from(TLS.client.clone()).unwrap()));
                 let (handle, connection) = endpoint.connect(now, config, to, name).unwrap();
                 *live = Some((handle, connection.into()));
             }
@@ -201,22 +201,8 @@ impl End {
     }
 }
 
-/// Ed25519, a fixed serial number and no resumption give every handshake the same size.
-static TLS: LazyLock<(Arc<rustls::ClientConfig>, Arc<rustls::ServerConfig>)> = LazyLock::new(|| {
-    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap();
-    let mut params = rcgen::CertificateParams::new([NAME.to_owned()]).unwrap();
-    params.serial_number = Some(1.into());
-    let certificate = params.self_signed(&key).unwrap().der().clone();
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(certificate.clone()).unwrap();
+static TLS: LazyLock<Tls> = LazyLock::new(|| {
     #[expect(deprecated, reason = "a post-quantum key exchange would only make the tests slower")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let client =
-        rustls::ClientConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions();
-    let mut client = client.unwrap().with_root_certificates(roots).with_no_client_auth();
-    client.resumption = rustls::client::Resumption::disabled();
-    let key = PrivatePkcs8KeyDer::from(key.serialize_der()).into();
-    let server = rustls::ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
-    let server = server.unwrap().with_no_client_auth().with_single_cert(vec![certificate], key);
-    (client.into(), server.unwrap().into())
+    let provider = rustls::crypto::ring::default_provider();
+    Tls::new(NAME, provider.into(), &[])
 });
