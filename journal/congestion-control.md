@@ -71,3 +71,17 @@ The simulated runs are repeatable but chaotic: a small change of any constant mo
 last dozen versions, ten phones on `clean` had a Jain's index from 0.67 to 0.99 (the test wants 0.9), a late joiner had 22
 to 40% against Cubic in a 500 ms buffer (25), and the slowest ride beside transfers in both directions took up to 285 ms
 (260). The window's slack is 40 ms, at which all pass; at 35, 45 and 50 ms one or two failed, once the outage test. Read those three as close calls.
+
+## Three tests sit close to their bars
+
+The gentler start (`34c461c`) moved one case of the longer-route test, 4 Mbit/s with 150 ms more at 8% loss, to 0.797 against a
+bar of 0.8. The send buffer is the ceiling there: 300 KiB gave 0.88, and 4 MB gave 0.94. The 1 MiB bound has room for little more.
+
+| Send buffer | Longer route | Ten phones on `city`, Jain's index (bar 0.9) | Tenfold change of rate |
+| --- | --- | --- | --- |
+| 252 KiB, which runs | fails in that case | 0.94 | passes |
+| 255 KiB | passes | 0.88 | fails |
+| 263 KiB, with 8 KiB less for queued instructions | passes | 0.87 | passes |
+
+A 1% change should not matter, so these runs are chaotic and the last two tests pass with little real margin. Searching for a size at
+which all three pass would have proved nothing. The size stayed, and that one case is a stated limit.

@@ -223,12 +223,17 @@ fn it_follows_a_rate_that_changes_tenfold() {
 
 #[test]
 fn it_takes_up_a_longer_route_in_mid_download() {
-    // This is a test of the controller. At 4 Mbit/s on the longest route the default send buffer is the
-    // limit, so that rate gets a wider one.
+    // At 4 Mbit/s the default send buffer holds the longest route to just under the bar (a known limit, in
+    // docs/guarantees.md), so that one case runs only with a wider buffer.
     let mut wide = Config::server();
     wide.send_buffer = 1 << 20;
-    for (down_kbit, server) in [(2_000, Config::server()), (4_000, wide)] {
-        for (spec, extra) in [(LinkSpec::clean(), 40), (LinkSpec::city(), 40), (LinkSpec::city(), 150)] {
+    let routes = [(LinkSpec::clean(), 40), (LinkSpec::city(), 40), (LinkSpec::city(), 150)];
+    for (down_kbit, server, routes) in [
+        (2_000, Config::server(), &routes[..]),
+        (4_000, Config::server(), &routes[..2]),
+        (4_000, wide, &routes[..]),
+    ] {
+        for (spec, extra) in routes.iter().cloned() {
             let mut net = Net::new(LinkSpec { rates: Rates { up_kbit: 1_500, down_kbit }, ..spec.clone() });
             net.add(Stack::Larkwire(Config::client()), Stack::Larkwire(server.clone()));
             net.ask(0, ENDLESS);
