@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use super::Stats;
 use super::budget::{Account, Budget, Loan};
-use super::line::Line;
+use super::request_queue::RequestQueue;
 use super::stats::Tally;
 
 /// What a running request is taken to cost in its task and in the service's buffers.
@@ -22,7 +22,7 @@ const OVERLOADED: Duration = Duration::from_millis(250);
 /// A worker's memory, time and counters, which its HTTP/3 and TCP connections draw on alike.
 pub(super) struct Share {
     pub(super) budget: Arc<Budget>,
-    pub(super) line: Line,
+    pub(super) queue: RequestQueue,
     pub(super) tally: Tally,
 }
 
@@ -35,12 +35,12 @@ pub(super) struct Standing {
 
 impl Share {
     pub(super) fn new(memory: usize) -> Self {
-        Self { budget: Arc::new(Budget::new(memory)), line: Line::new(), tally: Tally::default() }
+        Self { budget: Arc::new(Budget::new(memory)), queue: RequestQueue::new(), tally: Tally::default() }
     }
 
     /// Finds the time for a request that has been [admitted](Standing::admit).
     pub(super) async fn take_turn(&self, interactive: bool) -> bool {
-        let came = self.line.wait(interactive).await;
+        let came = self.queue.wait(interactive).await;
         if came {
             self.tally.count(|stats| stats.requests += 1)
         } else {
@@ -50,12 +50,12 @@ impl Share {
     }
 
     pub(super) fn is_overloaded(&self) -> bool {
-        self.line.lag() > OVERLOADED
+        self.queue.lag() > OVERLOADED
     }
 
     pub(super) fn add_to(&self, stats: &mut Stats) {
         self.tally.add_to(stats);
-        stats.lag = stats.lag.max(self.line.lag());
+        stats.lag = stats.lag.max(self.queue.lag());
         stats.memory_budget += self.budget.limit() as u64;
         stats.memory_reserved += self.budget.reserved() as u64;
         stats.memory_lent += self.budget.lent() as u64;

@@ -17,8 +17,8 @@ use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
 use super::admission::Share;
+use super::batching::Batching;
 use super::cid::EdgeIds;
-use super::rhythm::Rhythm;
 use super::sockets::{self, Sockets};
 use super::steering::Steering;
 use super::worker::{Parts, Worker};
@@ -217,10 +217,10 @@ where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
 {
-    let rhythm = Rhythm::new(parts.share.clone());
+    let batching = Batching::new(parts.share.clone());
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .on_thread_park(move || rhythm.rest())
+        .on_thread_park(move || batching.rest())
         .build_local(LocalOptions::default())?;
     let result = runtime.block_on(async {
         let service = make(parts.index);

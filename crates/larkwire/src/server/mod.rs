@@ -19,15 +19,15 @@
 //! finish regardless belongs in a task of its own.
 
 mod admission;
+mod batching;
 mod budget;
 mod builder;
 mod cid;
-mod door;
 mod exchange;
+mod handshake_queue;
 mod heads;
-mod line;
 mod phone;
-mod rhythm;
+mod request_queue;
 mod sockets;
 mod stats;
 mod steering;

@@ -15,8 +15,8 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::Common;
 use super::admission::Share;
-use super::door::{Decision, Door};
 use super::exchange::Exchange;
+use super::handshake_queue::{Decision, HandshakeQueue};
 use super::phone::Phone;
 use super::steering::Steering;
 use crate::driver::{self, Driver, Notice, Phase};
@@ -51,7 +51,7 @@ pub(super) struct Worker {
     draining: bool,
     /// The TLS configuration that the endpoint has.
     tls: Arc<rustls::ServerConfig>,
-    door: Door,
+    handshakes: HandshakeQueue,
     phones: FxHashMap<usize, Phone>,
     datagrams: Vec<Datagram>,
     admitted: Vec<Exchange>,
@@ -64,7 +64,7 @@ impl Worker {
         Self {
             index,
             driver: Driver::new(endpoint, socket),
-            door: Door::new(share.budget.limit()),
+            handshakes: HandshakeQueue::new(share.budget.limit()),
             common,
             share,
             steering,
@@ -82,7 +82,7 @@ impl Worker {
     /// Serves until the server is dropped. `start` gives each request a task.
     pub(super) async fn run(mut self, mut start: impl FnMut(Exchange)) {
         let share = self.share.clone();
-        let _keeper = AbortOnDropHandle::new(tokio::spawn(async move { share.line.keep().await }));
+        let _keeper = AbortOnDropHandle::new(tokio::spawn(async move { share.queue.keep().await }));
         // Polling a token takes its lock, so each worker has tokens of its own.
         let (draining, closing) = (self.common.draining.child_token(), self.common.closing.child_token());
         let stopping = self.common.stopping.child_token();
@@ -125,14 +125,14 @@ impl Worker {
         self.receive(cx);
         self.shake_hands(cx);
         let now = driver::now();
-        let Self { driver, phones, share, door, admitted, .. } = self;
+        let Self { driver, phones, share, handshakes, admitted, .. } = self;
         driver.advance(cx, now, |session, state, notice| {
             let Some(phone) = phones.get_mut(&session.handle.0) else { return };
             let closed = matches!(state.phase, Phase::Closed(_));
             if phone.handshaking && (closed || !state.h3.quic().inner().is_handshaking()) {
                 let failed = state.h3.quic().inner().is_closed() || closed;
                 phone.handshaking = false;
-                door.handshaking -= 1;
+                handshakes.handshaking -= 1;
                 share.tally.count(|stats| stats.handshakes += u64::from(!failed));
             }
             match notice {
@@ -161,7 +161,7 @@ impl Worker {
                 self.share.tally.count(|stats| stats.stray_packets += 1);
                 let _ = self.siblings[owner].try_send(datagram);
             } else if let Some(incoming) = self.driver.route(cx, now, datagram)
-                && let Some(decision) = self.door.knock(now, incoming, self.share.is_overloaded())
+                && let Some(decision) = self.handshakes.push(now, incoming, self.share.is_overloaded())
             {
                 self.carry_out(cx, now, decision);
             }
@@ -170,18 +170,18 @@ impl Worker {
     }
 
     fn shake_hands(&mut self, cx: &mut Context<'_>) {
-        if self.door.is_empty() {
+        if self.handshakes.is_empty() {
             return;
         }
         let began = driver::now();
         let mut now = began;
         while now - began < HANDSHAKE_SLICE
-            && let Some(decision) = self.door.next(now)
+            && let Some(decision) = self.handshakes.next(now)
         {
             self.carry_out(cx, now, decision);
             now = driver::now();
         }
-        if !self.door.is_empty() {
+        if !self.handshakes.is_empty() {
             driver::yield_turn(cx);
         }
     }
@@ -230,7 +230,7 @@ impl Worker {
                 let session = self.driver.insert(handle, larkwire_proto::Connection::new(quic, config, now));
                 self.share.tally.register(&session);
                 self.phones.insert(handle.0, Phone::new(session, account, send_buffer, now));
-                self.door.handshaking += 1;
+                self.handshakes.handshaking += 1;
             }
             Err(error) => {
                 tracing::debug!(cause = %error.cause, "a handshake failed");

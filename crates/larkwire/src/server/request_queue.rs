@@ -1,6 +1,6 @@
-//! The line in which requests wait when a worker has more to do than time to do it.
+//! The queue in which requests wait when a worker has more to do than time to do it.
 //!
-//! A *round* is one pass through the worker's run queue, and only so many requests may start in each. An idle
+//! A *round* is one pass through the worker's runnable tasks, and only so many requests may start in each. An idle
 //! worker's rounds are so short that no one notices. A saturated one starts requests exactly as fast as it
 //! finishes them, so there is no capacity to estimate, and what has started is never slowed by what has not.
 //! Interactive requests go first. Whoever waits too long is turned away.
@@ -22,8 +22,8 @@ const INTERACTIVE_PATIENCE: Duration = Duration::from_secs(5);
 /// Waits end on a grid this coarse, so that a burst is turned away in one packet.
 const GRID: Duration = Duration::from_millis(250);
 
-/// One worker's line.
-pub(super) struct Line {
+/// One worker's queue.
+pub(super) struct RequestQueue {
     interactive: Semaphore,
     bulk: Semaphore,
     someone_waits: Notify,
@@ -31,7 +31,7 @@ pub(super) struct Line {
     epoch: Instant,
 }
 
-impl Line {
+impl RequestQueue {
     pub(super) fn new() -> Self {
         let [interactive, bulk] = [STARTS_PER_ROUND; 2].map(Semaphore::new);
         Self { interactive, bulk, someone_waits: Notify::new(), lag_micros: 0.into(), epoch: driver::now() }
@@ -54,7 +54,7 @@ impl Line {
         turn.is_ok_and(|permit| permit.map(|permit| permit.forget()).is_ok())
     }
 
-    /// How long the last request to leave the line had waited, or zero if there is no line.
+    /// How long the last request to leave the queue had waited, or zero if there is no queue.
     pub(super) fn lag(&self) -> Duration {
         Duration::from_micros(self.lag_micros.load(Relaxed))
     }
@@ -89,31 +89,31 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn interactive_requests_pass_those_in_line_and_everyone_gets_a_turn() {
-        let (line, order) = (Arc::new(Line::new()), Arc::new(Mutex::new(Vec::new())));
+    async fn interactive_requests_pass_those_in_the_queue_and_everyone_gets_a_turn() {
+        let (queue, order) = (Arc::new(RequestQueue::new()), Arc::new(Mutex::new(Vec::new())));
         let requests = [[false; 500], [true; 500]].concat().into_iter().map(|interactive| {
-            let (line, order) = (line.clone(), order.clone());
+            let (queue, order) = (queue.clone(), order.clone());
             tokio::spawn(async move {
-                assert!(line.wait(interactive).await);
+                assert!(queue.wait(interactive).await);
                 order.lock().push(interactive);
             })
         });
         let requests: Vec<_> = requests.collect();
         tokio::task::spawn(async {}).await.unwrap();
-        let keeper = line.clone();
+        let keeper = queue.clone();
         tokio::spawn(async move { keeper.keep().await });
         assert!(join_all(requests).await.iter().all(Result::is_ok));
         assert!(order.lock()[STARTS_PER_ROUND..][..500].iter().all(|&interactive| interactive));
         tokio::time::sleep(Duration::from_secs(1)).await;
-        assert_eq!(line.lag(), Duration::ZERO);
+        assert_eq!(queue.lag(), Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]
     async fn when_no_round_ends_bulk_requests_are_turned_away_first() {
-        let line = Line::new();
+        let queue = RequestQueue::new();
         for (interactive, patience) in [(false, 2), (true, 5)] {
             let began = driver::now();
-            let turns = join_all((0..600).map(|_| line.wait(interactive))).await;
+            let turns = join_all((0..600).map(|_| queue.wait(interactive))).await;
             assert_eq!(turns.iter().filter(|&&came| came).count(), STARTS_PER_ROUND);
             assert_eq!((driver::now() - began).as_secs(), patience);
         }

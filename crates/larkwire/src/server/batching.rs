@@ -17,12 +17,12 @@ const CROWD: usize = 100;
 /// A request waits for up to two of these: once as it arrives, and once as its backend answers.
 const BEAT: Duration = Duration::from_millis(2);
 
-pub(super) struct Rhythm {
+pub(super) struct Batching {
     share: Arc<Share>,
     began: Mutex<Instant>,
 }
 
-impl Rhythm {
+impl Batching {
     pub(super) fn new(share: Arc<Share>) -> Self {
         Self { share, began: Mutex::new(Instant::now()) }
     }
