@@ -119,10 +119,12 @@ def scaling(rig: Rig, args: argparse.Namespace) -> None:
 
 
 def overload(rig: Rig, args: argparse.Namespace) -> None:
-    """One worker offered up to twice its capacity."""
+    """One worker offered up to twice its capacity. Checked answers are the phones' count, over the whole run."""
+    seconds = args.seconds or 20
     row(
         "offered/s",
         "answered/s",
+        "checked/s",
         "cores",
         "lag, ms",
         "interactive p50 / p99",
@@ -131,11 +133,12 @@ def overload(rig: Rig, args: argparse.Namespace) -> None:
     )
     for factor in (0.9, 1.2, 2.0):
         with rig.proxy("edge", 1) as proxy:
-            offered, answered, cores, phones = saturate(rig, proxy, args.capacity * factor, args.seconds or 20)
+            offered, answered, cores, phones = saturate(rig, proxy, args.capacity * factor, seconds)
             lag, resident = proxy.metric("larkwire_lag_seconds") * 1000, proxy.sample().resident_kib // 1024
             report = phones.report()
             shed = ", ".join(str(round(proxy.metric(f"larkwire_shed.*{kind}"))) for kind in ("bulk", "interactive"))
-        row(round(offered), round(answered), f"{cores:.2f}", round(lag), waits(report, "interactive"), shed, resident)
+        rates = round(offered), round(answered), (report["requests"] - lost(report)) // seconds
+        row(*rates, f"{cores:.2f}", round(lag), waits(report, "interactive"), shed, resident)
 
 
 def saturate(rig: Rig, proxy: Proxy, rate: float, seconds: int) -> tuple[float, float, float, Phones]:

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::announcement::Announcement;
 use super::context::Context;
 use super::edges::Target;
+use super::scout::{self, Scouting};
 use super::tcp::Tcp;
 use crate::{Body, Connection, Error, Timeouts};
 
@@ -39,6 +40,7 @@ pub(super) struct Inner {
     /// What the server has said about its ledger, once it has.
     pub(super) announcement: Mutex<Option<Announcement>>,
     wire: Wire,
+    scouting: Scouting,
     abandoned: CancellationToken,
     used: Notify,
     has_served: AtomicBool,
@@ -67,6 +69,7 @@ impl Link {
             target,
             announcement: Mutex::new(announcement),
             wire,
+            scouting: Scouting::default(),
             abandoned: CancellationToken::new(),
             used: Notify::new(),
             has_served: AtomicBool::new(false),
@@ -75,6 +78,17 @@ impl Link {
 
     pub(super) async fn send(
         &self,
+        request: Request<Body>,
+        timeouts: Timeouts,
+    ) -> Result<Response<Body>, Error> {
+        if !scout::is_bulk(&request) {
+            return self.send_now(request, timeouts).await;
+        }
+        self.scouting.send(timeouts.head, |head| self.send_now(request, Timeouts { head, ..timeouts })).await
+    }
+
+    async fn send_now(
+        &self,
         mut request: Request<Body>,
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
@@ -82,6 +96,7 @@ impl Link {
         let response = match &self.wire {
             Wire::Quic(connection) => {
                 request.extensions_mut().insert(timeouts);
+                connection.pause_repair(self.scouting.is_wary());
                 connection.send(request).await
             }
             Wire::Tcp(tcp) => Box::pin(tcp.send(request, timeouts)).await,

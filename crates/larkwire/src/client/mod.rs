@@ -29,6 +29,7 @@ mod otel;
 mod payments;
 mod race;
 mod route;
+mod scout;
 mod setback;
 mod tcp;
 mod uplink;

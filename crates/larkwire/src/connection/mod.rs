@@ -135,6 +135,10 @@ impl Connection {
         self.0.session.lock().h3.peer_setting(id)
     }
 
+    pub(crate) fn pause_repair(&self, paused: bool) {
+        self.0.session.lock().h3.quic_mut().pause_repair(paused);
+    }
+
     /// Moves to a new socket, as after a change of network. Open requests carry on.
     pub fn rebind(&self) -> io::Result<()> {
         self.0.rebind()

@@ -30,7 +30,8 @@ pub(crate) use self::stream::{Receiver, Sender};
 use crate::net::{Datagram, Socket};
 
 /// How many datagrams a turn takes in before it lets other tasks run.
-const DATAGRAMS_PER_TURN: usize = 512;
+/// The more it takes, the more of them share a visit to their connection, so a backlog makes each one cheaper.
+pub(crate) const DATAGRAMS_PER_TURN: usize = 4096;
 /// How many transmits one connection gets before the next has its turn.
 const TRANSMITS_PER_TURN: usize = 8;
 /// How late a connection's timers may be while the socket is full.

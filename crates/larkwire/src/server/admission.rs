@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use super::Stats;
 use super::budget::{Account, Budget, Loan};
-use super::request_queue::RequestQueue;
+use super::request_queue::{RequestQueue, Room};
 use super::stats::Tally;
 
 /// What a running request is taken to cost in its task and in the service's buffers.
@@ -16,6 +16,8 @@ const FIELD_BYTES: usize = 256;
 const CANCEL_BURST: u32 = 1000;
 /// ...and then one in each of these.
 const CANCEL_INTERVAL: Duration = Duration::from_millis(5);
+/// Long enough for a burst's first request to be answered, and for a client that awaits that to send the rest.
+const BURST: Duration = Duration::from_secs(2);
 /// With requests waiting this long, a worker has no time for handshakes from addresses that may be forged.
 const OVERLOADED: Duration = Duration::from_millis(250);
 
@@ -31,6 +33,8 @@ pub(super) struct Standing {
     account: Arc<Account>,
     /// When the connection will have paid off its cancellations.
     cancels_paid_at: Instant,
+    /// Until when its bulk requests belong to a burst that was let in.
+    burst_ends: Instant,
 }
 
 impl Share {
@@ -71,12 +75,12 @@ impl Share {
 
 impl Standing {
     pub(super) fn new(account: Arc<Account>, now: Instant) -> Self {
-        Self { account, cancels_paid_at: now }
+        Self { account, cancels_paid_at: now, burst_ends: now }
     }
 
     /// Finds the memory for a request, which holds the loan until it ends.
     pub(super) fn admit(
-        &self,
+        &mut self,
         share: &Share,
         now: Instant,
         fields: usize,
@@ -87,7 +91,9 @@ impl Standing {
             share.tally.count(|stats| stats.shed_resetting += 1);
             return None;
         }
-        let loan = self.account.borrow(REQUEST_BYTES + fields * FIELD_BYTES, interactive);
+        let has_time = interactive || self.finds_room(share, now);
+        let bytes = REQUEST_BYTES + fields * FIELD_BYTES;
+        let loan = has_time.then(|| self.account.borrow(bytes, interactive)).flatten();
         if loan.is_none() {
             share.count_shed(interactive);
         }
@@ -97,5 +103,17 @@ impl Standing {
     /// A request that was still running has been cancelled.
     pub(super) fn on_cancel(&mut self, now: Instant) {
         self.cancels_paid_at = self.cancels_paid_at.max(now) + CANCEL_INTERVAL;
+    }
+
+    /// A burst that has begun is let in whole, since its answers then share packets.
+    fn finds_room(&mut self, share: &Share, now: Instant) -> bool {
+        match share.queue.room(now) {
+            Room::Plenty => {
+                self.burst_ends = now + BURST;
+                true
+            }
+            Room::Little => now < self.burst_ends,
+            Room::None => false,
+        }
     }
 }

@@ -125,6 +125,7 @@ impl Worker {
         self.receive(cx);
         self.shake_hands(cx);
         let now = driver::now();
+        let strained = self.share.queue.is_strained(now);
         let Self { driver, phones, share, handshakes, admitted, .. } = self;
         driver.advance(cx, now, |session, state, notice| {
             let Some(phone) = phones.get_mut(&session.handle.0) else { return };
@@ -138,7 +139,11 @@ impl Worker {
             match notice {
                 Notice::Request(id, head) => admitted.extend(phone.admit(share, state, now, id, head)),
                 Notice::Failed => phone.standing.on_cancel(now),
-                Notice::Advanced => phone.settle(state),
+                Notice::Advanced => {
+                    phone.settle(state);
+                    // A late acknowledgement is then the worker's own doing, and copies would make it later.
+                    state.h3.quic_mut().pause_repair(strained);
+                }
                 Notice::Status => {}
                 Notice::Gone => {
                     share.tally.retire(session, &state.h3.stats());
@@ -152,6 +157,7 @@ impl Worker {
     fn receive(&mut self, cx: &mut Context<'_>) {
         let mut datagrams = std::mem::take(&mut self.datagrams);
         self.driver.receive(cx, &mut datagrams);
+        self.share.queue.on_packets(datagrams.len());
         while self.strays.poll_recv_many(cx, &mut datagrams, usize::MAX).is_ready() {}
         let now = driver::now();
         for datagram in datagrams.drain(..) {

@@ -242,6 +242,11 @@ impl Quic {
         self.tap.lock().send_parity = true;
     }
 
+    /// Stops or resumes copies and parity. Lost packets are retransmitted either way.
+    pub fn pause_repair(&mut self, paused: bool) {
+        self.tap.lock().repair_paused = paused;
+    }
+
     /// Starts or stops keeping a record for [`Quic::take_sent`].
     pub fn record_sent(&mut self, on: bool) {
         self.tap.lock().log = on.then(Vec::new);

@@ -164,8 +164,12 @@ where
         let presence = client.running.subscribe();
         let priority = request.headers().get("priority").map(|field| Priority::parse(field.as_bytes()));
         let interactive = priority.and_then(Priority::interactive).unwrap_or(!request.method().is_safe());
-        let loan =
-            client.standing.borrow().admit(&self.share, driver::now(), request.headers().len(), interactive);
+        let loan = client.standing.borrow_mut().admit(
+            &self.share,
+            driver::now(),
+            request.headers().len(),
+            interactive,
+        );
         let mut response = if let Some(loan) = loan
             && self.share.take_turn(interactive).await
         {

@@ -66,6 +66,8 @@ pub(super) struct Sender {
     mtu: u16,
     overhead: u64,
     repair: bool,
+    /// The application has no time for repair just now.
+    pub(super) repair_paused: bool,
     copies: Copies,
     /// What the placeholders in noq's queue stand for.
     parcels: VecDeque<Parcel>,
@@ -124,6 +126,7 @@ impl Sender {
             mtu: 1200,
             overhead: PACKET_OVERHEAD,
             repair: config.repair,
+            repair_paused: false,
             copies: Copies::default(),
             parcels: VecDeque::new(),
             empty_queue_space: 0,
@@ -277,10 +280,13 @@ impl Sender {
     fn probe_at(&self) -> Option<Instant> {
         let rtt = self.controller.rtt();
         // If the last few acknowledgements were lost, no more will come unless something asks for one.
-        let nudge = self
-            .flight
-            .oldest()
-            .filter(|_| self.repair && self.confirmed && self.radio.has_lost() && self.nudges < NUDGES);
+        let nudge = self.flight.oldest().filter(|_| {
+            self.repair
+                && !self.repair_paused
+                && self.confirmed
+                && self.radio.has_lost()
+                && self.nudges < NUDGES
+        });
         if let Some(oldest) = nudge.filter(|_| self.flight.bytes() > 4 * u64::from(self.mtu)) {
             let gap = (rtt / 4).max(self.peer.max_ack_delay);
             return Some((self.sent_at.max(self.heard_at) + gap).max(oldest.at + self.patience()));

@@ -56,7 +56,8 @@ impl Sender {
             return;
         }
         let plan = Plan { care, volley: self.volley(care, bytes.len()), patience: self.patience() };
-        match (self.copies.watch(self.now, piece, bytes, plan), piece) {
+        let watched = if self.repair_paused { None } else { self.copies.watch(self.now, piece, bytes, plan) };
+        match (watched, piece) {
             (Some(id), _) => self.flight.load(number, Cargo::Watched(id)),
             (None, Some(piece)) => self.schedule.on_unwatched(piece.stream),
             (None, None) => {}
@@ -88,7 +89,7 @@ impl Sender {
         if self.schedule.has_waiting() || !self.parcels.is_empty() {
             return;
         }
-        if std::mem::take(&mut self.tail_exposed) {
+        if std::mem::take(&mut self.tail_exposed) && !self.repair_paused {
             if self.send_parity && self.burst_is_older(PARITY_AFTER) && !self.controller.is_congested() {
                 self.encode_parity();
             }

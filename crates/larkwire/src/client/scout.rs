@@ -1,0 +1,140 @@
+//! Keeps the requests that an overloaded edge would turn away in the phone.
+//!
+//! An edge has to decode a request to reject it, and at twice its capacity that alone takes all of its time.
+//! So once it has shed a bulk request, each burst of them sends a *scout* ahead. If the scout is answered the
+//! rest follow. If it is shed they fail as it did, unsent.
+
+use std::time::Duration;
+
+use http::Request;
+use larkwire_proto::Priority;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::{Error, ErrorKind, Outcome};
+
+/// For how long after a rejection bursts send a scout.
+const WARY_FOR: Duration = Duration::from_secs(30);
+/// How long after a rejection a new request is taken to belong to the same burst.
+const SHUT_FOR: Duration = Duration::from_millis(50);
+/// How long after an answer the way is taken to be clear.
+const OPEN_FOR: Duration = Duration::from_millis(250);
+/// An edge sheds a bulk request sooner than this, so a scout that takes longer just has a slow backend.
+const PATIENCE: Duration = Duration::from_millis(2500);
+
+/// What one connection has learnt of its edge's load.
+#[derive(Default)]
+pub(super) struct Scouting {
+    news: Mutex<News>,
+    /// Held by the scout.
+    lead: tokio::sync::Mutex<()>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct News {
+    shed_at: Option<Instant>,
+    /// When a scout was last answered.
+    cleared_at: Option<Instant>,
+}
+
+/// Whether the app has said that no one is waiting for this read.
+pub(super) fn is_bulk<B>(request: &Request<B>) -> bool {
+    let priority = || Priority::parse(request.headers().get("priority")?.as_bytes()).interactive();
+    request.method().is_safe() && priority() == Some(false)
+}
+
+impl Scouting {
+    /// Whether the edge has lately shed a request. Its delays and losses are then its own, and copies of
+    /// packets would only add to them.
+    pub(super) fn is_wary(&self) -> bool {
+        self.news.lock().shed_at.is_some_and(|at| at.elapsed() < WARY_FOR)
+    }
+
+    /// Runs `send` for a bulk request, with what is left of `limit`, unless its scout is shed.
+    pub(super) async fn send<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        limit: Duration,
+        send: impl FnOnce(Duration) -> F,
+    ) -> Result<T, Error> {
+        let (asked, mut lead) = (Instant::now(), None);
+        if self.is_wary() {
+            lead = timeout(PATIENCE.min(limit / 2), self.lead.lock()).await.ok();
+            let News { shed_at, cleared_at } = *self.news.lock();
+            if cleared_at > shed_at && cleared_at.is_some_and(|at| asked < at + OPEN_FOR) {
+                lead = None;
+            } else if shed_at.is_some_and(|at| asked < at + SHUT_FOR) {
+                let cause = "the edge is overloaded, and has just turned away a request like this one";
+                return Err(Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause));
+            }
+        }
+        let result = send(limit.saturating_sub(asked.elapsed())).await;
+        match &result {
+            Ok(_) if lead.is_some() => self.news.lock().cleared_at = Some(Instant::now()),
+            Err(error) if error.kind() == ErrorKind::Rejected => {
+                self.news.lock().shed_at = Some(Instant::now())
+            }
+            _ => {}
+        }
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures_util::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+    const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+    /// Asks for 40 tiles. Returns how many were sent, how many answered, and how long it all took.
+    async fn burst(scouting: &Scouting, edge_sheds: bool, delay: Duration) -> (usize, usize, Duration) {
+        sleep(SECOND).await;
+        let (began, sent) = (Instant::now(), Cell::new(0));
+        let send = async |_| {
+            sent.set(sent.get() + 1);
+            sleep(delay).await;
+            if edge_sheds {
+                Err(Error::new(Outcome::NotProcessed, ErrorKind::Rejected, "shed"))
+            } else {
+                Ok(())
+            }
+        };
+        let results = join_all((0..40).map(|_| scouting.send(30 * SECOND, send))).await;
+        let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+        assert!(errors.all(|error| error.outcome() == Outcome::NotProcessed));
+        (sent.get(), results.iter().flatten().count(), began.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_edge_that_sheds_is_sent_one_request_of_each_burst_until_it_answers() {
+        let scouting = Scouting::default();
+        assert_eq!(burst(&scouting, false, ROUND_TRIP).await, (40, 40, ROUND_TRIP));
+        assert_eq!(burst(&scouting, true, ROUND_TRIP).await, (40, 0, ROUND_TRIP));
+        assert_eq!(burst(&scouting, true, ROUND_TRIP).await, (1, 0, ROUND_TRIP));
+        assert_eq!(burst(&scouting, false, ROUND_TRIP).await, (40, 40, 2 * ROUND_TRIP));
+        sleep(WARY_FOR).await;
+        assert_eq!(burst(&scouting, false, ROUND_TRIP).await, (40, 40, ROUND_TRIP));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_scout_does_not_hold_the_others_for_long() {
+        let scouting = Scouting::default();
+        burst(&scouting, true, ROUND_TRIP).await;
+        assert_eq!(burst(&scouting, false, 20 * SECOND).await, (40, 40, 20 * SECOND + PATIENCE));
+    }
+
+    #[test]
+    fn only_reads_that_the_app_calls_bulk_are_ever_held() {
+        let request =
+            |method, priority| Request::builder().method(method).header("priority", priority).body(());
+        assert!(is_bulk(&request("GET", "u=5, i").unwrap()));
+        assert!(!is_bulk(&request("GET", "u=1").unwrap()));
+        assert!(!is_bulk(&request("POST", "u=5").unwrap()));
+        assert!(!is_bulk(&Request::new(())));
+    }
+}
