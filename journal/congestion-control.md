@@ -81,7 +81,7 @@ bar of 0.8. The send buffer is the ceiling there: 300 KiB gave 0.88, and 4 MB ga
 | --- | --- | --- | --- |
 | 252 KiB, which runs | fails in that case | 0.94 | passes |
 | 255 KiB | passes | 0.88 | fails |
-| 263 KiB, with 8 KiB less for queued instructions | passes | 0.87 | passes |
+| 263 KiB, with 8 KiB less for queued instructions | passes | 0.88 | passes |
 
 A 1% change should not matter, so these runs are chaotic and the last two tests pass with little real margin. Searching for a size at
 which all three pass would have proved nothing. The size stayed, and that one case is a stated limit.
