@@ -246,3 +246,24 @@ async fn a_shed_burst_is_not_repeated_at_an_overloaded_fleet_but_follows_to_an_e
         assert_eq!(world.seen().len(), if has_room { 120 } else { 65 });
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn after_its_tiles_are_shed_a_phone_keeps_most_of_the_next_burst_to_itself_but_no_ride() {
+    let world = World::new(1, |_: Visit, _| async { rejected() });
+    let phone = world.phone_at(0).await;
+    let sent_of_60 = async |priority: &str| {
+        let before = world.seen().len();
+        let burst = (0..60).map(|_| {
+            let mut request = get();
+            request.headers_mut().insert("priority", priority.parse().unwrap());
+            phone.fetch(request)
+        });
+        for fetched in join_all(burst).await {
+            assert_eq!(fetched.unwrap().unwrap_err().outcome(), Outcome::NotProcessed);
+        }
+        world.seen().len() - before
+    };
+    assert!(sent_of_60("u=5").await >= 60);
+    assert_eq!(sent_of_60("u=5").await, 1);
+    assert_eq!(sent_of_60("u=1").await, 60);
+}
