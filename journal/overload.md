@@ -68,7 +68,20 @@ Holding back stream credit was not built. A phone has 176 streams in hand, 20 s 
 credit behind its tiles.
 
 **The price.** For 30 s after one of its tiles is shed, a phone has no repair on its uplink, and each burst takes a round trip more. Only
-our client scouts, and only for reads that carry a `priority` of `u=3` or above. The effect of either on a lossy link is unmeasured.
+our client scouts, and only for reads that carry a `priority` of `u=3` or above.
+Short peaks are also sat out less patiently: offered 7,198 from a cold start, one machine of two shed 760 tiles, where before it shed none.
+On `city` at 2,500 and 4,000 a second nothing was shed, and the interactive p99 was 206 and 230 ms, against 205 and 207 before.
+
+**The gain**, before and after (8ac6ecd), one after the other on the same machine. "Before" flatters itself: it counts answers that came
+up to 30 s after the run.
+
+| Machine, link, offered | Checked answers a second | Interactive p99 | Resident, MiB |
+| --- | --- | --- | --- |
+| Faster, no loss, 9,598 | 6,591; 9,226 | 20.7 s; 41 ms | 1,062; 143 |
+| Faster, no loss, 15,996 | 5,109; 10,258 | failed; 80 ms | 1,088; 221 |
+| Slower, no loss, 9,598 | 5,817; 8,081 | 18.5 s; 64 ms | 988; 144 |
+| Slower, no loss, 15,996 | 4,880; 4,844 | failed; 275 ms | 1,058; 230 |
+| A third, `city`, 8,000 | 4,375; 4,096 | 21.2 s; 927 ms | 1,005; 223 |
 
 **What is left.** Rides are 17% of requests and cost about three times what a tile does (docs/performance.md). At twice capacity they are
 all served, so they take most of the worker, and the count of answers must fall even if refusing a tile were free. Offered 26,000, or
