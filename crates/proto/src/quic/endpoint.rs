@@ -16,6 +16,7 @@ use rand::{RngExt, SeedableRng};
 use ring::hmac;
 
 use super::migration::{Migration, Stranded, is_detour};
+use super::recent::{Prefix, RecentIds};
 use super::secrets::{RandomCids, TokenKey};
 use super::sender::Sender;
 use super::tap::{Tap, is_short_header};
@@ -28,6 +29,7 @@ pub struct Endpoint {
     token_key: Arc<TokenKey>,
     stranded: Stranded,
     rng: StdRng,
+    recent: RecentIds,
 }
 
 /// An endpoint's keys and sources of randomness. What is left out is drawn at random.
@@ -83,6 +85,7 @@ impl Endpoint {
             token_key: Arc::new(TokenKey::new(&token_key)),
             stranded: Stranded::default(),
             rng,
+            recent: RecentIds::default(),
         };
         endpoint.set_tls(tls)?;
         Ok(endpoint)
@@ -105,9 +108,16 @@ impl Endpoint {
         datagram: BytesMut,
         buf: &mut Vec<u8>,
     ) -> Option<DatagramEvent> {
+        let id = Prefix::of(&datagram).filter(|_| self.server.is_some());
         let path = if is_short_header(&datagram) { self.stranded.detour(path) } else { path };
-        let event = self.inner.handle(now, path, ecn, datagram, buf);
-        event.filter(|event| !matches!(event, DatagramEvent::Response(reset) if is_detour(reset.destination)))
+        let event = self.inner.handle(now, path, ecn, datagram, buf)?;
+        match (&event, id) {
+            (DatagramEvent::ConnectionEvent(..), Some(id)) => self.recent.insert(now, id),
+            (DatagramEvent::Response(reset), _) if is_detour(reset.destination) => return None,
+            (DatagramEvent::Response(_), Some(id)) if self.recent.contains(now, id) => return None,
+            _ => {}
+        }
+        Some(event)
     }
 
     /// Takes in an event from [`Quic::poll_endpoint_events`]. The answer goes to [`Quic::handle_event`].

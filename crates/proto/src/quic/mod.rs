@@ -9,6 +9,7 @@ mod flight;
 mod intake;
 mod migration;
 mod opening;
+mod recent;
 mod repair;
 mod schedule;
 mod secrets;
