@@ -112,7 +112,7 @@ impl Endpoint {
         let path = if is_short_header(&datagram) { self.stranded.detour(path) } else { path };
         let event = self.inner.handle(now, path, ecn, datagram, buf)?;
         match (&event, id) {
-            (DatagramEvent::ConnectionEvent(..), Some(id)) => self.recent.insert(now, id),
+            (DatagramEvent::ConnectionEvent(owner, _), Some(id)) => self.recent.insert(now, id, *owner),
             (DatagramEvent::Response(reset), _) if is_detour(reset.destination) => return None,
             (DatagramEvent::Response(_), Some(id)) if self.recent.contains(now, id) => return None,
             _ => {}
@@ -126,6 +126,9 @@ impl Endpoint {
         handle: ConnectionHandle,
         event: EndpointEvent,
     ) -> Option<ConnectionEvent> {
+        if event.is_drained() {
+            self.recent.forget(handle);
+        }
         self.inner.handle_event(handle, event)
     }
 

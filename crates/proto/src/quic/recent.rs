@@ -6,6 +6,8 @@
 
 use std::time::{Duration, Instant};
 
+use noq_proto::ConnectionHandle;
+
 use super::tap::is_short_header;
 
 /// Longer than a cellular uplink's queue.
@@ -18,7 +20,7 @@ const SLOTS: u64 = 4093;
 pub(super) struct Prefix(u64);
 
 #[derive(Default)]
-pub(super) struct RecentIds(Vec<Option<(Prefix, Instant)>>);
+pub(super) struct RecentIds(Vec<Option<(Prefix, Instant, ConnectionHandle)>>);
 
 impl Prefix {
     /// Of a datagram with a short header, the only kind that is answered with a reset.
@@ -33,13 +35,20 @@ impl Prefix {
 }
 
 impl RecentIds {
-    pub(super) fn insert(&mut self, now: Instant, id: Prefix) {
+    pub(super) fn insert(&mut self, now: Instant, id: Prefix, owner: ConnectionHandle) {
         self.0.resize(SLOTS as usize, None);
-        self.0[id.slot()] = Some((id, now));
+        self.0[id.slot()] = Some((id, now, owner));
+    }
+
+    /// A connection that is gone has nothing to protect, and its peer should hear of that at once.
+    pub(super) fn forget(&mut self, gone: ConnectionHandle) {
+        for slot in &mut self.0 {
+            slot.take_if(|(_, _, owner)| *owner == gone);
+        }
     }
 
     pub(super) fn contains(&self, now: Instant, id: Prefix) -> bool {
-        matches!(self.0.get(id.slot()), Some(&Some((seen, at))) if seen == id && now < at + STRAGGLE)
+        matches!(self.0.get(id.slot()), Some(&Some((seen, at, _))) if seen == id && now < at + STRAGGLE)
     }
 }
 
@@ -51,9 +60,11 @@ mod tests {
     fn an_id_is_spared_only_for_a_moment_after_its_last_use() {
         let [used, other] = [0x41, 0x42].map(|byte| Prefix::of(&[byte; 30]).unwrap());
         let (mut recent, now) = (RecentIds::default(), Instant::now());
-        recent.insert(now, used);
+        recent.insert(now, used, ConnectionHandle(7));
         assert!(recent.contains(now + STRAGGLE / 2, used));
         assert!(!recent.contains(now + STRAGGLE, used));
         assert!(!recent.contains(now, other));
+        recent.forget(ConnectionHandle(7));
+        assert!(!recent.contains(now, used));
     }
 }
