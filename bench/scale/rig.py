@@ -1,9 +1,11 @@
-"""Starts a backend, a proxy and phones on loopback, and watches what the proxy uses."""
+"""Starts a backend, a proxy and phones on loopback, and watches what they use."""
 
 import contextlib
+import itertools
 import json
 import os
 import re
+import signal
 import subprocess
 import time
 import urllib.request
@@ -12,37 +14,39 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from cpus import Cpus
+
 SERVER_NAME = "api.larkspur.example"
 # Phones connect for this long before their workload's clock starts.
 WARM_UP_S = 5
+# One phone's requests a second in the built-in rush hour.
+PHONE_RATE = 8.6
 
 Report = dict[str, Any]
 
 
 @dataclass
 class Sample:
-    """What a proxy and its children have used so far."""
+    """What a process and its children have used so far."""
 
     at: float
     cpu_s: float
     resident_kib: int
 
+    def cores_since(self, earlier: "Sample") -> float:
+        return (self.cpu_s - earlier.cpu_s) / (self.at - earlier.at)
+
 
 @dataclass
-class Proxy:
-    """A running edge or nginx."""
+class Server:
+    """A running backend, relay, edge or nginx."""
 
     pid: int
     address: str
     admin: str
 
     def sample(self) -> Sample:
-        ticks, resident = 0, 0
-        for pid in family(self.pid):
-            stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-            ticks += int(stat[11]) + int(stat[12])
-            resident += int(stat[21]) * os.sysconf("SC_PAGE_SIZE") // 1024
-        return Sample(time.monotonic(), ticks / os.sysconf("SC_CLK_TCK"), resident)
+        return sample(self.pid)
 
     def metric(self, pattern: str) -> float:
         """The sum of the edge's series whose name and labels match."""
@@ -53,6 +57,12 @@ class Proxy:
             raise LookupError(f"the edge has no metric like {pattern}")
         return sum(values)
 
+    def dropped_packets(self) -> int:
+        """How many packets found one of its UDP sockets full."""
+        port = f":{int(self.address.rpartition(':')[2]):04X}"
+        sockets = (line.split() for line in Path("/proc/net/udp").read_text().splitlines())
+        return sum(int(columns[-1]) for columns in sockets if columns[1].endswith(port))
+
 
 class Phones:
     """A running fleet, or a stock client's replay."""
@@ -60,11 +70,14 @@ class Phones:
     def __init__(self, process: subprocess.Popen[str], output: Path) -> None:
         self.process, self.output, self.started = process, output, time.monotonic()
 
+    def sample(self) -> Sample:
+        return sample(self.process.pid)
+
     def wait_until(self, seconds: float) -> None:
         """Sleeps until this long after the process started."""
         time.sleep(max(0, self.started + seconds - time.monotonic()))
 
-    def watch(self, proxy: Proxy) -> list[Sample]:
+    def watch(self, proxy: Server) -> list[Sample]:
         """Samples the proxy until the phones have finished."""
         samples = [proxy.sample()]
         while self.process.poll() is None:
@@ -82,78 +95,107 @@ class Phones:
 
 
 class Rig:
-    """The programs, and a scratch folder with a certificate. What it starts ends with the `with` around it."""
+    """The programs, the CPUs, and a scratch folder with a certificate."""
 
-    def __init__(self, larkwire: Path, compare: Path, nginx: Path, scratch: Path) -> None:
-        self.larkwire, self.compare, self.nginx, self.scratch = larkwire, compare, nginx, scratch
+    def __init__(self, larkwire: Path, compare: Path, nginx: Path, scratch: Path, perf: Path | None) -> None:
+        self.larkwire, self.compare, self.nginx, self.scratch, self.perf = larkwire, compare, nginx, scratch, perf
+        self.cpus = Cpus.ours()
         self.cert, self.key = scratch / "cert.pem", scratch / "key.pem"
-        self.running = contextlib.ExitStack()
-        self.files = 0
+        self.numbers = itertools.count(1)
         subject = ["-subj", f"/CN={SERVER_NAME}", "-addext", f"subjectAltName=DNS:{SERVER_NAME}"]
         key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-keyout", str(self.key)]
         leaf = ["-addext", "basicConstraints=critical,CA:FALSE", "-out", str(self.cert)]
         subprocess.run(["openssl", "req", "-x509", *subject, *key, *leaf], check=True, capture_output=True)
 
     @contextlib.contextmanager
-    def proxy(self, kind: str, workers: int, workload: Path | None = None) -> Iterator[Proxy]:
-        """Runs `edge` or `nginx` in front of a backend of its own."""
-        with contextlib.ExitStack() as self.running:
-            sizes = ["--workload", workload] if workload else []
-            threads = max(2, workers // 2 + 1)
-            _, (backend, *_) = self.serve(self.larkwire, "backend", "--threads", threads, *sizes)
-            flags = ["--cert", self.cert, "--key", self.key, "--workers", workers]
-            if kind == "edge":
-                flags += ["--backend", f"http://{backend}", "--ledger", self.new_file("db")]
-                pid, addresses = self.serve(self.larkwire, "edge", *flags)
-            else:
-                pid, addresses = self.serve(
-                    self.compare, "serve-nginx", "--program", self.nginx, "--backend", backend, *flags
-                )
-            yield Proxy(pid, addresses[0], addresses[-1])
+    def site(self, kind: str, workers: int, cpus: Cpus, pinned: bool = True) -> Iterator["Site"]:
+        """Runs `edge` or `nginx`, with a core for each worker if it is pinned. All that the site starts ends here."""
+        with contextlib.ExitStack() as running:
+            yield Site(self, running, kind, workers, *(cpus.set_aside(workers) if pinned else (cpus, cpus)))
 
-    def fleet(self, proxy: Proxy, *flags: object) -> Phones:
-        return self.phones([self.larkwire, "fleet"], proxy.address, flags)
-
-    def stock(self, proxy: Proxy, workload: Path, link: list[str]) -> Phones:
-        """The h3 crate on quinn, behind a relay if there is a link."""
-        address = self.serve(self.larkwire, "link", "--to", proxy.address, *link)[1][0] if link else proxy.address
-        return self.phones([self.compare, "replay-stock"], address, ("--workload", workload))
-
-    def workload(self, phones: int, seconds: int, classes: set[str]) -> Path:
-        """Writes the built-in rush hour's requests of some classes to a file."""
+    def workload(self, phones: int, seconds: int, classes: str) -> Path:
+        """Writes the built-in rush hour's requests whose class matches a pattern to a file."""
         path = self.new_file("jsonl")
-        command = [self.compare, "write-workload", "--phones", phones, "--seconds", seconds]
-        with subprocess.Popen(map_str(command), stdout=subprocess.PIPE, text=True) as writer, path.open("w") as file:
-            file.writelines(line for line in writer.stdout or [] if json.loads(line)["class"] in classes)
+        command = map_str([self.compare, "write-workload", "--phones", phones, "--seconds", seconds])
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as writer, path.open("w") as file:
+            subprocess.run(["grep", "-E", f'"class":"({classes})"'], stdin=writer.stdout, stdout=file, check=True)
         return path
 
     def new_file(self, suffix: str) -> Path:
-        self.files += 1
-        return self.scratch / f"{self.files}.{suffix}"
+        return self.scratch / f"{next(self.numbers)}.{suffix}"
 
-    def phones(self, program: list[object], address: str, flags: tuple[object, ...]) -> Phones:
-        output = self.new_file("json")
-        target = ["--edge", address, "--ca", self.cert, "--server-name", SERVER_NAME, "--json"]
+
+class Site:
+    """A proxy on some CPUs, and its backend and phones on others."""
+
+    def __init__(self, rig: Rig, running: contextlib.ExitStack, kind: str, workers: int, own: Cpus, rest: Cpus) -> None:
+        self.rig, self.running, self.rest = rig, running, rest
+        self.backend = self.serve(rest, rig.larkwire, "backend", "--threads", max(2, workers // 2 + 1))
+        flags = ["--cert", rig.cert, "--key", rig.key, "--workers", workers]
+        if kind == "edge":
+            flags += ["--backend", f"http://{self.backend.address}", "--ledger", rig.new_file("db")]
+            self.proxy = self.serve(own, rig.larkwire, "edge", *flags)
+        else:
+            flags += ["--program", rig.nginx, "--backend", self.backend.address]
+            self.proxy = self.serve(own, rig.compare, "serve-nginx", *flags)
+        if rig.perf and kind == "edge":
+            self.profile(rig.perf)
+
+    def fleet(self, *flags: object) -> Phones:
+        return self.phones([self.rig.larkwire, "fleet"], self.proxy, flags)
+
+    def stock(self, *flags: object, link: str = "none") -> Phones:
+        """The h3 crate on quinn, behind a relay if there is a link."""
+        relay = [self.rig.larkwire, "link", "--to", self.proxy.address, *link_flags(link)]
+        server = self.serve(self.rest, *relay) if link_flags(link) else self.proxy
+        return self.phones([self.rig.compare, "replay-stock"], server, flags)
+
+    def profile(self, output: Path) -> None:
+        perf = ["perf", "record", "-q", "-g", "-D", WARM_UP_S * 1000, "-o", output, "-p", self.proxy.pid]
+        process = self.running.enter_context(subprocess.Popen(map_str(["taskset", "-c", self.rest, *perf])))
+        self.running.callback(process.send_signal, signal.SIGINT)
+
+    def phones(self, program: list[object], server: Server, flags: tuple[object, ...]) -> Phones:
+        output = self.rig.new_file("json")
+        target = ["--edge", server.address, "--ca", self.rig.cert, "--server-name", SERVER_NAME, "--json"]
         with output.open("w") as file:
-            return Phones(self.start([*program, *target, *flags], file.fileno()), output)
+            return Phones(self.start(self.rest, [*program, *target, *flags], file.fileno()), output)
 
-    def serve(self, *command: object) -> tuple[int, list[str]]:
-        process = self.start([*command, "--listen", "127.0.0.1:0"], subprocess.PIPE)
+    def serve(self, cpus: Cpus, *command: object) -> Server:
+        process = self.start(cpus, [*command, "--listen", "127.0.0.1:0"], subprocess.PIPE)
         addresses = re.findall(r"127\.0\.0\.1:\d+", process.stdout.readline() if process.stdout else "")
         if not addresses:
             raise RuntimeError(f"{command[1]} did not start")
-        return process.pid, addresses
+        return Server(process.pid, addresses[0], addresses[-1])
 
-    def start(self, command: list[object], stdout: int) -> subprocess.Popen[str]:
+    def start(self, cpus: Cpus, command: list[object], stdout: int) -> subprocess.Popen[str]:
         quiet = {"RUST_LOG": "error", **os.environ}
-        process = self.running.enter_context(subprocess.Popen(map_str(command), stdout=stdout, text=True, env=quiet))
+        words = map_str(["taskset", "-c", cpus, *command])
+        process = self.running.enter_context(subprocess.Popen(words, stdout=stdout, text=True, env=quiet))
         # An edge would drain, and a fleet wait for its requests. nginx needs to stop its workers.
-        self.running.callback(process.kill if command[0] == self.larkwire else process.terminate)
+        self.running.callback(process.kill if command[0] == self.rig.larkwire else process.terminate)
         return process
 
 
+def link_flags(link: str) -> list[str]:
+    return [] if link == "none" else ["--link", link]
+
+
+def sample(root: int) -> Sample:
+    ticks, resident = 0, 0
+    for pid in family(root):
+        stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        ticks += int(stat[11]) + int(stat[12])
+        resident += int(stat[21]) * os.sysconf("SC_PAGE_SIZE") // 1024
+    return Sample(time.monotonic(), ticks / os.sysconf("SC_CLK_TCK"), resident)
+
+
 def family(pid: int) -> list[int]:
-    children = "".join(path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/children"))
+    children = ""
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        # A thread may end between the listing and the reading.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            children += (task / "children").read_text()
     return [pid, *(member for child in children.split() for member in family(int(child)))]
 
 

@@ -1,6 +1,7 @@
 //! Replays a workload on any HTTP/3 client, and reports as `larkwire fleet` does.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use http::uri::Authority;
 use larkwire_lab::backend::RECEIVED;
 use larkwire_lab::history::Fingerprint;
 use larkwire_lab::report::{Ending, Recorder};
-use larkwire_lab::workload::{Class, Request, WARM_UP, Workload};
+use larkwire_lab::workload::{Class, Generator, Kind, Request, WARM_UP, Workload};
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -29,9 +30,11 @@ pub struct Args {
     /// The name in the server's certificate, and the requests' authority
     #[arg(long)]
     pub server_name: String,
-    /// The workload file
-    #[arg(long)]
-    workload: PathBuf,
+    /// The workload file, in place of the built-in rush hour
+    #[arg(long, conflicts_with = "RushHour")]
+    workload: Option<PathBuf>,
+    #[command(flatten)]
+    rush_hour: RushHour,
     /// Connect at a phone's first request, not ahead of it
     #[arg(long)]
     cold: bool,
@@ -41,6 +44,25 @@ pub struct Args {
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
+}
+
+#[derive(Clone, clap::Args)]
+struct RushHour {
+    /// How many phones
+    #[arg(long, default_value_t = 100)]
+    phones: u32,
+    /// For how long they start requests
+    #[arg(long, default_value_t = 40)]
+    seconds: u64,
+    /// The time over which they begin, one after another
+    #[arg(long, default_value_t = 0)]
+    ramp_seconds: u64,
+    /// The mean time between one phone's payments
+    #[arg(long, default_value = "30000")]
+    payment_gap_ms: NonZeroU64,
+    /// Decides everything random, idempotency keys included
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
 }
 
 /// An HTTP/3 client.
@@ -69,7 +91,10 @@ struct Phone<C: Client> {
 
 /// Replays the workload and prints the report. It fails unless every request got the right answer.
 pub async fn run<C: Client>(args: &Args, client: C) -> anyhow::Result<ExitCode> {
-    let workload = Workload::read(&args.workload)?;
+    let workload = match &args.workload {
+        Some(path) => Workload::read(path)?,
+        None => args.rush_hour.workload(),
+    };
     let (client, numbers, start) = (Arc::new(client), workload.phones(), Instant::now());
     let epoch = if args.cold { start } else { start + WARM_UP };
     let give_up = epoch + workload.duration() + Duration::from_secs(args.patience_seconds);
@@ -95,6 +120,16 @@ pub async fn run<C: Client>(args: &Args, client: C) -> anyhow::Result<ExitCode> 
     let report = recorder.report();
     println!("{}", if args.json { report.to_json() } else { report.to_string() });
     Ok(ExitCode::from(u8::from(report.failed + report.wrong + report.unfinished > 0)))
+}
+
+impl RushHour {
+    fn workload(&self) -> Workload {
+        Workload::generated(Generator {
+            ramp: Duration::from_secs(self.ramp_seconds),
+            payment_gap: Duration::from_millis(self.payment_gap_ms.get()),
+            ..Generator::new(Kind::RushHour, self.phones, Duration::from_secs(self.seconds), self.seed)
+        })
+    }
 }
 
 impl<C: Client> Phone<C> {

@@ -33,6 +33,9 @@ pub(crate) struct Scenario {
     /// Its mean time between one phone's payments
     #[arg(long, value_name = "MS", default_value = "30000", conflicts_with = "workload")]
     payment_gap_ms: NonZeroU32,
+    /// Have its phones begin one after another over this time, so that the load rises evenly
+    #[arg(long, value_name = "S", default_value_t = 0, conflicts_with = "workload")]
+    ramp_seconds: u16,
     /// Leave out the `priority` header, as most apps do
     #[arg(long)]
     no_priority: bool,
@@ -79,6 +82,7 @@ impl Scenario {
                 rate: f64::from(self.rate_percent.get()) / 100.0,
                 payment_gap: Duration::from_millis(self.payment_gap_ms.get().into()),
                 tile_percent: self.tile_percent,
+                ramp: Duration::from_secs(self.ramp_seconds.into()),
             }),
         };
         Ok(if self.no_priority { workload.without_priority() } else { workload })

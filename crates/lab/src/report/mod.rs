@@ -52,6 +52,8 @@ pub struct Report {
     pub header_bytes: HeaderBytes,
     /// The run in steps of [`WINDOW`], by when requests started. Steps with no request are left out.
     pub windows: Vec<Window>,
+    /// How many right answers ended in each second of the workload's clock.
+    pub answers: Vec<u64>,
     /// All UDP payload sent.
     pub link_bytes: LinkBytes,
     /// The most streams that waited for table inserts at once on any one connection.
@@ -76,6 +78,8 @@ pub struct Report {
 pub struct Waits {
     /// How many requests, failures included.
     pub count: u64,
+    /// How many of them got no right answer.
+    pub unanswered: u64,
     /// The median.
     pub p50: f64,
     /// The 99th percentile.

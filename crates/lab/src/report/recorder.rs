@@ -16,6 +16,7 @@ const MAX_REASONS: usize = 20;
 pub struct Recorder {
     classes: BTreeMap<Class, Samples>,
     windows: BTreeMap<u64, Step>,
+    answers: Vec<u64>,
     failures: BTreeMap<String, u64>,
     wrong: u64,
     unfinished: u64,
@@ -56,7 +57,10 @@ impl Recorder {
     pub fn ended(&mut self, class: Class, at: Duration, ending: Ending) {
         let mut micros = None;
         match ending {
-            Ending::Answered(wait) => micros = Some(wait.as_micros() as u64),
+            Ending::Answered(wait) => {
+                micros = Some(wait.as_micros() as u64);
+                self.count_answers((at + wait).as_secs() as usize, 1);
+            }
             Ending::Failed(reason) => self.count_failures(reason, 1),
             Ending::Wrong => self.wrong += 1,
             Ending::Unfinished => self.unfinished += 1,
@@ -83,6 +87,9 @@ impl Recorder {
         }
         for (index, step) in &other.windows {
             self.windows.entry(*index).or_default().add(step);
+        }
+        for (second, count) in other.answers.iter().enumerate() {
+            self.count_answers(second, *count);
         }
         for (reason, count) in &other.failures {
             self.count_failures(reason.clone(), *count);
@@ -115,12 +122,18 @@ impl Recorder {
             other_ms: waits(Class::Other),
             header_bytes: whole.header_bytes(),
             windows: windows.collect(),
+            answers: self.answers.clone(),
             ..Report::default()
         }
     }
 
     fn step(&mut self, at: Duration) -> &mut Step {
         self.windows.entry(at.as_secs() / WINDOW.as_secs()).or_default()
+    }
+
+    fn count_answers(&mut self, second: usize, count: u64) {
+        self.answers.resize(self.answers.len().max(second + 1), 0);
+        self.answers[second] += count;
     }
 
     fn count_failures(&mut self, reason: String, count: u64) {
@@ -184,6 +197,7 @@ impl Samples {
         let curve = curve.map(|share| (self.millis_at((1.0 - share).max(1e-9)), share));
         Waits {
             count: self.count(),
+            unanswered: self.endless,
             p50: self.millis_at(0.5),
             p99: self.millis_at(0.99),
             p999: self.millis_at(0.999),

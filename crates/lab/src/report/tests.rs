@@ -37,6 +37,17 @@ fn a_failure_counts_as_slower_than_any_success() {
 }
 
 #[test]
+fn an_answer_counts_in_the_second_in_which_it_ended() {
+    let mut recorder = rides(100);
+    let mut other = Recorder::default();
+    other.ended(Class::Tile, Duration::ZERO, Ending::Answered(Duration::from_millis(3500)));
+    other.ended(Class::Tile, Duration::ZERO, Ending::Wrong);
+    recorder.merge(&other);
+    let report = recorder.report();
+    assert_eq!((report.answers, report.tile_ms.unanswered), (vec![91, 9, 0, 1], 1));
+}
+
+#[test]
 fn header_bytes_are_kept_for_each_window() {
     let report = rides(1500).report();
     let medians: Vec<_> = report.windows.iter().map(|w| (w.at_ms, w.header_bytes.median)).collect();

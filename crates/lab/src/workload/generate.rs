@@ -27,6 +27,8 @@ pub struct Generator {
     pub payment_gap: Duration,
     /// Scales the size of tiles.
     pub tile_percent: u16,
+    /// The time over which the phones begin, one after another, so that the load rises evenly.
+    pub ramp: Duration,
 }
 
 /// The built-in workloads.
@@ -49,15 +51,17 @@ impl Generator {
             rate: 1.0,
             payment_gap: Duration::from_secs(30),
             tile_percent: 100,
+            ramp: Duration::ZERO,
         }
     }
 
     /// One phone's requests, without end.
     pub(super) fn requests(self, phone: u32) -> Requests {
         let rider = Rider::new(phone, self.seed);
+        let begins_ms = self.ramp.as_millis() as u64 * u64::from(phone) / u64::from(self.phones.max(1));
         match self.kind {
-            Kind::RushHour => Box::new(RushHour::new(rider, self)),
-            Kind::Flood => Box::new(flood(rider, self.rate)),
+            Kind::RushHour => Box::new(RushHour::new(rider, self, begins_ms as f64)),
+            Kind::Flood => Box::new(flood(rider, self.rate, begins_ms)),
         }
     }
 }
@@ -90,7 +94,7 @@ enum Habit {
 }
 
 impl RushHour {
-    fn new(mut rider: Rider, settings: Generator) -> Self {
+    fn new(mut rider: Rider, settings: Generator, begins_ms: f64) -> Self {
         // A few riders pan up to four times as often as most.
         let restlessness = pareto(&mut rider.rng, 2.0).min(4.0);
         let tile_query = match settings.tile_percent {
@@ -99,9 +103,9 @@ impl RushHour {
         };
         let mut this =
             Self { ride: uuid(&mut rider.rng), rider, tile_query, agenda: BTreeMap::new(), planned: 0 };
-        this.plan_repeat(Habit::Pan, 0.0, 10_000.0 / restlessness / settings.rate);
-        this.plan_repeat(Habit::ReportPosition, 0.0, 1_000.0 / settings.rate);
-        this.plan_repeat(Habit::Pay, 0.0, settings.payment_gap.as_secs_f64() * 1e3);
+        this.plan_repeat(Habit::Pan, begins_ms, 10_000.0 / restlessness / settings.rate);
+        this.plan_repeat(Habit::ReportPosition, begins_ms, 1_000.0 / settings.rate);
+        this.plan_repeat(Habit::Pay, begins_ms, settings.payment_gap.as_secs_f64() * 1e3);
         this
     }
 
@@ -170,12 +174,12 @@ struct Churn {
     current: Option<(u64, Bytes)>,
 }
 
-fn flood(mut rider: Rider, rate: f64) -> impl Iterator<Item = Request> {
+fn flood(mut rider: Rider, rate: f64, begins_ms: u64) -> impl Iterator<Item = Request> {
     let trace = rider.rng.random();
     let mut churn = [("x-page-cursor", 39, 900), ("x-surge-ticket", 90, 2_300), ("x-route-plan", 150, 5_100)]
         .map(|(name, random_bytes, life_ms)| Churn { name, random_bytes, life_ms, current: None });
     (0u64..).map(move |n| {
-        let at_ms = (n as f64 * 1.5 / rate) as u64;
+        let at_ms = begins_ms + (n as f64 * 1.5 / rate) as u64;
         let path = format!("/v2/nearby/{}", n % 40);
         let call = Call { class: Class::Other, method: Method::GET, path, trace, request_bytes: 0 };
         let mut request = rider.request(at_ms, call);

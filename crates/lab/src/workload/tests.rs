@@ -26,6 +26,15 @@ fn a_written_workload_reads_back_the_same() {
 }
 
 #[test]
+fn a_ramp_raises_the_load_evenly() {
+    let duration = Duration::from_secs(20);
+    let ramp = Generator { ramp: duration, ..Generator::new(Kind::RushHour, 1000, duration, 1) };
+    let requests = all(&Workload::generated(ramp));
+    let early = requests.iter().filter(|request| request.at < duration / 2).count();
+    assert!((22..28).contains(&(early * 100 / requests.len())), "{early} of {}", requests.len());
+}
+
+#[test]
 fn lines_are_sorted_and_the_first_with_a_path_sets_its_size() {
     let earlier = LINE.replace("12", "3.5").replace(": 5", ": 9");
     let requests = all(&parse(&format!("\u{feff}{LINE}\r\n\r\n{earlier}\r\n")).unwrap());
