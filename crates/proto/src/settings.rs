@@ -10,7 +10,7 @@ const QPACK_BLOCKED_STREAMS: u64 = 0x07;
 /// The sender's decoder reads compact blocks. The value is the format's version.
 const COMPACT_BLOCKS: u64 = 0x4c57_0001;
 /// The sender's transport reads PARITY frames. The value is the format's version.
-const PARITY: u64 = 0x4c57_0002;
+const PARITY: u64 = 0x4c57_0003;
 const VERSION: u64 = 1;
 /// Has no meaning, and keeps peers in the habit of ignoring settings (RFC 9114 section 7.2.4.1).
 const RESERVED: u64 = 0x21;
