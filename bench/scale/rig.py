@@ -165,13 +165,17 @@ class Site:
         process = self.start(cpus, [*command, "--listen", "127.0.0.1:0"], subprocess.PIPE)
         addresses = re.findall(r"127\.0\.0\.1:\d+", process.stdout.readline() if process.stdout else "")
         if not addresses:
-            raise RuntimeError(f"{command[1]} did not start")
+            raise RuntimeError(f"this did not start: {' '.join(map_str(list(command)))}")
         return Server(process.pid, addresses[0], addresses[-1])
 
     def start(self, cpus: Cpus, command: list[object], stdout: int) -> subprocess.Popen[str]:
-        quiet = {"RUST_LOG": "error", **os.environ}
+        # Huge pages make the phones' cache misses cheaper. The edge runs as it would anywhere.
+        pages = {} if command[1] == "edge" else {"MIMALLOC_ALLOW_THP": "2"}
+        env = {"RUST_LOG": "error", **pages, **os.environ}
         words = map_str(["taskset", "-c", cpus, *command])
-        process = self.running.enter_context(subprocess.Popen(words, stdout=stdout, text=True, env=quiet))
+        # nginx complains whenever it starts or stops.
+        stderr = subprocess.DEVNULL if command[1] == "serve-nginx" else None
+        process = self.running.enter_context(subprocess.Popen(words, stdout=stdout, stderr=stderr, text=True, env=env))
         # An edge would drain, and a fleet wait for its requests. nginx needs to stop its workers.
         self.running.callback(process.kill if command[0] == self.rig.larkwire else process.terminate)
         return process

@@ -54,6 +54,9 @@ pub(crate) struct Args {
     /// How many threads run the phones [default: one for every 150, up to half of the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// The most sockets to open. Beyond that phones share them, which takes less CPU
+    #[arg(long, value_name = "N", default_value_t = MAX_SOCKETS)]
+    sockets: usize,
     /// Show progress on standard error [default: only on a terminal]
     #[arg(long)]
     progress: bool,
@@ -98,7 +101,7 @@ impl Args {
             audit: self.audit,
             history: history.transpose()?.map(Arc::new),
             threads,
-            sockets: files.min(MAX_SOCKETS),
+            sockets: files.min(self.sockets),
             ..Options::new(target, workload)
         })
     }

@@ -27,8 +27,10 @@ impl BodyCheck {
     pub fn push(&mut self, chunk: &[u8]) {
         let rest_of_path = &self.path[(self.received % self.path.len() as u64) as usize..];
         let (head, tail) = chunk.split_at(chunk.len().min(rest_of_path.len()));
-        self.differs |= !rest_of_path.starts_with(head)
-            || !tail.chunks(self.path.len()).all(|part| self.path.starts_with(part));
+        let (first, rest) = tail.split_at(tail.len().min(self.path.len()));
+        // After one whole path, each byte must be the one that came a path's length before it.
+        self.differs |=
+            !(rest_of_path.starts_with(head) && self.path.starts_with(first) && tail.starts_with(rest));
         self.received += chunk.len() as u64;
     }
 

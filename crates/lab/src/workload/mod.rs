@@ -10,6 +10,7 @@ mod recorded;
 #[cfg(test)]
 mod tests;
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderName, HeaderValue, Method, Uri};
 use larkwire_qpack::Field;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::body::{BodyCheck, built_in_response_bytes, right_body};
@@ -30,6 +32,8 @@ pub const WARM_UP: Duration = Duration::from_secs(5);
 
 /// The host that a workload's requests are for.
 pub const SERVER_NAME: &str = "api.larkspur.example";
+
+const VALID: &str = "a workload holds only valid requests";
 
 /// The requests of many phones. Cloning is cheap.
 #[derive(Debug, Clone)]
@@ -176,7 +180,6 @@ impl Request {
 
     /// The request in the types of the `http` crate, addressed to `authority`.
     pub fn to_http(&self, authority: Authority) -> http::Request<Bytes> {
-        const VALID: &str = "a workload holds only valid requests";
         let path = PathAndQuery::from_maybe_shared(self.path.clone()).expect(VALID);
         let uri = Uri::builder().scheme(Scheme::HTTPS).authority(authority).path_and_query(path);
         let mut message = http::Request::new(self.body());
@@ -186,7 +189,7 @@ impl Request {
         headers.reserve(self.headers.len());
         for (name, value) in &self.headers {
             let value = HeaderValue::from_maybe_shared(value.clone()).expect(VALID);
-            headers.append(HeaderName::from_bytes(name).expect(VALID), value);
+            headers.append(header_name(name), value);
         }
         message
     }
@@ -202,4 +205,14 @@ impl Class {
     pub fn is_interactive(self) -> bool {
         matches!(self, Self::Ride | Self::Payment)
     }
+}
+
+/// Requests share their names, as an app's do, which spares each of them a dozen allocations.
+fn header_name(text: &Bytes) -> HeaderName {
+    thread_local! {
+        static NAMES: RefCell<FxHashMap<Bytes, HeaderName>> = RefCell::default();
+    }
+    NAMES.with_borrow_mut(|names| {
+        names.entry(text.clone()).or_insert_with(|| HeaderName::from_bytes(text).expect(VALID)).clone()
+    })
 }

@@ -100,6 +100,19 @@ fn a_body_is_right_only_if_whole_and_exact() {
 }
 
 #[test]
+fn a_change_to_any_one_byte_of_a_body_is_noticed_wherever_it_is_cut() {
+    let right = right_body(b"/abc", 23);
+    for (at, cut) in (0..23).flat_map(|at| (0..=23).map(move |cut| (at, cut))) {
+        let mut body = right.to_vec();
+        body[at] ^= 1;
+        let mut check = BodyCheck::new("/abc".into(), 23);
+        check.push(&body[..cut]);
+        check.push(&body[cut..]);
+        assert!(!check.is_right(), "byte {at}, cut at {cut}");
+    }
+}
+
+#[test]
 fn only_per_request_and_per_trace_ids_are_swapped() {
     let workload = generated(Kind::RushHour, 3, 120);
     let (mut swapper, mut minted) = (workload.id_swapper(), 0u128);

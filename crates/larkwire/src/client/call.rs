@@ -112,7 +112,7 @@ impl Call {
                     response.extensions_mut().insert(Attempts(self.attempts));
                     return Ok((response, link));
                 }
-                Err(setback) => self.recover(&link, setback).await?,
+                Err(setback) => Box::pin(self.recover(&link, setback)).await?,
             }
         }
     }
@@ -182,7 +182,7 @@ impl Call {
 
     async fn attempt(&mut self, link: &Link) -> Result<Response<Body>, Setback> {
         if self.handle.is_some() {
-            self.check_ledger(link).await?;
+            Box::pin(self.check_ledger(link)).await?;
         }
         let body = self.body.replay().ok_or_else(|| Setback {
             error: Error::new(
@@ -192,21 +192,25 @@ impl Call {
             ),
             remedy: Remedy::None,
         })?;
-        let mut request = Request::from_parts(self.head.clone(), body);
-        self.handle.iter().for_each(|handle| handle.apply(request.headers_mut()));
+        // Only a payment's head differs from one attempt to the next.
+        let stamped = self.handle.as_ref().map(|handle| {
+            let mut head = Box::new(self.head.clone());
+            handle.apply(&mut head.headers);
+            head
+        });
         self.attempts += 1;
         if self.attempts > 1 {
             self.route.context.stats.lock().retries += 1;
         }
 
+        let (timeouts, this) = (self.remaining(), &*self);
         // `may_repeat` is asked late, since a streamed body may outgrow what is kept of it.
-        let (timeouts, this) = (self.remaining(), &mut *self);
         let leave = async move {
             // The main link is idle during a detour, so its silence limit has yet to start. Sitting out the
             // detour's first would make the request wait for both.
             tokio::select! {
                 () = link.abandoned() => {}
-                () = link.falls_silent(), if this.detour.is_some() => {}
+                () = async { Box::pin(link.falls_silent()).await }, if this.detour.is_some() => {}
             }
             if !this.may_repeat() {
                 std::future::pending::<()>().await;
@@ -214,7 +218,7 @@ impl Call {
         };
         let sent = tokio::select! {
             biased;
-            sent = link.send(request, timeouts) => sent,
+            sent = link.send(stamped.as_deref().unwrap_or(&this.head), body, timeouts) => sent,
             () = leave => Err(left_behind()),
         };
         self.judge(link, sent.map_err(|error| Setback::on(link, error))?).await

@@ -100,7 +100,7 @@ impl Download {
                 biased;
                 next = self.body.frame() => next,
                 () = self.link.abandoned(), if leaves => Some(Err(left_behind())),
-                () = async { sleep_until(stalled_at).await }, if fetched_again => return Err(stalled()),
+                () = async { Box::pin(sleep_until(stalled_at)).await }, if fetched_again => return Err(stalled()),
             };
             match next.transpose() {
                 Ok(frame) => match frame.map(Frame::into_data) {

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use http::request::Parts;
 use http::{Request, Response};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -78,28 +79,26 @@ impl Link {
 
     pub(super) async fn send(
         &self,
-        request: Request<Body>,
+        head: &Parts,
+        body: Body,
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
-        if !scout::is_bulk(&request) {
-            return self.send_now(request, timeouts).await;
+        if !scout::is_bulk(head) {
+            return self.send_now(head, body, timeouts).await;
         }
-        self.scouting.send(timeouts.head, |head| self.send_now(request, Timeouts { head, ..timeouts })).await
+        self.scouting
+            .send(timeouts.head, |left| self.send_now(head, body, Timeouts { head: left, ..timeouts }))
+            .await
     }
 
-    async fn send_now(
-        &self,
-        mut request: Request<Body>,
-        timeouts: Timeouts,
-    ) -> Result<Response<Body>, Error> {
+    async fn send_now(&self, head: &Parts, body: Body, timeouts: Timeouts) -> Result<Response<Body>, Error> {
         self.used.notify_waiters();
         let response = match &self.wire {
             Wire::Quic(connection) => {
-                request.extensions_mut().insert(timeouts);
                 connection.pause_repair(self.scouting.is_wary());
-                connection.send(request).await
+                connection.exchange(head, body, timeouts).await
             }
-            Wire::Tcp(tcp) => Box::pin(tcp.send(request, timeouts)).await,
+            Wire::Tcp(tcp) => Box::pin(tcp.send(Request::from_parts(head.clone(), body), timeouts)).await,
         }?;
         self.has_served.store(true, Relaxed);
         Ok(response)

@@ -128,12 +128,11 @@ pub(super) async fn stamp_of(link: &Link, uri: &Uri, timeouts: Timeouts) -> Resu
 }
 
 async fn ask(link: Link, uri: Uri, timeouts: Timeouts) -> Result<Option<Stamp>, Error> {
-    let mut query = Request::new(Body::empty());
-    *query.method_mut() = Query::METHOD;
-    *query.uri_mut() = uri;
-    query.headers_mut().insert(payment::QUERY, Query::Stamp.into());
+    let (mut query, body) = Request::new(Body::empty()).into_parts();
+    (query.method, query.uri) = (Query::METHOD, uri);
+    query.headers.insert(payment::QUERY, Query::Stamp.into());
     let answer =
-        link.send(query, timeouts).await.map_err(|error| error.with_outcome(Outcome::NotProcessed))?;
+        link.send(&query, body, timeouts).await.map_err(|error| error.with_outcome(Outcome::NotProcessed))?;
     if Verdict::from_headers(answer.headers()).is_some() {
         return Err(edge_error(Outcome::NotProcessed, answer).await);
     }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use http::Request;
+use http::request::Parts;
 use larkwire_proto::Priority;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -38,9 +38,9 @@ struct News {
 }
 
 /// Whether the app has said that no one is waiting for this read.
-pub(super) fn is_bulk<B>(request: &Request<B>) -> bool {
-    let priority = || Priority::parse(request.headers().get("priority")?.as_bytes()).interactive();
-    request.method().is_safe() && priority() == Some(false)
+pub(super) fn is_bulk(head: &Parts) -> bool {
+    let priority = || Priority::parse(head.headers.get("priority")?.as_bytes()).interactive();
+    head.method.is_safe() && priority() == Some(false)
 }
 
 impl Scouting {
@@ -58,7 +58,7 @@ impl Scouting {
     ) -> Result<T, Error> {
         let (asked, mut lead) = (Instant::now(), None);
         if self.is_wary() {
-            lead = timeout(PATIENCE.min(limit / 2), self.lead.lock()).await.ok();
+            lead = Box::pin(timeout(PATIENCE.min(limit / 2), self.lead.lock())).await.ok();
             let News { shed_at, cleared_at } = *self.news.lock();
             if cleared_at > shed_at && cleared_at.is_some_and(|at| asked < at + OPEN_FOR) {
                 lead = None;
@@ -84,6 +84,7 @@ mod tests {
     use std::cell::Cell;
 
     use futures_util::future::join_all;
+    use http::Request;
     use tokio::time::sleep;
 
     use super::*;
@@ -130,11 +131,12 @@ mod tests {
 
     #[test]
     fn only_reads_that_the_app_calls_bulk_are_ever_held() {
-        let request =
-            |method, priority| Request::builder().method(method).header("priority", priority).body(());
-        assert!(is_bulk(&request("GET", "u=5, i").unwrap()));
-        assert!(!is_bulk(&request("GET", "u=1").unwrap()));
-        assert!(!is_bulk(&request("POST", "u=5").unwrap()));
-        assert!(!is_bulk(&Request::new(())));
+        let request = |method, priority| {
+            Request::builder().method(method).header("priority", priority).body(()).unwrap().into_parts().0
+        };
+        assert!(is_bulk(&request("GET", "u=5, i")));
+        assert!(!is_bulk(&request("GET", "u=1")));
+        assert!(!is_bulk(&request("POST", "u=5")));
+        assert!(!is_bulk(&Request::new(()).into_parts().0));
     }
 }

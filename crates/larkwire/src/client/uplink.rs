@@ -122,7 +122,7 @@ impl Uplink {
             self.shared.note(|state| state.wanted_until = state.wanted_until.max(Some(give_up)));
             activity.notify_one();
             let look_again = if has_link { give_up.min(now + LISTEN_INTERVAL) } else { give_up };
-            _ = timeout_at(look_again, changes.changed()).await;
+            _ = Box::pin(timeout_at(look_again, changes.changed())).await;
         }
     }
 }

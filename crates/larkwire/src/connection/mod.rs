@@ -92,7 +92,9 @@ impl Connection {
         &self,
         request: Request<Body>,
     ) -> impl Future<Output = Result<Response<Body>, Error>> + Send + use<> {
-        self.clone().exchange(request)
+        let (connection, (head, body)) = (self.clone(), request.into_parts());
+        let timeouts = head.extensions.get().copied().unwrap_or_default();
+        async move { connection.exchange(&head, body, timeouts).await }
     }
 
     /// Waits for the connection to end, and says why it did.

@@ -4,7 +4,8 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::time::Instant;
 
-use http::{Method, Request, Response, StatusCode, header};
+use http::request::Parts;
+use http::{Method, Response, StatusCode, header};
 use http_body::Body as _;
 use larkwire_proto::{Field, HeaderBytes, SendError, Timeouts};
 
@@ -21,9 +22,15 @@ struct Started {
 }
 
 impl Connection {
-    pub(super) async fn exchange(self, request: Request<Body>) -> Result<Response<Body>, Error> {
-        let is_head = request.method() == Method::HEAD;
-        let (mut receiver, header_bytes) = self.start(request).await?;
+    /// [`send`](Self::send), for a caller that keeps the head for another attempt.
+    pub(crate) async fn exchange(
+        &self,
+        head: &Parts,
+        body: Body,
+        timeouts: Timeouts,
+    ) -> Result<Response<Body>, Error> {
+        let is_head = head.method == Method::HEAD;
+        let (mut receiver, header_bytes) = self.start(head, body, timeouts).await?;
         let head = poll_fn(|cx| receiver.poll_head(cx)).await?;
         let mut response = message::response(head.fields).map_err(Error::unrepresentable)?;
         response.extensions_mut().insert(header_bytes);
@@ -34,12 +41,14 @@ impl Connection {
     }
 
     /// Waits for a stream, writes the head to it, and sets the body going.
-    async fn start(&self, request: Request<Body>) -> Result<(Receiver, HeaderBytes), Error> {
-        let (head, body) = request.into_parts();
-        let timeouts = head.extensions.get::<Timeouts>().copied().unwrap_or_default();
-        let fields = message::request_fields(&head, body.size_hint().exact())
+    async fn start(
+        &self,
+        head: &Parts,
+        body: Body,
+        timeouts: Timeouts,
+    ) -> Result<(Receiver, HeaderBytes), Error> {
+        let fields = message::request_fields(head, body.size_hint().exact())
             .map_err(|cause| Error::new(Outcome::NotProcessed, ErrorKind::InvalidRequest, cause))?;
-        drop(head);
         let content = body.as_bytes().cloned().or_else(|| body.is_end_stream().then(Default::default));
 
         let accepted = driver::now();
@@ -53,7 +62,10 @@ impl Connection {
                 .update(|state, now| self.try_start(state, now, &fields, left, content.as_ref()))?
             {
                 Some(started) => break started,
-                None => tokio::time::timeout(left.head, changed).await.map_err(|_| SendError::Blocked)?,
+                // Boxed, so that only those who wait pay for the timer's size.
+                None => Box::pin(tokio::time::timeout(left.head, changed))
+                    .await
+                    .map_err(|_| SendError::Blocked)?,
             }
         };
         if let Some(mut sender) = started.sender {
