@@ -45,7 +45,8 @@ def main() -> None:
     parser.add_argument("--links", nargs="+", default=["none", "city"], help="presets, or none for bare loopback")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
-        rig = Rig(args.larkwire, args.compare, args.nginx, Path(scratch), args.perf)
+        programs = args.larkwire.absolute(), args.compare.absolute(), args.nginx.absolute()
+        rig = Rig(*programs, Path(scratch), args.perf)
         for name in args.scenarios:
             SCENARIOS[name](rig, args)
 
