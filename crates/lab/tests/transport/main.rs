@@ -6,4 +6,5 @@ mod end;
 mod net;
 mod recovery;
 mod scheduling;
+mod stock;
 mod tail;

@@ -9,11 +9,13 @@ mod flight;
 mod intake;
 mod migration;
 mod opening;
+mod receipts;
 mod recent;
 mod repair;
 mod schedule;
 mod secrets;
 mod sender;
+mod stock;
 mod stream_limit;
 mod tap;
 

@@ -295,6 +295,11 @@ impl Controller {
         Duration::from_secs_f64(self.rtt.smoothed())
     }
 
+    /// The round trip with no queue.
+    pub(super) fn base_rtt(&self) -> Duration {
+        Duration::from_secs_f64(self.rtt.base())
+    }
+
     /// A round trip that few acknowledgements exceed, the peer's delay aside.
     pub(super) fn slow_rtt(&self) -> Duration {
         Duration::from_secs_f64(1.125 * self.rtt.smoothed() + self.rtt.jitter())

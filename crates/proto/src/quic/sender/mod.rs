@@ -1,7 +1,9 @@
 //! Decides what leaves and when: the schedule, the controller and repair, joined up.
 //!
-//! This file decides. [`packets`] takes in what the tap reports, and [`repairing`] adds copies and parity.
+//! This file decides. [`packets`] takes in what the tap reports, [`repairing`] adds copies and parity,
+//! and [`helping`] helps stock clients.
 
+mod helping;
 mod packets;
 mod repairing;
 
@@ -16,8 +18,10 @@ use super::class::Lane;
 use super::congestion::{Controller, Room};
 use super::flight::Flight;
 use super::intake::Intake;
+use super::receipts::Receipts;
 use super::repair::{Budget, Copies, Parcel, Radio, Recovery};
 use super::schedule::Schedule;
+use super::stock::{Prompter, Uplink};
 use super::stream_limit::StreamLimit;
 use super::tap::PeerParams;
 use super::tap::frame::Piece;
@@ -40,6 +44,9 @@ pub(super) struct Sender {
     pub(super) schedule: Schedule,
     pub(super) controller: Controller,
     pub(super) intake: Intake,
+    receipts: Receipts,
+    prompter: Prompter,
+    uplink: Uplink,
     /// TLS has finished. noq drops the 1-RTT packets that come before.
     pub(super) established: bool,
     /// The peer has sent a Handshake packet, which proves its address (RFC 9000 section 8.1).
@@ -61,7 +68,7 @@ pub(super) struct Sender {
     accepted: u64,
     bidi_streams: u64,
     flight: Flight,
-    /// Room in the window that packets lost in an outage give up, until noq has declared them lost.
+    /// Room in the window that packets give up until the next acknowledgement, as they have left the link.
     written_off: u64,
     mtu: u16,
     overhead: u64,
@@ -109,6 +116,9 @@ impl Sender {
             schedule: Schedule::new(config.send_buffer.into(), StreamLimit::new(config).loan()),
             controller: Controller::new(now, config.initial_window.into()),
             intake: Intake::new(config.connection_window),
+            receipts: Receipts::default(),
+            prompter: Prompter::default(),
+            uplink: Uplink::default(),
             established: false,
             heard_handshake: false,
             confirmed: false,
@@ -203,6 +213,8 @@ impl Sender {
         if probe {
             noq.ping();
             self.nudges = self.nudges.saturating_add(1);
+        } else if self.prompter.poll_ping(now) {
+            noq.ping();
         }
 
         // What noq still holds leaves before new bulk data, but not before urgent data.
@@ -253,7 +265,8 @@ impl Sender {
                 .filter(|_| backlog || self.tail_exposed || !self.parity.is_empty()),
         };
         let copies_at = self.copies.due().and_then(|due| if due > now { Some(due) } else { urgent_at });
-        let times = [data_at, copies_at, self.schedule.linger_until(), self.probe_at()];
+        let times =
+            [data_at, copies_at, self.schedule.linger_until(), self.probe_at(), self.prompter.ping_at()];
         self.wake_at = times.into_iter().flatten().filter(|at| *at > now && !stalled).min();
     }
 

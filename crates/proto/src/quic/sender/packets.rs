@@ -8,9 +8,11 @@ use noq_proto::{Dir, StreamId};
 use super::Sender;
 use crate::quic::class::Care;
 use crate::quic::flight::Cargo;
+use crate::quic::stock::Heard;
 use crate::quic::tap::PeerParams;
-use crate::quic::tap::frame::{Ack, Frame, Piece, frames};
+use crate::quic::tap::frame::{Ack, Frame, PADDING, Piece, frames};
 
+const PATH_CHALLENGE: u8 = 0x1a;
 /// How much less than a packet's frames noq lets a DATAGRAM frame be, at the most.
 const DATAGRAM_MARGIN: usize = 12;
 
@@ -38,7 +40,8 @@ impl Sender {
         }
         self.overhead = (size - payload.len()) as u64;
         self.parcel_room = usize::from(self.mtu) - self.overhead as usize - DATAGRAM_MARGIN;
-        let (mut placeholders, mut eliciting) = (Vec::new(), 0);
+        let (mut placeholders, mut eliciting, mut pings) = (Vec::new(), 0, 0);
+        let (mut challenges, mut padding) = (false, 0..0);
         for (place, frame) in frames(payload) {
             eliciting += usize::from(frame.is_ack_eliciting());
             match frame {
@@ -48,6 +51,9 @@ impl Sender {
                 }
                 Frame::Ack(_) => self.acking = true,
                 Frame::Datagram => placeholders.push(place),
+                Frame::Ping => pings += 1,
+                Frame::Other => challenges |= payload[place.start] == PATH_CHALLENGE,
+                Frame::Silent if payload[place.start] == PADDING => padding = place,
                 _ => {}
             }
         }
@@ -55,7 +61,20 @@ impl Sender {
             self.repair_bytes += if eliciting == 1 { size } else { place.len() } as u64;
             self.unpack_parcel(number, &mut payload[place]);
         }
-        if eliciting > 0 {
+        if challenges
+            && !self.acking
+            && let Some(ack) = self.receipts.ack_frame(self.now)
+            && let Some(room) = payload[padding].get_mut(..ack.len())
+        {
+            room.copy_from_slice(&ack);
+        }
+        if eliciting == 0 {
+            return;
+        }
+        if self.prompter.on_sent(self.now, self.controller.base_rtt()) && eliciting == pings {
+            // Were these few bytes counted as in flight, the connection would never be idle.
+            self.repair_bytes += size as u64;
+        } else {
             let sent = self.controller.on_sent(self.now, size as u16, self.flight.bytes());
             self.flight.push(number, sent);
             self.sent_at = self.now;
@@ -67,6 +86,7 @@ impl Sender {
     pub(in crate::quic) fn on_opened(&mut self, number: u64, payload: &mut BytesMut) -> bool {
         if !self.established {
             self.intake.on_dropped(number);
+            self.receipts.on_packet(self.now, number, false);
             return true;
         }
         let silence = self.now - self.heard_at;
@@ -75,11 +95,16 @@ impl Sender {
         if let Some(recovery) = &mut self.recovery {
             recovery.on_packet(self.now, number, payload, self.radio.has_lost());
         }
-        if !self.intake.admit(number, payload) {
+        let admitted = self.intake.admit(number, payload);
+        self.receipts.on_packet(self.now, number, admitted);
+        if !admitted {
             return false;
         }
+        let mut heard = Heard::default();
         for (_, frame) in frames(payload) {
+            heard.eliciting |= frame.is_ack_eliciting();
             match frame {
+                Frame::Stream(piece, _) => heard.asks |= piece.stream.dir() == Dir::Bi,
                 Frame::Ack(ack) => self.on_ack(&ack),
                 Frame::MaxData(limit) => self.schedule.on_max_data(limit),
                 Frame::MaxStreamData(id, limit) if self.schedule.contains(id) || self.awaits_accept(id) => {
@@ -88,6 +113,7 @@ impl Sender {
                 _ => {}
             }
         }
+        self.help_with(number, payload, heard);
         // The peer is back from an outage. One acknowledged packet will show noq that the rest were lost.
         // Meanwhile there is room for a few answers.
         let long = 2 * self.patience();
@@ -153,6 +179,7 @@ impl Sender {
             // A delay well past the peer's own limit (RFC 9002 section 5.3) is not to be trusted either way.
             let delay = Some(self.peer.ack_delay(ack.delay));
             let delay = delay.filter(|delay| number == ack.largest && *delay <= 2 * self.peer.max_ack_delay);
+            let delay = delay.filter(|delay| !self.waited_on_uplink(sent.at, *delay));
             self.controller.on_ack_frame(self.now, &sent, delay);
         }
     }

@@ -1,0 +1,44 @@
+//! Where the sender helps a stock client.
+
+use std::time::{Duration, Instant};
+
+use bytes::BytesMut;
+
+use super::Sender;
+use crate::quic::stock::Heard;
+
+/// From QUIC's acknowledgement-frequency extension, which noq reads from any peer.
+const IMMEDIATE_ACK: u8 = 0x1f;
+
+impl Sender {
+    /// Takes in packet `number`, which noq is about to read.
+    pub(super) fn help_with(&mut self, number: u64, payload: &mut BytesMut, heard: Heard) {
+        if !self.has_stock_client() {
+            return self.prompter.rest();
+        }
+        self.uplink.on_packet(self.now, payload.len());
+        let rtt = self.controller.base_rtt();
+        if self.flight.oldest().is_some_and(|oldest| self.uplink.is_holding_up(self.now, oldest.at + rtt)) {
+            // What is in flight has most likely arrived, so up to a window more may follow at the same pace.
+            self.written_off = self.written_off.max(self.window());
+        }
+        let at_once = self.prompter.on_packet(self.now, number, heard, rtt);
+        if !(self.repair && !self.repair_paused && self.confirmed && self.radio.has_lost()) {
+            self.prompter.rest();
+        } else if at_once {
+            // It goes in front, as a packet's last frame may run to its end.
+            payload.extend_from_slice(&[IMMEDIATE_ACK]);
+            payload.rotate_right(1);
+        }
+    }
+
+    /// Whether an acknowledgement that the client held for `delay` says nothing of the downlink's queue.
+    pub(super) fn waited_on_uplink(&mut self, sent_at: Instant, delay: Duration) -> bool {
+        self.has_stock_client() && self.uplink.on_ack(self.now, sent_at + self.controller.base_rtt() + delay)
+    }
+
+    /// Our own client says that it takes parity, unless it is set to be standard.
+    fn has_stock_client(&self) -> bool {
+        self.side.is_server() && !self.send_parity
+    }
+}

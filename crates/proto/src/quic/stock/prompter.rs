@@ -1,0 +1,97 @@
+//! Lets a client find its losses in a round trip, and not by a timeout.
+//!
+//! A client declares a packet lost once a later one is acknowledged (RFC 9002 section 6.1), but a lone
+//! request has no later packet. So on a lossy link the server keeps a PING going while requests keep coming.
+//! The client's answer shows any gap before it, and the server reports that at once.
+
+use std::time::{Duration, Instant};
+
+/// The time between PING frames, in round trips, and the least that it can be.
+const BEAT_ROUND_TRIPS: f64 = 0.4;
+const MIN_BEAT: Duration = Duration::from_millis(40);
+/// How long after a request another is expected.
+const LINGER: Duration = Duration::from_secs(4);
+/// A link counts as lossy for this many packets after a gap.
+const LOSSY_FOR_PACKETS: u64 = 200;
+/// How many packets in a row are acknowledged at once, since an acknowledgement can be lost too. A gap gets
+/// enough to pass the client's packet threshold.
+const ACKS_AFTER_GAP: u8 = 3;
+const ACKS_AFTER_DATA: u8 = 2;
+
+#[derive(Debug, Default)]
+pub(in crate::quic) struct Prompter {
+    next_number: u64,
+    lossy_until: u64,
+    acks_owed: u8,
+    asked_at: Option<Instant>,
+    ping_at: Option<Instant>,
+    /// A PING of ours is in noq's queue.
+    pinging: bool,
+}
+
+/// What a packet from the client holds.
+#[derive(Debug, Clone, Copy, Default)]
+pub(in crate::quic) struct Heard {
+    pub(in crate::quic) eliciting: bool,
+    /// Part of a request.
+    pub(in crate::quic) asks: bool,
+}
+
+impl Prompter {
+    /// Returns whether to acknowledge this packet at once.
+    pub(in crate::quic) fn on_packet(
+        &mut self,
+        now: Instant,
+        number: u64,
+        heard: Heard,
+        rtt: Duration,
+    ) -> bool {
+        if number > self.next_number {
+            (self.lossy_until, self.acks_owed) = (number + LOSSY_FOR_PACKETS, ACKS_AFTER_GAP);
+        }
+        self.next_number = self.next_number.max(number + 1);
+        if self.next_number > self.lossy_until {
+            self.asked_at = None;
+            return false;
+        }
+        if heard.asks {
+            self.asked_at = Some(now);
+            if self.ping_at.is_none() {
+                self.on_sent(now, rtt);
+            }
+        }
+        if heard.eliciting {
+            self.acks_owed = self.acks_owed.max(ACKS_AFTER_DATA);
+        }
+        let Some(left) = self.acks_owed.checked_sub(1) else { return false };
+        self.acks_owed = left;
+        if !heard.eliciting {
+            // An ACK frame alone must not answer such a packet (RFC 9000 section 13.2.1).
+            self.ping_at = Some(now);
+        }
+        true
+    }
+
+    /// Any packet that the client must acknowledge does the work of a PING. Returns whether one was queued.
+    pub(in crate::quic) fn on_sent(&mut self, now: Instant, rtt: Duration) -> bool {
+        let expecting = self.asked_at.is_some_and(|at| now - at < LINGER);
+        self.ping_at = expecting.then(|| now + rtt.mul_f64(BEAT_ROUND_TRIPS).max(MIN_BEAT));
+        std::mem::take(&mut self.pinging)
+    }
+
+    /// Returns whether to queue a PING now.
+    pub(in crate::quic) fn poll_ping(&mut self, now: Instant) -> bool {
+        let due = self.ping_at.take_if(|at| *at <= now).is_some();
+        self.pinging |= due;
+        due
+    }
+
+    pub(in crate::quic) fn ping_at(&self) -> Option<Instant> {
+        self.ping_at
+    }
+
+    /// Sends no more PING frames until the next request.
+    pub(in crate::quic) fn rest(&mut self) {
+        (self.asked_at, self.ping_at) = (None, None);
+    }
+}
