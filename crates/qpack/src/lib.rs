@@ -38,6 +38,7 @@ mod index;
 mod limits;
 mod minter;
 mod planning;
+mod shelves;
 mod static_table;
 mod table;
 mod wire;

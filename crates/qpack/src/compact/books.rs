@@ -22,8 +22,6 @@ pub(super) struct Books {
     pub(super) outstanding: Outstanding<Pins>,
     peer: Limits,
     opened: bool,
-    /// What stands in the holes of each [`Fit`] of the current list.
-    contents: Vec<Content>,
 }
 
 /// What an unacknowledged block keeps from changing.
@@ -54,11 +52,13 @@ pub(super) struct Draft<'a> {
     pub(super) message: Message<'a>,
     pub(super) risk: Risk,
     instructions: &'a mut Vec<u8>,
+    /// What stands in the holes of each [`Fit`].
+    contents: Vec<Content>,
 }
 
 impl Books {
     pub(super) fn new(capacity: usize, peer: Limits, outstanding: Outstanding<Pins>) -> Self {
-        Self { table: Table::new(capacity), outstanding, peer, opened: false, contents: Vec::new() }
+        Self { table: Table::new(capacity), outstanding, peer, opened: false }
     }
 
     pub(super) fn draft<'a>(
@@ -67,10 +67,16 @@ impl Books {
         stats: &'a mut Stats,
         instructions: &'a mut Vec<u8>,
     ) -> Draft<'a> {
-        self.contents.clear();
         let risk =
             self.outstanding.risk(message.stream, self.table.insert_count(), &self.peer, message.hints);
-        Draft { books: self, stats, message, risk, instructions }
+        Draft {
+            books: self,
+            stats,
+            message,
+            risk,
+            instructions,
+            contents: Vec::with_capacity(message.fields.len()),
+        }
     }
 }
 
@@ -118,7 +124,7 @@ impl<'a> Draft<'a> {
         mut found: impl FnMut(Fit),
     ) {
         let field = self.field(position);
-        let Books { table, contents, .. } = &mut *self.books;
+        let (table, contents) = (&self.books.table, &mut self.contents);
         for stored in table.column(column, 1) {
             let Entry::Value(pattern) = &stored.entry else { continue };
             let start = contents.len();
@@ -143,7 +149,7 @@ impl<'a> Draft<'a> {
 
     #[inline]
     pub(super) fn contents(&self, fit: &Fit) -> &[Content] {
-        &self.books.contents[fit.contents.clone()]
+        &self.contents[fit.contents.clone()]
     }
 
     /// The words of the table that could stand for `content` of `value`.

@@ -44,16 +44,11 @@ pub(crate) const MIN_TABLE_BYTES: usize = 256;
 pub(crate) struct Encoder {
     books: books::Books,
     policy: policy::Policy,
-    plan: write::Plan,
 }
 
 impl Encoder {
     pub(crate) fn new<P>(capacity: usize, peer: Limits, outstanding: Outstanding<P>) -> Self {
-        Self {
-            books: books::Books::new(capacity, peer, outstanding.restart()),
-            policy: Default::default(),
-            plan: Default::default(),
-        }
+        Self { books: books::Books::new(capacity, peer, outstanding.restart()), policy: Default::default() }
     }
 
     pub(crate) fn encode(
@@ -64,8 +59,8 @@ impl Encoder {
         instructions: &mut Vec<u8>,
     ) {
         let mut draft = self.books.draft(message, stats, instructions);
-        self.policy.plan(&mut draft, &mut self.plan);
-        write::block(draft, &mut self.plan, block);
+        let mut plan = self.policy.plan(&mut draft);
+        write::block(draft, &mut plan, block);
     }
 
     pub(crate) fn apply(&mut self, instruction: DecoderInstruction) -> Result<(), Fault> {

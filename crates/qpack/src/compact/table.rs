@@ -10,6 +10,7 @@ use super::pattern::{Hole, Pattern};
 use crate::Fault;
 use crate::index::{Absolute, InsertCount};
 use crate::minter::Key;
+use crate::shelves::Shelves;
 
 /// The most entries that a table holds, whatever its capacity.
 pub(super) const MAX_ENTRIES: usize = 128;
@@ -104,15 +105,20 @@ pub(super) struct Stored {
 
 #[derive(Debug, Default)]
 pub(crate) struct Table {
-    cells: Vec<Option<Stored>>,
+    cells: Cells,
     rows: Vec<Row>,
     inserts: InsertCount,
     size: usize,
     len: usize,
     capacity: usize,
+    /// What the entries own.
+    heap_bytes: usize,
 }
 
-/// An edge holds a table for each phone, so they grow in small steps and not by doubling.
+/// Seven fill an allocation of 512 bytes.
+type Cells = Shelves<Option<Stored>, 7>;
+
+/// An edge holds a table for each phone, so its rows grow in small steps and not by doubling.
 const GROWTH_STEP: usize = 8;
 
 pub(super) type Template = Box<[Forecast]>;
@@ -189,10 +195,7 @@ impl Table {
         }
         self.remove(slot);
         let cell = self.cells.iter().position(Option::is_none).unwrap_or(self.cells.len());
-        if cell == self.cells.len() {
-            self.cells.reserve_exact((cell + 1).next_multiple_of(GROWTH_STEP) - cell);
-            self.cells.push(None);
-        }
+        self.cells.grow_to(cell + 1);
         let column = usize::from(slot.column.0);
         if column >= self.rows.len() {
             self.rows.reserve_exact((column + 1).next_multiple_of(GROWTH_STEP) - self.rows.len());
@@ -201,6 +204,7 @@ impl Table {
         self.rows[column].taken |= 1 << slot.variant;
         self.rows[column].cells[usize::from(slot.variant)] = cell as u8;
         (self.size, self.len) = (self.size + entry.size(), self.len + 1);
+        self.heap_bytes += entry.heap_bytes();
         let index = Absolute(self.inserts.0);
         self.inserts = index.required();
         Ok(self.cells[cell].insert(Stored { entry, slot, index, cell: cell as u8 }))
@@ -211,18 +215,17 @@ impl Table {
         let stored = self.cells[usize::from(cell)].take()?;
         self.rows[usize::from(slot.column.0)].taken &= !(1 << slot.variant);
         (self.size, self.len) = (self.size - stored.entry.size(), self.len - 1);
+        self.heap_bytes -= stored.entry.heap_bytes();
         Some(stored)
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.cells.capacity() * size_of::<Option<Stored>>()
-            + self.rows.capacity() * size_of::<Row>()
-            + self.iter().map(|stored| stored.entry.heap_bytes()).sum::<usize>()
+        Cells::memory_bytes(self.cells.len()) + self.rows.capacity() * size_of::<Row>() + self.heap_bytes
     }
 
     /// Holes take the most heap for what they are charged.
     pub(crate) fn memory_bound(capacity: usize) -> usize {
-        MAX_ENTRIES * size_of::<Option<Stored>>()
+        Cells::memory_bytes(MAX_ENTRIES)
             + (size_of::<Row>() << Column::BITS)
             + capacity * size_of::<(u32, Hole)>().div_ceil(HOLE_BYTES)
     }

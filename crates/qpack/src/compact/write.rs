@@ -22,7 +22,7 @@ pub(super) struct Plan {
     pub(super) reach: InsertCount,
     pub(super) lines: Vec<Line>,
     /// How each hole's content is sent, in order.
-    sources: Vec<Source>,
+    pub(super) sources: Vec<Source>,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -32,7 +32,7 @@ pub(super) struct Choice {
 }
 
 #[derive(Debug, Clone, Copy)]
-enum Source {
+pub(super) enum Source {
     Fresh,
     Echo(usize),
     Word(u8),
@@ -169,7 +169,6 @@ impl<'a> Uses<'a, '_> {
 
     fn settle_holes(&mut self, plan: &mut Plan) {
         let (draft, mut echoes) = (self.draft, Echoes::default());
-        plan.sources.clear();
         for fit in plan.choices.iter().filter_map(|choice| choice.fit.as_ref()) {
             let value = &draft.field(fit.position()).value;
             for content in draft.contents(fit) {

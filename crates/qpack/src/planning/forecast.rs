@@ -8,6 +8,8 @@ use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 
+use crate::shelves::Shelves;
+
 /// How quickly the expected pause follows a longer one, and a shorter one. What matters is the
 /// pause between bursts, not the many short ones inside them.
 const PAUSE_RISE: f32 = 0.25;
@@ -20,8 +22,10 @@ const CHANCE_PER_REPEAT: f32 = 0.6;
 const BENEFIT_OF_DOUBT: f32 = 8.0;
 /// Habits rest on about this many values.
 const REMEMBERED_VALUES: f32 = 256.0;
-/// The history holds this many sets of values.
-const SETS: usize = 64;
+/// The history holds this many sets of values for each field of a list, within limits.
+const SETS_PER_FIELD: usize = 2;
+const FEWEST_SETS: usize = 8;
+const MOST_SETS: usize = 64;
 
 /// The moment at which a list is encoded.
 #[derive(Debug, Clone, Copy, Default)]
@@ -230,12 +234,25 @@ impl Stage {
 /// The usage of recent values that are not in the table, in a small set-associative cache.
 #[derive(Debug, Default)]
 pub(crate) struct History {
-    sets: Vec<[(u32, Usage); WAYS]>,
+    /// A power of two of them.
+    sets: Shelves<[(u32, Usage); WAYS], FEWEST_SETS>,
 }
 
 const WAYS: usize = 4;
 
 impl History {
+    /// Makes room for lists of this many fields. It comes before any other call.
+    #[inline]
+    pub(crate) fn start_list(&mut self, fields: usize) {
+        self.sets.grow_to(FEWEST_SETS);
+        while self.sets.len() < (SETS_PER_FIELD * fields).min(MOST_SETS) {
+            // Each value now belongs in its set or in that set's twin, and goes stale in the other.
+            let half = self.sets.len();
+            self.sets.grow_to(2 * half);
+            (0..half).for_each(|set| self.sets[half + set] = self.sets[set]);
+        }
+    }
+
     /// Records a sighting of a value.
     #[inline]
     pub(crate) fn see(&mut self, value: Fingerprint, moment: Moment, habits: &mut Habits) -> Usage {
@@ -258,10 +275,8 @@ impl History {
     /// once must not wash out those that repeat, so the latter age more slowly.
     #[inline]
     fn slot(&mut self, value: Fingerprint, moment: Moment) -> (u32, &mut (u32, Usage)) {
-        if self.sets.is_empty() {
-            self.sets = vec![Default::default(); SETS];
-        }
-        let (tag, set) = ((value.0 >> 32) as u32 | 1, &mut self.sets[value.0 as usize % SETS]);
+        let set = value.0 as usize & (self.sets.len() - 1);
+        let (tag, set) = ((value.0 >> 32) as u32 | 1, &mut self.sets[set]);
         let staleness = |&(other, usage): &(u32, Usage)| match other {
             _ if other == tag => u32::MAX,
             0 => u32::MAX - 1,

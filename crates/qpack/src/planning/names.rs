@@ -12,7 +12,8 @@ const MAX_NAMES: usize = 192;
 /// The names of a connection, each with a policy's own state `T`.
 #[derive(Debug, Default)]
 pub(crate) struct Names<T> {
-    all: Vec<Name<T>>,
+    #[expect(clippy::vec_box, reason = "names are large, so unused room for them would be too")]
+    all: Vec<Box<Name<T>>>,
     positions: FxHashMap<Box<[u8]>, usize>,
     /// The name of the previous field.
     previous: usize,
@@ -52,7 +53,7 @@ impl<T: Default> Names<T> {
 
     fn look_up(&mut self, text: &[u8]) -> usize {
         let position = self.positions.get(text).copied().unwrap_or_else(|| {
-            self.all.push(Name {
+            self.all.push(Box::new(Name {
                 print: Fingerprint::of(text),
                 statics: StaticIndex::with_name(text),
                 credential: is_credential(text),
@@ -60,7 +61,7 @@ impl<T: Default> Names<T> {
                 state: T::default(),
                 text: text.into(),
                 follower: 0,
-            });
+            }));
             self.positions.insert(text.into(), self.all.len() - 1);
             self.all.len() - 1
         });

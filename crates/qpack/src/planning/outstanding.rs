@@ -11,7 +11,7 @@ use crate::{Fault, Hints, Limits, StreamId};
 /// alone, so a peer that never acknowledges costs bytes and not memory.
 pub const MAX_OPEN_SECTIONS: usize = 1024;
 
-const IDLE_SECTIONS: usize = 8;
+const IDLE_SECTIONS: usize = 4;
 const REMEMBERED_CANCELLATIONS: usize = 255;
 
 /// The blocks and inserts that the decoder has not acknowledged. `P` says what a block pins.

@@ -172,6 +172,8 @@ impl Samples {
         }
         value.clone_into(&mut buffer);
         buffer.shrink_to(2 * value.len());
+        // Most names only ever have one value.
+        self.recent.reserve_exact(1);
         self.recent.push_back(Sample { value: buffer, bits, seen, outline: None });
         self.bytes += value.len();
         self.waited += 1;

@@ -30,8 +30,6 @@ pub(super) struct Policy {
     common: Common,
     words: Words,
     shapes: Shapes,
-    /// The fields that an unacknowledged entry fits better than any acknowledged one.
-    bolder: Vec<Fit>,
 }
 
 /// What every part of the policy works with.
@@ -67,19 +65,17 @@ const INSERT_BITS: usize = 24;
 const VARIANT_BITS: usize = 5;
 
 impl Policy {
-    pub(super) fn plan(&mut self, draft: &mut Draft<'_>, plan: &mut Plan) {
-        let risk = draft.risk;
+    pub(super) fn plan(&mut self, draft: &mut Draft<'_>) -> Plan {
+        let (risk, fields) = (draft.risk, draft.message.fields.len());
         self.common.moment = self.common.moment.next(risk.open_sections, risk.interactive);
-        self.common.offers.clear();
+        self.common.history.start_list(fields);
         self.words.start_block();
         self.names.start_list(|home| home.stored(draft).is_some());
-        plan.choices.clear();
-        for position in 0..draft.message.fields.len() {
-            let choice = self.choose(position, draft);
-            plan.choices.push(choice);
-        }
-        plan.reach = risk.reach(&self.common.offers);
-        for fit in self.bolder.drain(..) {
+        let mut bolder = Vec::new();
+        let choices = (0..fields).map(|position| self.choose(position, draft, &mut bolder)).collect();
+        let reach = risk.reach(&std::mem::take(&mut self.common.offers));
+        let mut plan = Plan { choices, reach, ..Plan::default() };
+        for fit in bolder {
             let choice = &mut plan.choices[fit.position()];
             if plan.reach.includes(fit.index()) {
                 choice.fit = Some(fit);
@@ -87,12 +83,14 @@ impl Policy {
                 draft.stats.literal_fallbacks += 1;
             }
         }
-        self.shapes.choose(plan, draft, &mut self.common);
+        self.shapes.choose(&mut plan, draft, &mut self.common);
+        plan
     }
 
-    /// Learns from one field, and returns the best that acknowledged values offer it.
+    /// Learns from one field, and returns the best that acknowledged values offer it. If an
+    /// unacknowledged entry fits better, that joins the `bolder` ones.
     #[inline]
-    fn choose(&mut self, position: usize, draft: &mut Draft<'_>) -> Choice {
+    fn choose(&mut self, position: usize, draft: &mut Draft<'_>, bolder: &mut Vec<Fit>) -> Choice {
         let (field, common) = (draft.field(position), &mut self.common);
         let name = self.names.next(&field.name);
         let column = name.state.settle(&field.name, draft, common);
@@ -133,7 +131,7 @@ impl Policy {
                 fits.acknowledged.as_ref().map_or(literal_bits, Fit::bits).saturating_sub(fit.bits());
             common.offer(fit.index(), saving);
             fits.acknowledged.iter().for_each(|fit| common.residents[fit.cell()].usage.touch(common.moment));
-            self.bolder.push(fit);
+            bolder.push(fit);
         }
         Choice { column, fit: fits.acknowledged }
     }

@@ -6,6 +6,7 @@ use crate::compact::books::Draft;
 use crate::compact::table::{Column, Entry, Slot, Stored};
 use crate::index::{Absolute, InsertCount};
 use crate::planning::forecast::{Habits, Moment, Usage};
+use crate::shelves::Shelves;
 
 /// The bits that an insert must save for each byte of table that it takes, beyond its own cost.
 const RENT: f32 = 1.75;
@@ -18,7 +19,7 @@ const SPENT: f32 = 0.012;
 
 /// What the policy knows about each entry, by its cell.
 #[derive(Debug, Default)]
-pub(super) struct Residents(Vec<Resident>);
+pub(super) struct Residents(Shelves<Resident, 7>);
 
 #[derive(Debug, Default)]
 pub(super) struct Resident {
@@ -71,9 +72,7 @@ impl Residents {
             return None;
         }
         let stored = draft.table().get(slot?)?;
-        if usize::from(stored.cell) == self.0.len() {
-            self.0.push(Resident::default());
-        }
+        self.0.grow_to(usize::from(stored.cell) + 1);
         self[stored.cell.into()] = resident;
         Some(stored)
     }

@@ -54,7 +54,6 @@ impl Shapes {
     #[inline]
     pub(super) fn choose(&mut self, plan: &mut Plan, draft: &mut Draft<'_>, common: &mut Common) {
         let mut hasher = FxHasher::default();
-        plan.lines.clear();
         plan.lines.extend(plan.choices.iter().map(|choice| {
             choice.column.hash(&mut hasher);
             let variant = choice.fit.as_ref().map_or(LITERAL, |fit| fit.slot().variant);

@@ -1,0 +1,49 @@
+//! A list that grows in small allocations.
+
+use std::ops::{Index, IndexMut};
+
+/// A list that grows `N` default items at a time, and never moves them.
+///
+/// An edge keeps several lists for each phone. A `Vec` would leave up to half of its room unused, and would
+/// grow into the allocator's sizes for response bodies, where one survivor keeps a page of them resident.
+#[derive(Debug, Default)]
+pub(crate) struct Shelves<T, const N: usize>(Vec<Box<[T; N]>>);
+
+impl<T: Default, const N: usize> Shelves<T, N> {
+    /// How many items there are: a multiple of `N`.
+    pub(crate) fn len(&self) -> usize {
+        N * self.0.len()
+    }
+
+    /// Makes sure that there are at least `len` items.
+    pub(crate) fn grow_to(&mut self, len: usize) {
+        while self.len() < len {
+            self.0.push(Box::new(std::array::from_fn(|_| T::default())));
+        }
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &T> {
+        self.0.iter().flat_map(|shelf| shelf.iter())
+    }
+
+    /// The heap that `len` items take at most, apart from what they own.
+    pub(crate) fn memory_bytes(len: usize) -> usize {
+        len.div_ceil(N) * (size_of::<[T; N]>() + 4 * size_of::<Box<T>>())
+    }
+}
+
+impl<T, const N: usize> Index<usize> for Shelves<T, N> {
+    type Output = T;
+
+    #[inline]
+    fn index(&self, at: usize) -> &T {
+        &self.0[at / N][at % N]
+    }
+}
+
+impl<T, const N: usize> IndexMut<usize> for Shelves<T, N> {
+    #[inline]
+    fn index_mut(&mut self, at: usize) -> &mut T {
+        &mut self.0[at / N][at % N]
+    }
+}
