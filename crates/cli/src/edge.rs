@@ -10,6 +10,7 @@ use anyhow::Context;
 use larkwire_edge::{BackendUrl, Config, Edge, Flags};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::allocator;
 use crate::process::{self, raise_open_file_limit, stop_signal};
 
 #[derive(clap::Args)]
@@ -54,6 +55,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     raise_open_file_limit();
+    allocator::keep_sweeping()?;
     process::runtime()?.block_on(serve(&args, config))
 }
 

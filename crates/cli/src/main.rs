@@ -1,5 +1,6 @@
 //! The `larkwire` command.
 
+mod allocator;
 mod backend;
 mod check;
 mod demo;
@@ -17,10 +18,6 @@ mod sim;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-
-/// A request makes over a hundred small allocations, and glibc's take a fifth of an edge's time.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A request transport for phones on lossy links.
 #[derive(Parser)]
