@@ -22,10 +22,6 @@ impl<T: Default, const N: usize> Shelves<T, N> {
         }
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &T> {
-        self.0.iter().flat_map(|shelf| shelf.iter())
-    }
-
     /// The heap that `len` items take at most, apart from what they own.
     pub(crate) fn memory_bytes(len: usize) -> usize {
         len.div_ceil(N) * (size_of::<[T; N]>() + 4 * size_of::<Box<T>>())

@@ -11,8 +11,10 @@ use super::pattern::{Hole, LENGTH_SCALE, Pattern};
 use super::table::{Column, Entry, Slot, Table};
 use crate::field::ENTRY_OVERHEAD;
 use crate::minter::Key;
-use crate::wire::primitive::USUAL_TEXT_BYTES;
 use crate::{Error, Fault, Field};
+
+/// Enough that the buffer for a value seldom has to grow.
+const USUAL_TEXT_BYTES: usize = 256;
 
 /// Decodes a block into at most `room` bytes of fields.
 pub(crate) fn decode(

@@ -3,8 +3,6 @@
 //! It opens with a byte that no standard stream can start with. After that an instruction is a
 //! removal, or an insert whose length comes first, so that it is parsed only once it is whole.
 
-use bytes::Bytes;
-
 use super::bits::{BitReader, BitWriter, Sink};
 use super::layout::read_variant;
 use super::table::{Column, Entry, Slot, Table};
@@ -108,7 +106,7 @@ fn read_insert_body(input: &mut BitReader<'_>, room: usize) -> Result<(Slot, Ent
             Entry::Id(input.wide(bits)?.to_be_bytes())
         }
         Column::WORDS => Entry::Value(super::pattern::Pattern::constant(&text(input)?)),
-        _ if slot.variant == 0 => Entry::Name(Bytes::copy_from_slice(&text(input)?)),
+        _ if slot.variant == 0 => Entry::name(&text(input)?),
         _ => Entry::Value(literal::read_pattern(input, room)?),
     };
     input.finish().map(|()| (slot, entry))

@@ -11,9 +11,10 @@ use crate::Fault;
 use crate::index::{Absolute, InsertCount};
 use crate::minter::Key;
 use crate::shelves::Shelves;
+use crate::static_table::StaticIndex;
 
 /// The most entries that a table holds, whatever its capacity.
-pub(super) const MAX_ENTRIES: usize = 128;
+pub(super) const MAX_ENTRIES: usize = u128::BITS as usize;
 pub(super) const VARIANTS: u8 = 32;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -67,6 +68,12 @@ const ENTRY_OVERHEAD: usize = 16;
 const HOLE_BYTES: usize = 8;
 
 impl Entry {
+    /// A name from the static table is borrowed from there, so that its copies need no reference count.
+    pub(super) fn name(name: &[u8]) -> Self {
+        let borrowed = StaticIndex::with_name(name).first().map(|index| Bytes::from_static(index.name()));
+        Self::Name(borrowed.unwrap_or_else(|| Bytes::copy_from_slice(name)))
+    }
+
     /// What the entry counts for against the capacity.
     pub(super) fn size(&self) -> usize {
         ENTRY_OVERHEAD
@@ -109,7 +116,8 @@ pub(crate) struct Table {
     rows: Vec<Row>,
     inserts: InsertCount,
     size: usize,
-    len: usize,
+    /// A bit for each cell that has an entry.
+    occupied: u128,
     capacity: usize,
     /// What the entries own.
     heap_bytes: usize,
@@ -157,7 +165,7 @@ impl Table {
     }
 
     pub(super) fn free_cells(&self) -> usize {
-        MAX_ENTRIES - self.len
+        self.occupied.count_zeros() as usize
     }
 
     #[inline]
@@ -180,7 +188,7 @@ impl Table {
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Stored> {
-        self.cells.iter().flatten()
+        (0..self.cells.len()).filter_map(|cell| self.cells[cell].as_ref())
     }
 
     /// Whether `entry` fits if it takes the place of whatever is in `slot`.
@@ -194,7 +202,7 @@ impl Table {
             return Err(Fault::EntryTooLarge);
         }
         self.remove(slot);
-        let cell = self.cells.iter().position(Option::is_none).unwrap_or(self.cells.len());
+        let cell = self.occupied.trailing_ones() as usize;
         self.cells.grow_to(cell + 1);
         let column = usize::from(slot.column.0);
         if column >= self.rows.len() {
@@ -203,7 +211,8 @@ impl Table {
         }
         self.rows[column].taken |= 1 << slot.variant;
         self.rows[column].cells[usize::from(slot.variant)] = cell as u8;
-        (self.size, self.len) = (self.size + entry.size(), self.len + 1);
+        self.occupied |= 1 << cell;
+        self.size += entry.size();
         self.heap_bytes += entry.heap_bytes();
         let index = Absolute(self.inserts.0);
         self.inserts = index.required();
@@ -214,7 +223,8 @@ impl Table {
         let cell = self.get(slot)?.cell;
         let stored = self.cells[usize::from(cell)].take()?;
         self.rows[usize::from(slot.column.0)].taken &= !(1 << slot.variant);
-        (self.size, self.len) = (self.size - stored.entry.size(), self.len - 1);
+        self.occupied &= !(1 << cell);
+        self.size -= stored.entry.size();
         self.heap_bytes -= stored.entry.heap_bytes();
         Some(stored)
     }

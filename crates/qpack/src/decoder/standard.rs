@@ -1,11 +1,11 @@
 //! What standard instructions and field lines mean to a decoder.
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 use crate::index::{Absolute, Relative};
 use crate::table::{Entry, Table};
 use crate::wire::instruction::{EncoderInstruction, Name};
-use crate::wire::primitive::Reader;
+use crate::wire::primitive::{Literal, Reader};
 use crate::wire::section::{Line, Prefix, Source};
 use crate::{Error, Fault, Field, Limits};
 
@@ -22,13 +22,12 @@ pub(super) fn apply(input: &mut Reader<'_>, table: &mut Table, limits: &Limits) 
         EncoderInstruction::SetCapacity(_) => return Err(Fault::CapacityTooLarge),
         EncoderInstruction::Duplicate(index) => existing(index)?.clone(),
         EncoderInstruction::Insert { name, value } => {
-            let scratch = &mut Vec::new();
             let name = match name {
                 Name::Static(index) => Bytes::from_static(index.name()),
                 Name::Dynamic(index) => existing(index)?.name.clone(),
-                Name::Literal(name) => name.decode(scratch)?,
+                Name::Literal(name) => name.decode()?,
             };
-            Entry { name, value: value.decode(scratch)? }
+            Entry { name, value: value.decode()? }
         }
     };
     table.insert(entry).map(drop)
@@ -41,7 +40,7 @@ pub(super) fn decode(
     table: &Table,
     mut room: usize,
 ) -> Result<Vec<Field>, Error> {
-    let mut block = Block { input: Reader(lines), prefix, table, scratch: Vec::new() };
+    let mut block = Block { input: Reader(lines), prefix, table, texts: BytesMut::new() };
     let mut fields = Vec::with_capacity(lines.len().min(USUAL_FIELDS));
     while !block.input.0.is_empty() {
         let field = block.field().map_err(Error::Block)?;
@@ -57,7 +56,8 @@ struct Block<'a> {
     input: Reader<'a>,
     prefix: Prefix,
     table: &'a Table,
-    scratch: Vec<u8>,
+    /// All of the literals share one allocation, of which this is the unused part.
+    texts: BytesMut,
 }
 
 impl<'a> Block<'a> {
@@ -77,12 +77,17 @@ impl<'a> Block<'a> {
                     Source::Static(index) => Bytes::from_static(index.name()),
                     Source::Dynamic(index) => self.entry(index)?.name.clone(),
                 };
-                Field::decoded(name, value.decode(&mut self.scratch)?, never_index)
+                Field::decoded(name, self.text(value)?, never_index)
             }
             Line::Literal { name, value, never_index } => {
-                Field::decoded(name.decode(&mut self.scratch)?, value.decode(&mut self.scratch)?, never_index)
+                Field::decoded(self.text(name)?, self.text(value)?, never_index)
             }
         })
+    }
+
+    #[inline]
+    fn text(&mut self, literal: Literal<'_>) -> Result<Bytes, Fault> {
+        literal.decode_in(&mut self.texts, self.input.0.len())
     }
 
     /// Section 2.2.3.

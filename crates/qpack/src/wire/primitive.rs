@@ -1,15 +1,12 @@
 //! Prefixed integers and string literals (RFC 9204 section 4.1).
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 use super::huffman;
 use crate::Fault;
 
 /// A prefix and nine groups of seven bits hold any 62-bit integer.
 pub(crate) const MAX_INTEGER_BYTES: usize = 10;
-
-/// Enough that a scratch buffer seldom has to grow.
-pub(crate) const USUAL_TEXT_BYTES: usize = 256;
 
 /// Appends `value` with a prefix of `bits` bits, below the bits of `flags`.
 #[inline]
@@ -107,14 +104,24 @@ impl Literal<'_> {
     }
 
     /// The text, in an allocation of its exact size.
-    pub(crate) fn decode(self, scratch: &mut Vec<u8>) -> Result<Bytes, Fault> {
-        if !self.huffman {
-            return Ok(Bytes::copy_from_slice(self.bytes));
+    pub(crate) fn decode(self) -> Result<Bytes, Fault> {
+        self.decode_in(&mut BytesMut::new(), 0).map(|text| Bytes::copy_from_slice(&text))
+    }
+
+    /// The text, cut from the front of `room`. If that is too short, it is replaced with enough for this
+    /// literal and for any in `more` bytes of input.
+    #[inline]
+    pub(crate) fn decode_in(self, room: &mut BytesMut, more: usize) -> Result<Bytes, Fault> {
+        if room.len() < huffman::room(self.bytes.len()) {
+            *room = BytesMut::zeroed(huffman::room(self.bytes.len() + more));
         }
-        scratch.clear();
-        scratch.reserve(USUAL_TEXT_BYTES);
-        huffman::decode(self.bytes, scratch).ok_or(Fault::BadHuffman)?;
-        Ok(Bytes::copy_from_slice(scratch))
+        let len = if self.huffman {
+            huffman::decode(self.bytes, room).ok_or(Fault::BadHuffman)?
+        } else {
+            room[..self.bytes.len()].copy_from_slice(self.bytes);
+            self.bytes.len()
+        };
+        Ok(room.split_to(len).freeze())
     }
 
     fn shortest_text(huffman: bool, len: usize) -> usize {

@@ -163,7 +163,7 @@ impl Home {
                 return None;
             }
             let column = common.residents.vacant_column(draft, common.moment)?;
-            let entry = Entry::Name(name.to_vec().into());
+            let entry = Entry::name(name);
             let stored = common.residents.admit(
                 column,
                 0..1,
