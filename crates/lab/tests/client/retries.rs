@@ -248,6 +248,25 @@ async fn a_shed_burst_is_not_repeated_at_an_overloaded_fleet_but_follows_to_an_e
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_phone_that_is_warned_with_a_ride_sends_one_tile_of_its_next_burst() {
+    let world = World::new(1, |_: Visit, request: Request<Body>| async move {
+        let warning = Response::builder().header("larkwire-shedding", "?1").body(Body::empty()).unwrap();
+        if request.headers().contains_key("priority") { rejected() } else { warning }
+    });
+    let phone = world.phone_at(0).await;
+    phone.fetch(get()).await.unwrap().unwrap();
+    let burst = (0..60).map(|_| {
+        let mut request = get();
+        request.headers_mut().insert("priority", "u=5".parse().unwrap());
+        phone.fetch(request)
+    });
+    for fetched in join_all(burst).await {
+        assert_eq!(fetched.unwrap().unwrap_err().outcome(), Outcome::NotProcessed);
+    }
+    assert_eq!(world.seen().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn after_its_tiles_are_shed_a_phone_keeps_most_of_the_next_burst_to_itself_but_no_ride() {
     let world = World::new(1, |_: Visit, _| async { rejected() });
     let phone = world.phone_at(0).await;

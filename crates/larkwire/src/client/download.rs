@@ -16,10 +16,10 @@ use http_body_util::BodyExt;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::ReusableBoxFuture;
 
-use super::REPLAY_LIMIT;
 use super::call::{Call, after};
 use super::link::Link;
 use super::setback::left_behind;
+use super::{REPLAY_LIMIT, SHEDDING};
 use crate::payment::{VERDICT, Verdict};
 use crate::{Body, Error, ErrorKind, Outcome};
 
@@ -64,7 +64,7 @@ struct Identity(StatusCode, HeaderMap);
 impl Identity {
     fn of(response: &Response<Body>) -> Self {
         let mut headers = response.headers().clone();
-        for name in [DATE, AGE, ALT_SVC, VERDICT] {
+        for name in [DATE, AGE, ALT_SVC, SHEDDING, VERDICT] {
             headers.remove(name);
         }
         Self(response.status(), headers)

@@ -21,8 +21,8 @@ use crate::{Body, Connection, Error, Timeouts};
 
 /// How much later than a round trip an answer may be, for delayed acknowledgements and jitter.
 const ANSWER_SLACK: Duration = Duration::from_millis(100);
-/// Over TCP a ping also waits behind lost and queued bytes.
-const TCP_ANSWER_SLACK: Duration = Duration::from_secs(1);
+/// Over TCP a ping also waits behind lost and queued bytes, and at an overloaded edge behind others' packets.
+const QUEUED_ANSWER_SLACK: Duration = Duration::from_secs(1);
 /// How long after that the pings must also go unanswered before it counts as silence.
 pub(super) const PING_TIME: Duration = Duration::from_millis(100);
 
@@ -95,11 +95,12 @@ impl Link {
         self.used.notify_waiters();
         let response = match &self.wire {
             Wire::Quic(connection) => {
-                connection.pause_repair(self.scouting.is_wary());
+                connection.pause_repair(self.scouting.is_busy());
                 connection.exchange(head, body, timeouts).await
             }
             Wire::Tcp(tcp) => Box::pin(tcp.send(Request::from_parts(head.clone(), body), timeouts)).await,
         }?;
+        self.scouting.hear(response.headers());
         self.has_served.store(true, Relaxed);
         Ok(response)
     }
@@ -180,7 +181,8 @@ impl Link {
     }
 
     pub(super) fn answer_time(&self) -> Duration {
-        self.rtt() + if self.quic().is_some() { ANSWER_SLACK } else { TCP_ANSWER_SLACK }
+        let is_prompt = self.quic().is_some() && !self.scouting.is_busy();
+        self.rtt() + if is_prompt { ANSWER_SLACK } else { QUEUED_ANSWER_SLACK }
     }
 
     pub(super) fn silent_for(&self) -> Duration {

@@ -52,6 +52,7 @@ pub use self::otel::MintedIds;
 use self::payments::Prepared;
 pub use self::payments::{Status, Unkeyed};
 use self::route::Routes;
+pub(crate) use self::scout::SHEDDING;
 use crate::payment::Handle;
 use crate::{Body, BoxError, Connection, Error, ErrorKind, Outcome};
 

@@ -1,22 +1,30 @@
 //! Keeps the requests that an overloaded edge would turn away in the phone.
 //!
 //! An edge has to decode a request to reject it, and at twice its capacity that alone takes all of its time.
-//! So once it has shed a bulk request, each burst of them sends a *scout* ahead. If the scout is answered the
-//! rest follow. If it is shed they fail as it did, unsent.
+//! So once it has shed a bulk request, or says that it is shedding those of others, each burst of them sends a
+//! *scout* ahead. If the scout is answered the rest follow. If it is shed they fail as it did, unsent.
 
 use std::time::Duration;
 
 use http::request::Parts;
+use http::{HeaderMap, HeaderName};
 use larkwire_proto::Priority;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::{Error, ErrorKind, Outcome};
 
+/// The header that a server adds to its responses while it turns requests away for want of time.
+pub(crate) const SHEDDING: HeaderName = HeaderName::from_static("larkwire-shedding");
+
+/// For how long after a rejection or a warning the edge is taken to be overloaded.
+const BUSY_FOR: Duration = Duration::from_secs(3);
 /// For how long after a rejection bursts send a scout.
 const WARY_FOR: Duration = Duration::from_secs(30);
 /// How long after a rejection a new request is taken to belong to the same burst.
 const SHUT_FOR: Duration = Duration::from_millis(50);
+/// The same, at an edge that has warned. It covers the first retries, which would only be shed as well.
+const SHUT_AFTER_WARNING: Duration = Duration::from_secs(1);
 /// How long after an answer the way is taken to be clear.
 const OPEN_FOR: Duration = Duration::from_millis(250);
 /// An edge sheds a bulk request sooner than this, so a scout that takes longer just has a slow backend.
@@ -35,6 +43,7 @@ struct News {
     shed_at: Option<Instant>,
     /// When a scout was last answered.
     cleared_at: Option<Instant>,
+    warned_at: Option<Instant>,
 }
 
 /// Whether the app has said that no one is waiting for this read.
@@ -44,10 +53,18 @@ pub(super) fn is_bulk(head: &Parts) -> bool {
 }
 
 impl Scouting {
-    /// Whether the edge has lately shed a request. Its delays and losses are then its own, and copies of
-    /// packets would only add to them.
-    pub(super) fn is_wary(&self) -> bool {
-        self.news.lock().shed_at.is_some_and(|at| at.elapsed() < WARY_FOR)
+    /// Whether the edge is overloaded. Its delays and losses are then its own, and copies of packets, pings
+    /// and second dials would only add to them.
+    pub(super) fn is_busy(&self) -> bool {
+        let News { shed_at, warned_at, .. } = *self.news.lock();
+        is_recent(shed_at.max(warned_at), BUSY_FOR)
+    }
+
+    /// Takes note of a response's headers.
+    pub(super) fn hear(&self, headers: &HeaderMap) {
+        if headers.contains_key(SHEDDING) {
+            self.news.lock().warned_at = Some(Instant::now());
+        }
     }
 
     /// Runs `send` for a bulk request, with what is left of `limit`, unless its scout is shed.
@@ -57,12 +74,13 @@ impl Scouting {
         send: impl FnOnce(Duration) -> F,
     ) -> Result<T, Error> {
         let (asked, mut lead) = (Instant::now(), None);
-        if self.is_wary() {
+        if self.is_busy() || is_recent(self.news.lock().shed_at, WARY_FOR) {
             lead = Box::pin(timeout(PATIENCE.min(limit / 2), self.lead.lock())).await.ok();
-            let News { shed_at, cleared_at } = *self.news.lock();
+            let News { shed_at, cleared_at, warned_at } = *self.news.lock();
+            let shut_for = if is_recent(warned_at, BUSY_FOR) { SHUT_AFTER_WARNING } else { SHUT_FOR };
             if cleared_at > shed_at && cleared_at.is_some_and(|at| asked < at + OPEN_FOR) {
                 lead = None;
-            } else if shed_at.is_some_and(|at| asked < at + SHUT_FOR) {
+            } else if shed_at.is_some_and(|at| asked < at + shut_for) {
                 let cause = "the edge is overloaded, and has just turned away a request like this one";
                 return Err(Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause));
             }
@@ -77,6 +95,10 @@ impl Scouting {
         }
         result
     }
+}
+
+fn is_recent(time: Option<Instant>, within: Duration) -> bool {
+    time.is_some_and(|time| time.elapsed() < within)
 }
 
 #[cfg(test)]

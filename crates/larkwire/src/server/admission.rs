@@ -3,10 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use http::{HeaderValue, Response};
+
 use super::Stats;
 use super::budget::{Account, Budget, Loan};
-use super::request_queue::{RequestQueue, Room};
+use super::request_queue::{Part, RequestQueue};
 use super::stats::Tally;
+use crate::client::SHEDDING;
+use crate::driver;
 
 /// What a running request is taken to cost in its task and in the service's buffers.
 const REQUEST_BYTES: usize = 32 * 1024;
@@ -18,6 +22,8 @@ const CANCEL_BURST: u32 = 1000;
 const CANCEL_INTERVAL: Duration = Duration::from_millis(5);
 /// Long enough for a burst's first request to be answered, and for a client that awaits that to send the rest.
 const BURST: Duration = Duration::from_secs(2);
+/// Long enough for a burst to arrive.
+const REFUSED_BURST: Duration = Duration::from_millis(250);
 /// With requests waiting this long, a worker has no time for handshakes from addresses that may be forged.
 const OVERLOADED: Duration = Duration::from_millis(250);
 
@@ -33,8 +39,9 @@ pub(super) struct Standing {
     account: Arc<Account>,
     /// When the connection will have paid off its cancellations.
     cancels_paid_at: Instant,
-    /// Until when its bulk requests belong to a burst that was let in.
+    /// Until when its bulk requests belong to one burst.
     burst_ends: Instant,
+    burst_is_let_in: bool,
 }
 
 impl Share {
@@ -53,6 +60,14 @@ impl Share {
         came
     }
 
+    /// Tells the client, with a response that it gets anyway, that its next burst is likely to be turned away.
+    pub(super) fn warn_if_shedding<B>(&self, mut response: Response<B>) -> Response<B> {
+        if self.queue.is_shedding(driver::now()) {
+            response.headers_mut().insert(SHEDDING, HeaderValue::from_static("?1"));
+        }
+        response
+    }
+
     pub(super) fn is_overloaded(&self) -> bool {
         self.queue.lag() > OVERLOADED
     }
@@ -65,7 +80,7 @@ impl Share {
         stats.memory_lent += self.budget.lent() as u64;
     }
 
-    fn count_shed(&self, interactive: bool) {
+    pub(super) fn count_shed(&self, interactive: bool) {
         self.tally.count(|stats| match interactive {
             true => stats.shed_interactive += 1,
             false => stats.shed_bulk += 1,
@@ -75,7 +90,7 @@ impl Share {
 
 impl Standing {
     pub(super) fn new(account: Arc<Account>, now: Instant) -> Self {
-        Self { account, cancels_paid_at: now, burst_ends: now }
+        Self { account, cancels_paid_at: now, burst_ends: now, burst_is_let_in: true }
     }
 
     /// Finds the memory for a request, which holds the loan until it ends.
@@ -105,15 +120,13 @@ impl Standing {
         self.cancels_paid_at = self.cancels_paid_at.max(now) + CANCEL_INTERVAL;
     }
 
-    /// A burst that has begun is let in whole, since its answers then share packets.
+    /// A burst is let in or turned away whole, since its answers or its rejections then share packets.
     fn finds_room(&mut self, share: &Share, now: Instant) -> bool {
-        match share.queue.room(now) {
-            Room::Plenty => {
-                self.burst_ends = now + BURST;
-                true
-            }
-            Room::Little => now < self.burst_ends,
-            Room::None => false,
+        if now < self.burst_ends {
+            return self.burst_is_let_in && share.queue.lets_in(now, Part::Rest);
         }
+        self.burst_is_let_in = share.queue.lets_in(now, Part::First);
+        self.burst_ends = now + if self.burst_is_let_in { BURST } else { REFUSED_BURST };
+        self.burst_is_let_in
     }
 }

@@ -72,7 +72,10 @@ impl Exchange {
         };
         let is_head = request.method() == Method::HEAD;
         let Some(response) = unless_stopped(&sender, pin!(call(service, request))).await else { return };
-        let Some(body) = send_head(&mut sender, response, is_head) else { return };
+        let Some(body) = send_head(&mut sender, response.map(|it| share.warn_if_shedding(it)), is_head)
+        else {
+            return;
+        };
         let mut body = pin!(body);
         poll_fn(|cx| sender.poll_body(cx, body.as_mut())).await;
     }
