@@ -47,13 +47,14 @@ def cpu(rig: Rig, args: Namespace) -> None:
         failures = f" ({'/'.join(map(str, failed))} failed)" if any(failed) else ""
         return "/".join(f"{each:.0f}" for each in micros) + ratio + failures
 
-    trials = [Trial(*each) for each in itertools.product(args.requests, args.clients, args.links, args.proxies)]
+    links = args.links or ["none", "city"]
+    trials = [Trial(*each) for each in itertools.product(args.requests, args.clients, links, args.proxies)]
     workloads: dict[tuple[str, int], Path] = {
         (traffic, count): rig.workload(count, args.seconds or 10, TRAFFIC[traffic][0])
         for traffic, count in {(trial.traffic, phones(trial)) for trial in trials}
     }
     costs = dict(zip(trials, rig.cpus.side_by_side(4, cost, trials), strict=True))
-    columns = list(itertools.product(args.clients, args.links))
+    columns = list(itertools.product(args.clients, links))
     row(f"µs {'/'.join(args.proxies)}", *(" ".join(column) for column in columns))
     for traffic in args.requests:
         row(traffic, *(cell(traffic, *column) for column in columns))
@@ -62,7 +63,7 @@ def cpu(rig: Rig, args: Namespace) -> None:
 
 
 def memory(rig: Rig, args: Namespace) -> None:
-    """Growth of resident size for each of 2,000 phones: connected, at its peak, and after 15 s of rest."""
+    """Growth of resident size for each of 2,000 phones on `city`: connected, at its peak, and after 15 s of rest."""
     count, seconds, rest = args.phones or 2000, args.seconds or 12, 15
     workload = rig.workload(count, seconds, ".*")
     with workload.open("a") as file:
@@ -86,8 +87,8 @@ def memory(rig: Rig, args: Namespace) -> None:
         fresh, idle = (grown[max(at for at in grown if at < began + WARM_UP_S + by)] for by in (-1, seconds + rest))
         return fresh, max(grown.values()), idle, lost(report)
 
-    trials = list(itertools.product(args.links, args.proxies))
+    trials = list(itertools.product(args.links or ["city"], args.proxies))
     row("KiB a phone", "fresh", "busy", "idle", "failed")
-    for (link, proxy), sizes in zip(trials, rig.cpus.side_by_side(8, growth, trials), strict=True):
+    for (link, proxy), sizes in zip(trials, rig.cpus.side_by_side(16, growth, trials), strict=True):
         row(f"{proxy} {link}", *sizes)
     workload.unlink()

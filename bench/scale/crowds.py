@@ -5,7 +5,7 @@ import statistics
 import time
 from argparse import Namespace
 
-from rig import Phones, Rig
+from rig import SOCKETS_A_THREAD, Phones, Rig
 from table import lost, row, wait, waits
 
 CITY = ["--link", "city"]
@@ -13,14 +13,26 @@ CITY = ["--link", "city"]
 
 def crowd(rig: Rig, args: Namespace) -> None:
     """Waits on `city` with 100 phones, 7,500 busy ones, and 30,000 at a quarter of the rate."""
-    row("phones", "req/s", "failed", "interactive p50/99", "tile", "cores edge/phones/backend", "KiB", "drops")
-    busy, seconds = args.phones or 7500, args.seconds or 20
+    row(
+        "phones",
+        "req/s",
+        "failed",
+        "interactive p50/99",
+        "p99 by 5 s",
+        "tile",
+        "cores edge/phones/backend",
+        "KiB",
+        "drops",
+    )
+    busy, seconds = args.phones or 7500, args.seconds or 15
     workers = args.workers or len(rig.cpus) // 2
+    threads = args.threads or len(rig.cpus) // 2
     crowds = {"few": (100, 100, 2), "busy": (busy, 100, 5), "many": (4 * busy, 25, 10)}
     for count, percent, warm_up in (crowds[name] for name in args.crowds):
         with rig.site("edge", workers, rig.cpus, pinned=args.pinned) as site:
             empty = site.proxy.sample()
             flags = ["--rate-percent", percent, "--warm-up-seconds", warm_up]
+            flags += ["--threads", threads, "--sockets", SOCKETS_A_THREAD * threads]
             phones = site.fleet(*CITY, "--phones", count, "--seconds", seconds, *flags)
             parts = site.proxy, phones, site.backend
             phones.wait_until(warm_up + 1)
@@ -31,7 +43,8 @@ def crowd(rig: Rig, args: Namespace) -> None:
         cores = "/".join(f"{end.cores_since(start):.1f}" for start, end in zip(before, after, strict=True))
         grown = (after[0].resident_kib - empty.resident_kib) // count
         rate = report["requests"] // seconds
-        row(count, rate, lost(report), waits(report, "interactive"), waits(report, "tile"), cores, grown, drops)
+        p99s = "/".join(wait(window["interactive_p99_ms"]) for window in report["windows"])
+        row(count, rate, lost(report), waits(report, "interactive"), p99s, waits(report, "tile"), cores, grown, drops)
 
 
 def storm(rig: Rig, args: Namespace) -> None:

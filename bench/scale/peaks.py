@@ -10,15 +10,18 @@ from argparse import Namespace
 from dataclasses import dataclass
 
 from cpus import Cpus
-from rig import PHONE_RATE, WARM_UP_S, Phones, Report, Rig, Site
+from rig import PHONE_RATE, SOCKETS_A_THREAD, WARM_UP_S, Phones, Report, Rig, Site
 from table import row, wait
 
 # Payments are made rare, or this would measure the ledger's disk.
 RARE_PAYMENTS = ["--payment-gap-ms", 3_000_000]
 # A peak is the best mean of this many seconds in a row.
 PEAK_S = 3
-# One process of the stock client has two threads, which carry this many phones with time to spare.
-STOCK_PHONES = 700
+# Without loss, a thread of the fleet or a process of the stock client carries this many phones with time to spare.
+THREAD_PHONES = 400
+# One for the worker, and the rest for its phones and backend.
+CORES_A_WORKER = 4
+WARM_UPS = {"larkwire": 3, "stock": WARM_UP_S}
 
 
 @dataclass
@@ -26,8 +29,8 @@ class Peak:
     """The best that an edge did while its load rose."""
 
     answers: float
-    # The edge's CPU for each answer at that time.
-    micros: float
+    # The share of their time that its workers were busy then. If it is low, the phones were the limit.
+    busy: float
     # Whether the load went well past it. If not, the edge can do more.
     passed: bool
 
@@ -36,14 +39,28 @@ class Peak:
 
 
 def scaling(rig: Rig, args: Namespace) -> None:
-    """The peak of 1 to 8 workers, each on a core of its own, under a load that rises past it."""
-    row("workers", "peak/s", "times", "µs")
-    first, each = None, args.capacity
-    for workers in [1, args.workers] if args.workers else [1, 2, 4, 8]:
-        low, high = (0.7, 1.3) if first else (0.5, 1.5)
-        peak = find_peak(rig, rig.cpus, workers, "larkwire", (low * each * workers, high * each * workers), args)
-        first, each = first or peak, peak.answers / workers
-        row(workers, peak, f"{peak.answers / first.answers:.2f}", round(peak.micros))
+    """The peak of 1 to 8 workers, under a load that rises past it, and of 8 edges of 1 worker that run at once."""
+    sizes = [1, args.workers] if args.workers else [1, 2, 4, 8]
+
+    def peak_near(each: float, spread: float, workers: int, cpus: Cpus) -> Peak:
+        rates = (1 - spread) * each * workers, (1 + spread) * each * workers
+        return find_peak(rig, cpus, workers, "larkwire", rates, args.seconds or 10)
+
+    def show(name: object, peak: Peak) -> None:
+        row(name, peak, f"{peak.answers / peaks[0].answers:.2f}", f"{peak.busy:.0%}")
+
+    row("workers", "peak/s", "times", "busy")
+    peaks: list[Peak] = []
+    each = args.capacity
+    for workers in sizes:
+        cpus = Cpus(rig.cpus.cores[: CORES_A_WORKER * workers])
+        peaks.append(peak_near(each, 0.3 if peaks else 0.5, workers, cpus))
+        each = peaks[-1].answers / workers
+        show(workers, peaks[-1])
+    # Separate processes share only the machine, so they show how well the machine itself scales.
+    apart = cpus.side_by_side(CORES_A_WORKER, lambda cpus, _: peak_near(each, 0.3, 1, cpus), range(workers))
+    total, busy = sum(peak.answers for peak in apart), statistics.mean(peak.busy for peak in apart)
+    show(f"{workers} edges of 1", Peak(total, busy, all(peak.passed for peak in apart)))
 
 
 def overload(rig: Rig, args: Namespace) -> None:
@@ -51,7 +68,7 @@ def overload(rig: Rig, args: Namespace) -> None:
     seconds = args.seconds or 12
 
     def trial(cpus: Cpus, client: str) -> list[object]:
-        peak = find_peak(rig, cpus, 1, client, (0.5 * args.capacity, 1.5 * args.capacity), args)
+        peak = find_peak(rig, cpus, 1, client, (0.5 * args.capacity, 1.5 * args.capacity), seconds)
         with rig.site("edge", 1, cpus) as site:
             groups = offer(site, client, args.times * peak.answers, seconds, 0)
             samples, reports = groups[0].watch(site.proxy), [group.report() for group in groups]
@@ -72,27 +89,28 @@ def overload(rig: Rig, args: Namespace) -> None:
         row(*cells)
 
 
-def find_peak(rig: Rig, cpus: Cpus, workers: int, client: str, rates: tuple[float, float], args: Namespace) -> Peak:
+def find_peak(rig: Rig, cpus: Cpus, workers: int, client: str, rates: tuple[float, float], seconds: int) -> Peak:
     """Raises the load evenly from the first rate to the second."""
-    (low, high), seconds = rates, args.seconds or 12
+    low, high = rates
     with rig.site("edge", workers, cpus) as site:
         groups = offer(site, client, low, seconds, 0) + offer(site, client, high - low, seconds, seconds - PEAK_S)
         samples = []
         for second in range(seconds + 1):
-            groups[0].wait_until(WARM_UP_S + second)
+            groups[0].wait_until(WARM_UPS[client] + second)
             samples.append(site.proxy.sample())
         counts = answers_by_second([group.report() for group in groups])
     answers, at = max((statistics.mean(counts[at : at + PEAK_S]), at) for at in range(seconds - PEAK_S + 1))
-    cores = samples[at + PEAK_S].cores_since(samples[at])
-    return Peak(answers, cores * 1e6 / answers, passed=answers < 0.9 * high)
+    return Peak(answers, samples[at + PEAK_S].cores_since(samples[at]) / workers, passed=answers < 0.9 * high)
 
 
 def offer(site: Site, client: str, rate: float, seconds: int, ramp_s: int) -> list[Phones]:
     count = round(rate / PHONE_RATE)
     flags = ["--seconds", seconds, "--ramp-seconds", ramp_s, *RARE_PAYMENTS]
     if client == "larkwire":
+        threads = min(len(site.rest), math.ceil(count / THREAD_PHONES))
+        flags += ["--warm-up-seconds", WARM_UPS[client], "--threads", threads, "--sockets", SOCKETS_A_THREAD * threads]
         return [site.fleet("--phones", count, *flags)]
-    groups = math.ceil(count / STOCK_PHONES)
+    groups = math.ceil(count / THREAD_PHONES)
     flags += ["--phones", count // groups, "--patience-seconds", 5]
     return [site.stock("--seed", next(site.rig.numbers), *flags) for _ in range(groups)]
 

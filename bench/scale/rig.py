@@ -21,6 +21,8 @@ SERVER_NAME = "api.larkspur.example"
 WARM_UP_S = 5
 # One phone's requests a second in the built-in rush hour.
 PHONE_RATE = 8.6
+# In a large fleet phones share sockets, so that one system call reads for many.
+SOCKETS_A_THREAD = 4
 
 Report = dict[str, Any]
 
@@ -130,7 +132,7 @@ class Site:
 
     def __init__(self, rig: Rig, running: contextlib.ExitStack, kind: str, workers: int, own: Cpus, rest: Cpus) -> None:
         self.rig, self.running, self.rest = rig, running, rest
-        self.backend = self.serve(rest, rig.larkwire, "backend", "--threads", max(2, workers // 2 + 1))
+        self.backend = self.serve(rest, rig.larkwire, "backend", "--threads", max(2, workers // 3))
         flags = ["--cert", rig.cert, "--key", rig.key, "--workers", workers]
         if kind == "edge":
             flags += ["--backend", f"http://{self.backend.address}", "--ledger", rig.new_file("db")]

@@ -30,7 +30,7 @@ def main() -> None:
     parser.add_argument("--compare", type=Path, default=root / "bench/target/release/compare")
     parser.add_argument("--nginx", type=Path, default=root / "bench/target/peers/nginx/bin/nginx")
     parser.add_argument("--perf", type=Path, help="profile the edge into this file (for a single trial)")
-    for flag in ("--phones", "--seconds", "--workers"):
+    for flag in ("--phones", "--seconds", "--workers", "--threads"):
         parser.add_argument(flag, type=int, help="in place of the scenario's own")
     parser.add_argument("--capacity", type=int, default=14_000, help="a worker's requests a second, within a third")
     parser.add_argument("--times", type=float, default=2, help="the overload, as a multiple of the peak")
@@ -42,7 +42,7 @@ def main() -> None:
         "--crowds": ["few", "busy", "many"],
     }.items():
         parser.add_argument(flag, nargs="+", choices=choices, default=choices)
-    parser.add_argument("--links", nargs="+", default=["none", "city"], help="presets, or none for bare loopback")
+    parser.add_argument("--links", nargs="+", help="presets, or none for bare loopback")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         programs = args.larkwire.absolute(), args.compare.absolute(), args.nginx.absolute()
