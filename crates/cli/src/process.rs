@@ -2,11 +2,15 @@
 
 use std::io::{self, IsTerminal};
 
+use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
+
+/// The table of open files gets room for this many at the start. Each takes 8 bytes.
+const RESERVED_FILES: usize = 1 << 16;
 
 /// How logs are written. They go to standard error, and `RUST_LOG` picks the level.
 #[derive(clap::Args)]
@@ -49,6 +53,10 @@ pub(crate) fn raise_open_file_limit() {
     if let Err(error) = raised {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+    // Whenever Linux doubles the table of a process with threads, all that open a file wait some 30 ms. So it
+    // is grown now, by taking a high number for a moment.
+    let highest = open_file_limit().unwrap_or(0).min(RESERVED_FILES).saturating_sub(1);
+    let _ = fcntl(io::stderr(), FcntlArg::F_DUPFD_CLOEXEC(highest as i32)).and_then(nix::unistd::close);
 }
 
 /// How many files this process may have open.
