@@ -5,6 +5,7 @@ mod copies;
 mod end;
 mod net;
 mod recovery;
+mod resets;
 mod scheduling;
 mod stock;
 mod tail;

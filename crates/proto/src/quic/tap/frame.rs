@@ -121,7 +121,7 @@ pub(in crate::quic) fn cut(payload: &mut bytes::BytesMut, places: &[Range<usize>
     payload.truncate(len);
 }
 
-pub(in crate::quic) fn put_varint(value: u64, out: &mut impl bytes::BufMut) {
+pub(crate) fn put_varint(value: u64, out: &mut impl bytes::BufMut) {
     VarInt::from_u64(value).expect("QUIC's numbers stay below 2^62").encode(out);
 }
 
@@ -232,5 +232,120 @@ impl<'a> Reader<'a> {
         let data = if kind & STREAM_LEN != 0 { self.counted()? } else { std::mem::take(&mut self.0) };
         let len = u16::try_from(data.len()).ok()?;
         Some(Frame::Stream(Piece { stream, offset, len, fin: kind & STREAM_FIN != 0 }, data))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// One frame of each type that has no fields of interest (RFC 9000 section 19, and ACK frequency).
+    const OTHERS: [&[u8]; 15] = [
+        &[0x04, 4, 0x41, 0x0c, 9],
+        &[0x05, 4, 0x41, 0x0c],
+        &[0x06, 0, 2, 7, 7],
+        &[0x07, 3, 7, 7, 7],
+        &[0x14, 0x80, 1, 0, 0],
+        &[0x15, 4, 0x44, 0],
+        &[0x16, 9],
+        &[0x17, 9],
+        &[0x18, 2, 1, 3, 7, 7, 7, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15],
+        &[0x19, 1],
+        &[0x1a, 1, 2, 3, 4, 5, 6, 7, 8],
+        &[0x1b, 1, 2, 3, 4, 5, 6, 7, 8],
+        &[0x1e],
+        &[0x1f],
+        &[0x40, 0xaf, 0, 7, 0x80, 0, 0x61, 0xa8, 3],
+    ];
+
+    fn stream(id: u32) -> StreamId {
+        VarInt::from_u32(id).into()
+    }
+
+    fn parse(payload: &[u8]) -> Vec<Frame<'_>> {
+        frames(payload).map(|(_, frame)| frame).collect()
+    }
+
+    #[test]
+    fn each_frame_is_read_to_its_end_and_not_at_all_if_cut_short() {
+        let piece = Piece { stream: stream(4), offset: 256, len: 2, fin: true };
+        let known: [(&[u8], Frame<'_>); 10] = [
+            (&[0x00, 0, 0], Frame::Silent),
+            (&[0x03, 9, 5, 0, 2, 1, 0, 0], Frame::Ack(Ack { largest: 9, delay: 5, ranges: &[2] })),
+            (&[0x0f, 4, 0x41, 0, 2, 7, 8], Frame::Stream(piece, &[7, 8])),
+            (&[0x10, 0x44, 0], Frame::MaxData(1024)),
+            (&[0x11, 4, 0x44, 0], Frame::MaxStreamData(stream(4), 1024)),
+            (&[0x13, 9], Frame::MaxStreams),
+            (&[0x1c, 10, 8, 1, 7], Frame::Silent),
+            (&[0x1d, 0x41, 0, 0], Frame::Silent),
+            (&[0x31, 2, 0, 0], Frame::Datagram),
+            (&[0x6c, 0x57, 2, 7, 8], Frame::Parity(&[7, 8])),
+        ];
+        for (bytes, frame) in known.into_iter().chain(OTHERS.map(|bytes| (bytes, Frame::Other))) {
+            let (payload, end) = ([bytes, &[PING]].concat(), bytes.len());
+            assert_eq!(frames(&payload).collect::<Vec<_>>(), [(0..end, frame), (end..end + 1, Frame::Ping)]);
+            for len in (0..end).filter(|_| bytes[0] != PADDING) {
+                assert_eq!(parse(&bytes[..len]), [], "{bytes:x?} cut to {len}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_stream_frame_without_a_length_takes_the_rest_of_the_packet() {
+        let piece = Piece { stream: stream(8), offset: 0, len: 2, fin: false };
+        assert_eq!(parse(&[PING, 0x08, 8, PING, 0]), [Frame::Ping, Frame::Stream(piece, &[PING, 0])]);
+    }
+
+    #[test]
+    fn nothing_is_read_past_an_unknown_frame() {
+        assert_eq!(parse(&[PING, 0x21, PING]), [Frame::Ping]);
+    }
+
+    #[test]
+    fn an_acks_ranges_count_down_and_end_before_they_would_pass_zero() {
+        for (last, expected) in [(3, &[18..=20, 15..=15, 0..=3][..]), (4, &[18..=20, 15..=15])] {
+            let payload = [0x02, 20, 0, 2, 2, 1, 0, 10, last];
+            let [Frame::Ack(ack)] = &parse(&payload)[..] else { panic!("not one ACK frame") };
+            assert_eq!(ack.ranges().collect::<Vec<_>>(), expected);
+        }
+    }
+
+    #[test]
+    fn a_frame_that_is_cut_out_leaves_a_ping() {
+        let mut payload = bytes::BytesMut::from(&[0x10, 9, 0x13, 9, 0x19, 1, 0x10, 8][..]);
+        cut(&mut payload, &[0..2, 4..6]);
+        assert_eq!(payload[..], [PING, 0x13, 9, PING, 0x10, 8]);
+    }
+
+    proptest! {
+        #[test]
+        fn a_piece_is_read_back_as_it_was_written(
+            id: u32,
+            offset in prop_oneof![0..2u64, 0..1u64 << 20, 0..1u64 << 61],
+            fin: bool,
+            data: Vec<u8>,
+        ) {
+            let piece = Piece { stream: stream(id), offset, len: data.len() as u16, fin };
+            let mut payload = Vec::new();
+            piece.encode(&data, &mut payload);
+            prop_assert_eq!(payload.len(), piece.frame_len());
+            prop_assert_eq!(parse(&payload), [Frame::Stream(piece, &data)]);
+        }
+
+        #[test]
+        fn any_bytes_are_read_as_adjoining_frames(
+            payload in prop::collection::vec(prop_oneof![0..0x20u8, any::<u8>()], 0..200),
+        ) {
+            let mut end = 0;
+            for (place, frame) in frames(&payload) {
+                prop_assert!(place.start == end && place.end > end);
+                end = place.end;
+                if let Frame::Ack(ack) = frame {
+                    prop_assert!(ack.ranges().is_sorted_by(|higher, lower| higher.start() > lower.end()));
+                }
+            }
+        }
     }
 }
