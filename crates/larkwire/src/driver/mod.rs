@@ -161,6 +161,10 @@ impl Driver {
             let Some(handle) = self.ready.pop_front() else { break };
             self.advance_one(cx, handle, &mut notify);
         }
+        // Once blocked, only the next turn's flush may clear the way, as it also frees those who are held.
+        if !self.outbox.is_blocked() {
+            self.outbox.flush(cx);
+        }
         if !self.ready.is_empty() || self.set_alarm(cx) {
             yield_turn(cx);
         }
@@ -274,6 +278,7 @@ impl Drop for Driver {
             let _ = entry.session.lock().guard(|state| state.h3.close(now()));
         }
         let mut cx = Context::from_waker(std::task::Waker::noop());
+        self.outbox.gathers = false;
         for index in 0..self.entries.len() {
             self.advance_one(&mut cx, ConnectionHandle(index), &mut |_, _, _| {});
         }

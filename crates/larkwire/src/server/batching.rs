@@ -1,4 +1,4 @@
-//! Lets work gather, so that a worker with many phones takes it in batches.
+//! Lets work gather, so that a worker with many busy phones takes it in batches.
 //!
 //! A worker that wakes for each packet spends most of its time waking: on system calls, on interrupts to the
 //! cores of its backends, and on caches that have gone cold. So, like a network card that moderates its
@@ -8,31 +8,78 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use larkwire_proto::quic::ConnectionHandle;
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 
-use super::admission::Share;
-
-/// With fewer connections there is little to gather, and one of them may be waiting on each answer in turn.
+/// How many connections must be active within a `WINDOW`. With fewer there is little to gather, and one of them
+/// may be waiting on each answer in turn.
 const CROWD: usize = 100;
+const WINDOW: Duration = Duration::from_secs(1);
 /// A request waits for up to two of these: once as it arrives, and once as its backend answers.
 const BEAT: Duration = Duration::from_millis(2);
 
+/// Watches for a crowd, from inside the worker.
 pub(super) struct Batching {
-    share: Arc<Share>,
-    began: Mutex<Instant>,
+    since: Instant,
+    active: FxHashSet<ConnectionHandle>,
+    crowded_until: Arc<Mutex<Instant>>,
 }
 
 impl Batching {
-    pub(super) fn new(share: Arc<Share>) -> Self {
-        Self { share, began: Mutex::new(Instant::now()) }
+    pub(super) fn new(now: Instant) -> Self {
+        Self { since: now, active: FxHashSet::default(), crowded_until: Arc::new(Mutex::new(now)) }
     }
 
-    /// Called when the worker's runtime has nothing left to run.
-    pub(super) fn rest(&self) {
-        let mut began = self.began.lock();
-        if self.share.tally.connections() >= CROWD {
-            thread::sleep(BEAT.saturating_sub(began.elapsed()));
+    /// What the worker's runtime calls when it has nothing left to run.
+    pub(super) fn rest(&self) -> impl Fn() + Send + Sync + use<> {
+        let (crowded_until, began) = (self.crowded_until.clone(), Mutex::new(self.since));
+        move || {
+            let (mut began, now) = (began.lock(), Instant::now());
+            if now < *crowded_until.lock() {
+                thread::sleep(BEAT.saturating_sub(now - *began));
+            }
+            *began = Instant::now();
         }
-        *began = Instant::now();
+    }
+
+    pub(super) fn on_visit(&mut self, now: Instant, connection: ConnectionHandle) {
+        if now >= self.since + WINDOW {
+            self.since = now;
+            self.active.clear();
+        }
+        if self.active.len() < CROWD && self.active.insert(connection) && self.active.len() == CROWD {
+            // That lasts until the next window has been counted.
+            *self.crowded_until.lock() = self.since + 2 * WINDOW;
+        }
+    }
+
+    pub(super) fn is_crowded(&self, now: Instant) -> bool {
+        now < *self.crowded_until.lock()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Visits `connections` in turn, a thousand times a second, and says when that made a crowd.
+    fn run(batching: &mut Batching, now: &mut Instant, connections: usize, seconds: usize) -> Vec<bool> {
+        let visit = |count| {
+            *now += Duration::from_millis(1);
+            batching.on_visit(*now, ConnectionHandle(count % connections));
+            batching.is_crowded(*now)
+        };
+        (0..1000 * seconds).map(visit).collect()
+    }
+
+    #[test]
+    fn a_crowd_is_many_connections_that_are_active_and_not_a_few_that_are_busy() {
+        let mut now = Instant::now();
+        let mut batching = Batching::new(now);
+        assert!(!run(&mut batching, &mut now, CROWD - 1, 3).contains(&true));
+        assert!(!run(&mut batching, &mut now, CROWD, 3)[CROWD..].contains(&false));
+        assert!(!batching.is_crowded(now + 2 * WINDOW));
+        assert!(!run(&mut batching, &mut now, 1, 4)[2000..].contains(&true));
     }
 }

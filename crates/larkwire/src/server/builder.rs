@@ -48,7 +48,7 @@ pub struct Listener {
     builder: Builder,
     steering: Steering,
     addr: SocketAddr,
-    sockets: Vec<Sockets>,
+    pub(super) sockets: Vec<Sockets>,
 }
 
 impl Builder {
@@ -113,7 +113,7 @@ impl Builder {
         B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
     {
         let (server, mut parts) = self.workers(1).assemble(addr, Steering::new(1))?;
-        let worker = Worker::new(parts.remove(0), socket);
+        let worker = Worker::new(parts.remove(0), socket, None);
         tokio::spawn(worker.run(move |exchange| drop(tokio::spawn(exchange.answer(service.clone())))));
         Ok(server)
     }
@@ -217,10 +217,10 @@ where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
 {
-    let batching = Batching::new(parts.share.clone());
+    let batching = Batching::new(crate::driver::now());
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .on_thread_park(move || batching.rest())
+        .on_thread_park(batching.rest())
         .build_local(LocalOptions::default())?;
     let result = runtime.block_on(async {
         let service = make(parts.index);
@@ -228,7 +228,7 @@ where
             let front = tcp::Front::new(parts.common.clone(), parts.share.clone(), service.clone());
             tokio::task::spawn_local(front.accept(tokio::net::TcpListener::from_std(listener)?));
         }
-        let worker = Worker::new(parts, Box::new(UdpSocket::new(sockets.udp)?));
+        let worker = Worker::new(parts, Box::new(UdpSocket::new(sockets.udp)?), Some(batching));
         started();
         // As a task the worker takes its turn with the requests. The future in `block_on` would not.
         let start = move |exchange: super::exchange::Exchange| {

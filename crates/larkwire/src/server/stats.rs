@@ -92,10 +92,6 @@ impl Tally {
         change(&mut self.0.lock().stats);
     }
 
-    pub(super) fn connections(&self) -> usize {
-        self.0.lock().live.len()
-    }
-
     pub(super) fn register(&self, session: &Arc<Session>) {
         self.0.lock().live.insert(session.handle.0, session.clone());
     }

@@ -67,3 +67,37 @@ impl Steering {
         Ok(nix::sys::socket::setsockopt(socket, nix::sys::socket::sockopt::AttachReusePortCbpf, &program)?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use http::{Request, Response};
+
+    use crate::tls::{ClientTls, ServerTls};
+    use crate::{Body, ConnectOptions, Connection, Server};
+
+    #[tokio::test]
+    async fn a_phone_is_served_although_each_of_its_packets_reaches_the_wrong_worker() {
+        let made = rcgen::generate_simple_self_signed(["edge.test".to_owned()]).unwrap();
+        let (certificate, key) = (made.cert.pem(), made.signing_key.serialize_pem());
+        let tls = ServerTls::from_pem(certificate.as_bytes(), key.as_bytes()).unwrap();
+        let mut listener = Server::builder(tls).workers(2).bind(([127, 0, 0, 1], 0).into()).unwrap();
+        // The kernel goes on steering by the order in which they were bound.
+        listener.sockets.reverse();
+        let echo = async |request: Request<Body>| Ok::<_, crate::Error>(Response::new(request.into_body()));
+        let server = listener.serve(tower::service_fn(echo)).unwrap();
+
+        let options = ConnectOptions::new(ClientTls::from_pem(certificate.as_bytes()).unwrap());
+        let sent: Vec<u8> = (0..100_000).map(|n| (n % 251) as u8).collect();
+        for _ in 0..8 {
+            let connection = Connection::connect(server.local_addr(), "edge.test", &options).await.unwrap();
+            let request = Request::post("https://edge.test/").body(Body::from(sent.clone())).unwrap();
+            let response = connection.send(request).await.unwrap();
+            assert!(response.into_body().bytes(usize::MAX).await.unwrap() == sent);
+        }
+        let stats = server.stats();
+        assert_eq!(stats.handshakes, 8);
+        // Elsewhere the workers share one socket, so only some packets stray.
+        let least = if cfg!(target_os = "linux") { 8 * sent.len() as u64 / 1200 } else { 1 };
+        assert!(stats.stray_packets >= least, "{} strays", stats.stray_packets);
+    }
+}

@@ -15,6 +15,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::Common;
 use super::admission::Share;
+use super::batching::Batching;
 use super::exchange::Exchange;
 use super::handshake_queue::{Decision, HandshakeQueue};
 use super::phone::Phone;
@@ -52,19 +53,22 @@ pub(super) struct Worker {
     /// The TLS configuration that the endpoint has.
     tls: Arc<rustls::ServerConfig>,
     handshakes: HandshakeQueue,
+    /// Only where the worker has a thread to itself.
+    batching: Option<Batching>,
     phones: FxHashMap<usize, Phone>,
     datagrams: Vec<Datagram>,
     admitted: Vec<Exchange>,
 }
 
 impl Worker {
-    pub(super) fn new(parts: Parts, socket: Box<dyn Socket>) -> Self {
+    pub(super) fn new(parts: Parts, socket: Box<dyn Socket>, batching: Option<Batching>) -> Self {
         let Parts { index, endpoint, common, share, steering, siblings, strays, serving } = parts;
         let tls = common.settings.lock().quic_tls.clone();
         Self {
             index,
             driver: Driver::new(endpoint, socket),
             handshakes: HandshakeQueue::new(share.budget.limit()),
+            batching,
             common,
             share,
             steering,
@@ -126,7 +130,8 @@ impl Worker {
         self.shake_hands(cx);
         let now = driver::now();
         let strained = self.share.queue.is_strained(now);
-        let Self { driver, phones, share, handshakes, admitted, .. } = self;
+        let Self { driver, phones, share, handshakes, admitted, batching, .. } = self;
+        driver.outbox.gathers = batching.as_ref().is_some_and(|batching| batching.is_crowded(now));
         driver.advance(cx, now, |session, state, notice| {
             let Some(phone) = phones.get_mut(&session.handle.0) else { return };
             let closed = matches!(state.phase, Phase::Closed(_));
@@ -143,6 +148,7 @@ impl Worker {
                     phone.settle(state);
                     // A late acknowledgement is then the worker's own doing, and copies would make it later.
                     state.h3.quic_mut().pause_repair(strained);
+                    batching.iter_mut().for_each(|batching| batching.on_visit(now, session.handle));
                 }
                 Notice::Status => {}
                 Notice::Gone => {
