@@ -1,6 +1,5 @@
 //! How a request tells the driver that its connection has something to send.
 
-use std::collections::VecDeque;
 use std::task::Waker;
 
 use larkwire_proto::quic::ConnectionHandle;
@@ -27,10 +26,10 @@ impl Bell {
         }
     }
 
-    /// Moves those who rang to `ready`. The next ring wakes `driver`.
-    pub(super) fn answer(&self, driver: &Waker, ready: &mut VecDeque<ConnectionHandle>) {
+    /// Names those who rang. The next ring wakes `driver`.
+    pub(super) fn answer(&self, driver: &Waker, rang: impl FnMut(ConnectionHandle)) {
         let mut rings = self.0.lock();
-        ready.extend(rings.handles.drain(..));
+        rings.handles.drain(..).for_each(rang);
         rings.driver.get_or_insert_with(|| driver.clone());
     }
 }

@@ -5,6 +5,9 @@
 //! and rings the [`Bell`], and the driver then sends what every request has written in the meantime, so
 //! neighbours share packets and system calls, and no body passes through a channel.
 //!
+//! A busy worker finds a connection's state gone from the cache each time. So packets, timers and rings only put
+//! it in line, and one visit then deals with them all.
+//!
 //! A panic in one connection's state machine ends that connection alone.
 
 mod bell;
@@ -19,7 +22,8 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use larkwire_proto::quic::{
-    ConnectionHandle, DatagramEvent, EcnCodepoint, Endpoint, EndpointEvent, FourTuple, Incoming,
+    ConnectionEvent, ConnectionHandle, DatagramEvent, EcnCodepoint, Endpoint, EndpointEvent, FourTuple,
+    Incoming,
 };
 use tokio::time::Sleep;
 
@@ -57,6 +61,8 @@ pub(crate) struct Driver {
     bell: Arc<Bell>,
     /// Connections that may have events or packets to hand out.
     ready: VecDeque<ConnectionHandle>,
+    /// Connections that had more to hand out than one visit takes.
+    unfinished: Vec<ConnectionHandle>,
     /// Connections that wait for the socket to take packets again.
     held: BTreeSet<ConnectionHandle>,
     /// Every connection's next deadline. One `alarm` serves them all.
@@ -67,6 +73,9 @@ pub(crate) struct Driver {
 struct Entry {
     session: Arc<Session>,
     timer: Option<Instant>,
+    /// The packets that have arrived since the last visit.
+    inbox: Vec<ConnectionEvent>,
+    in_line: bool,
 }
 
 enum Visit {
@@ -82,6 +91,7 @@ impl Driver {
             entries: Vec::new(),
             bell: Arc::default(),
             ready: VecDeque::new(),
+            unfinished: Vec::new(),
             held: BTreeSet::new(),
             timers: BTreeSet::new(),
             alarm: Box::pin(tokio::time::sleep_until(now().into())),
@@ -98,7 +108,7 @@ impl Driver {
         if self.entries.len() <= handle.0 {
             self.entries.resize_with(handle.0 + 1, || None);
         }
-        self.entries[handle.0] = Some(Entry { session: session.clone(), timer: None });
+        self.entries[handle.0] = Some(Entry::new(session.clone(), None));
         session.wake_driver();
         session
     }
@@ -115,7 +125,7 @@ impl Driver {
         yield_turn(cx);
     }
 
-    /// Hands a datagram to its connection, or returns the attempt to start one.
+    /// Keeps a datagram for its connection's next visit, or returns the attempt to start one.
     pub(crate) fn route(
         &mut self,
         cx: &mut Context<'_>,
@@ -128,9 +138,9 @@ impl Driver {
             DatagramEvent::NewConnection(incoming) => return Some(incoming),
             DatagramEvent::Response(transmit) => self.outbox.send(cx, transmit),
             DatagramEvent::ConnectionEvent(handle, event) => {
-                let mut state = self.entries.get(handle.0)?.as_ref()?.session.lock();
-                let _ = state.guard(|state| state.h3.handle_event(now, event));
-                self.ready.extend(state.enqueue().then_some(handle));
+                let entry = self.entries.get_mut(handle.0)?.as_mut()?;
+                entry.inbox.push(event);
+                entry.line_up(handle, &mut self.ready);
             }
         }
         None
@@ -143,29 +153,23 @@ impl Driver {
         now: Instant,
         mut notify: impl FnMut(&Arc<Session>, &mut State, Notice),
     ) {
-        while let Some(&(deadline, handle)) = self.timers.first()
-            && deadline <= now
-        {
-            self.timers.pop_first();
-            let Some(entry) = &mut self.entries[handle.0] else { continue };
-            entry.timer = None;
-            let mut state = entry.session.lock();
-            let _ = state.guard(|state| state.h3.handle_timeout(now));
-            self.ready.extend(state.enqueue().then_some(handle));
+        let mut line_up = |handle: ConnectionHandle| {
+            self.entries[handle.0].iter_mut().for_each(|entry| entry.line_up(handle, &mut self.ready));
+        };
+        self.timers.iter().take_while(|(due, _)| *due <= now).for_each(|&(_, handle)| line_up(handle));
+        self.unfinished.drain(..).for_each(&mut line_up);
+        self.bell.answer(cx.waker(), &mut line_up);
+        if self.outbox.flush(cx) {
+            std::mem::take(&mut self.held).into_iter().for_each(line_up);
         }
-        self.bell.answer(cx.waker(), &mut self.ready);
-        if self.outbox.flush(cx) && !self.held.is_empty() {
-            self.ready.extend(std::mem::take(&mut self.held));
-        }
-        for _ in 0..self.ready.len() {
-            let Some(handle) = self.ready.pop_front() else { break };
-            self.advance_one(cx, handle, &mut notify);
+        while let Some(handle) = self.ready.pop_front() {
+            self.advance_one(cx, now, handle, &mut notify);
         }
         // Once blocked, only the next turn's flush may clear the way, as it also frees those who are held.
         if !self.outbox.is_blocked() {
             self.outbox.flush(cx);
         }
-        if !self.ready.is_empty() || self.set_alarm(cx) {
+        if !self.unfinished.is_empty() || self.set_alarm(cx) {
             yield_turn(cx);
         }
     }
@@ -173,14 +177,24 @@ impl Driver {
     fn advance_one(
         &mut self,
         cx: &mut Context<'_>,
+        now: Instant,
         handle: ConnectionHandle,
         notify: &mut impl FnMut(&Arc<Session>, &mut State, Notice),
     ) {
-        let Some(Entry { session, timer: old_timer }) = self.entries[handle.0].take() else { return };
+        let Some(Entry { session, timer: old_timer, inbox, .. }) = self.entries[handle.0].take() else {
+            return;
+        };
         let mut state = session.lock();
         state.dequeue();
         let mut notify = |state: &mut State, notice| notify(&session, state, notice);
-        let visit = (!state.wrecked).then(|| state.guard(|state| self.visit(cx, handle, state, &mut notify)));
+        let visit = |state: &mut State| {
+            inbox.into_iter().for_each(|packet| state.h3.handle_event(now, packet));
+            if old_timer.is_some_and(|due| due <= now) {
+                state.h3.handle_timeout(now);
+            }
+            self.visit(cx, handle, state, &mut notify)
+        };
+        let visit = (!state.wrecked).then(|| state.guard(visit));
         let (gone, timer) = match visit {
             Some(Ok(Visit::Lives { timer })) => (false, timer),
             Some(Ok(Visit::Drained)) => (true, None),
@@ -201,7 +215,7 @@ impl Driver {
             }
             self.timers.extend(timer.map(|timer| (timer, handle)));
         }
-        self.entries[handle.0] = (!gone).then_some(Entry { session, timer });
+        self.entries[handle.0] = (!gone).then(|| Entry::new(session, timer));
     }
 
     /// Takes all that one state machine has to hand out.
@@ -233,7 +247,7 @@ impl Driver {
             }
         }
         notify(state, Notice::Advanced);
-        self.ready.extend((again && state.enqueue()).then_some(handle));
+        self.unfinished.extend(again.then_some(handle));
         // What a held connection could not send stays due, and must not keep the task spinning.
         let soonest = if self.outbox.is_blocked() { now + HELD_TIMER } else { now };
         Visit::Lives { timer: state.h3.poll_timeout().map(|timer| timer.max(soonest)) }
@@ -271,6 +285,18 @@ impl Driver {
     }
 }
 
+impl Entry {
+    fn new(session: Arc<Session>, timer: Option<Instant>) -> Self {
+        Self { session, timer, inbox: Vec::new(), in_line: false }
+    }
+
+    fn line_up(&mut self, handle: ConnectionHandle, ready: &mut VecDeque<ConnectionHandle>) {
+        if !std::mem::replace(&mut self.in_line, true) {
+            ready.push_back(handle);
+        }
+    }
+}
+
 impl Drop for Driver {
     /// No request may be left waiting for a driver that is gone, and peers are told if the socket allows.
     fn drop(&mut self) {
@@ -280,7 +306,7 @@ impl Drop for Driver {
         let mut cx = Context::from_waker(std::task::Waker::noop());
         self.outbox.gathers = false;
         for index in 0..self.entries.len() {
-            self.advance_one(&mut cx, ConnectionHandle(index), &mut |_, _, _| {});
+            self.advance_one(&mut cx, now(), ConnectionHandle(index), &mut |_, _, _| {});
         }
     }
 }
