@@ -15,6 +15,7 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [congestion-control](congestion-control.md) | How fast may a sender go when loss is not congestion? |
 | [scheduling](scheduling.md) | In what order do streams leave? |
 | [repair](repair.md) | What is sent again before it is known to be lost? |
+| [stock-clients](stock-clients.md) | What can an edge do for a client whose uplink it cannot repair? |
 | [failover](failover.md) | How does a phone tell a tunnel from a dead edge? |
 | [workers](workers.md) | How do packets reach a worker, and requests the state machine? |
 | [edge-cpu](edge-cpu.md) | Where do the edge's CPU and memory go? |

@@ -21,11 +21,13 @@ pub(crate) enum Stack {
     Larkwire(Config),
     /// noq with its default settings, and so with Cubic.
     Stock,
+    /// A noq client with so wide a window that its requests leave all at once, as they do under quinn's BBR.
+    Unpaced,
 }
 
 pub(crate) enum End {
     Larkwire(Config, Box<Endpoint>, Option<(ConnectionHandle, Box<Quic>)>),
-    Stock(Box<noq::Endpoint>, Option<(ConnectionHandle, Box<noq::Connection>)>),
+    Stock(Box<noq::Endpoint>, Arc<noq::TransportConfig>, Option<(ConnectionHandle, Box<noq::Connection>)>),
 }
 
 /// Evaluates `$body` on the connection of either kind, if there is one.
@@ -33,7 +35,7 @@ macro_rules! either {
     ($end:expr, $connection:ident => $body:expr) => {
         match $end {
             End::Larkwire(_, _, live) => live.as_mut().map(|(_, $connection)| $body),
-            End::Stock(_, live) => live.as_mut().map(|(_, $connection)| $body),
+            End::Stock(_, _, live) => live.as_mut().map(|(_, $connection)| $body),
         }
     };
 }
@@ -45,12 +47,22 @@ impl End {
                 let options = EndpointOptions { seed: Some(seed), ..EndpointOptions::default() };
                 Self::Larkwire(config, Endpoint::new(options, Some(TLS.server.clone())).unwrap().into(), None)
             }
-            Stack::Stock => {
+            Stack::Stock | Stack::Unpaced => {
+                let mut transport = noq::TransportConfig::default();
+                if matches!(stack, Stack::Unpaced) {
+                    let mut cubic = noq::congestion::CubicConfig::default();
+                    cubic.initial_window(10_000_000);
+                    transport.congestion_controller_factory(Arc::new(cubic));
+                }
                 let mut config = noq::EndpointConfig::default();
                 config.rng_seed(Some([seed as u8; 32]));
                 let crypto = Arc::new(QuicServerConfig::try_from(TLS.server.clone()).unwrap());
                 let server = Arc::new(noq::ServerConfig::with_crypto(crypto));
-                Self::Stock(noq::Endpoint::new(config.into(), Some(server), true).into(), None)
+                Self::Stock(
+                    noq::Endpoint::new(config.into(), Some(server), true).into(),
+                    transport.into(),
+                    None,
+                )
             }
         }
     }
@@ -62,9 +74,10 @@ impl End {
                 let (handle, quic) = endpoint.connect(now, config, TLS.client.clone(), to, name).unwrap();
                 *live = Some((handle, quic.into()));
             }
-            Self::Stock(endpoint, live) => {
-                let config =
+            Self::Stock(endpoint, transport, live) => {
+                let mut config =
                     noq::ClientConfig::new(Arc::new(QuicClientConfig::try_from(TLS.client.clone()).unwrap()));
+                config.transport_config(transport.clone());
                 let (handle, connection) = endpoint.connect(now, config, to, name).unwrap();
                 *live = Some((handle, connection.into()));
             }
@@ -78,7 +91,7 @@ impl End {
     pub(crate) fn noq(&mut self) -> Option<&mut noq::Connection> {
         match self {
             Self::Larkwire(_, _, live) => live.as_mut().map(|(_, quic)| quic.inner_mut()),
-            Self::Stock(_, live) => live.as_mut().map(|(_, connection)| &mut **connection),
+            Self::Stock(_, _, live) => live.as_mut().map(|(_, connection)| &mut **connection),
         }
     }
 
@@ -100,7 +113,7 @@ impl End {
                     _ => {}
                 }
             }
-            Self::Stock(endpoint, live) => match (endpoint.handle(now, path, None, datagram, buf), live) {
+            Self::Stock(endpoint, _, live) => match (endpoint.handle(now, path, None, datagram, buf), live) {
                 (Some(DatagramEvent::ConnectionEvent(_, event)), Some((_, connection))) => {
                     connection.handle_event(event)
                 }
@@ -126,7 +139,7 @@ impl End {
                         .for_each(|answer| quic.handle_event(now, answer));
                 }
             }
-            Self::Stock(endpoint, Some((handle, connection))) => {
+            Self::Stock(endpoint, _, Some((handle, connection))) => {
                 while let Some(event) = connection.poll_endpoint_events() {
                     endpoint
                         .handle_event(*handle, event)

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use larkwire_lab::link::{Direction, LinkSpec};
 use larkwire_proto::quic::Config;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 
 use crate::end::Stack;
 use crate::net::{Ask, Meddle, Net, address, ms, percentile, secs};
@@ -71,20 +73,26 @@ fn a_link_that_loses_nothing_gets_no_pings() {
 
 #[test]
 fn requests_that_fill_the_uplink_do_not_slow_their_responses() {
-    let last_bursts = |up| {
-        let mut net = stock_phone(LinkSpec::clean(), true);
-        // Opens the client's window.
-        net.time(Ask::upload(200_000));
-        let bursts = (0..20).map(|_| {
-            net.run(secs(2));
-            let tiles: Vec<_> = (0..35).map(|_| net.ask(0, Ask { up, ..Ask::download(12_000) })).collect();
-            tiles.into_iter().map(|tile| net.finish(tile)).max().unwrap()
+    let p99 = |up| {
+        let waits = (1..=20).flat_map(|seed| {
+            let mut net = Net::new(LinkSpec { seed, ..LinkSpec::clean() });
+            net.add(Stack::Unpaced, Stack::Larkwire(Config::server()));
+            let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+            for _ in 0..20 {
+                net.run(ms(rng.random_range(200..3000)));
+                for _ in 0..rng.random_range(20..60) {
+                    net.ask(0, Ask { up, ..Ask::download(1000 << rng.random_range(0..5)) });
+                }
+            }
+            net.run(secs(10));
+            net.flows[0].waits(|_| true).collect::<Vec<_>>()
         });
-        bursts.collect::<Vec<_>>().split_off(5).into_iter().sum::<Duration>() / 15
+        percentile(waits, 0.99)
     };
-    let (large, small) = (last_bursts(1100), last_bursts(50));
-    println!("35 tiles: {large:.0?} with large requests, {small:.0?} with small ones");
-    assert!(large < small + ms(100));
+    let (large, small) = (p99(1100), p99(50));
+    println!("p99 of tiles: {large:.0?} with large requests, {small:.0?} with small ones");
+    // The uplink takes this long to carry 60 large requests.
+    assert!(large < small + ms(352));
 }
 
 #[test]

@@ -1,0 +1,62 @@
+# Helping a client that we did not write
+
+**Problem.** The `h3` crate on quinn with BBR waited 1,118 ms at p99 against our edge on `city`, and 1,546 against nginx. The aim was
+half. Its tiles were worse off with us than with nginx: 3,473 ms at p99 against 1,765. We had put both down to "we cannot repair its
+uplink". That was wrong on both counts.
+
+Figures are from quinn-proto against our QUIC layer in virtual time, on a rush hour with requests of 1,130 bytes: 300 to 1,000 phones
+for 40 s. It gave 921 and 3,649 ms where real sockets gave the figures above. Differences under 30 ms are noise.
+
+## Tiles: the uplink's queue passed for ours
+
+The tile tail was as bad with no loss at all (2,524 ms on `clean`), so it was no matter of repair. Sixty uncompressed requests take
+350 ms of the uplink, and the client's acknowledgements wait behind them. Our controller saw a long queue and widely spread
+acknowledgements, and cut its rate, which then outlived the burst. Our own client's requests are too small to show it.
+
+No timestamp separates the two directions. But whatever an acknowledgement waited behind arrives just before it, where the edge can count it.
+
+| With an acknowledgement that came behind large packets | Tile p50 / p99 on `clean` | On `city` |
+| --- | --- | --- |
+| Believe it | 402 / 2,733 | 467 / 4,394 |
+| Replace its round trip with the least | 337 / 1,173 | 439 / 1,821 |
+| Take no sample | 340 / 1,169 | 440 / 1,672 |
+| Take no sample, and allow a second window meanwhile | 318 / 879 | 401 / 1,786 |
+
+The last is kept. With the next section's changes as well, the second window is worth 240 ms of tile p99 on `city`. At first two large
+packets were enough to blame the uplink. That also dropped samples from our own client in standard mode, and 8 of 1,621 single losses
+then delayed a stranger. Now it takes twelve.
+
+## Rides: a lone request has nothing after it
+
+Rides far from any burst had a worse p99 (1,075 ms) than all rides together. The client can find a loss only by a timeout, and since
+losses come in runs, a quarter of the time both of its probes are lost too. The edge does not know that the request exists. But it can
+make the client send *something*: an answer to a PING has a higher packet number, so it shows the gap and uses up the run.
+
+| The edge | Ride p99, ms | Packets a request, up / down |
+| --- | --- | --- |
+| As before | 959 | 2.6 / 7.9 |
+| Acknowledges data at once | 1,019 | 2.6 / 8.0 |
+| ... and the two packets after a gap | 872 | 2.6 / 8.1 |
+| Only sends a PING every half round trip, for 2 s after a request | 889 | 3.6 / 9.0 |
+| Does all three | 675 | 3.7 / 9.5 |
+| ... with a PING every round trip, for 5 s | 731 | 3.7 / 9.7 |
+| ... every half, for 0.5 s | 800 | 3.2 / 9.0 |
+| ... every half, for 5 s | 653 | 3.9 / 9.8 |
+| ... every quarter, for 5 s | 635 | 5.1 / 11.5 |
+| **Every 0.4, for 4 s** | 648 | 4.1 / 10.0 |
+
+Neither half does much alone: noq reports a gap only when an ack-eliciting packet follows it, and the answer to a PING is not one.
+The tap makes noq acknowledge by putting an IMMEDIATE_ACK frame in front of the decrypted packet. Writing ACK frames ourselves was
+the other way, but we cannot see the ECN counts, and a peer turns ECN off when they are missing.
+
+The price is a third more packets on lossy links, so the edge's CPU for stock clients rises there. We chose the wait. An overloaded edge stops it
+with the rest of repair. What remains is a ride behind a burst in the client's own queue (about 430 ms with no loss) that is then lost once.
+
+## A stall after NAT rebinding
+
+ngtcp2's client stalled for good in 9 of 30 rebindings. Its window was full, because our acknowledgements had gone to the old port, and it
+holds even a PATH_RESPONSE to its window. It sent one only at a probe timeout, after noq had dropped the challenge, and noq sends no ACK
+frame until a path is validated. Accepting the late response would not do: the next challenge is a new one, and the timeouts double.
+
+So here the tap does write an ACK frame, into the padding of each challenge. It names only packets that came in order, which noq has surely
+taken. After that 40 of 40 runs passed.
