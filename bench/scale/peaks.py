@@ -18,9 +18,11 @@ RARE_PAYMENTS = ["--payment-gap-ms", 3_000_000]
 # A peak is the best mean of this many seconds in a row.
 PEAK_S = 3
 # Without loss, a thread of the fleet or a process of the stock client carries this many phones with time to spare.
-THREAD_PHONES = 400
+THREAD_PHONES = 500
 # One for the worker, and the rest for its phones and backend.
 CORES_A_WORKER = 4
+# The load on more workers rises between these shares of what each of the last, fewer ones served.
+NEAR = (0.65, 1.2)
 WARM_UPS = {"larkwire": 3, "stock": WARM_UP_S}
 
 
@@ -42,8 +44,8 @@ def scaling(rig: Rig, args: Namespace) -> None:
     """The peak of 1 to 8 workers, under a load that rises past it, and of 8 edges of 1 worker that run at once."""
     sizes = [1, args.workers] if args.workers else [1, 2, 4, 8]
 
-    def peak_near(each: float, spread: float, workers: int, cpus: Cpus) -> Peak:
-        rates = (1 - spread) * each * workers, (1 + spread) * each * workers
+    def peak_near(each: float, shares: tuple[float, float], workers: int, cpus: Cpus) -> Peak:
+        rates = shares[0] * each * workers, shares[1] * each * workers
         return find_peak(rig, cpus, workers, "larkwire", rates, args.seconds or 10)
 
     def show(name: object, peak: Peak) -> None:
@@ -51,14 +53,13 @@ def scaling(rig: Rig, args: Namespace) -> None:
 
     row("workers", "peak/s", "times", "busy")
     peaks: list[Peak] = []
-    each = args.capacity
     for workers in sizes:
         cpus = Cpus(rig.cpus.cores[: CORES_A_WORKER * workers])
-        peaks.append(peak_near(each, 0.3 if peaks else 0.5, workers, cpus))
-        each = peaks[-1].answers / workers
+        each = peaks[-1].answers / sizes[len(peaks) - 1] if peaks else args.capacity
+        peaks.append(peak_near(each, NEAR if peaks else (0.5, 1.5), workers, cpus))
         show(workers, peaks[-1])
     # Separate processes share only the machine, so they show how well the machine itself scales.
-    apart = cpus.side_by_side(CORES_A_WORKER, lambda cpus, _: peak_near(each, 0.3, 1, cpus), range(workers))
+    apart = cpus.side_by_side(CORES_A_WORKER, lambda cpus, _: peak_near(each, NEAR, 1, cpus), range(workers))
     total, busy = sum(peak.answers for peak in apart), statistics.mean(peak.busy for peak in apart)
     show(f"{workers} edges of 1", Peak(total, busy, all(peak.passed for peak in apart)))
 

@@ -20,7 +20,7 @@ SERVER_NAME = "api.larkspur.example"
 # Phones connect for this long before their workload's clock starts.
 WARM_UP_S = 5
 # One phone's requests a second in the built-in rush hour.
-PHONE_RATE = 8.6
+PHONE_RATE = 8.4
 # In a large fleet phones share sockets, so that one system call reads for many.
 SOCKETS_A_THREAD = 4
 

@@ -1,5 +1,7 @@
 //! `larkwire backend`: the demo backend.
 
+use std::future::pending;
+use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -11,6 +13,7 @@ use anyhow::Context;
 use larkwire_lab::backend::{self, Backend};
 use larkwire_lab::history::{self, Role};
 use larkwire_lab::workload::Workload;
+use tokio::runtime::Handle;
 
 use crate::process;
 
@@ -39,20 +42,29 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let workload = args.workload.as_deref().map(Workload::read).transpose()?;
     let payment_time = Duration::from_millis(args.payment_ms.into());
     let threads = args.threads.map_or(process::cores().min(4), NonZeroUsize::get);
-    tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?.block_on(
-        async {
-            let stop = process::stop_signal()?;
-            let listener =
-                backend::listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
-            let history =
-                args.history.map(|path| history::Writer::create(&path, Role::Backend)).transpose()?;
-            let backend = Arc::new(Backend::new(workload, history).with_payment_time(payment_time));
-            println!("listening on {}", listener.local_addr()?);
-            tokio::spawn(backend.clone().serve(listener));
-            stop.await;
-            let (keys, repeats) = backend.keys_and_repeats();
-            tracing::info!("executed {keys} keys, {repeats} of them more than once");
-            Ok(ExitCode::SUCCESS)
-        },
-    )
+    // Threads that stole each other's work would spend a fifth of their time on waking each other.
+    let runtimes = (0..threads).map(start_thread).collect::<io::Result<_>>()?;
+    process::runtime()?.block_on(async {
+        let stop = process::stop_signal()?;
+        let listener =
+            backend::listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
+        let history = args.history.map(|path| history::Writer::create(&path, Role::Backend)).transpose()?;
+        let backend = Arc::new(Backend::new(workload, history).with_payment_time(payment_time));
+        println!("listening on {}", listener.local_addr()?);
+        tokio::spawn(backend.clone().serve(listener, runtimes));
+        stop.await;
+        let (keys, repeats) = backend.keys_and_repeats();
+        tracing::info!("executed {keys} keys, {repeats} of them more than once");
+        Ok(ExitCode::SUCCESS)
+    })
+}
+
+/// A runtime on a thread of its own, for the life of the process.
+fn start_thread(number: usize) -> io::Result<Handle> {
+    let runtime = process::runtime()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new()
+        .name(format!("backend-{number}"))
+        .spawn(move || runtime.block_on(pending::<()>()))?;
+    Ok(handle)
 }

@@ -20,7 +20,8 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use parking_lot::Mutex;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
 use tokio::time::sleep;
 
 use crate::history::{self, Event, Executed, Fingerprinter};
@@ -58,9 +59,9 @@ impl Backend {
         Self { payment_time, ..self }
     }
 
-    /// Serves until the future is dropped.
-    pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Infallible {
-        serve_with(listener, move |request| self.clone().execute(request)).await
+    /// Serves until the future is dropped, dealing connections out among `runtimes`.
+    pub async fn serve(self: Arc<Self>, listener: TcpListener, runtimes: Vec<Handle>) -> Infallible {
+        serve_with(listener, runtimes, move |request| self.clone().execute(request)).await
     }
 
     /// Reads a request and executes it. One that is cut short is not executed.
@@ -132,6 +133,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 /// Serves HTTP/1.1 and cleartext HTTP/2 with `handler`, until the future is dropped.
 pub(crate) async fn serve_with<F, B>(
     listener: TcpListener,
+    runtimes: Vec<Handle>,
     handler: impl Fn(Request<Incoming>) -> F + Clone + Send + 'static,
 ) -> Infallible
 where
@@ -140,12 +142,14 @@ where
 {
     let mut http = auto::Builder::new(TokioExecutor::new());
     http.http2().max_concurrent_streams(HTTP2_STREAMS).max_header_list_size(1 << 18);
+    let mut runtimes = runtimes.iter().cycle();
     loop {
-        match listener.accept().await {
-            Ok((stream, _)) => {
+        let runtime = runtimes.next().expect("there is a runtime");
+        match listener.accept().await.and_then(|(stream, _)| move_to(runtime, stream)) {
+            Ok(stream) => {
                 let connection =
                     http.serve_connection(TokioIo::new(stream), service_fn(handler.clone())).into_owned();
-                tokio::spawn(async move {
+                runtime.spawn(async move {
                     if let Err(error) = connection.await {
                         tracing::debug!(%error, "a connection failed");
                     }
@@ -157,4 +161,9 @@ where
             }
         }
     }
+}
+
+fn move_to(runtime: &Handle, stream: TcpStream) -> io::Result<TcpStream> {
+    let _entered = runtime.enter();
+    TcpStream::from_std(stream.into_std()?)
 }

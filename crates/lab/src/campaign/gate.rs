@@ -63,7 +63,11 @@ impl Gatehouse {
             gates: Mutex::default(),
         });
         let gatehouse = this.clone();
-        tokio::spawn(backend::serve_with(listener, move |request| gatehouse.clone().admit(request)));
+        tokio::spawn(backend::serve_with(
+            listener,
+            vec![tokio::runtime::Handle::current()],
+            move |request| gatehouse.clone().admit(request),
+        ));
         Ok(this)
     }
 
