@@ -10,7 +10,7 @@ from argparse import Namespace
 from dataclasses import dataclass
 
 from cpus import Cpus
-from rig import PHONE_RATE, SOCKETS_A_THREAD, WARM_UP_S, Phones, Report, Rig, Site
+from rig import PHONE_RATE, SOCKETS_A_THREAD, WARM_UP_S, Phones, Report, Rig, Site, link_flags
 from table import row, wait
 
 # Payments are made rare, or this would measure the ledger's disk.
@@ -24,6 +24,12 @@ CORES_A_WORKER = 4
 # The load on more workers rises between these shares of what each of the last, fewer ones served.
 NEAR = (0.65, 1.2)
 WARM_UPS = {"larkwire": 3, "stock": WARM_UP_S}
+
+
+@dataclass(frozen=True)
+class Traffic:
+    client: str = "larkwire"
+    link: str = "none"
 
 
 @dataclass
@@ -46,7 +52,7 @@ def scaling(rig: Rig, args: Namespace) -> None:
 
     def peak_near(each: float, shares: tuple[float, float], workers: int, cpus: Cpus) -> Peak:
         rates = shares[0] * each * workers, shares[1] * each * workers
-        return find_peak(rig, cpus, workers, "larkwire", rates, args.seconds or 10)
+        return find_peak(rig, cpus, workers, Traffic(), rates, args.seconds or 10)
 
     def show(name: object, peak: Peak) -> None:
         row(name, peak, f"{peak.answers / peaks[0].answers:.2f}", f"{peak.busy:.0%}")
@@ -65,18 +71,18 @@ def scaling(rig: Rig, args: Namespace) -> None:
 
 
 def overload(rig: Rig, args: Namespace) -> None:
-    """One worker without loss: its peak, and then a steady load of twice that."""
+    """One worker: its peak, and then a steady load of twice that."""
     seconds = args.seconds or 12
 
-    def trial(cpus: Cpus, client: str) -> list[object]:
-        peak = find_peak(rig, cpus, 1, client, (0.5 * args.capacity, 1.5 * args.capacity), seconds)
+    def trial(cpus: Cpus, traffic: Traffic) -> list[object]:
+        peak = find_peak(rig, cpus, 1, traffic, (0.5 * args.capacity, 1.5 * args.capacity), seconds)
         with rig.site("edge", 1, cpus) as site:
-            groups = offer(site, client, args.times * peak.answers, seconds, 0)
+            groups = offer(site, traffic, args.times * peak.answers, seconds, 0)
             samples, reports = groups[0].watch(site.proxy), [group.report() for group in groups]
         offered = sum(report["requests"] for report in reports) / seconds
         answers = statistics.mean(answers_by_second(reports)[seconds // 3 : seconds])
         return [
-            client,
+            f"{traffic.client} {traffic.link}",
             peak,
             round(offered),
             f"{answers:.0f}={answers / peak.answers:.0%}",
@@ -86,34 +92,42 @@ def overload(rig: Rig, args: Namespace) -> None:
         ]
 
     row("client", "peak/s", "offered", "answered", "lost tiles/interactive", "p99", "MiB")
-    for cells in rig.cpus.side_by_side(16, trial, args.clients):
+    trials = [Traffic(client, link) for link in args.links or ["none"] for client in args.clients]
+    for cells in rig.cpus.side_by_side(16, trial, trials):
         row(*cells)
 
 
-def find_peak(rig: Rig, cpus: Cpus, workers: int, client: str, rates: tuple[float, float], seconds: int) -> Peak:
+def find_peak(rig: Rig, cpus: Cpus, workers: int, traffic: Traffic, rates: tuple[float, float], seconds: int) -> Peak:
     """Raises the load evenly from the first rate to the second."""
     low, high = rates
     with rig.site("edge", workers, cpus) as site:
-        groups = offer(site, client, low, seconds, 0) + offer(site, client, high - low, seconds, seconds - PEAK_S)
+        groups = offer(site, traffic, low, seconds, 0) + offer(site, traffic, high - low, seconds, seconds - PEAK_S)
         samples = []
         for second in range(seconds + 1):
-            groups[0].wait_until(WARM_UPS[client] + second)
+            groups[0].wait_until(WARM_UPS[traffic.client] + second)
             samples.append(site.proxy.sample())
         counts = answers_by_second([group.report() for group in groups])
     answers, at = max((statistics.mean(counts[at : at + PEAK_S]), at) for at in range(seconds - PEAK_S + 1))
     return Peak(answers, samples[at + PEAK_S].cores_since(samples[at]) / workers, passed=answers < 0.9 * high)
 
 
-def offer(site: Site, client: str, rate: float, seconds: int, ramp_s: int) -> list[Phones]:
+def offer(site: Site, traffic: Traffic, rate: float, seconds: int, ramp_s: int) -> list[Phones]:
     count = round(rate / PHONE_RATE)
     flags = ["--seconds", seconds, "--ramp-seconds", ramp_s, *RARE_PAYMENTS]
-    if client == "larkwire":
+    if traffic.client == "larkwire":
         threads = min(len(site.rest), math.ceil(count / THREAD_PHONES))
-        flags += ["--warm-up-seconds", WARM_UPS[client], "--threads", threads, "--sockets", SOCKETS_A_THREAD * threads]
-        return [site.fleet("--phones", count, *flags)]
+        flags += [
+            "--warm-up-seconds",
+            WARM_UPS["larkwire"],
+            "--threads",
+            threads,
+            "--sockets",
+            SOCKETS_A_THREAD * threads,
+        ]
+        return [site.fleet("--phones", count, *flags, *link_flags(traffic.link))]
     groups = math.ceil(count / THREAD_PHONES)
     flags += ["--phones", count // groups, "--patience-seconds", 5]
-    return [site.stock("--seed", next(site.rig.numbers), *flags) for _ in range(groups)]
+    return [site.stock("--seed", next(site.rig.numbers), *flags, link=traffic.link) for _ in range(groups)]
 
 
 def answers_by_second(reports: list[Report]) -> list[int]:
