@@ -17,8 +17,9 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use crate::admin;
-use crate::backend::{Backend, Pool};
+use crate::backend::{self, Lane, Pool};
 use crate::config::Config;
+use crate::head::Head;
 use crate::metrics::Metrics;
 use crate::payments::{MAX_STORED_BYTES, Payments};
 use crate::proxy::{Live, Proxy};
@@ -130,6 +131,8 @@ fn bind(config: &Config, workers: usize, stamp: Option<Stamp>) -> io::Result<Lis
         .workers(workers)
         .tcp(settings.tcp)
         .protocol(protocol)
+        .connection_memory(settings.http3.connection_memory())
+        .map_only(Head::is_looked_up)
         .extra_settings(Stamp::to_settings(stamp));
     if let Some(budget) = settings.memory_budget {
         builder = builder.memory_budget(budget.as_u64().try_into().unwrap_or(usize::MAX));
@@ -143,13 +146,15 @@ fn bind(config: &Config, workers: usize, stamp: Option<Stamp>) -> io::Result<Lis
 /// Gives each worker its own routes and connections, over backends that all of them share.
 fn install_routes(config: &Config, workers: &[Arc<Mutex<Live>>], metrics: &Metrics) {
     let backends = config.pools.iter().map(|(name, pool)| {
-        let start = |url| Backend::start(url, pool, metrics.backend_failures(name, url));
+        let start = |url| backend::start(url, pool, metrics.backend_failures(name, url), workers.len());
         (name.as_str(), pool.settings.backends.iter().map(start).collect())
     });
     let backends: BTreeMap<&str, Vec<_>> = backends.collect();
-    for worker in workers {
-        let pools =
-            backends.iter().map(|(&name, members)| (name, Arc::new(Pool::new(name, members)))).collect();
+    for (index, worker) in workers.iter().enumerate() {
+        let pool = |name, members: &[Vec<Arc<Lane>>]| {
+            Arc::new(Pool::new(name, members.iter().map(|lanes| lanes[index].clone()).collect()))
+        };
+        let pools = backends.iter().map(|(&name, members)| (name, pool(name, members))).collect();
         let live =
             Live { routes: Routes::new(config, &pools, metrics), access_log: config.settings.access_log };
         let _old = std::mem::replace(&mut *worker.lock(), live);

@@ -1,53 +1,60 @@
-//! Which header fields cross the edge, and which it adds.
+//! Which header fields cross the edge, and how to read the few that it acts on.
 //!
-//! Fields that cross keep their bytes and their order, except that [`HeaderMap`] moves the repeats of a
-//! name up behind the first, which RFC 9110 section 5.3 allows.
+//! Fields that cross keep their bytes and their order, except that where they pass through a [`HeaderMap`]
+//! the repeats of a name move up behind the first, which RFC 9110 section 5.3 allows.
 
-use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, HOST, TE, TRANSFER_ENCODING, VIA};
-use http::uri::Authority;
+use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, TE, TRANSFER_ENCODING};
 use http::{HeaderMap, HeaderName, HeaderValue};
-use larkwire::server::{Peer, Protocol};
 
-const FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
-const FORWARDED_HOST: HeaderName = HeaderName::from_static("x-forwarded-host");
-const FORWARDED_PROTO: HeaderName = HeaderName::from_static("x-forwarded-proto");
+/// The fields of one message that stop at the edge.
+pub(crate) struct Removed {
+    /// Those that the message itself marks as hop-by-hop.
+    named: Vec<HeaderName>,
+    is_request: bool,
+}
 
-/// Drops what a phone may not tell a backend. For heads and for trailers.
-pub(crate) fn clean_request(headers: &mut HeaderMap) {
-    if headers.keys().any(|name| is_hop_by_hop(name) || is_the_edges_to_say(name)) {
-        // RFC 9114 section 4.2. gRPC servers insist on it.
-        let takes_trailers = list(headers, TE).any(|item| item.eq_ignore_ascii_case(b"trailers"));
-        remove(headers, is_the_edges_to_say);
-        if takes_trailers {
-            headers.insert(TE, HeaderValue::from_static("trailers"));
+impl Removed {
+    pub(crate) fn from_request(headers: &HeaderMap) -> Self {
+        Self::new(headers, true)
+    }
+
+    pub(crate) fn has(&self, name: &[u8]) -> bool {
+        is_hop_by_hop(name)
+            || if self.is_request { is_the_edges_to_say(name) } else { is_the_edges_to_answer(name) }
+            || self.named.iter().any(|named| named.as_str().as_bytes() == name)
+    }
+
+    fn new(headers: &HeaderMap, is_request: bool) -> Self {
+        let mut named = names(headers, CONNECTION);
+        if headers.contains_key(TRANSFER_ENCODING) {
+            // RFC 9112 section 6.3
+            named.push(CONTENT_LENGTH);
+        }
+        Self { named, is_request }
+    }
+
+    /// It copies, since [`HeaderMap::remove`] reorders the rest.
+    fn strip(&self, headers: &mut HeaderMap) {
+        if headers.keys().any(|name| self.has(name.as_ref())) {
+            let kept = headers.iter().filter(|(name, _)| !self.has(name.as_ref()));
+            *headers = kept.map(|(name, value)| (name.clone(), value.clone())).collect();
         }
     }
 }
 
-/// Drops what a backend may not tell a phone. For heads and for trailers.
-pub(crate) fn clean_response(headers: &mut HeaderMap) {
-    let is_ours = |name: &HeaderName| name == "alt-svc" || name.as_str().starts_with("larkwire-");
-    if headers.keys().any(|name| is_hop_by_hop(name) || is_ours(name)) {
-        remove(headers, is_ours);
-    }
+/// Drops what a phone may not tell a backend.
+pub(crate) fn clean_request_trailers(trailers: &mut HeaderMap) {
+    Removed::from_request(trailers).strip(trailers);
 }
 
-/// Tells the backend where a cleaned request came from.
-pub(crate) fn add_forwarding(headers: &mut HeaderMap, authority: &Authority, peer: &Peer) {
-    let host = HeaderValue::from_str(authority.as_str()).expect("an authority is visible ASCII");
-    let address = HeaderValue::try_from(peer.addr.ip().to_canonical().to_string());
-    // RFC 9110 section 7.6.3
-    let via = HeaderValue::from_static(match peer.protocol {
-        Protocol::Http3 => "3 larkwire",
-        Protocol::Http2 => "2 larkwire",
-        Protocol::Http1 => "1.1 larkwire",
-    });
-    headers.insert(FORWARDED_FOR, address.expect("an address is visible ASCII"));
-    headers.insert(FORWARDED_PROTO, HeaderValue::from_static("https"));
-    headers.insert(FORWARDED_HOST, host.clone());
-    headers.append(VIA, via);
-    // Last, so that taking it out for HTTP/2 moves no other field.
-    headers.insert(HOST, host);
+/// Drops what a backend may not tell a phone. For heads and for trailers.
+pub(crate) fn clean_response(headers: &mut HeaderMap) {
+    Removed::new(headers, false).strip(headers);
+}
+
+/// The one use of `te` that crosses the edge (RFC 9114 section 4.2). gRPC servers insist on it.
+pub(crate) fn takes_trailers(headers: &HeaderMap) -> bool {
+    list(headers, TE).any(|item| item.eq_ignore_ascii_case(b"trailers"))
 }
 
 /// Whether the body is a series of messages, which must pass at once and may pause for long.
@@ -65,9 +72,16 @@ pub(crate) fn only(headers: &HeaderMap, name: HeaderName) -> Option<&HeaderValue
     values.next().filter(|_| values.next().is_none())
 }
 
-/// The length that the head declares for the body.
-pub(crate) fn content_length(headers: &HeaderMap) -> Option<usize> {
-    headers.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok()
+/// The length that the head declares for the body, if it is one plain number.
+pub(crate) fn content_length(headers: &HeaderMap) -> Option<u64> {
+    let mut values = headers.get_all(CONTENT_LENGTH).into_iter();
+    let digits = values.next().filter(|&first| values.all(|other| other == first))?.to_str().ok()?;
+    digits.parse().ok().filter(|_| !digits.starts_with('+'))
+}
+
+/// The field names that a field lists.
+pub(crate) fn names(headers: &HeaderMap, name: HeaderName) -> Vec<HeaderName> {
+    list(headers, name).filter_map(|item| HeaderName::from_bytes(item).ok()).collect()
 }
 
 /// The items of a comma-separated field, over all of its lines.
@@ -82,56 +96,43 @@ fn type_starts_with(headers: &HeaderMap, kind: &[u8]) -> bool {
 }
 
 /// RFC 9110 section 7.6.1.
-fn is_hop_by_hop(name: &HeaderName) -> bool {
+fn is_hop_by_hop(name: &[u8]) -> bool {
     matches!(
-        name.as_str(),
-        "connection"
-            | "keep-alive"
-            | "proxy-authenticate"
-            | "proxy-authorization"
-            | "proxy-connection"
-            | "te"
-            | "transfer-encoding"
-            | "upgrade"
+        name,
+        b"connection"
+            | b"keep-alive"
+            | b"proxy-authenticate"
+            | b"proxy-authorization"
+            | b"proxy-connection"
+            | b"te"
+            | b"transfer-encoding"
+            | b"upgrade"
     )
 }
 
 /// Fields that the edge acts on itself, or that backends believe to come from a proxy.
-fn is_the_edges_to_say(name: &HeaderName) -> bool {
-    fn listed(name: &str) -> bool {
-        name.starts_with("x-forwarded-")
-            || name.starts_with("larkwire-")
+fn is_the_edges_to_say(name: &[u8]) -> bool {
+    fn listed(name: &[u8]) -> bool {
+        name.starts_with(b"x-forwarded-")
+            || name.starts_with(b"larkwire-")
             || matches!(
                 name,
-                "expect"
-                    | "forwarded"
-                    | "host"
-                    | "proxy"
-                    | "true-client-ip"
-                    | "x-client-ip"
-                    | "x-original-url"
-                    | "x-real-ip"
-                    | "x-rewrite-url"
+                b"expect"
+                    | b"forwarded"
+                    | b"host"
+                    | b"proxy"
+                    | b"true-client-ip"
+                    | b"x-client-ip"
+                    | b"x-original-url"
+                    | b"x-real-ip"
+                    | b"x-rewrite-url"
             )
     }
     // CGI and its heirs read an underscore as a hyphen.
-    let name = name.as_str();
-    if name.contains('_') { listed(&name.replace('_', "-")) } else { listed(name) }
+    let hyphenate = |&byte: &u8| if byte == b'_' { b'-' } else { byte };
+    if name.contains(&b'_') { listed(&name.iter().map(hyphenate).collect::<Vec<_>>()) } else { listed(name) }
 }
 
-/// Drops hop-by-hop and `unwanted` fields. It copies, since [`HeaderMap::remove`] reorders the rest.
-fn remove(headers: &mut HeaderMap, unwanted: impl Fn(&HeaderName) -> bool) {
-    let mut named: Vec<_> =
-        list(headers, CONNECTION).filter_map(|it| HeaderName::from_bytes(it).ok()).collect();
-    if headers.contains_key(TRANSFER_ENCODING) {
-        // RFC 9112 section 6.3
-        named.push(CONTENT_LENGTH);
-    }
-    let mut kept = HeaderMap::with_capacity(headers.len() + 5);
-    for (name, value) in &*headers {
-        if !(is_hop_by_hop(name) || unwanted(name) || named.contains(name)) {
-            kept.append(name, value.clone());
-        }
-    }
-    *headers = kept;
+fn is_the_edges_to_answer(name: &[u8]) -> bool {
+    name == b"alt-svc" || name.starts_with(b"larkwire-")
 }

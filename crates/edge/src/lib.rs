@@ -19,6 +19,7 @@ mod backend;
 mod buffer;
 mod config;
 mod edge;
+mod head;
 mod headers;
 mod metrics;
 mod payments;

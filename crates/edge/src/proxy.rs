@@ -1,6 +1,7 @@
 //! The service that each worker runs: one request in, one response out.
 
 use std::convert::Infallible;
+use std::future::ready;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use tokio::time::timeout;
 
 use crate::backend::Delivery;
 use crate::buffer::{Buffer, SMALL_BODY_BYTES};
+use crate::head::Head;
 use crate::headers;
 use crate::metrics::Metrics;
 use crate::payments::{Budget, Payments, Proof};
@@ -50,6 +52,21 @@ struct Worker {
     budget: Rc<Budget>,
 }
 
+/// One request, as it is counted and logged.
+struct Visit {
+    worker: Rc<Worker>,
+    started: Instant,
+    route: Option<Arc<Route>>,
+    logged: Option<Box<(Peer, Method, Uri)>>,
+}
+
+/// What a valid request asks for.
+enum Job {
+    Status(Attempt),
+    Pay(Attempt, Head),
+    Forward(Head),
+}
+
 impl Proxy {
     pub(crate) fn new(live: Arc<Mutex<Live>>, payments: Arc<Payments>, metrics: Arc<Metrics>) -> Self {
         Self(Rc::new(Worker { live, payments, metrics, budget: Rc::default() }))
@@ -65,44 +82,55 @@ impl tower_service::Service<Request<Body>> for Proxy {
         Poll::Ready(Ok(()))
     }
 
+    /// All that needs no waiting is done here, so that the future holds little more than the cleaned head.
     fn call(&mut self, request: Request<Body>) -> Self::Future {
-        Box::pin(self.0.clone().serve(request))
+        let (worker, started) = (self.0.clone(), Instant::now());
+        let (mut parts, body) = request.into_parts();
+        let peer = *parts.extensions.get::<Peer>().expect("the server adds it to every request");
+        let (route, access_log) = {
+            let live = worker.live.lock();
+            let route = make_absolute(&mut parts).and_then(|host| live.routes.find(&host, parts.uri.path()));
+            (route.cloned(), live.access_log)
+        };
+        let logged = access_log.then(|| Box::new((peer, parts.method.clone(), parts.uri.clone())));
+        let visit = Visit { worker, started, route: route.as_ref().ok().cloned(), logged };
+        if query(&parts) == Some(Query::Stamp) {
+            return Box::pin(ready(visit.end(visit.worker.stamp())));
+        }
+        match route.and_then(|route| Ok((prepare(&parts, &body, &peer, &route)?, route))) {
+            Err(refusal) => Box::pin(ready(visit.end(Err(refusal)))),
+            Ok((Job::Status(attempt), _)) => {
+                Box::pin(async move { visit.end(visit.worker.payments.status(&attempt).await) })
+            }
+            Ok((Job::Pay(attempt, head), route)) => {
+                Box::pin(async move { visit.end(visit.worker.pay(attempt, head, body, &peer, route).await) })
+            }
+            Ok((Job::Forward(head), route)) => {
+                let may_stream = may_stream(&parts, &head);
+                Box::pin(async move { visit.end(forward(&head, body, may_stream, &route).await) })
+            }
+        }
     }
 }
 
-impl Worker {
-    async fn serve(self: Rc<Self>, request: Request<Body>) -> Result<Response<Body>, Infallible> {
-        let started = Instant::now();
-        let (mut head, body) = request.into_parts();
-        let peer = *head.extensions.get::<Peer>().expect("the server adds it to every request");
-        let (route, access_log) = {
-            let live = self.live.lock();
-            (
-                make_absolute(&mut head).and_then(|host| live.routes.find(&host, head.uri.path()).cloned()),
-                live.access_log,
-            )
-        };
-        let answer = match &route {
-            _ if query(&head) == Some(Query::Stamp) => self.stamp(),
-            Ok(route) => self.handle(&mut head, body, &peer, route).await,
-            Err(refusal) => Err(*refusal),
-        };
+impl Visit {
+    /// Counts and logs the response.
+    fn end(&self, answer: Answer) -> Result<Response<Body>, Infallible> {
         let reason = answer.as_ref().err().map(|refusal| refusal.reason);
-        let response = answer.unwrap_or_else(|refusal| self.refuse(refusal));
-
-        let (status, waited) = (response.status(), started.elapsed());
-        if let Ok(route) = route {
+        let response = answer.unwrap_or_else(|refusal| self.worker.refuse(refusal));
+        let (status, waited) = (response.status(), self.started.elapsed());
+        if let Some(route) = &self.route {
             route.meter.record(status, waited);
         }
-        if access_log {
+        if let Some((peer, method, uri)) = self.logged.as_deref() {
             // The query is left out, as it often holds a token.
             tracing::info!(
                 target: "access",
                 peer = %peer.addr,
                 protocol = ?peer.protocol,
-                method = head.method.as_str(),
-                host = head.uri.host(),
-                path = head.uri.path(),
+                method = method.as_str(),
+                host = uri.host(),
+                path = uri.path(),
                 status = status.as_u16(),
                 verdict = Verdict::from_headers(response.headers()).map(Verdict::as_str),
                 reason,
@@ -112,41 +140,11 @@ impl Worker {
         }
         Ok(response)
     }
+}
 
-    async fn handle(&self, head: &mut Parts, body: Body, peer: &Peer, route: &Arc<Route>) -> Answer {
-        let is_query = head.headers.contains_key(QUERY);
-        if is_query && query(head).is_none() {
-            return Err(Refusal::BAD_QUERY);
-        }
-        // A key counts on every route, because clients retry on the strength of it.
-        let keyed = is_query || (!head.method.is_safe() && head.headers.contains_key(KEY));
-        if !keyed && route.rules.require_key && needs_key(&head.method) {
-            return Err(Refusal::NO_KEY);
-        }
-        let proof = keyed.then(|| Proof::read(&head.headers)).transpose()?;
-
-        if !body.is_end_stream() {
-            invite_body(head);
-        }
-        headers::clean_request(&mut head.headers);
-        headers::add_forwarding(&mut head.headers, head.uri.authority().ok_or(Refusal::BAD_HOST)?, peer);
-
-        if let Some(proof) = proof {
-            let attempt = proof.into_attempt(head, route)?;
-            // Boxed, so that only payments pay for the size of these futures.
-            return match is_query {
-                true => Box::pin(self.payments.status(&attempt)).await,
-                false => Box::pin(self.pay(attempt, head.clone(), body, peer, route.clone())).await,
-            };
-        }
-        let body =
-            if body.as_bytes().is_some() { body } else { Box::pin(read_if_small(head, body, route)).await? };
-        let delivery = if head.method.is_idempotent() { Delivery::Repeatable } else { Delivery::AtMostOnce };
-        route.pool.send(head, body, delivery, &route.rules).await
-    }
-
-    async fn pay(&self, attempt: Attempt, head: Parts, body: Body, peer: &Peer, route: Arc<Route>) -> Answer {
-        let read = timeout(*route.rules.body_timeout, self.budget.read(body, peer.addr));
+impl Worker {
+    async fn pay(&self, attempt: Attempt, head: Head, body: Body, peer: &Peer, route: Arc<Route>) -> Answer {
+        let read = timeout(*route.rules.body_timeout, self.budget.read(body, peer.addr, &head));
         let (body, charge) = read.await.map_err(|_| Refusal::SLOW_BODY)??;
         let payments = self.payments.clone();
         let task = self.payments.tasks.spawn_local(async move {
@@ -173,6 +171,37 @@ impl Worker {
         }
         response
     }
+}
+
+/// Checks a request against its route's rules, and cleans its head.
+fn prepare(parts: &Parts, body: &Body, peer: &Peer, route: &Route) -> Result<Job, Refusal> {
+    let is_query = parts.headers.contains_key(QUERY);
+    if is_query && query(parts).is_none() {
+        return Err(Refusal::BAD_QUERY);
+    }
+    // A key counts on every route, because clients retry on the strength of it.
+    let keyed = is_query || (!parts.method.is_safe() && parts.headers.contains_key(KEY));
+    if !keyed && route.rules.require_key && needs_key(&parts.method) {
+        return Err(Refusal::NO_KEY);
+    }
+    let proof = keyed.then(|| Proof::read(&parts.headers)).transpose()?;
+    if !body.is_end_stream() {
+        invite_body(parts);
+    }
+    let head = Head::forward(parts, parts.uri.authority().ok_or(Refusal::BAD_HOST)?, peer);
+    Ok(match proof.map(|proof| proof.into_attempt(&head, route)).transpose()? {
+        Some(attempt) if is_query => Job::Status(attempt),
+        Some(attempt) => Job::Pay(attempt, head),
+        None => Job::Forward(head),
+    })
+}
+
+async fn forward(head: &Head, mut body: Body, may_stream: bool, route: &Route) -> Answer {
+    if !may_stream && body.as_bytes().is_none() {
+        body = read_if_small(head, body, route).await?;
+    }
+    let delivery = if head.method.is_idempotent() { Delivery::Repeatable } else { Delivery::AtMostOnce };
+    route.pool.send(head, body, delivery, &route.rules).await
 }
 
 /// Moves an HTTP/1.1 `host` into the URI, so that one name decides the route, the key's scope and what
@@ -213,14 +242,15 @@ fn invite_body(head: &Parts) {
     }
 }
 
+/// Whether the head alone shows that the body is to be passed on as it comes.
+fn may_stream(parts: &Parts, head: &Head) -> bool {
+    headers::is_stream(&parts.headers) || head.length.is_some_and(|length| length > SMALL_BODY_BYTES as u64)
+}
+
 /// A small body is read first. Then a lossy link holds no backend connection, and the request can be
 /// sent again if a backend fails.
-async fn read_if_small(head: &Parts, body: Body, route: &Route) -> Result<Body, Refusal> {
-    let declared = headers::content_length(&head.headers);
-    if headers::is_stream(&head.headers) || declared.is_some_and(|length| length > SMALL_BODY_BYTES) {
-        return Ok(body);
-    }
-    let surely_small = declared.is_some() || head.method.is_safe();
+async fn read_if_small(head: &Head, body: Body, route: &Route) -> Result<Body, Refusal> {
+    let surely_small = head.length.is_some() || head.method.is_safe();
     let patience = if surely_small { *route.rules.body_timeout } else { SMALL_BODY_WAIT };
     let mut buffer = Buffer::new(body);
     match timeout(patience, buffer.fill(SMALL_BODY_BYTES)).await {

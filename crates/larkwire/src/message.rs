@@ -56,9 +56,16 @@ pub(crate) fn response(fields: Vec<Field>) -> Result<Response<()>, http::Error> 
 
 /// The regular fields of a list. Values are shared with it, not copied.
 pub(crate) fn header_map(fields: &[Field]) -> Result<HeaderMap, http::Error> {
-    // With the places of the pseudo-headers, that leaves room for what a proxy adds.
-    let mut map = HeaderMap::try_with_capacity(fields.len() + 2)?;
-    for field in fields.iter().filter(|field| !field.name.starts_with(b":")) {
+    header_map_of(fields.iter())
+}
+
+/// The same, for some of a list's fields.
+pub(crate) fn header_map_of<'a>(
+    fields: impl Iterator<Item = &'a Field> + Clone,
+) -> Result<HeaderMap, http::Error> {
+    let regular = fields.filter(|field| !field.name.starts_with(b":"));
+    let mut map = HeaderMap::try_with_capacity(regular.clone().count())?;
+    for field in regular {
         let mut value = HeaderValue::from_maybe_shared(field.value.clone())?;
         value.set_sensitive(field.sensitivity == Sensitivity::NeverIndex);
         map.try_append(header_name(&field.name)?, value)?;

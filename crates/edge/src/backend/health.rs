@@ -7,28 +7,24 @@ use std::fmt::Display;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use http::header::HOST;
-use http::{Method, Request};
+use http::Method;
 use larkwire::Body;
-use parking_lot::Mutex;
 use prometheus::IntCounter;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-use super::connection::{Dialer, SendError};
-use super::{Delivery, Lane};
+use super::connection::Dialer;
+use super::transport::SendError;
 use crate::config::{BackendUrl, PoolConfig, PoolSettings};
+use crate::head::Head;
 
-const PROBE_EVERY: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Backend {
     pub(crate) name: String,
     pub(super) dialer: Dialer,
     pub(super) settings: PoolSettings,
-    pub(super) lanes: Mutex<Vec<Weak<Lane>>>,
     health: AtomicU8,
     suspect: AtomicBool,
     failures: IntCounter,
@@ -45,19 +41,15 @@ pub(crate) enum Health {
 }
 
 impl Backend {
-    /// Also starts a task that watches the backend for as long as it is in use.
-    pub(crate) fn start(url: &BackendUrl, pool: &PoolConfig, failures: IntCounter) -> Arc<Self> {
-        let backend = Arc::new(Self {
+    pub(super) fn new(url: &BackendUrl, pool: &PoolConfig, failures: IntCounter) -> Self {
+        Self {
             name: url.to_string(),
             dialer: Dialer::new(url, pool),
             settings: pool.settings.clone(),
-            lanes: Mutex::default(),
             health: AtomicU8::new(Health::Up as u8),
             suspect: AtomicBool::new(false),
             failures,
-        });
-        tokio::spawn(Self::watch(Arc::downgrade(&backend)));
-        backend
+        }
     }
 
     pub(crate) fn health(&self) -> Health {
@@ -77,29 +69,17 @@ impl Backend {
         }
     }
 
-    async fn watch(backend: Weak<Self>) {
-        let mut was_waiting = false;
-        while let Some(backend) = backend.upgrade() {
-            let (mut waiting, mut heard) = (false, false);
-            for lane in backend.lanes.lock().iter().filter_map(Weak::upgrade) {
-                lane.sweep();
-                waiting |= lane.waiting() > 0;
-                heard |= lane.take_heard();
+    /// Judges the backend by the last second, in which it was `heard` from, or `silent` while requests waited.
+    pub(super) async fn check(&self, heard: bool, silent: bool) {
+        let suspect = self.suspect.swap(false, Relaxed) || silent;
+        let has_path = self.settings.health_path.is_some();
+        if heard && !has_path && self.health() != Health::Unreachable {
+            self.set_health(Health::Up, &"it answered a request");
+        } else if has_path || suspect || self.health() != Health::Up {
+            match self.probe().await {
+                Ok(()) => self.set_health(Health::Up, &"it passed a probe"),
+                Err((health, cause)) => self.set_health(health, &cause),
             }
-            let silent = was_waiting && waiting && !heard;
-            was_waiting = waiting;
-            let suspect = backend.suspect.swap(false, Relaxed) || silent;
-            let has_path = backend.settings.health_path.is_some();
-            if heard && !has_path && backend.health() != Health::Unreachable {
-                backend.set_health(Health::Up, &"it answered a request");
-            } else if has_path || suspect || backend.health() != Health::Up {
-                match backend.probe().await {
-                    Ok(()) => backend.set_health(Health::Up, &"it passed a probe"),
-                    Err((health, cause)) => backend.set_health(health, &cause),
-                }
-            }
-            drop(backend);
-            sleep(PROBE_EVERY).await;
         }
     }
 
@@ -109,21 +89,16 @@ impl Backend {
             self.dialer.dial().await.map_err(|error| (Health::Unreachable, error.to_string()))?;
         let path = self.settings.health_path.as_ref();
         let host = self.settings.server_name.as_ref().map_or(self.dialer.url.authority.as_str(), |name| name);
-        let (head, ()) = Request::builder()
-            .method(if path.is_some() { Method::GET } else { Method::OPTIONS })
-            .uri(format!("https://{host}{}", path.map_or("/", |path| path.as_str())))
-            .header(HOST, host)
-            .body(())
-            .expect("the host and the path were checked")
-            .into_parts();
-        let cause =
-            match timeout(PROBE_TIMEOUT, connection.send(&head, Body::empty(), Delivery::AtMostOnce)).await {
-                Ok(Ok(response)) if path.is_none() || response.status().is_success() => return Ok(()),
-                Ok(Ok(response)) => format!("its health path answered {}", response.status()),
-                Ok(Err(SendError::Failed(error))) => format!("its probe failed: {error}"),
-                Ok(Err(SendError::NotProcessed(_))) => "it turned its probe down".into(),
-                Err(_) => "its probe got no answer".into(),
-            };
+        let method = if path.is_some() { Method::GET } else { Method::OPTIONS };
+        let uri = format!("https://{host}{}", path.map_or("/", |path| path.as_str()));
+        let head = Head::bare(method, uri.parse().expect("the host and the path were checked"));
+        let cause = match timeout(PROBE_TIMEOUT, connection.send(&head, Body::empty())).await {
+            Ok(Ok(response)) if path.is_none() || response.status().is_success() => return Ok(()),
+            Ok(Ok(response)) => format!("its health path answered {}", response.status()),
+            Ok(Err(SendError::Failed(error))) => format!("its probe failed: {error}"),
+            Ok(Err(SendError::NotProcessed(_))) => "it turned its probe down".into(),
+            Err(_) => "its probe got no answer".into(),
+        };
         Err((Health::Failing, cause))
     }
 

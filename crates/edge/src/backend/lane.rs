@@ -9,8 +9,10 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 
-use super::Backend;
-use super::connection::{Connection, Http1, Http2};
+use super::connection::Connection;
+use super::health::Backend;
+use super::http1::Http1;
+use super::http2::Http2;
 
 /// Only its worker touches a lane, apart from a sweep each second, so its locks are free.
 #[repr(align(128))]
@@ -36,18 +38,16 @@ pub(super) struct Slot {
 }
 
 impl Lane {
-    pub(super) fn new(backend: &Arc<Backend>) -> Arc<Self> {
-        let lane = Arc::new(Self {
-            backend: backend.clone(),
+    pub(super) fn new(backend: Arc<Backend>) -> Self {
+        Self {
+            backend,
             waiting: AtomicUsize::new(0),
             open: AtomicUsize::new(0),
             heard: AtomicBool::new(false),
             idle: Mutex::default(),
             shared: Mutex::default(),
             dialing: tokio::sync::Mutex::default(),
-        });
-        backend.lanes.lock().push(Arc::downgrade(&lane));
-        lane
+        }
     }
 
     pub(crate) fn waiting(&self) -> usize {
@@ -80,8 +80,7 @@ impl Lane {
     pub(super) fn sweep(&self) {
         let limit = *self.backend.settings.idle_timeout;
         self.idle.lock().retain_mut(|(connection, used)| {
-            connection.drive(&mut Context::from_waker(Waker::noop()));
-            connection.is_reusable() && used.elapsed() < limit
+            used.elapsed() < limit && connection.is_quiet(&mut Context::from_waker(Waker::noop()))
         });
         self.shared.lock().retain(|(connection, used)| {
             !connection.is_closed() && (connection.streams() > 0 || used.elapsed() < limit)
@@ -98,7 +97,7 @@ impl Lane {
         let mut shared = self.shared.lock();
         let (connection, used) = shared.iter_mut().find(|(it, _)| it.has_room() && !it.is_closed())?;
         *used = Instant::now();
-        Some(Connection::Http2(connection.clone()))
+        Some(Connection::Http2(connection.clone(), None))
     }
 
     async fn dial(&self) -> io::Result<Connection> {
@@ -111,7 +110,7 @@ impl Lane {
             return Ok(opened_meanwhile);
         }
         let connection = dialer.dial().await?;
-        if let Connection::Http2(connection) = &connection {
+        if let Connection::Http2(connection, _) = &connection {
             self.shared.lock().push((connection.clone(), Instant::now()));
         }
         Ok(connection)
@@ -141,7 +140,7 @@ impl Slot {
 
     /// Sends no more requests on a connection that has failed one. Those under way carry on.
     pub(super) fn retire(&self, connection: &Connection) {
-        if let Connection::Http2(failed) = connection {
+        if let Connection::Http2(failed, _) = connection {
             self.lane.shared.lock().retain(|(other, _)| !other.is_same(failed));
         }
     }

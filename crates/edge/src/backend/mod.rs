@@ -3,30 +3,36 @@
 //! A [`Backend`] is one server, and all workers share what is known of its health. Each worker reaches it
 //! through a [`Lane`] of its own, with its own connections and limits. A [`Pool`] picks among lanes.
 //!
-//! hyper's connection API is used directly. Its pooled client would decide by itself when to send a
-//! request again, and for a payment that decision belongs in [`Pool::send`].
+//! No connection ever sends a request again by itself. For a payment that decision belongs in [`Pool::send`].
 
 mod connection;
 mod health;
+mod http1;
+mod http2;
 mod lane;
 mod relay;
-mod short_reads;
+mod transport;
 mod upload;
+mod watch;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use http::request::Parts;
 use http::{HeaderName, Response};
 use larkwire::Body;
 
-use self::connection::SendError;
-pub(crate) use self::health::{Backend, Health};
+use self::connection::Connection;
+use self::health::Backend;
+pub(crate) use self::health::Health;
 pub(crate) use self::lane::Lane;
 use self::lane::Slot;
+use self::transport::SendError;
 use self::upload::Upload;
+pub(crate) use self::watch::start;
 use crate::config::RouteSettings;
+use crate::head::Head;
 use crate::headers;
 use crate::refusal::Refusal;
 
@@ -50,8 +56,8 @@ pub(crate) enum Delivery {
 }
 
 impl Pool {
-    pub(crate) fn new(name: &str, backends: &[Arc<Backend>]) -> Self {
-        Self { name: name.into(), lanes: backends.iter().map(Lane::new).collect(), turn: AtomicUsize::new(0) }
+    pub(crate) fn new(name: &str, lanes: Vec<Arc<Lane>>) -> Self {
+        Self { name: name.into(), lanes, turn: AtomicUsize::new(0) }
     }
 
     /// Forwards a cleaned request and returns the cleaned response. Dropping either cancels it.
@@ -59,7 +65,7 @@ impl Pool {
     /// An error's verdict is `Unavailable` only if the request provably reached no backend.
     pub(crate) async fn send(
         &self,
-        head: &Parts,
+        head: &Head,
         body: Body,
         delivery: Delivery,
         rules: &RouteSettings,
@@ -85,14 +91,19 @@ impl Pool {
                     continue;
                 }
             };
+            // A request that took a connection of its own leaves none behind, or idle ones would pile up.
+            if let (Connection::Http1(connection), Delivery::AtMostOnce) = (&mut connection, delivery) {
+                connection.use_once();
+            }
             let (body, progress) = upload.next();
-            let sent = connection.send(head, body, delivery);
-            let outcome = progress.timeout(*rules.head_timeout, sent).await;
+            let outcome = progress.timeout(*rules.head_timeout, pin!(connection.send(head, body))).await;
             if matches!(outcome, None | Some(Err(SendError::NotProcessed(_)))) {
                 slot.retire(&connection);
             }
             match outcome {
-                Some(Ok(response)) => return Ok(relay::response(response, connection, slot, rules).await),
+                Some(Ok(response)) => {
+                    return Ok(relay::response(response, connection, slot, head.allowance.as_ref(), rules));
+                }
                 Some(Err(SendError::NotProcessed(body))) => {
                     turned_down += 1;
                     if turned_down > MAX_TURNED_DOWN || !upload.rewind(body) {
@@ -122,7 +133,7 @@ impl Pool {
     /// Takes a slot at the healthiest backend with the fewest requests waiting, in turn among equals.
     ///
     /// Sick backends are a last resort when there is no other kind, so the first to return is used at once.
-    fn pick(&self, head: &Parts, delivery: Delivery, skip: &[Arc<Backend>]) -> Result<Slot, Refusal> {
+    fn pick(&self, head: &Head, delivery: Delivery, skip: &[Arc<Backend>]) -> Result<Slot, Refusal> {
         let (after, from) = self.lanes.split_at(self.turn.fetch_add(1, Relaxed) % self.lanes.len());
         let usable = from.iter().chain(after).filter(|lane| {
             // A refused connection is harmless, but a paused backend would leave a payment in doubt.
@@ -136,7 +147,7 @@ impl Pool {
 }
 
 /// Whether the request is less urgent than the default (RFC 9218 section 4.1).
-fn is_background(head: &Parts) -> bool {
-    headers::list(&head.headers, HeaderName::from_static("priority"))
+fn is_background(head: &Head) -> bool {
+    headers::list(&head.header_map(), HeaderName::from_static("priority"))
         .any(|item| matches!(item, [b'u', b'=', b'4'..=b'7']))
 }

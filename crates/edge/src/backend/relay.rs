@@ -1,14 +1,13 @@
 //! A response body on its way from a backend, read only as fast as the phone takes it.
 
-use std::future::poll_fn;
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::Response;
 use http_body::{Body as HttpBody, Frame, SizeHint};
-use hyper::body::Incoming;
+use larkwire::server::{Allowance, Hold};
 use larkwire::{Body, BoxError, Timeouts};
 use tokio::time::{Sleep, sleep};
 
@@ -18,78 +17,64 @@ use crate::config::RouteSettings;
 use crate::headers;
 
 type Polled = Poll<Option<Result<Frame<Bytes>, BoxError>>>;
+/// `None` once the body has ended.
+type Source = Option<(Connection, Slot)>;
 
 /// Cleans a backend's response. Its body holds the connection and the slot until it ends.
-pub(super) async fn response(
-    response: Response<Incoming>,
+pub(super) fn response(
+    mut response: Response<()>,
     connection: Connection,
     mut slot: Slot,
+    allowance: Option<&Allowance>,
     rules: &RouteSettings,
 ) -> Response<Body> {
     slot.answered();
-    let (mut head, incoming) = response.into_parts();
-    headers::clean_response(&mut head.headers);
-    let is_stream = headers::is_stream(&head.headers);
-    let stall_limit = if is_stream { *rules.stream_timeout } else { *rules.body_timeout };
-    let mut relay =
-        Relay { early: None, incoming, source: Some((connection, slot)), stall_limit, stall: None };
-
+    headers::clean_response(response.headers_mut());
+    let mut source = Some((connection, slot));
     // Most bodies arrive with their head. Those free the connection now, whatever the phone does.
-    let body = match poll_fn(|cx| Poll::Ready(relay.poll_backend(cx))).await {
-        Poll::Ready(None) => Body::empty(),
-        Poll::Ready(Some(Ok(frame))) if frame.is_data() && relay.source.is_none() => {
-            frame.into_data().unwrap_or_default().into()
+    let early = match poll_backend(&mut source, &mut Context::from_waker(Waker::noop()), allowance) {
+        Poll::Ready(None) => return response.map(Body::from),
+        Poll::Ready(Some(Ok(frame))) if frame.is_data() && source.is_none() => {
+            return response.map(|()| frame.into_data().unwrap_or_default().into());
         }
-        Poll::Ready(early) => Body::new(Relay { early, ..relay }),
-        Poll::Pending => Body::new(relay),
+        Poll::Ready(early) => early,
+        Poll::Pending => None,
     };
-    let mut response = Response::new(body);
-    *response.status_mut() = head.status;
-    *response.headers_mut() = head.headers;
-    if response.body().as_bytes().is_none() {
-        response.extensions_mut().insert(Timeouts { head: *rules.head_timeout, body_stall: stall_limit });
-    }
-    response
+
+    let is_stream = headers::is_stream(response.headers());
+    let stall_limit = if is_stream { *rules.stream_timeout } else { *rules.body_timeout };
+    response.extensions_mut().insert(Timeouts { head: *rules.head_timeout, body_stall: stall_limit });
+    // A series of messages lasts long and seldom fills a buffer, so counting one would only crowd others out.
+    let read_ahead =
+        source.as_ref().filter(|_| !is_stream).map_or(0, |(connection, _)| connection.read_ahead());
+    let _read_ahead = allowance.map(|allowance| allowance.count(read_ahead));
+    let relay = Relay { early, source, allowance: allowance.cloned(), _read_ahead, stall_limit, stall: None };
+    response.map(|()| Body::new(relay))
 }
 
 struct Relay {
     /// What was read together with the head.
     early: Option<Result<Frame<Bytes>, BoxError>>,
-    incoming: Incoming,
-    /// `None` once the body has ended.
-    source: Option<(Connection, Slot)>,
+    source: Source,
+    allowance: Option<Allowance>,
+    _read_ahead: Option<Hold>,
     stall_limit: Duration,
     /// Runs while the backend is the one being waited for.
     stall: Option<Pin<Box<Sleep>>>,
 }
 
-impl Relay {
-    fn poll_backend(&mut self, cx: &mut Context<'_>) -> Polled {
-        let Some((connection, _)) = &mut self.source else { return Poll::Ready(None) };
-        let mut drive = |cx: &mut Context<'_>| {
-            if let Connection::Http1(connection) = connection {
-                connection.drive(cx);
-            }
-        };
-        // hyper reads the socket only once the body has asked for more.
-        let mut polled = Pin::new(&mut self.incoming).poll_frame(cx);
-        if polled.is_pending() {
-            drive(cx);
-            polled = Pin::new(&mut self.incoming).poll_frame(cx);
-        }
-        let mut frame = ready!(polled).transpose()?;
-        if let Some(trailers) = frame.as_mut().and_then(Frame::trailers_mut) {
-            headers::clean_response(trailers);
-        }
-        if frame.is_none() || self.incoming.is_end_stream() {
-            drive(cx);
-            if let Some((connection, slot)) = self.source.take() {
-                slot.finish(connection);
-            }
-        }
-        // A chunk is kept until the phone acknowledges it, and would keep hyper's whole read buffer with it.
-        Poll::Ready(frame.map(|frame| Ok(frame.map_data(|chunk| Bytes::copy_from_slice(&chunk)))))
+fn poll_backend(source: &mut Source, cx: &mut Context<'_>, allowance: Option<&Allowance>) -> Polled {
+    let Some((connection, _)) = source else { return Poll::Ready(None) };
+    let mut frame = ready!(connection.poll_frame(cx, allowance))?;
+    if let Some(trailers) = frame.as_mut().and_then(Frame::trailers_mut) {
+        headers::clean_response(trailers);
     }
+    if let Some((connection, slot)) =
+        source.take_if(|(connection, _)| frame.is_none() || connection.has_ended())
+    {
+        slot.finish(connection);
+    }
+    Poll::Ready(frame.map(Ok))
 }
 
 impl HttpBody for Relay {
@@ -101,7 +86,7 @@ impl HttpBody for Relay {
         if let Some(early) = this.early.take() {
             return Poll::Ready(Some(early));
         }
-        if let Poll::Ready(frame) = this.poll_backend(cx) {
+        if let Poll::Ready(frame) = poll_backend(&mut this.source, cx, this.allowance.as_ref()) {
             this.stall = None;
             return Poll::Ready(frame);
         }
@@ -115,7 +100,7 @@ impl HttpBody for Relay {
 
     fn size_hint(&self) -> SizeHint {
         let early = self.early.iter().flatten().filter_map(Frame::data_ref).map(Bytes::len).sum::<usize>();
-        let rest = self.incoming.size_hint().exact();
+        let rest = self.source.as_ref().map_or(Some(0), |(connection, _)| connection.remaining());
         rest.map_or_else(SizeHint::default, |rest| SizeHint::with_exact(rest + early as u64))
     }
 }

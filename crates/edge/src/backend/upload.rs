@@ -1,6 +1,6 @@
 //! A request body on its way to a backend, over one or more tries.
 
-use std::pin::pin;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -31,7 +31,7 @@ impl Upload {
         let body = body.map_frame(move |mut frame| {
             moved.store(true, Relaxed);
             if let Some(trailers) = frame.trailers_mut() {
-                headers::clean_request(trailers);
+                headers::clean_request_trailers(trailers);
             }
             frame
         });
@@ -60,8 +60,11 @@ impl Upload {
 
 impl Progress {
     /// Gives up on `future` after a whole `limit` in which the body did not move.
-    pub(super) async fn timeout<F: Future>(&self, limit: Duration, future: F) -> Option<F::Output> {
-        let mut future = pin!(future);
+    pub(super) async fn timeout<F: Future>(
+        &self,
+        limit: Duration,
+        mut future: Pin<&mut F>,
+    ) -> Option<F::Output> {
         loop {
             if let Ok(output) = tokio::time::timeout(limit, &mut future).await {
                 return Some(output);

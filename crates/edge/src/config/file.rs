@@ -70,9 +70,14 @@ pub(crate) struct Http3Settings {
     blocked_streams: Option<u16>,
     idle_timeout: Option<Span>,
     standard: bool,
+    connection_memory: Option<ByteSize>,
 }
 
 impl Http3Settings {
+    pub(crate) fn connection_memory(&self) -> usize {
+        self.connection_memory.unwrap_or(ByteSize::mib(1)).as_u64().min(u32::MAX.into()) as usize
+    }
+
     pub(crate) fn protocol(&self) -> proto::Config {
         let mut config = proto::Config::server();
         config.headers.table_bytes = self.table_bytes.map_or(config.headers.table_bytes, usize::from);

@@ -6,8 +6,10 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use larkwire::Body;
+use larkwire::server::Hold;
 
 use crate::buffer::{Buffer, SMALL_BODY_BYTES};
+use crate::head::Head;
 use crate::refusal::Refusal;
 
 const MAX_BODY_BYTES: usize = 256 * 1024;
@@ -26,6 +28,8 @@ pub(crate) struct Charge {
     budget: Rc<Budget>,
     peer: SocketAddr,
     bytes: usize,
+    /// The same bytes, in the connection's allowance.
+    holds: Vec<Hold>,
 }
 
 impl Budget {
@@ -34,9 +38,11 @@ impl Budget {
         self: &Rc<Self>,
         body: Body,
         peer: SocketAddr,
+        head: &Head,
     ) -> Result<(Buffer, Charge), Refusal> {
         let mut buffer = Buffer::new(body);
-        let mut charge = Charge { budget: self.clone(), peer, bytes: 0 };
+        let mut charge = Charge { budget: self.clone(), peer, bytes: 0, holds: Vec::new() };
+        let most = head.length.unwrap_or(u64::MAX).min(MAX_BODY_BYTES as u64) as usize;
         let mut limit = SMALL_BODY_BYTES;
         loop {
             buffer.fill(limit).await.map_err(|_| Refusal::BAD_BODY)?;
@@ -46,8 +52,14 @@ impl Budget {
             if buffer.data.len() > MAX_BODY_BYTES {
                 return Err(Refusal::TOO_LARGE);
             }
-            limit = buffer.data.len().next_power_of_two().max(2 * limit).min(MAX_BODY_BYTES);
+            limit = buffer.data.len().next_power_of_two().max(2 * limit).min(most.max(buffer.data.len()));
+            let more = limit - charge.bytes;
             charge.raise_to(limit)?;
+            if let Some(allowance) = &head.allowance {
+                charge.holds.push(allowance.reserve(more).await.ok_or(Refusal::EDGE_BUSY)?);
+            }
+            // The piece that passes the limit must not double the buffer.
+            buffer.data.reserve_exact(limit + SMALL_BODY_BYTES - buffer.data.len());
         }
     }
 }

@@ -6,7 +6,6 @@ mod stored;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderValue, Response};
 use larkwire::Body;
@@ -19,6 +18,7 @@ use tokio_util::task::TaskTracker;
 pub(crate) use self::budget::Budget;
 use crate::backend::Delivery;
 use crate::buffer::Buffer;
+use crate::head::Head;
 use crate::headers;
 use crate::metrics::{Metrics, Step};
 use crate::refusal::Refusal;
@@ -58,13 +58,14 @@ impl Proof {
     }
 
     /// Says which payment a cleaned request is, and who asks.
-    pub(crate) fn into_attempt(self, head: &Parts, route: &Route) -> Result<Attempt, Refusal> {
-        let text = headers::only(&head.headers, payment::KEY).ok_or(Refusal::BAD_KEY)?;
+    pub(crate) fn into_attempt(self, head: &Head, route: &Route) -> Result<Attempt, Refusal> {
+        let headers = head.header_map();
+        let text = headers::only(&headers, payment::KEY).ok_or(Refusal::BAD_KEY)?;
         let host = host_name(head.uri.authority().ok_or(Refusal::BAD_HOST)?);
-        let user = route.users.as_ref().map(|users| users.verify(&head.headers).ok_or(Refusal::BAD_TOKEN));
+        let user = route.users.as_ref().map(|users| users.verify(&headers).ok_or(Refusal::BAD_TOKEN));
         let key = Key::new(host, user.transpose()?.as_deref().map(str::as_bytes), text.as_bytes());
         let credentials = route.rules.credential_headers.iter().flat_map(|name| {
-            head.headers.get_all(&**name).into_iter().map(|value| (name.as_str(), value.as_bytes()))
+            headers.get_all(&**name).into_iter().map(|value| (name.as_str(), value.as_bytes()))
         });
         Ok(Attempt {
             key: key.map_err(|_| Refusal::BAD_KEY)?,
@@ -94,7 +95,7 @@ impl Payments {
     }
 
     /// Runs a whole request unless its key has been used. This future must not be dropped.
-    pub(crate) async fn run(&self, attempt: Attempt, head: Parts, body: Buffer, route: &Route) -> Answer {
+    pub(crate) async fn run(&self, attempt: Attempt, head: Head, body: Buffer, route: &Route) -> Answer {
         let target = head.uri.path_and_query().map_or("/", PathAndQuery::as_str);
         let payment = Payment::new(head.method.as_str(), target, &body.data);
         let claim = match self.claim(&attempt, &payment, route).await? {
@@ -160,7 +161,7 @@ enum Forwarded {
     Unknown(Refusal),
 }
 
-async fn forward(head: &Parts, body: Buffer, route: &Route) -> Forwarded {
+async fn forward(head: &Head, body: Buffer, route: &Route) -> Forwarded {
     let response = match route.pool.send(head, body.into(), Delivery::AtMostOnce, &route.rules).await {
         Ok(response) => response,
         Err(refusal) if refusal.verdict == Verdict::Unavailable => return Forwarded::NotRun(Err(refusal)),

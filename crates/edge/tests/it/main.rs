@@ -1,8 +1,10 @@
 //! The edge on real sockets, between a real HTTP/3 connection and scripted backends.
 
+mod allowance;
 mod backends;
 mod config;
 mod forwarding;
+mod http1;
 mod http2;
 mod operations;
 mod payment_faults;

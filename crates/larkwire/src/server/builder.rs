@@ -19,6 +19,7 @@ use tower_service::Service;
 use super::admission::Share;
 use super::batching::Batching;
 use super::cid::EdgeIds;
+use super::heads::Mapped;
 use super::sockets::{self, Sockets};
 use super::steering::Steering;
 use super::worker::{Parts, Worker};
@@ -39,6 +40,8 @@ pub struct Builder {
     workers: NonZeroUsize,
     tcp: bool,
     memory_budget: Option<usize>,
+    connection_memory: Option<usize>,
+    mapped: Mapped,
     edge_id: Option<u16>,
 }
 
@@ -54,7 +57,16 @@ pub struct Listener {
 impl Builder {
     pub(super) fn new(tls: ServerTls) -> Self {
         let workers = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-        Self { tls, protocol: Config::server(), workers, tcp: true, memory_budget: None, edge_id: None }
+        Self {
+            tls,
+            protocol: Config::server(),
+            workers,
+            tcp: true,
+            memory_budget: None,
+            connection_memory: None,
+            mapped: |_| true,
+            edge_id: None,
+        }
     }
 
     /// How many threads serve, at least one. The default is one for each core.
@@ -84,6 +96,24 @@ impl Builder {
     /// never used: see [`Stats::memory_reserved`](super::Stats::memory_reserved).
     pub fn memory_budget(self, bytes: usize) -> Self {
         Self { memory_budget: Some(bytes), ..self }
+    }
+
+    /// The most memory for one HTTP/3 connection, with all of its requests. By default only the transport's part
+    /// is limited, to [`Config::memory_bound`], which is also the least that this can be.
+    ///
+    /// Requests wait while their connection has no room, interactive ones ahead, and are rejected as not
+    /// processed if too many do or for too long. The service must hold no more for a request than one copy of
+    /// its head, 4 KiB of its body and a future of 1 KiB, except through its [`Allowance`](super::Allowance).
+    pub fn connection_memory(self, bytes: usize) -> Self {
+        Self { connection_memory: Some(bytes), ..self }
+    }
+
+    /// Leaves a field out of an HTTP/3 request's `HeaderMap` unless `wanted` is true of its name.
+    ///
+    /// The [`HeaderList`](crate::HeaderList) still has them all. A proxy that forwards from the list is spared
+    /// checking and hashing each field again.
+    pub fn map_only(self, wanted: fn(&[u8]) -> bool) -> Self {
+        Self { mapped: wanted, ..self }
     }
 
     /// The number that a QUIC-LB load balancer reads from this server's connection IDs.
@@ -134,6 +164,8 @@ impl Builder {
         let common = Arc::new(Common {
             addr,
             settings: Mutex::new(settings.clone()),
+            connection_memory: self.connection_memory,
+            mapped: self.mapped,
             draining: CancellationToken::new(),
             closing: CancellationToken::new(),
             stopping: CancellationToken::new(),

@@ -11,7 +11,10 @@ use larkwire_proto::{StreamId, Timeouts};
 use tower_service::Service;
 
 use super::admission::Share;
+use super::allowance::Charge;
+use super::backlog::RESPONDING_BYTES;
 use super::budget::Loan;
+use super::heads::Mapped;
 use super::{Peer, Rejected, heads};
 use crate::driver::{Head, Receiver, Sender, Session};
 use crate::{Body, BoxError};
@@ -31,6 +34,8 @@ pub(super) struct Exchange {
     pub(super) receiver: Option<Receiver>,
     pub(super) sender: Sender,
     pub(super) loan: Loan,
+    pub(super) charge: Option<Charge>,
+    pub(super) mapped: Mapped,
     pub(super) share: Arc<Share>,
 }
 
@@ -56,38 +61,53 @@ impl std::fmt::Debug for Interim {
 
 impl Exchange {
     /// Runs the service and sends its response, unless the client cancels first.
-    pub(super) async fn answer<S, B>(self, service: S)
+    ///
+    /// The future works on `self` in place. An `async fn` would keep room for a second copy.
+    #[expect(clippy::manual_async_fn)]
+    pub(super) fn answer<S, B>(mut self, mut service: S) -> impl Future<Output = ()>
     where
         S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>>,
         B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
     {
-        let Self { head, peer, receiver, mut sender, loan: _loan, share } = self;
-        match unless_stopped(&sender, pin!(share.take_turn(head.interactive))).await {
-            Some(true) => {}
-            Some(false) => return sender.reject(),
-            None => return,
+        async move {
+            let _loan = &self.loan;
+            match unless_stopped(&self.sender, pin!(self.share.take_turn(self.head.interactive))).await {
+                Some(true) => {}
+                Some(false) => return self.sender.reject(),
+                None => return,
+            }
+            let ready = pin!(poll_fn(|cx| service.poll_ready(cx).map_err(Into::into)));
+            let Some(()) = unless_stopped(&self.sender, ready).await.and_then(succeeded) else { return };
+            let (is_head, response) = match self.request() {
+                Ok(request) => (request.method() == Method::HEAD, service.call(request)),
+                Err(_) => return send_status(&mut self.sender, StatusCode::BAD_REQUEST),
+            };
+            let body = (unless_stopped(&self.sender, pin!(response)).await)
+                .and_then(|response| succeeded(response.map_err(Into::into)))
+                .map(|response| self.share.warn_if_shedding(response))
+                .and_then(|response| send_head(&mut self.sender, response, is_head));
+            let Some(body) = body else { return };
+            if let Some(charge) = &mut self.charge {
+                charge.resize(RESPONDING_BYTES);
+            }
+            let mut body = pin!(body);
+            poll_fn(|cx| self.sender.poll_body(cx, body.as_mut())).await;
         }
-        let Ok(request) = request(head, peer, receiver, &sender) else {
-            return send_status(&mut sender, StatusCode::BAD_REQUEST);
-        };
-        let is_head = request.method() == Method::HEAD;
-        let Some(response) = unless_stopped(&sender, pin!(call(service, request))).await else { return };
-        let Some(body) = send_head(&mut sender, response.map(|it| share.warn_if_shedding(it)), is_head)
-        else {
-            return;
-        };
-        let mut body = pin!(body);
-        poll_fn(|cx| sender.poll_body(cx, body.as_mut())).await;
     }
-}
 
-/// Waits until `service` is ready, and calls it.
-pub(super) async fn call<S, B>(mut service: S, request: Request<Body>) -> Result<Response<B>, BoxError>
-where
-    S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>>,
-{
-    poll_fn(|cx| service.poll_ready(cx).map_err(Into::into)).await?;
-    service.call(request).await.map_err(Into::into)
+    fn request(&mut self) -> Result<Request<Body>, http::Error> {
+        let mut request = heads::request(std::mem::take(&mut self.head.fields), self.mapped)?;
+        let (session, id) = self.sender.session();
+        let extensions = request.extensions_mut();
+        extensions.insert(self.peer);
+        extensions.insert(Interim { session: Arc::downgrade(session), id });
+        if let Some(charge) = &self.charge {
+            extensions.insert(charge.allowance(Arc::downgrade(session), id));
+        }
+        let length = request.headers().get(header::CONTENT_LENGTH);
+        let body = self.receiver.take().map(|receiver| receiver.into_body(length));
+        Ok(request.map(|()| body.unwrap_or_default()))
+    }
 }
 
 /// Cancellation is checked first, so a request that was reset on arrival never reaches the service.
@@ -99,30 +119,14 @@ async fn unless_stopped<F: Future>(sender: &Sender, mut work: Pin<&mut F>) -> Op
     .await
 }
 
-fn request(
-    head: Head,
-    peer: Peer,
-    receiver: Option<Receiver>,
-    sender: &Sender,
-) -> Result<Request<Body>, http::Error> {
-    let mut request = heads::request(head.fields)?;
-    let (session, id) = sender.session();
-    request.extensions_mut().insert(peer);
-    request.extensions_mut().insert(Interim { session: Arc::downgrade(session), id });
-    let body = receiver.map(|receiver| receiver.into_body(request.headers().get(header::CONTENT_LENGTH)));
-    Ok(request.map(|()| body.unwrap_or_default()))
+/// After a failure the sender is left unfinished, which resets the stream: the outcome is unknown.
+fn succeeded<T>(result: Result<T, BoxError>) -> Option<T> {
+    result.inspect_err(|error| tracing::debug!(%error, "the service failed")).ok()
 }
 
 /// Sends the head of a service's response, and returns the body if one is to follow.
-///
-/// After a failure the sender is left unfinished, which resets the stream: the outcome is unknown.
-fn send_head<B: http_body::Body>(
-    sender: &mut Sender,
-    response: Result<Response<B>, BoxError>,
-    is_head: bool,
-) -> Option<B> {
-    let (head, body) =
-        response.inspect_err(|error| tracing::debug!(%error, "the service failed")).ok()?.into_parts();
+fn send_head<B: http_body::Body>(sender: &mut Sender, response: Response<B>, is_head: bool) -> Option<B> {
+    let (head, body) = response.into_parts();
     if head.extensions.get::<Rejected>().is_some() {
         sender.reject();
         return None;
@@ -152,5 +156,5 @@ fn send_head<B: http_body::Body>(
 fn send_status(sender: &mut Sender, status: StatusCode) {
     let mut response = Response::new(Body::empty());
     *response.status_mut() = status;
-    send_head(sender, Ok(response), false);
+    send_head(sender, response, false);
 }

@@ -4,11 +4,14 @@ use http::header::{self, HeaderMap, HeaderValue};
 use http::uri::{Authority, PathAndQuery, Scheme, Uri};
 use http::{Method, Request, Version, response};
 
-use crate::message::{fields, header_map};
+use crate::message::{fields, header_map_of};
 use crate::{Field, HeaderList};
 
+/// Says by its name whether a field belongs in a request's `HeaderMap`.
+pub(super) type Mapped = fn(&[u8]) -> bool;
+
 /// Builds a request from fields that have passed HTTP/3's checks.
-pub(super) fn request(fields: Vec<Field>) -> Result<Request<()>, http::Error> {
+pub(super) fn request(fields: Vec<Field>, mapped: Mapped) -> Result<Request<()>, http::Error> {
     let value = |name: &str| fields.iter().find(|field| field.name == name).map(|field| field.value.clone());
     let mut uri = http::uri::Parts::default();
     uri.scheme = value(":scheme").map(|scheme| Scheme::try_from(&*scheme)).transpose()?;
@@ -19,7 +22,7 @@ pub(super) fn request(fields: Vec<Field>) -> Result<Request<()>, http::Error> {
     *request.method_mut() = Method::from_bytes(&value(":method").unwrap_or_default())?;
     *request.uri_mut() = Uri::from_parts(uri)?;
     *request.version_mut() = Version::HTTP_3;
-    *request.headers_mut() = header_map(&fields)?;
+    *request.headers_mut() = header_map_of(fields.iter().filter(|field| mapped(&field.name)))?;
     join_cookies(request.headers_mut())?;
     request.extensions_mut().insert(HeaderList(fields));
     Ok(request)

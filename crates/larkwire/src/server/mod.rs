@@ -19,6 +19,8 @@
 //! finish regardless belongs in a task of its own.
 
 mod admission;
+mod allowance;
+mod backlog;
 mod batching;
 mod budget;
 mod builder;
@@ -46,9 +48,11 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use self::admission::Share;
+pub use self::allowance::{Allowance, Hold};
 use self::budget::Offers;
 pub use self::builder::{Builder, Listener};
 pub use self::exchange::Interim;
+use self::heads::Mapped;
 pub use self::stats::Stats;
 use crate::tls::{self, ServerTls};
 
@@ -90,6 +94,8 @@ pub struct Rejected;
 struct Common {
     addr: SocketAddr,
     settings: Mutex<Settings>,
+    connection_memory: Option<usize>,
+    mapped: Mapped,
     draining: CancellationToken,
     /// Cancelled when a drain runs out of time.
     closing: CancellationToken,

@@ -145,6 +145,9 @@ impl Worker {
                 Notice::Request(id, head) => admitted.extend(phone.admit(share, state, now, id, head)),
                 Notice::Failed => phone.standing.on_cancel(now),
                 Notice::Advanced => {
+                    if phone.resume(share, state, now, admitted) {
+                        session.revisit(state);
+                    }
                     phone.settle(state);
                     // A late acknowledgement is then the worker's own doing, and copies would make it later.
                     state.h3.quic_mut().pause_repair(strained);
@@ -238,10 +241,10 @@ impl Worker {
         }
         match endpoint.accept(incoming, now, &config.quic, outbox.buffer()) {
             Ok((handle, quic)) => {
-                let send_buffer = config.quic.send_buffer;
-                let session = self.driver.insert(handle, larkwire_proto::Connection::new(quic, config, now));
+                let session =
+                    self.driver.insert(handle, larkwire_proto::Connection::new(quic, config.clone(), now));
                 self.share.tally.register(&session);
-                self.phones.insert(handle.0, Phone::new(session, account, send_buffer, now));
+                self.phones.insert(handle.0, Phone::new(session, account, &config, &self.common, now));
                 self.handshakes.handshaking += 1;
             }
             Err(error) => {

@@ -39,6 +39,10 @@ impl Liveness {
         self.last_contact = now;
     }
 
+    pub(super) fn last_contact(&self) -> Instant {
+        self.last_contact
+    }
+
     pub(super) fn on_write(&mut self, now: Instant, request: &mut Request, progress: bool) {
         if progress {
             self.last_progress = now;

@@ -1,5 +1,6 @@
 //! The bounds on a connection's memory, summed from its parts.
 
+use super::Connection;
 use super::our_streams::MAX_QUEUED_INSTRUCTIONS;
 use super::receive::held_overshoot;
 use crate::config::Config;
@@ -7,6 +8,15 @@ use crate::quic;
 
 /// QUIC's and TLS's state for a connection that has been busy, as a counting allocator sees it.
 const CONNECTION_STATE_BYTES: usize = 96 * 1024;
+
+impl Connection {
+    /// Whether `bytes` fit in the memory that the peer may fill with stream data, and has not. Any packet can
+    /// change that.
+    pub fn has_spare_receive_bytes(&mut self, bytes: usize) -> bool {
+        let limit = self.config.quic.receive_bytes().checked_sub(self.held + bytes);
+        limit.is_some_and(|limit| self.quic.is_unread_within(limit))
+    }
+}
 
 impl Config {
     /// The most memory that one connection takes to receive: its own state and that of every stream that

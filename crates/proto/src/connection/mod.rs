@@ -55,6 +55,9 @@ pub struct Connection {
     next_request: u64,
     /// PRIORITY_UPDATE frames that overtook their requests (RFC 9218 section 7).
     early_priorities: FxHashMap<u64, Priority>,
+    /// Requests with bytes of their heads to read, once the application has taken the events before them.
+    unread_heads: VecDeque<StreamId>,
+    heads_on_demand: bool,
     burst: Burst,
     /// Bytes of header blocks that have left QUIC's buffers but cannot be decoded yet.
     held: usize,
@@ -93,7 +96,7 @@ pub enum Event {
         /// Whether the block had to wait for table inserts.
         blocked: bool,
         /// Whether someone is taken to be waiting for this request: by its priority, or with none, because
-        /// it is no part of a burst.
+        /// it is a POST or no part of a burst.
         interactive: bool,
     },
     /// A 1xx response.
@@ -160,6 +163,8 @@ impl Connection {
             requests: FxHashMap::default(),
             next_request: 0,
             early_priorities: FxHashMap::default(),
+            unread_heads: VecDeque::new(),
+            heads_on_demand: false,
             burst: Burst::default(),
             held: 0,
             charged: 0,
@@ -226,6 +231,7 @@ impl Connection {
 
     /// The next event for the application.
     pub fn poll(&mut self) -> Option<Event> {
+        while self.events.is_empty() && self.read_next_head() {}
         self.events.pop_front()
     }
 

@@ -6,6 +6,9 @@ use bytes::Bytes;
 
 use crate::quic::{Quic, StreamId};
 
+/// A tail up to this size is copied, so that it does not keep its whole chunk in memory while it waits.
+const SHORT_TAIL_BYTES: usize = 2048;
+
 /// The unwritten tail of a stream. It is empty, and takes no memory, unless flow control is holding it up.
 #[derive(Debug, Default)]
 pub(super) struct Outbox(VecDeque<Bytes>);
@@ -14,6 +17,9 @@ impl Outbox {
     /// Writes `chunks` behind what is waiting, and keeps what does not fit. Says whether any byte went out.
     pub(super) fn send(&mut self, quic: &mut Quic, id: StreamId, mut chunks: &mut [Bytes]) -> bool {
         let progress = self.0.is_empty() && write(quic, id, &mut chunks);
+        if let Some(tail) = chunks.first_mut().filter(|tail| progress && tail.len() <= SHORT_TAIL_BYTES) {
+            *tail = Bytes::copy_from_slice(tail);
+        }
         self.0.extend(chunks.iter_mut().map(std::mem::take).filter(|chunk| !chunk.is_empty()));
         progress
     }

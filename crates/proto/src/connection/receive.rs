@@ -75,6 +75,13 @@ impl Connection {
         part
     }
 
+    /// From now on, decodes a request's head only when [`Self::poll`] has nothing else to give. Server only.
+    ///
+    /// A few bytes can decode to a whole list, so otherwise the events of a few packets can take megabytes.
+    pub fn decode_on_demand(&mut self) {
+        self.heads_on_demand = true;
+    }
+
     pub(super) fn accept_requests(&mut self, now: Instant) -> Result<(), ConnectionError> {
         while let Some(id) = self.quic.accept(Dir::Bi) {
             if !self.is_server() {
@@ -96,6 +103,32 @@ impl Connection {
 
     /// Bytes, a reset, or the inserts that a block waited for have arrived.
     pub(super) fn on_readable(&mut self, now: Instant, id: StreamId) -> Result<(), ConnectionError> {
+        let is_behind = self.heads_on_demand && !(self.events.is_empty() && self.unread_heads.is_empty());
+        match self.requests.get_mut(&id).map(|request| &mut request.inbound) {
+            Some(inbound) if is_behind && inbound.phase == Phase::Head => {
+                if !std::mem::replace(&mut inbound.deferred, true) {
+                    self.unread_heads.push_back(id);
+                }
+                Ok(())
+            }
+            _ => self.read_request(now, id),
+        }
+    }
+
+    /// Reads the head that has waited longest, and says whether there was one.
+    pub(super) fn read_next_head(&mut self) -> bool {
+        let Some(id) = self.unread_heads.pop_front().filter(|_| self.closed.is_none()) else { return false };
+        if let Some(request) = self.requests.get_mut(&id) {
+            request.inbound.deferred = false;
+        }
+        let now = self.liveness.last_contact();
+        if let Err(error) = self.read_request(now, id) {
+            self.terminate(now, error);
+        }
+        true
+    }
+
+    fn read_request(&mut self, now: Instant, id: StreamId) -> Result<(), ConnectionError> {
         let Some(request) = self.requests.get_mut(&id) else { return Ok(()) };
         let result = if let Ok(Some(code)) = self.quic.recv_stream(id).received_reset() {
             Err(Halt::Reset(code.into()).into())
@@ -153,7 +186,9 @@ impl Connection {
                 if let Some(field) = head.priority.as_ref().filter(|_| !request.reprioritized) {
                     request.priority = request.priority.merge(field);
                 }
-                request.interactive = self.burst.is_interactive(now, head.path, request.priority);
+                // Payments made together are no screen of tiles.
+                let is_post = head.method == b"POST" && request.priority.urgency.is_none();
+                request.interactive = is_post || self.burst.is_interactive(now, head.path, request.priority);
             }
             self.events.push_back(Event::Head { id, fields, end, blocked, interactive: request.interactive });
             self.forget_if_over(id);
@@ -213,7 +248,7 @@ impl Connection {
     fn read_block(&mut self, id: StreamId) -> Result<(qpack::Section, Bytes), Stop> {
         if let Some(blocked) = self.request(id).inbound.blocked.take() {
             if self.decoder.is_ready(&blocked.0) {
-                return Ok(blocked);
+                return Ok(*blocked);
             }
             self.request(id).inbound.blocked = Some(blocked);
             return Err(Halt::Pending.into());
@@ -233,7 +268,7 @@ impl Connection {
             return Ok((section, block));
         }
         // A copy, so that a block of a few bytes does not keep its whole packet in memory.
-        inbound.blocked = Some((section, Bytes::copy_from_slice(&block)));
+        inbound.blocked = Some(Box::new((section, Bytes::copy_from_slice(&block))));
         Err(Halt::Pending.into())
     }
 

@@ -1,5 +1,6 @@
 //! The state of one request, and the ways in which it ends.
 
+use std::collections::VecDeque;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -44,7 +45,9 @@ pub(super) struct Inbound {
     pub(super) phase: Phase,
     pub(super) frames: FrameReader,
     /// A header block that waits for inserts.
-    pub(super) blocked: Option<(qpack::Section, Bytes)>,
+    pub(super) blocked: Option<Box<(qpack::Section, Bytes)>>,
+    /// The stream is among the connection's unread heads.
+    pub(super) deferred: bool,
     pub(super) length: BodyLength,
     /// The application has asked for more of the body and got nothing.
     pub(super) starved: bool,
@@ -87,7 +90,7 @@ impl Request {
 impl Inbound {
     /// Memory taken by a header block that is partial or blocked.
     pub(super) fn held(&self) -> usize {
-        self.frames.held() + self.blocked.as_ref().map_or(0, |(_, block)| block.len())
+        self.frames.held() + self.blocked.as_ref().map_or(0, |blocked| blocked.1.len())
     }
 }
 
@@ -189,6 +192,7 @@ impl Connection {
             // Most phones are idle most of the time, so a burst's memory must not outlive it.
             self.requests.shrink_to(2);
             self.events.shrink_to(4);
+            self.unread_heads = VecDeque::new();
         }
         Some(request)
     }

@@ -163,6 +163,11 @@ impl Connection {
         self.requests.get(&id).is_none_or(|request| request.outbound.outbox.is_empty())
     }
 
+    /// Whether a request has yet to be answered, and has not been cancelled. Server only.
+    pub fn awaits_response(&self, id: StreamId) -> bool {
+        self.requests.get(&id).is_some_and(|request| request.outbound.phase == Phase::Head)
+    }
+
     /// Hands new room to the streams that were waiting for it, the most urgent first.
     pub(super) fn resume_sending(&mut self, now: Instant, mut writable: Vec<StreamId>) {
         writable.sort_by_cached_key(|id| {

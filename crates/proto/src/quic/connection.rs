@@ -12,7 +12,7 @@ use noq_proto::{
 
 use super::migration::{Migration, is_detour};
 use super::opening::Opening;
-use super::stream_limit::StreamLimit;
+use super::stream_limit::{StreamLimit, UnopenedStreams};
 use super::tap::Tap;
 use super::{Class, Config, Piece};
 
@@ -182,7 +182,7 @@ impl Quic {
         self.tap.lock().schedule.classify(id, class);
     }
 
-    /// How many bytes [`Quic::write`] would take now on a control stream. The peer's credit covers them.
+    /// How many bytes [`Quic::write`] would take now on a stream. The peer's credit covers them.
     pub fn credit(&mut self, id: StreamId) -> usize {
         self.tap.lock().schedule.room(id) as usize
     }
@@ -221,9 +221,24 @@ impl Quic {
         self.tap.lock().schedule.held() as usize
     }
 
+    /// Whether no more than `bytes` of [`Config::receive_bytes`] are in use.
+    pub fn is_unread_within(&mut self, bytes: usize) -> bool {
+        self.tap.lock().intake.is_within(bytes, &mut self.inner)
+    }
+
     /// Changes [`Config::send_buffer`]. What is written already stays.
     pub fn set_send_buffer(&mut self, bytes: u32) {
-        self.tap.lock().schedule.set_send_buffer(bytes.into());
+        self.stream_limit.set_send_buffer(bytes, &self.tap);
+    }
+
+    /// Has the send buffer go without `bytes` of its memory, which the application uses for this connection.
+    pub fn set_aside(&mut self, bytes: usize) {
+        self.stream_limit.set_aside(bytes, &self.tap);
+    }
+
+    /// The memory that adds to the send buffer for now.
+    pub fn unopened_streams(&self) -> UnopenedStreams {
+        self.stream_limit.unopened()
     }
 
     /// Counts `bytes` that the application has read, but still holds, against the connection's window.

@@ -56,6 +56,15 @@ impl Intake {
         window as usize + window as usize / 8 + 2 * RESERVE_BYTES
     }
 
+    /// Whether it takes up no more than `bytes` now.
+    pub(super) fn is_within(&mut self, bytes: usize, noq: &mut Connection) -> bool {
+        if self.bytes > bytes {
+            self.sweep_at = 0;
+            self.sweep(noq);
+        }
+        self.bytes <= bytes
+    }
+
     /// Cuts out the packet's duplicate frames. Returns false if the packet must be dropped unread and
     /// unacknowledged, which the peer takes for a loss.
     pub(super) fn admit(&mut self, number: u64, payload: &mut BytesMut) -> bool {

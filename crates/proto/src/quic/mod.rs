@@ -30,5 +30,5 @@ pub use self::class::Class;
 pub use self::config::Config;
 pub use self::connection::{Quic, Stats};
 pub use self::endpoint::{CidGeneratorFactory, DialError, Endpoint, EndpointOptions, TlsError};
-pub use self::stream_limit::STREAM_STATE_BYTES;
+pub use self::stream_limit::{STREAM_STATE_BYTES, UnopenedStreams};
 pub use self::tap::frame::Piece;

@@ -2,6 +2,7 @@
 //!
 //! Few phones come near the limit, while a download on a lossy link wants all the send buffer that it can
 //! get. So the memory of the streams that the peer may not yet open is lent to the send buffer.
+//! What the application sets aside comes out of that loan first, and then out of the buffer itself.
 
 use noq_proto::{Connection, Dir};
 
@@ -11,23 +12,59 @@ use super::tap::Tap;
 /// QUIC's state and HTTP/3's for one open request, less its data, as a counting allocator sees it.
 pub const STREAM_STATE_BYTES: usize = 704;
 const FIRST_LIMIT: u32 = 176;
+const LEAST_STEP: u32 = 16;
+/// However much is set aside, this much of the send buffer stays.
+const LEAST_SEND_BUFFER: u64 = 16 * 1024;
+
+/// The memory of streams that the peer cannot open yet.
+#[derive(Debug, Clone, Copy)]
+pub struct UnopenedStreams {
+    /// Of all those beyond its limit.
+    pub forbidden_bytes: usize,
+    /// Of those for which it has shown no need. The limit rises once the difference is free.
+    pub unneeded_bytes: usize,
+}
 
 #[derive(Debug)]
 pub(super) struct StreamLimit {
     pub(super) current: u32,
     wanted: u32,
     most: u32,
+    send_buffer: u64,
+    aside: u64,
 }
 
 impl StreamLimit {
     pub(super) fn new(config: &Config) -> Self {
         let first = config.bidi_streams.min(FIRST_LIMIT);
-        Self { current: first, wanted: first, most: config.bidi_streams }
+        Self {
+            current: first,
+            wanted: first,
+            most: config.bidi_streams,
+            send_buffer: config.send_buffer.into(),
+            aside: 0,
+        }
     }
 
     /// The bytes that the send buffer may borrow.
     pub(super) fn loan(&self) -> u64 {
         u64::from(self.most - self.wanted) * STREAM_STATE_BYTES as u64
+    }
+
+    pub(super) fn unopened(&self) -> UnopenedStreams {
+        let forbidden_bytes = (self.most - self.current) as usize * STREAM_STATE_BYTES;
+        UnopenedStreams { forbidden_bytes, unneeded_bytes: self.loan() as usize }
+    }
+
+    pub(super) fn set_send_buffer(&mut self, bytes: u32, tap: &Tap) {
+        self.send_buffer = bytes.into();
+        self.fit(tap);
+    }
+
+    pub(super) fn set_aside(&mut self, bytes: usize, tap: &Tap) {
+        if std::mem::replace(&mut self.aside, bytes as u64) != bytes as u64 {
+            self.fit(tap);
+        }
     }
 
     /// The peer has `open` streams here. As many again are on their way, or their credit is.
@@ -37,11 +74,30 @@ impl StreamLimit {
         }
     }
 
-    /// Raises the limit, once the send buffer has given the memory back.
+    /// Raises the limit, as far as the memory has been given back.
     pub(super) fn apply(&mut self, noq: &mut Connection, tap: &Tap) {
-        if self.wanted > self.current && tap.lock().schedule.reduce_loan(self.loan()) {
-            self.current = self.wanted;
+        if self.wanted == self.current {
+            return;
+        }
+        let limit = if self.fit(tap) { self.wanted } else { self.affordable(tap) };
+        if limit == self.wanted || limit >= self.current + LEAST_STEP {
+            self.current = limit;
             noq.set_max_concurrent_streams(Dir::Bi, self.current.into());
         }
+    }
+
+    fn affordable(&self, tap: &Tap) -> u32 {
+        let used = self.aside + tap.lock().schedule.held() + LEAST_SEND_BUFFER;
+        let owed = used.saturating_sub(self.send_buffer).div_ceil(STREAM_STATE_BYTES as u64);
+        (u64::from(self.most).saturating_sub(owed) as u32).min(self.wanted)
+    }
+
+    /// Sizes the send buffer, and says whether it and what is set aside leave the wanted streams their memory.
+    fn fit(&self, tap: &Tap) -> bool {
+        let left = (self.send_buffer + self.loan()).saturating_sub(self.aside);
+        let least = LEAST_SEND_BUFFER.min(self.send_buffer);
+        let schedule = &mut tap.lock().schedule;
+        schedule.set_send_buffer(left.max(least));
+        schedule.reduce_loan(0) && left >= least
     }
 }

@@ -133,6 +133,13 @@ impl Exchange {
         self.was_reset().await;
     }
 
+    /// The same, and returns what came until then.
+    pub(crate) async fn rest(mut self) -> Vec<u8> {
+        let mut rest = Vec::new();
+        soon("the connection closing", self.stream.read_to_end(&mut rest)).await.ok();
+        rest
+    }
+
     /// The same, and tells whether it did so with a reset.
     pub(crate) async fn was_reset(mut self) -> bool {
         soon("the connection closing", self.stream.read_to_end(&mut Vec::new())).await.is_err()

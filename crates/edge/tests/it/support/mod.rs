@@ -185,6 +185,17 @@ pub(crate) fn get(target: &str) -> Request<Body> {
     request("GET", target, &[], ())
 }
 
+/// A bulk request with a head like the reference workload's.
+pub(crate) fn tile(n: usize, method: &str, padding: &str, body: impl Into<Body>) -> Request<Body> {
+    let (token, id) =
+        ("token".repeat(140), format!("{:036x}", (n as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+    let names: Vec<_> = (0..12).map(|n| format!("x-fixed-{n}")).collect();
+    let mut headers = vec![("priority", "u=5"), ("authorization", &token), ("x-padding", padding)];
+    headers.extend(["traceparent", "x-request-id", "x-geo"].map(|name| (name, &*id)));
+    headers.extend(names.iter().map(|name| (&**name, "the same in every request")));
+    request(method, &format!("/tiles/v3/16/10481/{n}.mvt"), &headers, body)
+}
+
 /// Ann's payment under [`KEY`].
 pub(crate) fn payment() -> Request<Body> {
     request("POST", "/pay", &[("idempotency-key", KEY), ("authorization", "Bearer ann")], "10 EUR")
@@ -226,7 +237,7 @@ pub(crate) async fn soon<T>(what: &str, future: impl Future<Output = T>) -> T {
         .unwrap_or_else(|_| panic!("never saw: {what}"))
 }
 
-fn client_tls(folder: &Path) -> ClientTls {
+pub(crate) fn client_tls(folder: &Path) -> ClientTls {
     ClientTls::from_pem_file(folder.join("cert.pem")).unwrap()
 }
 

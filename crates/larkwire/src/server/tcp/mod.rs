@@ -4,6 +4,7 @@ mod running;
 mod unread;
 
 use std::cell::RefCell;
+use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::rc::Rc;
@@ -29,7 +30,7 @@ use tower_service::Service;
 use self::running::{Running, Watchdog};
 use super::admission::{Share, Standing};
 use super::budget::Account;
-use super::{Common, Peer, Protocol, exchange, heads};
+use super::{Common, Peer, Protocol, heads};
 use crate::payment::{self, Verdict};
 use crate::{Body, BoxError, driver};
 
@@ -176,7 +177,7 @@ where
             request.extensions_mut().insert(client.peer);
             heads::join_cookies(request.headers_mut())?;
             let mut unanswered = Unanswered(Some(&client));
-            let response = exchange::call(self.service.clone(), unread::discard_rest(request)).await;
+            let response = call(self.service.clone(), unread::discard_rest(request)).await;
             unanswered.0.take();
             let response = response?;
             let limit = response.extensions().get::<Timeouts>().unwrap_or(&client.timeouts).body_stall;
@@ -204,6 +205,15 @@ impl Client {
             }
         }
     }
+}
+
+/// Waits until `service` is ready, and calls it.
+async fn call<S, B>(mut service: S, request: Request<Body>) -> Result<Response<B>, BoxError>
+where
+    S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>>,
+{
+    poll_fn(|cx| service.poll_ready(cx).map_err(Into::into)).await?;
+    service.call(request).await.map_err(Into::into)
 }
 
 /// Counts a cancellation if hyper drops a request's future.

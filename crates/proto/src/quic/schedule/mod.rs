@@ -31,7 +31,8 @@ const FRAME_OVERHEAD: u64 = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Schedule {
-    streams: FxHashMap<StreamId, Stream>,
+    /// Boxed, since the table may be more than half empty.
+    streams: FxHashMap<StreamId, Box<Stream>>,
     queue: Queue,
     /// [`Class::Feedback`] streams with data, and when they stop waiting.
     lingering: Vec<StreamId>,
@@ -82,7 +83,7 @@ impl Schedule {
 
     /// Starts to track a stream, or raises its limit.
     pub(super) fn allow(&mut self, id: StreamId, limit: u64) {
-        let stream = self.streams.entry(id).or_insert_with(|| Stream::new(limit));
+        let stream = self.streams.entry(id).or_insert_with(|| Box::new(Stream::new(limit)));
         stream.limit = stream.limit.max(limit);
         self.room_grew = true;
     }

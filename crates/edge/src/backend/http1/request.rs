@@ -1,0 +1,157 @@
+//! Writes a request in HTTP/1.1. The framing is always the edge's own, and the body is held to it.
+
+use std::io::Write;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, COOKIE, TE, TRAILER};
+use http::uri::{Authority, PathAndQuery};
+use http::{HeaderMap, HeaderName, Method};
+use http_body::{Body as _, Frame};
+use larkwire::{Body, BoxError};
+use tokio::io::AsyncWrite;
+
+use crate::buffer::SMALL_BODY_BYTES;
+use crate::head::Head;
+use crate::headers;
+
+/// A backend acts on these before it reads a body, so they may not follow one (RFC 9110 section 6.5.1).
+const NO_TRAILERS: [HeaderName; 6] = [AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, COOKIE, TE, TRAILER];
+
+/// What is left to write of a request.
+pub(super) struct Writer {
+    /// Framed, and ready for the socket.
+    out: Vec<u8>,
+    /// Taken from the body, and not yet framed.
+    data: Bytes,
+    /// `None` once the end of the request is in `out`.
+    body: Option<Body>,
+    framing: Framing,
+}
+
+pub(super) enum WriteError {
+    /// The backend takes no more. It may have answered already.
+    Socket,
+    /// The request can never be completed.
+    Body(BoxError),
+}
+
+enum Framing {
+    /// So many bytes are still owed.
+    Length(u64),
+    /// With the names of the trailers that the head announces.
+    Chunked(Vec<HeaderName>),
+}
+
+impl Writer {
+    pub(super) fn new(head: &Head, body: Body) -> Self {
+        let target = head.uri.path_and_query().map_or("/", PathAndQuery::as_str);
+        let host = head.uri.authority().map_or("", Authority::as_str);
+        let whole = body.as_bytes().map(Bytes::len);
+        let room = target.len() + host.len() + head.text().len() + whole.unwrap_or(0).min(SMALL_BODY_BYTES);
+        let mut out = Vec::with_capacity(room + 96);
+        // RFC 9112 section 3.2.1
+        let space: &[u8] = if target.starts_with('/') { b" " } else { b" /" };
+        let mut put = |parts: &[&[u8]]| parts.iter().for_each(|part| out.extend_from_slice(part));
+        put(&[head.method.as_str().as_bytes(), space, target.as_bytes(), b" HTTP/1.1\r\n", head.text()]);
+        put(&[b"host: ", host.as_bytes(), b"\r\n"]);
+        if head.takes_trailers {
+            // RFC 9110 section 10.1.4
+            put(&[b"connection: te\r\n"]);
+        }
+        // RFC 9110 section 8.6
+        let states_zero =
+            head.length.is_some() || matches!(head.method, Method::POST | Method::PUT | Method::PATCH);
+        let length = whole.map(|length| length as u64).or(head.length);
+        match length {
+            Some(0) if !states_zero => put(&[b"\r\n"]),
+            Some(length) => {
+                put(&[b"content-length: ", itoa::Buffer::new().format(length).as_bytes(), b"\r\n\r\n"])
+            }
+            None => put(&[b"transfer-encoding: chunked\r\n\r\n"]),
+        }
+        let announced = || headers::names(&head.header_map(), TRAILER);
+        let framing = length.map_or_else(|| Framing::Chunked(announced()), Framing::Length);
+        Self { out, data: Bytes::new(), body: (whole != Some(0)).then_some(body), framing }
+    }
+
+    /// Ready once the whole request has been written.
+    pub(super) fn poll(
+        &mut self,
+        cx: &mut Context<'_>,
+        mut socket: Pin<&mut impl AsyncWrite>,
+    ) -> Poll<Result<(), WriteError>> {
+        loop {
+            self.gather(cx).map_err(WriteError::Body)?;
+            if self.out.is_empty() {
+                self.out = Vec::new();
+                ready!(socket.poll_flush(cx)).map_err(|_| WriteError::Socket)?;
+                return if self.body.is_none() { Poll::Ready(Ok(())) } else { Poll::Pending };
+            }
+            match ready!(socket.as_mut().poll_write(cx, &self.out)) {
+                Ok(written @ 1..) => drop(self.out.drain(..written)),
+                _ => return Poll::Ready(Err(WriteError::Socket)),
+            }
+        }
+    }
+
+    /// Frames what the body has ready, until there is enough for one write.
+    fn gather(&mut self, cx: &mut Context<'_>) -> Result<(), BoxError> {
+        while let Some(body) = &mut self.body
+            && let room @ 1.. = SMALL_BODY_BYTES.saturating_sub(self.out.len())
+        {
+            if !self.data.is_empty() {
+                let piece = self.data.split_to(self.data.len().min(room));
+                self.put_data(&piece)?;
+                continue;
+            }
+            let frame = match Pin::new(body).poll_frame(cx) {
+                Poll::Ready(frame) => frame,
+                // The backend has all of the request, whenever the phone's stream ends.
+                Poll::Pending if matches!(self.framing, Framing::Length(0)) => None,
+                Poll::Pending => break,
+            };
+            match frame.transpose()?.map(Frame::into_data) {
+                Some(Ok(data)) => self.data = data,
+                Some(Err(frame)) => self.put_end(frame.into_trailers().unwrap_or_default())?,
+                None => self.put_end(HeaderMap::new())?,
+            }
+        }
+        Ok(())
+    }
+
+    fn put_data(&mut self, data: &[u8]) -> Result<(), BoxError> {
+        match &mut self.framing {
+            Framing::Length(owed) => {
+                // The backend would read the excess as another request.
+                *owed = owed.checked_sub(data.len() as u64).ok_or("the body is longer than declared")?;
+                self.out.extend_from_slice(data);
+            }
+            Framing::Chunked(_) => {
+                write!(self.out, "{:x}\r\n", data.len())?;
+                self.out.extend_from_slice(data);
+                self.out.extend_from_slice(b"\r\n");
+            }
+        }
+        Ok(())
+    }
+
+    fn put_end(&mut self, trailers: HeaderMap) -> Result<(), BoxError> {
+        match &self.framing {
+            Framing::Length(0) => {}
+            Framing::Length(_) => return Err("the body is shorter than declared".into()),
+            Framing::Chunked(announced) => {
+                self.out.extend_from_slice(b"0\r\n");
+                for (name, value) in &trailers {
+                    if announced.contains(name) && !NO_TRAILERS.contains(name) {
+                        self.out.extend([name.as_ref(), &b": "[..], value.as_bytes(), b"\r\n"].concat());
+                    }
+                }
+                self.out.extend_from_slice(b"\r\n");
+            }
+        }
+        self.body = None;
+        Ok(())
+    }
+}

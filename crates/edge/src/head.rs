@@ -1,0 +1,167 @@
+//! A request's head as backends get it: cleaned, and spelt out once as HTTP/1.1 lines.
+//!
+//! That is the form in which most backends take it, and the smallest in which to keep it for a second try.
+
+use std::io::Write;
+use std::net::IpAddr;
+
+use http::request::Parts;
+use http::uri::Authority;
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri};
+use larkwire::server::{Allowance, Interim, Peer, Protocol};
+use larkwire::{HeaderList, Sensitivity};
+
+use crate::headers::{self, Removed};
+
+/// Room for the lines that the edge adds, less the host's name.
+const ADDED_BYTES: usize = 144;
+
+pub(crate) struct Head {
+    pub(crate) method: Method,
+    /// Absolute.
+    pub(crate) uri: Uri,
+    /// The length that the phone declared. Framing is left out of the lines, as each connection adds its own.
+    pub(crate) length: Option<u64>,
+    pub(crate) takes_trailers: bool,
+    pub(crate) interim: Option<Interim>,
+    pub(crate) allowance: Option<Allowance>,
+    lines: Lines,
+}
+
+/// Each is `name: value` and CRLF. No name or value holds a CR or LF: HTTP/3's checks and `http`'s types see
+/// to that.
+#[derive(Default)]
+struct Lines {
+    text: Vec<u8>,
+    /// Where those lines start that no later hop may index (RFC 9204 section 7.1.3).
+    never_indexed: Vec<usize>,
+}
+
+/// A name, a value, and whether it may never be indexed.
+type Line<'a> = (&'a [u8], &'a [u8], bool);
+
+impl Head {
+    /// Whether the edge looks a request's field up by name. Over HTTP/3 no others are put in a map.
+    pub(crate) fn is_looked_up(name: &[u8]) -> bool {
+        matches!(name, b"content-length" | b"content-type" | b"expect" | b"idempotency-key" | b"te")
+            || name.starts_with(b"larkwire-")
+    }
+
+    /// Cleans a request for `host`, and says where it came from.
+    pub(crate) fn forward(request: &Parts, host: &Authority, peer: &Peer) -> Self {
+        let (removed, host) = (Removed::from_request(&request.headers), host.as_str().as_bytes());
+        let added = ADDED_BYTES + 2 * host.len();
+        let mut lines = match request.extensions.get() {
+            Some(HeaderList(fields)) => {
+                let lines = fields.iter().map(|field| {
+                    (&field.name[..], &field.value[..], field.sensitivity == Sensitivity::NeverIndex)
+                });
+                Lines::clean(lines, &removed, added)
+            }
+            None => {
+                let lines = (request.headers.keys())
+                    .flat_map(|name| request.headers.get_all(name).iter().map(move |value| (name, value)))
+                    .map(|(name, value)| (name.as_ref(), value.as_bytes(), value.is_sensitive()));
+                Lines::clean(lines.collect::<Vec<_>>().into_iter(), &removed, added)
+            }
+        };
+        let takes_trailers = headers::takes_trailers(&request.headers);
+        if takes_trailers {
+            lines.push(b"te", b"trailers");
+        }
+        lines.push_address(b"x-forwarded-for", peer.addr.ip());
+        lines.push(b"x-forwarded-proto", b"https");
+        lines.push(b"x-forwarded-host", host);
+        // RFC 9110 section 7.6.3
+        let via = match peer.protocol {
+            Protocol::Http3 => "3 larkwire",
+            Protocol::Http2 => "2 larkwire",
+            Protocol::Http1 => "1.1 larkwire",
+        };
+        lines.push(b"via", via.as_bytes());
+        Self {
+            length: headers::content_length(&request.headers).filter(|_| !removed.has(b"content-length")),
+            takes_trailers,
+            interim: request.extensions.get().cloned(),
+            allowance: request.extensions.get().cloned(),
+            lines,
+            ..Self::bare(request.method.clone(), request.uri.clone())
+        }
+    }
+
+    /// A request of the edge's own, with no fields.
+    pub(crate) fn bare(method: Method, uri: Uri) -> Self {
+        let lines = Lines::default();
+        Self { method, uri, length: None, takes_trailers: false, interim: None, allowance: None, lines }
+    }
+
+    /// The fields as HTTP/1.1 has them, less `host` and framing.
+    pub(crate) fn text(&self) -> &[u8] {
+        &self.lines.text
+    }
+
+    /// The same fields as a map.
+    pub(crate) fn header_map(&self) -> HeaderMap {
+        let mut start = 0;
+        let field = |line: &[u8]| {
+            let colon = line.iter().position(|&byte| byte == b':').expect("a line has a name");
+            let name = HeaderName::from_lowercase(&line[..colon]).expect("names were checked");
+            let mut value =
+                HeaderValue::from_bytes(&line[colon + 2..line.len() - 2]).expect("values were checked");
+            value.set_sensitive(self.lines.never_indexed.binary_search(&start).is_ok());
+            start += line.len();
+            (name, value)
+        };
+        self.lines.text.split_inclusive(|&byte| byte == b'\n').map(field).collect()
+    }
+}
+
+impl Lines {
+    /// Keeps the fields that may cross the edge, in their order, and leaves `room` for more.
+    fn clean<'a>(mut fields: impl Iterator<Item = Line<'a>> + Clone, removed: &Removed, room: usize) -> Self {
+        let bytes: usize = fields.clone().map(|(name, value, _)| name.len() + value.len() + 4).sum();
+        let mut lines = Self { text: Vec::with_capacity(bytes + room), never_indexed: Vec::new() };
+        let mut has_cookie = false;
+        while let Some((name, value, mut never_index)) = fields.next() {
+            let is_cookie = name == b"cookie";
+            if matches!(name, [b':', ..] | b"content-length") || removed.has(name) || is_cookie && has_cookie
+            {
+                continue;
+            }
+            let start = lines.text.len();
+            lines.push(name, value);
+            if is_cookie {
+                // RFC 9114 section 4.2.1
+                has_cookie = true;
+                for (_, crumb, secret) in fields.clone().filter(|(name, ..)| name == b"cookie") {
+                    lines.text.truncate(lines.text.len() - 2);
+                    lines.text.extend_from_slice(b"; ");
+                    lines.end_with(crumb);
+                    never_index |= secret;
+                }
+            }
+            lines.never_indexed.extend(never_index.then_some(start));
+        }
+        lines
+    }
+
+    fn push(&mut self, name: &[u8], value: &[u8]) {
+        self.begin_with(name);
+        self.end_with(value);
+    }
+
+    fn push_address(&mut self, name: &[u8], address: IpAddr) {
+        self.begin_with(name);
+        write!(self.text, "{address}\r\n").expect("a vector takes any bytes");
+    }
+
+    fn begin_with(&mut self, name: &[u8]) {
+        self.text.extend_from_slice(name);
+        self.text.extend_from_slice(b": ");
+    }
+
+    fn end_with(&mut self, value: &[u8]) {
+        self.text.extend_from_slice(value);
+        self.text.extend_from_slice(b"\r\n");
+    }
+}

@@ -1,0 +1,191 @@
+//! Keeps all that one connection makes a server hold, in the transport and in the service, under one limit.
+//!
+//! What the transport has promised the peer is fixed. The rest is a pool that the send buffer shares with the
+//! requests: whatever they hold, the buffer goes without.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use larkwire_proto::{Config, Connection, StreamId};
+
+use crate::driver::Session;
+
+/// The send buffer that bulk requests leave, and that interactive ones do.
+const BULK_SEND_BUFFER: usize = 32 * 1024;
+const LEAST_SEND_BUFFER: usize = 16 * 1024;
+/// What bulk requests may have of the memory of unopened streams.
+const BULK_LOAN: usize = 16 * 1024;
+/// Neither bulk requests nor the send buffer take this, so a few interactive requests can always start at once.
+const RESERVE_BYTES: usize = 16 * 1024;
+/// What a running request is charged in advance for response bytes that flow control may hold up.
+pub(super) const PREPAID_BYTES: usize = 1024;
+/// What an open stream takes beyond the transport's estimate, which has room for that in the first few.
+const STREAM_SLACK_BYTES: usize = 384;
+const STREAMS_WITHOUT_SLACK: usize = 64;
+/// The frame headers around a piece of a body.
+const FRAMING_BYTES: usize = 16;
+const DRAIN_POLL: Duration = Duration::from_millis(20);
+
+/// A request extension by which a service keeps its connection within
+/// [`connection_memory`](super::Builder::connection_memory). Only HTTP/3 requests on such a server have one.
+#[derive(Clone)]
+pub struct Allowance {
+    pool: Arc<Pool>,
+    session: Weak<Session>,
+    id: StreamId,
+}
+
+/// Memory that counts against a connection until this is dropped.
+#[derive(Debug)]
+pub struct Hold {
+    pool: Arc<Pool>,
+    bytes: usize,
+}
+
+/// What one running request holds.
+pub(super) struct Charge(Hold);
+
+/// One connection's memory, less what it has promised. Only its worker changes it.
+#[derive(Debug)]
+pub(super) struct Pool {
+    /// Its size once the peer may open all of its streams.
+    bytes: usize,
+    /// The part of `bytes` that the send buffer could not use anyway.
+    beside_buffer: usize,
+    held: AtomicUsize,
+    running: AtomicUsize,
+    /// What the send buffer is to leave free for requests that wait.
+    wanted: AtomicUsize,
+}
+
+impl Allowance {
+    /// How many more bytes of the response the connection would take now. A service that reads no more than
+    /// that from its source, or 1 KiB when it is less, leaves the rest of a stalled response there.
+    pub fn sendable(&self) -> usize {
+        let Some(session) = self.session.upgrade() else { return 0 };
+        let h3 = &mut session.lock().h3;
+        self.pool.fit_send_buffer(h3);
+        // A stream is not ranked until its head is sent, so its credit may include room that is not for it.
+        let unpaid = self.pool.unpaid(h3);
+        h3.quic_mut().credit(self.id).saturating_sub(FRAMING_BYTES + unpaid)
+    }
+
+    /// Sets `bytes` aside, and waits while the send buffer drains to make room for them. `None` means that the
+    /// connection's requests already hold too much.
+    pub async fn reserve(&self, bytes: usize) -> Option<Hold> {
+        let with_h3 = |look: fn(&Pool, &mut Connection) -> bool| {
+            Some(look(&self.pool, &mut self.session.upgrade()?.lock().h3))
+        };
+        let hold = self.count(bytes);
+        if !with_h3(|pool, h3| pool.fits(h3, 0, 0, true))? {
+            return None;
+        }
+        while !with_h3(|pool, h3| {
+            pool.fit_send_buffer(h3);
+            pool.has_room(h3, 0, true)
+        })? {
+            tokio::time::sleep(DRAIN_POLL).await;
+        }
+        Some(hold)
+    }
+
+    /// Counts `bytes` that are held already, with or without room. Further requests wait for it.
+    pub fn count(&self, bytes: usize) -> Hold {
+        self.pool.hold(bytes)
+    }
+}
+
+impl std::fmt::Debug for Allowance {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Allowance").field("id", &self.id).finish_non_exhaustive()
+    }
+}
+
+impl Hold {
+    fn resize(&mut self, bytes: usize) {
+        self.pool.held.fetch_add(bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes)), Relaxed);
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}
+
+impl Charge {
+    pub(super) fn resize(&mut self, bytes: usize) {
+        self.0.resize(bytes);
+    }
+
+    pub(super) fn allowance(&self, session: Weak<Session>, id: StreamId) -> Allowance {
+        Allowance { pool: self.0.pool.clone(), session, id }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.0.pool.running.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Pool {
+    /// A `limit` below what `config` lets the transport take counts as that much.
+    pub(super) fn new(limit: usize, config: &Config) -> Arc<Self> {
+        let beside_buffer = limit.saturating_sub(config.memory_bound());
+        let bytes = beside_buffer + config.quic.send_buffer as usize;
+        Arc::new(Self { bytes, beside_buffer, held: 0.into(), running: 0.into(), wanted: 0.into() })
+    }
+
+    /// Charges a request that starts.
+    pub(super) fn start(self: &Arc<Self>, bytes: usize) -> Charge {
+        self.running.fetch_add(1, Relaxed);
+        Charge(self.hold(bytes))
+    }
+
+    fn hold(self: &Arc<Self>, bytes: usize) -> Hold {
+        self.held.fetch_add(bytes, Relaxed);
+        Hold { pool: self.clone(), bytes }
+    }
+
+    /// Whether `bytes` more may be held.
+    pub(super) fn has_room(&self, h3: &Connection, bytes: usize, interactive: bool) -> bool {
+        self.fits(h3, h3.quic().unacked_bytes() + self.unpaid(h3), bytes, interactive)
+    }
+
+    /// Has the send buffer leave `bytes` free as it drains. Otherwise a download would keep it full for good.
+    pub(super) fn want(&self, bytes: usize) {
+        self.wanted.store(bytes, Relaxed);
+    }
+
+    pub(super) fn fit_send_buffer(&self, h3: &mut Connection) {
+        let taken = self.held(h3) + self.wanted.load(Relaxed) + self.unpaid(h3) + RESERVE_BYTES;
+        h3.quic_mut().set_aside(taken.saturating_sub(self.beside_buffer));
+    }
+
+    fn fits(&self, h3: &Connection, sending: usize, bytes: usize, interactive: bool) -> bool {
+        let unopened = h3.quic().unopened_streams();
+        if interactive {
+            // Streams that open later must not use up the reserve, so their slack is left out.
+            let used = self.held.load(Relaxed) + bytes + sending.max(LEAST_SEND_BUFFER);
+            return used <= self.bytes + unopened.forbidden_bytes;
+        }
+        let held = self.held(h3) + bytes;
+        // Bulk requests may run for long, and a ride behind them needs a stream. So they leave most of the
+        // memory of unopened streams to the send buffer, which gives it back, and all that the peer needs now.
+        held <= self.bytes + BULK_LOAN
+            && held + sending.max(BULK_SEND_BUFFER) + RESERVE_BYTES <= self.bytes + unopened.unneeded_bytes
+    }
+
+    fn held(&self, h3: &Connection) -> usize {
+        self.held.load(Relaxed)
+            + h3.open_requests().saturating_sub(STREAMS_WITHOUT_SLACK) * STREAM_SLACK_BYTES
+    }
+
+    /// The bytes that wait for flow control, beyond those that requests have been charged for.
+    fn unpaid(&self, h3: &Connection) -> usize {
+        h3.queued_bytes().saturating_sub(self.running.load(Relaxed) * PREPAID_BYTES)
+    }
+}

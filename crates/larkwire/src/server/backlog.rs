@@ -1,0 +1,221 @@
+//! Where a connection's requests wait until it has the memory to run them.
+//!
+//! A request waits as a few hundred bytes, with no task and nothing at the service. It cannot wait undecoded in
+//! the transport, since only its head tells a ride from a tile.
+//!
+//! Those bytes borrow the memory that the receive window is not using. If the peer claims it, the newest
+//! requests are turned away, which loses nothing as they have not run.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, BufMut, Bytes};
+use larkwire_proto::{Connection, Field, Sensitivity, StreamId};
+
+use super::allowance::{Charge, PREPAID_BYTES, Pool};
+use crate::driver::Head;
+
+/// What a running request holds throughout, in its task.
+const TASK_BYTES: usize = 576;
+/// What the service holds for it beside its head, such as a future and a socket's registration.
+const SERVICE_BYTES: usize = 1472;
+/// The most that it holds of a body on its way in.
+const UPLOAD_BYTES: usize = 4096;
+/// What is left once its response has begun, with the least that a service reads.
+pub(super) const RESPONDING_BYTES: usize = TASK_BYTES + SERVICE_BYTES / 2 + PREPAID_BYTES;
+/// Room for a few requests, which is kept coming free while any wait.
+const WANTED_BYTES: usize = 16 * 1024;
+/// Less than a client waits for a head, so that it learns that the request did not run.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// An unread body takes up the connection's window, which a running request may need in order to end.
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(2);
+
+/// One connection's waiting requests.
+pub(super) struct Backlog {
+    pool: Arc<Pool>,
+    /// Bulk, and interactive.
+    queues: [VecDeque<Waiting>; 2],
+    /// The first list that had to wait. The others keep only what differs from it.
+    model: Vec<Field>,
+    bytes: usize,
+}
+
+/// What becomes of a request.
+pub(super) enum Turn {
+    Start(StreamId, Head, Charge),
+    /// It is to be turned away as not processed.
+    Shed {
+        id: StreamId,
+        interactive: bool,
+    },
+}
+
+struct Waiting {
+    id: StreamId,
+    until: Instant,
+    /// For each field, its place in the model, or else a tag and its text.
+    packed: Box<[u8]>,
+    cost: u32,
+    end: bool,
+}
+
+/// The tags of fields that are not in the model follow the last place that one can have.
+const PLACES: usize = 250;
+const SENSITIVITIES: [Sensitivity; 3] =
+    [Sensitivity::Normal, Sensitivity::Sensitive, Sensitivity::NeverIndex];
+
+impl Backlog {
+    pub(super) fn new(pool: Arc<Pool>) -> Self {
+        Self { bytes: 0, pool, queues: Default::default(), model: Vec::new() }
+    }
+
+    /// Takes a new request. If it has to wait, it comes out of [`Self::next`], and may crowd another out.
+    pub(super) fn offer(
+        &mut self,
+        h3: &mut Connection,
+        now: Instant,
+        id: StreamId,
+        head: Head,
+    ) -> Option<Turn> {
+        let (cost, interactive) = (cost(&head), head.interactive);
+        let is_first = self.queues[interactive.into()..].iter().all(VecDeque::is_empty);
+        if is_first && self.pool.has_room(h3, cost, interactive) {
+            return Some(Turn::Start(id, head, self.pool.start(cost)));
+        }
+        let is_model = self.model.is_empty();
+        let packed = pack(&head.fields, if is_model { &head.fields } else { &self.model });
+        let patience = if head.end { PATIENCE } else { UPLOAD_PATIENCE };
+        let waiting = Waiting { id, until: now + patience, packed, cost: cost as u32, end: head.end };
+        self.bytes += waiting.bytes();
+        if is_model {
+            (self.model, self.bytes) = (head.fields, self.bytes + cost);
+        }
+        self.queues[usize::from(interactive)].push_back(waiting);
+        self.shed_excess(h3)
+    }
+
+    /// The next request that has waited long enough, one way or the other.
+    pub(super) fn next(&mut self, h3: &mut Connection, now: Instant) -> Option<Turn> {
+        let turn =
+            if self.model.is_empty() { None } else { self.take(h3, now).or_else(|| self.shed_excess(h3)) };
+        if turn.is_none() {
+            let first = self.queues.iter().rev().find_map(VecDeque::front);
+            self.pool.want(first.map_or(0, |first| WANTED_BYTES.max(first.cost as usize)));
+            if first.is_none() {
+                (self.queues, self.model) = Default::default();
+                self.bytes = 0;
+            }
+            self.pool.fit_send_buffer(h3);
+        }
+        turn
+    }
+
+    fn take(&mut self, h3: &Connection, now: Instant) -> Option<Turn> {
+        let mut may_start = true;
+        for interactive in [true, false] {
+            let queue = &mut self.queues[usize::from(interactive)];
+            while let Some(first) = queue.pop_front_if(|first| {
+                !h3.awaits_response(first.id)
+                    || may_start && self.pool.has_room(h3, first.cost as usize, interactive)
+            }) {
+                self.bytes -= first.bytes();
+                if h3.awaits_response(first.id) {
+                    let head = Head {
+                        fields: unpack(first.packed.into(), &self.model),
+                        end: first.end,
+                        interactive,
+                    };
+                    return Some(Turn::Start(first.id, head, self.pool.start(first.cost as usize)));
+                }
+            }
+            if let Some(late) = queue.iter().position(|it| it.until <= now).and_then(|at| queue.remove(at)) {
+                self.bytes -= late.bytes();
+                return Some(Turn::Shed { id: late.id, interactive });
+            }
+            may_start = queue.is_empty();
+        }
+        None
+    }
+
+    fn shed_excess(&mut self, h3: &mut Connection) -> Option<Turn> {
+        if h3.has_spare_receive_bytes(self.bytes) {
+            return None;
+        }
+        // A map that is flung about cancels whole screens of tiles, which must not keep the next one out.
+        let cancelled = self.queues.iter().flatten().filter(|it| !h3.awaits_response(it.id));
+        self.bytes -= cancelled.map(Waiting::bytes).sum::<usize>();
+        self.queues.iter_mut().for_each(|queue| queue.retain(|it| h3.awaits_response(it.id)));
+
+        let interactive = self.queues[0].is_empty();
+        let newest =
+            self.queues[usize::from(interactive)].pop_back_if(|_| !h3.has_spare_receive_bytes(self.bytes))?;
+        self.bytes -= newest.bytes();
+        Some(Turn::Shed { id: newest.id, interactive })
+    }
+}
+
+impl Waiting {
+    /// A queue may be half empty.
+    fn bytes(&self) -> usize {
+        2 * size_of::<Self>() + self.packed.len()
+    }
+}
+
+/// What a request is taken to hold until its response begins: the list, or whatever the service makes of it.
+fn cost(head: &Head) -> usize {
+    let text: usize = head.fields.iter().map(|field| field.name.len() + field.value.len()).sum();
+    let length = || {
+        let field = head.fields.iter().find(|field| field.name == "content-length")?;
+        str::from_utf8(&field.value).ok()?.parse().ok()
+    };
+    let upload = if head.end { 0 } else { length().unwrap_or(usize::MAX).min(UPLOAD_BYTES) };
+    TASK_BYTES + text + SERVICE_BYTES.max(head.fields.len() * size_of::<Field>()) + upload
+}
+
+fn pack(fields: &[Field], model: &[Field]) -> Box<[u8]> {
+    let mut packed = Vec::new();
+    for field in fields {
+        if let Some(place) = model.iter().take(PLACES).position(|known| known == field) {
+            packed.put_u8(place as u8);
+            continue;
+        }
+        let tag = PLACES + SENSITIVITIES.iter().take_while(|&&it| it != field.sensitivity).count();
+        packed.put_u8(tag as u8);
+        for text in [&field.name, &field.value] {
+            packed.put_u32(text.len() as u32);
+            packed.put_slice(text);
+        }
+    }
+    packed.into()
+}
+
+fn unpack(mut packed: Bytes, model: &[Field]) -> Vec<Field> {
+    let mut fields = Vec::with_capacity(model.len());
+    while let Ok(tag) = packed.try_get_u8() {
+        let mut text = || {
+            let length = packed.get_u32();
+            packed.split_to(length as usize)
+        };
+        fields.push(match usize::from(tag).checked_sub(PLACES) {
+            Some(tag) => Field { name: text(), value: text(), sensitivity: SENSITIVITIES[tag] },
+            None => model[usize::from(tag)].clone(),
+        });
+    }
+    fields
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_comes_back_exactly_whatever_it_shares_with_the_model() {
+        let field = |n: usize| Field::new("name", "v".repeat(n % 280)).with_sensitivity(SENSITIVITIES[n % 3]);
+        let model: Vec<_> = (0..300).map(field).collect();
+        for list in [model.clone(), (0..900).rev().map(field).collect(), Vec::new()] {
+            assert_eq!(unpack(pack(&list, &model).into(), &model), list);
+        }
+        assert_eq!(pack(&model[..20], &model).len(), 20);
+    }
+}
