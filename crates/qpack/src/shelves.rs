@@ -22,6 +22,11 @@ impl<T: Default, const N: usize> Shelves<T, N> {
         }
     }
 
+    #[inline]
+    pub(crate) fn get(&self, at: usize) -> Option<&T> {
+        self.0.get(at / N).map(|shelf| &shelf[at % N])
+    }
+
     /// The heap that `len` items take at most, apart from what they own.
     pub(crate) fn memory_bytes(len: usize) -> usize {
         len.div_ceil(N) * (size_of::<[T; N]>() + 4 * size_of::<Box<T>>())

@@ -113,7 +113,7 @@ pub(super) struct Stored {
 #[derive(Debug, Default)]
 pub(crate) struct Table {
     cells: Cells,
-    rows: Vec<Row>,
+    rows: Rows,
     inserts: InsertCount,
     size: usize,
     /// A bit for each cell that has an entry.
@@ -123,11 +123,9 @@ pub(crate) struct Table {
     heap_bytes: usize,
 }
 
-/// Seven fill an allocation of 512 bytes.
+/// Seven cells all but fill an allocation of 512 bytes, and seven rows one of 256.
 type Cells = Shelves<Option<Stored>, 7>;
-
-/// An edge holds a table for each phone, so its rows grow in small steps and not by doubling.
-const GROWTH_STEP: usize = 8;
+type Rows = Shelves<Row, 7>;
 
 pub(super) type Template = Box<[Forecast]>;
 
@@ -205,10 +203,7 @@ impl Table {
         let cell = self.occupied.trailing_ones() as usize;
         self.cells.grow_to(cell + 1);
         let column = usize::from(slot.column.0);
-        if column >= self.rows.len() {
-            self.rows.reserve_exact((column + 1).next_multiple_of(GROWTH_STEP) - self.rows.len());
-            self.rows.resize(column + 1, Row::default());
-        }
+        self.rows.grow_to(column + 1);
         self.rows[column].taken |= 1 << slot.variant;
         self.rows[column].cells[usize::from(slot.variant)] = cell as u8;
         self.occupied |= 1 << cell;
@@ -230,13 +225,13 @@ impl Table {
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
-        Cells::memory_bytes(self.cells.len()) + self.rows.capacity() * size_of::<Row>() + self.heap_bytes
+        Cells::memory_bytes(self.cells.len()) + Rows::memory_bytes(self.rows.len()) + self.heap_bytes
     }
 
     /// Holes take the most heap for what they are charged.
     pub(crate) fn memory_bound(capacity: usize) -> usize {
         Cells::memory_bytes(MAX_ENTRIES)
-            + (size_of::<Row>() << Column::BITS)
+            + Rows::memory_bytes(1 << Column::BITS)
             + capacity * size_of::<(u32, Hole)>().div_ceil(HOLE_BYTES)
     }
 }

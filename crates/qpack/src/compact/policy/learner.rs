@@ -30,12 +30,12 @@ pub(super) struct Learner {
 struct Samples {
     /// Oldest first.
     recent: VecDeque<Sample>,
-    bytes: usize,
+    bytes: u16,
     /// Values since the last attempt to learn.
-    waited: usize,
+    waited: u8,
     /// How many to wait for. It doubles with each attempt that finds nothing, which keeps the
     /// cost of learning small beside that of encoding.
-    patience: usize,
+    patience: u8,
 }
 
 #[derive(Debug, Default)]
@@ -48,8 +48,8 @@ struct Sample {
 }
 
 /// The fewest and the most values between two attempts to learn.
-const HIT_PATIENCE: (usize, usize) = (4, 48);
-const MISS_PATIENCE: (usize, usize) = (0, 1);
+const HIT_PATIENCE: (u8, u8) = (4, 48);
+const MISS_PATIENCE: (u8, u8) = (0, 1);
 const MAX_SAMPLE_BYTES: usize = 2048;
 
 impl Learner {
@@ -164,10 +164,11 @@ impl Samples {
     #[inline]
     fn push(&mut self, value: &[u8], bits: usize, seen: u32) {
         let mut buffer = Vec::new();
-        while (self.recent.len() >= KEPT_SAMPLES || self.bytes + value.len() > 2 * MAX_SAMPLE_BYTES)
+        while (self.recent.len() >= KEPT_SAMPLES
+            || usize::from(self.bytes) + value.len() > 2 * MAX_SAMPLE_BYTES)
             && let Some(oldest) = self.recent.pop_front()
         {
-            self.bytes -= oldest.value.len();
+            self.bytes -= oldest.value.len() as u16;
             buffer = oldest.value;
         }
         value.clone_into(&mut buffer);
@@ -175,7 +176,7 @@ impl Samples {
         // Most names only ever have one value.
         self.recent.reserve_exact(1);
         self.recent.push_back(Sample { value: buffer, bits, seen, outline: None });
-        self.bytes += value.len();
+        self.bytes += value.len() as u16;
         self.waited += 1;
     }
 }
