@@ -54,11 +54,6 @@ impl Field {
             _ => self.value.len() >= UNGUESSABLE_BYTES,
         }
     }
-
-    pub(crate) fn decoded(name: Bytes, value: Bytes, never_index: bool) -> Self {
-        let sensitivity = if never_index { Sensitivity::NeverIndex } else { Sensitivity::Normal };
-        Self { name, value, sensitivity }
-    }
 }
 
 /// Credentials stay out of logs.

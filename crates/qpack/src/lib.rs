@@ -36,6 +36,7 @@ mod error;
 mod field;
 mod index;
 mod limits;
+mod list;
 mod minter;
 mod planning;
 mod shelves;

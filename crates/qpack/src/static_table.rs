@@ -2,7 +2,6 @@
 
 use std::sync::LazyLock;
 
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 /// The index of an entry that exists in the static table.
@@ -38,10 +37,6 @@ impl StaticIndex {
 
     pub(crate) fn get(self) -> u64 {
         self.0.into()
-    }
-
-    pub(crate) fn to_bytes(self) -> (Bytes, Bytes) {
-        (Bytes::from_static(self.name()), Bytes::from_static(self.value()))
     }
 }
 

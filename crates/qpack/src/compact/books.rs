@@ -157,7 +157,7 @@ impl<'a> Draft<'a> {
     pub(super) fn words(&self, content: &Content, value: &[u8]) -> impl Iterator<Item = &Stored> {
         self.table().column(Column::WORDS, 0).filter(move |stored| match (&stored.entry, content.hole) {
             (Entry::Id(id), Hole::Id(form)) => form.narrow(u128::from_be_bytes(*id)) == content.number,
-            (Entry::Value(word), hole) => hole.is_wordy_run() && word.text == value[content.range.clone()],
+            (Entry::Value(word), hole) => hole.is_wordy_run() && *word.text == value[content.range.clone()],
             _ => false,
         })
     }

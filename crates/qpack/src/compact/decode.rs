@@ -1,6 +1,6 @@
 //! Turns a compact block back into a header list.
 
-use bytes::Bytes;
+use std::borrow::Cow;
 
 use super::bits::BitReader;
 use super::header::{Form, Header};
@@ -10,11 +10,9 @@ use super::literal;
 use super::pattern::{Hole, LENGTH_SCALE, Pattern};
 use super::table::{Column, Entry, Slot, Table};
 use crate::field::ENTRY_OVERHEAD;
+use crate::list::{List, Text};
 use crate::minter::Key;
 use crate::{Error, Fault, Field};
-
-/// Enough that the buffer for a value seldom has to grow.
-const USUAL_TEXT_BYTES: usize = 256;
 
 /// Decodes a block into at most `room` bytes of fields.
 pub(crate) fn decode(
@@ -26,34 +24,38 @@ pub(crate) fn decode(
     let mut decoding = Decoding {
         input: BitReader::new(block),
         table: table.filter(|_| header.uses_table()),
-        room,
-        text: Vec::new(),
+        list: List::new(room),
         echoes: Echoes::default(),
         counter: None,
     };
     // Inside a block, only the limit on the list can make something too large.
-    decoding.fields(header).map_err(|fault| match fault {
+    let error = |fault| match fault {
         Fault::EntryTooLarge => Error::SectionTooLarge,
         fault => Error::Block(fault),
-    })
+    };
+    for line in decoding.lines(header).map_err(error)? {
+        let (name, value) = decoding.field(line).map_err(error)?;
+        decoding.list.push(name, value, line.never_index)?;
+    }
+    decoding.input.finish().map_err(error)?;
+    Ok(decoding.list.finish())
 }
 
 struct Decoding<'a> {
     input: BitReader<'a>,
     table: Option<&'a Table>,
-    /// What is left of the limit on the list's size. It is checked after each hole and piece.
-    room: usize,
-    /// The value being built.
-    text: Vec<u8>,
+    /// Its limit is checked after each hole and piece.
+    list: List,
     echoes: Echoes,
     /// The key and counter of the latest minted identifier.
     counter: Option<(Key, u64)>,
 }
 
 impl<'a> Decoding<'a> {
-    fn fields(&mut self, header: Header) -> Result<Vec<Field>, Fault> {
+    /// Reads the layout, and makes room for its fields.
+    fn lines(&mut self, header: Header) -> Result<Vec<Line>, Fault> {
         self.input.skip(header.bits())?;
-        let limit = self.room / ENTRY_OVERHEAD;
+        let limit = self.list.room() / ENTRY_OVERHEAD;
         let lines = match header.form {
             Form::Detached | Form::Listed => layout::read_listed(&mut self.input, limit)?,
             Form::Template(variant) => match self.entry(Column::TEMPLATES.slot(variant))? {
@@ -61,70 +63,68 @@ impl<'a> Decoding<'a> {
                 _ => return Err(Fault::NoSuchEntry),
             },
         };
-        let mut fields = Vec::with_capacity(lines.len());
-        for line in lines {
-            let field = self.field(line)?;
-            self.room = self.room.checked_sub(field.size()).ok_or(Fault::EntryTooLarge)?;
-            fields.push(field);
-        }
-        self.input.finish().map(|()| fields)
+        self.list.reserve(lines.len());
+        Ok(lines)
     }
 
+    /// Texts are copied out of the table. Sharing them would take a reference count for each entry, which on
+    /// an edge costs memory for every phone and a cache miss for every field.
     #[inline]
-    fn field(&mut self, line: Line) -> Result<Field, Fault> {
-        let Some(column) = line.column else {
-            return Ok(Field::decoded(self.literal()?, self.literal()?, line.never_index));
+    fn field(&mut self, line: Line) -> Result<(Text, Text), Fault> {
+        let Some(column) = line.column else { return Ok((self.literal()?, self.literal()?)) };
+        let name = match self.entry(column.name())? {
+            Entry::Name(Cow::Borrowed(name)) => Text::fixed(name),
+            Entry::Name(Cow::Owned(name)) => self.list.copy(name),
+            _ => return Err(Fault::NoSuchEntry),
         };
-        let Entry::Name(name) = self.entry(column.name())? else { return Err(Fault::NoSuchEntry) };
         let value = match (line.variant, self.entry(column.slot(line.variant))?) {
             (LITERAL, _) => self.literal()?,
-            (_, Entry::Value(pattern)) if pattern.is_constant() => pattern.text.clone(),
+            (_, Entry::Value(pattern)) if pattern.is_constant() => self.list.copy(&pattern.text),
             (_, Entry::Value(pattern)) => self.fill(pattern)?,
             _ => return Err(Fault::NoSuchEntry),
         };
-        Ok(Field::decoded(name.clone(), value, line.never_index))
+        Ok((name, value))
     }
 
-    fn literal(&mut self) -> Result<Bytes, Fault> {
-        self.text.clear();
-        literal::read(&mut self.input, &mut self.text, self.room)?;
-        Ok(Bytes::copy_from_slice(&self.text))
+    fn literal(&mut self) -> Result<Text, Fault> {
+        let (start, room) = (self.list.text().len(), self.list.room());
+        literal::read(&mut self.input, self.list.text(), start.saturating_add(room))?;
+        Ok(Text::Spelled(self.list.text().len() - start))
     }
 
-    fn fill(&mut self, pattern: &Pattern) -> Result<Bytes, Fault> {
-        self.text.clear();
-        self.text.reserve(USUAL_TEXT_BYTES);
+    fn fill(&mut self, pattern: &Pattern) -> Result<Text, Fault> {
+        let start = self.list.text().len();
         for (text, hole) in pattern.parts() {
-            self.text.extend_from_slice(text);
+            self.list.text().extend_from_slice(text);
             self.hole(hole)?;
-            if self.text.len() > self.room {
+            if self.list.text().len() - start > self.list.room() {
                 return Err(Fault::EntryTooLarge);
             }
         }
-        self.text.extend_from_slice(pattern.tail());
-        Ok(Bytes::copy_from_slice(&self.text))
+        self.list.text().extend_from_slice(pattern.tail());
+        Ok(Text::Spelled(self.list.text().len() - start))
     }
 
     fn hole(&mut self, hole: Hole) -> Result<(), Fault> {
         match hole {
             Hole::Number { format, base, scale } => {
-                format.spell(base.wrapping_add_signed(self.input.near(scale)?), &mut self.text)
+                format.spell(base.wrapping_add_signed(self.input.near(scale)?), self.list.text())
             }
             Hole::Id(form) => {
                 let id = form.narrow(self.id(form)?);
                 self.echoes.push(id, form);
-                form.spell(id, &mut self.text)
+                form.spell(id, self.list.text())
             }
             Hole::Run { .. } if hole.is_wordy_run() && self.input.flag()? => {
                 let Entry::Value(word) = self.word()? else { return Err(Fault::NoSuchEntry) };
-                self.text.extend_from_slice(&word.text);
+                self.list.text().extend_from_slice(&word.text);
                 Ok(())
             }
             Hole::Run { alphabet, len, fixed } => {
                 let difference = if fixed { 0 } else { self.input.near(LENGTH_SCALE)? };
                 let len =
                     usize::try_from(difference.saturating_add(len.into())).map_err(|_| Fault::Malformed)?;
-                alphabet.read(len, &mut self.input, &mut self.text)
+                alphabet.read(len, &mut self.input, self.list.text())
             }
         }
     }

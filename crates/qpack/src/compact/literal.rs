@@ -3,8 +3,6 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
-
 use super::alphabet::Alphabet;
 use super::bits::{BitReader, Sink};
 use super::id::IdForm;
@@ -80,7 +78,7 @@ pub(super) fn read_pattern(input: &mut BitReader<'_>, room: usize) -> Result<Pat
         holes.push((u32::try_from(at).map_err(|_| Fault::EntryTooLarge)?, hole));
         if holes.len() > MAX_HOLES { Err(Fault::Malformed) } else { Ok(()) }
     })?;
-    Ok(Pattern { text: Bytes::copy_from_slice(&text), holes: holes.into() })
+    Ok(Pattern { text: text[..].into(), holes: holes.into() })
 }
 
 fn read_chain(

@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
-
 use super::alphabet::Alphabet;
 use super::bits::{BitReader, Count, Sink};
 use super::id::{IdForm, Origin};
@@ -14,7 +12,7 @@ use crate::field::same;
 /// Constant text with holes in it. With none, it is a plain value.
 #[derive(Debug, Clone, Default, PartialEq)]
 pub(super) struct Pattern {
-    pub(super) text: Bytes,
+    pub(super) text: Box<[u8]>,
     /// Each hole with its offset in `text`, in order.
     pub(super) holes: Box<[(u32, Hole)]>,
 }
@@ -53,9 +51,9 @@ pub(super) struct Content {
 pub(super) const MIN_WORD_BYTES: usize = 16;
 
 impl Pattern {
-    /// A value with no holes, copied so that the table holds no part of a larger buffer.
+    /// A value with no holes.
     pub(super) fn constant(value: &[u8]) -> Self {
-        Self { text: Bytes::copy_from_slice(value), holes: Box::default() }
+        Self { text: value.into(), holes: Box::default() }
     }
 
     pub(super) fn is_constant(&self) -> bool {

@@ -4,7 +4,7 @@
 //! columns belong to one field name: variant 0 holds the name and the others hold its values and
 //! patterns, so that picking among them takes a few bits.
 
-use bytes::Bytes;
+use std::borrow::Cow;
 
 use super::pattern::{Hole, Pattern};
 use crate::Fault;
@@ -54,7 +54,7 @@ pub(super) struct Slot {
 
 #[derive(Debug, Clone, PartialEq)]
 pub(super) enum Entry {
-    Name(Bytes),
+    Name(Cow<'static, [u8]>),
     /// A value or a pattern. In the column of words, a run.
     Value(Pattern),
     Template(Template),
@@ -68,10 +68,10 @@ const ENTRY_OVERHEAD: usize = 16;
 const HOLE_BYTES: usize = 8;
 
 impl Entry {
-    /// A name from the static table is borrowed from there, so that its copies need no reference count.
+    /// A name from the static table is borrowed from there, which spares each table a copy.
     pub(super) fn name(name: &[u8]) -> Self {
-        let borrowed = StaticIndex::with_name(name).first().map(|index| Bytes::from_static(index.name()));
-        Self::Name(borrowed.unwrap_or_else(|| Bytes::copy_from_slice(name)))
+        let borrowed = StaticIndex::with_name(name).first().map(|index| index.name().into());
+        Self::Name(borrowed.unwrap_or_else(|| name.to_vec().into()))
     }
 
     /// What the entry counts for against the capacity.
@@ -88,16 +88,13 @@ impl Entry {
 
     fn heap_bytes(&self) -> usize {
         match self {
-            Self::Name(name) => name.len() + SHARING_BYTES,
-            Self::Value(pattern) => pattern.text.len() + SHARING_BYTES + size_of_val(&*pattern.holes),
+            Self::Name(name) => name.len(),
+            Self::Value(pattern) => pattern.text.len() + size_of_val(&*pattern.holes),
             Self::Template(template) => size_of_val(&**template),
             Self::Id(_) | Self::Key(..) => 0,
         }
     }
 }
-
-/// The reference count of a shared text.
-const SHARING_BYTES: usize = 24;
 
 /// An entry in its slot.
 #[derive(Debug)]
@@ -123,8 +120,8 @@ pub(crate) struct Table {
     heap_bytes: usize,
 }
 
-/// Seven cells all but fill an allocation of 512 bytes, and seven rows one of 256.
-type Cells = Shelves<Option<Stored>, 7>;
+/// Eight cells fill an allocation of 448 bytes, and seven rows one of 256.
+type Cells = Shelves<Option<Stored>, 8>;
 type Rows = Shelves<Row, 7>;
 
 pub(super) type Template = Box<[Forecast]>;

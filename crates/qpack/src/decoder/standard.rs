@@ -1,8 +1,9 @@
 //! What standard instructions and field lines mean to a decoder.
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 
 use crate::index::{Absolute, Relative};
+use crate::list::{List, Text};
 use crate::table::{Entry, Table};
 use crate::wire::instruction::{EncoderInstruction, Name};
 use crate::wire::primitive::{Literal, Reader};
@@ -34,20 +35,14 @@ pub(super) fn apply(input: &mut Reader<'_>, table: &mut Table, limits: &Limits) 
 }
 
 /// Decodes the lines of a block into at most `room` bytes of fields.
-pub(super) fn decode(
-    lines: &[u8],
-    prefix: Prefix,
-    table: &Table,
-    mut room: usize,
-) -> Result<Vec<Field>, Error> {
-    let mut block = Block { input: Reader(lines), prefix, table, texts: BytesMut::new() };
-    let mut fields = Vec::with_capacity(lines.len().min(USUAL_FIELDS));
+pub(super) fn decode(lines: &[u8], prefix: Prefix, table: &Table, room: usize) -> Result<Vec<Field>, Error> {
+    let mut block = Block { input: Reader(lines), prefix, table, list: List::new(room) };
+    block.list.reserve(lines.len().min(USUAL_FIELDS));
     while !block.input.0.is_empty() {
-        let field = block.field().map_err(Error::Block)?;
-        room = room.checked_sub(field.size()).ok_or(Error::SectionTooLarge)?;
-        fields.push(field);
+        let (name, value, never_index) = block.field().map_err(Error::Block)?;
+        block.list.push(name, value, never_index)?;
     }
-    Ok(fields)
+    Ok(block.list.finish())
 }
 
 const USUAL_FIELDS: usize = 28;
@@ -56,38 +51,37 @@ struct Block<'a> {
     input: Reader<'a>,
     prefix: Prefix,
     table: &'a Table,
-    /// All of the literals share one allocation, of which this is the unused part.
-    texts: BytesMut,
+    list: List,
 }
 
 impl<'a> Block<'a> {
+    /// The next name and value, and whether they must never be indexed.
     #[inline]
-    fn field(&mut self) -> Result<Field, Fault> {
+    fn field(&mut self) -> Result<(Text, Text, bool), Fault> {
         Ok(match Line::read(&mut self.input, self.prefix.base)? {
             Line::Indexed(Source::Static(index)) => {
-                let (name, value) = index.to_bytes();
-                Field::new(name, value)
+                (Text::fixed(index.name()), Text::fixed(index.value()), false)
             }
             Line::Indexed(Source::Dynamic(index)) => {
                 let entry = self.entry(index)?;
-                Field::new(entry.name.clone(), entry.value.clone())
+                (Text::Shared(entry.name.clone()), Text::Shared(entry.value.clone()), false)
             }
             Line::NameReference { name, value, never_index } => {
                 let name = match name {
-                    Source::Static(index) => Bytes::from_static(index.name()),
-                    Source::Dynamic(index) => self.entry(index)?.name.clone(),
+                    Source::Static(index) => Text::fixed(index.name()),
+                    Source::Dynamic(index) => Text::Shared(self.entry(index)?.name.clone()),
                 };
-                Field::decoded(name, self.text(value)?, never_index)
+                (name, self.spell(value)?, never_index)
             }
             Line::Literal { name, value, never_index } => {
-                Field::decoded(self.text(name)?, self.text(value)?, never_index)
+                (self.spell(name)?, self.spell(value)?, never_index)
             }
         })
     }
 
     #[inline]
-    fn text(&mut self, literal: Literal<'_>) -> Result<Bytes, Fault> {
-        literal.decode_in(&mut self.texts, self.input.0.len())
+    fn spell(&mut self, literal: Literal<'_>) -> Result<Text, Fault> {
+        literal.spell(self.list.text()).map(Text::Spelled)
     }
 
     /// Section 2.2.3.

@@ -24,15 +24,12 @@ pub(crate) fn encode(text: &[u8], out: &mut Vec<u8>) {
     out.truncate(out.len() - 4 + count.div_ceil(8) as usize);
 }
 
-/// The room that [`decode`] needs. One spare byte lets every step write a pair and keep only what is real.
-pub(crate) fn room(coded_len: usize) -> usize {
-    coded_len * 8 / SHORTEST + 1
-}
-
-/// Writes the text that `coded` stands for at the start of `out`, and returns its length. `None` if it is
-/// badly padded or holds the end-of-string symbol (RFC 7541 section 5.2).
-pub(crate) fn decode(mut coded: &[u8], out: &mut [u8]) -> Option<usize> {
-    let mut end = 0;
+/// Appends the text that `coded` stands for. `None` if it is badly padded or holds the
+/// end-of-string symbol (RFC 7541 section 5.2).
+pub(crate) fn decode(mut coded: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    // One spare byte lets every step write a pair and keep only what is real.
+    let mut end = out.len();
+    out.resize(end + coded.len() * 8 / SHORTEST + 1, 0);
     let (mut window, mut count) = (0u64, 0);
     loop {
         if count < 32 {
@@ -52,7 +49,8 @@ pub(crate) fn decode(mut coded: &[u8], out: &mut [u8]) -> Option<usize> {
             end += usize::from(step.symbols);
             step.len.into()
         } else if count < 8 && window == !(u64::MAX >> count) {
-            return Some(end);
+            out.truncate(end);
+            return Some(());
         } else {
             let (byte, len) = symbol(window).filter(|&(_, len)| len <= count)?;
             out[end] = byte;
@@ -174,8 +172,8 @@ mod tests {
     use super::*;
 
     fn decoded(coded: &[u8]) -> Option<Vec<u8>> {
-        let mut text = vec![0; room(coded.len())];
-        decode(coded, &mut text).map(|len| text[..len].to_vec())
+        let mut text = Vec::new();
+        decode(coded, &mut text).map(|()| text)
     }
 
     #[test]

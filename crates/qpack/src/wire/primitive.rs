@@ -1,6 +1,6 @@
 //! Prefixed integers and string literals (RFC 9204 section 4.1).
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 
 use super::huffman;
 use crate::Fault;
@@ -105,23 +105,20 @@ impl Literal<'_> {
 
     /// The text, in an allocation of its exact size.
     pub(crate) fn decode(self) -> Result<Bytes, Fault> {
-        self.decode_in(&mut BytesMut::new(), 0).map(|text| Bytes::copy_from_slice(&text))
+        let mut text = Vec::new();
+        self.spell(&mut text).map(|_| Bytes::copy_from_slice(&text))
     }
 
-    /// The text, cut from the front of `room`. If that is too short, it is replaced with enough for this
-    /// literal and for any in `more` bytes of input.
+    /// Appends the text, and returns its length.
     #[inline]
-    pub(crate) fn decode_in(self, room: &mut BytesMut, more: usize) -> Result<Bytes, Fault> {
-        if room.len() < huffman::room(self.bytes.len()) {
-            *room = BytesMut::zeroed(huffman::room(self.bytes.len() + more));
-        }
-        let len = if self.huffman {
-            huffman::decode(self.bytes, room).ok_or(Fault::BadHuffman)?
+    pub(crate) fn spell(self, out: &mut Vec<u8>) -> Result<usize, Fault> {
+        let start = out.len();
+        if self.huffman {
+            huffman::decode(self.bytes, out).ok_or(Fault::BadHuffman)?;
         } else {
-            room[..self.bytes.len()].copy_from_slice(self.bytes);
-            self.bytes.len()
-        };
-        Ok(room.split_to(len).freeze())
+            out.extend_from_slice(self.bytes);
+        }
+        Ok(out.len() - start)
     }
 
     fn shortest_text(huffman: bool, len: usize) -> usize {
