@@ -20,10 +20,7 @@ const BULK_LOAN: usize = 16 * 1024;
 /// Neither bulk requests nor the send buffer take this, so a few interactive requests can always start at once.
 const RESERVE_BYTES: usize = 16 * 1024;
 /// What a running request is charged in advance for response bytes that flow control may hold up.
-pub(super) const PREPAID_BYTES: usize = 1024;
-/// What an open stream takes beyond the transport's estimate, which has room for that in the first few.
-const STREAM_SLACK_BYTES: usize = 384;
-const STREAMS_WITHOUT_SLACK: usize = 64;
+pub(super) const PREPAID_BYTES: usize = 512;
 /// The frame headers around a piece of a body.
 const FRAMING_BYTES: usize = 16;
 const DRAIN_POLL: Duration = Duration::from_millis(20);
@@ -62,7 +59,7 @@ pub(super) struct Pool {
 
 impl Allowance {
     /// How many more bytes of the response the connection would take now. A service that reads no more than
-    /// that from its source, or 1 KiB when it is less, leaves the rest of a stalled response there.
+    /// that from its source, or 512 when it is less, leaves the rest of a stalled response there.
     pub fn sendable(&self) -> usize {
         let Some(session) = self.session.upgrade() else { return 0 };
         let h3 = &mut session.lock().h3;
@@ -161,27 +158,19 @@ impl Pool {
     }
 
     pub(super) fn fit_send_buffer(&self, h3: &mut Connection) {
-        let taken = self.held(h3) + self.wanted.load(Relaxed) + self.unpaid(h3) + RESERVE_BYTES;
+        let taken = self.held.load(Relaxed) + self.wanted.load(Relaxed) + self.unpaid(h3) + RESERVE_BYTES;
         h3.quic_mut().set_aside(taken.saturating_sub(self.beside_buffer));
     }
 
     fn fits(&self, h3: &Connection, sending: usize, bytes: usize, interactive: bool) -> bool {
-        let unopened = h3.quic().unopened_streams();
+        let (held, unopened) = (self.held.load(Relaxed) + bytes, h3.quic().unopened_streams());
         if interactive {
-            // Streams that open later must not use up the reserve, so their slack is left out.
-            let used = self.held.load(Relaxed) + bytes + sending.max(LEAST_SEND_BUFFER);
-            return used <= self.bytes + unopened.forbidden_bytes;
+            return held + sending.max(LEAST_SEND_BUFFER) <= self.bytes + unopened.forbidden_bytes;
         }
-        let held = self.held(h3) + bytes;
         // Bulk requests may run for long, and a ride behind them needs a stream. So they leave most of the
         // memory of unopened streams to the send buffer, which gives it back, and all that the peer needs now.
         held <= self.bytes + BULK_LOAN
             && held + sending.max(BULK_SEND_BUFFER) + RESERVE_BYTES <= self.bytes + unopened.unneeded_bytes
-    }
-
-    fn held(&self, h3: &Connection) -> usize {
-        self.held.load(Relaxed)
-            + h3.open_requests().saturating_sub(STREAMS_WITHOUT_SLACK) * STREAM_SLACK_BYTES
     }
 
     /// The bytes that wait for flow control, beyond those that requests have been charged for.

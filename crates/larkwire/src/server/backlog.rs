@@ -22,8 +22,10 @@ const TASK_BYTES: usize = 576;
 const SERVICE_BYTES: usize = 1472;
 /// The most that it holds of a body on its way in.
 const UPLOAD_BYTES: usize = 4096;
-/// What is left once its response has begun, with the least that a service reads.
-pub(super) const RESPONDING_BYTES: usize = TASK_BYTES + SERVICE_BYTES / 2 + PREPAID_BYTES;
+/// What noq keeps for a stream to join short writes in, which a stalled response is full of.
+const JOINING_BYTES: usize = 1024;
+/// What a request holds once its response has begun.
+pub(super) const RESPONDING_BYTES: usize = TASK_BYTES + SERVICE_BYTES + JOINING_BYTES + PREPAID_BYTES;
 /// Room for a few requests, which is kept coming free while any wait.
 const WANTED_BYTES: usize = 16 * 1024;
 /// Less than a client waits for a head, so that it learns that the request did not run.

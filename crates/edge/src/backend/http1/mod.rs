@@ -27,7 +27,7 @@ use crate::headers;
 
 /// A read is as large as the phone has room for, within these limits. The least finds the end of a body, and
 /// leaves something to wait with until there is room.
-const LEAST_READ_BYTES: usize = 1024;
+const LEAST_READ_BYTES: usize = 512;
 const MOST_READ_BYTES: usize = 16 * 1024;
 /// Where the phone's room is not known.
 const BLIND_READ_BYTES: usize = 8 * 1024;
