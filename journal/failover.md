@@ -34,6 +34,19 @@ Wrong guesses:
   That version made 15 needless moves in 100 phone-minutes. Now the old link gets 150 ms of grace, and is rebound
   only after the move, for the requests that cannot leave it. With pings every 100 ms that left 0 or 1.
 
+## An edge that sends but cannot hear
+
+The fault campaign gave a p99 of 3.1 to 6.7 s for an edge that was cut off, against 2 s for a frozen one. Any packet counted as an
+answer, and an edge that hears nothing keeps sending probes, so each of them ended the silence and dropped the second dial.
+
+| What counts as an answer | Caught by a deaf edge, p50 / p99, s | Needless dials |
+| --- | --- | --- |
+| Any packet | 1.25 / 3.72 | 13 |
+| An ACK frame | 1.01 / 1.94 | 15 |
+| **An ACK frame or stream data** | 1.01 / 1.96 | 12 |
+
+Data counts because a server with a deep queue can delay an acknowledgement for seconds while a download is going well.
+
 ## Responses that were already begun
 
 About 3% of the caught requests (194-237 of 7,400) had their head delivered, so the app already held the response.

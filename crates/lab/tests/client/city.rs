@@ -1,5 +1,6 @@
 //! Faults under the rush-hour workload, on links that lose 8% of packets. Run with `--nocapture` for figures.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -11,6 +12,7 @@ use larkwire_lab::link::LinkSpec;
 use larkwire_lab::workload::{self, Generator, Kind, Workload, right_body};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::network::Internet;
 use crate::world::{Phone, World, address, get};
 
 const FAULT_AT: Duration = Duration::from_secs(4);
@@ -65,12 +67,25 @@ fn p99(what: &str, mut waits: Vec<Duration>) -> Duration {
 
 #[tokio::test(start_paused = true)]
 async fn requests_caught_by_a_dead_edge_finish_elsewhere_with_p99_under_three_seconds() {
+    assert!(
+        p99("caught by a dead edge", waits_of_those_caught(Internet::pause).await) <= Duration::from_secs(3)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edge_that_still_sends_but_hears_nothing_is_left_too() {
+    assert!(
+        p99("caught by a deaf edge", waits_of_those_caught(Internet::deafen).await) <= Duration::from_secs(3)
+    );
+}
+
+async fn waits_of_those_caught(strike: fn(&Internet, SocketAddr)) -> Vec<Duration> {
     let world = city(3);
     let phones = join_all((0..400).map(|_| world.phone_at(0))).await;
     let fault = Instant::now() + FAULT_AT;
     let pause = async {
         sleep_until(fault).await;
-        world.internet.pause(address(0));
+        strike(&world.internet, address(0));
     };
     let (spans, ()) = tokio::join!(drive(&phones, FAULT_AT + Duration::from_secs(1)), pause);
 
@@ -81,7 +96,7 @@ async fn requests_caught_by_a_dead_edge_finish_elsewhere_with_p99_under_three_se
     println!("{in_mid_body} of those caught were in mid-body");
     let waits: Vec<_> = spans.iter().map(|span| span.end - span.start).collect();
     assert!(waits.len() > 1000);
-    assert!(p99("caught by a dead edge", waits) <= Duration::from_secs(3));
+    waits
 }
 
 #[tokio::test(start_paused = true)]

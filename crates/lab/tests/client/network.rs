@@ -30,13 +30,15 @@ struct Port {
     inbox: Inbox,
     /// While the edge is paused, what its kernel has queued for it.
     backlog: Option<Vec<Datagram>>,
+    /// It still sends, but nothing reaches it.
+    deaf: bool,
 }
 
 impl Internet {
     /// Replaces whatever was listening at `address`.
     pub(crate) fn listen(&self, address: SocketAddr) -> Box<dyn Socket> {
         let (inbox, received) = unbounded_channel();
-        self.0.lock().edges.insert(address, Port { inbox: inbox.clone(), backlog: None });
+        self.0.lock().edges.insert(address, Port { inbox: inbox.clone(), backlog: None, deaf: false });
         let hosts = self.0.clone();
         let send = move |to, payload: BytesMut| {
             let hosts = hosts.lock();
@@ -61,6 +63,10 @@ impl Internet {
         self.0.lock().edges.get_mut(&edge).unwrap().backlog = Some(Vec::new());
     }
 
+    pub(crate) fn deafen(&self, edge: SocketAddr) {
+        self.0.lock().edges.get_mut(&edge).unwrap().deaf = true;
+    }
+
     pub(crate) fn resume(&self, edge: SocketAddr) {
         let mut hosts = self.0.lock();
         let port = hosts.edges.get_mut(&edge).unwrap();
@@ -70,8 +76,8 @@ impl Internet {
     fn deliver(&self, to: SocketAddr, datagram: Datagram) {
         match self.0.lock().edges.get_mut(&to) {
             Some(Port { backlog: Some(backlog), .. }) => backlog.push(datagram),
-            Some(port) => _ = port.inbox.send(datagram),
-            None => {}
+            Some(port) if !port.deaf => _ = port.inbox.send(datagram),
+            _ => {}
         }
     }
 }

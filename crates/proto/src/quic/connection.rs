@@ -286,7 +286,8 @@ impl Quic {
         sender.request_probe();
     }
 
-    /// When the first packet that asks for an answer was sent, since the peer was last heard.
+    /// When the first packet that asks for an answer was sent, since the peer last sent an acknowledgement
+    /// or data.
     pub fn unanswered_since(&self) -> Option<Instant> {
         self.tap.lock().unanswered_since
     }

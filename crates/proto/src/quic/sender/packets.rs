@@ -90,7 +90,7 @@ impl Sender {
             return true;
         }
         let silence = self.now - self.heard_at;
-        (self.unanswered_since, self.heard_at, self.nudges) = (None, self.now, 0);
+        (self.heard_at, self.nudges) = (self.now, 0);
         self.radio.on_heard(number);
         if let Some(recovery) = &mut self.recovery {
             recovery.on_packet(self.now, number, payload, self.radio.has_lost());
@@ -102,6 +102,10 @@ impl Sender {
         }
         let mut heard = Heard::default();
         for (_, frame) in frames(payload) {
+            // A peer that has gone deaf still sends probes, so those are no answer. Its data soon stops.
+            if matches!(frame, Frame::Ack(_) | Frame::Stream(..)) {
+                self.unanswered_since = None;
+            }
             heard.eliciting |= frame.is_ack_eliciting();
             match frame {
                 Frame::Stream(piece, _) => heard.asks |= piece.stream.dir() == Dir::Bi,
