@@ -34,6 +34,8 @@ const ACK_ROOM: u64 = 32;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// How many quick probes follow an overdue acknowledgement.
 const NUDGES: u8 = 4;
+/// How many follow a new request on a silent link. They must outnumber any likely run of losses.
+const NUDGES_FOR_REQUEST: u8 = 14;
 /// After this much silence, probing is left to noq's slower timer.
 const PROBE_FOR: Duration = Duration::from_secs(60);
 
@@ -100,7 +102,7 @@ pub(super) struct Sender {
     urgent_backlog: bool,
     /// A PING must go out, whatever the window.
     probe: bool,
-    /// PING frames sent since the peer was last heard.
+    /// Quick probes that are left, until the peer is heard again.
     nudges: u8,
     /// When the last ack-eliciting packet left.
     sent_at: Instant,
@@ -151,7 +153,7 @@ impl Sender {
             uncovered: 0,
             urgent_backlog: false,
             probe: false,
-            nudges: 0,
+            nudges: NUDGES,
             sent_at: now,
             heard_at: now,
             wake_at: None,
@@ -164,7 +166,7 @@ impl Sender {
             self.accepted = id.index() + 1;
         } else {
             // If the link has been silent, this request would like to know at once whether it is back.
-            self.nudges = 0;
+            self.nudges = NUDGES_FOR_REQUEST;
         }
         self.schedule.allow(id, self.peer.max_stream_data(self.side, id));
     }
@@ -212,7 +214,7 @@ impl Sender {
         let probe = std::mem::take(&mut self.probe) || self.probe_at().is_some_and(|at| at <= now);
         if probe {
             noq.ping();
-            self.nudges = self.nudges.saturating_add(1);
+            self.nudges = self.nudges.saturating_sub(1);
         } else if self.prompter.poll_ping(now) {
             noq.ping();
         }
@@ -298,7 +300,7 @@ impl Sender {
                 && !self.repair_paused
                 && self.confirmed
                 && self.radio.has_lost()
-                && self.nudges < NUDGES
+                && self.nudges > 0
         });
         if let Some(oldest) = nudge.filter(|_| self.flight.bytes() > 4 * u64::from(self.mtu)) {
             let gap = (rtt / 4).max(self.peer.max_ack_delay);

@@ -5,7 +5,7 @@ use std::time::Instant;
 use bytes::BytesMut;
 use noq_proto::{Dir, StreamId};
 
-use super::Sender;
+use super::{NUDGES, Sender};
 use crate::quic::class::Care;
 use crate::quic::flight::Cargo;
 use crate::quic::stock::Heard;
@@ -90,7 +90,7 @@ impl Sender {
             return true;
         }
         let silence = self.now - self.heard_at;
-        (self.heard_at, self.nudges) = (self.now, 0);
+        (self.heard_at, self.nudges) = (self.now, NUDGES);
         self.radio.on_heard(number);
         if let Some(recovery) = &mut self.recovery {
             recovery.on_packet(self.now, number, payload, self.radio.has_lost());
