@@ -5,8 +5,8 @@ use std::mem;
 use bytes::{BufMut, Bytes};
 
 use crate::error::{Code, ConnectionError};
-use crate::quic::noq::coding::{Decodable, Encodable};
-use crate::quic::{Quic, StreamId, VarInt, noq};
+use crate::quic::noq::coding::Decodable;
+use crate::quic::{Quic, StreamId, VarInt, noq, put_varint};
 
 pub(crate) const DATA: u64 = 0x00;
 pub(crate) const HEADERS: u64 = 0x01;
@@ -31,12 +31,8 @@ fn is_defined(kind: u64) -> bool {
 }
 
 pub(crate) fn put_header(out: &mut impl BufMut, kind: u64, length: usize) {
-    put_varint(out, kind);
-    put_varint(out, length as u64);
-}
-
-pub(crate) fn put_varint(out: &mut impl BufMut, value: u64) {
-    VarInt::from_u64(value).expect("lengths, identifiers and settings are below 2^62").encode(out);
+    put_varint(kind, out);
+    put_varint(length as u64, out);
 }
 
 /// Takes one integer off the front of a frame's payload.

@@ -2,6 +2,7 @@
 
 use crate::config::Config;
 use crate::error::{Code, ConnectionError};
+use crate::quic::put_varint;
 use crate::{frame, qpack};
 
 const QPACK_MAX_TABLE_CAPACITY: u64 = 0x01;
@@ -52,8 +53,8 @@ impl Settings {
     pub(crate) fn encode(&self) -> Vec<u8> {
         let mut payload = Vec::new();
         for &(id, value) in &self.0 {
-            frame::put_varint(&mut payload, id);
-            frame::put_varint(&mut payload, value);
+            put_varint(id, &mut payload);
+            put_varint(value, &mut payload);
         }
         payload
     }

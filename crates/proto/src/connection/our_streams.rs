@@ -9,7 +9,7 @@ use super::outbox::Outbox;
 use crate::error::{Code, ConnectionError};
 use crate::frame::{self, CONTROL_STREAM, DECODER_STREAM, ENCODER_STREAM};
 use crate::priority::Priority;
-use crate::quic::{Class, Dir, Quic, StreamId};
+use crate::quic::{Class, Dir, Quic, StreamId, put_varint};
 use crate::settings::Settings;
 
 /// A peer that leaves this much of our control and decoder streams without credit loses the connection.
@@ -75,13 +75,13 @@ impl OurStreams {
 
     pub(super) fn send_goaway(&mut self, quic: &mut Quic, first_refused: u64) {
         let mut payload = Vec::new();
-        frame::put_varint(&mut payload, first_refused);
+        put_varint(first_refused, &mut payload);
         self.control.send(quic, control_frame(frame::GOAWAY, &payload));
     }
 
     pub(super) fn send_priority_update(&mut self, quic: &mut Quic, id: StreamId, priority: Priority) {
         let mut payload = Vec::new();
-        frame::put_varint(&mut payload, id.into());
+        put_varint(id.into(), &mut payload);
         payload.extend(priority.to_field().as_bytes());
         self.control.send(quic, control_frame(frame::PRIORITY_UPDATE, &payload));
     }

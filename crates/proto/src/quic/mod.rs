@@ -32,3 +32,4 @@ pub use self::connection::{Quic, Stats};
 pub use self::endpoint::{CidGeneratorFactory, DialError, Endpoint, EndpointOptions, TlsError};
 pub use self::stream_limit::{STREAM_STATE_BYTES, UnopenedStreams};
 pub use self::tap::frame::Piece;
+pub(crate) use self::tap::frame::put_varint;
