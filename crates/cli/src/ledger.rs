@@ -1,6 +1,7 @@
-//! `larkwire ledger`: finds and settles payments in doubt.
+//! `larkwire ledger`: finds and settles payments in doubt, and runs a gatherer.
 
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::UNIX_EPOCH;
@@ -9,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue};
 use larkwire_ledger::operator::{Entry, Operator, Resolution, State, Unsettled};
-use larkwire_ledger::{Key, Options, Response};
+use larkwire_ledger::{Gatherer, Key, Options, Response};
 use serde_json::{Value, json};
 
 use crate::process;
@@ -43,6 +44,12 @@ enum Command {
         /// Draw a new one. Do this after restoring a backup, before any edge connects
         #[arg(long)]
         change: bool,
+    },
+    /// Commit many edges' work together. Run one beside each PostgreSQL server; the edges find it by themselves
+    Gather {
+        /// The address at which edges reach this machine, and a port
+        #[arg(long, value_name = "ADDR")]
+        listen: SocketAddr,
     },
 }
 
@@ -97,11 +104,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<Vec<String>> {
     let default = || Some(larkwire_ledger::default_path()?.display().to_string());
     let location = ledger.or_else(default).context("there is no home folder; give --ledger")?;
-    let mut operator = Operator::open(&location).await?;
+    let open = async || Operator::open(&location).await;
     let pick = |value: Value, text: String| if json { value.to_string() } else { text };
     Ok(match command {
         Command::List { all } => {
-            let mut claims = operator.list().await?;
+            let mut claims = open().await?.list().await?;
             claims.retain(|claim| all || claim.state != State::Running);
             if claims.is_empty() && !json {
                 eprintln!("No payment is in doubt.");
@@ -109,7 +116,7 @@ async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<Vec<Str
             claims.iter().map(|claim| pick(claim_json(claim), claim_text(claim))).collect()
         }
         Command::Show(selector) => {
-            let entries = selector.find(&mut operator).await?;
+            let entries = selector.find(&mut open().await?).await?;
             entries
                 .iter()
                 .map(|entry| describe(&selector.key, entry))
@@ -117,6 +124,7 @@ async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<Vec<Str
                 .collect()
         }
         Command::Resolve(resolve) => {
+            let mut operator = open().await?;
             let (key, outcome) = (&resolve.selector.key, if resolve.ran { "ran" } else { "did not run" });
             let (resolution, claim) =
                 (resolve.resolution()?, resolve.selector.find_claim(&mut operator).await?);
@@ -124,11 +132,28 @@ async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<Vec<Str
             vec![pick(json!({ "key": key, "ran": resolve.ran }), format!("Settled {key}: it {outcome}."))]
         }
         Command::Identity { change } => {
+            let mut operator = open().await?;
             let stamp = if change { operator.change_identity().await? } else { operator.stamp().await? };
             let identity = format!("{:016x}", stamp.ledger);
             vec![pick(json!({ "identity": identity, "clock": stamp.time }), identity)]
         }
+        Command::Gather { listen } => {
+            gather(&location, listen).await?;
+            vec![]
+        }
     })
+}
+
+async fn gather(location: &str, listen: SocketAddr) -> anyhow::Result<()> {
+    process::raise_open_file_limit();
+    let stop = process::stop_signal()?;
+    let gatherer = Gatherer::bind(location, listen).await?;
+    println!("listening on {}", gatherer.address());
+    tokio::select! {
+        () = gatherer.run() => {}
+        () = stop => {}
+    }
+    Ok(())
 }
 
 impl Selector {

@@ -6,6 +6,8 @@
 
 use std::time::{Duration, SystemTime};
 
+use serde::{Deserialize, Serialize};
+
 /// A ledger's identity and a reading of its clock. A caller repeats it to say when it first tried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
@@ -24,7 +26,7 @@ const MAX_STEP: i64 = 2_000;
 pub(crate) const SILENCE: i64 = 6_000;
 
 /// The ledger-wide state as one transaction saw it. All times are milliseconds.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct View {
     pub(crate) identity: i64,
     pub(crate) clock: Clock,
@@ -32,7 +34,7 @@ pub(crate) struct View {
     pub(crate) wall: i64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Clock {
     pub(crate) now: i64,
     /// The time on the store's machine at the last tick.

@@ -1,22 +1,25 @@
 //! The thread that gathers a process's ledger work into batches and sees it through outages.
 //!
-//! One batch is in flight at a time, and whatever arrives meanwhile shares the next commit. Work is
-//! applied in the order of its submission.
+//! Whatever arrives while no more batches may be in flight shares the next commit. Work is applied in
+//! the order of its submission.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::clock::{HEARTBEAT, View};
-use crate::store::{KeyOp, Op, Outcome, Session};
+use crate::store::{MAX_BATCH_BYTES, MAX_BATCH_OPS, Op, Outcome, Reply, Session};
 use crate::{Error, Options};
 
-const MAX_BATCH_OPS: usize = 256;
-const MAX_BATCH_BYTES: usize = 4 << 20;
+/// A gatherer commits a session's batches one after another, but the second can make its way there
+/// meanwhile. On other routes a batch is over by the time that it has been sent.
+const MAX_FLIGHTS: usize = 2;
 /// The pause after the first failed batch. It doubles up to [`HEARTBEAT`].
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 /// The pause between steps of expiry, which leaves most of the session's time to payments.
@@ -63,6 +66,7 @@ impl Driver {
             session,
             inbox,
             queue: VecDeque::new(),
+            flights: VecDeque::new(),
             health: driver.health.clone(),
             options,
             next_upkeep: Instant::now() + HEARTBEAT.mul_f64(rand::random()),
@@ -124,19 +128,13 @@ impl Job {
     fn is_wanted(&self) -> bool {
         self.if_late == IfLate::Persist || self.reply.as_ref().is_some_and(|reply| !reply.is_closed())
     }
-
-    fn bytes(&self) -> usize {
-        match &self.op {
-            Op::Key(_, KeyOp::Settle { record, .. }) => record.len(),
-            _ => 0,
-        }
-    }
 }
 
 struct Worker {
     session: Session,
     inbox: mpsc::UnboundedReceiver<Job>,
     queue: VecDeque<Job>,
+    flights: VecDeque<Flight>,
     health: Arc<Mutex<Health>>,
     options: Options,
     next_upkeep: Instant,
@@ -144,12 +142,24 @@ struct Worker {
     upkeep: Option<Op>,
 }
 
+/// A batch that has been sent.
+struct Flight {
+    jobs: Vec<Job>,
+    /// Whether upkeep was due, and if so the operation that follows the jobs' for it.
+    upkeep: Option<Option<Op>>,
+    reply: BoxFuture<'static, Reply>,
+}
+
 impl Worker {
     async fn run(mut self, opened: oneshot::Sender<Result<(), Error>>) {
-        let _ = opened.send(self.commit_batch().await);
-        let mut retry = FIRST_RETRY;
-        while self.wait_for_work().await {
-            if self.commit_batch().await.is_ok() {
+        self.send_batch().await;
+        let (mut opened, mut retry) = (Some(opened), FIRST_RETRY);
+        while let Some(reply) = self.send_until_a_reply().await {
+            let result = self.conclude(reply);
+            if let Some(opened) = opened.take() {
+                let _ = opened.send(result.clone());
+            }
+            if result.is_ok() {
                 retry = FIRST_RETRY;
             } else {
                 sleep(retry.mul_f64(rand::random_range(0.5..1.0))).await;
@@ -158,39 +168,58 @@ impl Worker {
         }
     }
 
-    /// Returns false when no work can come any more.
-    async fn wait_for_work(&mut self) -> bool {
-        if self.queue.is_empty() {
-            match timeout_at(self.next_upkeep, self.inbox.recv()).await {
-                Ok(Some(job)) => self.queue.push_back(job),
-                Ok(None) => return false,
-                Err(_upkeep_is_due) => {}
+    /// Returns the reply to the oldest flight, or nothing when no work can come any more.
+    async fn send_until_a_reply(&mut self) -> Option<Reply> {
+        loop {
+            let (is_idle, has_room) = (self.flights.is_empty(), self.flights.len() < MAX_FLIGHTS);
+            let oldest = OptionFuture::from(self.flights.front_mut().map(|flight| &mut flight.reply));
+            tokio::select! {
+                biased;
+                Some(reply) = oldest => return Some(reply),
+                () = async {}, if has_room && !self.queue.is_empty() => {}
+                job = self.inbox.recv(), if has_room => match job {
+                    Some(job) => self.queue.push_back(job),
+                    None => return Some((&mut self.flights.front_mut()?.reply).await),
+                },
+                () = sleep_until(self.next_upkeep), if is_idle => {}
             }
+            self.send_batch().await;
         }
+    }
+
+    async fn send_batch(&mut self) {
         while let Ok(job) = self.inbox.try_recv() {
             self.queue.push_back(job);
         }
         self.queue.retain(Job::is_wanted);
-        true
-    }
-
-    async fn commit_batch(&mut self) -> Result<(), Error> {
-        let jobs = self.batch_len();
-        let mut ops: Vec<Op> = self.queue.iter().take(jobs).map(|job| job.op.clone()).collect();
-        let upkeep_is_due = Instant::now() >= self.next_upkeep;
-        if upkeep_is_due {
-            ops.extend(self.upkeep.take());
-        }
+        let jobs: Vec<Job> = self.queue.drain(..self.batch_len()).collect();
+        let upkeep_is_due =
+            Instant::now() >= self.next_upkeep && self.flights.iter().all(|flight| flight.upkeep.is_none());
+        let upkeep = upkeep_is_due.then(|| self.upkeep.take());
+        let ops: Vec<Op> = jobs.iter().map(|job| job.op.clone()).chain(upkeep.clone().flatten()).collect();
 
         self.health.lock().waiting_since.get_or_insert_with(std::time::Instant::now);
-        let result = self.session.commit(&ops).await;
-        self.report(result.as_ref().map(|(view, _)| *view));
-        let (view, mut outcomes) = result?;
+        let reply = self.session.send(&ops).await.boxed();
+        self.flights.push_back(Flight { jobs, upkeep, reply });
+    }
 
-        if upkeep_is_due {
-            self.plan_upkeep(view, ops.get(jobs).zip(outcomes.get(jobs)));
+    /// Ends the oldest flight. If it failed, the work of every flight goes back to the head of the queue.
+    fn conclude(&mut self, reply: Reply) -> Result<(), Error> {
+        let result = self.session.conclude(reply);
+        self.report(result.as_ref().map(|(view, _)| *view));
+        let (view, outcomes) = result.inspect_err(|_| {
+            let unanswered = self.flights.drain(..).flat_map(|flight| flight.jobs);
+            self.queue = unanswered.chain(self.queue.drain(..)).collect();
+        })?;
+
+        let Flight { jobs, upkeep, .. } = self.flights.pop_front().expect("the reply is a flight's");
+        if !self.flights.is_empty() {
+            self.health.lock().waiting_since = Some(std::time::Instant::now());
         }
-        for (job, outcome) in self.queue.drain(..jobs).zip(outcomes.drain(..jobs)) {
+        if let Some(op) = upkeep {
+            self.plan_upkeep(view, op.as_ref().zip(outcomes.get(jobs.len())));
+        }
+        for (job, outcome) in jobs.into_iter().zip(outcomes) {
             if let Some(reply) = job.reply {
                 let _ = reply.send((view, outcome));
             }
@@ -202,7 +231,7 @@ impl Worker {
         let mut bytes = 0;
         let fits = |job: &&Job| {
             let room = bytes < MAX_BATCH_BYTES;
-            bytes += job.bytes();
+            bytes += job.op.bytes();
             room
         };
         self.queue.iter().take(MAX_BATCH_OPS).take_while(fits).count()

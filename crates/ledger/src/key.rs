@@ -75,7 +75,7 @@ pub enum KeyError {
 
 /// A record's address. The first half hashes the key's text alone, so that an operator can find a key
 /// without knowing its scope.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct KeyId(pub(crate) [u8; 16]);
 
 impl KeyId {

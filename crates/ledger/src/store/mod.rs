@@ -18,24 +18,42 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, ready};
 use serde::{Deserialize, Serialize};
 
+pub use self::postgres::Gatherer;
 use crate::Error;
 use crate::clock::{self, Clock, View};
 use crate::key::KeyId;
 
 /// The version of the tables and of the records in them.
 pub(crate) const FORMAT: i32 = 1;
+/// A transaction takes on no more work once it holds this many operations, or this many [bytes](Op::bytes).
+pub(crate) const MAX_BATCH_OPS: usize = 256;
+pub(crate) const MAX_BATCH_BYTES: usize = 4 << 20;
 /// The most keys that one [`Op::Expire`] removes.
 const EXPIRY_STEP: i64 = 512;
 /// The milliseconds of silence after which [`Op::Expire`] removes a row of `sessions`. A process that
 /// wakes later still takes that for a rollback, which is safe.
 const SESSION_LIFE: i64 = 30 * 86_400_000;
 
-/// One process's line to the store. It sends one batch at a time.
+/// One process's line to the store. Its batches are applied in the order in which they are sent.
 pub(crate) struct Session {
     store: Store,
     header: Header,
+}
+
+/// The ledger's state after a batch, and the outcome of each operation.
+pub(crate) type Answer = (View, Vec<Outcome>);
+
+/// The answer to a batch that has been sent.
+type Pending = BoxFuture<'static, Result<Answer, Error>>;
+
+/// How a batch ended. It is for [`Session::conclude`].
+pub(crate) struct Reply {
+    header: Header,
+    answer: Result<Answer, Error>,
 }
 
 enum Store {
@@ -47,11 +65,13 @@ enum Store {
 pub(crate) enum IfMissing {
     Create,
     Fail,
+    /// Take the store to be unavailable until an edge has created the ledger.
+    Wait,
 }
 
 impl Session {
     pub(crate) fn new(location: &str, if_missing: IfMissing) -> Result<Self, Error> {
-        let store = if location.starts_with("postgres://") || location.starts_with("postgresql://") {
+        let store = if is_postgres(location) {
             Store::Postgres(Box::new(postgres::Postgres::new(location, if_missing)?))
         } else if location.contains(":/") || location.contains("host=") || location.starts_with("postgres:") {
             // Taken as a path, a mistyped URL would give each edge a ledger of its own.
@@ -65,21 +85,41 @@ impl Session {
 
     /// Applies `ops`, those on one key in order. After an error they may or may not have been applied,
     /// but the next batch that succeeds settles that for good.
-    pub(crate) async fn commit(&mut self, ops: &[Op]) -> Result<(View, Vec<Outcome>), Error> {
-        self.header.sequence += 1;
-        self.header.spare_identity = clock::new_identity();
-        let (view, outcomes) = match &mut self.store {
-            Store::Sqlite(store) => store.commit(&self.header, ops)?,
-            Store::Postgres(store) => store.commit(&self.header, ops).await?,
-        };
-        if view.identity == self.header.spare_identity {
-            tracing::error!(
-                "the ledger has lost commits, so its identity was changed and retries of what it forgot are refused"
-            );
-        }
-        self.header.confirmed = self.header.sequence;
+    pub(crate) async fn commit(&mut self, ops: &[Op]) -> Result<Answer, Error> {
+        let reply = self.send(ops).await.await;
+        self.conclude(reply)
+    }
 
-        Ok((view, outcomes))
+    /// The first half of [`commit`](Self::commit). It returns once another batch may follow, which is before
+    /// the reply only through a gatherer.
+    pub(crate) async fn send(&mut self, ops: &[Op]) -> impl Future<Output = Reply> + Unpin + use<> {
+        self.header.sequence += steps(ops);
+        self.header.spare_identity = clock::new_identity();
+        let header = self.header;
+        let pending = match &mut self.store {
+            Store::Sqlite(store) => ready(store.commit(&header, ops)).boxed(),
+            Store::Postgres(store) => {
+                store.send(&header, ops).await.unwrap_or_else(|error| ready(Err(error)).boxed())
+            }
+        };
+        pending.map(move |answer| Reply { header, answer })
+    }
+
+    /// The second half. Give it the replies in order, and after an error drop those that are outstanding.
+    pub(crate) fn conclude(&mut self, Reply { header, answer }: Reply) -> Result<Answer, Error> {
+        match (&answer, &mut self.store) {
+            (Ok((view, _)), _) => {
+                if view.identity == header.spare_identity {
+                    tracing::error!(
+                        "the ledger has lost commits, so its identity was changed and retries of what it forgot are refused"
+                    );
+                }
+                self.header.confirmed = header.sequence;
+            }
+            (Err(_), Store::Postgres(store)) => store.disconnect(),
+            (Err(_), Store::Sqlite(_)) => {}
+        }
+        answer
     }
 
     /// The first `limit` addresses in `range` that hold a row of `table`. It is only a hint of what to read.
@@ -102,8 +142,10 @@ impl Session {
 }
 
 /// Who sends a batch, and what it knows.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Header {
     session: i64,
+    /// The last of the batch's numbers. It has one for each of its [`steps`].
     sequence: i64,
     /// The last batch that is known to be durable.
     confirmed: i64,
@@ -122,7 +164,7 @@ impl Token {
 }
 
 /// One step of a batch. Doing it twice is the same as doing it once.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Op {
     Key(KeyId, KeyOp),
     /// Sets the clock, unless someone else has since the tick at `previous`.
@@ -137,7 +179,17 @@ pub(crate) enum Op {
     SetIdentity(i64),
 }
 
-#[derive(Clone, Debug)]
+impl Op {
+    /// The size of the response that it stores. All else is small.
+    pub(crate) fn bytes(&self) -> usize {
+        match self {
+            Self::Key(_, KeyOp::Settle { record, .. }) => record.len(),
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum KeyOp {
     Read,
     /// Adds a claim if the key has no row.
@@ -166,7 +218,7 @@ pub(crate) enum KeyOp {
     },
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Outcome {
     Applied,
     /// Nothing was written. For a [`KeyOp`], this is the key's row.
@@ -183,13 +235,13 @@ impl Outcome {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Row {
     Claim(ClaimRow),
     Settled(Bytes),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ClaimRow {
     pub(crate) token: Token,
     pub(crate) abandoned: bool,
@@ -211,6 +263,15 @@ impl Table {
             Self::Settled => "settled",
         }
     }
+}
+
+/// How many sequence numbers a batch uses up. A gatherer applies each operation as a batch of its own.
+fn steps(ops: &[Op]) -> i64 {
+    ops.len().max(1) as i64
+}
+
+fn is_postgres(location: &str) -> bool {
+    location.starts_with("postgres://") || location.starts_with("postgresql://")
 }
 
 fn check_format(format: i32) -> Result<(), Error> {

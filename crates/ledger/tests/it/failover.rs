@@ -114,6 +114,27 @@ async fn standbys_that_return_with_an_old_or_an_empty_disk_catch_up_and_can_take
 }
 
 #[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn edges_follow_a_failover_from_one_gatherer_to_the_next() {
+    let run = Run::start(&[]).await;
+    let (login, hosts) = run.url.rsplit_once('/').unwrap().0.split_once('@').unwrap();
+    let urls: Vec<_> = hosts.split(',').map(|host| format!("{login}@{host}/larkwire")).collect();
+    let _gatherers = join_all(urls.iter().map(|url| Gathering::start(url))).await;
+    let until_gathered_at = async |node: &str| {
+        let url = format!("{}?application_name=larkwire", urls[node.parse::<usize>().unwrap()]);
+        until_gathered(&run.load.edges[0], &url).await;
+    };
+
+    let primary = run.ask("primary").await;
+    until_gathered_at(&primary).await;
+    run.survive(&["pause", &primary]).await;
+    until_gathered_at(&run.ask("primary").await).await;
+    run.survive(&["resume", &primary]).await;
+    run.until_healthy().await;
+    run.check().await;
+}
+
+#[tokio::test]
 #[ignore = "needs Patroni and root; run crates/ledger/cluster/test.sh"]
 async fn a_primary_with_a_full_disk_loses_nothing() {
     let run = Run::start(&["--disk-mb=300"]).await;

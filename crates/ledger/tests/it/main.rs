@@ -1,6 +1,6 @@
 //! The ledger through its public API. `cluster/test.sh` also runs the tests that need PostgreSQL.
 
-/// Makes two tests of each `async fn name(location: &str)`: one on SQLite and one on PostgreSQL.
+/// Makes tests of each `async fn name(location: &str)`: on SQLite, and on PostgreSQL with and without a gatherer.
 macro_rules! on_both_stores {
     ($($name:ident),* $(,)?) => {
         mod sqlite {
@@ -18,11 +18,21 @@ macro_rules! on_both_stores {
                 super::$name(&server.url()).await;
             })*
         }
+        mod gathered {
+            $(#[tokio::test]
+            #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+            async fn $name() {
+                let server = crate::support::Postgres::start(&[]);
+                let _gatherer = crate::support::Gathering::start(&server.url()).await;
+                super::$name(&crate::support::gathered(&server.url())).await;
+            })*
+        }
     };
 }
 
 mod expiry;
 mod failover;
+mod gatherer;
 mod keys;
 mod operator;
 mod postgres;

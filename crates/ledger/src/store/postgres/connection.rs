@@ -6,7 +6,6 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::task::JoinSet;
 use tokio_postgres::config::Host;
@@ -14,7 +13,9 @@ use tokio_postgres::error::{Severity, SqlState};
 use tokio_postgres::tls::MakeTlsConnect;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{AsyncMessage, Client, Row, Statement};
+use tokio_util::either::Either;
 
+use super::patiently;
 use super::target::{Server, Target};
 use crate::store::{FORMAT, IfMissing, check_format};
 use crate::{Error, clock};
@@ -58,8 +59,10 @@ pub(super) struct Connection {
     pub(super) server: usize,
     /// Whether the server shows any sign of having standbys.
     pub(super) replicated: bool,
+    /// The call of `larkwire.apply` on one batch.
+    pub(super) apply: Statement,
+    name: String,
     client: Client,
-    apply: Statement,
     warning: Arc<Mutex<Option<String>>>,
     /// Dropping it closes the socket, even in mid-query.
     _socket_task: JoinSet<()>,
@@ -69,9 +72,8 @@ impl Connection {
     pub(super) async fn open(target: &Target, server: usize, if_missing: IfMissing) -> Result<Self, Error> {
         let address = &target.servers[server];
         let socket = dial(address).await.map_err(|error| Error::Unavailable(error.to_string()))?;
-        let tls =
-            MakeTlsConnect::<Box<dyn Socket>>::make_tls_connect(&mut target.tls.clone(), address.tls_name())
-                .map_err(|error| Error::Unusable(error.to_string()))?;
+        let tls = MakeTlsConnect::<Socket>::make_tls_connect(&mut target.tls.clone(), address.tls_name())
+            .map_err(|error| Error::Unusable(error.to_string()))?;
         let (client, mut socket) = target.config.connect_raw(socket, tls).await.map_err(login_error)?;
 
         let warning = Arc::new(Mutex::new(None));
@@ -95,17 +97,38 @@ impl Connection {
         let apply = apply.await.map_err(query_error)?;
         // Warnings so far were about logging in or creating tables. The first batch's commit covers those.
         warning.lock().take();
-        Ok(Self { server, replicated, client, apply, warning, _socket_task: socket_task })
+        Ok(Self {
+            server,
+            replicated,
+            apply,
+            name: address.to_string(),
+            client,
+            warning,
+            _socket_task: socket_task,
+        })
     }
 
-    /// Runs and commits a batch. The rows arrive before the commit, but `query` returns only after it.
-    pub(super) async fn apply(&self, arguments: &[&(dyn ToSql + Sync)]) -> Result<Vec<Row>, Error> {
-        let rows = self.client.query(&self.apply, arguments).await.map_err(query_error)?;
-        // That warning has no code of its own and its text is translated, so every warning counts.
-        match self.warning.lock().take() {
-            Some(warning) => Err(Error::Unavailable(format!("a commit may not be replicated: {warning}"))),
-            None => Ok(rows),
-        }
+    /// Runs and commits a write. The rows arrive before the commit, but the client returns only after it.
+    pub(super) async fn commit(
+        &self,
+        statement: &Statement,
+        arguments: &[&(dyn ToSql + Sync)],
+    ) -> Result<Vec<Row>, Error> {
+        let commit = async {
+            let rows = self.client.query(statement, arguments).await.map_err(query_error)?;
+            // That warning has no code of its own and its text is translated, so every warning counts.
+            match self.warning.lock().take() {
+                Some(warning) => {
+                    Err(Error::Unavailable(format!("a commit may not be replicated: {warning}")))
+                }
+                None => Ok(rows),
+            }
+        };
+        patiently(&self.name, commit).await
+    }
+
+    pub(super) async fn prepare(&self, sql: &str) -> Result<Statement, Error> {
+        patiently(&self.name, async { self.client.prepare(sql).await.map_err(query_error) }).await
     }
 
     pub(super) async fn query(
@@ -113,22 +136,21 @@ impl Connection {
         sql: &str,
         arguments: &[&(dyn ToSql + Sync)],
     ) -> Result<Vec<Row>, Error> {
-        self.client.query(sql, arguments).await.map_err(query_error)
+        patiently(&self.name, async { self.client.query(sql, arguments).await.map_err(query_error) }).await
     }
 }
 
-trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+type Socket = Either<TcpStream, UnixStream>;
 
-async fn dial(server: &Server) -> io::Result<Box<dyn Socket>> {
+async fn dial(server: &Server) -> io::Result<Socket> {
     Ok(match &server.host {
         Host::Tcp(name) => {
             let socket = TcpStream::connect((name.as_str(), server.port)).await?;
             socket.set_nodelay(true)?;
-            Box::new(socket)
+            Either::Left(socket)
         }
         Host::Unix(folder) => {
-            Box::new(UnixStream::connect(folder.join(format!(".s.PGSQL.{}", server.port))).await?)
+            Either::Right(UnixStream::connect(folder.join(format!(".s.PGSQL.{}", server.port))).await?)
         }
     })
 }
@@ -163,6 +185,9 @@ async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<(), Erro
         client.query_one(&format!("SELECT {LEDGER_EXISTS}"), &[]).await.map_err(query_error)?.get(0);
     if !exists && if_missing == IfMissing::Fail {
         return Err(Error::Unusable("this database holds no Larkwire ledger".into()));
+    }
+    if !exists && if_missing == IfMissing::Wait {
+        return Err(Error::Unavailable("no edge has created the ledger yet".into()));
     }
     if !exists {
         // Edges that start together take turns. The lock's number spells "larkwire".

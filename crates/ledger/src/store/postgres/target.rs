@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use percent_encoding::percent_decode_str;
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, RootCertStore};
@@ -141,12 +142,8 @@ impl TlsOptions {
         Ok(roots)
     }
 
-    #[allow(
-        deprecated,
-        reason = "ring has no post-quantum key exchange, and neither has PostgreSQL by default"
-    )]
     fn client_config(&self, roots: RootCertStore) -> Result<ClientConfig, String> {
-        let builder = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+        let builder = ClientConfig::builder_with_provider(crypto_provider())
             .with_safe_default_protocol_versions()
             .map_err(|error| error.to_string())?
             .with_root_certificates(roots);
@@ -163,6 +160,11 @@ impl TlsOptions {
         config.alpn_protocols = vec![b"postgresql".to_vec()];
         Ok(config)
     }
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, and neither has PostgreSQL by default")]
+pub(super) fn crypto_provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
 }
 
 fn certificates(path: &str) -> Result<Vec<CertificateDer<'static>>, String> {

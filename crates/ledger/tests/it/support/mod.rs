@@ -1,5 +1,6 @@
 //! Stores to test on, and shorthand for one caller's payments.
 
+mod gathering;
 mod postgres;
 mod relay;
 
@@ -10,6 +11,7 @@ use larkwire_ledger::{
 };
 use tempfile::TempDir;
 
+pub(crate) use self::gathering::{Gathering, gathered, until_gathered};
 pub(crate) use self::postgres::Postgres;
 pub(crate) use self::relay::{Hold, Relay};
 
@@ -34,8 +36,12 @@ pub(crate) async fn open(location: &str) -> Ledger {
 }
 
 pub(crate) async fn open_with(location: &str, options: Options) -> Ledger {
-    let ledger = Ledger::open(location, options).await.unwrap();
+    let own_name = gathering::with_own_name(location);
+    let ledger = Ledger::open(own_name.as_deref().unwrap_or(location), options).await.unwrap();
     until("the store answers", async || ledger.is_available()).await;
+    if let Some(url) = own_name {
+        until_gathered(&ledger, &url).await;
+    }
     ledger
 }
 

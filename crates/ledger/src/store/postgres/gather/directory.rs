@@ -1,0 +1,98 @@
+//! How edges learn of gatherers: from a table on the primary.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::select_ok;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::link::{Credential, Link};
+use crate::Error;
+use crate::store::postgres::connection::Connection;
+
+/// The table is no part of the ledger's format. Being unlogged keeps its keys out of the WAL, standbys and
+/// base backups, and row security keeps them from roles that may read every table.
+const CREATE: &str = "
+    DO $$ BEGIN
+        PERFORM pg_advisory_xact_lock(x'6c61726b77697265'::bigint);
+        IF NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'gatherers') THEN
+            CREATE UNLOGGED TABLE larkwire.gatherers (
+                address text, certificate bytea, key bytea, pid integer, backend_start timestamptz
+            );
+            ALTER TABLE larkwire.gatherers ENABLE ROW LEVEL SECURITY;
+        END IF;
+        DELETE FROM larkwire.gatherers WHERE pid NOT IN (SELECT pid FROM pg_stat_activity);
+    END $$
+";
+const ANNOUNCE: &str = "
+    INSERT INTO larkwire.gatherers
+    SELECT $1, $2, $3, pid, backend_start FROM pg_stat_activity WHERE pid = pg_backend_pid()
+";
+const TABLE_EXISTS: &str = "SELECT WHERE to_regclass('larkwire.gatherers') IS NOT NULL";
+/// A row counts only while the connection that wrote it is open on this very server. So a restored dump
+/// does not lead its edges to the original ledger.
+const LIST: &str = "
+    SELECT address, certificate, key FROM larkwire.gatherers AS gatherer
+    WHERE backend_start = (SELECT backend_start FROM pg_stat_get_activity(gatherer.pid))
+";
+/// The mean time between an edge's looks at the table.
+const PERIOD: Duration = Duration::from_secs(4);
+
+/// An edge's search for a gatherer. It runs in the background until it succeeds or is dropped.
+pub(in crate::store::postgres) struct Search(JoinSet<Link>);
+
+impl Search {
+    pub(in crate::store::postgres) fn start(primary: Arc<Connection>) -> Self {
+        let mut task = JoinSet::new();
+        task.spawn(async move {
+            let mut last_error = None;
+            loop {
+                match join(&primary).await {
+                    Ok(Some(link)) => return link,
+                    Err(error) if last_error.as_ref() != Some(&error) => {
+                        tracing::warn!("doing without a gatherer: {}", error.reason().unwrap_or_default());
+                        last_error = Some(error);
+                    }
+                    _ => {}
+                }
+                sleep(PERIOD.mul_f64(rand::random_range(0.5..1.5))).await;
+            }
+        });
+        Self(task)
+    }
+
+    pub(in crate::store::postgres) fn found(&mut self) -> Option<Link> {
+        self.0.try_join_next()?.ok()
+    }
+}
+
+/// Lists a gatherer for as long as `primary` stays open.
+pub(super) async fn announce(
+    primary: &Connection,
+    address: SocketAddr,
+    credential: &Credential,
+) -> Result<(), Error> {
+    primary.query(CREATE, &[]).await?;
+    primary.query(ANNOUNCE, &[&address.to_string(), &credential.certificate, &credential.key]).await.map(drop)
+}
+
+/// Connects to whichever of the primary's gatherers answers first, if it has any.
+async fn join(primary: &Connection) -> Result<Option<Link>, Error> {
+    if primary.query(TABLE_EXISTS, &[]).await?.is_empty() {
+        return Ok(None);
+    }
+    let rows = primary.query(LIST, &[]).await?;
+    if rows.is_empty() {
+        return Ok(None);
+    }
+    let attempts = rows.iter().map(|row| {
+        Box::pin(async move {
+            let address = row.get::<_, &str>("address").parse().map_err(|_| Error::Damaged)?;
+            Link::connect(address, &Credential { certificate: row.get("certificate"), key: row.get("key") })
+                .await
+        })
+    });
+    Ok(Some(select_ok(attempts).await?.0))
+}

@@ -1,0 +1,145 @@
+//! One of a gatherer's connections, which commits whatever batches are waiting as one transaction.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::time::timeout;
+use tokio_postgres::Statement;
+use tokio_postgres::types::ToSql;
+
+use super::Batch;
+use crate::Error;
+use crate::store::postgres::columns::{Columns, lock_order, outcome, view};
+use crate::store::postgres::connection::Connection;
+use crate::store::{Answer, MAX_BATCH_BYTES, MAX_BATCH_OPS, Op, Outcome, steps};
+
+/// Calls `larkwire.apply` once for each operation, in order. Calling it once for each batch would take
+/// the keys' locks out of order, and two edges' retries could then deadlock.
+const APPLY_EACH: &str = "
+    SELECT step, result.*
+    FROM unnest($1::bigint[], $2::bigint[], $3::bigint[], $4::bigint[], $6::text[], $7::uuid[], $9::bytea[])
+            WITH ORDINALITY AS call (sender, batch, confirmed, spare_identity, kind, key, record, step),
+        larkwire.apply(sender, batch, confirmed, spare_identity, $5,
+            ARRAY[kind], ARRAY[key], ($8::bigint[])[4 * step - 3 : 4 * step], ARRAY[record]) AS result
+";
+/// How long a lane stays silent. The server closes idle connections, and a dead one should be noticed.
+const KEEP_ALIVE: Duration = Duration::from_secs(2);
+
+pub(super) struct Job {
+    pub(super) batch: Batch,
+    pub(super) reply: oneshot::Sender<Answer>,
+}
+
+pub(super) struct Lane {
+    connection: Connection,
+    apply_each: Statement,
+    needs_standby: bool,
+}
+
+/// One call of `larkwire.apply`.
+struct Step<'a> {
+    /// The index of its job.
+    job: usize,
+    /// The operation and its index in the batch, unless the batch is only a heartbeat.
+    op: Option<(usize, &'a Op)>,
+}
+
+impl Lane {
+    pub(super) async fn new(connection: Connection, needs_standby: bool) -> Result<Self, Error> {
+        Ok(Self { apply_each: connection.prepare(APPLY_EACH).await?, connection, needs_standby })
+    }
+
+    pub(super) async fn run(self, queue: &Mutex<mpsc::UnboundedReceiver<Job>>) -> Result<Infallible, Error> {
+        loop {
+            let Ok(jobs) = timeout(KEEP_ALIVE, take_jobs(queue)).await else {
+                self.connection.query("SELECT", &[]).await?;
+                continue;
+            };
+            let answers = self.commit(&jobs).await?;
+            for (job, answer) in jobs.into_iter().zip(answers) {
+                // Its edge may have left.
+                let _ = job.reply.send(answer);
+            }
+        }
+    }
+
+    async fn commit(&self, jobs: &[Job]) -> Result<Vec<Answer>, Error> {
+        let order = in_lock_order(jobs);
+        let mut headers: Vec<_> = jobs.iter().map(|job| job.batch.header).collect();
+        headers.iter_mut().zip(jobs).for_each(|(header, job)| header.sequence -= steps(&job.batch.ops));
+
+        let [mut senders, mut sequences, mut confirmed, mut spare_identities] = [const { Vec::new() }; 4];
+        let mut columns = Columns::default();
+        for step in &order {
+            let header = &mut headers[step.job];
+            header.sequence += 1;
+            senders.push(header.session);
+            sequences.push(header.sequence);
+            confirmed.push(header.confirmed);
+            spare_identities.push(header.spare_identity);
+            match step.op {
+                Some((_, op)) => columns.push(op),
+                None => columns.push_blank(),
+            }
+        }
+        let needs_standby = self.needs_standby || jobs.iter().any(|job| job.batch.needs_standby);
+        let arguments: [&(dyn ToSql + Sync); _] = [
+            &senders,
+            &sequences,
+            &confirmed,
+            &spare_identities,
+            &needs_standby,
+            &columns.kinds,
+            &columns.keys,
+            &columns.numbers,
+            &columns.records,
+        ];
+        let rows = self.connection.commit(&self.apply_each, &arguments).await?;
+        answers(jobs, &order, &rows).ok_or(Error::Damaged)
+    }
+}
+
+/// Waits for a job, and takes those behind it too. Cancelling it loses none.
+async fn take_jobs(queue: &Mutex<mpsc::UnboundedReceiver<Job>>) -> Vec<Job> {
+    let mut queue = queue.lock().await;
+    let (mut jobs, mut ops, mut bytes) = (Vec::new(), 0, 0);
+    let mut next = queue.recv().await;
+    while let Some(job) = next {
+        ops += job.batch.ops.len();
+        bytes += job.batch.ops.iter().map(Op::bytes).sum::<usize>();
+        jobs.push(job);
+        next = if ops < MAX_BATCH_OPS && bytes < MAX_BATCH_BYTES { queue.try_recv().ok() } else { None };
+    }
+    jobs
+}
+
+/// The sort is stable, so a batch's operations on one key stay in order.
+fn in_lock_order(jobs: &[Job]) -> Vec<Step<'_>> {
+    let mut order = Vec::new();
+    for (job, Job { batch, .. }) in jobs.iter().enumerate() {
+        order.extend(batch.ops.iter().enumerate().map(|op| Step { job, op: Some(op) }));
+        if batch.ops.is_empty() {
+            order.push(Step { job, op: None });
+        }
+    }
+    order.sort_by_key(|step| step.op.map(|(_, op)| lock_order(op)));
+    order
+}
+
+/// Each step gives its outcome and then the ledger's state. A batch gets the state after its last step.
+fn answers(jobs: &[Job], order: &[Step], rows: &[tokio_postgres::Row]) -> Option<Vec<Answer>> {
+    let (pairs, []) = rows.as_chunks::<2>() else { return None };
+    let mut answers: Vec<_> =
+        jobs.iter().map(|job| (None, vec![Outcome::Applied; job.batch.ops.len()])).collect();
+    for (index, step) in order.iter().enumerate() {
+        let is_this_step = |row: &tokio_postgres::Row| row.try_get("step").ok() == Some(index as i64 + 1);
+        let [result, state] = pairs.get(index).filter(|pair| pair.iter().all(is_this_step))?;
+        let (last_view, outcomes) = &mut answers[step.job];
+        *last_view = Some(view(state)?);
+        if let Some((position, _)) = step.op {
+            outcomes[position] = outcome(result)?;
+        }
+    }
+    answers.into_iter().map(|(view, outcomes)| Some((view?, outcomes))).collect()
+}

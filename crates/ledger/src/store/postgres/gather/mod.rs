@@ -1,0 +1,155 @@
+//! Commits the batches of many edges in few transactions.
+//!
+//! An edge has so few payments that each is alone in its batch, and most of what a batch costs the
+//! primary is its process's waking and committing. A gatherer shares that cost out.
+//!
+//! It keeps no state and decides nothing. Each batch still writes its own sender's row in `sessions`,
+//! and is answered only after the commit. So to an edge, the loss of a gatherer is the loss of a
+//! connection: it finds the primary, and sends the same work there under a later sequence number.
+
+mod directory;
+mod lane;
+mod link;
+mod pipeline;
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::future::{select_all, try_join_all};
+use serde::{Deserialize, Serialize};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+pub(super) use self::directory::Search;
+use self::lane::{Job, Lane};
+use self::link::{Credential, Link, receive, send};
+pub(super) use self::pipeline::Pipeline;
+use super::servers::Servers;
+use crate::Error;
+use crate::store::{Header, IfMissing, Op, is_postgres};
+
+/// How many transactions are in flight at most. A commit mostly waits for the standby, and a batch
+/// should not have to sit that out before its own begins.
+const LANES: usize = 12;
+/// The pause after a failure to reach a primary or to accept a connection.
+const RETRY: Duration = Duration::from_secs(1);
+/// The links of edges that are paused or gone are closed. A live edge is never idle.
+const IDLE_LIMIT: Duration = Duration::from_secs(30);
+
+/// A server that commits many edges' work together, on a PostgreSQL ledger.
+///
+/// Edges learn of it from the primary and need no setting. They do without it while it is down.
+pub struct Gatherer {
+    listener: TcpListener,
+    address: SocketAddr,
+    servers: Servers,
+    /// Why it is not gathering, which is logged when it changes.
+    last_error: Option<Error>,
+}
+
+/// What an edge sends.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Batch {
+    pub(super) header: Header,
+    pub(super) needs_standby: bool,
+    pub(super) ops: Vec<Op>,
+}
+
+impl Gatherer {
+    /// Listens on `address`, which edges must be able to reach as it is written.
+    ///
+    /// A server that is down, is a standby or holds no ledger yet is no error: the gatherer waits.
+    pub async fn bind(url: &str, address: SocketAddr) -> Result<Self, Error> {
+        if !is_postgres(url) {
+            return Err(Error::Unusable("a gatherer needs a URL that starts with postgres://".into()));
+        }
+        if address.ip().is_unspecified() {
+            return Err(Error::Unusable(format!(
+                "edges cannot connect to {address}; listen on an address at which they reach this machine"
+            )));
+        }
+        let mut servers = Servers::new(url, IfMissing::Wait)?;
+        if let Err(error @ Error::Unusable(_)) = servers.connect_to_primary().await {
+            return Err(error);
+        }
+        let unusable = |error| Error::Unusable(format!("cannot listen on {address}: {error}"));
+        let listener = TcpListener::bind(address).await.map_err(unusable)?;
+        Ok(Self { address: listener.local_addr().map_err(unusable)?, listener, servers, last_error: None })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves until the future is dropped, which is safe at any moment.
+    pub async fn run(mut self) {
+        loop {
+            let Err(error) = self.serve_one_primary().await;
+            if self.last_error.as_ref() != Some(&error) {
+                tracing::warn!("not gathering: {error}");
+            }
+            self.last_error = Some(error);
+            sleep(RETRY).await;
+        }
+    }
+
+    /// The first error closes every link and ends the credential, so an edge never follows a gatherer to
+    /// a server that it has not checked for itself.
+    async fn serve_one_primary(&mut self) -> Result<Infallible, Error> {
+        let first = self.servers.connect_to_primary().await?;
+        let server = first.server;
+        let mut connections = try_join_all((1..LANES).map(|_| self.servers.connect(server))).await?;
+        let credential = Credential::generate()?;
+        let acceptor = credential.acceptor()?;
+        directory::announce(&first, self.address, &credential).await?;
+        connections.push(first);
+        let needs_standby = self.servers.needs_standby;
+        let lanes = try_join_all(connections.into_iter().map(|it| Lane::new(it, needs_standby))).await?;
+        self.last_error = None;
+        tracing::info!("gathering");
+
+        // Each link queues one batch at a time, which bounds the queue.
+        let (jobs, queue) = mpsc::unbounded_channel();
+        let queue = Mutex::new(queue);
+        let mut lanes = select_all(lanes.into_iter().map(|lane| Box::pin(lane.run(&queue))));
+        let mut links = JoinSet::new();
+        loop {
+            tokio::select! {
+                (failure, ..) = &mut lanes => return failure,
+                socket = self.accept() => drop(links.spawn(serve_edge(socket, acceptor.clone(), jobs.clone()))),
+                Some(_) = links.join_next() => {}
+            }
+        }
+    }
+
+    async fn accept(&self) -> TcpStream {
+        loop {
+            match self.listener.accept().await {
+                Ok((socket, _)) => return socket,
+                Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+            }
+            sleep(RETRY).await;
+        }
+    }
+}
+
+/// Takes an edge's next batch only once the last is durable, which keeps them in order.
+async fn serve_edge(
+    socket: TcpStream,
+    acceptor: TlsAcceptor,
+    jobs: mpsc::UnboundedSender<Job>,
+) -> io::Result<()> {
+    let mut link = timeout(super::PATIENCE, Link::accept(socket, &acceptor)).await??;
+    loop {
+        let (reply, answer) = oneshot::channel();
+        let batch = timeout(IDLE_LIMIT, receive(&mut link.stream)).await??;
+        jobs.send(Job { batch, reply }).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        timeout(IDLE_LIMIT, send(&mut link.stream, &answer.await.map_err(io::Error::other)?)).await??;
+    }
+}
