@@ -171,8 +171,8 @@ class Site:
         return Server(process.pid, addresses[0], addresses[-1])
 
     def start(self, cpus: Cpus, command: list[object], stdout: int) -> subprocess.Popen[str]:
-        # Huge pages make the phones' cache misses cheaper. The edge runs as it would anywhere.
-        pages = {} if command[1] == "edge" else {"MIMALLOC_ALLOW_THP": "2"}
+        # Huge pages that are never given back make the phones' cache misses cheaper. The edge runs as it would anywhere.
+        pages = {} if command[1] == "edge" else {"MIMALLOC_ALLOW_THP": "2", "MIMALLOC_PURGE_DELAY": "-1"}
         env = {"RUST_LOG": "error", **pages, **os.environ}
         words = map_str(["taskset", "-c", cpus, *command])
         # nginx complains whenever it starts or stops.

@@ -10,6 +10,8 @@ use std::future::poll_fn;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Instant;
 use std::{fmt, io};
@@ -30,7 +32,11 @@ pub struct Tower(Arc<Mutex<State>>);
 
 /// Directions in which whole edges are unreachable for now. Any number of towers can share one set.
 #[derive(Debug, Default)]
-pub struct Cuts(RwLock<Vec<(SocketAddr, Direction)>>);
+pub struct Cuts {
+    list: RwLock<Vec<(SocketAddr, Direction)>>,
+    /// Even a read lock is a write, to a cache line that every thread would then fight over for each packet.
+    ever_used: AtomicBool,
+}
 
 struct State {
     cuts: Arc<Cuts>,
@@ -166,16 +172,17 @@ impl Tower {
 impl Cuts {
     /// Drops every packet to (`Up`) or from (`Down`) the edge.
     pub fn cut(&self, edge: SocketAddr, direction: Direction) {
-        self.0.write().push((edge, direction));
+        self.ever_used.store(true, Relaxed);
+        self.list.write().push((edge, direction));
     }
 
     /// Ends the edge's cuts.
     pub fn heal(&self, edge: SocketAddr) {
-        self.0.write().retain(|cut| cut.0 != edge);
+        self.list.write().retain(|cut| cut.0 != edge);
     }
 
     fn drops(&self, edge: SocketAddr, direction: Direction) -> bool {
-        self.0.read().contains(&(edge, direction))
+        self.ever_used.load(Relaxed) && self.list.read().contains(&(edge, direction))
     }
 }
 

@@ -172,12 +172,18 @@ impl Link {
 
     /// Whether an answer is overdue by more than loss usually explains.
     pub(super) fn is_silent(&self) -> bool {
-        self.silent_for() >= self.answer_time() + PING_TIME
+        self.is_overdue_by(PING_TIME)
     }
 
     /// Whether an answer is overdue, which on a lossy link is an everyday event.
     pub(super) fn is_unanswered(&self) -> bool {
-        self.silent_for() >= self.answer_time()
+        self.is_overdue_by(Duration::ZERO)
+    }
+
+    fn is_overdue_by(&self, margin: Duration) -> bool {
+        // The first test settles nearly every call, and spares gathering the connection's statistics.
+        let silence = self.silent_for();
+        silence >= ANSWER_SLACK && silence >= self.answer_time() + margin
     }
 
     pub(super) fn answer_time(&self) -> Duration {

@@ -14,11 +14,11 @@ use tokio::time::{Instant, timeout};
 
 use crate::{Error, ErrorKind, Outcome};
 
-/// The header that a server adds to its responses while it turns requests away for want of time.
+/// The header that a server adds to its responses while it turns most bursts away for want of time.
 pub(crate) const SHEDDING: HeaderName = HeaderName::from_static("larkwire-shedding");
 
-/// For how long after a rejection or a warning the edge is taken to be overloaded.
-const BUSY_FOR: Duration = Duration::from_secs(3);
+/// For how long after a warning the edge is taken to be overloaded.
+const BUSY_FOR: Duration = Duration::from_secs(5);
 /// For how long after a rejection bursts send a scout.
 const WARY_FOR: Duration = Duration::from_secs(30);
 /// How long after a rejection a new request is taken to belong to the same burst.
@@ -56,8 +56,7 @@ impl Scouting {
     /// Whether the edge is overloaded. Its delays and losses are then its own, and copies of packets, pings
     /// and second dials would only add to them.
     pub(super) fn is_busy(&self) -> bool {
-        let News { shed_at, warned_at, .. } = *self.news.lock();
-        is_recent(shed_at.max(warned_at), BUSY_FOR)
+        is_recent(self.news.lock().warned_at, BUSY_FOR)
     }
 
     /// Takes note of a response's headers.
@@ -76,8 +75,8 @@ impl Scouting {
         let (asked, mut lead) = (Instant::now(), None);
         if self.is_busy() || is_recent(self.news.lock().shed_at, WARY_FOR) {
             lead = Box::pin(timeout(PATIENCE.min(limit / 2), self.lead.lock())).await.ok();
-            let News { shed_at, cleared_at, warned_at } = *self.news.lock();
-            let shut_for = if is_recent(warned_at, BUSY_FOR) { SHUT_AFTER_WARNING } else { SHUT_FOR };
+            let News { shed_at, cleared_at, .. } = *self.news.lock();
+            let shut_for = if self.is_busy() { SHUT_AFTER_WARNING } else { SHUT_FOR };
             if cleared_at > shed_at && cleared_at.is_some_and(|at| asked < at + OPEN_FOR) {
                 lead = None;
             } else if shed_at.is_some_and(|at| asked < at + shut_for) {

@@ -62,7 +62,7 @@ impl Share {
 
     /// Tells the client, with a response that it gets anyway, that its next burst is likely to be turned away.
     pub(super) fn warn_if_shedding<B>(&self, mut response: Response<B>) -> Response<B> {
-        if self.queue.is_shedding(driver::now()) {
+        if self.queue.is_overwhelmed(driver::now()) {
             response.headers_mut().insert(SHEDDING, HeaderValue::from_static("?1"));
         }
         response

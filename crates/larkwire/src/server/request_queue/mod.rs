@@ -71,6 +71,7 @@ struct Load {
     packets: usize,
     most_packets: usize,
     shed_at: Option<Instant>,
+    overwhelmed_at: Option<Instant>,
     /// Chances add up here, which spaces the bursts that get in more evenly than dice would.
     luck: f32,
     /// How many requests were expected to follow those let in, and when that was.
@@ -92,14 +93,21 @@ impl RequestQueue {
     /// Whether a bulk request may join. If not, it is turned away as it arrives, which needs no task or timer.
     pub(super) fn lets_in(&self, now: Instant, part: Part) -> bool {
         let mut load = self.load.lock();
-        let is_shedding = load.is_shedding(now);
+        let is_shedding = is_recent(load.shed_at, now);
         if !is_shedding && !load.has_stood(now, PEAK) {
             return true;
         }
         let has_room = load.packets < driver::DATAGRAMS_PER_TURN && load.pace * load.waiting < BULK_PATIENCE;
-        let lets_in = has_room && (part == Part::Rest || load.draw(now));
+        let chance = match part {
+            _ if !has_room => 0.0,
+            Part::First => load.chance(now),
+            Part::Rest => return true,
+        };
+        let luck = load.luck + chance;
+        load.luck = luck.fract();
+        let lets_in = luck >= 1.0;
         if !lets_in {
-            load.shed_at = Some(now);
+            load.on_shed(now, chance);
         } else if is_shedding && part == Part::First {
             load.promised = Some((load.promised(now) + FOLLOWERS, now));
         }
@@ -119,16 +127,16 @@ impl RequestQueue {
         (load.packets, load.most_packets) = (count, load.most_packets.max(count));
     }
 
-    /// Whether the worker has just turned a request away for want of time.
-    pub(super) fn is_shedding(&self, now: Instant) -> bool {
-        self.load.lock().is_shedding(now)
+    /// Whether the worker has just been turning away most new bursts.
+    pub(super) fn is_overwhelmed(&self, now: Instant) -> bool {
+        is_recent(self.load.lock().overwhelmed_at, now)
     }
 
-    /// Whether the worker is shedding, or late with its packets for longer than a burst explains. A queue of
-    /// requests alone is no such sign, since it delays no packet.
+    /// Whether the worker is overwhelmed, or late with its packets for longer than a burst explains. A queue of
+    /// requests, or a little shedding, delays no packet, and is no reason to leave rides without repair.
     pub(super) fn is_strained(&self, now: Instant) -> bool {
         let load = self.load.lock();
-        load.is_shedding(now) || (load.packets >= BEHIND_PACKETS && load.has_stood(now, STRAIN))
+        is_recent(load.overwhelmed_at, now) || (load.packets >= BEHIND_PACKETS && load.has_stood(now, STRAIN))
     }
 
     /// How long the last request to leave the queue had waited, or zero if there is no queue.
@@ -166,7 +174,7 @@ impl RequestQueue {
         let came = turn.is_ok_and(|permit| permit.map(|permit| permit.forget()).is_ok());
         let (now, mut load) = (driver::now(), self.load.lock());
         if !came {
-            load.shed_at = Some(now);
+            load.on_shed(now, 0.0);
         }
         load.lag = now - since;
         if !interactive {
@@ -178,25 +186,30 @@ impl RequestQueue {
 }
 
 impl Load {
-    /// Whether a new burst is let in.
-    fn draw(&mut self, now: Instant) -> bool {
+    /// The chance that a new burst is let in.
+    fn chance(&self, now: Instant) -> f32 {
         let wait = self.pace.mul_f32(self.waiting as f32 + self.promised(now));
-        let luck = self.luck + (-wait.saturating_sub(LONG_WAIT).div_duration_f32(HALVING)).exp2();
-        self.luck = luck.fract();
-        luck >= 1.0
+        (-wait.saturating_sub(LONG_WAIT).div_duration_f32(HALVING)).exp2()
     }
 
     fn promised(&self, now: Instant) -> f32 {
         self.promised.map_or(0.0, |(count, at)| count * (-(now - at).div_duration_f32(FOLLOWING_TIME)).exp())
     }
 
-    fn is_shedding(&self, now: Instant) -> bool {
-        self.shed_at.is_some_and(|at| now < at + AFTERMATH)
+    fn on_shed(&mut self, now: Instant, chance: f32) {
+        self.shed_at = Some(now);
+        if chance < 0.5 {
+            self.overwhelmed_at = Some(now);
+        }
     }
 
     fn has_stood(&self, now: Instant, time: Duration) -> bool {
         self.formed.is_some_and(|formed| now >= formed + time)
     }
+}
+
+fn is_recent(time: Option<Instant>, now: Instant) -> bool {
+    time.is_some_and(|time| now < time + AFTERMATH)
 }
 
 /// Lets `count` requests start, and says whether that was more than were waiting.

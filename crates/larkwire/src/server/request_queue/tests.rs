@@ -79,6 +79,8 @@ struct Fates {
     bursts_refused: usize,
     /// Requests of bursts that were let in, and that were shed all the same.
     wasted: usize,
+    /// Bursts that arrived while repair was paused.
+    bursts_strained: usize,
 }
 
 /// For 30 s, offers bursts of 40 at random times to a worker that takes 8 ms over a round, so 8,000 requests a second.
@@ -99,7 +101,8 @@ async fn offer(times_capacity: f64, round_trip: Option<Duration>) -> Fates {
         tokio::time::sleep_until(at).await;
         let (queue, fates) = (queue.clone(), fates.clone());
         tokio::spawn(async move {
-            let is_warned = queue.is_shedding(driver::now());
+            let is_warned = is_recent(queue.load.lock().shed_at, driver::now());
+            fates.lock().bursts_strained += usize::from(queue.is_strained(driver::now()));
             if !queue.lets_in(driver::now(), Part::First) {
                 return fates.lock().bursts_refused += 1;
             }
@@ -122,6 +125,13 @@ async fn offer(times_capacity: f64, round_trip: Option<Duration>) -> Fates {
 async fn bursts_that_meet_by_chance_are_not_shed_at_nine_tenths_of_the_peak() {
     let fates = offer(0.9, None).await;
     assert_eq!((fates.bursts_refused, fates.wasted), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_is_paused_in_a_heavy_overload_but_not_in_a_slight_one() {
+    let (slight, heavy) = (offer(1.05, None).await, offer(3.0, None).await);
+    assert!(slight.bursts_refused > 100 && slight.bursts_strained < 30 * 210 / 10, "{slight:?}");
+    assert!(heavy.bursts_strained > 30 * 600 * 9 / 10, "{heavy:?}");
 }
 
 #[tokio::test(start_paused = true)]

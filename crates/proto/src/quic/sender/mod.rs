@@ -296,11 +296,7 @@ impl Sender {
         let rtt = self.controller.rtt();
         // If the last few acknowledgements were lost, no more will come unless something asks for one.
         let nudge = self.flight.oldest().filter(|_| {
-            self.repair
-                && !self.repair_paused
-                && self.confirmed
-                && self.radio.has_lost()
-                && self.nudges > 0
+            self.repair && !self.repair_paused && self.confirmed && self.radio.has_lost() && self.nudges > 0
         });
         if let Some(oldest) = nudge.filter(|_| self.flight.bytes() > 4 * u64::from(self.mtu)) {
             let gap = (rtt / 4).max(self.peer.max_ack_delay);
