@@ -4,6 +4,7 @@
 
 mod queue;
 mod stream;
+mod waves;
 
 use std::time::{Duration, Instant};
 
@@ -13,15 +14,13 @@ use rustc_hash::FxHashMap;
 
 use self::queue::Queue;
 use self::stream::Stream;
+use self::waves::Waves;
 use super::class::{Care, Class, Lane};
 use super::congestion::Room;
 use super::tap::frame::Piece;
 
 /// The most that one stream may have waiting, so that a download cannot keep others out of the buffer.
 const STREAM_QUEUE_BYTES: u64 = 128 * 1024;
-/// The most that a stream sends before others of its level have a turn.
-const TURN_BYTES: u64 = 64 * 1024;
-const INCREMENTAL_TURN_BYTES: u64 = 16 * 1024;
 /// What control streams may hold together, beside the send buffer.
 pub(super) const CONTROL_BUFFER_BYTES: u64 = 32 * 1024;
 /// How long [`Class::Feedback`] waits for a packet to share.
@@ -51,6 +50,7 @@ pub(super) struct Schedule {
     /// The part of the connection's credit that bulk data leaves alone.
     credit_reserve: u64,
     backlog: u64,
+    waves: Waves,
 }
 
 impl Schedule {
@@ -81,6 +81,13 @@ impl Schedule {
         self.room_grew = true;
     }
 
+    /// Starts to track a stream that has just been opened, by either end.
+    pub(super) fn open(&mut self, now: Instant, id: StreamId, limit: u64) {
+        self.allow(id, limit);
+        let seat = self.waves.join(now);
+        self.streams.entry(id).and_modify(|stream| stream.seat = seat);
+    }
+
     /// Starts to track a stream, or raises its limit.
     pub(super) fn allow(&mut self, id: StreamId, limit: u64) {
         let stream = self.streams.entry(id).or_insert_with(|| Box::new(Stream::new(limit)));
@@ -108,6 +115,12 @@ impl Schedule {
     pub(super) fn classify(&mut self, id: StreamId, class: Class) {
         if let Some(stream) = self.streams.get_mut(&id) {
             stream.class = class;
+            if let Class::Message { size: Some(size), .. } = class
+                && stream.written == 0
+                && class.rank(0, 0).lane == Lane::Bulk
+            {
+                stream.vanguard = self.waves.on_bulk(stream.seat, size);
+            }
             self.rerank(id, 0);
             self.enqueue(id);
             self.room_grew = true;
@@ -116,7 +129,8 @@ impl Schedule {
 
     /// How many bytes a write would take.
     pub(super) fn room(&self, id: StreamId) -> u64 {
-        self.streams.get(&id).map_or(0, |stream| self.buffer_room(stream).min(self.credit(stream)))
+        let stream = self.streams.get(&id).filter(|stream| !self.is_early(id, stream));
+        stream.map_or(0, |stream| self.buffer_room(stream).min(self.credit(stream)))
     }
 
     pub(super) fn write(&mut self, id: StreamId, chunks: &mut &mut [Bytes]) -> Result<usize, WriteError> {
@@ -147,7 +161,7 @@ impl Schedule {
         })
     }
 
-    /// The most urgent blocked stream that has room again.
+    /// The blocked stream that is first in line, of those that have room again.
     pub(super) fn poll_writable(&mut self) -> Option<StreamId> {
         if !self.room_grew {
             return None;
@@ -158,11 +172,11 @@ impl Schedule {
             let worthwhile =
                 if stream.rank.lane == Lane::Bulk { self.send_buffer.min(STREAM_QUEUE_BYTES) / 8 } else { 0 };
             (self.buffer_room(stream) > worthwhile && self.credit(stream) > 0)
-                .then_some((stream.rank.level, index))
+                .then(|| (stream.rank.level, stream.written == 0, stream.first_place(), *id, index))
         });
-        let best = writable.min();
+        let best = writable.min().filter(|(.., id, _)| !self.is_early(*id, &self.streams[id]));
         self.room_grew = best.is_some();
-        best.map(|(_, index)| self.blocked.remove(index))
+        best.map(|(.., index)| self.blocked.remove(index))
     }
 
     /// Gives noq as much as `room` allows, counted in bytes of frames. Returns how much that was.
@@ -321,6 +335,20 @@ impl Schedule {
         }
     }
 
+    /// Whether a message must stay out of a crowded buffer, as its turn is far off. Otherwise the first to
+    /// come would take the room of those that are to go first.
+    fn is_early(&self, id: StreamId, stream: &Stream) -> bool {
+        let crowded = self.held() > self.send_buffer - self.send_buffer / 4;
+        if !crowded || stream.rank.lane != Lane::Bulk || stream.written > 0 {
+            return false;
+        }
+        let mut bytes = 0;
+        self.queue.ahead_of(id, stream.rank.level, stream.first_place()).any(|other| {
+            bytes += self.streams[&other].queued();
+            bytes >= STREAM_QUEUE_BYTES
+        })
+    }
+
     /// Express data has this much even while bulk data overfills a buffer that has just shrunk.
     fn express_reserve(&self) -> u64 {
         self.send_buffer / 32
@@ -351,13 +379,8 @@ impl Schedule {
         let Some(stream) = self.streams.get_mut(&id).filter(|s| s.turn.is_none() && s.queued() > 0) else {
             return;
         };
-        let (size, bytes) = match stream.class {
-            Class::Message { size, incremental: true, .. } => (size, INCREMENTAL_TURN_BYTES),
-            Class::Message { size, .. } => (size, TURN_BYTES),
-            Class::Control | Class::Feedback => (None, TURN_BYTES),
-        };
-        let length = (stream.written - stream.queued() < bytes)
-            .then(|| size.unwrap_or(stream.queued()).min(bytes) as u32);
-        stream.turn = Some(self.queue.push(id, stream.rank.level, length, bytes));
+        let bytes = stream.turn_bytes();
+        let place = (stream.written - stream.queued() < bytes).then(|| stream.first_place());
+        stream.turn = Some(self.queue.push(id, stream.rank.level, place, bytes));
     }
 }

@@ -4,32 +4,32 @@ use std::collections::BTreeSet;
 
 use noq_proto::StreamId;
 
-/// How many neighbouring streams are sorted by length.
-const GROUP: u64 = 16;
 /// While less urgent streams wait, they get one byte for each this many that go to more urgent ones.
 const URGENT_SHARE: u64 = 3;
 
 /// Streams by level, and within a level in the order of their requests (RFC 9218 section 10), except that
-/// among a few neighbours the shortest goes first, which finishes more messages sooner.
+/// within a [wave](super::waves) the shortest goes first. That finishes more messages sooner, and leaves few
+/// in the last round trip, where a loss costs most.
 ///
-/// The order does not depend on timing, so a lost packet cannot reshuffle strangers. Nothing starves: a
-/// later group never passes an earlier one, and lower levels get a quarter of the link however much is
+/// A message that slips by a packet is not overtaken by the whole of the next burst, and nothing starves: a
+/// later wave never passes an earlier one, and lower levels get a quarter of the link however much is
 /// waiting above them.
 #[derive(Debug, Default)]
 pub(super) struct Queue {
     waiting: BTreeSet<(u8, Place, StreamId)>,
-    /// The latest group that has been queued.
-    last_group: u64,
+    /// The latest wave that has been queued.
+    last_wave: u64,
     turns_taken: u64,
     /// Bytes served since a lower level began to wait, less [`URGENT_SHARE`] times what those have had.
     overtaken: u64,
 }
 
+/// Orders the streams of one level.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Place {
-    group: u64,
+pub(super) struct Place {
+    pub(super) wave: u64,
     /// The message's length, or for a stream that has had a turn, when that ended.
-    order: u64,
+    pub(super) order: u64,
 }
 
 /// A place in the queue.
@@ -57,15 +57,12 @@ impl Queue {
         self.waiting.is_empty()
     }
 
-    /// Queues a stream to send `bytes`. With no `length` it has had a turn, and goes to the back.
-    pub(super) fn push(&mut self, id: StreamId, level: u8, length: Option<u32>, bytes: u64) -> Turn {
-        let group = id.index() / GROUP;
-        self.last_group = self.last_group.max(group);
+    /// Queues a stream to send `bytes`. With no `place` it has had a turn, and goes to the back.
+    pub(super) fn push(&mut self, id: StreamId, level: u8, place: Option<Place>, bytes: u64) -> Turn {
         self.turns_taken += 1;
-        let place = match length {
-            Some(length) => Place { group, order: length.into() },
-            None => Place { group: self.last_group, order: u64::from(u32::MAX) + self.turns_taken },
-        };
+        let back = Place { wave: self.last_wave, order: u64::from(u32::MAX) + self.turns_taken };
+        let place = place.unwrap_or(back);
+        self.last_wave = self.last_wave.max(place.wave);
         let turn = Turn { level, place, bytes };
         self.waiting.insert((level, turn.place, id));
         turn
@@ -73,6 +70,11 @@ impl Queue {
 
     pub(super) fn remove(&mut self, id: StreamId, turn: Turn) {
         self.waiting.remove(&(turn.level, turn.place, id));
+    }
+
+    /// The streams of `level` that would go before one at `place`, the first of them first.
+    pub(super) fn ahead_of(&self, id: StreamId, level: u8, place: Place) -> impl Iterator<Item = StreamId> {
+        self.waiting.range(start_of(level)..(level, place, id)).map(|(.., id)| *id)
     }
 
     /// The stream to serve. Lower levels take their share in portions of `portion` bytes.
@@ -96,8 +98,10 @@ impl Queue {
     }
 
     fn first_below(&self, level: u8) -> Option<&(u8, Place, StreamId)> {
-        self.waiting
-            .range((level + 1, Place::default(), StreamId::from(noq_proto::VarInt::from_u32(0)))..)
-            .next()
+        self.waiting.range(start_of(level + 1)..).next()
     }
+}
+
+fn start_of(level: u8) -> (u8, Place, StreamId) {
+    (level, Place::default(), StreamId::from(noq_proto::VarInt::from_u32(0)))
 }

@@ -6,14 +6,22 @@ use std::ops::Range;
 use bytes::Bytes;
 use noq_proto::SendStream;
 
-use super::queue::Turn;
+use super::queue::{Place, Turn};
+use super::waves::Seat;
 use crate::quic::class::{Class, Rank};
+
+/// The most that a stream sends before others of its level have a turn.
+const TURN_BYTES: u64 = 64 * 1024;
+const INCREMENTAL_TURN_BYTES: u64 = 16 * 1024;
 
 /// Its offsets keep the order `acked <= sent <= fed <= written <= limit`.
 #[derive(Debug)]
 pub(super) struct Stream {
     pub(super) class: Class,
     pub(super) rank: Rank,
+    pub(super) seat: Seat,
+    /// It goes before the rest of its wave, whatever their lengths.
+    pub(super) vanguard: bool,
     /// The peer has everything below this, so noq has let go of it.
     acked: u64,
     /// noq has put everything below this in a packet.
@@ -41,6 +49,8 @@ impl Stream {
         Self {
             class: Class::DEFAULT,
             rank: Class::DEFAULT.rank(0, 0),
+            seat: Seat::default(),
+            vanguard: false,
             acked: 0,
             sent: 0,
             fed: 0,
@@ -62,6 +72,21 @@ impl Stream {
 
     pub(super) fn queued(&self) -> u64 {
         self.written - self.fed
+    }
+
+    /// What it may send in one turn.
+    pub(super) fn turn_bytes(&self) -> u64 {
+        match self.class {
+            Class::Message { incremental: true, .. } => INCREMENTAL_TURN_BYTES,
+            _ => TURN_BYTES,
+        }
+    }
+
+    /// Its place in line until it has had a turn.
+    pub(super) fn first_place(&self) -> Place {
+        let size = if let Class::Message { size, .. } = self.class { size } else { None };
+        let length = size.unwrap_or(self.queued()).min(self.turn_bytes());
+        Place { wave: self.seat.wave, order: if self.vanguard { 0 } else { length } }
     }
 
     /// Moves up to `room` bytes from the front of `chunks` to the queue.

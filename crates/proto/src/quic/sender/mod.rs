@@ -168,7 +168,7 @@ impl Sender {
             // If the link has been silent, this request would like to know at once whether it is back.
             self.nudges = NUDGES_FOR_REQUEST;
         }
-        self.schedule.allow(id, self.peer.max_stream_data(self.side, id));
+        self.schedule.open(self.now, id, self.peer.max_stream_data(self.side, id));
     }
 
     /// Forgets a stream that is fully acknowledged, reset or stopped.

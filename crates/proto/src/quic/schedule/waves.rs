@@ -1,0 +1,50 @@
+//! Groups streams that were opened together, such as the tiles of one map view.
+
+use std::time::{Duration, Instant};
+
+/// A pause this long between two streams ends a wave.
+const GAP: Duration = Duration::from_millis(50);
+/// The most streams in a wave, which bounds how many can pass a long message.
+const MAX_STREAMS: u8 = 128;
+/// How many streams lead a wave, and the longest message that may go with them.
+const VANGUARD_STREAMS: u8 = 8;
+const VANGUARD_MESSAGE_BYTES: u64 = 16 * 1024;
+
+/// Numbers the waves, in the order in which they began.
+#[derive(Debug, Default)]
+pub(super) struct Waves {
+    current: u64,
+    streams: u8,
+    joined_at: Option<Instant>,
+    /// The wave's first stream carries bulk data. If not, it may be a straggler whose packet was lost.
+    begins_with_bulk: bool,
+}
+
+/// A stream's wave, and how many were opened before it in that wave.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Seat {
+    pub(super) wave: u64,
+    number: u8,
+}
+
+impl Waves {
+    /// Seats a stream that is opened now.
+    pub(super) fn join(&mut self, now: Instant) -> Seat {
+        if self.joined_at.is_some_and(|at| now - at > GAP) || self.streams == MAX_STREAMS {
+            *self = Self { current: self.current + 1, ..Self::default() };
+        }
+        self.joined_at = Some(now);
+        self.streams += 1;
+        Seat { wave: self.current, number: self.streams - 1 }
+    }
+
+    /// Takes in a bulk message of `size` bytes. Returns whether it leads its wave, unsorted.
+    ///
+    /// The vanguard keeps the link busy until the wave is whole. Sorting any sooner would make a race of it:
+    /// a message that is a packet short as shorter ones arrive waits for them all, so a stranger's loss could
+    /// cost it 100 ms.
+    pub(super) fn on_bulk(&mut self, seat: Seat, size: u64) -> bool {
+        self.begins_with_bulk |= seat.wave == self.current && seat.number == 0;
+        seat.number < VANGUARD_STREAMS + u8::from(!self.begins_with_bulk) && size <= VANGUARD_MESSAGE_BYTES
+    }
+}
