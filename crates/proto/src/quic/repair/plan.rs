@@ -5,11 +5,15 @@ use std::time::Duration;
 use crate::quic::class::Care;
 use crate::quic::congestion::LossCount;
 
-/// The most copies of a frame that go out before its acknowledgement could be back.
-const MAX_COPIES: u8 = 7;
-/// How long after a frame its last copy goes, in seconds: among short runs of losses, and among fades.
-const SPAN: f64 = 0.09;
-const FADING_SPAN: f64 = 0.135;
+/// Close copies beat a short run of losses soonest.
+const AMONG_SHORT_RUNS: Timetable = Timetable { copies: 5, span: Duration::from_millis(60), bend: 1.5 };
+/// Long runs are most likely fades, which only time gets a copy past. One is as likely to end at any moment
+/// as at any other, so copies are evenly spaced.
+const AMONG_LONG_RUNS: Timetable = Timetable { copies: 6, span: Duration::from_millis(120), bend: 1.0 };
+/// Serves for both, at the price of more copies.
+const AMONG_UNKNOWN_RUNS: Timetable = Timetable { copies: 7, span: Duration::from_millis(110), bend: 1.7 };
+/// How many runs of losses it takes to trust that they are short.
+const KNOWN_RUNS: f64 = 20.0;
 /// A link that has lost nothing may just have been lucky. Until it has carried this many packets, urgent
 /// frames get a few copies.
 const UNPROVEN_PACKETS: f64 = 60.0;
@@ -17,20 +21,45 @@ const UNPROVEN_COPIES: u8 = 2;
 /// The most packets' worth of weight that the other direction's losses have.
 const HEARD_WEIGHT: f64 = 100.0;
 
+/// Up to `copies` copies, of which number k of n goes at `span` times (k / n) to the power of `bend`.
+struct Timetable {
+    copies: u8,
+    span: Duration,
+    bend: f64,
+}
+
 /// The copies of one frame that go out before its acknowledgement could be back.
 #[derive(Debug, Clone, Copy, Default)]
 pub(in crate::quic) struct Volley {
     pub(in crate::quic) copies: u8,
-    /// How long after the frame the last copy goes.
-    span: Duration,
+    runs: Runs,
 }
 
 impl Volley {
-    /// The wait before the next copy. Close copies beat a short run of losses soonest, and the growing gaps
-    /// outlast a long one.
+    /// The wait before the next copy.
     pub(super) fn gap(&self, copies_sent: u8) -> Duration {
-        let at = |copy: u8| (f64::from(copy) / f64::from(self.copies.max(3))).powi(2);
-        self.span.mul_f64(at(copies_sent + 1) - at(copies_sent))
+        let Timetable { span, bend, .. } = self.runs.timetable();
+        let at = |copy: u8| (f64::from(copy) / f64::from(self.copies.max(3))).powf(bend);
+        span.mul_f64(at(copies_sent + 1) - at(copies_sent))
+    }
+}
+
+/// How long the radio's runs of losses are.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum Runs {
+    #[default]
+    Unknown,
+    Short,
+    Long,
+}
+
+impl Runs {
+    fn timetable(self) -> Timetable {
+        match self {
+            Self::Unknown => AMONG_UNKNOWN_RUNS,
+            Self::Short => AMONG_SHORT_RUNS,
+            Self::Long => AMONG_LONG_RUNS,
+        }
     }
 }
 
@@ -42,6 +71,7 @@ pub(in crate::quic) struct Losses {
     rate: f64,
     /// The chance that a packet is lost if the one before it was.
     again: f64,
+    runs: Runs,
 }
 
 impl Losses {
@@ -50,35 +80,38 @@ impl Losses {
     ///
     /// `packet_rate` is how many other packets a second will go between the copies.
     pub(in crate::quic) fn volley(&self, care: Care, len: usize, packet_rate: f64) -> Volley {
-        // Long runs are most likely fades, which only time gets a copy past.
-        let fading = ((self.again - 0.55) / 0.15).clamp(0.0, 1.0);
-        let span = SPAN + (FADING_SPAN - SPAN) * fading;
         let per_kilobyte = match care {
             Care::Urgent => 0.005,
-            Care::Modest => 0.1,
+            Care::Modest => 0.3,
             Care::Bulk => 0.03,
             Care::Overdue => return Volley::default(),
         };
         let tolerated = per_kilobyte * (len + 40) as f64 / 1000.0;
         let copies = if self.rate > 0.0 {
             // Other packets in between use up a short run, so on a busy link fewer copies do.
-            let apart = 1.0 + packet_rate * (1.0 - fading) * 0.003;
+            let apart = if self.runs == Runs::Long { 1.0 } else { 1.0 + packet_rate * 0.003 };
             let memory = ((self.again - self.rate) / (1.0 - self.rate)).clamp(0.0, 0.55);
             let again = self.rate + (1.0 - self.rate) * memory.powf(apart);
-            ((tolerated / self.rate).log(again).ceil() as u8).min(MAX_COPIES)
+            ((tolerated / self.rate).log(again).ceil() as u8).min(self.runs.timetable().copies)
         } else if care == Care::Urgent && self.packets < UNPROVEN_PACKETS {
             UNPROVEN_COPIES
         } else {
             0
         };
-        Volley { copies, span: Duration::from_secs_f64(span) }
+        Volley { copies, runs: self.runs }
     }
 
-    /// How many of `packets` may well be lost: the mean, and a standard deviation that allows for runs.
+    /// Whether losses come in runs that a few packets of parity seldom mend.
+    pub(in crate::quic) fn has_long_runs(&self) -> bool {
+        self.runs == Runs::Long
+    }
+
+    /// How many of `packets` may well be lost: the mean, and a margin that allows for runs.
     pub(in crate::quic) fn among(&self, packets: usize) -> usize {
         let mean = packets as f64 * self.rate;
         let variance = mean * (1.0 + self.again) / (1.0 - self.again);
-        ((mean + variance.sqrt()) / (1.0 - self.rate)).round() as usize
+        let deviations = if self.has_long_runs() { 1.0 } else { 1.75 };
+        ((mean + deviations * variance.sqrt()) / (1.0 - self.rate)).round() as usize
     }
 }
 
@@ -118,7 +151,14 @@ impl Radio {
         // One loss in the first few packets most likely means a poor link, and one in a thousand does not.
         let suspected = lost.min(1.0) * 3.0 * (1.0 - packets / 500.0).max(0.0);
         // Until there are many, runs are taken to be two packets long.
-        let again = 1.0 - (sent.runs + self.heard.runs + 3.0) / (sent.lost + self.heard.lost + 6.0);
-        Losses { packets, rate: ((lost + suspected) / (packets + 12.0 * suspected).max(1.0)).min(0.5), again }
+        let runs_seen = sent.runs + self.heard.runs;
+        let again = 1.0 - (runs_seen + 3.0) / (sent.lost + self.heard.lost + 6.0);
+        let runs = match again {
+            0.65.. => Runs::Long,
+            ..0.6 if runs_seen > KNOWN_RUNS => Runs::Short,
+            _ => Runs::Unknown,
+        };
+        let rate = ((lost + suspected) / (packets + 12.0 * suspected).max(1.0)).min(0.5);
+        Losses { packets, rate, again, runs }
     }
 }

@@ -11,7 +11,8 @@ use crate::quic::tap::frame::{Frame, PADDING, PING, Piece, frames, varint_len};
 
 /// The round trips that a burst must have lasted for its end to get parity or, at a peer that takes none,
 /// copies of retransmissions. Shorter bursts are on time even with a loss.
-const PARITY_AFTER: f64 = 3.0;
+const PARITY_AFTER: f64 = 2.5;
+const PARITY_AMONG_LONG_RUNS_AFTER: f64 = 4.0;
 const COPIES_AFTER: f64 = 3.5;
 /// PING frames after a burst: enough for noq's threshold of three, with one lost.
 const TRAILING_PINGS: u8 = 4;
@@ -90,7 +91,9 @@ impl Sender {
             return;
         }
         if std::mem::take(&mut self.tail_exposed) && !self.repair_paused {
-            if self.send_parity && self.burst_is_older(PARITY_AFTER) && !self.controller.is_congested() {
+            let after =
+                if self.losses().has_long_runs() { PARITY_AMONG_LONG_RUNS_AFTER } else { PARITY_AFTER };
+            if self.send_parity && self.burst_is_older(after) && !self.controller.is_congested() {
                 self.encode_parity();
             }
             let mut volley = self.volley(Care::Modest, 0);
