@@ -1,7 +1,8 @@
 //! The controller fills a link, shares it, and is not brittle. `--nocapture` shows the figures.
 
+use std::time::Duration;
+
 use larkwire_lab::link::{Direction, LinkSpec, LossRuns, Policer, RateChange, Rates};
-use larkwire_proto::quic::Config;
 
 use crate::end::Stack;
 use crate::net::{Ask, Meddle, Net, ms, percentile, secs};
@@ -17,6 +18,13 @@ fn seeded(spec: &LinkSpec) -> impl Iterator<Item = LinkSpec> {
 fn dropped(net: &Net) -> f64 {
     let stats = net.links[Direction::Down as usize].stats();
     stats.dropped as f64 / stats.packets as f64
+}
+
+/// Runs for `length`, and returns the share of the presets' downlink that the sender has used meanwhile.
+fn link_use(net: &mut Net, length: Duration) -> f64 {
+    let before = net.links[Direction::Down as usize].stats().bytes;
+    net.run(length);
+    (net.links[Direction::Down as usize].stats().bytes - before) as f64 / (DOWN * length.as_secs_f64())
 }
 
 #[test]
@@ -92,7 +100,7 @@ fn heavy_jitter_is_not_taken_for_a_queue() {
 #[test]
 fn neither_it_nor_cubic_gets_less_than_a_quarter() {
     let mut shares = Vec::new();
-    for queue in [60, 120, 250, 500] {
+    for queue in [30, 60, 120, 250, 500] {
         for cubic_first in [false, true] {
             let mut net = Net::with_phone(LinkSpec { queue: ms(queue), ..LinkSpec::clean() });
             net.add(Stack::Stock, Stack::Stock);
@@ -199,6 +207,7 @@ fn bursts_lose_under_5_percent_there_too_and_repair_backs_off() {
 #[test]
 fn it_follows_a_rate_that_changes_tenfold() {
     let change = |at, down_kbit| RateChange { at: secs(at), rates: Rates { up_kbit: 1_500, down_kbit } };
+    let mut rises = Vec::new();
     for spec in [LinkSpec::clean(), LinkSpec::city()].iter().flat_map(seeded) {
         let possible = DOWN * (1.0 - spec.loss);
         let mut net =
@@ -212,30 +221,27 @@ fn it_follows_a_rate_that_changes_tenfold() {
         let after = net.links[1].stats();
         let dropped = (after.dropped - before.dropped) as f64 / (after.packets - before.packets) as f64;
         let delay = percentile(std::mem::take(&mut net.delays), 0.5);
-        let rising: Vec<_> = (0..6).map(|_| net.rates(ms(500))[0] / possible).collect();
+        let used: Vec<_> = (0..30).map(|_| link_use(&mut net, ms(100))).collect();
+        let risen = used.iter().position(|used| *used > 0.8).map_or(secs(3), |n| ms(100) * (n as u32 + 1));
         let fast = net.rates(secs(5))[0] / possible;
         println!(
-            "slow {slow:.2}, dropped {dropped:.3}, p50 delay {delay:.0?}; each half second {rising:.2?}; then {fast:.2}"
+            "slow {slow:.2}, dropped {dropped:.3}, p50 delay {delay:.0?}; risen in {risen:?}; then {fast:.2}"
         );
         assert!(slow > 0.8 && dropped < 0.05 && delay < ms(150) && fast > 0.85);
+        rises.push(risen);
     }
+    assert!(
+        percentile(rises.clone(), 0.5) <= ms(1_200) && rises.iter().all(|rise| *rise < secs(2)),
+        "{rises:?}"
+    );
 }
 
 #[test]
 fn it_takes_up_a_longer_route_in_mid_download() {
-    // At 4 Mbit/s the default send buffer holds the longest route to just under the bar (a known limit, in
-    // docs/guarantees.md), so that one case runs only with a wider buffer.
-    let mut wide = Config::server();
-    wide.send_buffer = 1 << 20;
-    let routes = [(LinkSpec::clean(), 40), (LinkSpec::city(), 40), (LinkSpec::city(), 150)];
-    for (down_kbit, server, routes) in [
-        (2_000, Config::server(), &routes[..]),
-        (4_000, Config::server(), &routes[..2]),
-        (4_000, wide, &routes[..]),
-    ] {
-        for (spec, extra) in routes.iter().cloned() {
-            let mut net = Net::new(LinkSpec { rates: Rates { up_kbit: 1_500, down_kbit }, ..spec.clone() });
-            net.add(Stack::Larkwire(Config::client()), Stack::Larkwire(server.clone()));
+    for down_kbit in [2_000, 4_000] {
+        for (spec, extra) in [(LinkSpec::clean(), 40), (LinkSpec::city(), 40), (LinkSpec::city(), 150)] {
+            let mut net =
+                Net::with_phone(LinkSpec { rates: Rates { up_kbit: 1_500, down_kbit }, ..spec.clone() });
             net.ask(0, ENDLESS);
             net.run(secs(5));
             net.meddler = Some(Box::new(move |direction, _, _| match direction {

@@ -46,7 +46,7 @@ impl Config {
             stream_window: 2048 * KIB,
             connection_window: 4096 * KIB,
             send_buffer: 1024 * KIB,
-            initial_window: 10 * 1200,
+            initial_window: 24 * 1200,
             ..Self::server()
         }
     }
@@ -61,7 +61,7 @@ impl Config {
             connection_window: 128 * KIB,
             send_buffer: 252 * KIB,
             // Enough for the first flight to measure the link. It is paced.
-            initial_window: 40 * 1200,
+            initial_window: 64 * 1200,
             idle_timeout: Duration::from_secs(300),
             repair: true,
             #[cfg(feature = "qlog")]

@@ -39,7 +39,8 @@ impl Ceiling {
 
     pub(super) fn measure(&mut self, delivered: f64, radio_loss: f64) {
         self.delivered = delivered;
-        self.level = (delivered / (1.0 - radio_loss.min(0.1))).min(self.failed);
+        // If more arrived than was thought to have been sent, that estimate was wrong.
+        self.level = (delivered / (1.0 - radio_loss.min(0.1))).min(self.failed.max(delivered));
     }
 
     pub(super) fn on_round(&mut self, now: Instant, busy: bool) {
@@ -59,5 +60,17 @@ impl Ceiling {
     /// Whether the rate has climbed so far that the congestion must be gone.
     pub(super) fn is_outgrown(&self) -> bool {
         self.steps > 3.5 * STEPS_TO_LEVEL
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_was_delivered_outweighs_a_low_estimate() {
+        let mut ceiling = Ceiling::new(Instant::now(), 1_400.0, 0.2, 0);
+        ceiling.measure(800_000.0, 0.08);
+        assert!((600_000.0..800_000.0).contains(&ceiling.rate()), "{ceiling:?}");
     }
 }

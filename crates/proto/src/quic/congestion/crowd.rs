@@ -95,7 +95,7 @@ impl Crowd {
         let stunted = self.cubic_packets(now, rtt).is_some_and(|packets| packets < FEW_PACKETS);
         let overflows = !stunted && self.lost_at.is_some_and(|at| now - at < 2 * RECHECK);
         let starved = stunted && self.rate * least / mtu < FEW_PACKETS && self.rate < self.peak_rate / 8.0;
-        if starved || least <= rtt.base() + 3.0 * rtt.target_queue() && !overflows {
+        if starved || least <= rtt.base() + rtt.long_queue() && !overflows {
             // So this is a flow like our own, our own other direction, or a longer route. Yielding is right for
             // the first two, up to a point.
             self.rival = None;

@@ -27,10 +27,12 @@ use self::rtt::Rtt;
 pub(super) const INITIAL_RTT: Duration = Duration::from_millis(150);
 /// After this much idle time the link is measured afresh.
 const RATE_LIFETIME: Duration = Duration::from_secs(60);
-/// The rate's gain in successive round trips that meet no queue.
-const PROBE_GAINS: [f64; 4] = [1.0, 1.25, 1.5, 2.0];
-/// How much the rate must have grown with no queue, for the next gain to be tried.
-const PROBE_GROWTH: f64 = 1.2;
+/// How far the rate must pass the last one that met a queue, to show a faster link and not jitter.
+const PROBE_GROWTH: f64 = 1.1;
+/// The share of a round trip over which the rate of a busy bottleneck is averaged.
+const RATE_AVERAGING: f64 = 0.5;
+/// Seconds past its turn after which a packet starts a new train.
+const PAUSE: f64 = 0.015;
 /// In seconds. It keeps rates finite on a link with no delay.
 const MIN_RTT: f64 = 0.000_05;
 /// In bytes a second.
@@ -47,6 +49,8 @@ pub(super) struct Sent {
     total_bytes: u64,
     /// Numbers the stretches in which the sender always had data. Only within one does a rate mean anything.
     period: u32,
+    /// Numbers the stretches in which the sender never paused, be it for the window.
+    train: u32,
     /// Next to nothing else was in flight.
     alone: bool,
     load: Load,
@@ -75,12 +79,12 @@ pub(super) struct Controller {
     initial_window: u64,
     /// Bytes a second that the bottleneck passes for this flow.
     rate: Option<f64>,
-    /// The path has yet to show a queue or congestion.
-    starting: bool,
-    /// An index into [`PROBE_GAINS`].
-    probe: usize,
-    /// The rate when there last was a queue, or when `probe` last rose. It must be beaten for a rise.
-    probed_rate: f64,
+    /// The rate has passed `queued_rate` and met no queue.
+    probing: bool,
+    /// The rate when there last was a queue or congestion.
+    queued_rate: f64,
+    /// The last round trip met a queue.
+    queued: bool,
     /// Lets the window no more than triple in a round trip, until the path has carried that much.
     proven_window: u64,
     /// The queue that a packet sent now would meet, in seconds.
@@ -101,6 +105,7 @@ pub(super) struct Controller {
     started_at: Instant,
     acked_at: Instant,
     period: u32,
+    train: u32,
     sent_bytes: u64,
     acked_bytes: u64,
 }
@@ -127,9 +132,9 @@ impl Controller {
             mtu: 1200,
             initial_window,
             rate: None,
-            starting: true,
-            probe: 0,
-            probed_rate: 0.0,
+            probing: false,
+            queued_rate: 0.0,
+            queued: false,
             proven_window: initial_window,
             queue_ahead: 0.0,
             pace: 0.0,
@@ -145,6 +150,7 @@ impl Controller {
             started_at: now,
             acked_at: now,
             period: 0,
+            train: 0,
             sent_bytes: 0,
             acked_bytes: 0,
         };
@@ -185,6 +191,9 @@ impl Controller {
     }
 
     pub(super) fn on_sent(&mut self, now: Instant, size: u16, in_flight: u64) -> Sent {
+        if seconds(self.pacer.next_burst(), now) > PAUSE {
+            self.train = self.train.wrapping_add(1);
+        }
         self.pacer.on_sent(now, size.into(), self.pace);
         self.sent_bytes += u64::from(size);
         if in_flight == 0 {
@@ -196,7 +205,15 @@ impl Controller {
             Some(ceiling) if ceiling.is_gentle() => Load::UnderCeiling,
             _ => Load::Full,
         };
-        Sent { at: now, size, total_bytes: self.sent_bytes, period: self.period, alone, load }
+        Sent {
+            at: now,
+            size,
+            total_bytes: self.sent_bytes,
+            period: self.period,
+            train: self.train,
+            alone,
+            load,
+        }
     }
 
     /// The sender has run out of data, or of credit.
@@ -245,9 +262,9 @@ impl Controller {
                 arrived_at,
                 self.acked_bytes,
                 &self.rtt,
-                self.probe > 0 || self.starting,
+                self.probing || self.rate.is_none(),
             ) {
-                self.on_rate(newest, sample);
+                self.on_rate(newest, sample, silence);
             }
         }
         // The measured queue is a round trip old, and steering by it alone would overshoot. Add what has been
@@ -321,9 +338,14 @@ impl Controller {
         Sent { load: if void { Load::Full } else { sent.load }, ..*sent }
     }
 
-    fn on_rate(&mut self, newest: &Sent, sample: Sample) {
+    /// `elapsed` is the seconds since the acknowledgement before.
+    fn on_rate(&mut self, newest: &Sent, sample: Sample, elapsed: f64) {
         let risen = self.rate.unwrap_or(0.0).max(sample.proven);
         let mut rate = if sample.saturated { sample.passed.min(risen) } else { risen };
+        if let Some(old) = self.rate.filter(|_| sample.saturated && !self.probing) {
+            // Acknowledgements that meet a queue of their own swing the samples, and the pace would swing too.
+            rate = old + (rate - old) * (elapsed / (RATE_AVERAGING * self.rtt.base())).min(1.0);
+        }
         if self.backed_off_at.is_some_and(|at| newest.at <= at) {
             // These packets were dropped at the bottleneck, so they never passed it.
             rate = sample.delivered;
@@ -333,12 +355,22 @@ impl Controller {
                 ceiling.measure(rate, if learned { self.loss.radio_share() } else { 0.0 });
             }
         }
-        self.rate = Some(rate);
+        let first = self.rate.replace(rate).is_none();
         self.round.best_rate = Some(self.round.best_rate.unwrap_or(0.0).max(sample.proven));
         if sample.saturated || self.rtt.queue() > self.rtt.target_queue() / 2.0 {
             self.round.queued = true;
-            (self.probe, self.starting) = (0, false);
+            self.stop_probing();
+        } else if first {
+            (self.probing, self.queued_rate) = (true, rate.max(self.pace));
+        } else {
+            self.probing |= rate > PROBE_GROWTH * self.queued_rate;
         }
+    }
+
+    /// A probe that meets a queue has found the link's rate, whatever that used to be.
+    fn stop_probing(&mut self) {
+        let kept = if std::mem::take(&mut self.probing) { 0.0 } else { self.queued_rate };
+        self.queued_rate = kept.max(self.rate.unwrap_or(0.0));
     }
 
     fn end_round(&mut self, now: Instant) {
@@ -351,12 +383,10 @@ impl Controller {
             }
         }
         self.ceiling.take_if(|ceiling| ceiling.is_outgrown());
+        self.queued = round.queued;
         if round.queued {
             // It sinks slowly, so that the return from a dip is not taken for a faster link.
-            self.probed_rate = self.rate().max(0.95 * self.probed_rate);
-        } else if round.best_rate.is_some_and(|best| best > PROBE_GROWTH * self.probed_rate) {
-            self.probed_rate = self.rate();
-            self.probe = (self.probe + 1).min(PROBE_GAINS.len() - 1);
+            self.queued_rate = self.rate().max(0.95 * self.queued_rate);
         }
         if let Some(rate) = round.best_rate {
             self.crowd.on_round(now, round.least_rtt, rate, &self.rtt, self.own_queue(rate).min(0.1));
@@ -371,7 +401,7 @@ impl Controller {
         self.backed_off_at = Some(now);
         // No later rate may be measured across packets that were dropped.
         self.period = self.period.wrapping_add(1);
-        (self.probe, self.starting) = (0, false);
+        self.stop_probing();
         // One ceiling may have been set too high. When the next loses as much, the loss is the radio's.
         let strikes = self
             .ceiling
@@ -380,19 +410,20 @@ impl Controller {
             .map_or(0, |old| old.strikes.saturating_add(1));
         self.loss.end_trial(strikes > 1);
         if strikes > 1 {
-            (self.ceiling, self.probe) = (None, 1);
+            (self.ceiling, self.probing) = (None, true);
+            self.queued_rate = self.rate() / PROBE_GROWTH;
             return self.steer(now);
         }
         // Where a long queue shows the congestion too, the delay law is enough, and follows a change sooner.
-        if self.rtt.queue() < 3.0 * self.rtt.target_queue() {
+        if self.rtt.queue() < self.rtt.long_queue() {
             self.ceiling = Some(Ceiling::new(now, self.rate(), self.loss.round_share(), strikes));
         }
         self.steer(now);
     }
 
     fn forget_rate(&mut self, now: Instant) {
-        (self.rate, self.probe, self.proven_window) = (None, 0, self.initial_window);
-        (self.starting, self.probed_rate) = (true, 0.0);
+        (self.rate, self.proven_window) = (None, self.initial_window);
+        (self.probing, self.queued_rate) = (false, 0.0);
         self.loss.forget_evidence();
         self.on_idle();
         self.steer(now);

@@ -1,19 +1,22 @@
 //! Measures how fast packets pass the bottleneck.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::Sent;
 use super::rtt::Rtt;
 
 /// A span shorter than this, in seconds, shows more of the peer's scheduling than of the link.
 const MIN_SPAN: f64 = 0.002;
+/// How long after an acknowledgement a packet may go and still have been waiting for it.
+const GRACE: Duration = Duration::from_millis(50);
 
 /// Remembers about a round trip of acknowledgements, within one busy period.
 #[derive(Debug, Default)]
 pub(super) struct Sampler {
     points: VecDeque<Point>,
     period: u32,
+    train: u32,
 }
 
 /// Rates are in bytes a second.
@@ -54,6 +57,11 @@ impl Sampler {
             self.points.clear();
         }
         let queued = seconds(sent.at, arrived_at) > rtt.base() + rtt.target_queue() / 2.0;
+        // The link stood idle while the sender paused, unless a queue outlasted the pause.
+        let outlasted = queued && self.points.back().is_some_and(|last| sent.at <= last.arrived_at + GRACE);
+        if std::mem::replace(&mut self.train, sent.train) != sent.train && !outlasted {
+            self.points.clear();
+        }
         let new = Point { sent_at: sent.at, arrived_at, sent_bytes: sent.total_bytes, acked_bytes, queued };
         let age = |point: &Point| seconds(point.arrived_at, arrived_at);
         let shortest = (rtt.min() / 4.0).max(2.0 * rtt.jitter()).max(MIN_SPAN);
@@ -107,4 +115,27 @@ impl Point {
 
 pub(super) fn seconds(from: Instant, to: Instant) -> f64 {
     to.saturating_duration_since(from).as_secs_f64()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::Controller;
+    use super::*;
+
+    #[test]
+    fn no_rate_is_measured_across_a_pause() {
+        for queue_ms in [0, 100] {
+            let start = Instant::now();
+            let mut controller = Controller::new(start, 48_000);
+            // The sender never reports that it has run dry.
+            for second in 0..10 {
+                let at = start + Duration::from_secs(second);
+                let sent = controller.on_sent(at, 1200, 0);
+                let rtt = Duration::from_millis(if second == 0 { 100 } else { 100 + queue_ms });
+                controller.on_acked(&Sent { alone: false, ..sent });
+                controller.on_ack_frame(at + rtt, &Sent { alone: false, ..sent }, Some(Duration::ZERO));
+            }
+            assert_eq!(controller.rate, None);
+        }
+    }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 /// Steps between samples, to the jitter that a busy link adds to a round trip.
 const STEPS_IN_JITTER: f64 = 3.0;
 /// The shortest queue to aim for, in seconds.
-const MIN_TARGET_QUEUE: f64 = 0.016;
+const MIN_TARGET_QUEUE: f64 = 0.008;
 /// A minimum that no sample has come near for this long may belong to a route that is gone.
 const MIN_LIFETIME: Duration = Duration::from_secs(10);
 /// A packet that has the path to itself meets no queue of ours, so it can replace the minimum sooner.
@@ -83,6 +83,11 @@ impl Rtt {
 
     /// The queue to aim for: enough to keep the link busy, little beside the round trip.
     pub(super) fn target_queue(&self) -> f64 {
-        (self.min / 10.0).max(MIN_TARGET_QUEUE)
+        (self.min / 20.0).max(MIN_TARGET_QUEUE)
+    }
+
+    /// A queue that flows like this one do not keep up, even many of them.
+    pub(super) fn long_queue(&self) -> f64 {
+        6.0 * self.target_queue()
     }
 }

@@ -2,16 +2,21 @@
 
 use std::time::Instant;
 
-use super::{Controller, MIN_RATE, PROBE_GAINS};
+use super::{Controller, MIN_RATE};
 
-/// The pace of the first flight, and the least pace after it, in initial windows a round trip.
-const FIRST_PACE: f64 = 4.5;
-const STARTING_PACE: f64 = 3.0;
+/// The pace until the link has been measured, in initial windows a round trip (RFC 9002 section 7.7).
+const FIRST_PACE: f64 = 2.0;
+/// The most by which the pace exceeds the measured rate: on new ground, and on the way back from a dip.
+const MAX_PROBE_GAIN: f64 = 2.25;
+const MAX_RETURN_GAIN: f64 = 1.5;
+/// How much of the rate before a dip is taken back in haste.
+const RETURN_SHARE: f64 = 0.85;
 /// The round trips in which to close the gap between the queue and its target.
 const STEERING_ROUNDS: f64 = 1.25;
 /// The packets that each flow aims to add to the target queue.
 const OWN_PACKETS: f64 = 1.5;
 /// Seconds by which acknowledgements may be late before the window, and not the pacer, holds data back.
+/// A long path gets a quarter of its round trip.
 const WINDOW_SLACK: f64 = 0.04;
 /// How many seconds of the link leave at once. Each burst costs a wake-up and a system call, and delays an
 /// urgent packet by half its length. A link that drops without queueing gets shorter ones.
@@ -29,27 +34,21 @@ impl Controller {
     pub(super) fn steer(&mut self, now: Instant) {
         let (base, mtu) = (self.rtt.base(), self.mtu as f64);
         let (mut pace, mut window) = match self.rate {
-            // A first flight that is faster than the link comes back spread out at the link's rate.
             None => (FIRST_PACE * self.initial_window as f64 / base, self.proven_window as f64),
             Some(rate) => {
                 let rate = rate.max(MIN_RATE);
                 let correction =
                     (self.own_queue(rate) - self.queue_ahead) / (STEERING_ROUNDS * base.max(0.05));
                 let gain = (1.0 + correction).clamp(0.5, 1.5);
-                let probe = PROBE_GAINS[self.probe];
-                let slack = self.own_queue(rate) + WINDOW_SLACK;
+                let probe = self.probe_gain(rate);
+                let slack = self.own_queue(rate) + WINDOW_SLACK.max(base / 4.0);
                 let window = rate * (base + slack).max(probe * base) + 2.0 * mtu;
                 (
-                    rate * if self.probe > 0 { gain.max(probe) } else { gain },
+                    rate * if probe > 1.0 { gain.max(probe) } else { gain },
                     window.min(self.proven_window as f64),
                 )
             }
         };
-        if self.starting && self.rate.is_some() {
-            // The first samples span the pause after the first flight, and say too little of the link.
-            pace = pace.max(STARTING_PACE * self.initial_window as f64 / base);
-            window = window.max(self.proven_window.min(3 * self.initial_window) as f64);
-        }
         if let Some(ceiling) = &self.ceiling {
             pace = pace.min(ceiling.rate());
         }
@@ -65,9 +64,25 @@ impl Controller {
         self.window = (window as u64).max(4 * self.mtu);
     }
 
-    /// A few milliseconds of the link, in whole packets.
+    /// How much faster than `rate` to send while there is no queue.
+    fn probe_gain(&self, rate: f64) -> f64 {
+        if self.probing {
+            // The further the rate has come without a queue, the less is known of the link's, and the bolder
+            // the probe. Growth by a tenth may be jitter, and costs a third of a round trip of queue.
+            (rate / self.queued_rate).powi(3).clamp(1.0, MAX_PROBE_GAIN)
+        } else if self.queued || self.round.queued {
+            1.0
+        } else {
+            (RETURN_SHARE * self.queued_rate / rate).clamp(1.0, MAX_RETURN_GAIN)
+        }
+    }
+
+    /// A few milliseconds of the link, in whole packets. A probe sends bursts more often and no longer, or a
+    /// shallow buffer would drop runs that pass for fades.
     pub(super) fn burst(&self) -> u64 {
         let length = if self.is_congested() { SHALLOW_BURST } else { BURST };
-        ((self.pace * length) as u64 / self.mtu).clamp(1, MAX_BURST_PACKETS) * self.mtu
+        ((self.rate.unwrap_or(self.pace).min(self.pace) * length) as u64 / self.mtu)
+            .clamp(1, MAX_BURST_PACKETS)
+            * self.mtu
     }
 }
