@@ -16,6 +16,8 @@ use crate::{Field, frame, qpack};
 
 /// With no priority to go by, a response is taken to be interactive up to this size.
 const SMALL_BODY_BYTES: u64 = 1024;
+/// Just below the default of RFC 9218. It orders what the client sends, and the server is not told.
+const BURST_URGENCY: u8 = 4;
 
 /// A request that has been put on a stream.
 #[derive(Debug, Clone, Copy)]
@@ -70,6 +72,10 @@ impl Connection {
         request.outbound.size = if end { Some(0) } else { length.0 };
         let interactive = self.burst.is_interactive(now, head.path, request.priority);
         request.interactive = interactive;
+        if !interactive {
+            // The requests of a burst are small, but must not pass or be copied like those that someone awaits.
+            request.priority.urgency.get_or_insert(BURST_URGENCY);
+        }
         self.quic.classify(id, request.class());
         self.open_request(now, id, request);
 

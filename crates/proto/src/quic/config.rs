@@ -98,16 +98,17 @@ impl Config {
         if let Some(dir) = &self.qlog_dir {
             transport.qlog_from_path(dir, "");
         }
+        // Reading and writing acknowledgements is much of an edge's work.
+        let mut acks = AckFrequencyConfig::default();
+        acks.ack_eliciting_threshold(7u32.into()).reordering_threshold(3u32.into());
+        transport.ack_frequency_config(Some(acks));
         match side {
             // A phone sends little, so finding room for larger packets would cost more than it saves.
             Side::Client => transport.mtu_discovery_config(None),
             Side::Server => {
                 let mut mtu = MtuDiscoveryConfig::default();
                 mtu.minimum_change(50);
-                // Reading acknowledgements is much of an edge's work.
-                let mut acks = AckFrequencyConfig::default();
-                acks.ack_eliciting_threshold(7u32.into()).reordering_threshold(3u32.into());
-                transport.mtu_discovery_config(Some(mtu)).ack_frequency_config(Some(acks))
+                transport.mtu_discovery_config(Some(mtu))
             }
         };
         transport
