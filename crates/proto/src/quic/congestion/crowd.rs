@@ -16,6 +16,8 @@ const RECHECK: Duration = Duration::from_secs(6);
 /// How long the empty path's round trip is remembered while another flow hides it.
 const EMPTY_RTT_LIFETIME: Duration = Duration::from_secs(30);
 const FEW_PACKETS: f64 = 6.0;
+/// A loss-based flow keeps loss under this share. More is the radio's, and no sign of a full buffer.
+const RIVAL_LOSS: f64 = 0.04;
 /// How long the sender gives way to a delay that no rival explains, before it takes that for the route's.
 const YIELD_FOR: Duration = Duration::from_secs(3);
 /// The same, while giving way costs less than half of the rate.
@@ -116,8 +118,9 @@ impl Crowd {
         }
     }
 
-    pub(super) fn on_lost(&mut self, now: Instant, sent_at: Instant, rtt: &Rtt) {
-        self.lost_at = Some(now);
+    /// `share` is how much of late has been lost.
+    pub(super) fn on_lost(&mut self, now: Instant, sent_at: Instant, share: f64, rtt: &Rtt) {
+        self.lost_at = (share < RIVAL_LOSS).then_some(now);
         if let Some(Rival { cubic, .. }) = &mut self.rival
             && sent_at > cubic.since
         {

@@ -71,6 +71,11 @@ impl LossTest {
         self.evidence > EVIDENCE || self.is_flooding()
     }
 
+    /// The share lost of late, for whatever reason.
+    pub(super) fn share(&self) -> f64 {
+        self.all.lost / self.all.packets.max(1.0)
+    }
+
     /// The share lost in the round trip under way.
     pub(super) fn round_share(&self) -> f64 {
         self.round.lost / self.round.packets.max(1.0)
@@ -105,7 +110,9 @@ impl LossTest {
     /// Far above the link's rate a full buffer takes long runs too, and too few for the test. Unlike a fade
     /// it takes several in a round trip, or goes on into the next.
     fn is_flooding(&self) -> bool {
-        let share = FLOOD_SHARE + self.radio_share().min(0.2);
+        // A download has few gentle packets, so what was lost before this round trip counts as usual too.
+        let usual = (self.all.lost - self.round.lost) / (self.all.packets + 200.0);
+        let share = FLOOD_SHARE + self.radio_share().max(usual).min(0.2);
         let heavy = self.round.lost >= 16.0 && self.round.lost > share * self.round.packets;
         heavy
             && (self.round.runs >= FADE_RUNS || self.round.runs >= 3.0 && self.last_round_share > share + 0.1)

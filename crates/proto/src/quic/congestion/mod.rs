@@ -79,8 +79,8 @@ pub(super) struct Controller {
     initial_window: u64,
     /// Bytes a second that the bottleneck passes for this flow.
     rate: Option<f64>,
-    /// The rate has passed `queued_rate` and met no queue.
-    probing: bool,
+    /// Present since the rate has passed `queued_rate` and met no queue.
+    probe: Option<Probe>,
     /// The rate when there last was a queue or congestion.
     queued_rate: f64,
     /// The last round trip met a queue.
@@ -110,6 +110,19 @@ pub(super) struct Controller {
     acked_bytes: u64,
 }
 
+#[derive(Debug)]
+struct Probe {
+    since: Instant,
+    /// A good part of what it sent first has come back without meeting a queue.
+    confirmed: bool,
+}
+
+impl Probe {
+    fn new(since: Instant) -> Self {
+        Self { since, confirmed: false }
+    }
+}
+
 /// What has been seen since a moment, until a packet sent after it is acknowledged.
 #[derive(Debug)]
 struct Round {
@@ -132,7 +145,7 @@ impl Controller {
             mtu: 1200,
             initial_window,
             rate: None,
-            probing: false,
+            probe: None,
             queued_rate: 0.0,
             queued: false,
             proven_window: initial_window,
@@ -262,9 +275,9 @@ impl Controller {
                 arrived_at,
                 self.acked_bytes,
                 &self.rtt,
-                self.probing || self.rate.is_none(),
+                self.probe.is_some() || self.rate.is_none(),
             ) {
-                self.on_rate(newest, sample, silence);
+                self.on_rate(now, newest, sample, silence);
             }
         }
         // The measured queue is a round trip old, and steering by it alone would overshoot. Add what has been
@@ -283,7 +296,7 @@ impl Controller {
         if sent.at < self.started_at {
             return;
         }
-        self.crowd.on_lost(now, sent.at, &self.rtt);
+        self.crowd.on_lost(now, sent.at, self.loss.share(), &self.rtt);
         if self.loss.on_lost(&self.review(sent)) {
             self.back_off(now, sent.at);
             self.loss.forget_evidence();
@@ -295,7 +308,7 @@ impl Controller {
 
     /// An ECN mark on a packet sent at `sent_at` (RFC 9002 section 7.1).
     pub(super) fn on_congestion_mark(&mut self, now: Instant, sent_at: Instant) {
-        self.crowd.on_lost(now, sent_at, &self.rtt);
+        self.crowd.on_lost(now, sent_at, 0.0, &self.rtt);
         self.back_off(now, sent_at);
     }
 
@@ -339,10 +352,10 @@ impl Controller {
     }
 
     /// `elapsed` is the seconds since the acknowledgement before.
-    fn on_rate(&mut self, newest: &Sent, sample: Sample, elapsed: f64) {
+    fn on_rate(&mut self, now: Instant, newest: &Sent, sample: Sample, elapsed: f64) {
         let risen = self.rate.unwrap_or(0.0).max(sample.proven);
         let mut rate = if sample.saturated { sample.passed.min(risen) } else { risen };
-        if let Some(old) = self.rate.filter(|_| sample.saturated && !self.probing) {
+        if let Some(old) = self.rate.filter(|_| sample.saturated && self.probe.is_none()) {
             // Acknowledgements that meet a queue of their own swing the samples, and the pace would swing too.
             rate = old + (rate - old) * (elapsed / (RATE_AVERAGING * self.rtt.base())).min(1.0);
         }
@@ -361,15 +374,17 @@ impl Controller {
             self.round.queued = true;
             self.stop_probing();
         } else if first {
-            (self.probing, self.queued_rate) = (true, rate.max(self.pace));
-        } else {
-            self.probing |= rate > PROBE_GROWTH * self.queued_rate;
+            (self.probe, self.queued_rate) = (Some(Probe::new(now)), rate.max(self.pace));
+        } else if let Some(probe) = &mut self.probe {
+            probe.confirmed = seconds(probe.since, newest.at) > self.rtt.base() / 4.0;
+        } else if rate > PROBE_GROWTH * self.queued_rate {
+            self.probe = Some(Probe::new(now));
         }
     }
 
     /// A probe that meets a queue has found the link's rate, whatever that used to be.
     fn stop_probing(&mut self) {
-        let kept = if std::mem::take(&mut self.probing) { 0.0 } else { self.queued_rate };
+        let kept = if self.probe.take().is_some() { 0.0 } else { self.queued_rate };
         self.queued_rate = kept.max(self.rate.unwrap_or(0.0));
     }
 
@@ -410,7 +425,7 @@ impl Controller {
             .map_or(0, |old| old.strikes.saturating_add(1));
         self.loss.end_trial(strikes > 1);
         if strikes > 1 {
-            (self.ceiling, self.probing) = (None, true);
+            (self.ceiling, self.probe) = (None, Some(Probe::new(now)));
             self.queued_rate = self.rate() / PROBE_GROWTH;
             return self.steer(now);
         }
@@ -423,7 +438,7 @@ impl Controller {
 
     fn forget_rate(&mut self, now: Instant) {
         (self.rate, self.proven_window) = (None, self.initial_window);
-        (self.probing, self.queued_rate) = (false, 0.0);
+        (self.probe, self.queued_rate) = (None, 0.0);
         self.loss.forget_evidence();
         self.on_idle();
         self.steer(now);

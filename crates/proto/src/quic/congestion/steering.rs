@@ -6,7 +6,9 @@ use super::{Controller, MIN_RATE};
 
 /// The pace until the link has been measured, in initial windows a round trip (RFC 9002 section 7.7).
 const FIRST_PACE: f64 = 2.0;
-/// The most by which the pace exceeds the measured rate: on new ground, and on the way back from a dip.
+/// The most by which the pace exceeds the measured rate: as a probe begins, once it is confirmed, and
+/// on the way back from a dip.
+const FIRST_PROBE_GAIN: f64 = 1.3;
 const MAX_PROBE_GAIN: f64 = 2.25;
 const MAX_RETURN_GAIN: f64 = 1.5;
 /// How much of the rate before a dip is taken back in haste.
@@ -66,10 +68,11 @@ impl Controller {
 
     /// How much faster than `rate` to send while there is no queue.
     fn probe_gain(&self, rate: f64) -> f64 {
-        if self.probing {
+        if let Some(probe) = &self.probe {
             // The further the rate has come without a queue, the less is known of the link's, and the bolder
-            // the probe. Growth by a tenth may be jitter, and costs a third of a round trip of queue.
-            (rate / self.queued_rate).powi(3).clamp(1.0, MAX_PROBE_GAIN)
+            // the probe. But the first growth may be jitter, or a queue draining in the other direction.
+            let most = if probe.confirmed { MAX_PROBE_GAIN } else { FIRST_PROBE_GAIN };
+            (rate / self.queued_rate).powi(3).clamp(1.0, most)
         } else if self.queued || self.round.queued {
             1.0
         } else {
