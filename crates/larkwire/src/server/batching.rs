@@ -15,7 +15,8 @@ use rustc_hash::FxHashSet;
 /// How many connections must be active within a `WINDOW`. With fewer there is little to gather, and one of them
 /// may be waiting on each answer in turn.
 const CROWD: usize = 100;
-const WINDOW: Duration = Duration::from_secs(1);
+/// A phone that only pans a map is silent for seconds between its bursts.
+const WINDOW: Duration = Duration::from_secs(4);
 /// A request waits for up to two of these: once as it arrives, and once as its backend answers.
 const BEAT: Duration = Duration::from_millis(2);
 
@@ -77,9 +78,9 @@ mod tests {
     fn a_crowd_is_many_connections_that_are_active_and_not_a_few_that_are_busy() {
         let mut now = Instant::now();
         let mut batching = Batching::new(now);
-        assert!(!run(&mut batching, &mut now, CROWD - 1, 3).contains(&true));
-        assert!(!run(&mut batching, &mut now, CROWD, 3)[CROWD..].contains(&false));
+        assert!(!run(&mut batching, &mut now, CROWD - 1, 12).contains(&true));
+        assert!(!run(&mut batching, &mut now, CROWD, 12)[CROWD..].contains(&false));
         assert!(!batching.is_crowded(now + 2 * WINDOW));
-        assert!(!run(&mut batching, &mut now, 1, 4)[2000..].contains(&true));
+        assert!(!run(&mut batching, &mut now, 1, 12)[8000..].contains(&true));
     }
 }
