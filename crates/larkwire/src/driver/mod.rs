@@ -188,7 +188,13 @@ impl Driver {
         state.dequeue();
         let mut notify = |state: &mut State, notice| notify(&session, state, notice);
         let visit = |state: &mut State| {
-            inbox.into_iter().for_each(|packet| state.h3.handle_event(now, packet));
+            for packet in inbox {
+                state.h3.handle_event(now, packet);
+                // noq keeps the state of as many streams as were ever unread at once.
+                while let Some(notice) = state.dispatch() {
+                    notify(state, notice);
+                }
+            }
             if old_timer.is_some_and(|due| due <= now) {
                 state.h3.handle_timeout(now);
             }
