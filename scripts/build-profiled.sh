@@ -1,0 +1,47 @@
+#!/usr/bin/env bash
+# Builds target/profiled/release/larkwire with profile-guided optimisation, trained on an edge at rush hour.
+# That edge takes about a seventh less CPU. The other commands, which are not trained, may be slower.
+#
+# It needs openssl, and an llvm-profdata of rustc's LLVM version: `rustup component add llvm-tools`, or one on the PATH.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+PATH=$(rustc --print target-libdir)/../bin:$PATH
+llvm=$(rustc -vV | sed -n 's/^LLVM version: \([0-9]*\).*/\1/p')
+if [[ $(llvm-profdata --version 2>&1) != *"version $llvm."* ]]; then
+    echo "found no llvm-profdata of LLVM $llvm: run 'rustup component add llvm-tools'" >&2
+    exit 1
+fi
+work=$(mktemp -d)
+trap 'jobs -p | xargs -r kill; wait; rm -r "$work"' EXIT
+export CARGO_TARGET_DIR=target/profiled LLVM_PROFILE_FILE=$work/other/%p.profraw
+export CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1
+larkwire=$CARGO_TARGET_DIR/release/larkwire
+
+build() {
+    RUSTFLAGS="${RUSTFLAGS:-} $1" cargo build --locked --release --package larkwire-cli
+}
+
+# serve COMMAND FLAG...: starts it, and sets `address` to where it listens.
+serve() {
+    mkfifo "$work/$1"
+    $larkwire "$@" --listen 127.0.0.1:0 >"$work/$1" &
+    read -r _ _ address _ <"$work/$1"
+}
+
+build -Cprofile-generate
+openssl req -x509 -subj /CN=edge.test -addext subjectAltName=DNS:edge.test -addext basicConstraints=critical,CA:FALSE \
+    -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout "$work/key.pem" -out "$work/cert.pem" 2>/dev/null
+serve backend
+LLVM_PROFILE_FILE=$work/edge.profraw serve edge --backend "http://$address" --workers 1 \
+    --cert "$work/cert.pem" --key "$work/key.pem" --ledger "$work/ledger"
+edge=$!
+for mode in "" --standard; do
+    $larkwire fleet --edge "$address" --ca "$work/cert.pem" --server-name edge.test \
+        --link city --phones 150 --seconds 10 $mode
+done
+# The profile is written as the edge exits.
+kill $edge
+wait $edge
+llvm-profdata merge --output "$work/edge.profdata" "$work/edge.profraw"
+build "-Cprofile-use=$work/edge.profdata"
+echo "built $larkwire"
