@@ -25,7 +25,8 @@ impl Sender {
         let at_once = self.prompter.on_packet(self.now, number, heard, rtt);
         if !(self.repair && !self.repair_paused && self.confirmed && self.radio.has_lost()) {
             self.prompter.rest();
-        } else if at_once {
+        } else if at_once && heard.answers {
+            // In a packet that only probes a path, it would make noq migrate (RFC 9000 section 9.1).
             // It goes in front, as a packet's last frame may run to its end.
             payload.extend_from_slice(&[IMMEDIATE_ACK]);
             payload.rotate_right(1);
@@ -40,5 +41,26 @@ impl Sender {
     /// Our own client says that it takes parity, unless it is set to be standard.
     fn has_stock_client(&self) -> bool {
         self.side.is_server() && !self.send_parity
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use noq_proto::Side;
+
+    use super::*;
+    use crate::quic::Config;
+
+    #[test]
+    fn a_packet_that_only_probes_a_path_is_left_as_it_is() {
+        let mut sender = Sender::new(Instant::now(), Side::Server, &Config::server());
+        sender.established = true;
+        let mut open = |number, frames: &[u8]| {
+            let mut payload = BytesMut::from(frames);
+            assert!(sender.on_opened(number, &mut payload));
+            payload.len() - frames.len()
+        };
+        let (ack, challenge) = ([0x02, 0, 0, 0, 0], [0x1a, 1, 2, 3, 4, 5, 6, 7, 8, 0, 0]);
+        assert_eq!([open(0, &ack), open(5, &ack), open(10, &challenge), open(15, &[])], [0, 1, 0, 0]);
     }
 }

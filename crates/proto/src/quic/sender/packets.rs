@@ -102,10 +102,7 @@ impl Sender {
         }
         let mut heard = Heard::default();
         for (_, frame) in frames(payload) {
-            // A peer that has gone deaf still sends probes, so those are no answer. Its data soon stops.
-            if matches!(frame, Frame::Ack(_) | Frame::Stream(..)) {
-                self.unanswered_since = None;
-            }
+            heard.answers |= matches!(frame, Frame::Ack(_) | Frame::Stream(..));
             heard.eliciting |= frame.is_ack_eliciting();
             match frame {
                 Frame::Stream(piece, _) => heard.asks |= piece.stream.dir() == Dir::Bi,
@@ -117,6 +114,8 @@ impl Sender {
                 _ => {}
             }
         }
+        // A peer that has gone deaf still sends probes, so those are no answer. Its data soon stops.
+        self.unanswered_since.take_if(|_| heard.answers);
         self.help_with(number, payload, heard);
         // The peer is back from an outage. One acknowledged packet will show noq that the rest were lost.
         // Meanwhile there is room for a few answers.
