@@ -4,7 +4,7 @@
 //! the repeats of a name move up behind the first, which RFC 9110 section 5.3 allows.
 
 use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, TE, TRANSFER_ENCODING};
-use http::{HeaderMap, HeaderName, HeaderValue};
+use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 
 /// The fields of one message that stop at the edge.
 pub(crate) struct Removed {
@@ -22,6 +22,12 @@ impl Removed {
         is_hop_by_hop(name)
             || if self.is_request { is_the_edges_to_say(name) } else { is_the_edges_to_answer(name) }
             || self.named.iter().any(|named| named.as_str().as_bytes() == name)
+    }
+
+    /// Framing may not follow a body (RFC 9110 section 6.5.1).
+    pub(crate) fn clean_trailers(&mut self, trailers: &mut HeaderMap) {
+        self.named.extend(names(trailers, CONNECTION).into_iter().chain([CONTENT_LENGTH]));
+        self.strip(trailers);
     }
 
     fn new(headers: &HeaderMap, is_request: bool) -> Self {
@@ -44,12 +50,23 @@ impl Removed {
 
 /// Drops what a phone may not tell a backend.
 pub(crate) fn clean_request_trailers(trailers: &mut HeaderMap) {
-    Removed::from_request(trailers).strip(trailers);
+    Removed::from_request(trailers).clean_trailers(trailers);
 }
 
-/// Drops what a backend may not tell a phone. For heads and for trailers.
-pub(crate) fn clean_response(headers: &mut HeaderMap) {
-    Removed::new(headers, false).strip(headers);
+/// Drops what a backend may not tell a phone, and returns the rule for the trailers.
+pub(crate) fn clean_response(response: &mut Response<()>) -> Removed {
+    let (status, headers) = (response.status(), response.headers_mut());
+    let mut removed = Removed::new(headers, false);
+    // RFC 9110 section 8.6. HTTP/3 clients fail a response that breaks it.
+    let length =
+        content_length(headers).filter(|_| !status.is_informational() && status != StatusCode::NO_CONTENT);
+    match (length, headers.get_all(CONTENT_LENGTH).iter().count()) {
+        (_, 0) | (Some(_), 1) => {}
+        (Some(length), _) => drop(headers.insert(CONTENT_LENGTH, length.into())),
+        (None, _) => removed.named.push(CONTENT_LENGTH),
+    }
+    removed.strip(headers);
+    removed
 }
 
 /// The one use of `te` that crosses the edge (RFC 9114 section 4.2). gRPC servers insist on it.

@@ -253,6 +253,7 @@ async fn read_if_small(head: &Head, body: Body, route: &Route) -> Result<Body, R
     let surely_small = head.length.is_some() || head.method.is_safe();
     let patience = if surely_small { *route.rules.body_timeout } else { SMALL_BODY_WAIT };
     let mut buffer = Buffer::new(body);
+    buffer.data.reserve_exact(head.length.map_or(0, |length| length as usize));
     match timeout(patience, buffer.fill(SMALL_BODY_BYTES)).await {
         Ok(Err(_)) => Err(Refusal::BAD_BODY),
         Err(_) if surely_small => Err(Refusal::SLOW_BODY),

@@ -27,6 +27,12 @@ impl Priority {
     ///
     /// A field that does not parse, and a parameter that is out of range, are ignored (sections 4 and 5).
     pub(crate) fn merge(mut self, field: &[u8]) -> Self {
+        // Nearly every field is one of these, and the parser would allocate a dictionary for it.
+        if let [b'u', b'=', digit @ b'0'..=b'7', rest @ ..] = field
+            && matches!(rest, b"" | b", i" | b",i")
+        {
+            return Self { urgency: Some(digit - b'0'), incremental: self.incremental || !rest.is_empty() };
+        }
         let Ok(members) = sfv::Parser::new(field).parse::<sfv::Dictionary>() else { return self };
         let item = |key: &str| match members.get(key)? {
             sfv::ListEntry::Item(item) => Some(&item.bare_item),
@@ -89,6 +95,7 @@ mod tests {
     #[test]
     fn fields_are_read_as_structured_dictionaries() {
         assert_eq!(parse("u=1"), (Some(1), false));
+        assert_eq!(parse("u=7, i"), (Some(7), true));
         assert_eq!(parse("i, u=5"), (Some(5), true));
         assert_eq!(parse("x=\"u=0, i\", u=6, i=?0"), (Some(6), false));
     }

@@ -14,7 +14,7 @@ use tokio::time::{Sleep, sleep};
 use super::connection::Connection;
 use super::lane::Slot;
 use crate::config::RouteSettings;
-use crate::headers;
+use crate::headers::{self, Removed};
 
 type Polled = Poll<Option<Result<Frame<Bytes>, BoxError>>>;
 /// `None` once the body has ended.
@@ -29,17 +29,18 @@ pub(super) fn response(
     rules: &RouteSettings,
 ) -> Response<Body> {
     slot.answered();
-    headers::clean_response(response.headers_mut());
+    let mut removed = headers::clean_response(&mut response);
     let mut source = Some((connection, slot));
     // Most bodies arrive with their head. Those free the connection now, whatever the phone does.
-    let early = match poll_backend(&mut source, &mut Context::from_waker(Waker::noop()), allowance) {
-        Poll::Ready(None) => return response.map(Body::from),
-        Poll::Ready(Some(Ok(frame))) if frame.is_data() && source.is_none() => {
-            return response.map(|()| frame.into_data().unwrap_or_default().into());
-        }
-        Poll::Ready(early) => early,
-        Poll::Pending => None,
-    };
+    let early =
+        match poll_backend(&mut source, &mut removed, &mut Context::from_waker(Waker::noop()), allowance) {
+            Poll::Ready(None) => return response.map(Body::from),
+            Poll::Ready(Some(Ok(frame))) if frame.is_data() && source.is_none() => {
+                return response.map(|()| frame.into_data().unwrap_or_default().into());
+            }
+            Poll::Ready(early) => early,
+            Poll::Pending => None,
+        };
 
     let is_stream = headers::is_stream(response.headers());
     let stall_limit = if is_stream { *rules.stream_timeout } else { *rules.body_timeout };
@@ -48,7 +49,15 @@ pub(super) fn response(
     let read_ahead =
         source.as_ref().filter(|_| !is_stream).map_or(0, |(connection, _)| connection.read_ahead());
     let _read_ahead = allowance.map(|allowance| allowance.count(read_ahead));
-    let relay = Relay { early, source, allowance: allowance.cloned(), _read_ahead, stall_limit, stall: None };
+    let relay = Relay {
+        early,
+        source,
+        removed,
+        allowance: allowance.cloned(),
+        _read_ahead,
+        stall_limit,
+        stall: None,
+    };
     response.map(|()| Body::new(relay))
 }
 
@@ -56,6 +65,7 @@ struct Relay {
     /// What was read together with the head.
     early: Option<Result<Frame<Bytes>, BoxError>>,
     source: Source,
+    removed: Removed,
     allowance: Option<Allowance>,
     _read_ahead: Option<Hold>,
     stall_limit: Duration,
@@ -63,11 +73,16 @@ struct Relay {
     stall: Option<Pin<Box<Sleep>>>,
 }
 
-fn poll_backend(source: &mut Source, cx: &mut Context<'_>, allowance: Option<&Allowance>) -> Polled {
+fn poll_backend(
+    source: &mut Source,
+    removed: &mut Removed,
+    cx: &mut Context<'_>,
+    allowance: Option<&Allowance>,
+) -> Polled {
     let Some((connection, _)) = source else { return Poll::Ready(None) };
     let mut frame = ready!(connection.poll_frame(cx, allowance))?;
     if let Some(trailers) = frame.as_mut().and_then(Frame::trailers_mut) {
-        headers::clean_response(trailers);
+        removed.clean_trailers(trailers);
     }
     if let Some((connection, slot)) =
         source.take_if(|(connection, _)| frame.is_none() || connection.has_ended())
@@ -86,7 +101,9 @@ impl HttpBody for Relay {
         if let Some(early) = this.early.take() {
             return Poll::Ready(Some(early));
         }
-        if let Poll::Ready(frame) = poll_backend(&mut this.source, cx, this.allowance.as_ref()) {
+        if let Poll::Ready(frame) =
+            poll_backend(&mut this.source, &mut this.removed, cx, this.allowance.as_ref())
+        {
             this.stall = None;
             return Poll::Ready(frame);
         }

@@ -1,8 +1,10 @@
 //! What the limit on a connection's memory must not cost. `tests/memory` measures the limit itself.
 
 use futures_util::future::join_all;
+use http_body::Frame;
+use larkwire::Outcome;
 
-use crate::support::{KEY, PAID, Site, payment, request, tile};
+use crate::support::{KEY, PAID, Site, channel, get, payment, request, soon, tile};
 
 #[tokio::test]
 async fn a_screen_of_tiles_waits_for_the_backend_only_once() {
@@ -46,9 +48,35 @@ async fn a_payment_passes_tiles_that_wait_and_those_keep_their_headers() {
 }
 
 #[tokio::test]
-async fn the_largest_payment_fits() {
+async fn the_largest_payment_fits_after_the_phone_has_been_given_all_of_its_streams() {
     let (site, mut backend) = Site::with_mock("").await;
+    backend.always("");
+    for _ in 0..3 {
+        join_all((0..400).map(|_| site.open(get("/")))).await;
+    }
     let answer = site.send(request("POST", "/pay", &[("idempotency-key", KEY)], vec![b'p'; 256 * 1024]));
-    assert_eq!(backend.next().await.respond(PAID).await.len(), 256 * 1024);
-    assert_eq!(answer.await.unwrap().body, "paid");
+    assert_eq!(answer.await.unwrap().gist(), (200, None));
+}
+
+#[tokio::test]
+async fn uploads_that_wait_never_take_the_window_from_those_that_run() {
+    let (site, mut backend) = Site::with_mock("head_timeout = '1h'").await;
+    backend.always("");
+    let (senders, responses): (Vec<_>, Vec<_>) = (0..170)
+        .map(|_| {
+            let (sender, body) = channel();
+            (
+                sender,
+                site.open(request("PUT", "/", &[("priority", "u=5"), ("content-length", "20000")], body)),
+            )
+        })
+        .unzip();
+    // The last ones write first. They are waiting, and would fill the window many times over.
+    for sender in senders.into_iter().rev() {
+        sender.send(Frame::data(vec![b'u'; 20_000].into())).unwrap();
+        tokio::task::yield_now().await;
+    }
+    let ends = soon("the end of every upload", join_all(responses)).await;
+    let errors: Vec<_> = ends.into_iter().filter_map(|end| end.unwrap().err()).collect();
+    assert!(errors.len() < 110 && errors.iter().all(|error| error.outcome() == Outcome::NotProcessed));
 }

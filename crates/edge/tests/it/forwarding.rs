@@ -103,3 +103,29 @@ async fn a_post_without_a_body_still_declares_a_length() {
     let _answer = site.send(request("POST", "/", &[], ()));
     assert!(backend.next().await.lines().contains(&"content-length: 0".into()));
 }
+
+#[tokio::test]
+async fn a_phone_gets_one_valid_length_or_none() {
+    let (site, mut backend) = Site::with_mock("").await;
+    for (method, response, lengths) in [
+        ("GET", "200 \r\ncontent-length: 2\r\ncontent-length: 2\r\n\r\nab", &["2"][..]),
+        ("HEAD", "200 \r\ncontent-length: -1\r\n\r\n", &[]),
+        ("GET", "304 \r\ncontent-length: 5, 5\r\n\r\n", &[]),
+        ("GET", "204 \r\ncontent-length: 5\r\n\r\n", &[]),
+    ] {
+        let answer = site.send(request(method, "/", &[], ()));
+        backend.next().await.respond(format!("HTTP/1.1 {response}")).await;
+        let headers = answer.await.unwrap().headers;
+        assert_eq!(headers.get_all("content-length").iter().collect::<Vec<_>>(), lengths, "{response}");
+    }
+}
+
+#[tokio::test]
+async fn trailers_lose_framing_and_what_the_head_marked_as_hop_by_hop() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let answer = site.send(get("/"));
+    let response = "HTTP/1.1 200 \r\nconnection: hop\r\ntransfer-encoding: chunked\r\n\r\n\
+        0\r\nhop: 1\r\ncontent-length: 0\r\nsum: 1\r\n\r\n";
+    backend.next().await.respond(response).await;
+    assert_eq!(answer.await.unwrap().trailers.unwrap().keys().collect::<Vec<_>>(), ["sum"]);
+}

@@ -17,12 +17,16 @@ const BULK_SEND_BUFFER: usize = 32 * 1024;
 const LEAST_SEND_BUFFER: usize = 16 * 1024;
 /// What bulk requests may have of the memory of unopened streams.
 const BULK_LOAN: usize = 16 * 1024;
+/// What they may have while responses wait for the link. Any more would only shrink the buffer that those need.
+const BULK_BEHIND_LINK: usize = 48 * 1024;
 /// Neither bulk requests nor the send buffer take this, so a few interactive requests can always start at once.
-const RESERVE_BYTES: usize = 16 * 1024;
+pub(super) const RESERVE_BYTES: usize = 16 * 1024;
 /// What a running request is charged in advance for response bytes that flow control may hold up.
 pub(super) const PREPAID_BYTES: usize = 512;
 /// The frame headers around a piece of a body.
 const FRAMING_BYTES: usize = 16;
+/// What a service may reserve beyond the pool. The smallest pool is just short of the largest payment.
+const OVERDRAFT_BYTES: usize = 64 * 1024;
 const DRAIN_POLL: Duration = Duration::from_millis(20);
 
 /// A request extension by which a service keeps its connection within
@@ -70,18 +74,18 @@ impl Allowance {
     }
 
     /// Sets `bytes` aside, and waits while the send buffer drains to make room for them. `None` means that the
-    /// connection's requests already hold too much.
+    /// connection's requests already hold too much. They may pass its limit by 64 KiB.
     pub async fn reserve(&self, bytes: usize) -> Option<Hold> {
         let with_h3 = |look: fn(&Pool, &mut Connection) -> bool| {
             Some(look(&self.pool, &mut self.session.upgrade()?.lock().h3))
         };
         let hold = self.count(bytes);
-        if !with_h3(|pool, h3| pool.fits(h3, 0, 0, true))? {
+        if !with_h3(|pool, h3| pool.overdraft(h3, 0) <= OVERDRAFT_BYTES)? {
             return None;
         }
         while !with_h3(|pool, h3| {
             pool.fit_send_buffer(h3);
-            pool.has_room(h3, 0, true)
+            pool.overdraft(h3, pool.sending(h3)) <= OVERDRAFT_BYTES
         })? {
             tokio::time::sleep(DRAIN_POLL).await;
         }
@@ -149,7 +153,17 @@ impl Pool {
 
     /// Whether `bytes` more may be held.
     pub(super) fn has_room(&self, h3: &Connection, bytes: usize, interactive: bool) -> bool {
-        self.fits(h3, h3.quic().unacked_bytes() + self.unpaid(h3), bytes, interactive)
+        let (held, sending) = (self.held.load(Relaxed) + bytes, self.sending(h3));
+        if interactive {
+            return self.overdraft(h3, sending.max(LEAST_SEND_BUFFER) + bytes) == 0;
+        }
+        // With little in flight it is the peer's credit that responses wait for, which is each stream's affair.
+        let is_link_full = h3.queued_bytes() > 0 && h3.quic().unacked_bytes() >= LEAST_SEND_BUFFER / 2;
+        // Bulk requests may run for long, and a ride behind them needs a stream. So they leave most of the
+        // memory of unopened streams to the send buffer, which gives it back, and all that the peer needs now.
+        let share = if is_link_full { BULK_BEHIND_LINK } else { self.bytes + BULK_LOAN };
+        let pool = self.bytes + h3.quic().unopened_streams().unneeded_bytes;
+        held <= share.max(bytes) && held + sending.max(BULK_SEND_BUFFER) + RESERVE_BYTES <= pool
     }
 
     /// Has the send buffer leave `bytes` free as it drains. Otherwise a download would keep it full for good.
@@ -162,15 +176,14 @@ impl Pool {
         h3.quic_mut().set_aside(taken.saturating_sub(self.beside_buffer));
     }
 
-    fn fits(&self, h3: &Connection, sending: usize, bytes: usize, interactive: bool) -> bool {
-        let (held, unopened) = (self.held.load(Relaxed) + bytes, h3.quic().unopened_streams());
-        if interactive {
-            return held + sending.max(LEAST_SEND_BUFFER) <= self.bytes + unopened.forbidden_bytes;
-        }
-        // Bulk requests may run for long, and a ride behind them needs a stream. So they leave most of the
-        // memory of unopened streams to the send buffer, which gives it back, and all that the peer needs now.
-        held <= self.bytes + BULK_LOAN
-            && held + sending.max(BULK_SEND_BUFFER) + RESERVE_BYTES <= self.bytes + unopened.unneeded_bytes
+    /// By how much what is held, and `more`, would pass the pool as it is now.
+    fn overdraft(&self, h3: &Connection, more: usize) -> usize {
+        let pool = self.bytes + h3.quic().unopened_streams().forbidden_bytes;
+        (self.held.load(Relaxed) + more).saturating_sub(pool)
+    }
+
+    fn sending(&self, h3: &Connection) -> usize {
+        h3.quic().unacked_bytes() + self.unpaid(h3)
     }
 
     /// The bytes that wait for flow control, beyond those that requests have been charged for.

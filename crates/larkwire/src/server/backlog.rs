@@ -13,25 +13,25 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, BufMut, Bytes};
 use larkwire_proto::{Connection, Field, Sensitivity, StreamId};
 
-use super::allowance::{Charge, PREPAID_BYTES, Pool};
+use super::allowance::{Charge, PREPAID_BYTES, Pool, RESERVE_BYTES};
 use crate::driver::Head;
 
 /// What a running request holds throughout, in its task.
 const TASK_BYTES: usize = 576;
 /// What the service holds for it beside its head, such as a future and a socket's registration.
 const SERVICE_BYTES: usize = 1472;
-/// The most that it holds of a body on its way in.
+/// It may read a body of this size whole. Of one that is declared longer it holds about a packet.
 const UPLOAD_BYTES: usize = 4096;
+const STREAMED_BYTES: usize = 1280;
 /// What noq keeps for a stream to join short writes in, which a stalled response is full of.
 const JOINING_BYTES: usize = 1024;
 /// What a request holds once its response has begun.
 pub(super) const RESPONDING_BYTES: usize = TASK_BYTES + SERVICE_BYTES + JOINING_BYTES + PREPAID_BYTES;
 /// Room for a few requests, which is kept coming free while any wait.
 const WANTED_BYTES: usize = 16 * 1024;
-/// Less than a client waits for a head, so that it learns that the request did not run.
-const PATIENCE: Duration = Duration::from_secs(20);
-/// An unread body takes up the connection's window, which a running request may need in order to end.
-const UPLOAD_PATIENCE: Duration = Duration::from_secs(2);
+/// No timer runs for it, but a connection with open requests is visited every 10 s at least. Together that is
+/// less than a client waits for a head, so it learns that the request did not run.
+const PATIENCE: Duration = Duration::from_secs(15);
 
 /// One connection's waiting requests.
 pub(super) struct Backlog {
@@ -87,8 +87,7 @@ impl Backlog {
         }
         let is_model = self.model.is_empty();
         let packed = pack(&head.fields, if is_model { &head.fields } else { &self.model });
-        let patience = if head.end { PATIENCE } else { UPLOAD_PATIENCE };
-        let waiting = Waiting { id, until: now + patience, packed, cost: cost as u32, end: head.end };
+        let waiting = Waiting { id, until: now + PATIENCE, packed, cost: cost as u32, end: head.end };
         self.bytes += waiting.bytes();
         if is_model {
             (self.model, self.bytes) = (head.fields, self.bytes + cost);
@@ -99,8 +98,11 @@ impl Backlog {
 
     /// The next request that has waited long enough, one way or the other.
     pub(super) fn next(&mut self, h3: &mut Connection, now: Instant) -> Option<Turn> {
-        let turn =
-            if self.model.is_empty() { None } else { self.take(h3, now).or_else(|| self.shed_excess(h3)) };
+        let turn = if self.model.is_empty() {
+            None
+        } else {
+            self.take(h3, now).or_else(|| self.clear_window(h3)).or_else(|| self.shed_excess(h3))
+        };
         if turn.is_none() {
             let first = self.queues.iter().rev().find_map(VecDeque::front);
             self.pool.want(first.map_or(0, |first| WANTED_BYTES.max(first.cost as usize)));
@@ -123,12 +125,7 @@ impl Backlog {
             }) {
                 self.bytes -= first.bytes();
                 if h3.awaits_response(first.id) {
-                    let head = Head {
-                        fields: unpack(first.packed.into(), &self.model),
-                        end: first.end,
-                        interactive,
-                    };
-                    return Some(Turn::Start(first.id, head, self.pool.start(first.cost as usize)));
+                    return Some(self.start(first, interactive));
                 }
             }
             if let Some(late) = queue.iter().position(|it| it.until <= now).and_then(|at| queue.remove(at)) {
@@ -138,6 +135,28 @@ impl Backlog {
             may_start = queue.is_empty();
         }
         None
+    }
+
+    /// The unread bodies of waiting requests must not take the window that running ones need in order to end.
+    /// So when it fills they start if they fit at all, and are otherwise turned away.
+    fn clear_window(&mut self, h3: &mut Connection) -> Option<Turn> {
+        let is_upload = |it: &Waiting| !it.end && h3.awaits_response(it.id);
+        let place = |class: usize| Some((class, self.queues[class].iter().position(is_upload)?));
+        let (class, at) = place(0).or_else(|| place(1))?;
+        if !h3.is_window_crowded() {
+            return None;
+        }
+        let (upload, interactive) = (self.queues[class].remove(at)?, class == 1);
+        self.bytes -= upload.bytes();
+        Some(match self.pool.has_room(h3, upload.cost as usize + RESERVE_BYTES, true) {
+            true => self.start(upload, interactive),
+            false => Turn::Shed { id: upload.id, interactive },
+        })
+    }
+
+    fn start(&self, request: Waiting, interactive: bool) -> Turn {
+        let head = Head { fields: unpack(request.packed.into(), &self.model), end: request.end, interactive };
+        Turn::Start(request.id, head, self.pool.start(request.cost as usize))
     }
 
     fn shed_excess(&mut self, h3: &mut Connection) -> Option<Turn> {
@@ -171,7 +190,17 @@ fn cost(head: &Head) -> usize {
         let field = head.fields.iter().find(|field| field.name == "content-length")?;
         str::from_utf8(&field.value).ok()?.parse().ok()
     };
-    let upload = if head.end { 0 } else { length().unwrap_or(usize::MAX).min(UPLOAD_BYTES) };
+    let upload = match (!head.end).then(length) {
+        None => 0,
+        Some(None) => UPLOAD_BYTES,
+        Some(Some(length)) => {
+            if length <= UPLOAD_BYTES {
+                length
+            } else {
+                STREAMED_BYTES
+            }
+        }
+    };
     TASK_BYTES + text + SERVICE_BYTES.max(head.fields.len() * size_of::<Field>()) + upload
 }
 

@@ -12,14 +12,14 @@ pub(super) type Mapped = fn(&[u8]) -> bool;
 
 /// Builds a request from fields that have passed HTTP/3's checks.
 pub(super) fn request(fields: Vec<Field>, mapped: Mapped) -> Result<Request<()>, http::Error> {
-    let value = |name: &str| fields.iter().find(|field| field.name == name).map(|field| field.value.clone());
+    let value = |name: &str| fields.iter().find(|field| field.name == name).map(|field| &field.value[..]);
+    // Copied, since a service keeps the URI for long, and a value may share its memory with the whole list.
     let mut uri = http::uri::Parts::default();
-    uri.scheme = value(":scheme").map(|scheme| Scheme::try_from(&*scheme)).transpose()?;
-    uri.authority =
-        value(":authority").or_else(|| value("host")).map(Authority::from_maybe_shared).transpose()?;
-    uri.path_and_query = value(":path").map(PathAndQuery::from_maybe_shared).transpose()?;
+    uri.scheme = value(":scheme").map(Scheme::try_from).transpose()?;
+    uri.authority = value(":authority").or_else(|| value("host")).map(Authority::try_from).transpose()?;
+    uri.path_and_query = value(":path").map(PathAndQuery::try_from).transpose()?;
     let mut request = Request::new(());
-    *request.method_mut() = Method::from_bytes(&value(":method").unwrap_or_default())?;
+    *request.method_mut() = Method::from_bytes(value(":method").unwrap_or_default())?;
     *request.uri_mut() = Uri::from_parts(uri)?;
     *request.version_mut() = Version::HTTP_3;
     *request.headers_mut() = header_map_of(fields.iter().filter(|field| mapped(&field.name)))?;

@@ -119,7 +119,7 @@ impl Http1 {
                     return Poll::Ready(Ok(response));
                 }
                 if let Some(interim) = &request.interim {
-                    headers::clean_response(response.headers_mut());
+                    headers::clean_response(&mut response);
                     interim.send(response);
                 }
             }

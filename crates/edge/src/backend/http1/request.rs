@@ -19,6 +19,9 @@ use crate::headers;
 /// A backend acts on these before it reads a body, so they may not follow one (RFC 9110 section 6.5.1).
 const NO_TRAILERS: [HeaderName; 6] = [AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, COOKIE, TE, TRAILER];
 
+/// What a connection's allowance lets a streamed upload hold.
+const PACKET_BYTES: usize = 1200;
+
 /// What is left to write of a request.
 pub(super) struct Writer {
     /// Framed, and ready for the socket.
@@ -28,6 +31,8 @@ pub(super) struct Writer {
     /// `None` once the end of the request is in `out`.
     body: Option<Body>,
     framing: Framing,
+    /// How much is gathered for one write, and so held while the backend does not read.
+    step: usize,
 }
 
 pub(super) enum WriteError {
@@ -73,7 +78,8 @@ impl Writer {
         }
         let announced = || headers::names(&head.header_map(), TRAILER);
         let framing = length.map_or_else(|| Framing::Chunked(announced()), Framing::Length);
-        Self { out, data: Bytes::new(), body: (whole != Some(0)).then_some(body), framing }
+        let step = if whole.is_none() && head.allowance.is_some() { PACKET_BYTES } else { SMALL_BODY_BYTES };
+        Self { step, out, data: Bytes::new(), body: (whole != Some(0)).then_some(body), framing }
     }
 
     /// Ready once the whole request has been written.
@@ -99,7 +105,7 @@ impl Writer {
     /// Frames what the body has ready, until there is enough for one write.
     fn gather(&mut self, cx: &mut Context<'_>) -> Result<(), BoxError> {
         while let Some(body) = &mut self.body
-            && let room @ 1.. = SMALL_BODY_BYTES.saturating_sub(self.out.len())
+            && let room @ 1.. = self.step.saturating_sub(self.out.len())
         {
             if !self.data.is_empty() {
                 let piece = self.data.split_to(self.data.len().min(room));
