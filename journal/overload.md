@@ -1,7 +1,7 @@
 # Overload
 
-**Problem.** At twice its capacity an edge should keep 90% of its peak. It does not quite. A worker serves about 9,000 requests a second
-on the test machine, and past that its throughput fell to a ninth. The figures are answers a second from one worker without loss, one run each.
+**Problem.** At twice its capacity an edge should keep 90% of its peak. A worker serves about 9,000 requests a second
+on the test machine, and past that its throughput at first fell to a ninth. The last section has where it stands. The figures are answers a second from one worker without loss, one run each.
 
 **Rejecting at once** (removed in 59164a4; last whole at 9898d00). A proportional-integral controller held the worker's lag at 50 ms by
 rejecting a share of new requests, bulk first. It was exact against a model queue. On sockets it collapsed:
@@ -83,7 +83,53 @@ up to 30 s after the run.
 | Slower, no loss, 15,996 | 4,880; 4,844 | failed; 275 ms | 1,058; 230 |
 | A third, `city`, 8,000 | 4,375; 4,096 | 21.2 s; 927 ms | 1,005; 223 |
 
-**What is left.** Rides are 17% of requests and cost about three times what a tile does (docs/performance.md). At twice capacity they are
+**What was left.** Rides are 17% of requests and cost about three times what a tile does. At twice capacity they are
 all served, so they take most of the worker, and the count of answers must fall even if refusing a tile were free. Offered 26,000, or
 20,000 on a slow machine, the socket still overflows and little but rides is served. The next steps are a cheaper small request, and
 kernel timestamps on packets, so that time in the socket is not taken for delay on the path.
+
+## Shedding by wait, and a warning
+
+**The measure.** Throughput is right answers a second as the phones count them, with a tile and a ride as one each. The peak is the
+best 3 s under a load that rises past it. Since no ride is shed, rides go from a sixth of the answers to a third or more, so the same
+work gives a lower count. If a ride costs `r` tiles and refusals are free, twice the load keeps `1.17 - 0.17 r` of the peak: 90% needs `r` under 1.6.
+
+**Shedding below the peak** had three causes.
+
+- The limit was 512 waiting requests. That is 13 pans, and so many meet by chance on a worker that is nine tenths busy. A run at 0.91 of a
+  core shed 137 tiles a second of 7,474.
+- A queue that stood for 100 ms paused repair for all of the worker's phones, although a queue of requests delays no packet.
+- Linux doubles a process's table of open files as backend connections are opened, and with threads each doubling waits out an RCU
+  grace period. We measured 28 to 35 ms for each of six. The table is now grown before serving.
+
+The limit is now an expected wait of 400 ms, and beyond it a new burst's chance halves every 150 ms.
+
+**Collapse was still there** on a slow core. Offered 19,023, a worker whose peak was about 7,000 answered 2,512, and the kernel dropped
+422,068 packets in 12 s. A phone learnt of the overload only by having a whole pan decoded and rejected, and most pans of those 12 s were
+a phone's first. Meanwhile late answers made phones ping and then dial again: over a tenth of the worker's time went on Initial keys and Retry.
+Every phone gets a ride's answer each second, so an overwhelmed worker now adds `larkwire-shedding` to those. A warned phone scouts,
+keeps its first retries to itself, and waits a second before it suspects the edge. Offered 16,220, nothing was dropped and rejections fell from
+9,000 a second to under 1,000, but not steadily: the queue swung between 50 ms and 1.7 s.
+
+**The swing** comes from scouts. One counts as one request, and brings 39 more after the queue's wait and a round trip. The queue's tests
+have a model worker of 8,000 a second. With scouts and a 130 ms round trip, in 30 s:
+
+| Limit, halving, time that followers are counted ahead, ms | Served at 2 times, of 240,000 | Let in and then shed, at 4 times |
+| --- | --- | --- |
+| 300, 150, not counted | 227,457 | 27,984 |
+| 300, 150, 400 | 216,833 | 0 |
+| 500, 300, 400 | 231,962 | 20,884 |
+| **400, 150, 250** | 224,130 | 0 |
+
+Without scouts or without the round trip every row serves over 239,000. Letting scouts pass the queue would shorten the loop, but
+an app whose bulk requests come singly would then have all of them pass its rides.
+
+**Rounds, again.** Offered about 13,000 on a slow and noisy core, a worker made 12,000 to 15,000 visits to connections a second whatever the
+setting, and a ride took about four. With 8, 20 and 64 starts a round it answered 3,849, 4,410 and 5,885, at a median interactive wait
+of 31, 49 and 70 ms. We had guessed that short rounds would be cheaper, by getting a ride's answer out before its acknowledgement is due.
+In another series 64, 128 and 256 gave 4,274 and 4,944, 4,301 and 3,476, and 4,217. So 64 stays.
+
+**Stock clients** do not collapse, since they neither ping nor dial, but each of their tiles arrives as a packet of literals that has to be
+decrypted and decoded to be refused. Decoding was 18% of the overloaded worker, a third of that in allocations, which are now one for
+each block. Finding `priority` without decoding the rest might save another tenth of the worker. It would not reach 90%, and was not built.
+
