@@ -121,7 +121,7 @@ have a model worker of 8,000 a second. With scouts and a 130 ms round trip, in 3
 | 500, 300, 400 | 231,962 | 20,884 |
 | **400, 150, 250** | 224,130 | 0 |
 
-Without scouts or without the round trip every row serves over 239,000. Letting scouts pass the queue would shorten the loop, but
+Without scouts or without the round trip the last row serves over 239,000. Letting scouts pass the queue would shorten the loop, but
 an app whose bulk requests come singly would then have all of them pass its rides.
 
 **Rounds, again.** Offered about 13,000 on a slow and noisy core, a worker made 12,000 to 15,000 visits to connections a second whatever the

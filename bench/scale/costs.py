@@ -30,11 +30,15 @@ def cpu(rig: Rig, args: Namespace) -> None:
     def phones(trial: Trial) -> int:
         return (args.phones or (600 if trial.link == "none" else 300)) * TRAFFIC[trial.traffic][1]
 
+    def write(_: Cpus, kind: tuple[str, int]) -> Path:
+        traffic, count = kind
+        return rig.workload(count, args.seconds or 10, TRAFFIC[traffic][0])
+
     def cost(cpus: Cpus, trial: Trial) -> tuple[float, int]:
         workload = workloads[trial.traffic, phones(trial)]
         with rig.site(trial.proxy, 1, cpus) as site:
             if trial.client == "stock":
-                running = site.stock("--workload", workload, link=trial.link)
+                running = site.stock("--workload", workload, "--patience-seconds", 10, link=trial.link)
             else:
                 running = site.fleet("--workload", workload, *link_flags(trial.link))
             running.wait_until(WARM_UP_S)
@@ -49,10 +53,8 @@ def cpu(rig: Rig, args: Namespace) -> None:
 
     links = args.links or ["none", "city"]
     trials = [Trial(*each) for each in itertools.product(args.requests, args.clients, links, args.proxies)]
-    workloads: dict[tuple[str, int], Path] = {
-        (traffic, count): rig.workload(count, args.seconds or 10, TRAFFIC[traffic][0])
-        for traffic, count in {(trial.traffic, phones(trial)) for trial in trials}
-    }
+    kinds = list({(trial.traffic, phones(trial)) for trial in trials})
+    workloads = dict(zip(kinds, rig.cpus.side_by_side(2, write, kinds), strict=True))
     costs = dict(zip(trials, rig.cpus.side_by_side(4, cost, trials), strict=True))
     columns = list(itertools.product(args.clients, links))
     row(f"µs {'/'.join(args.proxies)}", *(" ".join(column) for column in columns))
@@ -75,7 +77,7 @@ def memory(rig: Rig, args: Namespace) -> None:
 
     def growth(cpus: Cpus, trial: tuple[str, str]) -> tuple[int, int, int, int]:
         link, proxy = trial
-        with rig.site(proxy, args.workers or 4, cpus, pinned=False) as site:
+        with rig.site(proxy, args.workers or 6, cpus, pinned=False) as site:
             # nginx says that it is ready before its workers have taken their memory.
             time.sleep(1)
             empty = site.proxy.sample()

@@ -25,11 +25,11 @@ def crowd(rig: Rig, args: Namespace) -> None:
         "drops",
     )
     busy, seconds = args.phones or 7500, args.seconds or 15
-    workers = args.workers or len(rig.cpus) // 2
-    threads = args.threads or len(rig.cpus) // 2
-    crowds = {"few": (100, 100, 2), "busy": (busy, 100, 5), "many": (4 * busy, 25, 10)}
+    # Edge and phones take about the same, and the backend two cores in 32.
+    workers, threads = (given or len(rig.cpus.cores) * 15 // 32 for given in (args.workers, args.threads))
+    crowds = {"few": (100, 100, 5), "busy": (busy, 100, 5), "many": (4 * busy, 25, 10)}
     for count, percent, warm_up in (crowds[name] for name in args.crowds):
-        with rig.site("edge", workers, rig.cpus, pinned=args.pinned) as site:
+        with rig.site("edge", workers, rig.cpus) as site:
             empty = site.proxy.sample()
             flags = ["--rate-percent", percent, "--warm-up-seconds", warm_up]
             flags += ["--threads", threads, "--sockets", SOCKETS_A_THREAD * threads]
