@@ -90,9 +90,9 @@ impl Flight {
 
     /// Gives back the room that a burst took, since most connections are idle most of the time.
     pub(super) fn shrink(&mut self) {
-        self.packets.shrink_to(8);
-        self.cargo.shrink_to(16);
-        self.suspects.shrink_to(4);
+        self.packets.shrink_to_fit();
+        self.cargo.shrink_to_fit();
+        self.suspects.shrink_to_fit();
     }
 }
 

@@ -160,7 +160,7 @@ impl Copies {
     fn refresh(&mut self) {
         self.due = self.watched.iter().map(|watched| watched.due).min();
         if self.watched.is_empty() {
-            self.watched.shrink_to(4);
+            self.watched.shrink_to_fit();
         }
     }
 }

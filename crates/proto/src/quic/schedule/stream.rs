@@ -148,6 +148,10 @@ impl Stream {
         while self.chunks.pop_front_if(|(offset, chunk)| *offset + chunk.len() as u64 <= self.acked).is_some()
         {
         }
+        if self.chunks.is_empty() {
+            // Control streams last as long as the connection, and are mostly idle.
+            (self.chunks, self.islands) = Default::default();
+        }
         self.acked - before
     }
 

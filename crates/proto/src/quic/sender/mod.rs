@@ -284,6 +284,8 @@ impl Sender {
             self.controller.on_idle();
             self.flight.shrink();
             self.schedule.shrink();
+            self.parcels.shrink_to_fit();
+            self.parity.shrink_to_fit();
         }
     }
 
