@@ -2,13 +2,15 @@
 //!
 //! It paces at the rate at which packets pass the bottleneck ([`rate`]): a little faster while the queue
 //! is under its target, and slower while it is over ([`rtt`], [`steering`]). The rate outlives idle time, so a burst of
-//! tiles starts at the link's speed. Loss matters only when there is more than the radio explains
+//! tiles starts at the link's speed, and it climbs ever faster while it meets no queue ([`probe`]).
+//! Loss matters only when there is more than the radio explains
 //! ([`loss`], [`ceiling`]), or when another flow keeps the buffer full ([`crowd`]).
 
 mod ceiling;
 mod crowd;
 mod loss;
 mod pacer;
+mod probe;
 mod rate;
 mod rtt;
 mod steering;
@@ -20,6 +22,7 @@ use self::crowd::Crowd;
 pub(super) use self::loss::LossCount;
 use self::loss::LossTest;
 use self::pacer::Pacer;
+use self::probe::Probe;
 use self::rate::{Sample, Sampler, seconds};
 use self::rtt::Rtt;
 
@@ -27,8 +30,6 @@ use self::rtt::Rtt;
 pub(super) const INITIAL_RTT: Duration = Duration::from_millis(150);
 /// After this much idle time the link is measured afresh.
 const RATE_LIFETIME: Duration = Duration::from_secs(60);
-/// How far the rate must pass the last one that met a queue, to show a faster link and not jitter.
-const PROBE_GROWTH: f64 = 1.1;
 /// The share of a round trip over which the rate of a busy bottleneck is averaged.
 const RATE_AVERAGING: f64 = 0.5;
 /// Seconds past its turn after which a packet starts a new train.
@@ -79,10 +80,7 @@ pub(super) struct Controller {
     initial_window: u64,
     /// Bytes a second that the bottleneck passes for this flow.
     rate: Option<f64>,
-    /// Present since the rate has passed `queued_rate` and met no queue.
-    probe: Option<Probe>,
-    /// The rate when there last was a queue or congestion.
-    queued_rate: f64,
+    probe: Probe,
     /// The last round trip met a queue.
     queued: bool,
     /// Lets the window no more than triple in a round trip, until the path has carried that much.
@@ -110,19 +108,6 @@ pub(super) struct Controller {
     acked_bytes: u64,
 }
 
-#[derive(Debug)]
-struct Probe {
-    since: Instant,
-    /// A good part of what it sent first has come back without meeting a queue.
-    confirmed: bool,
-}
-
-impl Probe {
-    fn new(since: Instant) -> Self {
-        Self { since, confirmed: false }
-    }
-}
-
 /// What has been seen since a moment, until a packet sent after it is acknowledged.
 #[derive(Debug)]
 struct Round {
@@ -145,8 +130,7 @@ impl Controller {
             mtu: 1200,
             initial_window,
             rate: None,
-            probe: None,
-            queued_rate: 0.0,
+            probe: Probe::default(),
             queued: false,
             proven_window: initial_window,
             queue_ahead: 0.0,
@@ -275,7 +259,7 @@ impl Controller {
                 arrived_at,
                 self.acked_bytes,
                 &self.rtt,
-                self.probe.is_some() || self.rate.is_none(),
+                self.probe.is_climbing() || self.rate.is_none(),
             ) {
                 self.on_rate(now, newest, sample, silence);
             }
@@ -355,7 +339,7 @@ impl Controller {
     fn on_rate(&mut self, now: Instant, newest: &Sent, sample: Sample, elapsed: f64) {
         let risen = self.rate.unwrap_or(0.0).max(sample.proven);
         let mut rate = if sample.saturated { sample.passed.min(risen) } else { risen };
-        if let Some(old) = self.rate.filter(|_| sample.saturated && self.probe.is_none()) {
+        if let Some(old) = self.rate.filter(|_| sample.saturated && !self.probe.is_climbing()) {
             // Acknowledgements that meet a queue of their own swing the samples, and the pace would swing too.
             rate = old + (rate - old) * (elapsed / (RATE_AVERAGING * self.rtt.base())).min(1.0);
         }
@@ -372,20 +356,12 @@ impl Controller {
         self.round.best_rate = Some(self.round.best_rate.unwrap_or(0.0).max(sample.proven));
         if sample.saturated || self.rtt.queue() > self.rtt.target_queue() / 2.0 {
             self.round.queued = true;
-            self.stop_probing();
+            self.probe.on_limit(rate);
         } else if first {
-            (self.probe, self.queued_rate) = (Some(Probe::new(now)), rate.max(self.pace));
-        } else if let Some(probe) = &mut self.probe {
-            probe.confirmed = seconds(probe.since, newest.at) > self.rtt.base() / 4.0;
-        } else if rate > PROBE_GROWTH * self.queued_rate {
-            self.probe = Some(Probe::new(now));
+            self.probe.climb_from(now, rate.max(self.pace));
+        } else {
+            self.probe.on_clear(now, newest.at, rate, self.rtt.base());
         }
-    }
-
-    /// A probe that meets a queue has found the link's rate, whatever that used to be.
-    fn stop_probing(&mut self) {
-        let kept = if self.probe.take().is_some() { 0.0 } else { self.queued_rate };
-        self.queued_rate = kept.max(self.rate.unwrap_or(0.0));
     }
 
     fn end_round(&mut self, now: Instant) {
@@ -400,8 +376,7 @@ impl Controller {
         self.ceiling.take_if(|ceiling| ceiling.is_outgrown());
         self.queued = round.queued;
         if round.queued {
-            // It sinks slowly, so that the return from a dip is not taken for a faster link.
-            self.queued_rate = self.rate().max(0.95 * self.queued_rate);
+            self.probe.on_queued_round(self.rate());
         }
         if let Some(rate) = round.best_rate {
             self.crowd.on_round(now, round.least_rtt, rate, &self.rtt, self.own_queue(rate).min(0.1));
@@ -416,7 +391,7 @@ impl Controller {
         self.backed_off_at = Some(now);
         // No later rate may be measured across packets that were dropped.
         self.period = self.period.wrapping_add(1);
-        self.stop_probing();
+        self.probe.on_limit(self.rate.unwrap_or(0.0));
         // One ceiling may have been set too high. When the next loses as much, the loss is the radio's.
         let strikes = self
             .ceiling
@@ -425,8 +400,8 @@ impl Controller {
             .map_or(0, |old| old.strikes.saturating_add(1));
         self.loss.end_trial(strikes > 1);
         if strikes > 1 {
-            (self.ceiling, self.probe) = (None, Some(Probe::new(now)));
-            self.queued_rate = self.rate() / PROBE_GROWTH;
+            self.ceiling = None;
+            self.probe.climb_past(now, self.rate());
             return self.steer(now);
         }
         // Where a long queue shows the congestion too, the delay law is enough, and follows a change sooner.
@@ -438,7 +413,7 @@ impl Controller {
 
     fn forget_rate(&mut self, now: Instant) {
         (self.rate, self.proven_window) = (None, self.initial_window);
-        (self.probe, self.queued_rate) = (None, 0.0);
+        self.probe = Probe::default();
         self.loss.forget_evidence();
         self.on_idle();
         self.steer(now);

@@ -6,13 +6,6 @@ use super::{Controller, MIN_RATE};
 
 /// The pace until the link has been measured, in initial windows a round trip (RFC 9002 section 7.7).
 const FIRST_PACE: f64 = 2.0;
-/// The most by which the pace exceeds the measured rate: as a probe begins, once it is confirmed, and
-/// on the way back from a dip.
-const FIRST_PROBE_GAIN: f64 = 1.3;
-const MAX_PROBE_GAIN: f64 = 2.25;
-const MAX_RETURN_GAIN: f64 = 1.5;
-/// How much of the rate before a dip is taken back in haste.
-const RETURN_SHARE: f64 = 0.85;
 /// The round trips in which to close the gap between the queue and its target.
 const STEERING_ROUNDS: f64 = 1.25;
 /// The packets that each flow aims to add to the target queue.
@@ -42,7 +35,7 @@ impl Controller {
                 let correction =
                     (self.own_queue(rate) - self.queue_ahead) / (STEERING_ROUNDS * base.max(0.05));
                 let gain = (1.0 + correction).clamp(0.5, 1.5);
-                let probe = self.probe_gain(rate);
+                let probe = self.probe.gain(rate, self.queued || self.round.queued);
                 let slack = self.own_queue(rate) + WINDOW_SLACK.max(base / 4.0);
                 let window = rate * (base + slack).max(probe * base) + 2.0 * mtu;
                 (
@@ -64,20 +57,6 @@ impl Controller {
         }
         self.pace = pace.max(MIN_RATE);
         self.window = (window as u64).max(4 * self.mtu);
-    }
-
-    /// How much faster than `rate` to send while there is no queue.
-    fn probe_gain(&self, rate: f64) -> f64 {
-        if let Some(probe) = &self.probe {
-            // The further the rate has come without a queue, the less is known of the link's, and the bolder
-            // the probe. But the first growth may be jitter, or a queue draining in the other direction.
-            let most = if probe.confirmed { MAX_PROBE_GAIN } else { FIRST_PROBE_GAIN };
-            (rate / self.queued_rate).powi(3).clamp(1.0, most)
-        } else if self.queued || self.round.queued {
-            1.0
-        } else {
-            (RETURN_SHARE * self.queued_rate / rate).clamp(1.0, MAX_RETURN_GAIN)
-        }
     }
 
     /// A few milliseconds of the link, in whole packets. A probe sends bursts more often and no longer, or a
