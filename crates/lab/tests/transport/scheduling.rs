@@ -101,3 +101,23 @@ fn the_send_buffer_holds_against_a_peer_that_stops_acknowledging() {
     let lent = (Config::server().bidi_streams as usize - 176) * larkwire_proto::quic::STREAM_STATE_BYTES;
     assert!(net.server().unacked_bytes() <= Config::server().send_buffer as usize + lent);
 }
+
+#[test]
+fn short_responses_pass_long_ones_that_were_asked_for_with_them_but_not_earlier_ones() {
+    let mut net = warm(LinkSpec::clean());
+    let ask = |net: &mut Net, count, bytes| -> Vec<_> {
+        (0..count).map(|_| net.ask(0, Ask::download(bytes))).collect()
+    };
+    let long = ask(&mut net, 20, 18_000);
+    let short = ask(&mut net, 20, 2_000);
+    net.run(ms(100));
+    let later = ask(&mut net, 20, 2_000);
+    net.run(secs(2));
+    let ends = |group: &[usize]| {
+        let exchanges = group.iter().map(|&index| &net.flows[0].exchanges[index]);
+        exchanges.map(|exchange| exchange.started + exchange.wait.unwrap()).collect::<Vec<_>>()
+    };
+    let last_short = ends(&short).into_iter().max().unwrap();
+    assert!(ends(&long).iter().filter(|end| **end < last_short).count() <= 2);
+    assert!(ends(&long).iter().max() <= ends(&later).iter().min());
+}

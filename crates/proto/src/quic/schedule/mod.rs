@@ -38,6 +38,10 @@ pub(super) struct Schedule {
     linger_until: Option<Instant>,
     /// Streams whose writer waits for room.
     blocked: Vec<StreamId>,
+    /// Not all of those may be bulk, so some may have room while bulk data has none.
+    urgent_blocked: bool,
+    /// Streams that have room again and have yet to be told, the first at the end.
+    woken: Vec<StreamId>,
     room_grew: bool,
     /// It includes `loan`.
     send_buffer: u64,
@@ -109,6 +113,7 @@ impl Schedule {
         self.written -= stream.queued();
         self.backlog -= stream.backlog;
         self.blocked.retain(|blocked| *blocked != id);
+        self.woken.retain(|woken| *woken != id);
         self.room_grew = true;
     }
 
@@ -163,20 +168,13 @@ impl Schedule {
 
     /// The blocked stream that is first in line, of those that have room again.
     pub(super) fn poll_writable(&mut self) -> Option<StreamId> {
-        if !self.room_grew {
-            return None;
+        // Waking a writer for a few bytes of buffer would only cut its data into crumbs.
+        let crumbs = self.send_buffer.min(STREAM_QUEUE_BYTES) / 8;
+        if self.woken.is_empty() && self.room_grew && (self.urgent_blocked || self.bulk_room() > crumbs) {
+            self.room_grew = false;
+            self.wake(crumbs);
         }
-        let writable = self.blocked.iter().enumerate().filter_map(|(index, id)| {
-            let stream = self.streams.get(id)?;
-            // Waking a writer for a few bytes of buffer would only cut its data into crumbs.
-            let worthwhile =
-                if stream.rank.lane == Lane::Bulk { self.send_buffer.min(STREAM_QUEUE_BYTES) / 8 } else { 0 };
-            (self.buffer_room(stream) > worthwhile && self.credit(stream) > 0)
-                .then(|| (stream.rank.level, stream.written == 0, stream.first_place(), *id, index))
-        });
-        let best = writable.min().filter(|(.., id, _)| !self.is_early(*id, &self.streams[id]));
-        self.room_grew = best.is_some();
-        best.map(|(.., index)| self.blocked.remove(index))
+        self.woken.pop()
     }
 
     /// Gives noq as much as `room` allows, counted in bytes of frames. Returns how much that was.
@@ -315,24 +313,47 @@ impl Schedule {
         }
     }
 
-    /// Express and bulk data share the send buffer, but neither can take the last of it from the other.
+    /// Moves the blocked streams that have room to `woken`.
+    fn wake(&mut self, crumbs: u64) {
+        let mut writable = Vec::new();
+        self.urgent_blocked = false;
+        for id in &self.blocked {
+            let Some(stream) = self.streams.get(id) else { continue };
+            let bulk = stream.rank.lane == Lane::Bulk;
+            self.urgent_blocked |= !bulk;
+            if self.buffer_room(stream) > if bulk { crumbs } else { 0 } && self.credit(stream) > 0 {
+                writable.push((stream.rank.level, stream.written == 0, stream.first_place(), *id));
+            }
+        }
+        writable.sort_unstable();
+        let ids = writable.into_iter().map(|(.., id)| id);
+        self.woken = ids.take_while(|id| !self.is_early(*id, &self.streams[id])).collect();
+        self.woken.reverse();
+        self.blocked.retain(|id| !self.woken.contains(id));
+    }
+
     fn buffer_room(&self, stream: &Stream) -> u64 {
-        let shared = self
-            .send_buffer
-            .saturating_sub(self.held[Lane::Express as usize] + self.held[Lane::Bulk as usize]);
         let own = |limit: u64| limit.saturating_sub(self.held[stream.rank.lane as usize]);
         match stream.rank.lane {
             // A part for each, so that a peer which starves one control stream does not stop the others.
             Lane::Control => {
                 own(CONTROL_BUFFER_BYTES).min((CONTROL_BUFFER_BYTES * 3 / 8).saturating_sub(stream.held()))
             }
-            Lane::Express => {
-                own(self.send_buffer - self.send_buffer / 4).min(shared).max(own(self.express_reserve()))
-            }
-            Lane::Bulk => own(self.send_buffer - self.express_reserve())
-                .min(shared)
-                .min(STREAM_QUEUE_BYTES.saturating_sub(stream.queued())),
+            Lane::Express => own(self.send_buffer - self.send_buffer / 4)
+                .min(self.shared_room())
+                .max(own(self.express_reserve())),
+            Lane::Bulk => self.bulk_room().min(STREAM_QUEUE_BYTES.saturating_sub(stream.queued())),
         }
+    }
+
+    fn bulk_room(&self) -> u64 {
+        let own = (self.send_buffer - self.express_reserve()).saturating_sub(self.held[Lane::Bulk as usize]);
+        own.min(self.shared_room())
+    }
+
+    /// Express and bulk data share the send buffer, but neither can take the last of it from the other.
+    fn shared_room(&self) -> u64 {
+        self.send_buffer.saturating_sub(self.held[Lane::Express as usize] + self.held[Lane::Bulk as usize])
     }
 
     /// Whether a message must stay out of a crowded buffer, as its turn is far off. Otherwise the first to
@@ -368,6 +389,7 @@ impl Schedule {
         let Some(stream) = self.streams.get_mut(&id) else { return };
         let rank = stream.class.rank(stream.written + more, stream.held() + more);
         let old = std::mem::replace(&mut stream.rank, rank);
+        self.urgent_blocked |= rank.lane != Lane::Bulk;
         self.held[old.lane as usize] -= stream.held();
         self.held[rank.lane as usize] += stream.held();
         if let Some(turn) = stream.turn.take_if(|_| old.level != rank.level) {
