@@ -32,15 +32,43 @@ were not built: they do nothing for a stock client.
 ## How many, and when
 
 The chance of losing every copy is brought under a tolerance that grows with the frame's length, so a short request gets
-more copies than a long response. Copy k of n goes at (k/n)² of a span of 90 ms, or 135 ms when runs are long. The early
-ones beat runs counted in packets and the late ones outlast fades.
+more copies than a long response. Copy k of n goes at (k/n) to some power, times a span. All three depend on the runs of
+losses that the connection has seen: see [below](#timetables).
 
-- `fading` has a floor. A fade is under way 8% of the time in each direction and lasts 30 ms on average, so 1% of
-  requests lose over 80 ms whatever is sent: about 215 ms. A quarter of the best peer's 650 ms is out of reach.
 - A first loss is never protected unless copies start blind. Two blind copies for the first 60 packets cost 0.39% of a
   clean link, and cut the p99 of a phone's first requests on `city` from 318 to 208 ms.
 - The largest single gain came from a bug. When the send buffer shrank, urgent data waited behind the overflow. Fixing that
   took p99 from 206 to 192 ms, and p99.9 from 414 to 316.
+
+## Timetables
+
+One timetable served every link at first: up to 7 copies at (k/n)² of 90 ms, or of 135 ms when runs were long. But a fade
+is as likely to end at one moment as at another, so a copy 3 ms after a loss is nearly always lost too, and among short
+runs a copy at 90 ms comes too late to matter. Three fresh workloads, with one or two link seeds each. Interactive p99 on
+`fading` moves by about 7 ms between seeds.
+
+| Link | Copies, span in ms, power | Interactive p99, ms | MB |
+| --- | --- | --- | --- |
+| `fading` | 7, 135, 2 | 259 | 294.5 |
+| | 7, 135, 1 | 258 | 293.8 |
+| | 5, 125, 1 | 254 | 289.3 |
+| | 3, 105, 1 | 266 | 284.1 |
+| `city` | 7, 90, 2 | 186 | 286 |
+| | 5, 60, 1.5 | 181 | 283.6 |
+| | 4, 50, 1.5 | 186 | 280.9 |
+
+Now long runs get 6, 120, 1 and short ones 5, 60, 1.5. Until 20 runs are known a connection gets 7, 110, 1.7: with the
+short timetable as the first guess, `fading` had 312 ms. The span matters most there. At 100 ms p99 was 298, and when
+fewer copies cut the timetable short instead of thinning it, 320. Past the last copy, the next is a round trip late.
+
+**The floor on `fading`.** A fade is under way 8% of the time in each direction and lasts 30 ms on average, so 1% of
+requests lose over 85 ms whatever is sent: about 218 ms on an empty link. As a check, a copy every 5 ms (24 at the most)
+gave 238 ms, for 40 MB more. The difference is the queue: two in five interactive requests travel during a burst and
+start 15 ms behind. We reach about 250. A quarter of the best peer's 661 ms is out of any sender's reach.
+
+**Without priorities** every tile request was small, and so was copied like a ride. The client already spots a burst of
+siblings, and now ranks its requests lower: on `rural`, 3 MB less went up and interactive p99 fell from 774 to 666 ms (waves came with it).
+Asking the edge to acknowledge every 8th packet saved 0.3 of the 7.8 packets that it sent for a request.
 
 ## Tiles
 
@@ -55,6 +83,21 @@ I expected copies of retransmissions and parity to matter most. The controller m
 
 Both together gained nothing more. Only long bursts reach p99, so only they get parity. Stock clients get the copies. A
 single 440 kB burst takes 643 ms with parity and 754 without.
+
+With waves (scheduling.md) the tail was split again, by oracles. From 781 ms on `city` and 786 on `fading`:
+
+| Change | `city` | `fading` | MB more on `city` |
+| --- | --- | --- | --- |
+| The rate is known before the first burst | 752 | 764 | 0 |
+| Twice the parity, on every burst | 765 | 792 | 23 |
+| Almost no copies of responses during a burst | 779 | 790 | -3 |
+| More copies of tile requests | 779 | 796 | 3.5 |
+| The first three together | 725 | 735 | 21 |
+
+So the first burst is the largest cause, lost requests and repair's own bytes are none, and parity pays only among short
+runs: it mended 308 of 438 blocks on `city` and 71 of 302 on `fading`. It now starts after 2.5 round trips with a wider
+margin where runs are short (12 ms for 5 MB), and after 4 where they are long. Not built: acknowledging rebuilt packets,
+which noq still sends again.
 
 Parity covers packets' STREAM frames, and the receiver puts what it rebuilds into the packet being read, so noq applies
 flow control and resets as usual. A parity packet needs a header, so it cannot hold a whole packet's worth: hence shards of

@@ -20,6 +20,36 @@ the gain with an order that does not depend on timing. The remaining cases were 
 congestion-control.md). Groups of 64 gave 304 ms where 16 gave 352 on the reference workload, but were not checked for
 isolation.
 
+## Waves
+
+Tile p99 missed its aim, and I expected loss recovery to be the cause. Order mattered more. A tile is late when it is in
+its burst's last round trip, and with groups of 16 that holds tiles of every size. Sorting the whole burst leaves only
+its few largest there. So the group is now a *wave*: the streams opened with no pause of 50 ms, at most 128.
+
+Three fresh reference workloads, tile p50 / p99 in ms:
+
+| Order | `clean` | `city` | `fading` | `rural`, no priority |
+| --- | --- | --- | --- | --- |
+| Groups of 16 | 287 / 667 | 345 / 815 | 324 / 871 | 1,405 / 6,018 |
+| Shortest first within a wave | 225 / 616 | 283 / 784 | 257 / 804 | 1,129 / 5,183 |
+| Shortest first, with no groups | 220 / 631 | 275 / 800 | 249 / 818 | 888 / 5,778 |
+
+The last two rows on `rural` also have the cheaper burst requests of repair.md. No groups at all is worse at p99, as
+large tiles wait through the next burst.
+
+Waves broke isolation in two ways, which the test that loses each packet once found (of about 1,625 losses, standard mode):
+
+| Design | Losses that delayed a stranger | Why |
+| --- | --- | --- |
+| Waves alone | 250 | The first responses filled the send buffer, and a short late one waited a round trip for room |
+| Long messages leave room in proportion to their length | 250, then 8 in a second form | Still a threshold that timing could cross |
+| A crowded buffer admits only what is within 128 KiB of its turn | 3 | A tile that was a packet short when shorter ones arrived waited 98 ms for them |
+| ... and the wave's first 48 kB go unsorted | 2 | Losing the first requests changed which those were |
+| ... and instead its first 8 streams, not counting a leading ride | 0 | |
+
+The unsorted vanguard costs 17 ms of tile p50 on `city` and 2 ms of p99. The race remains possible in principle, when
+requests take longer to arrive than the vanguard to leave.
+
 ## Between urgencies
 
 Less urgent streams get one byte for every three that pass them. Under a flood of urgent requests at twice the link's rate,
