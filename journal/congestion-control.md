@@ -48,9 +48,45 @@ other up to a full buffer and dropped 11%. Nothing cheap tells a longer route fr
 extra delay is accepted only after 15 s.
 
 Not solved:
-- In a 30 ms buffer Cubic gets 10 to 15%. It backs off at one loss, and our test needs several.
-- Ten downloads that join one by one see different minimums, fall back on Cubic, and fill the buffer. They share it fairly.
-- 60 ms of jitter on a link with no loss passes for a rival, and the buffer fills.
+- Ten downloads that join one by one see different minimums. On `clean` they often fall back on Cubic and fill the buffer,
+  which they share fairly.
+- 60 ms of jitter on a link with no loss can pass for a rival, and the buffer fills.
+
+## The second design of the probe
+
+The table above ends with the first design: gains of 1.25, 1.5 and 2 in successive round trips, a first flight of 40
+packets, and a target queue of 16 ms. It passed its tests, but on one seed. Over six seeds it did not:
+
+| Least / median / most | First design | Now |
+| --- | --- | --- |
+| Until 80% of a tenfold rise is used, `clean`, s | 1.4 / 1.5 / 1.7 | 1.0 / 1.1 / 1.2 |
+| ... on `city` | 1.4 / 1.7 / 2.0 | 0.8 / 1.1 / 1.8 |
+| Our share against Cubic, 30 ms buffer | 0.70 / 0.79 / 0.92 | 0.57 / 0.61 / 0.73 |
+| ... 60 to 500 ms, least and most | 0.22, 0.71 | 0.21, 0.88 |
+| Ten phones on `clean`, Jain's index | 0.78 / 0.87 / 0.99 | 0.91 / 0.99 / 1.00 |
+| ... on `city` | 0.90 / 0.94 / 0.94 (only seeds that passed on `clean`) | 0.85 / 0.99 / 1.00 |
+| 150 ms more at 4 Mbit/s, share of the link | 0.80 / 0.93 / 0.95 | 0.86 / 0.92 / 0.94 |
+| Seeds of 6 that fail: Cubic (with 30 ms), ten phones, rides beside transfers, longer route, tenfold | 6, 5, 3, 1, 0 | 3, 1, 1, 0, 2 |
+
+What changed, and why:
+
+| Finding | Change |
+| --- | --- |
+| A step needed two round trips: one to send and one to see | The gain is the cube of the growth since the last queue, up to 2.25, and follows every acknowledgement |
+| Cubic could not raise a 30 ms buffer above our own queue, so we never yielded | The target is 8 ms. At 10 ms our share still reached 0.79. Tiles lost nothing |
+| With both directions full, the rate swung between 700 and 1,300 kB/s on a link of 1,000 | Rates at a busy bottleneck are averaged over half a round trip. Over a whole one, ten phones fell to 0.88 |
+| A sample across the pause after the first flight read 235 kB/s. Across idle seconds one read 1.4, and a ceiling then held it | No sample spans a pause, unless a queue outlasted it. What was delivered overrules a lower estimate |
+| On `rural` a dip to 49 kB/s took 15 s to mend: tile p99 7.5 s | With no queue, up to 1.5 times the rate, back to 85% of the last limit. The window's slack is at least a quarter of a round trip. Together, 5.2 s |
+| A probe's longer bursts lost runs at a 10 ms buffer that passed for fades: 13% dropped | Bursts are sized by the rate and not the pace: under 2% |
+| A queue draining the other way passes for a faster link, and a flow that had yielded overshot | A gain over 1.3 waits until the probe has come back clear, and until past the highest rate known |
+| Radio loss passed for a rival's overflow, and hid a longer route for 30 s | Loss over 4% is no sign of a rival |
+
+Tried with no gain: longer samples while a probe is young, and averaging only in steady state.
+
+**The first flight** is the largest cause of late tiles (repair.md), since the link idles until its acknowledgements come.
+Tile p99 on `city` was 779 ms with 40 packets, 773 with 64 and 765 with 100. But on a 2 Mbit/s link 100 packets overflowed
+the buffer four times as often as 64 (11,784 drops against 2,878, for 300 phones), so it is 64, paced over half a round
+trip. A prior from other phones on the same edge would flatter a benchmark in which all links are alike, and was not built.
 
 ## The send buffer
 
@@ -67,21 +103,12 @@ acknowledgement back to ride with the response, which would save a packet for ea
 
 ## How much the tests prove
 
-The simulated runs are repeatable but chaotic: a small change of any constant moves a figure by several points. Across the
-last dozen versions, ten phones on `clean` had a Jain's index from 0.67 to 0.99 (the test wants 0.9), a late joiner had 22
-to 40% against Cubic in a 500 ms buffer (25), and the slowest ride beside transfers in both directions took up to 285 ms
-(260). The window's slack is 40 ms, at which all pass; at 35, 45 and 50 ms one or two failed, once the outage test. Read those three as close calls.
+The simulated runs are repeatable but chaotic: a small change of any constant moves a figure by several points. So judge
+a change on many seeds, as in the table above, and not by whether the tests pass. Close calls remain:
 
-## Three tests sit close to their bars
+- Against Cubic, one pairing of ten falls outside a quarter to three quarters on half of the seeds.
+- After a tenfold rise on `city`, 5 s of download come near the bar of 0.85, where the send buffer is the limit.
+- A ride beside transfers in both directions passes 260 ms on 1 seed of 12.
 
-The gentler start (`34c461c`) moved one case of the longer-route test, 4 Mbit/s with 150 ms more at 8% loss, to 0.797 against a
-bar of 0.8. The send buffer is the ceiling there: 300 KiB gave 0.88, and 4 MB gave 0.94. The 1 MiB bound has room for little more.
-
-| Send buffer | Longer route | Ten phones on `city`, Jain's index (bar 0.9) | Tenfold change of rate |
-| --- | --- | --- | --- |
-| 252 KiB, which runs | fails in that case | 0.94 | passes |
-| 255 KiB | passes | 0.88 | fails |
-| 263 KiB, with 8 KiB less for queued instructions | passes | 0.88 | passes |
-
-A 1% change should not matter, so these runs are chaotic and the last two tests pass with little real margin. Searching for a size at
-which all three pass would have proved nothing. The size stayed, and that one case is a stated limit.
+With the first design, a send buffer 1% larger made the longer-route test pass and two others fail. Searching for a size
+at which all three passed would have proved nothing, so that case stayed a stated limit until the controller changed.

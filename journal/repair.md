@@ -101,7 +101,7 @@ which noq still sends again.
 
 Parity covers packets' STREAM frames, and the receiver puts what it rebuilds into the packet being read, so noq applies
 flow control and resets as usual. A parity packet needs a header, so it cannot hold a whole packet's worth: hence shards of
-64 bytes. `reed-solomon-simd` builds 8.5 MB of tables on first use. A code over GF(256) with small tables was not tried.
+64 bytes. The code is in [edge-memory.md](edge-memory.md#the-parity-code).
 
 ## The handshake
 
