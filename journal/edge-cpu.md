@@ -1,26 +1,79 @@
-# The edge's CPU and memory
+# The edge's CPU
 
-**Problem.** The aim was half of nginx's CPU for each request. The first measurement was 200 µs against 121, on a busy machine. It
-is now about level without loss and 1.5 times nginx with it, so the aim is missed. docs/performance.md has the figures.
+**Problem.** The aim is half of nginx's CPU for each request. The first measurement was 200 µs against 121, on a busy machine. The aim
+is still missed, and docs/performance.md has the figures. This entry covers QUIC and what lies below it.
+[backend-connections.md](backend-connections.md) covers the way to the backend.
 
-The profile is flat. Without loss a request took about 220,000 instructions: a third sending packets, a fifth receiving and decoding,
-a fifth in the proxy and hyper. The kernel is another 30% of the time, and its largest entry is waking the processes at the other end
-of loopback. On `city` a request costs 8 packets out in 3.8 sends, and 3.6 packets in.
+## Where the time goes
 
-| Change | Measured | Kept |
+The profile is flat. For small requests on `city` it is 30% kernel, 22% noq, 8% our part of QUIC, 5% the driver and 4% cryptography. No
+function of ours has 2%. The kernel's largest entry, 9%, is waking the process at the other end of loopback.
+
+The time seems to go on waiting for memory; the machine has no counters to prove it. Such a request is about 500,000 instructions and takes 600 µs outside the kernel. On this virtual
+machine a dependent load took 21 ns within 1 MB, 195 ns within 4 MB and 354 ns within 64 MB, so a connection is cold whenever its
+turn comes. The 300 hottest instructions have half of the samples outside the kernel, and those that we looked up are in the first
+functions to touch one of a connection's objects. Most of those objects are private to noq.
+
+What a request costs in packets and in visits to its connection, from a trace of one worker:
+
+| Requests | Packets in | Packets out | Of those, bare ACKs | Visits |
+| --- | --- | --- | --- | --- |
+| Tiles, no loss | 0.5 | 5.6 | 0.1 | 0.4 |
+| Tiles, `city` | 2.0 | 7.3 | 0.4 | 3.1 |
+| Small, no loss | 3.5 | 2.7 | 1.0 | 5.3 |
+| Small, `city` | 10.9 | 11.6 | 4.3 | 18.1 |
+| Small, `city`, stock client | 3.5 | 6.9 | 0.9 | 10.9 |
+
+The copies that give a small request its short tail are also why it costs more than at nginx.
+
+## What was tried
+
+Variants ran at the same time, one worker each, and swapped cores three times a second: without that, equal variants differed by 8%.
+The machine was busy. A switch within one binary repeats to about 3%, and two binaries compare less well. Figures are µs a request,
+for small requests on `city` unless they say otherwise.
+
+| Change | Without, with | Kept |
 | --- | --- | --- |
-| Allocator: glibc, mimalloc, jemalloc, side by side on a busy machine | 200, 182, 173 µs; later on `city` 396, 347, 360 | mimalloc, which needs only a C compiler |
-| mimalloc's huge pages on, off | 142.2, 143.2 µs; 293, 244 KiB a busy phone | off |
-| Least time between a worker's wake-ups: 0, 1, 4 ms (0279e70 has the knob) | 153, 142, 132 µs, nginx 113 | 2 ms, with 100 connections or more |
-| noq's `qlog` feature compiled in and unused | about 40,000 instructions a request on `city` | now a build feature |
-| PADDING frames, which noq parses byte by byte | 73 frames a packet, 32,000 instructions a request in the parser alone | cut out before noq sees them |
+| Allocator: glibc, mimalloc, jemalloc | 200, 182, 173 with no loss, all requests; later on `city` 396, 347, 360 | mimalloc, which needs only a C compiler |
+| mimalloc, jemalloc, tcmalloc, for tiles with no loss | 126, 120, 117 | no, they need more to build |
+| Huge pages | mimalloc 143, 142, and 244, 293 KiB a busy phone; jemalloc 412, 386 with no loss | no |
+| noq's `qlog` feature compiled in and unused | about 40,000 instructions a request | now a build feature |
+| PADDING frames, which noq parses byte by byte | 73 frames a packet, 32,000 instructions a request | cut out before noq sees them |
+| Least time between wake-ups: 0, 1, 4 ms (0279e70 has the knob) | 153, 142, 132 with no loss, all requests | 2 ms |
+| The same: 2, 4, 8 ms | 891, 790, 697; with no loss 391, 378, 342; median wait 149, 152, 158 ms | 2 ms |
+| Sends gathered until the end of a turn | 821, 781, and later 1,039, 1,016; tiles 294, 291 | yes, in a crowd |
+| One visit for a connection's packets, timers and sends | two binaries 853, 801; one binary 1,021, 1,016 | yes |
+| Packets held for the connection's next timer, up to 1/16 of a round trip | 887, 845; p99 189, 218 ms | no |
+| Timers at least 1/16 of a round trip apart, on top of that | 853, 861 | no |
+| Prefetching a connection's two largest objects | from no gain to 7% in six runs, mostly 3 to 4% | no |
+| One timetable of copies for the frames of a packet | 1,016, 974; simulated p99 190.2, 191.6 ms over six seeds | no |
+| noq's ACK timer run early, so that the ACK rides on data | 986, 979; stock client with no loss 422, 403, and 3.7, 2.9 packets out | no |
+| The same, and our client asks for one ACK in four packets | 986, 961, and 13.1, 10.2 packets out | not with the above |
+| Fat LTO and one codegen unit | 980, 948; tiles with no loss 140, 133 | in the profile-guided build |
+| The same, optimised for size | 980, 1,007; tiles with no loss 140, 156 | no |
+| Fat LTO and profile-guided optimisation | 1,061, 909; all requests 403, 345; tiles with no loss 165, 140 | `scripts/build-profiled.sh` |
 
-Batching wake-ups was expected to be the large gain, and gave 7 to 14%.
+The two changes to the driver are at the edge of what this method can see. Switched together within one binary they gave 1% on small requests
+and 3% on all requests. Between binaries, eight further runs ranged from 2% cheaper to 4% dearer. They stay because they never lost
+with the binary held fixed.
 
-**Memory.** heaptrack, 13 s after a rush hour, finds about 110 KB live for each phone: 58 in noq and 33 in header compression. A
-process also has 8.5 MB of Reed-Solomon tables, and 39 KB for each pooled backend connection. Resident size stays at its peak. Purging
-at once in mimalloc gave back 7%, and jemalloc's background thread 24%, so most of the rest is fragmentation: long-lived connection
-state lies among the short-lived buffers of a burst.
+Early ACKs failed three to five of the transport's and the promises' tests in each of three attempts, always among them the one in which small
+messages pass large ones. The cause was not found, and the gain did not justify a longer search.
 
-**Not tried.** An arena for response buffers, writing HTTP/1.1 straight from the decoded list (the `HeaderMap` round trip is about
-40,000 instructions), `sendmmsg` across connections, and longer pacing bursts.
+The profile-guided build is a script, since `cargo install` cannot run a training load. It builds twice, in about 30 CPU-minutes.
+Fat LTO alone is not the default: its serial link adds minutes to every build for 3 to 5%.
+
+**Wrong guesses.** Batching wake-ups was expected to be the large gain, twice. Then visits were: holding packets took away a fifth of them,
+and 5% of the time. Taking away 22% of the packets sent saved 3%. Our best explanation is that the cost follows the number of different
+cache lines touched, and that visits close enough in time to merge had shared most of theirs anyway.
+
+**Who is batched.** A worker first batched whenever it had 100 connections, so idle phones delayed the few that were busy. It now counts
+those that were active. With a window of one second, 300 phones that fetched only tiles woke it over 0.3 times a request against 0.21,
+as they are silent between bursts. The window is four seconds.
+
+**The table of recent connection IDs** was suspected, since each packet writes to it. It is 0.02% of the instructions, and the function that
+it is in has 0.12% of the time. It stays as it is.
+
+**Not tried.** Another AES-GCM, since all cryptography is 3 to 4% and much of that is waiting for the key. `sendmmsg`, since the kernel's time is
+in the packets and not in entering it: 17.1 of the 18.4% in `sendmsg` is under `udp_sendmsg`. An arena for each connection, which would let one
+prefetch cover all of noq's objects, but needs an allocator of our own.

@@ -6,7 +6,8 @@
 **One driver.** A `Driver` owns a socket, an endpoint and one ordered set of timers. Each connection sits behind its own lock, which
 requests take to call the state machine directly. So an idle connection has no task and no tokio timer, and no body crosses a
 channel. A client is a driver with one connection. A task for each connection with channels to its requests was considered and not
-built.
+built. Packets, timers and requests only put a connection in line, and the driver deals with them all in one visit;
+[edge-cpu.md](edge-cpu.md) measures that.
 
 **Steering.** A worker number in the connection ID would make a phone linkable by that many bits, and classic BPF cannot decrypt
 one. So the kernel hashes the ID with a secret key, and each worker counts through nonces until an encrypted ID hashes to itself.
