@@ -4,7 +4,7 @@ The aim was 10,000 payments a second from 400 processes, with 10 million keys st
 most 20 ms at p99. **The rate holds and the wait does not: 105 ms.** At 5,000 a second, with few keys, it is 12 ms.
 Every run had the clients and all three PostgreSQL nodes on one 32-core virtual machine (AMD EPYC) and one disk. Each
 row is one run of `bench/ledger/run.py`, and no run had a wrong answer or left a claim unsettled.
-ledger-commit-cost.md follows up the miss.
+ledger-commit-cost.md and ledger-gatherer.md follow up the miss.
 
 ## Batching gives little
 
