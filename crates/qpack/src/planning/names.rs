@@ -12,7 +12,7 @@ const MAX_NAMES: usize = 192;
 /// The names of a connection, each with a policy's own state `T`.
 #[derive(Debug, Default)]
 pub(crate) struct Names<T> {
-    #[expect(clippy::vec_box, reason = "names are large, so unused room for them would be too")]
+    /// Boxed, since names are large and the list may be half empty.
     all: Vec<Box<Name<T>>>,
     positions: FxHashMap<Box<[u8]>, usize>,
     /// The name of the previous field.

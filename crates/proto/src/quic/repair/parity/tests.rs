@@ -12,7 +12,7 @@ const ROOM: usize = 1400;
 fn source(number: u64, len: u16) -> (u64, Vec<u8>) {
     let stream = StreamId::new(Side::Client, Dir::Bi, number % 7);
     let data: Vec<_> =
-        (0..u64::from(len)).map(|at| ((number * 31 + at) * 2_654_435_761 >> 16) as u8).collect();
+        (0..u64::from(len)).map(|at| (((number * 31 + at) * 2_654_435_761) >> 16) as u8).collect();
     let mut frames = Vec::new();
     Piece { stream, offset: number * 2000, len, fin: false }.encode(&data, &mut frames);
     (number, frames)
