@@ -133,3 +133,21 @@ In another series 64, 128 and 256 gave 4,274 and 4,944, 4,301 and 3,476, and 4,2
 decrypted and decoded to be refused. Decoding was 18% of the overloaded worker, a third of that in allocations, which are now one for
 each block. Finding `priority` without decoding the rest might save another tenth of the worker. It would not reach 90%, and was not built.
 
+**Where it stands.** One worker without loss on a 32-core virtual machine, 12 s, one run each. No ride was lost in any.
+
+| Commit | Client | Beside it | Peak | Offered | Answered | Interactive p99, ms | Resident, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 319dd9d | ours | nothing | 9,179 | 17,349 | 9,020, 98% | 181 | 232 |
+| 5155549 | ours | the row below | 9,372 | 19,736 | 5,898, 63% | 410 | 271 |
+| 5155549 | stock | the row above | 9,924 | 19,749 | 6,420, 65% | 186 | 223 |
+| 41a7d55 | ours | the row below | 10,265 | 20,759 | 6,938, 68% | 152 | 254 |
+| 41a7d55 | stock | the row above | 10,883 | 21,774 | 7,081, 65% | 154 | 238 |
+| b5e2ff7 | ours | nothing | 10,506 | 20,972 | 9,792, 93% | 423 | 269 |
+
+Our client meets the aim in the two runs that had the machine to themselves, and misses it in the two that did not. We take the cause to be
+that the other trial's phones slow the worker's core most while both are overloaded ([many-phones.md](many-phones.md)), but the commits differ too,
+and we did not isolate it. Rides are served first, so all that a slower core loses falls on the cheap tiles, and the count falls faster than the speed.
+The scenario now runs one trial at a time.
+
+The warning and the pause in repair at first followed any shed burst. They now need most new bursts to be turned away (41a7d55), so that a
+slight overload leaves rides their copies.

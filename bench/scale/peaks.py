@@ -21,8 +21,8 @@ PEAK_S = 3
 THREAD_PHONES = 500
 # One for the worker, and the rest for its phones and backend.
 CORES_A_WORKER = 4
-# The load on more workers rises between these shares of what each of the last, fewer ones served.
-NEAR = (0.65, 1.2)
+# The load on more workers rises between these shares of one worker's peak for each.
+NEAR = (0.55, 1.15)
 WARM_UPS = {"larkwire": 3, "stock": WARM_UP_S}
 
 
@@ -61,7 +61,7 @@ def scaling(rig: Rig, args: Namespace) -> None:
     peaks: list[Peak] = []
     for workers in sizes:
         cpus = Cpus(rig.cpus.cores[: CORES_A_WORKER * workers])
-        each = peaks[-1].answers / sizes[len(peaks) - 1] if peaks else args.capacity
+        each = peaks[0].answers if peaks else args.capacity
         peaks.append(peak_near(each, NEAR if peaks else (0.5, 1.5), workers, cpus))
         show(workers, peaks[-1])
     # Separate processes share only the machine, so they show how well the machine itself scales.
@@ -74,9 +74,9 @@ def overload(rig: Rig, args: Namespace) -> None:
     """One worker: its peak, and then a steady load of twice that."""
     seconds = args.seconds or 12
 
-    def trial(cpus: Cpus, traffic: Traffic) -> list[object]:
-        peak = find_peak(rig, cpus, 1, traffic, (0.5 * args.capacity, 1.5 * args.capacity), seconds)
-        with rig.site("edge", 1, cpus) as site:
+    def trial(traffic: Traffic) -> list[object]:
+        peak = find_peak(rig, rig.cpus, 1, traffic, (0.5 * args.capacity, 1.5 * args.capacity), seconds)
+        with rig.site("edge", 1, rig.cpus) as site:
             groups = offer(site, traffic, args.times * peak.answers, seconds, 0)
             samples, reports = groups[0].watch(site.proxy), [group.report() for group in groups]
         offered = sum(report["requests"] for report in reports) / seconds
@@ -92,9 +92,9 @@ def overload(rig: Rig, args: Namespace) -> None:
         ]
 
     row("client", "peak/s", "offered", "answered", "lost tiles/interactive", "p99", "MiB")
-    trials = [Traffic(client, link) for link in args.links or ["none"] for client in args.clients]
-    for cells in rig.cpus.side_by_side(16, trial, trials):
-        row(*cells)
+    # One at a time: a neighbour's phones would slow the worker more in the overload than at the peak.
+    for client, link in itertools.product(args.clients, args.links or ["none"]):
+        row(*trial(Traffic(client, link)))
 
 
 def find_peak(rig: Rig, cpus: Cpus, workers: int, traffic: Traffic, rates: tuple[float, float], seconds: int) -> Peak:

@@ -38,7 +38,7 @@ def main() -> None:
         "--requests": list(TRAFFIC),
         "--clients": ["larkwire", "stock"],
         "--proxies": ["edge", "nginx"],
-        "--crowds": ["few", "busy", "many"],
+        "--crowds": ["few", "most", "busy", "many"],
     }.items():
         parser.add_argument(flag, nargs="+", choices=choices, default=choices)
     parser.add_argument("--links", nargs="+", help="presets, or none for bare loopback")

@@ -1,0 +1,84 @@
+# Many phones on one machine
+
+**Problem.** One edge should carry 7,500 busy phones on `city`, 65,000 requests a second, with an interactive p99 within 1.25 times that of 100.
+The only large machine has 32 virtual CPUs, and phones and backend run on it too. 11% of requests failed. The aim is still missed: the
+machine now carries 6,000. Every figure here is one run.
+
+## The machine
+
+| AES-GCM processes at once | 1 | 8 | 16 | 32 |
+| --- | --- | --- | --- | --- |
+| GB/s each | 3.64 | 3.57 | 3.22 | 2.41 |
+
+It shows 32 cores of one thread, but behaves like hyperthreads, with pairs that the guest cannot see. In some runs its CPUs also waited for
+the host's, for up to 130 s in a run of 142 s. On a machine of the same kind, a load that misses the caches took 655 ns in 256 MB of small pages and
+301 ns in huge ones. A phone's state is cold at nearly every visit, so the profile is flat and most of it is first touches.
+
+## The phones
+
+At first a request on `city` cost a phone 309 to 483 µs, an edge 303 to 387 and the backend 60 to 75. Of a phone's time, about half was QUIC and repair, 14%
+sockets and the link, 12% sending a request (half of that header compression), 6% reading a body, and 6% making requests and checking answers.
+
+Pairs below ran side by side with about 230 phones on a busy machine, where like runs differ by a tenth.
+
+| Change | A phone's µs a request, before and after | Kept |
+| --- | --- | --- |
+| No copy of the head for each attempt, rare branches boxed, header names shared, one comparison for a chunk of body | 465, 436 | yes |
+| Two sockets for a thread, not one for each phone | 430, 435 | for large runs, where it spares ports and files |
+| Huge pages | 395, 373. With 4,000 phones on a quiet machine, 12.8 and 12.3 cores | for phones and backend |
+| Never giving pages back | 389, 453, within that run's noise | yes, on the profile's evidence alone (0.6% in clearing pages) |
+| Holding a phone's packets for 8 ms, to take them in one visit | 420, 410 and 427, 389, for 15 to 21 ms more at p99 | no |
+| Holding them for 4 ms | 393, 403 | no |
+| No read lock shared by all threads for each packet | not measured | yes |
+
+We had guessed that batching was why a saturated thread is cheaper, 230 µs against 376 with time to spare. Holding packets should then have
+gained a third. Driving the state machine without the client library would save about a third by the profile. It was not built, since the run
+would no longer test the client that phones have.
+
+The backend spent a fifth of its time parking and waking threads that steal work. With a runtime for each, it took 2.0 to 2.3 cores for 7,500 phones, against 2.3 to 2.6.
+
+## The runs
+
+Cores are edge / phones / backend. 100 phones had an interactive p99 of 203 ms, so the limit is 254.
+
+| Commit | Phones | Workers, threads | Edge | Failed | Interactive p50 / p99, ms | Cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9fa973f | 4,000 | 16, 16 | | 0 | 147 / 273 | 9.6 / 12.8 / 1.4 |
+| 9fa973f | 7,500 | 16, 16 | huge pages | 3.9% | 321 / 1,036 | 14.3 / 14.7 / 2.6 |
+| 319dd9d | 5,000 | 14, 15 | | 0 | 149 / 210 | 11.4 / 12.9 / 1.9 |
+| 319dd9d | 7,500 | 14, 15 | | 11.8% | 269 / 915 | 13.8 / 14.8 / 2.3 |
+| 319dd9d | 7,500 | 14, 15 | pinned, huge pages | 2.1% | 246 / 677 | 13.7 / 14.8 / 2.3 |
+| 5155549 | 7,500 | 13, 17 | | 21% | 233 / 983 | 11.7 / 15.2 / 1.9 |
+| 5155549 | 7,500 | 13, 17 | pinned | 12.4% | 233 / 925 | 12.7 / 15.8 / 2.0 |
+| 5155549 | 7,500 | 13, 17 | pinned, huge pages | 7.6% | 249 / 909 | 12.8 / 16.1 / 2.2 |
+| 41a7d55 | 6,000 | 14, 16 | pinned | 0 | 152 / 229 | 11.8 / 14.1 / 1.8 |
+| 41a7d55 | 7,500 | 14, 16 | pinned | 7.6% | 272 / 1,071 | 13.4 / 14.7 / 2.4 |
+| 41a7d55 | 7,500 | 15, 15 | pinned | 1.4% | 269 / 772 | 14.5 / 14.0 / 2.3 |
+| b5e2ff7 | 7,500 | 15, 15 | pinned | 4.4% | 319 / 1,271 | 14.3 / 14.0 / 2.3 |
+| b5e2ff7 | 7,500 | 13, 17 | pinned | 4.6% | 230 / 757 | 12.8 / 16.2 / 2.0 |
+| b5e2ff7 | 7,500 | 15, 15 | pinned, huge pages | 0 | 245 / 754 | 14.2 / 14.1 / 2.3 |
+| b5e2ff7 | 30,000 at a quarter | 15, 15 | pinned | 15% | 678 / 2,365 | 14.2 / 13.8 / 2.1 |
+
+With 7,500 phones edge and phones are both out of CPU, and nothing else gave way: the edge's sockets dropped no packet in any run. What fails is
+tiles that are shed. The edge alone would need about 15 busy cores of this kind (extrapolated from 6,000).
+
+One thing is unexplained. Near saturation a few tiles take seconds although none is shed: their p99 was 2.4 s with 6,000 phones and 5.8 s in the
+run of 7,500 with no failure, against 0.9 s with 5,000.
+
+## From 1 to 8 workers
+
+A fixed offered rate measures either that rate or the overload. So the load now rises past the peak, the phones count right answers by the second, and
+the peak is the best 3 s. Each worker has a CPU to itself, and three more for its phones and backend. Eight workers so fill the machine, where each
+CPU can be a third slower, while one worker has it nearly alone. As a control, eight separate edges of one worker run at once. They share only the machine.
+
+| Commit | 1 worker | 2 | 4 | 8 | 8 edges of 1 |
+| --- | --- | --- | --- | --- | --- |
+| 319dd9d | 9,237 | 19,805 | 35,088 | 49,643, 5.4 times | over 58,743, 6.4 times |
+| 5155549 | 8,532 | | | 50,768, 6.0 times | 44,870, 5.3 times |
+| b5e2ff7 | 10,582 | 17,082 | 29,118 | over 72,443, 6.8 times | over 65,543, 6.2 times |
+
+"Over" means that the load ended less than a tenth above that figure. In the first two runs the backend had two threads for all eight workers, which
+50,000 requests a second nearly fill, and in the first the load began at the peak. In the last, eight workers did no worse than eight processes. Its
+figures for 2 and 4 are low, and its CPUs waited 31 s for the host's.
+
+The one shared thing that we found was the table of open files, whose growth stalled every worker ([overload.md](overload.md)).
