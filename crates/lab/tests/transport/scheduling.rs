@@ -121,3 +121,18 @@ fn short_responses_pass_long_ones_that_were_asked_for_with_them_but_not_earlier_
     assert!(ends(&long).iter().filter(|end| **end < last_short).count() <= 2);
     assert!(ends(&long).iter().max() <= ends(&later).iter().min());
 }
+
+#[test]
+fn large_transfers_leave_less_urgent_messages_some_of_the_credit_and_the_buffer() {
+    for ask in [Ask::upload, Ask::download] {
+        let mut net = warm(LinkSpec::city());
+        for _ in 0..4 {
+            net.ask(0, ask(50_000_000));
+        }
+        net.run(secs(2));
+        for bytes in [0, 1_500, 20_000] {
+            let wait = net.time(Ask { urgency: Some(7), ..ask(bytes + 1) });
+            assert!(wait < secs(4), "{bytes} bytes: {wait:?}");
+        }
+    }
+}

@@ -2,7 +2,9 @@
 //!
 //! A write is taken only within the peer's credit, so whatever is queued here can be sent.
 
+mod debt;
 mod queue;
+mod room;
 mod stream;
 mod waves;
 
@@ -12,6 +14,7 @@ use bytes::Bytes;
 use noq_proto::{Connection, StreamId, WriteError};
 use rustc_hash::FxHashMap;
 
+use self::debt::Debt;
 use self::queue::Queue;
 use self::stream::Stream;
 use self::waves::Waves;
@@ -43,6 +46,7 @@ pub(super) struct Schedule {
     /// Streams that have room again and have yet to be told, the first at the end.
     woken: Vec<StreamId>,
     room_grew: bool,
+    debt: Debt,
     /// It includes `loan`.
     send_buffer: u64,
     loan: u64,
@@ -132,12 +136,6 @@ impl Schedule {
         }
     }
 
-    /// How many bytes a write would take.
-    pub(super) fn room(&self, id: StreamId) -> u64 {
-        let stream = self.streams.get(&id).filter(|stream| !self.is_early(id, stream));
-        stream.map_or(0, |stream| self.buffer_room(stream).min(self.credit(stream)))
-    }
-
     pub(super) fn write(&mut self, id: StreamId, chunks: &mut &mut [Bytes]) -> Result<usize, WriteError> {
         let offered = chunks.iter().map(|chunk| chunk.len() as u64).sum();
         self.rerank(id, offered);
@@ -147,6 +145,9 @@ impl Schedule {
         let taken = stream.take(chunks, room);
         self.held[stream.rank.lane as usize] += taken;
         self.written += taken;
+        if stream.rank.lane == Lane::Bulk {
+            self.debt.on_write(stream.rank.level, taken);
+        }
         if stream.class != Class::Feedback {
             self.enqueue(id);
         } else if taken > 0 && !self.lingering.contains(&id) {
@@ -164,17 +165,6 @@ impl Schedule {
             stream.finished = true;
             stream.queued() > 0
         })
-    }
-
-    /// The blocked stream that is first in line, of those that have room again.
-    pub(super) fn poll_writable(&mut self) -> Option<StreamId> {
-        // Waking a writer for a few bytes of buffer would only cut its data into crumbs.
-        let crumbs = self.send_buffer.min(STREAM_QUEUE_BYTES) / 8;
-        if self.woken.is_empty() && self.room_grew && (self.urgent_blocked || self.bulk_room() > crumbs) {
-            self.room_grew = false;
-            self.wake(crumbs);
-        }
-        self.woken.pop()
     }
 
     /// Gives noq as much as `room` allows, counted in bytes of frames. Returns how much that was.
@@ -311,77 +301,6 @@ impl Schedule {
             self.streams.shrink_to(8);
             self.blocked.shrink_to_fit();
         }
-    }
-
-    /// Moves the blocked streams that have room to `woken`.
-    fn wake(&mut self, crumbs: u64) {
-        let mut writable = Vec::new();
-        self.urgent_blocked = false;
-        for id in &self.blocked {
-            let Some(stream) = self.streams.get(id) else { continue };
-            let bulk = stream.rank.lane == Lane::Bulk;
-            self.urgent_blocked |= !bulk;
-            if self.buffer_room(stream) > if bulk { crumbs } else { 0 } && self.credit(stream) > 0 {
-                writable.push((stream.rank.level, stream.written == 0, stream.first_place(), *id));
-            }
-        }
-        writable.sort_unstable();
-        let ids = writable.into_iter().map(|(.., id)| id);
-        self.woken = ids.take_while(|id| !self.is_early(*id, &self.streams[id])).collect();
-        self.woken.reverse();
-        self.blocked.retain(|id| !self.woken.contains(id));
-    }
-
-    fn buffer_room(&self, stream: &Stream) -> u64 {
-        let own = |limit: u64| limit.saturating_sub(self.held[stream.rank.lane as usize]);
-        match stream.rank.lane {
-            // A part for each, so that a peer which starves one control stream does not stop the others.
-            Lane::Control => {
-                own(CONTROL_BUFFER_BYTES).min((CONTROL_BUFFER_BYTES * 3 / 8).saturating_sub(stream.held()))
-            }
-            Lane::Express => own(self.send_buffer - self.send_buffer / 4)
-                .min(self.shared_room())
-                .max(own(self.express_reserve())),
-            Lane::Bulk => self.bulk_room().min(STREAM_QUEUE_BYTES.saturating_sub(stream.queued())),
-        }
-    }
-
-    fn bulk_room(&self) -> u64 {
-        let own = (self.send_buffer - self.express_reserve()).saturating_sub(self.held[Lane::Bulk as usize]);
-        own.min(self.shared_room())
-    }
-
-    /// Express and bulk data share the send buffer, but neither can take the last of it from the other.
-    fn shared_room(&self) -> u64 {
-        self.send_buffer.saturating_sub(self.held[Lane::Express as usize] + self.held[Lane::Bulk as usize])
-    }
-
-    /// Whether a message must stay out of a crowded buffer, as its turn is far off. Otherwise the first to
-    /// come would take the room of those that are to go first.
-    fn is_early(&self, id: StreamId, stream: &Stream) -> bool {
-        let crowded = self.held() > self.send_buffer - self.send_buffer / 4;
-        if !crowded || stream.rank.lane != Lane::Bulk || stream.written > 0 {
-            return false;
-        }
-        let mut bytes = 0;
-        self.queue.ahead_of(id, stream.rank.level, stream.first_place()).any(|other| {
-            bytes += self.streams[&other].queued();
-            bytes >= STREAM_QUEUE_BYTES
-        })
-    }
-
-    /// Express data has this much even while bulk data overfills a buffer that has just shrunk.
-    fn express_reserve(&self) -> u64 {
-        self.send_buffer / 32
-    }
-
-    fn credit(&self, stream: &Stream) -> u64 {
-        let reserve = match stream.rank.lane {
-            Lane::Control => 0,
-            Lane::Express => self.credit_reserve / 4,
-            Lane::Bulk => self.credit_reserve,
-        };
-        self.max_data.saturating_sub(self.written + reserve).min(stream.limit - stream.written)
     }
 
     /// Ranks a stream as it would be with `more` bytes. One that changes level loses its place.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use noq_proto::StreamId;
 
 /// While less urgent streams wait, they get one byte for each this many that go to more urgent ones.
-const URGENT_SHARE: u64 = 3;
+pub(super) const URGENT_SHARE: u64 = 3;
 
 /// Streams by level, and within a level in the order of their requests (RFC 9218 section 10), except that
 /// within a [wave](super::waves) the shortest goes first. That finishes more messages sooner, and leaves few
