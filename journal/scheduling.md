@@ -55,6 +55,10 @@ requests take longer to arrive than the vanguard to leave.
 Less urgent streams get one byte for every three that pass them. Under a flood of urgent requests at twice the link's rate,
 tiles had 27% of the link.
 
+That share covered only streams that had data queued. Behind four large uploads, a one-byte request of urgency 7 got no
+answer in ten minutes, as the uploads took each new byte of credit. Now the most urgent blocked writers owe the others a
+byte of room for every three that they take. Among those others, the more urgent is still served first.
+
 ## Stream credit
 
 A stream's credit comes back two round trips after it was opened, so a limit of 384 kept only about 170 requests in flight
