@@ -96,9 +96,8 @@ hyper doubles its buffer whenever a read fills it, and a blocked response holds 
 fill it bring a response to about 35 KiB, near the 32 KiB that the worker's budget lends for it. That budget is what protects
 the edge, and it had been counting about 60% of the truth.
 
-The aim is still missed. It would take a cap of about 20 backend requests for each phone, since nobody knows a response's size
-before asking, and a screen of 60 tiles would then wait for the backend three times. We did not build that. Nor do these figures
-count the kernel's receive buffer of each backend connection.
+That missed the aim, and hyper's HTTP/1.1 client has since been replaced: see [proxy-cost.md](proxy-cost.md). None of these figures
+counts the kernel's receive buffer of each backend connection.
 
 ## Finding a paused backend
 

@@ -129,3 +129,12 @@ async fn trailers_lose_framing_and_what_the_head_marked_as_hop_by_hop() {
     backend.next().await.respond(response).await;
     assert_eq!(answer.await.unwrap().trailers.unwrap().keys().collect::<Vec<_>>(), ["sum"]);
 }
+
+#[tokio::test]
+async fn trailers_of_which_nothing_is_left_are_not_sent() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let answer = site.send(get("/"));
+    let response = "HTTP/1.1 200 \r\ntransfer-encoding: chunked\r\n\r\n0\r\nalt-svc: clear\r\n\r\n";
+    backend.next().await.respond(response).await;
+    assert_eq!(answer.await.unwrap().trailers, None);
+}

@@ -158,6 +158,8 @@ impl Sender {
     fn send_frame(&mut self, frame: Option<Frame<Bytes>>, last: bool) -> Result<(), Error> {
         let (id, data) = (self.stream.id, frame.as_ref().and_then(Frame::data_ref));
         let trailers = frame.as_ref().and_then(Frame::trailers_ref).map(message::trailer_fields);
+        // ls-qpack closes the whole connection over a block with no fields.
+        let trailers = trailers.filter(|fields| !fields.is_empty());
         let end = last || data.is_none();
         let sent = self.stream.session.update(|state, now| match &trailers {
             Some(trailers) => state.h3.send_trailers(now, id, trailers),

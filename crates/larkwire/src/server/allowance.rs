@@ -3,8 +3,8 @@
 //! What the transport has promised the peer is fixed. The rest is a pool that the send buffer shares with the
 //! requests: whatever they hold, the buffer goes without.
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ use crate::driver::Session;
 /// The send buffer that bulk requests leave, and that interactive ones do.
 const BULK_SEND_BUFFER: usize = 32 * 1024;
 const LEAST_SEND_BUFFER: usize = 16 * 1024;
+/// What bulk requests leave once responses have had to wait for the link: two round trips of a slow one.
+const PROVEN_SEND_BUFFER: usize = 144 * 1024;
 /// What bulk requests may have of the memory of unopened streams.
 const BULK_LOAN: usize = 16 * 1024;
 /// What they may have while responses wait for the link. Any more would only shrink the buffer that those need.
@@ -59,6 +61,8 @@ pub(super) struct Pool {
     running: AtomicUsize,
     /// What the send buffer is to leave free for requests that wait.
     wanted: AtomicUsize,
+    /// Whether responses have ever waited for the link. Until then, requests may be long polls that need no buffer.
+    link_was_full: AtomicBool,
 }
 
 impl Allowance {
@@ -137,7 +141,14 @@ impl Pool {
     pub(super) fn new(limit: usize, config: &Config) -> Arc<Self> {
         let beside_buffer = limit.saturating_sub(config.memory_bound());
         let bytes = beside_buffer + config.quic.send_buffer as usize;
-        Arc::new(Self { bytes, beside_buffer, held: 0.into(), running: 0.into(), wanted: 0.into() })
+        Arc::new(Self {
+            bytes,
+            beside_buffer,
+            held: 0.into(),
+            running: 0.into(),
+            wanted: 0.into(),
+            link_was_full: false.into(),
+        })
     }
 
     /// Charges a request that starts.
@@ -157,13 +168,16 @@ impl Pool {
         if interactive {
             return self.overdraft(h3, sending.max(LEAST_SEND_BUFFER) + bytes) == 0;
         }
-        // With little in flight it is the peer's credit that responses wait for, which is each stream's affair.
-        let is_link_full = h3.queued_bytes() > 0 && h3.quic().unacked_bytes() >= LEAST_SEND_BUFFER / 2;
+        let buffer = if self.link_was_full.load(Relaxed) { PROVEN_SEND_BUFFER } else { BULK_SEND_BUFFER };
         // Bulk requests may run for long, and a ride behind them needs a stream. So they leave most of the
         // memory of unopened streams to the send buffer, which gives it back, and all that the peer needs now.
-        let share = if is_link_full { BULK_BEHIND_LINK } else { self.bytes + BULK_LOAN };
         let pool = self.bytes + h3.quic().unopened_streams().unneeded_bytes;
-        held <= share.max(bytes) && held + sending.max(BULK_SEND_BUFFER) + RESERVE_BYTES <= pool
+        held <= self.bytes + BULK_LOAN && held + sending.max(buffer) + RESERVE_BYTES <= pool
+    }
+
+    /// Whether enough is running to keep a full link busy.
+    pub(super) fn is_behind_link(&self, h3: &Connection) -> bool {
+        self.held.load(Relaxed) >= BULK_BEHIND_LINK && is_link_full(h3)
     }
 
     /// Has the send buffer leave `bytes` free as it drains. Otherwise a download would keep it full for good.
@@ -172,6 +186,9 @@ impl Pool {
     }
 
     pub(super) fn fit_send_buffer(&self, h3: &mut Connection) {
+        if is_link_full(h3) {
+            self.link_was_full.store(true, Relaxed);
+        }
         let taken = self.held.load(Relaxed) + self.wanted.load(Relaxed) + self.unpaid(h3) + RESERVE_BYTES;
         h3.quic_mut().set_aside(taken.saturating_sub(self.beside_buffer));
     }
@@ -190,4 +207,9 @@ impl Pool {
     fn unpaid(&self, h3: &Connection) -> usize {
         h3.queued_bytes().saturating_sub(self.running.load(Relaxed) * PREPAID_BYTES)
     }
+}
+
+/// With little in flight it is the peer's credit that responses wait for, which is each stream's own affair.
+fn is_link_full(h3: &Connection) -> bool {
+    h3.queued_bytes() > 0 && h3.quic().unacked_bytes() >= LEAST_SEND_BUFFER / 2
 }

@@ -29,9 +29,11 @@ const JOINING_BYTES: usize = 1024;
 pub(super) const RESPONDING_BYTES: usize = TASK_BYTES + SERVICE_BYTES + JOINING_BYTES + PREPAID_BYTES;
 /// Room for a few requests, which is kept coming free while any wait.
 const WANTED_BYTES: usize = 16 * 1024;
-/// No timer runs for it, but a connection with open requests is visited every 10 s at least. Together that is
+/// No timer runs for it, but a connection with open requests is visited every 5 s as a rule. Together that is
 /// less than a client waits for a head, so it learns that the request did not run.
-const PATIENCE: Duration = Duration::from_secs(15);
+const PATIENCE: Duration = Duration::from_secs(20);
+/// What is running may be downloads that never end, so behind a full link a bulk request still starts this often.
+const TRICKLE: Duration = Duration::from_millis(100);
 
 /// One connection's waiting requests.
 pub(super) struct Backlog {
@@ -41,6 +43,8 @@ pub(super) struct Backlog {
     /// The first list that had to wait. The others keep only what differs from it.
     model: Vec<Field>,
     bytes: usize,
+    /// When a bulk request last started.
+    started: Option<Instant>,
 }
 
 /// What becomes of a request.
@@ -69,7 +73,7 @@ const SENSITIVITIES: [Sensitivity; 3] =
 
 impl Backlog {
     pub(super) fn new(pool: Arc<Pool>) -> Self {
-        Self { bytes: 0, pool, queues: Default::default(), model: Vec::new() }
+        Self { bytes: 0, started: None, pool, queues: Default::default(), model: Vec::new() }
     }
 
     /// Takes a new request. If it has to wait, it comes out of [`Self::next`], and may crowd another out.
@@ -82,7 +86,7 @@ impl Backlog {
     ) -> Option<Turn> {
         let (cost, interactive) = (cost(&head), head.interactive);
         let is_first = self.queues[interactive.into()..].iter().all(VecDeque::is_empty);
-        if is_first && self.pool.has_room(h3, cost, interactive) {
+        if is_first && self.admits(h3, now, cost, interactive) {
             return Some(Turn::Start(id, head, self.pool.start(cost)));
         }
         let is_model = self.model.is_empty();
@@ -118,23 +122,35 @@ impl Backlog {
     fn take(&mut self, h3: &Connection, now: Instant) -> Option<Turn> {
         let mut may_start = true;
         for interactive in [true, false] {
-            let queue = &mut self.queues[usize::from(interactive)];
-            while let Some(first) = queue.pop_front_if(|first| {
-                !h3.awaits_response(first.id)
-                    || may_start && self.pool.has_room(h3, first.cost as usize, interactive)
-            }) {
+            let class = usize::from(interactive);
+            while let Some(cancelled) = self.queues[class].pop_front_if(|it| !h3.awaits_response(it.id)) {
+                self.bytes -= cancelled.bytes();
+            }
+            let Some(&Waiting { cost, until, .. }) = self.queues[class].front() else { continue };
+            let starts = may_start && self.admits(h3, now, cost as usize, interactive);
+            if starts || until <= now {
+                let first = self.queues[class].pop_front()?;
                 self.bytes -= first.bytes();
-                if h3.awaits_response(first.id) {
-                    return Some(self.start(first, interactive));
-                }
+                return Some(if starts {
+                    self.start(first, interactive)
+                } else {
+                    Turn::Shed { id: first.id, interactive }
+                });
             }
-            if let Some(late) = queue.iter().position(|it| it.until <= now).and_then(|at| queue.remove(at)) {
-                self.bytes -= late.bytes();
-                return Some(Turn::Shed { id: late.id, interactive });
-            }
-            may_start = queue.is_empty();
+            may_start = false;
         }
         None
+    }
+
+    /// Whether a request that is first in line starts now.
+    fn admits(&mut self, h3: &Connection, now: Instant, cost: usize, interactive: bool) -> bool {
+        let is_due = self.started.is_none_or(|started| now >= started + TRICKLE);
+        let admits = (interactive || is_due || !self.pool.is_behind_link(h3))
+            && self.pool.has_room(h3, cost, interactive);
+        if admits && !interactive {
+            self.started = Some(now);
+        }
+        admits
     }
 
     /// The unread bodies of waiting requests must not take the window that running ones need in order to end.

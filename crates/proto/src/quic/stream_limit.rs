@@ -12,6 +12,7 @@ use super::tap::Tap;
 /// QUIC's state and HTTP/3's for one open request, less its data, as a counting allocator sees it.
 pub const STREAM_STATE_BYTES: usize = 704;
 const FIRST_LIMIT: u32 = 176;
+const MARGIN: u32 = 128;
 const LEAST_STEP: u32 = 16;
 /// However much is set aside, this much of the send buffer stays.
 const LEAST_SEND_BUFFER: u64 = 16 * 1024;
@@ -70,7 +71,10 @@ impl StreamLimit {
     /// The peer has `open` streams here. As many again are on their way, or their credit is.
     pub(super) fn on_open(&mut self, open: u64) {
         if 5 * open / 2 > self.wanted.into() {
-            self.wanted = (self.wanted + self.wanted / 3).min(self.most);
+            // Where requests share the buffer's memory, a margin for those on their way is all that it affords.
+            let enough =
+                if self.aside == 0 { self.most } else { (open as u32 + MARGIN).next_multiple_of(32) };
+            self.wanted = (self.wanted + self.wanted / 3).min(enough).clamp(self.wanted, self.most);
         }
     }
 
