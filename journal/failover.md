@@ -42,10 +42,12 @@ answer, and an edge that hears nothing keeps sending probes, so each of them end
 | What counts as an answer | Caught by a deaf edge, p50 / p99, s | Needless dials |
 | --- | --- | --- |
 | Any packet | 1.25 / 3.72 | 13 |
-| An ACK frame | 1.01 / 1.94 | 15 |
-| **An ACK frame or stream data** | 1.01 / 1.96 | 12 |
+| An ACK frame or stream data (d15e376) | 1.01 / 1.96 | 12 |
+| **An ACK frame** | 1.01 / 1.94 | 15 |
 
-Data counts because a server with a deep queue can delay an acknowledgement for seconds while a download is going well.
+At first data counted too, since a server with a deep queue can delay an acknowledgement for seconds while a download goes well, and we
+guessed that a deaf edge's data would soon stop. An event stream's does not: an audit found phones that held one waiting out a whole cut of 22 s.
+A deep queue costs only a needless dial, as the new handshake waits in it too.
 
 ## Responses that were already begun
 

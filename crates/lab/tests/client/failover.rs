@@ -9,7 +9,7 @@ use larkwire::{ErrorKind, Outcome};
 use tokio::time::Instant;
 
 use crate::payments::verdict;
-use crate::world::{World, address, get, ok, pass, post, slowly};
+use crate::world::{World, address, get, ok, pass, post, slowly, trickle};
 
 const SILENCE_LIMIT_AND_A_SECOND: Duration = Duration::from_secs(11);
 
@@ -40,6 +40,25 @@ async fn dead_edges_cost_a_first_request_less_than_half_a_second_each() {
         assert_eq!(fetched.unwrap().unwrap(), "ok");
     }
     assert!(started.elapsed() < Duration::from_millis(2 * 500 + 300));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_event_stream_does_not_hide_that_its_edge_has_gone_deaf() {
+    for edges in [1, 2] {
+        let world = World::new(edges, async |visit, _| match visit.earlier {
+            0 => http::Response::new(trickle(["event"; 600], 100)),
+            _ => ok(),
+        });
+        let phone = world.connected_phone().await;
+        let _events = phone.fetch(get());
+        pass(1000).await;
+        world.internet.deafen(address(phone.edge()));
+        let started = Instant::now();
+        assert_eq!(phone.fetch(get()).await.unwrap().is_ok(), edges == 2);
+        assert!(
+            started.elapsed() < if edges == 2 { Duration::from_secs(2) } else { SILENCE_LIMIT_AND_A_SECOND }
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,7 +1,5 @@
 //! What the edge does for a client that is noq as it comes.
 
-use std::time::Duration;
-
 use larkwire_lab::link::{Direction, LinkSpec};
 use larkwire_proto::quic::Config;
 use rand::rngs::Xoshiro256PlusPlus;

@@ -286,8 +286,7 @@ impl Quic {
         sender.request_probe();
     }
 
-    /// When the first packet that asks for an answer was sent, since the peer last sent an acknowledgement
-    /// or data.
+    /// When the first packet that asks for an answer was sent, since the peer's last ACK frame.
     pub fn unanswered_since(&self) -> Option<Instant> {
         self.tap.lock().unanswered_since
     }

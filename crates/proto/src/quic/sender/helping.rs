@@ -25,7 +25,7 @@ impl Sender {
         let at_once = self.prompter.on_packet(self.now, number, heard, rtt);
         if !(self.repair && !self.repair_paused && self.confirmed && self.radio.has_lost()) {
             self.prompter.rest();
-        } else if at_once && heard.answers {
+        } else if at_once && heard.non_probing {
             // In a packet that only probes a path, it would make noq migrate (RFC 9000 section 9.1).
             // It goes in front, as a packet's last frame may run to its end.
             payload.extend_from_slice(&[IMMEDIATE_ACK]);

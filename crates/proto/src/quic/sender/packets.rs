@@ -91,6 +91,9 @@ impl Sender {
         }
         let silence = self.now - self.heard_at;
         (self.heard_at, self.nudges) = (self.now, NUDGES);
+        // Nothing else is an answer: a peer that has gone deaf still sends probes and data. It counts even in
+        // a packet that there is no room for.
+        self.unanswered_since.take_if(|_| frames(payload).any(|(_, frame)| matches!(frame, Frame::Ack(_))));
         self.radio.on_heard(number);
         if let Some(recovery) = &mut self.recovery {
             recovery.on_packet(self.now, number, payload, self.radio.has_lost());
@@ -102,7 +105,7 @@ impl Sender {
         }
         let mut heard = Heard::default();
         for (_, frame) in frames(payload) {
-            heard.answers |= matches!(frame, Frame::Ack(_) | Frame::Stream(..));
+            heard.non_probing |= matches!(frame, Frame::Ack(_) | Frame::Stream(..));
             heard.eliciting |= frame.is_ack_eliciting();
             match frame {
                 Frame::Stream(piece, _) => heard.asks |= piece.stream.dir() == Dir::Bi,
@@ -114,8 +117,6 @@ impl Sender {
                 _ => {}
             }
         }
-        // A peer that has gone deaf still sends probes, so those are no answer. Its data soon stops.
-        self.unanswered_since.take_if(|_| heard.answers);
         self.help_with(number, payload, heard);
         // The peer is back from an outage. One acknowledged packet will show noq that the rest were lost.
         // Meanwhile there is room for a few answers.

@@ -33,8 +33,8 @@ pub(in crate::quic) struct Prompter {
 #[derive(Debug, Clone, Copy, Default)]
 pub(in crate::quic) struct Heard {
     pub(in crate::quic) eliciting: bool,
-    /// An acknowledgement or stream data.
-    pub(in crate::quic) answers: bool,
+    /// An acknowledgement or stream data, so that it does more than probe a path.
+    pub(in crate::quic) non_probing: bool,
     /// Part of a request.
     pub(in crate::quic) asks: bool,
 }
