@@ -18,14 +18,17 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [stock-clients](stock-clients.md) | What can an edge do for a client whose uplink it cannot repair? |
 | [failover](failover.md) | How does a phone tell a tunnel from a dead edge? |
 | [workers](workers.md) | How do packets reach a worker, and requests the state machine? |
-| [edge-cpu](edge-cpu.md) | Where do the edge's CPU and memory go? |
+| [edge-cpu](edge-cpu.md) | What does a packet cost the edge? |
+| [proxy-cost](proxy-cost.md) | What does a request cost it, and how is a connection held to 1 MiB? |
+| [edge-memory](edge-memory.md) | What does a phone keep resident, and which code makes parity? |
+| [many-phones](many-phones.md) | How do 7,500 phones and their edge fit on one machine? |
 | [overload](overload.md) | What does an edge do past its capacity? |
 | [backend-connections](backend-connections.md) | Why does a payment take a new connection, and what does the proxy cost? |
 | [payment-stamps](payment-stamps.md) | How does a retry name its ledger and its age without the phone's clock? |
 | [ledger-store](ledger-store.md) | How does one set of rules hold on both SQLite and PostgreSQL? |
 | [ledger-failover](ledger-failover.md) | How did Patroni lose commits, and what prevents it? |
 | [ledger-scale](ledger-scale.md) | Can one primary serve 400 edges? |
-| [ledger-commit-cost](ledger-commit-cost.md) | Why do 10,000 payments a second wait so long? |
+| [ledger-commit-cost](ledger-commit-cost.md) | How do 400 edges share their commits? |
 | [link](link.md) | How are links and workloads emulated cheaply? |
 | [checking-every-answer](checking-every-answer.md) | How is every header list and payment checked from outside? |
 | [fault-campaign](fault-campaign.md) | How is a payment stopped at an exact step with no hooks in the product? |
