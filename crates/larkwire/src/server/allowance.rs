@@ -175,9 +175,9 @@ impl Pool {
         held <= self.bytes + BULK_LOAN && held + sending.max(buffer) + RESERVE_BYTES <= pool
     }
 
-    /// Whether enough is running to keep a full link busy.
-    pub(super) fn is_behind_link(&self, h3: &Connection) -> bool {
-        self.held.load(Relaxed) >= BULK_BEHIND_LINK && is_link_full(h3)
+    /// Whether enough is running to keep a full link busy. Interactive requests get twice as much.
+    pub(super) fn is_behind_link(&self, h3: &Connection, interactive: bool) -> bool {
+        self.held.load(Relaxed) >= BULK_BEHIND_LINK << usize::from(interactive) && is_link_full(h3)
     }
 
     /// Has the send buffer leave `bytes` free as it drains. Otherwise a download would keep it full for good.

@@ -32,7 +32,7 @@ const WANTED_BYTES: usize = 16 * 1024;
 /// No timer runs for it, but a connection with open requests is visited every 5 s as a rule. Together that is
 /// less than a client waits for a head, so it learns that the request did not run.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// What is running may be downloads that never end, so behind a full link a bulk request still starts this often.
+/// What is running may be downloads that never end, so behind a full link a request still starts this often.
 const TRICKLE: Duration = Duration::from_millis(100);
 
 /// One connection's waiting requests.
@@ -43,8 +43,10 @@ pub(super) struct Backlog {
     /// The first list that had to wait. The others keep only what differs from it.
     model: Vec<Field>,
     bytes: usize,
-    /// When a bulk request last started.
-    started: Option<Instant>,
+    /// When a request of each kind last started.
+    started: [Option<Instant>; 2],
+    /// The [`family`] of the last bulk request that had to wait.
+    family: Box<[u8]>,
 }
 
 /// What becomes of a request.
@@ -73,7 +75,14 @@ const SENSITIVITIES: [Sensitivity; 3] =
 
 impl Backlog {
     pub(super) fn new(pool: Arc<Pool>) -> Self {
-        Self { bytes: 0, started: None, pool, queues: Default::default(), model: Vec::new() }
+        Self {
+            bytes: 0,
+            started: [None; 2],
+            family: Box::default(),
+            pool,
+            queues: Default::default(),
+            model: Vec::new(),
+        }
     }
 
     /// Takes a new request. If it has to wait, it comes out of [`Self::next`], and may crowd another out.
@@ -82,12 +91,22 @@ impl Backlog {
         h3: &mut Connection,
         now: Instant,
         id: StreamId,
-        head: Head,
+        mut head: Head,
     ) -> Option<Turn> {
+        // A slow uplink spreads a burst out, so that many of its tiles are guessed to be interactive.
+        let is_guess = value(&head, "priority").is_none() && value(&head, ":method") == Some(b"GET");
+        head.interactive &= !(is_guess && !self.queues[0].is_empty() && *self.family == *family(&head));
         let (cost, interactive) = (cost(&head), head.interactive);
         let is_first = self.queues[interactive.into()..].iter().all(VecDeque::is_empty);
-        if is_first && self.admits(h3, now, cost, interactive) {
+        let starts = match interactive && !is_guess {
+            true => self.pool.has_room(h3, cost, true),
+            false => is_first && self.admits(h3, now, cost, interactive),
+        };
+        if starts {
             return Some(Turn::Start(id, head, self.pool.start(cost)));
+        }
+        if !interactive {
+            self.family = family(&head).into();
         }
         let is_model = self.model.is_empty();
         let packed = pack(&head.fields, if is_model { &head.fields } else { &self.model });
@@ -144,11 +163,12 @@ impl Backlog {
 
     /// Whether a request that is first in line starts now.
     fn admits(&mut self, h3: &Connection, now: Instant, cost: usize, interactive: bool) -> bool {
-        let is_due = self.started.is_none_or(|started| now >= started + TRICKLE);
-        let admits = (interactive || is_due || !self.pool.is_behind_link(h3))
+        let started = &mut self.started[usize::from(interactive)];
+        let is_due = started.is_none_or(|started| now >= started + TRICKLE);
+        let admits = (is_due || !self.pool.is_behind_link(h3, interactive))
             && self.pool.has_room(h3, cost, interactive);
-        if admits && !interactive {
-            self.started = Some(now);
+        if admits {
+            *started = Some(now);
         }
         admits
     }
@@ -202,10 +222,7 @@ impl Waiting {
 /// What a request is taken to hold until its response begins: the list, or whatever the service makes of it.
 fn cost(head: &Head) -> usize {
     let text: usize = head.fields.iter().map(|field| field.name.len() + field.value.len()).sum();
-    let length = || {
-        let field = head.fields.iter().find(|field| field.name == "content-length")?;
-        str::from_utf8(&field.value).ok()?.parse().ok()
-    };
+    let length = || str::from_utf8(value(head, "content-length")?).ok()?.parse().ok();
     let upload = match (!head.end).then(length) {
         None => 0,
         Some(None) => UPLOAD_BYTES,
@@ -218,6 +235,18 @@ fn cost(head: &Head) -> usize {
         }
     };
     TASK_BYTES + text + SERVICE_BYTES.max(head.fields.len() * size_of::<Field>()) + upload
+}
+
+fn value<'a>(head: &'a Head, name: &str) -> Option<&'a [u8]> {
+    head.fields.iter().find(|field| field.name == name).map(|field| &field.value[..])
+}
+
+/// The path's first two segments, within its first 64 bytes.
+fn family(head: &Head) -> &[u8] {
+    let path = value(head, ":path").unwrap_or_default();
+    let path = &path[..path.len().min(64)];
+    let slashes = path.iter().enumerate().filter(|&(_, &byte)| byte == b'/');
+    &path[..slashes.skip(1).take(2).last().map_or(path.len(), |(at, _)| at)]
 }
 
 fn pack(fields: &[Field], model: &[Field]) -> Box<[u8]> {
