@@ -64,7 +64,7 @@ fn each_lost_frame_of_parity_costs_one_packet() {
     for spared in 0..10 {
         let lost: Vec<_> = (spared..10).collect();
         assert_eq!(deliver(&sources, &lost, &parity[spared..]), frames_of(&sources, &lost));
-        assert_eq!(deliver(&sources, &lost, &parity[spared + 1..]), []);
+        assert_eq!(deliver(&sources, &lost, &parity[spared + 1..]), b"");
     }
 }
 
@@ -72,9 +72,9 @@ fn each_lost_frame_of_parity_costs_one_packet() {
 fn a_whole_block_and_repeated_parity_add_nothing() {
     let sources: Vec<_> = (0..20).map(|n| source(n, 900)).collect();
     let parity = protect(&sources, 3, ROOM);
-    assert_eq!(deliver(&sources, &[], &parity), []);
+    assert_eq!(deliver(&sources, &[], &parity), b"");
     assert_eq!(deliver(&sources, &[4], &[&parity[..], &parity].concat()), sources[4].1);
-    assert_eq!(deliver(&sources, &[4, 5, 6], &vec![parity[0].clone(); 3]), []);
+    assert_eq!(deliver(&sources, &[4, 5, 6], &vec![parity[0].clone(); 3]), b"");
 }
 
 #[test]
