@@ -33,13 +33,28 @@ We blamed hash tables for the excess, and charged for it stream by stream. It wa
 packet in a buffer that each stream then keeps. A stalled response costs 3.5 KiB, not the 2.3 that we first charged.
 The charges are estimates that this test holds, not a proof, and no test fills every promise of the transport at once.
 
-**What the first version broke** (b705521, mended in c9036af).
+**What the first version broke** (b705521).
 
 - New requests took each byte that an acknowledgement freed, so behind a slow link the send buffer sank to its floor of 16 KiB.
-  On `rural` without priorities 3.2% of requests failed. Bulk requests now get 48 KiB while responses wait for the link.
+  See the table below.
 - Waiting uploads filled the connection's window, so the running ones could not end. We had foreseen it and given them 2 s,
   but nothing visited a silent connection for 5 s. Now they start or are rejected as soon as the window is crowded.
 - A payment of 256 KiB never fitted once the phone had all of its streams. Keyed bodies may now overdraw by 64 KiB.
+
+The `rural-no-priority` case of `bench/compare`, seed 29468, one run each:
+
+| Step | Failed | Tile p99, ms | Interactive p99, ms |
+| --- | --- | --- | --- |
+| The first version | 3.2% | | 6,300 |
+| Bulk requests get 48 KiB while responses wait for the link (c9036af) | 0.43% | 10,240 | 784 |
+| They leave 144 KiB of buffer once the link has been full | 0.37% | 11,813 | 799 |
+| The stream limit grows by a margin, not by a factor | 0.44% | 12,452 | 786 |
+| The same with `connection_memory` at 1,280 KiB, and at 64 MiB | 0; 0 | 4,821; 4,616 | 592; 613 |
+| Back at 1 MiB, siblings of waiting tiles count as bulk, and guessed rides are capped too (8b95e2f) | 0 | 5,243 | 697 |
+
+Two of those steps were wrong guesses at the cause. We kept them for the buffer that they leave, but did not measure them apart.
+A slow uplink delivers a burst packet by packet, so many of its tiles were taken for rides and passed every cap. The limit
+still costs this case about 14% at both p99s. It also caps one phone's flood at about 100 requests at the backend.
 
 **Still outside the bound** ([edge.md](../docs/edge.md#a-phones-memory)). A payment's response could be dropped once it is stored, and
 replayed later, but then a payment behind stalled tiles would go unanswered for 30 s. hyper's HTTP/2 client has one window for
