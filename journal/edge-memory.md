@@ -87,6 +87,9 @@ Resident size of the real edge, with two workers for 1,000 phones and the clock 
 
 Both aims are met by a few KiB, and only while the workers keep up. Runs whose tile p99 rose to 9 s and more read 185 to 305 busy, and 131 to 223 at rest.
 
+Under churn (`churn --phones 50 --seconds 900`: 200 phones at a time, and the connections of killed ones until they time out) the median was
+96 MiB by minute 6, then 109, 112 and 113 by minutes 9, 12 and 15, with no failure in 975,000 requests. It levels off, but 30 minutes were not run.
+
 ## What is left
 
 noq's four map nodes and its table of path statistics take about 26 KiB of pages for 4 KiB of data. Part of each node is never touched, so it is free only
