@@ -75,6 +75,22 @@ fn an_upload_may_outlast_the_head_deadline_while_it_advances() {
 }
 
 #[test]
+fn a_short_request_that_waited_for_credit_keeps_its_deadline() {
+    let mut pair: Pair = connect();
+    let now = pair.now;
+    let uploads = [(); 3].map(|()| send(&mut pair, &request("POST", &[]), false));
+    for id in uploads {
+        pair.client().unwrap().send_body(now, id, vec![0; 100_000].into(), false).unwrap();
+    }
+    run(&mut pair, 5 * SECOND);
+    let (now, id) = (pair.now, send(&mut pair, &request("POST", &[("priority", "u=5")]), false));
+    pair.client().unwrap().send_body(now, id, vec![0; 12_000].into(), true).unwrap();
+    run(&mut pair, 10 * SECOND);
+    uploads.into_iter().for_each(|id| pair.client().unwrap().cancel(id));
+    assert_eq!(time_to_fail(&mut pair), (Cause::HeadTimeout, 20 * SECOND));
+}
+
+#[test]
 fn the_idle_timeout_spares_a_request_that_the_backend_is_working_on() {
     [30 * SECOND, 8 * SECOND, 3 * SECOND].into_iter().for_each(wait_ten_minutes_for_a_response);
 }

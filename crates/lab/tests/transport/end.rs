@@ -205,7 +205,10 @@ impl End {
 
     /// Passes on what has arrived. Returns `Ok` at the stream's end, and else why it stopped.
     pub(crate) fn read(&mut self, id: StreamId, mut take: impl FnMut(&[u8])) -> Result<(), ReadError> {
-        let mut stream = self.noq().unwrap().recv_stream(id);
+        let mut stream = match self {
+            Self::Larkwire(..) => self.quic().unwrap().recv_stream(id),
+            Self::Stock(..) => self.noq().unwrap().recv_stream(id),
+        };
         let mut chunks = stream.read(true).map_err(|_| ReadError::Blocked)?;
         while let Some(chunk) = chunks.next(usize::MAX)? {
             take(&chunk.bytes);

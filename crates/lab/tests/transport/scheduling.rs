@@ -43,6 +43,16 @@ fn tiles_share_the_link_with_a_download_of_the_same_urgency() {
 }
 
 #[test]
+fn rides_never_run_out_of_credit_behind_responses_that_are_not_read() {
+    let mut net = Net::with_phone(LinkSpec::clean());
+    net.flows[0].unread = (0..3).map(|_| net.ask(0, Ask::download(2_000_000))).collect();
+    net.run(secs(8));
+    for _ in 0..500 {
+        assert!(net.time(Ask::RIDE) < ms(150));
+    }
+}
+
+#[test]
 fn a_response_that_is_not_read_holds_up_nobody() {
     let mut client = Config::client();
     (client.stream_window, client.connection_window) = (100_000, 400_000);

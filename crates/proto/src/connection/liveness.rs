@@ -43,13 +43,16 @@ impl Liveness {
         self.last_contact
     }
 
+    /// An answer cannot be expected before the upload has ended.
+    pub(super) fn on_upload(&mut self, now: Instant, request: &mut Request) {
+        if request.inbound.phase == Phase::Head {
+            request.inbound.deadline = self.after(now, request.timeouts.head);
+        }
+    }
+
     pub(super) fn on_write(&mut self, now: Instant, request: &mut Request, progress: bool) {
         if progress {
             self.last_progress = now;
-            // An answer cannot be expected before the upload has ended.
-            if request.inbound.phase == Phase::Head {
-                request.inbound.deadline = self.after(now, request.timeouts.head);
-            }
         }
         let outbound = &mut request.outbound;
         if outbound.outbox.is_empty() {

@@ -44,6 +44,9 @@ impl AddAssign for HeaderBytes {
     }
 }
 
+/// A whole message of up to this that had to wait for room is no upload, and its deadline stands.
+const SHORT_BYTES: usize = 16 * 1024;
+
 impl Connection {
     /// Opens a stream and sends a request's head on it, which is the whole request if `end`. Client only.
     pub fn send_request(
@@ -229,7 +232,12 @@ impl Connection {
     fn after_write(&mut self, now: Instant, id: StreamId, progress: bool) {
         let Some(request) = self.requests.get_mut(&id) else { return };
         let queued = request.outbound.outbox.len();
-        self.queued = self.queued + queued - std::mem::replace(&mut request.outbound.queued, queued);
+        let before = std::mem::replace(&mut request.outbound.queued, queued);
+        self.queued = self.queued + queued - before;
+        let short_and_late = request.outbound.phase == Phase::End && (1..=SHORT_BYTES).contains(&before);
+        if progress && !short_and_late {
+            self.liveness.on_upload(now, request);
+        }
         self.liveness.on_write(now, request, progress);
         if request.outbound.phase == Phase::End && request.outbound.outbox.is_empty() {
             request.outbound.phase = Phase::Over;

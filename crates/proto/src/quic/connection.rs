@@ -33,6 +33,10 @@ pub struct Quic {
     may_probe: bool,
     idle_timeout: Duration,
     connection_window: u32,
+    /// That, less what the application holds.
+    receive_window: u32,
+    /// The application may have read something since the last transmit.
+    has_read: bool,
     stream_limit: StreamLimit,
     /// CONNECTION_CLOSE has been sent since the peer was last heard.
     close_sent: bool,
@@ -76,6 +80,8 @@ impl Quic {
             may_probe: false,
             idle_timeout: config.idle_timeout,
             connection_window: config.connection_window,
+            receive_window: config.connection_window,
+            has_read: false,
             stream_limit: StreamLimit::new(config),
             close_sent: false,
         }
@@ -173,6 +179,7 @@ impl Quic {
 
     /// The receiving half of a stream.
     pub fn recv_stream(&mut self, id: StreamId) -> RecvStream<'_> {
+        self.has_read = true;
         self.inner.recv_stream(id)
     }
 
@@ -243,8 +250,8 @@ impl Quic {
 
     /// Counts `bytes` that the application has read, but still holds, against the connection's window.
     pub fn set_held(&mut self, bytes: usize) {
-        let window = self.connection_window.saturating_sub(bytes.try_into().unwrap_or(u32::MAX));
-        self.inner.set_receive_window(window.into());
+        self.receive_window = self.connection_window.saturating_sub(bytes.try_into().unwrap_or(u32::MAX));
+        self.inner.set_receive_window(self.receive_window.into());
     }
 
     /// Whether this end can use PARITY frames, which it must then tell its peer.
@@ -331,6 +338,20 @@ impl Quic {
         &mut self.inner
     }
 
+    /// noq returns credit an eighth of a window at a time. While unread responses hold the rest, the server
+    /// would use up what it keeps for urgent ones long before that.
+    fn return_scarce_credit(&mut self) {
+        let crowded = self.receive_window as usize / 4 * 3;
+        if std::mem::take(&mut self.has_read)
+            && self.inner.side().is_client()
+            && !self.tap.lock().intake.is_within(crowded, &mut self.inner)
+        {
+            // A window that grows is announced at once.
+            self.inner.set_receive_window(self.receive_window.saturating_sub(1).into());
+            self.inner.set_receive_window(self.receive_window.into());
+        }
+    }
+
     fn next_transmit(
         &mut self,
         now: Instant,
@@ -361,6 +382,7 @@ impl Quic {
             // number space can follow a tiny one, and noq panics when its frames do not fit.
             max_datagrams = NonZeroUsize::MIN;
         }
+        self.return_scarce_credit();
         self.stream_limit.apply(&mut self.inner, &self.tap);
         let max_datagrams = self.tap.lock().prepare(now, &mut self.inner, max_datagrams);
         let Some(transmit) = self.inner.poll_transmit(now, max_datagrams, buf) else {
