@@ -1,5 +1,8 @@
 # Connections to backends
 
+This entry dates from when hyper spoke HTTP/1.1 to backends. The rules for payments still hold, and
+[proxy-cost.md](proxy-cost.md) tells of the client that replaced it.
+
 ## A payment takes a new HTTP/1.1 connection
 
 With no fault, no payment may be left in doubt. Yet a backend closes idle connections whenever it likes, and if it does so

@@ -2,7 +2,7 @@
 
 **Problem.** The aim is half of nginx's CPU for each request. The first measurement was 200 µs against 121, on a busy machine. The aim
 is still missed, and docs/performance.md has the figures. This entry covers QUIC and what lies below it.
-[backend-connections.md](backend-connections.md) covers the way to the backend.
+[proxy-cost.md](proxy-cost.md) covers the way to the backend.
 
 ## Where the time goes
 

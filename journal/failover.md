@@ -46,7 +46,7 @@ answer, and an edge that hears nothing keeps sending probes, so each of them end
 | **An ACK frame** | 1.01 / 1.94 | 15 |
 
 At first data counted too, since a server with a deep queue can delay an acknowledgement for seconds while a download goes well, and we
-guessed that a deaf edge's data would soon stop. An event stream's does not: an audit found phones that held one waiting out a whole cut of 22 s.
+guessed that a deaf edge's data would soon stop. An event stream's does not: a later test of faults found phones that held one waiting out a whole cut of 22 s.
 A deep queue costs only a needless dial, as the new handshake waits in it too.
 
 ## Responses that were already begun

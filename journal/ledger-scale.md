@@ -48,7 +48,7 @@ them. That is a guess at the cause: it was not tested on separate machines.
 Zero-filling of new WAL files was a suspect for the tail at 5,000. The runs in this section reuse old files, and
 `min_wal_size` keeps them, but its effect was not measured alone.
 
-## Not tried
+## Not tried at the time
 
 - The primary and its standby on machines of their own. This comes first, as it may be all that is needed.
 - A tier that gathers many edges' operations into each commit. It would cut the commits tenfold, for another hop

@@ -89,6 +89,9 @@ impl Client {
     ///
     /// The handle names the edge's ledger, so this connects if need be. A key that the request already has
     /// is kept.
+    ///
+    /// It carries the stamp that the connection last heard. If that is older than the ledger's retention, the
+    /// first `send` fails as [`Outcome::NotProcessed`], and the payment can be prepared anew.
     pub async fn prepare<B>(&self, request: &mut Request<B>) -> Result<Handle, Error> {
         if let Some(prepared) = request.extensions().get::<Prepared>() {
             return Ok(prepared.handle().clone());

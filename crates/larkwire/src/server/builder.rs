@@ -103,7 +103,8 @@ impl Builder {
     ///
     /// Requests wait while their connection has no room, interactive ones ahead, and are rejected as not
     /// processed if too many do or for too long. The service must hold no more for a request than one copy of
-    /// its head, a future of 1 KiB, and a body of up to 4 KiB or a packet of a longer one, except through its [`Allowance`](super::Allowance).
+    /// its head, a future of 1 KiB, and a body of up to 4 KiB or a packet of a longer one, except through its
+    /// [`Allowance`](super::Allowance).
     pub fn connection_memory(self, bytes: usize) -> Self {
         Self { connection_memory: Some(bytes), ..self }
     }
