@@ -80,3 +80,25 @@ async fn uploads_that_wait_never_take_the_window_from_those_that_run() {
     let errors: Vec<_> = ends.into_iter().filter_map(|end| end.unwrap().err()).collect();
     assert!(errors.len() < 110 && errors.iter().all(|error| error.outcome() == Outcome::NotProcessed));
 }
+
+#[tokio::test]
+async fn a_ride_passes_stalled_responses_that_cost_more_than_their_short_heads() {
+    let (site, mut backend) = Site::with_mock("body_timeout = '1h'").await;
+    let mut responses: Vec<_> =
+        (0..300).map(|_| site.open(request("GET", "/t", &[("priority", "u=5")], ()))).collect();
+    let mut held = Vec::new();
+    loop {
+        let mut exchange = backend.next().await;
+        if exchange.head.starts_with(b"GET /ride") {
+            break;
+        }
+        exchange.write("HTTP/1.1 200 \r\ncontent-length: 9\r\n\r\nhalf").await;
+        held.push(exchange);
+        if held.len() == 40 {
+            responses.push(site.open(request("GET", "/ride", &[("priority", "u=1")], ())));
+        }
+    }
+    // No tile had to be turned away to make room for it.
+    assert!(site.admin("/metrics").await.contains("larkwire_shed_interactive_total 0"));
+    assert!(site.phone.open_requests() > 250);
+}

@@ -48,7 +48,10 @@ pub struct Hold {
 }
 
 /// What one running request holds.
-pub(super) struct Charge(Hold);
+pub(super) struct Charge {
+    hold: Hold,
+    interactive: bool,
+}
 
 /// One connection's memory, less what it has promised. Only its worker changes it.
 #[derive(Debug)]
@@ -58,7 +61,8 @@ pub(super) struct Pool {
     /// The part of `bytes` that the send buffer could not use anyway.
     beside_buffer: usize,
     held: AtomicUsize,
-    running: AtomicUsize,
+    /// How many requests run: bulk, and interactive.
+    running: [AtomicUsize; 2],
     /// What the send buffer is to leave free for requests that wait.
     wanted: AtomicUsize,
     /// Whether responses have ever waited for the link. Until then, requests may be long polls that need no buffer.
@@ -122,17 +126,17 @@ impl Drop for Hold {
 
 impl Charge {
     pub(super) fn resize(&mut self, bytes: usize) {
-        self.0.resize(bytes);
+        self.hold.resize(bytes);
     }
 
     pub(super) fn allowance(&self, session: Weak<Session>, id: StreamId) -> Allowance {
-        Allowance { pool: self.0.pool.clone(), session, id }
+        Allowance { pool: self.hold.pool.clone(), session, id }
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.0.pool.running.fetch_sub(1, Relaxed);
+        self.hold.pool.running[usize::from(self.interactive)].fetch_sub(1, Relaxed);
     }
 }
 
@@ -145,16 +149,16 @@ impl Pool {
             bytes,
             beside_buffer,
             held: 0.into(),
-            running: 0.into(),
+            running: Default::default(),
             wanted: 0.into(),
             link_was_full: false.into(),
         })
     }
 
     /// Charges a request that starts.
-    pub(super) fn start(self: &Arc<Self>, bytes: usize) -> Charge {
-        self.running.fetch_add(1, Relaxed);
-        Charge(self.hold(bytes))
+    pub(super) fn start(self: &Arc<Self>, bytes: usize, interactive: bool) -> Charge {
+        self.running[usize::from(interactive)].fetch_add(1, Relaxed);
+        Charge { hold: self.hold(bytes), interactive }
     }
 
     fn hold(self: &Arc<Self>, bytes: usize) -> Hold {
@@ -166,18 +170,25 @@ impl Pool {
     pub(super) fn has_room(&self, h3: &Connection, bytes: usize, interactive: bool) -> bool {
         let (held, sending) = (self.held.load(Relaxed) + bytes, self.sending(h3));
         if interactive {
-            return self.overdraft(h3, sending.max(LEAST_SEND_BUFFER) + bytes) == 0;
+            // The reserve is theirs even if responses have since turned out to need more than was left.
+            let is_reserved = (self.running[1].load(Relaxed) + 1) * bytes <= RESERVE_BYTES
+                && self.unpaid(h3) <= OVERDRAFT_BYTES;
+            return is_reserved || self.overdraft(h3, sending.max(LEAST_SEND_BUFFER) + bytes) == 0;
         }
-        let buffer = if self.link_was_full.load(Relaxed) { PROVEN_SEND_BUFFER } else { BULK_SEND_BUFFER };
         // Bulk requests may run for long, and a ride behind them needs a stream. So they leave most of the
         // memory of unopened streams to the send buffer, which gives it back, and all that the peer needs now.
         let pool = self.bytes + h3.quic().unopened_streams().unneeded_bytes;
-        held <= self.bytes + BULK_LOAN && held + sending.max(buffer) + RESERVE_BYTES <= pool
+        held <= self.bytes + BULK_LOAN && held + sending.max(BULK_SEND_BUFFER) + RESERVE_BYTES <= pool
     }
 
-    /// Whether enough is running to keep a full link busy. Interactive requests get twice as much.
+    /// Whether enough is running to keep the link busy, so that more would only take from the send buffer.
     pub(super) fn is_behind_link(&self, h3: &Connection, interactive: bool) -> bool {
-        self.held.load(Relaxed) >= BULK_BEHIND_LINK << usize::from(interactive) && is_link_full(h3)
+        let (held, pool) =
+            (self.held.load(Relaxed), self.bytes + h3.quic().unopened_streams().unneeded_bytes);
+        held >= BULK_BEHIND_LINK << usize::from(interactive) && is_link_full(h3)
+            || !interactive
+                && self.link_was_full.load(Relaxed)
+                && held + PROVEN_SEND_BUFFER + RESERVE_BYTES > pool
     }
 
     /// Has the send buffer leave `bytes` free as it drains. Otherwise a download would keep it full for good.
@@ -205,7 +216,8 @@ impl Pool {
 
     /// The bytes that wait for flow control, beyond those that requests have been charged for.
     fn unpaid(&self, h3: &Connection) -> usize {
-        h3.queued_bytes().saturating_sub(self.running.load(Relaxed) * PREPAID_BYTES)
+        let running: usize = self.running.iter().map(|count| count.load(Relaxed)).sum();
+        h3.queued_bytes().saturating_sub(running * PREPAID_BYTES)
     }
 }
 

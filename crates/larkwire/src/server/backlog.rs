@@ -103,7 +103,7 @@ impl Backlog {
             false => is_first && self.admits(h3, now, cost, interactive),
         };
         if starts {
-            return Some(Turn::Start(id, head, self.pool.start(cost)));
+            return Some(Turn::Start(id, head, self.pool.start(cost, interactive)));
         }
         if !interactive {
             self.family = family(&head).into();
@@ -192,7 +192,7 @@ impl Backlog {
 
     fn start(&self, request: Waiting, interactive: bool) -> Turn {
         let head = Head { fields: unpack(request.packed.into(), &self.model), end: request.end, interactive };
-        Turn::Start(request.id, head, self.pool.start(request.cost as usize))
+        Turn::Start(request.id, head, self.pool.start(request.cost as usize, interactive))
     }
 
     fn shed_excess(&mut self, h3: &mut Connection) -> Option<Turn> {
@@ -234,19 +234,23 @@ fn cost(head: &Head) -> usize {
             }
         }
     };
-    TASK_BYTES + text + SERVICE_BYTES.max(head.fields.len() * size_of::<Field>()) + upload
+    // One that is marked as bulk is no long poll, and its response may well stall.
+    let least = if !head.interactive && value(head, "priority").is_some() { RESPONDING_BYTES } else { 0 };
+    least.max(TASK_BYTES + text + SERVICE_BYTES.max(head.fields.len() * size_of::<Field>()) + upload)
 }
 
 fn value<'a>(head: &'a Head, name: &str) -> Option<&'a [u8]> {
     head.fields.iter().find(|field| field.name == name).map(|field| &field.value[..])
 }
 
-/// The path's first two segments, within its first 64 bytes.
+/// The path's folder, up to a segment that starts with a digit and within the first 64 bytes.
 fn family(head: &Head) -> &[u8] {
     let path = value(head, ":path").unwrap_or_default();
-    let path = &path[..path.len().min(64)];
-    let slashes = path.iter().enumerate().filter(|&(_, &byte)| byte == b'/');
-    &path[..slashes.skip(1).take(2).last().map_or(path.len(), |(at, _)| at)]
+    let path = path[..path.len().min(64)].split(|&byte| byte == b'?').next().unwrap_or_default();
+    let number = path.windows(2).position(|pair| matches!(pair, [b'/', b'0'..=b'9']));
+    &path[..number
+        .or_else(|| path.iter().rposition(|&byte| byte == b'/').filter(|&at| at > 0))
+        .unwrap_or(path.len())]
 }
 
 fn pack(fields: &[Field], model: &[Field]) -> Box<[u8]> {
@@ -284,6 +288,18 @@ fn unpack(mut packed: Bytes, model: &[Field]) -> Vec<Field> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn tiles_are_one_family_and_the_rides_beside_them_another() {
+        for (path, expected) in [
+            ("/api/v1/tiles/16/3/4.mvt", "/api/v1/tiles"),
+            ("/api/v1/rides/a7?from=/1", "/api/v1/rides"),
+            ("/tile?x=1", "/tile"),
+        ] {
+            let head = Head { fields: vec![Field::new(":path", path)], end: true, interactive: true };
+            assert_eq!(family(&head), expected.as_bytes());
+        }
+    }
 
     #[test]
     fn a_list_comes_back_exactly_whatever_it_shares_with_the_model() {
