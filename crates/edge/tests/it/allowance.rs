@@ -4,7 +4,7 @@ use futures_util::future::join_all;
 use http_body::Frame;
 use larkwire::Outcome;
 
-use crate::support::{KEY, PAID, Site, channel, get, payment, request, soon, tile};
+use crate::support::{KEY, PAID, Site, channel, eventually, get, payment, request, soon, tile};
 
 #[tokio::test]
 async fn a_screen_of_tiles_waits_for_the_backend_only_once() {
@@ -73,7 +73,8 @@ async fn uploads_that_wait_never_take_the_window_from_those_that_run() {
         .unzip();
     // The last ones write first. They are waiting, and would fill the window many times over.
     for sender in senders.into_iter().rev() {
-        sender.send(Frame::data(vec![b'u'; 20_000].into())).unwrap();
+        // One that has been rejected already takes no body.
+        sender.send(Frame::data(vec![b'u'; 20_000].into())).ok();
         tokio::task::yield_now().await;
     }
     let ends = soon("the end of every upload", join_all(responses)).await;
@@ -100,5 +101,5 @@ async fn a_ride_passes_stalled_responses_that_cost_more_than_their_short_heads()
     }
     // No tile had to be turned away to make room for it.
     assert!(site.admin("/metrics").await.contains("larkwire_shed_interactive_total 0"));
-    assert!(site.phone.open_requests() > 250);
+    eventually("every tile open", async || site.phone.open_requests() > 250).await;
 }
