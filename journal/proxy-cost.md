@@ -40,6 +40,8 @@ The charges are estimates that this test holds, not a proof, and no test fills e
 - Waiting uploads filled the connection's window, so the running ones could not end. We had foreseen it and given them 2 s,
   but nothing visited a silent connection for 5 s. Now they start or are rejected as soon as the window is crowded.
 - A payment of 256 KiB never fitted once the phone had all of its streams. Keyed bodies may now overdraw by 64 KiB.
+- A tile with a short head costs more once it stalls than at its start, so enough of them took the rides' reserve and held the
+  stream limit down. One marked as bulk is now charged the larger sum from the start, and the reserve holds regardless (1d58c09).
 
 The `rural-no-priority` case of `bench/compare`, seed 29468, one run each:
 
