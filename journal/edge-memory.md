@@ -70,8 +70,9 @@ was not built: one unacknowledged byte would keep a whole block, which the limit
 | Events are handed out after each packet, not after each batch | noq's pool, which never shrinks: 23 to 16 streams, 3 KiB |
 | The schedule boxes its streams, and the sender frees its queues when idle | The schedule's table was 3 at rest, and 12 to 24 in a burst |
 
-Header compression pays for this in time when its state is in the cache, as on a phone: about 7% more instructions to encode, and a tenth
-more time to decode. On an edge the state is cold. There the table's size used to be summed over every entry for each request.
+Header compression pays for this in time when its state is in the cache, as on a phone. In `bench/qpack`, compact blocks went from 0.89 of
+ls-qpack's time to between 1.07 and 1.16, and standard ones from 0.61 to between 0.61 and 0.67. On an edge the state is cold, and there decoding now
+touches no reference counts in the table and no longer sums the table's size for each request. That should be a gain, but was not measured on its own.
 
 A standard block's literals share one allocation. The first version (9f7a2b0) decoded straight into a buffer sized for the worst case, which
 30-bit Huffman codes could make six times what the list counts for. Now they are copied once more, into the exact size.
