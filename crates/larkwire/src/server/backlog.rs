@@ -35,13 +35,20 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// What is running may be downloads that never end, so behind a full link a request still starts this often.
 const TRICKLE: Duration = Duration::from_millis(100);
 
+/// A list that packs to more than this fits the model badly. After so many in a row, one becomes the model.
+const MISFIT_BYTES: usize = 384;
+const MISFITS: u8 = 8;
+
 /// One connection's waiting requests.
 pub(super) struct Backlog {
     pool: Arc<Pool>,
     /// Bulk, and interactive.
     queues: [VecDeque<Waiting>; 2],
-    /// The first list that had to wait. The others keep only what differs from it.
-    model: Vec<Field>,
+    /// Lists that had to wait, the newest last. Later ones keep only what differs from it.
+    models: Vec<Arc<Model>>,
+    /// How many lists in a row have differed much from the newest model, as they do once a token changes.
+    misfits: u8,
+    /// What the queues hold.
     bytes: usize,
     /// When a request of each kind last started.
     started: [Option<Instant>; 2],
@@ -59,8 +66,14 @@ pub(super) enum Turn {
     },
 }
 
+struct Model {
+    fields: Vec<Field>,
+    bytes: usize,
+}
+
 struct Waiting {
     id: StreamId,
+    model: Arc<Model>,
     until: Instant,
     /// For each field, its place in the model, or else a tag and its text.
     packed: Box<[u8]>,
@@ -81,7 +94,8 @@ impl Backlog {
             family: Box::default(),
             pool,
             queues: Default::default(),
-            model: Vec::new(),
+            models: Vec::new(),
+            misfits: 0,
         }
     }
 
@@ -108,20 +122,16 @@ impl Backlog {
         if !interactive {
             self.family = family(&head).into();
         }
-        let is_model = self.model.is_empty();
-        let packed = pack(&head.fields, if is_model { &head.fields } else { &self.model });
-        let waiting = Waiting { id, until: now + PATIENCE, packed, cost: cost as u32, end: head.end };
+        let (model, packed) = self.store(head.fields, cost);
+        let waiting = Waiting { id, model, until: now + PATIENCE, packed, cost: cost as u32, end: head.end };
         self.bytes += waiting.bytes();
-        if is_model {
-            (self.model, self.bytes) = (head.fields, self.bytes + cost);
-        }
         self.queues[usize::from(interactive)].push_back(waiting);
         self.shed_excess(h3)
     }
 
     /// The next request that has waited long enough, one way or the other.
     pub(super) fn next(&mut self, h3: &mut Connection, now: Instant) -> Option<Turn> {
-        let turn = if self.model.is_empty() {
+        let turn = if self.models.is_empty() {
             None
         } else {
             self.take(h3, now).or_else(|| self.clear_window(h3)).or_else(|| self.shed_excess(h3))
@@ -130,12 +140,32 @@ impl Backlog {
             let first = self.queues.iter().rev().find_map(VecDeque::front);
             self.pool.want(first.map_or(0, |first| WANTED_BYTES.max(first.cost as usize)));
             if first.is_none() {
-                (self.queues, self.model) = Default::default();
+                (self.queues, self.models) = Default::default();
                 self.bytes = 0;
             }
             self.pool.fit_send_buffer(h3);
         }
         turn
+    }
+
+    /// Packs a list, which takes `bytes` as it is.
+    fn store(&mut self, fields: Vec<Field>, bytes: usize) -> (Arc<Model>, Box<[u8]>) {
+        if let Some(model) = self.models.last() {
+            let packed = pack(&fields, &model.fields);
+            self.misfits = if packed.len() > MISFIT_BYTES { self.misfits + 1 } else { 0 };
+            if self.misfits < MISFITS {
+                return (model.clone(), packed);
+            }
+        }
+        let (packed, model) = (pack(&fields, &fields), Arc::new(Model { fields, bytes }));
+        self.models.retain(|old| Arc::strong_count(old) > 1);
+        self.models.push(model.clone());
+        self.misfits = 0;
+        (model, packed)
+    }
+
+    fn fits(&self, h3: &mut Connection) -> bool {
+        h3.has_spare_receive_bytes(self.bytes + self.models.iter().map(|model| model.bytes).sum::<usize>())
     }
 
     fn take(&mut self, h3: &Connection, now: Instant) -> Option<Turn> {
@@ -191,12 +221,16 @@ impl Backlog {
     }
 
     fn start(&self, request: Waiting, interactive: bool) -> Turn {
-        let head = Head { fields: unpack(request.packed.into(), &self.model), end: request.end, interactive };
+        let head = Head {
+            fields: unpack(request.packed.into(), &request.model.fields),
+            end: request.end,
+            interactive,
+        };
         Turn::Start(request.id, head, self.pool.start(request.cost as usize, interactive))
     }
 
     fn shed_excess(&mut self, h3: &mut Connection) -> Option<Turn> {
-        if h3.has_spare_receive_bytes(self.bytes) {
+        if self.fits(h3) {
             return None;
         }
         // A map that is flung about cancels whole screens of tiles, which must not keep the next one out.
@@ -204,9 +238,12 @@ impl Backlog {
         self.bytes -= cancelled.map(Waiting::bytes).sum::<usize>();
         self.queues.iter_mut().for_each(|queue| queue.retain(|it| h3.awaits_response(it.id)));
 
+        self.models.retain(|model| Arc::strong_count(model) > 1);
+        if self.fits(h3) {
+            return None;
+        }
         let interactive = self.queues[0].is_empty();
-        let newest =
-            self.queues[usize::from(interactive)].pop_back_if(|_| !h3.has_spare_receive_bytes(self.bytes))?;
+        let newest = self.queues[usize::from(interactive)].pop_back()?;
         self.bytes -= newest.bytes();
         Some(Turn::Shed { id: newest.id, interactive })
     }
@@ -298,6 +335,25 @@ mod tests {
         ] {
             let head = Head { fields: vec![Field::new(":path", path)], end: true, interactive: true };
             assert_eq!(family(&head), expected.as_bytes());
+        }
+    }
+
+    #[test]
+    fn waiting_lists_stay_short_after_a_token_changes() {
+        let mut backlog = Backlog::new(Pool::new(0, &larkwire_proto::Config::server()));
+        let list = |n: usize| {
+            vec![
+                Field::new("authorization", (n / 100).to_string().repeat(800)),
+                Field::new("n", n.to_string()),
+            ]
+        };
+        let stored: Vec<_> = (0..300).map(|n| backlog.store(list(n), 800)).collect();
+        assert_eq!(
+            stored.iter().filter(|(_, packed)| packed.len() > 20).count(),
+            2 * usize::from(MISFITS - 1)
+        );
+        for (n, (model, packed)) in stored.into_iter().enumerate() {
+            assert_eq!(unpack(packed.into(), &model.fields), list(n));
         }
     }
 

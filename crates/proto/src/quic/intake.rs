@@ -17,6 +17,7 @@ const RESERVE_BYTES: usize = 16 * 1024;
 /// are refused, and come back joined up, so that one slow stream of tiny writes cannot take the room of all.
 const MAX_CRUMBS: usize = 128;
 const CRUMB_BYTES: u16 = 256;
+const WIDE_WINDOW: u32 = 1024 * 1024;
 /// How many of the latest frames a new one is compared with.
 const LOOKBACK: usize = 256;
 
@@ -53,7 +54,10 @@ impl Intake {
 
     /// The most that unread data takes up, given the connection's window.
     pub(super) fn bound(window: u32) -> usize {
-        window as usize + window as usize / 8 + 2 * RESERVE_BYTES
+        // Many responses that stall at once come in short frames. Were room to run out before the credit does,
+        // urgent responses would be refused with them. Only a phone's window is wide, and it can afford that.
+        let overhead = if window > WIDE_WINDOW { window / 2 } else { window / 8 };
+        window as usize + overhead as usize + 2 * RESERVE_BYTES
     }
 
     /// Whether it takes up no more than `bytes` now.
