@@ -29,6 +29,8 @@ pub(super) const PREPAID_BYTES: usize = 512;
 const FRAMING_BYTES: usize = 16;
 /// What a service may reserve beyond the pool. The smallest pool is just short of the largest payment.
 const OVERDRAFT_BYTES: usize = 64 * 1024;
+/// What responses may be promised in all before their heads are sent. It may stall, and must leave rides their reserve.
+const UNRANKED_BYTES: usize = OVERDRAFT_BYTES - RESERVE_BYTES;
 const DRAIN_POLL: Duration = Duration::from_millis(20);
 
 /// A request extension by which a service keeps its connection within
@@ -77,8 +79,9 @@ impl Allowance {
         let h3 = &mut session.lock().h3;
         self.pool.fit_send_buffer(h3);
         // A stream is not ranked until its head is sent, so its credit may include room that is not for it.
+        let most = if h3.awaits_response(self.id) { UNRANKED_BYTES } else { usize::MAX };
         let unpaid = self.pool.unpaid(h3);
-        h3.quic_mut().credit(self.id).saturating_sub(FRAMING_BYTES + unpaid)
+        h3.quic_mut().credit(self.id).min(most).saturating_sub(FRAMING_BYTES + unpaid)
     }
 
     /// Sets `bytes` aside, and waits while the send buffer drains to make room for them. `None` means that the

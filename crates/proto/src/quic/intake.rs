@@ -141,3 +141,24 @@ fn cost(held: &[Held]) -> usize {
         held.chunk_by(|a, b| a.packet == b.packet).map(|frames| usize::from(frames[0].packet_bytes));
     packets.sum::<usize>() + FRAME_BYTES * held.len()
 }
+
+#[cfg(test)]
+mod tests {
+    use noq_proto::{Side, StreamId};
+
+    use super::*;
+    use crate::quic::Config;
+
+    #[test]
+    fn a_phone_has_room_for_a_whole_window_of_short_frames() {
+        let (window, len) = (Config::client().connection_window, 512);
+        let mut intake = Intake::new(window);
+        for number in 0..u64::from(window) / u64::from(len) {
+            let stream = StreamId::new(Side::Client, Dir::Bi, number % 100);
+            let mut payload = BytesMut::new();
+            Piece { stream, offset: number / 100 * u64::from(len), len, fin: false }
+                .encode(&[0; 512], &mut payload);
+            assert!(intake.admit(number, &mut payload), "packet {number}");
+        }
+    }
+}
