@@ -99,3 +99,18 @@ The response's head and its first bytes were already written in one poll, and so
 
 The decoder stream still waits in two places, which do different jobs. HTTP/3 spaces its batches, which compression under loss needs
 ([qpack-policy.md](qpack-policy.md)), and the scheduler holds a batch until another packet leaves. We did not measure removing the second.
+
+## What the limit broke
+
+A load of phones that stall 100 to 450 large responses while they keep sending rides found four faults, one behind the other. At first
+946 of 2,778 rides and payments took over 3 s.
+
+| Fault | How it showed | Fix |
+| --- | --- | --- |
+| noq returns credit an eighth of a window at a time | Three unread responses held rides after 20 s, once these had used the 32 KiB kept for them | A phone whose window is three quarters unread returns credit after each read |
+| Stalled responses come in short frames, so the phone ran out of room before credit, and refused every packet with data | Rides ran at the backend at once, and their responses never came | A phone allows half a window for overhead, not an eighth |
+| Before its head is ranked, a response was promised the room of an urgent one | Up to 311 KB waited unpaid for, and rides lost their reserve | At most 48 KiB is promised so |
+| The backlog packed every head against the first that waited | After a token changed, 3% of a flood was rejected | Eight misfits in a row make a new model |
+
+After those, 332 were late, all on phones that stall 300 or more: a ride there finds no stream. Keeping some streams back in the client
+was not built. noq returns those too an eighth at a time, so the reserve would have to be about 60.
