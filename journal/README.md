@@ -28,7 +28,8 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [ledger-store](ledger-store.md) | How does one set of rules hold on both SQLite and PostgreSQL? |
 | [ledger-failover](ledger-failover.md) | How did Patroni lose commits, and what prevents it? |
 | [ledger-scale](ledger-scale.md) | Can one primary serve 400 edges? |
-| [ledger-commit-cost](ledger-commit-cost.md) | How do 400 edges share their commits? |
+| [ledger-commit-cost](ledger-commit-cost.md) | Why do 10,000 payments a second wait so long? |
+| [ledger-gatherer](ledger-gatherer.md) | Can 400 edges share their commits? |
 | [link](link.md) | How are links and workloads emulated cheaply? |
 | [checking-every-answer](checking-every-answer.md) | How is every header list and payment checked from outside? |
 | [fault-campaign](fault-campaign.md) | How is a payment stopped at an exact step with no hooks in the product? |
