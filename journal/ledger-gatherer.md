@@ -7,7 +7,7 @@ that do only ledger work, 10,000 payments a second, 10 million keys, expiry runn
 "Quiet p99" is the range over the 2 s or 5 s windows that no stall hit. Waits are in ms.
 
 **The target is still missed.** The gatherer cuts the primary's CPU by more than half and p99 about fourfold. For a while, 400 whole edges were within 20 ms
-in most 5 s windows, but no whole run was: first BBR stalled the WAL, and once that was found every machine had slowed down.
+in half of the 5 s windows on four of six machines, but no whole run was: first BBR stalled the WAL, and once that was found every machine had slowed down.
 
 ## A machine of its own is not enough
 
