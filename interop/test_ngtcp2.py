@@ -1,6 +1,8 @@
 """ngtcp2's example programs, whose QPACK is nghttp3's, against the edge and against our client."""
 
+import contextlib
 import json
+import random
 import re
 import socket
 from collections import defaultdict
@@ -99,11 +101,19 @@ def test_its_server_decodes_every_request_of_our_client(rig: Rig, mode: list[str
     assert_both_tables_were_used(log)
 
 
+def free_port() -> int:
+    """One below those that the kernel hands out, so that no other program gets it before the server starts."""
+    first_ephemeral = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+    for port in random.sample(range(1024, first_ephemeral), 100):
+        with socket.socket(type=socket.SOCK_DGRAM) as probe, contextlib.suppress(OSError):
+            probe.bind((HOST, port))
+            return port
+    raise AssertionError("no UDP port is free")
+
+
 def start_server(rig: Rig, files: Path) -> int:
     # It cannot listen on port 0 and say which port it got.
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        probe.bind((HOST, 0))
-        port: int = probe.getsockname()[1]
+    port = free_port()
     flags = [f"--htdocs={files}", "--handshake-timeout=60s", "--cc=bbr"]
     server = rig.start("gtlsserver", "gtlsserver", *flags, HOST, port, rig.key, rig.cert)
     rig.wait_until("gtlsserver", server, lambda: f"0100007F:{port:04X}" in Path("/proc/net/udp").read_text())
