@@ -2,7 +2,7 @@
 
 **Problem.** One edge should carry 7,500 busy phones on `city`, 65,000 requests a second, with an interactive p99 within 1.25 times that of 100.
 The only large machine has 32 virtual CPUs, and phones and backend run on it too. 11% of requests failed. The aim is still missed: the
-machine now carries 6,000. Every figure here is one run.
+machine now carries 6,000. Every figure here is one run, unless it says otherwise.
 
 ## The machine
 
@@ -58,12 +58,15 @@ Cores are edge / phones / backend. 100 phones had an interactive p99 of 203 ms, 
 | b5e2ff7 | 7,500 | 13, 17 | pinned | 4.6% | 230 / 757 | 12.8 / 16.2 / 2.0 |
 | b5e2ff7 | 7,500 | 15, 15 | pinned, huge pages | 0 | 245 / 754 | 14.2 / 14.1 / 2.3 |
 | b5e2ff7 | 30,000 at a quarter | 15, 15 | pinned | 15% | 678 / 2,365 | 14.2 / 13.8 / 2.1 |
+| 1d58c09, median of 3 | 6,000 | 15, 15 | pinned | 0 | 157 / 229 | 12.6 / 14.1 / 1.9 |
+| 1d58c09, median of 3 | 7,500 | 15, 15 | pinned | 0.3% | 228 / 506 | 14.5 / 14.6 / 2.1 |
+| 1d58c09, median of 3 | 30,000 at a quarter | 15, 15 | pinned | 6.6% | 386 / 1,179 | 14.8 / 14.5 / 2.1 |
 
-With 7,500 phones edge and phones are both out of CPU, and nothing else gave way: the edge's sockets dropped no packet in any run. What fails is
-tiles that are shed. The edge alone would need about 15 busy cores of this kind (extrapolated from 6,000).
+With 7,500 phones edge and phones are both out of CPU, and nothing else gave way: the edge's sockets dropped no packet in any run. Under 1% of interactive requests failed, so
+the failures are nearly all tiles. The edge alone would need about 16 busy cores of this kind (extrapolated from 6,000).
 
 One thing is unexplained. Near saturation a few tiles take seconds although none is shed: their p99 was 2.4 s with 6,000 phones and 5.8 s in the
-run of 7,500 with no failure, against 0.9 s with 5,000.
+run of 7,500 with no failure, against 0.9 s with 5,000. At 1d58c09 it is 0.9 s with 6,000, but 9.4 s or more with 7,500.
 
 ## From 1 to 8 workers
 
@@ -76,9 +79,12 @@ CPU can be a third slower, while one worker has it nearly alone. As a control, e
 | 319dd9d | 9,237 | 19,805 | 35,088 | 49,643, 5.4 times | over 58,743, 6.4 times |
 | 5155549 | 8,532 | | | 50,768, 6.0 times | 44,870, 5.3 times |
 | b5e2ff7 | 10,582 | 17,082 | 29,118 | over 72,443, 6.8 times | over 65,543, 6.2 times |
+| 1d58c09 | 10,896 | | | 56,022, 5.1 times | 63,360, 5.8 times |
+| 1d58c09 | 11,557 | | | 52,195, 4.5 times | 57,635, 5.0 times |
+| 1d58c09 | 12,780 | | | 57,649, 4.5 times | 57,550, 4.5 times |
 
 "Over" means that the load ended less than a tenth above that figure. In the first two runs the backend had two threads for all eight workers, which
-50,000 requests a second nearly fill, and in the first the load began at the peak. In the last, eight workers did no worse than eight processes. Its
-figures for 2 and 4 are low, and its CPUs waited 31 s for the host's.
+50,000 requests a second nearly fill, and in the first the load began at the peak. The third run met the aim of 6.5 times, and the three after it did not
+repeat that. In those, eight workers served 88 to 100% of what eight processes did, so most of the gap is the machine's, and up to an eighth may be ours.
 
 The one shared thing that we found was the table of open files, whose growth stalled every worker ([overload.md](overload.md)).

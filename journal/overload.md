@@ -143,11 +143,16 @@ each block. Finding `priority` without decoding the rest might save another tent
 | 41a7d55 | ours | the row below | 10,265 | 20,759 | 6,938, 68% | 152 | 254 |
 | 41a7d55 | stock | the row above | 10,883 | 21,774 | 7,081, 65% | 154 | 238 |
 | b5e2ff7 | ours | nothing | 10,506 | 20,972 | 9,792, 93% | 423 | 269 |
+| 1d58c09 | ours | nothing | 12,495 | 25,315 | 9,550, 76% | 251 | 288 |
+| 1d58c09 | ours | nothing | 13,577 | 27,488 | 7,035, 52% | 254 | 298 |
+| 1d58c09 | ours | nothing | 11,742 | 23,447 | 7,394, 63% | 333 | 282 |
+| 1d58c09 | stock | nothing | 12,854 | 25,503 | 6,544, 51% | 188 | 252 |
+| 1d58c09 | stock | nothing | 10,066 | 20,024 | 7,599, 75% | 117 | 194 |
+| 1d58c09 | stock | nothing | 12,866 | 25,503 | 6,192, 48% | 116 | 246 |
 
-Our client meets the aim in the two runs that had the machine to themselves, and misses it in the two that did not. We take the cause to be
-that the other trial's phones slow the worker's core most while both are overloaded ([many-phones.md](many-phones.md)), but the commits differ too,
-and we did not isolate it. Rides are served first, so all that a slower core loses falls on the cheap tiles, and the count falls faster than the speed.
-The scenario now runs one trial at a time.
+The aim is missed. After the first six rows we blamed a second trial on the same machine, and ran them one at a time. The last six show that this was
+wrong. The high shares go with low peaks, which suggests that those peaks were measured while the core was slow, and so the load was less than twice
+the real one. With small requests at 202 µs and tiles at 80, `r` is 2.5, and the formula allows 75% even if refusals were free. Only a cheaper ride can close the gap.
 
 The warning and the pause in repair at first followed any shed burst. They now need most new bursts to be turned away (41a7d55), so that a
 slight overload leaves rides their copies.
