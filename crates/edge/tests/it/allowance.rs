@@ -100,6 +100,10 @@ async fn a_ride_passes_stalled_responses_that_cost_more_than_their_short_heads()
         }
     }
     // No tile had to be turned away to make room for it.
-    assert!(site.admin("/metrics").await.contains("larkwire_shed_interactive_total 0"));
+    let metrics = site.admin("/metrics").await;
+    assert!(
+        metrics.contains("larkwire_shed_interactive_total 0")
+            && metrics.contains("larkwire_shed_bulk_total 0")
+    );
     eventually("every tile open", async || site.phone.open_requests() > 250).await;
 }

@@ -138,3 +138,22 @@ fn an_idle_connection_stays_open_and_silent_for_minutes() {
     run(&mut pair, SECOND);
     assert_eq!(heads(pair.server()).len(), 1);
 }
+
+#[test]
+fn a_window_full_of_unread_responses_goes_quiet() {
+    let mut pair: Pair = connect();
+    let ids = [(); 3].map(|()| send(&mut pair, &request("GET", &[]), true));
+    run(&mut pair, SECOND);
+    ids.into_iter().for_each(|id| respond(&mut pair, id, vec![0; 2_000_000], true));
+    let mut sent_after = |seconds| {
+        for _ in 0..100 * seconds {
+            run(&mut pair, SECOND / 100);
+            events(pair.client());
+            events(pair.server());
+        }
+        pair.server().unwrap().quic_mut().stats().sent_packets
+    };
+    let (full, later) = (sent_after(10), sent_after(10));
+    // Only the answers to the client's pings, two a second.
+    assert!(full > 2500 && later - full <= 20, "{full}, then {later}");
+}

@@ -44,8 +44,8 @@ impl AddAssign for HeaderBytes {
     }
 }
 
-/// A whole message of up to this that had to wait for room is no upload, and its deadline stands.
-const SHORT_BYTES: usize = 16 * 1024;
+/// A whole message with a body of up to this that had to wait for room is no upload, and its deadline stands.
+const SHORT_BYTES: u64 = 16 * 1024;
 
 impl Connection {
     /// Opens a stream and sends a request's head on it, which is the whole request if `end`. Client only.
@@ -234,7 +234,8 @@ impl Connection {
         let queued = request.outbound.outbox.len();
         let before = std::mem::replace(&mut request.outbound.queued, queued);
         self.queued = self.queued + queued - before;
-        let short_and_late = request.outbound.phase == Phase::End && (1..=SHORT_BYTES).contains(&before);
+        let short_and_late =
+            request.outbound.phase == Phase::End && before > 0 && request.outbound.body_bytes <= SHORT_BYTES;
         if progress && !short_and_late {
             self.liveness.on_upload(now, request);
         }

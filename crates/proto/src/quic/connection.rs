@@ -35,8 +35,10 @@ pub struct Quic {
     connection_window: u32,
     /// That, less what the application holds.
     receive_window: u32,
-    /// The application may have read something since the last transmit.
+    /// The application has read something since the last transmit.
     has_read: bool,
+    /// The stream that a client's application was last handed, and how much it had read of it until then.
+    reading: Option<(StreamId, Option<u64>)>,
     stream_limit: StreamLimit,
     /// CONNECTION_CLOSE has been sent since the peer was last heard.
     close_sent: bool,
@@ -82,6 +84,7 @@ impl Quic {
             connection_window: config.connection_window,
             receive_window: config.connection_window,
             has_read: false,
+            reading: None,
             stream_limit: StreamLimit::new(config),
             close_sent: false,
         }
@@ -179,7 +182,10 @@ impl Quic {
 
     /// The receiving half of a stream.
     pub fn recv_stream(&mut self, id: StreamId) -> RecvStream<'_> {
-        self.has_read = true;
+        if self.inner.side().is_client() {
+            self.note_reading();
+            self.reading = Some((id, self.inner.recv_stream(id).bytes_read().ok()));
+        }
         self.inner.recv_stream(id)
     }
 
@@ -338,15 +344,19 @@ impl Quic {
         &mut self.inner
     }
 
+    fn note_reading(&mut self) {
+        if let Some((id, before)) = self.reading.take() {
+            self.has_read |= self.inner.recv_stream(id).bytes_read().ok() != before;
+        }
+    }
+
     /// noq returns credit an eighth of a window at a time. While unread responses hold the rest, the server
     /// would use up what it keeps for urgent ones long before that.
     fn return_scarce_credit(&mut self) {
         let crowded = self.receive_window as usize / 4 * 3;
-        if std::mem::take(&mut self.has_read)
-            && self.inner.side().is_client()
-            && !self.tap.lock().intake.is_within(crowded, &mut self.inner)
-        {
-            // A window that grows is announced at once.
+        self.note_reading();
+        if std::mem::take(&mut self.has_read) && !self.tap.lock().intake.is_within(crowded, &mut self.inner) {
+            // A window that grows is announced at once. That lends a byte, which the next read repays.
             self.inner.set_receive_window(self.receive_window.saturating_sub(1).into());
             self.inner.set_receive_window(self.receive_window.into());
         }
