@@ -112,5 +112,8 @@ A load of phones that stall 100 to 450 large responses while they keep sending r
 | Before its head is ranked, a response was promised the room of an urgent one | Up to 311 KB waited unpaid for, and rides lost their reserve | At most 48 KiB is promised so |
 | The backlog packed every head against the first that waited | After a token changed, 3% of a flood was rejected | Eight misfits in a row make a new model |
 
+The first fix had a fault of its own. It makes noq announce credit by lending one byte, and it took any look at a stream for a read. The byte came,
+which was a look, and a stalled connection sent 29 packets a second. Now only a real read counts.
+
 After those, 332 were late, all on phones that stall 300 or more: a ride there finds no stream. Keeping some streams back in the client
 was not built. noq returns those too an eighth at a time, so the reserve would have to be about 60.
