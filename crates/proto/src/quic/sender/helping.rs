@@ -23,7 +23,7 @@ impl Sender {
             self.written_off = self.written_off.max(self.window());
         }
         let at_once = self.prompter.on_packet(self.now, number, heard, rtt);
-        if !(self.repair && !self.repair_paused && self.confirmed && self.radio.has_lost()) {
+        if !self.pings_for_losses() {
             self.prompter.rest();
         } else if at_once && heard.non_probing {
             // In a packet that only probes a path, it would make noq migrate (RFC 9000 section 9.1).

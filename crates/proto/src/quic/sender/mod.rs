@@ -293,13 +293,16 @@ impl Sender {
         self.flight.bytes().saturating_sub(self.written_off)
     }
 
+    /// Whether extra PING frames are worth sending, to bring losses to light.
+    fn pings_for_losses(&self) -> bool {
+        self.repair && !self.repair_paused && self.confirmed && self.radio.has_lost()
+    }
+
     /// When to send a PING, if the peer stays silent.
     fn probe_at(&self) -> Option<Instant> {
         let rtt = self.controller.rtt();
         // If the last few acknowledgements were lost, no more will come unless something asks for one.
-        let nudge = self.flight.oldest().filter(|_| {
-            self.repair && !self.repair_paused && self.confirmed && self.radio.has_lost() && self.nudges > 0
-        });
+        let nudge = self.flight.oldest().filter(|_| self.pings_for_losses() && self.nudges > 0);
         if let Some(oldest) = nudge.filter(|_| self.flight.bytes() > 4 * u64::from(self.mtu)) {
             let gap = (rtt / 4).max(self.peer.max_ack_delay);
             return Some((self.sent_at.max(self.heard_at) + gap).max(oldest.at + self.patience()));
