@@ -1,0 +1,29 @@
+//! The controller's record of a packet in flight.
+
+use std::time::Instant;
+
+/// What the controller needs to know of a packet when its fate is known.
+#[derive(Debug, Clone, Copy)]
+pub(in crate::quic) struct Sent {
+    pub(in crate::quic) at: Instant,
+    pub(in crate::quic) size: u16,
+    /// All bytes sent up to and including this packet.
+    pub(super) total_bytes: u64,
+    /// Numbers the stretches in which the sender always had data. Only within one does a rate mean anything.
+    pub(super) period: u32,
+    /// Numbers the stretches in which the sender never paused, be it for the window.
+    pub(super) train: u32,
+    /// Next to nothing else was in flight.
+    pub(super) alone: bool,
+    pub(super) load: Load,
+}
+
+/// Whether a packet can have caused its own loss.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Load {
+    /// No: only a few were in flight.
+    Light,
+    /// Most likely not: the rate was below what the link had just delivered.
+    UnderCeiling,
+    Full,
+}
