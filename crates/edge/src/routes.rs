@@ -13,7 +13,7 @@ use std::sync::Arc;
 use http::uri::Authority;
 
 use crate::backend::Pool;
-use crate::config::{Config, RouteSettings};
+use crate::config::{Config, RouteSettings, host_name};
 use crate::metrics::{Metrics, RouteMeter};
 use crate::refusal::Refusal;
 use crate::users::Users;
@@ -68,11 +68,6 @@ impl Routes {
         };
         self.0.iter().find(fits).ok_or(Refusal::NO_ROUTE)
     }
-}
-
-/// The host without its port or the dot of a fully qualified name.
-pub(crate) fn host_name(authority: &Authority) -> &str {
-    authority.host().trim_end_matches('.')
 }
 
 /// The first `length` bytes of `path`, if a segment ends there.

@@ -18,6 +18,7 @@ use toml::Spanned;
 pub(crate) use self::file::{File, PoolSettings, RouteSettings};
 pub use self::values::BackendUrl;
 use self::values::Location;
+pub(crate) use self::values::host_name;
 use crate::users::Users;
 
 /// An edge's settings, checked, with every file that they name already read.

@@ -120,11 +120,16 @@ checked! {
     Host(String) from "String", |text: String| {
         match text.parse::<Authority>() {
             Ok(authority) if authority.host() == text && !text.contains('*') => {
-                Ok(crate::routes::host_name(&authority).to_ascii_lowercase())
+                Ok(host_name(&authority).to_ascii_lowercase())
             }
             _ => Err(format!("`{text}` is not a host name with no scheme, port or wildcard")),
         }
     }
+}
+
+/// The host without its port or the dot of a fully qualified name.
+pub(crate) fn host_name(authority: &Authority) -> &str {
+    authority.host().trim_end_matches('.')
 }
 
 checked! {

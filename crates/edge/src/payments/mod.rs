@@ -18,11 +18,12 @@ use tokio_util::task::TaskTracker;
 pub(crate) use self::budget::Budget;
 use crate::backend::Delivery;
 use crate::buffer::Buffer;
+use crate::config::host_name;
 use crate::head::Head;
 use crate::headers;
 use crate::metrics::{Metrics, Step};
 use crate::refusal::Refusal;
-use crate::routes::{Route, host_name};
+use crate::routes::Route;
 
 /// The largest response that can be replayed, headers included.
 pub(crate) const MAX_STORED_BYTES: usize = 64 * 1024;
