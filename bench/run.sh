@@ -4,7 +4,7 @@
 # It needs Debian 12 or later. The peers go in bench/target/peers. quiche's build needs cmake and libclang,
 # which are installed system-wide if they are missing.
 #
-# The `baseline` tag is built from the repository's history. Where there is none, pass --baseline PROGRAM.
+# The baseline is built from the repository's history. Where there is none, pass --baseline PROGRAM.
 set -euo pipefail
 
 root=$(realpath "$(dirname "$0")/..")
@@ -36,9 +36,9 @@ add_caddy() {
 }
 
 add_baseline() {
-    local commit
-    if [[ ! -e $root/.git ]] || ! commit=$(git -C "$root" rev-parse --quiet --verify 'baseline^{commit}'); then
-        echo "There is no baseline tag here. To compare with it, pass --baseline PROGRAM." >&2
+    local commit=393f68ae04b8eb89365eeb80be6e5e30251b2716
+    if [[ ! -e $root/.git ]] || ! git -C "$root" cat-file -e "$commit" 2>/dev/null; then
+        echo "This checkout lacks the baseline's commit, $commit. To compare with it, pass --baseline PROGRAM." >&2
         return
     fi
     local dir=$peers/baseline-$commit

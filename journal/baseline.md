@@ -1,6 +1,6 @@
 # The baseline
 
-Later versions are measured against the tag `baseline`, commit `393f68a`: the first whole system, in standard
+Later versions are measured against the *baseline*, commit `393f68a`: the first whole system, in standard
 HTTP/3, with no repair and no compact blocks. One unit test fails at that commit, a sum that fits 30,000
 worst-case connections into 16 GiB, because the bound per connection had just grown. It affects no measurement.
 
@@ -16,9 +16,9 @@ inflates the waits on real sockets, the first row's most.
 | Version | Run on | Interactive p50 / p99, ms | Tile p50, ms | Failed | MB up + down |
 | --- | --- | --- | --- | --- | --- |
 | noq's BBRv3 (`65a3a7e`) | sockets | 205 / 1,696 | 6,177 | 1,265 | 271 |
-| `baseline` | sockets | 142 / 872 | 334 | 0 | 262 |
-| `baseline` | simulator | 137 / 841 | 323 | 0 | |
-| The `h3` crate against `baseline`'s edge | sockets | 148 / 1,169 | 429 | 0 | 303 |
+| Baseline | sockets | 142 / 872 | 334 | 0 | 262 |
+| Baseline | simulator | 137 / 841 | 323 | 0 | |
+| The `h3` crate against the baseline's edge | sockets | 148 / 1,169 | 429 | 0 | 303 |
 
 No request was wrong or unfinished in any row. The baseline's median header block was 144 bytes of 1,507 (9.6%),
 and its mean 165, with an encoder that simply inserts a field on second sight.

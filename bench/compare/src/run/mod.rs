@@ -56,7 +56,7 @@ pub(crate) struct Args {
     /// Today's larkwire program, which is also the link and the backend
     #[arg(long)]
     larkwire: PathBuf,
-    /// The larkwire program built from the `baseline` tag
+    /// The larkwire program built from the baseline's commit, which bench/README.md names
     #[arg(long)]
     baseline: Option<PathBuf>,
     /// The quiche-peer program
