@@ -44,7 +44,7 @@ mod static_table;
 mod table;
 mod wire;
 
-pub use decoder::{Decoder, MAX_PREFIX_BYTES, Section};
+pub use decoder::{Decoder, Section};
 pub use encoder::{Encoder, policy};
 pub use error::{Error, Fault};
 pub use field::{Field, Sensitivity};

@@ -9,9 +9,6 @@ use crate::wire::primitive::{Literal, MAX_INTEGER_BYTES, Reader, Reassembler};
 use crate::wire::section::Prefix;
 use crate::{Error, Fault, Field, Limits, StreamId, compact};
 
-/// [`Decoder::begin`] never needs more of a block than this.
-pub const MAX_PREFIX_BYTES: usize = 2 * MAX_INTEGER_BYTES;
-
 /// Decodes one connection's header blocks.
 ///
 /// It keeps no bytes of a blocked block: they stay unread in the stream's flow-control window
