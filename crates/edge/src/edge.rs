@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -67,8 +66,7 @@ impl Edge {
         let admin = TcpListener::bind(settings.admin).await.map_err(admin_failed)?;
         let admin_addr = admin.local_addr().map_err(admin_failed)?;
 
-        let cores = || std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let count = settings.workers.map_or_else(cores, |workers| workers.get().into());
+        let count = settings.worker_count();
         let workers: Vec<Arc<Mutex<Live>>> = (0..count).map(|_| Arc::default()).collect();
         install_routes(&config, &workers, &metrics);
 
@@ -134,8 +132,8 @@ fn bind(config: &Config, workers: usize, stamp: Option<Stamp>) -> io::Result<Lis
         .connection_memory(settings.http3.connection_memory())
         .map_only(Head::is_looked_up)
         .extra_settings(Stamp::to_settings(stamp));
-    if let Some(budget) = settings.memory_budget {
-        builder = builder.memory_budget(budget.as_u64().try_into().unwrap_or(usize::MAX));
+    if let Some(budget) = &settings.memory_budget {
+        builder = builder.memory_budget(budget.as_ref().as_u64().try_into().unwrap_or(usize::MAX));
     }
     if let Some(id) = settings.edge_id {
         builder = builder.edge_id(id);

@@ -32,7 +32,8 @@ pub(crate) struct Users {
 impl Users {
     /// Reads a JWK Set (RFC 7517 section 5).
     pub(crate) fn load(jwks: &Path, settings: &UserSettings) -> Result<Self, BoxError> {
-        let set: JwkSet = serde_json::from_slice(&std::fs::read(jwks)?)?;
+        let text = std::fs::read_to_string(jwks)?;
+        let set: JwkSet = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
         let secret = set.keys.iter().any(|key| matches!(key.algorithm, AlgorithmParameters::OctetKey(_)));
         if set.keys.is_empty() || secret {
             return Err("it must hold public keys, and no shared secret".into());

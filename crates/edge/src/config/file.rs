@@ -11,7 +11,7 @@ use larkwire_proto as proto;
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::values::{BackendUrl, ErrorStatus, Header, Host, Location, Prefix, Span, Target};
+use super::values::{BackendUrl, ErrorStatus, Header, Host, Location, Prefix, Span, TableBytes, Target};
 use crate::users::UserSettings;
 
 #[derive(Clone, Deserialize)]
@@ -27,7 +27,7 @@ pub(crate) struct File {
     pub(crate) workers: Option<NonZeroU16>,
     pub(crate) edge_id: Option<u16>,
     pub(crate) tcp: bool,
-    pub(crate) memory_budget: Option<ByteSize>,
+    pub(crate) memory_budget: Option<Spanned<ByteSize>>,
     pub(crate) drain_timeout: Span,
     pub(crate) access_log: bool,
     pub(crate) qlog_dir: Option<Spanned<PathBuf>>,
@@ -35,6 +35,13 @@ pub(crate) struct File {
     pub(crate) http3: Http3Settings,
     pub(crate) pool: BTreeMap<String, Spanned<PoolSettings>>,
     pub(crate) route: Vec<Spanned<RouteSettings>>,
+}
+
+impl File {
+    pub(crate) fn worker_count(&self) -> usize {
+        let cores = || std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        self.workers.map_or_else(cores, |workers| workers.get().into())
+    }
 }
 
 impl Default for File {
@@ -66,7 +73,7 @@ impl Default for File {
 #[derive(Clone, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct Http3Settings {
-    table_bytes: Option<u16>,
+    table_bytes: Option<TableBytes>,
     blocked_streams: Option<u16>,
     idle_timeout: Option<Span>,
     standard: bool,
@@ -80,7 +87,8 @@ impl Http3Settings {
 
     pub(crate) fn protocol(&self) -> proto::Config {
         let mut config = proto::Config::server();
-        config.headers.table_bytes = self.table_bytes.map_or(config.headers.table_bytes, usize::from);
+        config.headers.table_bytes =
+            self.table_bytes.as_deref().copied().unwrap_or(config.headers.table_bytes);
         config.headers.blocked_streams =
             self.blocked_streams.map_or(config.headers.blocked_streams, usize::from);
         config.quic.idle_timeout = self.idle_timeout.as_deref().copied().unwrap_or(config.quic.idle_timeout);

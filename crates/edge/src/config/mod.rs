@@ -12,6 +12,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use bytesize::ByteSize;
 use larkwire::tls::{ClientTls, ServerTls};
 use toml::Spanned;
 
@@ -150,6 +151,7 @@ impl Source<'_> {
             .map(|(name, pool)| Ok((name.clone(), self.pool(pool)?)))
             .collect::<Result<_, _>>()?;
         let routes = self.routes(&file)?;
+        self.check_memory(&file)?;
         if let Some(dir) = file.qlog_dir.as_ref().filter(|_| !cfg!(feature = "qlog")) {
             let advice = "this build cannot write traces: build it with `--features qlog`";
             return Err(self.error(Some(dir.span()), advice.to_owned()));
@@ -165,6 +167,18 @@ impl Source<'_> {
             routes,
             settings: file,
         })
+    }
+
+    /// Workers split the budget, and one whose share holds no connection would turn every phone away.
+    fn check_memory(&self, file: &File) -> Result<(), ConfigError> {
+        let Some(budget) = &file.memory_budget else { return Ok(()) };
+        let (size, workers) = (*budget.as_ref(), file.worker_count());
+        if size < ByteSize::mib(workers as u64) {
+            let cause =
+                format!("{size} is under 1 MiB for each worker ({workers}): write a size such as \"2GiB\"");
+            return Err(self.error(Some(budget.span()), cause));
+        }
+        Ok(())
     }
 
     fn tls(&self, file: &File) -> Result<ServerTls, ConfigError> {

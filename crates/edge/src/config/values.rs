@@ -5,6 +5,7 @@ use std::ops::Deref;
 use std::str::FromStr;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use http::uri::{Authority, PathAndQuery};
 use http::{HeaderName, StatusCode, Uri};
 use serde::Deserialize;
@@ -112,6 +113,13 @@ checked! {
 impl Span {
     pub(crate) const fn secs(secs: u64) -> Self {
         Self(Duration::from_secs(secs))
+    }
+}
+
+checked! {
+    /// The size of a header table.
+    TableBytes(usize) from "ByteSize", |size: ByteSize| {
+        (u16::try_from(size.as_u64()).map(usize::from)).map_err(|_| "a table must be under 64 KiB".into())
     }
 }
 

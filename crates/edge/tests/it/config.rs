@@ -19,6 +19,28 @@ fn the_example_is_valid_however_it_was_saved() {
 }
 
 #[test]
+fn a_size_may_have_a_unit_and_a_key_set_may_have_a_byte_order_mark() {
+    let folder = folder();
+    let keys =
+        r#"{"keys": [{"kty": "OKP", "crv": "Ed25519", "x": "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"}]}"#;
+    std::fs::write(folder.path().join("keys.json"), format!("\u{feff}{keys}\r\n")).unwrap();
+    for more in
+        ["[http3]\ntable_bytes = 8192", "[http3]\ntable_bytes = '8KiB'", "user = { jwks = 'keys.json' }"]
+    {
+        Config::parse(&format!("{PREAMBLE}{BASE}{more}"), folder.path()).expect(more);
+    }
+}
+
+#[test]
+fn a_memory_budget_that_would_admit_no_phone_is_refused() {
+    let eight_workers = PREAMBLE.replace("workers = 1", "workers = 8");
+    for (size, preamble) in [("512", PREAMBLE), ("'4MiB'", &eight_workers)] {
+        let message = error(&format!("memory_budget = {size}\n{preamble}{BASE}"));
+        assert!(message.contains("line 1: `memory_budget`") && message.contains("under 1 MiB"), "{message}");
+    }
+}
+
+#[test]
 fn a_bad_setting_is_named_with_its_line() {
     for (more, expected) in [
         ("requre_key = false", "line 9: `requre_key`: unknown field"),
@@ -31,6 +53,7 @@ fn a_bad_setting_is_named_with_its_line() {
         ("pool = 'apl'", "line 9: `pool`: name one of the pools: api"),
         ("user = { jwks = 'none.json' }", "line 9: `user`: cannot read"),
         ("[[route]]\npath = '/'", "line 9: the route on line 8 has the same host and path"),
+        ("[http3]\ntable_bytes = '64KiB'", "line 10: `table_bytes`: a table must be under 64 KiB"),
         ("[pool.empty]", "line 9: add `backends"),
         ("[pool.b]\nbackends = ['localhost:80']", "line 10: `backends`: write a backend as http://"),
         ("[pool.b]\nbackends = ['http://b:80800']", "line 10: `backends`: "),
