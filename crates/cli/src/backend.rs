@@ -15,13 +15,13 @@ use larkwire_lab::history::{self, Role};
 use larkwire_lab::workload::Workload;
 use tokio::runtime::Handle;
 
-use crate::process;
+use crate::{process, values};
 
 #[derive(clap::Args)]
 #[command(after_help = "GET /_backend/executions answers with how often each idempotency key was executed.")]
 pub(crate) struct Args {
     /// Where to serve HTTP/1.1 and cleartext HTTP/2
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = values::address)]
     listen: SocketAddr,
     /// Take the sizes of responses from this workload [default: those of the built-in workloads]
     #[arg(long, value_name = "FILE")]

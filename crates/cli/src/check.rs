@@ -5,6 +5,8 @@ use std::process::ExitCode;
 
 use larkwire_lab::history;
 
+use crate::process;
+
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 0 if no promise was broken, and with 1 otherwise.")]
 pub(crate) struct Args {
@@ -18,10 +20,6 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let findings = history::check_files(&args.history)?;
-    if args.json {
-        println!("{}", serde_json::to_string(&findings)?);
-    } else {
-        print!("{findings}");
-    }
+    process::print(if args.json { serde_json::to_string(&findings)? + "\n" } else { findings.to_string() })?;
     Ok(if findings.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -85,7 +85,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.output.json {
         eprint!("{findings}");
     } else {
-        print!("{findings}");
+        process::print(&findings)?;
     }
     Ok(if findings.violations.is_empty() { code } else { ExitCode::FAILURE })
 }

@@ -12,6 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::allocator;
 use crate::process::{self, raise_open_file_limit, stop_signal};
+use crate::values::address;
 
 #[derive(clap::Args)]
 #[command(
@@ -76,10 +77,6 @@ async fn serve(args: &Args, config: Config) -> anyhow::Result<ExitCode> {
         () = edge.drain() => Ok(ExitCode::SUCCESS),
         () = stop_now => anyhow::bail!("stopped before the drain ended, so payments in flight may be in doubt"),
     }
-}
-
-fn address(text: &str) -> Result<SocketAddr, &'static str> {
-    text.parse().map_err(|_| "write an IP address and a port, such as 127.0.0.1:4433 or [::]:443")
 }
 
 fn reload(args: &Args, edge: &Edge) {

@@ -70,7 +70,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     })?;
 
-    print!("{summary}");
+    process::print(&summary)?;
     std::fs::write(out.join("summary.json"), serde_json::to_vec(&summary)?)?;
     std::fs::write(out.join("report.html"), summary.load.to_html("Larkwire under faults"))?;
     Ok(if summary.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

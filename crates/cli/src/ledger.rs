@@ -1,6 +1,5 @@
 //! `larkwire ledger`: finds and settles payments in doubt, and runs a gatherer.
 
-use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -8,12 +7,11 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use http::{HeaderName, HeaderValue};
 use larkwire_ledger::operator::{Entry, Operator, Resolution, State, Unsettled};
 use larkwire_ledger::{Gatherer, Key, Options, Response};
 use serde_json::{Value, json};
 
-use crate::process;
+use crate::{process, values};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -48,7 +46,7 @@ enum Command {
     /// Commit many edges' work together. Run one beside each PostgreSQL server; the edges find it by themselves
     Gather {
         /// The address at which edges reach this machine, and a port
-        #[arg(long, value_name = "ADDR")]
+        #[arg(long, value_name = "ADDR", value_parser = values::address)]
         listen: SocketAddr,
     },
 }
@@ -93,11 +91,10 @@ struct Resolve {
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let runtime = process::runtime()?;
-    let lines = runtime.block_on(execute(args))?;
-    match lines.iter().try_for_each(|line| writeln!(io::stdout(), "{line}")) {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(ExitCode::SUCCESS),
+    for line in runtime.block_on(execute(args))? {
+        process::print(line + "\n")?;
     }
+    Ok(ExitCode::SUCCESS)
 }
 
 /// Returns the lines to print.
@@ -198,8 +195,7 @@ impl Resolve {
 }
 
 fn parse_header(text: &str) -> anyhow::Result<(Bytes, Bytes)> {
-    let (name, value) = text.split_once(':').context("write it as 'name: value'")?;
-    let (name, value) = (HeaderName::try_from(name)?, HeaderValue::try_from(value.trim())?);
+    let (name, value) = values::header(text)?;
     ensure!(name != "content-length" && name != "transfer-encoding", "the edge sets {name} itself");
     Ok((Bytes::copy_from_slice(name.as_ref()), Bytes::copy_from_slice(value.as_bytes())))
 }

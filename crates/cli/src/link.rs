@@ -8,6 +8,7 @@ use anyhow::Context;
 use larkwire_lab::link::{LinkArgs, Relay};
 
 use crate::process::{self, raise_open_file_limit, stop_signal};
+use crate::values;
 
 /// Beyond this, the relay itself shows in the waits that are measured through it.
 const LATE_WARNING_MS: f64 = 5.0;
@@ -19,10 +20,10 @@ const LATE_WARNING_MS: f64 = 5.0;
 )]
 pub(crate) struct Args {
     /// The UDP address that clients send to
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = values::address)]
     listen: SocketAddr,
     /// The server's UDP address
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = values::address)]
     to: SocketAddr,
     /// Threads to relay on
     #[arg(long, value_name = "N", default_value = "2")]
@@ -50,6 +51,6 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     if stats.late_p99_ms > LATE_WARNING_MS {
         tracing::warn!(stats.late_p99_ms, "packets left late: give the relay more --workers or idle cores");
     }
-    println!("{}", serde_json::to_string(&stats)?);
+    process::print(serde_json::to_string(&stats)? + "\n")?;
     Ok(ExitCode::SUCCESS)
 }

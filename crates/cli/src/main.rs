@@ -14,6 +14,7 @@ mod qpack;
 mod request;
 mod scenario;
 mod sim;
+mod values;
 
 use std::process::ExitCode;
 

@@ -1,7 +1,9 @@
-//! What the commands need from the process that they run in: logs, limits, a runtime and signals.
+//! What the commands need from the process that they run in: logs, output, limits, a runtime and signals.
 
-use std::io::{self, IsTerminal};
+use std::fmt::Display;
+use std::io::{self, IsTerminal, Write};
 
+use anyhow::Context;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
@@ -43,6 +45,14 @@ impl Logging {
             LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
             LogFormat::Json => logger.json().init(),
         }
+    }
+}
+
+/// Prints a result. A reader that has left, as `head` does, is no error and does not change the exit code.
+pub(crate) fn print(text: impl Display) -> anyhow::Result<()> {
+    match write!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => written.context("cannot write to standard output"),
     }
 }
 

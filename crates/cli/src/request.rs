@@ -17,7 +17,7 @@ use larkwire::payment::Handle;
 use larkwire::tls::ClientTls;
 use larkwire::{Body, Client, ErrorKind, Outcome, Timeouts};
 
-use crate::process;
+use crate::{process, values};
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 0 for any response, 3 if the request was not processed, \
@@ -33,7 +33,7 @@ pub(crate) struct Args {
     #[arg(short = 'X', long = "request", value_name = "METHOD")]
     method: Option<Method>,
     /// A header, as 'name: value'. May be repeated
-    #[arg(short = 'H', long = "header", value_name = "HEADER", value_parser = parse_header)]
+    #[arg(short = 'H', long = "header", value_name = "HEADER", value_parser = values::header)]
     headers: Vec<(HeaderName, HeaderValue)>,
     /// The body. @FILE sends a file's exact bytes, and @- those of standard input
     #[arg(short, long, value_name = "BODY", allow_hyphen_values = true)]
@@ -156,7 +156,7 @@ async fn exchange(args: &Args, client: &Client, mut request: Request<Vec<u8>>) -
             (Some(handle), false) => client.resume(&handle, request).await?,
             (Some(handle), true) => match client.status(&handle, request).await? {
                 Status::Answered(response) => response,
-                other => return Ok(report_status(&other)),
+                other => return report_status(&other),
             },
         },
     };
@@ -168,7 +168,7 @@ async fn exchange(args: &Args, client: &Client, mut request: Request<Vec<u8>>) -
     Ok(ExitCode::SUCCESS)
 }
 
-fn report_status(status: &Status) -> ExitCode {
+fn report_status(status: &Status) -> Result<ExitCode> {
     let unknown = exit_code(Outcome::OutcomeUnknown);
     let (words, code) = match status {
         Status::Answered(_) | Status::Completed => ("completed: it ran", ExitCode::SUCCESS),
@@ -177,8 +177,8 @@ fn report_status(status: &Status) -> ExitCode {
         Status::Taken => ("taken: its key belongs to another caller", unknown),
         Status::Unknown => ("unknown: an operator can look it up with `larkwire ledger show`", unknown),
     };
-    println!("{words}");
-    code
+    process::print(format!("{words}\n"))?;
+    Ok(code)
 }
 
 async fn print(response: Response<Body>, include_head: bool) -> Result<()> {
@@ -244,11 +244,7 @@ fn parse_url(text: &str) -> Result<Uri> {
     Ok(url)
 }
 
-fn parse_header(text: &str) -> Result<(HeaderName, HeaderValue)> {
-    let (name, value) = text.split_once(':').context("write it as 'name: value'")?;
-    Ok((name.parse()?, HeaderValue::from_bytes(value.trim_ascii().as_bytes())?))
-}
-
 fn parse_seconds(text: &str) -> Result<Duration> {
-    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+    let time = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    time.filter(|time| !time.is_zero()).context("write a number of seconds above zero, such as 2.5")
 }

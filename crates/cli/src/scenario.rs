@@ -10,6 +10,8 @@ use larkwire_lab::link::LinkArgs;
 use larkwire_lab::report::Report;
 use larkwire_lab::workload::{Generator, Kind, Workload};
 
+use crate::{process, values};
+
 #[derive(clap::Args)]
 pub(crate) struct Scenario {
     /// Replay this file, which has one JSON request a line
@@ -58,7 +60,7 @@ pub(crate) struct Output {
     #[arg(long)]
     pub(crate) json: bool,
     /// Also write it as a self-contained web page
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = values::output_file)]
     html: Option<PathBuf>,
 }
 
@@ -92,7 +94,7 @@ impl Scenario {
 impl Output {
     /// Prints the report. A request may fail on a bad link, but a wrong or unfinished one fails the run.
     pub(crate) fn show(&self, report: &Report) -> anyhow::Result<ExitCode> {
-        println!("{}", if self.json { report.to_json() } else { report.to_string() });
+        process::print(if self.json { report.to_json() } else { report.to_string() } + "\n")?;
         if let Some(path) = &self.html {
             let page = report.to_html("Larkwire");
             std::fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))?;

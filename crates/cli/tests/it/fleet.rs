@@ -68,6 +68,9 @@ async fn more_phones_than_open_files_leave_a_history_that_passes_every_rule() {
     let findings = text(&check.as_ref().unwrap().stdout);
     assert!(findings.contains("100 sent, 100 answered, 100 executed, 0 executed twice"), "{findings}");
     assert_eq!(findings.matches("\n  ok ").count(), 8, "{findings}");
+
+    let mut again = stage.command(["check", "backend", "phones", "./backend"]);
+    assert_eq!(text(&again.current_dir(stage.file("")).output().await.unwrap().stdout), findings);
 }
 
 #[tokio::test]

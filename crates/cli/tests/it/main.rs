@@ -2,11 +2,13 @@
 
 mod backend;
 mod demo;
+mod edge;
 mod faults;
 mod fleet;
 mod ledger;
 mod qpack;
 mod request;
+mod usage;
 
 use larkwire_lab::stage::Stage;
 use larkwire_lab::workload::SERVER_NAME;
@@ -24,4 +26,3 @@ fn stage() -> (TempDir, Stage) {
 fn text(bytes: &[u8]) -> &str {
     str::from_utf8(bytes).unwrap()
 }
-mod edge;

@@ -3,7 +3,7 @@
 //! Rules about one call are judged as it is read. Rules that join phones to backends wait until every history is in,
 //! so the order of the files does not matter.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
@@ -21,12 +21,16 @@ use super::{
 /// How late a deadline may fire. It allows for a busy process, not for the network.
 const LATENESS_MS: u64 = 1_000;
 
-/// Checks the histories in these files together.
+/// Checks the histories in these files together. A file that is named twice counts once.
 pub fn check_files(paths: &[PathBuf]) -> anyhow::Result<Findings> {
     let mut checker = Checker::default();
+    let mut seen = BTreeSet::new();
     for path in paths {
         let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-        checker.read(&path.display().to_string(), BufReader::new(file))?;
+        // A pipe, as in `<(zcat history.gz)`, has no canonical path.
+        if seen.insert(path.canonicalize().unwrap_or_else(|_| path.clone())) {
+            checker.read(&path.display().to_string(), BufReader::new(file))?;
+        }
     }
     Ok(checker.finish())
 }
