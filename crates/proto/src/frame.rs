@@ -65,11 +65,8 @@ pub(crate) struct Incoming<'a>(pub(crate) &'a mut Quic, pub(crate) StreamId);
 
 impl Source for Incoming<'_> {
     fn read(&mut self, max: usize) -> Result<Bytes, Halt> {
-        let mut stream = self.0.recv_stream(self.1);
-        // QUIC forgets a stream once its end has been read.
-        let mut chunks = stream.read(true).map_err(|_| Halt::Finished)?;
-        match chunks.next(max) {
-            Ok(Some(chunk)) => Ok(chunk.bytes),
+        match self.0.read(self.1, max) {
+            Ok(Some(bytes)) => Ok(bytes),
             Ok(None) => Err(Halt::Finished),
             Err(noq::ReadError::Blocked) => Err(Halt::Pending),
             Err(noq::ReadError::Reset(code)) => Err(Halt::Reset(code.into())),

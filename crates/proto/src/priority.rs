@@ -56,10 +56,24 @@ impl Priority {
     }
 }
 
-/// Spots a burst of sibling requests, such as map tiles, among requests that carry no priority.
-#[derive(Debug, Default)]
+/// What the paths of sibling requests, such as map tiles, have in common: their depth, and their first segment
+/// that is not `api` or a version.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Family(u32);
+
+impl Family {
+    pub(crate) fn of(path: &[u8]) -> Self {
+        let path = path.split(|&byte| byte == b'?').next().unwrap_or_default();
+        let mut segments = path.split(|&byte| byte == b'/');
+        let name = segments.find(|segment| !matches!(*segment, [] | b"api" | [b'v', b'0'..=b'9', ..]));
+        Self(FxBuildHasher.hash_one((name, segments.count())) as u32)
+    }
+}
+
+/// Spots a burst of siblings among requests that carry no priority.
+#[derive(Debug, Default, Clone, Copy)]
 pub(crate) struct Burst {
-    last: Option<(u64, Instant)>,
+    last: Option<(Family, Instant)>,
     length: u32,
 }
 
@@ -67,19 +81,20 @@ impl Burst {
     const GAP: Duration = Duration::from_millis(10);
     /// A screen's few API calls start together too, and those are interactive.
     const MIN_LENGTH: u32 = 4;
+    /// A slow uplink or a slow app spreads a burst out. It then shows in how many of its requests are open.
+    const MIN_OPEN: usize = 8;
 
-    /// Records a request, and says whether someone is taken to be waiting for it.
-    pub(crate) fn is_interactive(&mut self, now: Instant, path: &[u8], priority: Priority) -> bool {
-        priority.interactive().unwrap_or_else(|| !self.continues(now, path))
-    }
-
-    /// Whether a request continues a burst under the same first path segment.
-    fn continues(&mut self, now: Instant, path: &[u8]) -> bool {
-        let family = FxBuildHasher.hash_one(path.split(|&byte| matches!(byte, b'/' | b'?')).nth(1));
+    /// Records a request, and says whether it is part of a burst, given the families of those still `open`.
+    pub(crate) fn includes(
+        &mut self,
+        now: Instant,
+        family: Family,
+        open: impl Iterator<Item = Family>,
+    ) -> bool {
         let sibling = self.last.is_some_and(|(last, at)| last == family && now <= at + Self::GAP);
         self.length = if sibling { self.length.saturating_add(1) } else { 1 };
         self.last = Some((family, now));
-        self.length >= Self::MIN_LENGTH
+        self.length >= Self::MIN_LENGTH || open.filter(|&it| it == family).nth(Self::MIN_OPEN - 1).is_some()
     }
 }
 
@@ -110,8 +125,31 @@ mod tests {
     #[test]
     fn a_burst_needs_several_siblings_close_together() {
         let (mut burst, now) = (Burst::default(), Instant::now());
-        let seen: Vec<_> = (0..5).map(|i| burst.continues(now, format!("/tiles/{i}").as_bytes())).collect();
+        let mut includes =
+            |at, n| burst.includes(at, Family::of(format!("/tiles/{n}").as_bytes()), [].into_iter());
+        let seen: Vec<_> = (0..5).map(|n| includes(now, n)).collect();
         assert_eq!(seen, [false, false, false, true, true]);
-        assert!(!burst.continues(now + Duration::from_secs(1), b"/tiles/9"));
+        assert!(!includes(now + Duration::from_secs(1), 9));
+    }
+
+    #[test]
+    fn requests_that_come_singly_are_a_burst_once_many_are_open() {
+        let (tile, ride) = (Family::of(b"/tiles/1"), Family::of(b"/rides/1"));
+        let includes =
+            |family, open| Burst::default().includes(Instant::now(), family, vec![tile; open].into_iter());
+        assert_eq!([includes(tile, 7), includes(tile, 8), includes(ride, 8)], [false, true, false]);
+    }
+
+    #[test]
+    fn tiles_are_one_family_and_the_rides_beside_them_another() {
+        for (path, sibling, other) in [
+            ("/api/v1/tiles/16/3/4.mvt", "/api/v1/tiles/15/9/9.mvt", "/api/v1/rides/a7/b/c"),
+            ("/app/tiles/16/3/4.mvt", "/app/tiles/15/9/9.mvt", "/app/rides/a7?from=/1/2"),
+            ("/img/a7f/thumb", "/img/c01/thumb", "/rides/a7/eta"),
+            ("/tile?x=1", "/tile?x=2/3", "/ride"),
+        ] {
+            let [path, sibling, other] = [path, sibling, other].map(|path| Family::of(path.as_bytes()));
+            assert!(path == sibling && path != other);
+        }
     }
 }

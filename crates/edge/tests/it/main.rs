@@ -10,6 +10,7 @@ mod operations;
 mod payment_faults;
 mod payments;
 mod routes;
+mod stalls;
 mod streaming;
 mod support;
 mod users;

@@ -69,7 +69,7 @@ fn a_peer_that_never_reads_the_decoder_stream_loses_its_connection() {
         for _ in 0..100 {
             let id = client.open(Dir::Bi).unwrap();
             client.reset(id, Code::REQUEST_CANCELLED.into());
-            client.recv_stream(id).stop(Code::REQUEST_CANCELLED.into()).unwrap();
+            client.stop(id, Code::REQUEST_CANCELLED.into());
         }
         run(&mut pair, SECOND);
     }
@@ -105,4 +105,29 @@ fn a_reset_stream_is_cancelled_and_no_longer_counts_as_blocked() {
     assert_eq!(pair.server().unwrap().stats().blocked_streams, 0);
     let decoder_stream = StreamId::new(Side::Server, Dir::Uni, 2);
     assert_eq!(pair.client().unwrap().take(decoder_stream), Ok(vec![0x03, 0x40]));
+}
+
+#[test]
+fn the_last_streams_come_back_however_many_stay_open() {
+    for staying in [450, 500, 511] {
+        let mut pair: Pair<Quic, Connection> = connect();
+        let head = headers(&request("GET", &[]));
+        let mut opened = 0;
+        for _ in 0..200 {
+            let client = pair.client().unwrap();
+            while opened < staying + 100
+                && let Some(id) = client.open(Dir::Bi)
+            {
+                client.put(id, &head);
+                client.finish(id).unwrap();
+                opened += 1;
+            }
+            run(&mut pair, SECOND / 2);
+            for (id, _) in heads(pair.server()).into_iter().filter(|(id, _)| id.index() >= staying) {
+                respond(&mut pair, id, Vec::new(), true);
+            }
+            run(&mut pair, SECOND / 2);
+        }
+        assert_eq!(opened, staying + 100);
+    }
 }

@@ -135,11 +135,10 @@ impl Script for Quic {
     }
 
     fn take(&mut self, id: StreamId) -> Result<Vec<u8>, Code> {
-        let (mut stream, mut bytes) = (self.recv_stream(id), Vec::new());
-        let Ok(mut chunks) = stream.read(true) else { return Ok(bytes) };
+        let mut bytes = Vec::new();
         loop {
-            match chunks.next(usize::MAX) {
-                Ok(Some(chunk)) => bytes.extend(chunk.bytes),
+            match self.read(id, usize::MAX) {
+                Ok(Some(chunk)) => bytes.extend(chunk),
                 Ok(None) | Err(ReadError::Blocked) => return Ok(bytes),
                 Err(ReadError::Reset(code)) => return Err(code.into()),
             }

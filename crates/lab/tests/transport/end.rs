@@ -205,10 +205,15 @@ impl End {
 
     /// Passes on what has arrived. Returns `Ok` at the stream's end, and else why it stopped.
     pub(crate) fn read(&mut self, id: StreamId, mut take: impl FnMut(&[u8])) -> Result<(), ReadError> {
-        let mut stream = match self {
-            Self::Larkwire(..) => self.quic().unwrap().recv_stream(id),
-            Self::Stock(..) => self.noq().unwrap().recv_stream(id),
-        };
+        if let Some(quic) = self.quic() {
+            // Reading a stream that is already forgotten would report its end again.
+            quic.inner_mut().recv_stream(id).is_ordered().map_err(|_| ReadError::Blocked)?;
+            while let Some(bytes) = quic.read(id, usize::MAX)? {
+                take(&bytes);
+            }
+            return Ok(());
+        }
+        let mut stream = self.noq().unwrap().recv_stream(id);
         let mut chunks = stream.read(true).map_err(|_| ReadError::Blocked)?;
         while let Some(chunk) = chunks.next(usize::MAX)? {
             take(&chunk.bytes);

@@ -8,13 +8,14 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use larkwire_proto::{Config, Connection, StreamId};
+use larkwire_proto::{Config, Connection, StreamId, quic};
 
+use super::reserve::Ticket;
 use crate::driver::Session;
 
 /// The send buffer that bulk requests leave, and that interactive ones do.
 const BULK_SEND_BUFFER: usize = 32 * 1024;
-const LEAST_SEND_BUFFER: usize = 16 * 1024;
+const LEAST_SEND_BUFFER: usize = quic::LEAST_SEND_BUFFER as usize;
 /// What bulk requests leave once responses have had to wait for the link: two round trips of a slow one.
 const PROVEN_SEND_BUFFER: usize = 144 * 1024;
 /// What bulk requests may have of the memory of unopened streams.
@@ -29,8 +30,8 @@ pub(super) const PREPAID_BYTES: usize = 512;
 const FRAMING_BYTES: usize = 16;
 /// What a service may reserve beyond the pool. The smallest pool is just short of the largest payment.
 const OVERDRAFT_BYTES: usize = 64 * 1024;
-/// What responses may be promised in all before their heads are sent. It may stall, and must leave rides their reserve.
-const UNRANKED_BYTES: usize = OVERDRAFT_BYTES - RESERVE_BYTES;
+/// What responses may be promised in all beyond the room that they are sure of.
+const UNSURE_BYTES: usize = 48 * 1024;
 const DRAIN_POLL: Duration = Duration::from_millis(20);
 
 /// A request extension by which a service keeps its connection within
@@ -52,7 +53,7 @@ pub struct Hold {
 /// What one running request holds.
 pub(super) struct Charge {
     hold: Hold,
-    interactive: bool,
+    _ticket: Option<Ticket>,
 }
 
 /// One connection's memory, less what it has promised. Only its worker changes it.
@@ -63,8 +64,8 @@ pub(super) struct Pool {
     /// The part of `bytes` that the send buffer could not use anyway.
     beside_buffer: usize,
     held: AtomicUsize,
-    /// How many requests run: bulk, and interactive.
-    running: [AtomicUsize; 2],
+    /// How many requests run.
+    running: AtomicUsize,
     /// What the send buffer is to leave free for requests that wait.
     wanted: AtomicUsize,
     /// Whether responses have ever waited for the link. Until then, requests may be long polls that need no buffer.
@@ -78,10 +79,9 @@ impl Allowance {
         let Some(session) = self.session.upgrade() else { return 0 };
         let h3 = &mut session.lock().h3;
         self.pool.fit_send_buffer(h3);
-        // A stream is not ranked until its head is sent, so its credit may include room that is not for it.
-        let most = if h3.awaits_response(self.id) { UNRANKED_BYTES } else { usize::MAX };
+        // A stream's head or its next write may rank it lower, so its credit may include room that is not for it.
         let unpaid = self.pool.unpaid(h3);
-        h3.quic_mut().credit(self.id).min(most).saturating_sub(FRAMING_BYTES + unpaid)
+        h3.quic_mut().credit(self.id).min(UNSURE_BYTES).saturating_sub(FRAMING_BYTES + unpaid)
     }
 
     /// Sets `bytes` aside, and waits while the send buffer drains to make room for them. `None` means that the
@@ -139,7 +139,7 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.hold.pool.running[usize::from(self.interactive)].fetch_sub(1, Relaxed);
+        self.hold.pool.running.fetch_sub(1, Relaxed);
     }
 }
 
@@ -152,16 +152,16 @@ impl Pool {
             bytes,
             beside_buffer,
             held: 0.into(),
-            running: Default::default(),
+            running: 0.into(),
             wanted: 0.into(),
             link_was_full: false.into(),
         })
     }
 
     /// Charges a request that starts.
-    pub(super) fn start(self: &Arc<Self>, bytes: usize, interactive: bool) -> Charge {
-        self.running[usize::from(interactive)].fetch_add(1, Relaxed);
-        Charge { hold: self.hold(bytes), interactive }
+    pub(super) fn start(self: &Arc<Self>, bytes: usize, ticket: Option<Ticket>) -> Charge {
+        self.running.fetch_add(1, Relaxed);
+        Charge { hold: self.hold(bytes), _ticket: ticket }
     }
 
     fn hold(self: &Arc<Self>, bytes: usize) -> Hold {
@@ -173,10 +173,7 @@ impl Pool {
     pub(super) fn has_room(&self, h3: &Connection, bytes: usize, interactive: bool) -> bool {
         let (held, sending) = (self.held.load(Relaxed) + bytes, self.sending(h3));
         if interactive {
-            // The reserve is theirs even if responses have since turned out to need more than was left.
-            let is_reserved = (self.running[1].load(Relaxed) + 1) * bytes <= RESERVE_BYTES
-                && self.unpaid(h3) <= OVERDRAFT_BYTES;
-            return is_reserved || self.overdraft(h3, sending.max(LEAST_SEND_BUFFER) + bytes) == 0;
+            return self.overdraft(h3, sending.max(LEAST_SEND_BUFFER) + bytes) == 0;
         }
         // Bulk requests may run for long, and a ride behind them needs a stream. So they leave most of the
         // memory of unopened streams to the send buffer, which gives it back, and all that the peer needs now.
@@ -219,8 +216,7 @@ impl Pool {
 
     /// The bytes that wait for flow control, beyond those that requests have been charged for.
     fn unpaid(&self, h3: &Connection) -> usize {
-        let running: usize = self.running.iter().map(|count| count.load(Relaxed)).sum();
-        h3.queued_bytes().saturating_sub(running * PREPAID_BYTES)
+        h3.queued_bytes().saturating_sub(self.running.load(Relaxed) * PREPAID_BYTES)
     }
 }
 

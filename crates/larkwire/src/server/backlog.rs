@@ -14,6 +14,7 @@ use bytes::{Buf, BufMut, Bytes};
 use larkwire_proto::{Connection, Field, Sensitivity, StreamId};
 
 use super::allowance::{Charge, PREPAID_BYTES, Pool, RESERVE_BYTES};
+use super::reserve::Reserve;
 use crate::driver::Head;
 
 /// What a running request holds throughout, in its task.
@@ -52,8 +53,7 @@ pub(super) struct Backlog {
     bytes: usize,
     /// When a request of each kind last started.
     started: [Option<Instant>; 2],
-    /// The [`family`] of the last bulk request that had to wait.
-    family: Box<[u8]>,
+    reserve: Reserve,
 }
 
 /// What becomes of a request.
@@ -78,7 +78,16 @@ struct Waiting {
     /// For each field, its place in the model, or else a tag and its text.
     packed: Box<[u8]>,
     cost: u32,
+    kind: Kind,
     end: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Bulk,
+    /// A GET with no priority that is no part of a burst so far.
+    Guessed,
+    Interactive,
 }
 
 /// The tags of fields that are not in the model follow the last place that one can have.
@@ -91,7 +100,7 @@ impl Backlog {
         Self {
             bytes: 0,
             started: [None; 2],
-            family: Box::default(),
+            reserve: Reserve::default(),
             pool,
             queues: Default::default(),
             models: Vec::new(),
@@ -105,25 +114,20 @@ impl Backlog {
         h3: &mut Connection,
         now: Instant,
         id: StreamId,
-        mut head: Head,
+        head: Head,
     ) -> Option<Turn> {
-        // A slow uplink spreads a burst out, so that many of its tiles are guessed to be interactive.
-        let is_guess = value(&head, "priority").is_none() && value(&head, ":method") == Some(b"GET");
-        head.interactive &= !(is_guess && !self.queues[0].is_empty() && *self.family == *family(&head));
-        let (cost, interactive) = (cost(&head), head.interactive);
+        let (cost, kind, interactive) = (cost(&head), Kind::of(&head), head.interactive);
         let is_first = self.queues[interactive.into()..].iter().all(VecDeque::is_empty);
-        let starts = match interactive && !is_guess {
-            true => self.pool.has_room(h3, cost, true),
-            false => is_first && self.admits(h3, now, cost, interactive),
+        let charge = match kind {
+            Kind::Interactive => self.admit(h3, id, cost, kind),
+            _ => is_first.then(|| self.admit_in_turn(h3, now, id, cost, kind)).flatten(),
         };
-        if starts {
-            return Some(Turn::Start(id, head, self.pool.start(cost, interactive)));
-        }
-        if !interactive {
-            self.family = family(&head).into();
+        if let Some(charge) = charge {
+            return Some(Turn::Start(id, head, charge));
         }
         let (model, packed) = self.store(head.fields, cost);
-        let waiting = Waiting { id, model, until: now + PATIENCE, packed, cost: cost as u32, end: head.end };
+        let (until, end) = (now + PATIENCE, head.end);
+        let waiting = Waiting { id, model, until, packed, cost: cost as u32, kind, end };
         self.bytes += waiting.bytes();
         self.queues[usize::from(interactive)].push_back(waiting);
         self.shed_excess(h3)
@@ -175,32 +179,46 @@ impl Backlog {
             while let Some(cancelled) = self.queues[class].pop_front_if(|it| !h3.awaits_response(it.id)) {
                 self.bytes -= cancelled.bytes();
             }
-            let Some(&Waiting { cost, until, .. }) = self.queues[class].front() else { continue };
-            let starts = may_start && self.admits(h3, now, cost as usize, interactive);
-            if starts || until <= now {
+            let Some(&Waiting { id, cost, kind, until, .. }) = self.queues[class].front() else { continue };
+            let charge = may_start.then(|| self.admit_in_turn(h3, now, id, cost as usize, kind)).flatten();
+            if charge.is_some() || until <= now {
                 let first = self.queues[class].pop_front()?;
                 self.bytes -= first.bytes();
-                return Some(if starts {
-                    self.start(first, interactive)
-                } else {
-                    Turn::Shed { id: first.id, interactive }
-                });
+                return Some(first.into_turn(charge));
             }
             may_start = false;
         }
         None
     }
 
-    /// Whether a request that is first in line starts now.
-    fn admits(&mut self, h3: &Connection, now: Instant, cost: usize, interactive: bool) -> bool {
-        let started = &mut self.started[usize::from(interactive)];
-        let is_due = started.is_none_or(|started| now >= started + TRICKLE);
-        let admits = (is_due || !self.pool.is_behind_link(h3, interactive))
-            && self.pool.has_room(h3, cost, interactive);
-        if admits {
-            *started = Some(now);
+    /// Charges a request that is first in line, if it starts now.
+    fn admit_in_turn(
+        &mut self,
+        h3: &Connection,
+        now: Instant,
+        id: StreamId,
+        cost: usize,
+        kind: Kind,
+    ) -> Option<Charge> {
+        let interactive = kind != Kind::Bulk;
+        let is_due = self.started[usize::from(interactive)].is_none_or(|started| now >= started + TRICKLE);
+        if !is_due && self.pool.is_behind_link(h3, interactive) {
+            return None;
         }
-        admits
+        self.admit(h3, id, cost, kind).inspect(|_| self.started[usize::from(interactive)] = Some(now))
+    }
+
+    /// Charges a request, if there is memory for it.
+    fn admit(&mut self, h3: &Connection, id: StreamId, cost: usize, kind: Kind) -> Option<Charge> {
+        let ticket = if self.pool.has_room(h3, cost, kind != Kind::Bulk) {
+            self.reserve.clear();
+            None
+        } else if kind == Kind::Bulk {
+            return None;
+        } else {
+            Some(self.reserve.seat(h3, id, cost, kind == Kind::Guessed)?)
+        };
+        Some(self.pool.start(cost, ticket))
     }
 
     /// The unread bodies of waiting requests must not take the window that running ones need in order to end.
@@ -209,24 +227,14 @@ impl Backlog {
         let is_upload = |it: &Waiting| !it.end && h3.awaits_response(it.id);
         let place = |class: usize| Some((class, self.queues[class].iter().position(is_upload)?));
         let (class, at) = place(0).or_else(|| place(1))?;
-        if !h3.is_window_crowded() {
+        if !h3.quic_mut().is_window_crowded() {
             return None;
         }
-        let (upload, interactive) = (self.queues[class].remove(at)?, class == 1);
+        let upload = self.queues[class].remove(at)?;
         self.bytes -= upload.bytes();
-        Some(match self.pool.has_room(h3, upload.cost as usize + RESERVE_BYTES, true) {
-            true => self.start(upload, interactive),
-            false => Turn::Shed { id: upload.id, interactive },
-        })
-    }
-
-    fn start(&self, request: Waiting, interactive: bool) -> Turn {
-        let head = Head {
-            fields: unpack(request.packed.into(), &request.model.fields),
-            end: request.end,
-            interactive,
-        };
-        Turn::Start(request.id, head, self.pool.start(request.cost as usize, interactive))
+        let cost = upload.cost as usize;
+        let fits = self.pool.has_room(h3, cost + RESERVE_BYTES, true);
+        Some(upload.into_turn(fits.then(|| self.pool.start(cost, None))))
     }
 
     fn shed_excess(&mut self, h3: &mut Connection) -> Option<Turn> {
@@ -242,14 +250,33 @@ impl Backlog {
         if self.fits(h3) {
             return None;
         }
-        let interactive = self.queues[0].is_empty();
-        let newest = self.queues[usize::from(interactive)].pop_back()?;
+        let newest = self.queues.iter_mut().find_map(VecDeque::pop_back)?;
         self.bytes -= newest.bytes();
-        Some(Turn::Shed { id: newest.id, interactive })
+        Some(newest.into_turn(None))
+    }
+}
+
+impl Kind {
+    fn of(head: &Head) -> Self {
+        match head.interactive {
+            false => Self::Bulk,
+            true if value(head, "priority").is_none() && value(head, ":method") == Some(b"GET") => {
+                Self::Guessed
+            }
+            true => Self::Interactive,
+        }
     }
 }
 
 impl Waiting {
+    /// It starts if it has been charged, and is shed otherwise.
+    fn into_turn(self, charge: Option<Charge>) -> Turn {
+        let (id, interactive) = (self.id, self.kind != Kind::Bulk);
+        let Some(charge) = charge else { return Turn::Shed { id, interactive } };
+        let fields = unpack(self.packed.into(), &self.model.fields);
+        Turn::Start(id, Head { fields, end: self.end, interactive }, charge)
+    }
+
     /// A queue may be half empty.
     fn bytes(&self) -> usize {
         2 * size_of::<Self>() + self.packed.len()
@@ -278,16 +305,6 @@ fn cost(head: &Head) -> usize {
 
 fn value<'a>(head: &'a Head, name: &str) -> Option<&'a [u8]> {
     head.fields.iter().find(|field| field.name == name).map(|field| &field.value[..])
-}
-
-/// The path's folder, up to a segment that starts with a digit and within the first 64 bytes.
-fn family(head: &Head) -> &[u8] {
-    let path = value(head, ":path").unwrap_or_default();
-    let path = path[..path.len().min(64)].split(|&byte| byte == b'?').next().unwrap_or_default();
-    let number = path.windows(2).position(|pair| matches!(pair, [b'/', b'0'..=b'9']));
-    &path[..number
-        .or_else(|| path.iter().rposition(|&byte| byte == b'/').filter(|&at| at > 0))
-        .unwrap_or(path.len())]
 }
 
 fn pack(fields: &[Field], model: &[Field]) -> Box<[u8]> {
@@ -325,18 +342,6 @@ fn unpack(mut packed: Bytes, model: &[Field]) -> Vec<Field> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn tiles_are_one_family_and_the_rides_beside_them_another() {
-        for (path, expected) in [
-            ("/api/v1/tiles/16/3/4.mvt", "/api/v1/tiles"),
-            ("/api/v1/rides/a7?from=/1", "/api/v1/rides"),
-            ("/tile?x=1", "/tile"),
-        ] {
-            let head = Head { fields: vec![Field::new(":path", path)], end: true, interactive: true };
-            assert_eq!(family(&head), expected.as_bytes());
-        }
-    }
 
     #[test]
     fn waiting_lists_stay_short_after_a_token_changes() {

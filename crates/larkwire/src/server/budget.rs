@@ -15,7 +15,7 @@ use larkwire_proto::Config;
 
 const KIB: usize = 1024;
 /// The send buffer that a connection keeps however short memory is.
-const LEAST_SEND_BUFFER: usize = 16 * KIB;
+const LEAST_SEND_BUFFER: usize = larkwire_proto::quic::LEAST_SEND_BUFFER as usize;
 /// The receive window once memory is no longer plentiful. It is still thrice what a phone's uplink holds.
 const NARROW_WINDOW: u32 = 64 * 1024;
 

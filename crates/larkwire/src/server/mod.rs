@@ -30,6 +30,7 @@ mod handshake_queue;
 mod heads;
 mod phone;
 mod request_queue;
+mod reserve;
 mod sockets;
 mod stats;
 mod steering;

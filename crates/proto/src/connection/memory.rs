@@ -16,12 +16,6 @@ impl Connection {
         let limit = self.config.quic.receive_bytes().checked_sub(self.held + bytes);
         limit.is_some_and(|limit| self.quic.is_unread_within(limit))
     }
-
-    /// Whether so much is unread that the peer may soon be out of credit for all of its streams.
-    pub fn is_window_crowded(&mut self) -> bool {
-        let window = (self.config.quic.connection_window as usize).saturating_sub(self.held);
-        !self.quic.is_unread_within(window / 4 * 3)
-    }
 }
 
 impl Config {

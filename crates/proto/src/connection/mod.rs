@@ -12,6 +12,7 @@ mod receive;
 mod request;
 mod send;
 mod shutdown;
+mod urgency;
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -59,6 +60,8 @@ pub struct Connection {
     unread_heads: VecDeque<StreamId>,
     heads_on_demand: bool,
     burst: Burst,
+    /// A bulk request waits for one of the streams that are kept for interactive ones.
+    withheld: bool,
     /// Bytes of header blocks that have left QUIC's buffers but cannot be decoded yet.
     held: usize,
     /// The part of `held` by which the connection's window has been shrunk.
@@ -166,6 +169,7 @@ impl Connection {
             unread_heads: VecDeque::new(),
             heads_on_demand: false,
             burst: Burst::default(),
+            withheld: false,
             held: 0,
             charged: 0,
             queued: 0,
@@ -326,6 +330,7 @@ impl Connection {
                 Ok(())
             }
             StreamEvent::Available { dir: Dir::Bi } => {
+                self.withheld = false;
                 self.events.push_back(Event::Ready);
                 Ok(())
             }

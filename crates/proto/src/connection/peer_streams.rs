@@ -72,7 +72,7 @@ impl Connection {
                 return Err(ConnectionError::violation(code, "push was never allowed"));
             }
             _ => {
-                let _ = self.quic.recv_stream(id).stop(Code::STREAM_CREATION_ERROR.into());
+                self.quic.stop(id, Code::STREAM_CREATION_ERROR.into());
                 return Ok(());
             }
         };

@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use super::request::{Phase, Request};
 use super::send::{HeaderBytes, raw_size};
+use super::urgency::Urgency;
 use super::{Connection, Event, qpack_id};
 use crate::error::{Cause, Code, ConnectionError, Failure};
 use crate::frame::{self, Frame, Halt, Incoming};
@@ -130,7 +131,7 @@ impl Connection {
 
     fn read_request(&mut self, now: Instant, id: StreamId) -> Result<(), ConnectionError> {
         let Some(request) = self.requests.get_mut(&id) else { return Ok(()) };
-        let result = if let Ok(Some(code)) = self.quic.recv_stream(id).received_reset() {
+        let result = if let Some(code) = self.quic.received_reset(id) {
             Err(Halt::Reset(code.into()).into())
         } else if request.inbound.phase == Phase::Head {
             self.read_head(now, id)
@@ -187,10 +188,16 @@ impl Connection {
                     request.priority = request.priority.merge(field);
                 }
                 // Payments made together are no screen of tiles.
-                let is_post = head.method == b"POST" && request.priority.urgency.is_none();
-                request.interactive = is_post || self.burst.is_interactive(now, head.path, request.priority);
+                let priority = request.priority;
+                if head.method != b"POST" || priority.urgency.is_some() {
+                    let Urgency { interactive, family, burst } = self.urgency(now, head.path, priority);
+                    self.burst = burst;
+                    let request = self.request(id);
+                    (request.interactive, request.family) = (interactive, family);
+                }
             }
-            self.events.push_back(Event::Head { id, fields, end, blocked, interactive: request.interactive });
+            let interactive = self.request(id).interactive;
+            self.events.push_back(Event::Head { id, fields, end, blocked, interactive });
             self.forget_if_over(id);
             return Ok(());
         }

@@ -11,7 +11,7 @@ use crate::config::Timeouts;
 use crate::error::{Cause, Code, Failure};
 use crate::frame::FrameReader;
 use crate::message::BodyLength;
-use crate::priority::Priority;
+use crate::priority::{Family, Priority};
 use crate::qpack;
 use crate::quic::{Class, StreamId};
 
@@ -24,6 +24,8 @@ pub(super) struct Request {
     /// A PRIORITY_UPDATE has set `priority`, which the request's own field must not undo.
     pub(super) reprioritized: bool,
     pub(super) interactive: bool,
+    /// Set if `interactive` is a guess.
+    pub(super) family: Option<Family>,
     /// The method is HEAD, so the response has no body.
     pub(super) head_only: bool,
 }
@@ -78,6 +80,7 @@ impl Request {
             priority: Priority::default(),
             reprioritized: false,
             interactive: true,
+            family: None,
             head_only: false,
         }
     }
@@ -99,6 +102,11 @@ pub(super) fn class(priority: Priority, size: Option<u64>) -> Class {
 }
 
 impl Connection {
+    /// Whether a request has a direction that is not over.
+    pub fn is_open(&self, id: StreamId) -> bool {
+        self.requests.contains_key(&id)
+    }
+
     /// Gives a request up, in both directions. It stops using the link at once.
     pub fn cancel(&mut self, id: StreamId) {
         self.abort(id, Code::REQUEST_CANCELLED);
@@ -178,8 +186,7 @@ impl Connection {
         if inbound.phase == Phase::Over {
             return;
         }
-        // The stream is already gone if the peer reset it.
-        let _ = self.quic.recv_stream(id).stop(code.into());
+        self.quic.stop(id, code.into());
         // Blocks that we will never read would pin their entries for good (RFC 9204 section 2.2.2.2).
         self.decoder.cancel(qpack_id(id));
         self.set_held(self.held - inbound.held());
@@ -188,6 +195,7 @@ impl Connection {
     fn forget(&mut self, id: StreamId) -> Option<Box<Request>> {
         let request = self.requests.remove(&id)?;
         self.queued -= request.outbound.queued;
+        self.release_withheld();
         if self.requests.is_empty() {
             // Most phones are idle most of the time, so a burst's memory must not outlive it.
             self.requests.shrink_to(2);

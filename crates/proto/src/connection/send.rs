@@ -6,6 +6,7 @@ use std::time::Instant;
 use bytes::Bytes;
 
 use super::request::{Phase, Request};
+use super::urgency::Urgency;
 use super::{Connection, Event, qpack_id};
 use crate::config::Timeouts;
 use crate::error::SendError;
@@ -16,7 +17,7 @@ use crate::{Field, frame, qpack};
 
 /// With no priority to go by, a response is taken to be interactive up to this size.
 const SMALL_BODY_BYTES: u64 = 1024;
-/// Just below the default of RFC 9218. It orders what the client sends, and the server is not told.
+/// Just below the default of RFC 9218. It orders what one end sends, and the other is not told.
 const BURST_URGENCY: u8 = 4;
 
 /// A request that has been put on a stream.
@@ -66,15 +67,20 @@ impl Connection {
         let head = Head::request(fields)?;
         let length = head.body_length(false).after(0, end)?;
         self.check_size(fields)?;
+        let priority = head.priority.as_deref().map(Priority::parse).unwrap_or_default();
+        let Urgency { interactive, family, burst } = self.urgency(now, head.path, priority);
+        if !interactive && !self.has_bulk_stream() {
+            self.withheld = true;
+            return Err(SendError::Blocked);
+        }
         let id = self.quic.open(Dir::Bi).ok_or(SendError::Blocked)?;
+        self.burst = burst;
 
         let mut request = Request::new(timeouts);
         request.head_only = head.method == b"HEAD";
-        request.priority = head.priority.as_deref().map(Priority::parse).unwrap_or_default();
+        (request.priority, request.interactive, request.family) = (priority, interactive, family);
         request.outbound.length = length;
         request.outbound.size = if end { Some(0) } else { length.0 };
-        let interactive = self.burst.is_interactive(now, head.path, request.priority);
-        request.interactive = interactive;
         if !interactive {
             // The requests of a burst are small, but must not pass or be copied like those that someone awaits.
             request.priority.urgency.get_or_insert(BURST_URGENCY);
@@ -111,6 +117,10 @@ impl Connection {
             // The backend knows its response better than the phone did (RFC 9218 section 8).
             request.priority =
                 head.priority.as_ref().map_or(request.priority, |field| request.priority.merge(field));
+            if !request.interactive && request.outbound.size.is_none() {
+                // Each piece of it would pass for a small message, and take the credit that is kept for those.
+                request.priority.urgency.get_or_insert(BURST_URGENCY);
+            }
             if end { Phase::End } else { Phase::Body }
         };
         let small = request.outbound.size.is_none_or(|size| size <= SMALL_BODY_BYTES);

@@ -60,6 +60,11 @@ pub(super) enum Care {
 impl Class {
     pub(super) const DEFAULT: Self = Self::Message { urgency: None, incremental: false, size: None };
 
+    /// Whether it is known to be so short that it may well be an answer that someone awaits.
+    pub(super) fn may_be_awaited(self) -> bool {
+        matches!(self, Self::Message { urgency: None, size: Some(..=EXPRESS_BYTES), .. })
+    }
+
     /// `written` counts every byte of the stream, and `held` those not yet acknowledged. A stream of
     /// unknown length is judged by the latter, so each event of an event stream is a small message.
     pub(super) fn rank(self, written: u64, held: u64) -> Rank {

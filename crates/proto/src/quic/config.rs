@@ -5,10 +5,9 @@ use std::time::Duration;
 use noq_proto::{AckFrequencyConfig, IdleTimeout, MtuDiscoveryConfig, Side, TransportConfig, VarInt};
 
 use super::congestion::INITIAL_RTT;
-use super::intake::Intake;
+use super::intake::RESERVE_BYTES;
 use super::repair::MAX_WATCHED_BYTES;
 use super::schedule::CONTROL_BUFFER_BYTES;
-use super::stream_limit::StreamLimit;
 
 const KIB: u32 = 1024;
 
@@ -25,6 +24,8 @@ pub struct Config {
     pub stream_window: u32,
     /// How many unread bytes the peer may send on all streams together.
     pub connection_window: u32,
+    /// The memory for the packets around those bytes, in eighths of the window. Past it packets are refused.
+    pub overhead_eighths: u8,
     /// How many written bytes are kept until the peer acknowledges them.
     pub send_buffer: u32,
     /// How many bytes may be in flight before the link has been measured.
@@ -45,6 +46,9 @@ impl Config {
             bidi_streams: 0,
             stream_window: 2048 * KIB,
             connection_window: 4096 * KIB,
+            // Many responses that stall at once come in short frames. Were memory to run out before the credit
+            // does, urgent responses would be refused with them.
+            overhead_eighths: 4,
             send_buffer: 1024 * KIB,
             initial_window: 24 * 1200,
             ..Self::server()
@@ -59,6 +63,7 @@ impl Config {
             uni_streams: 8,
             stream_window: 96 * KIB,
             connection_window: 128 * KIB,
+            overhead_eighths: 1,
             send_buffer: 252 * KIB,
             // Enough for the first flight to measure the link. It is paced.
             initial_window: 64 * 1200,
@@ -71,7 +76,8 @@ impl Config {
 
     /// The most that unread stream data takes up, with the packets around it.
     pub fn receive_bytes(&self) -> usize {
-        Intake::bound(self.connection_window)
+        let window = self.connection_window as usize;
+        window + window * usize::from(self.overhead_eighths) / 8 + 2 * RESERVE_BYTES
     }
 
     /// The most stream data that a connection holds, in both directions together.
@@ -79,11 +85,15 @@ impl Config {
         self.receive_bytes() + self.send_buffer as usize + CONTROL_BUFFER_BYTES as usize + MAX_WATCHED_BYTES
     }
 
+    pub(super) fn first_bidi_streams(&self) -> u32 {
+        self.bidi_streams.min(176)
+    }
+
     pub(super) fn transport(&self, side: Side) -> TransportConfig {
         let idle_timeout = IdleTimeout::try_from(self.idle_timeout).unwrap_or(VarInt::MAX.into());
         let mut transport = TransportConfig::default();
         transport
-            .max_concurrent_bidi_streams(StreamLimit::new(self).current.into())
+            .max_concurrent_bidi_streams(self.first_bidi_streams().into())
             .max_concurrent_uni_streams(self.uni_streams.into())
             .stream_receive_window(self.stream_window.into())
             .receive_window(self.connection_window.into())

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use noq_proto::{
-    ConnectionEvent, Dir, EndpointEvent, Event, FinishError, PathId, RecvStream, Side, StreamEvent, StreamId,
+    ConnectionEvent, Dir, EndpointEvent, Event, FinishError, PathId, ReadError, Side, StreamEvent, StreamId,
     Transmit, VarInt, WriteError,
 };
 
@@ -37,8 +37,8 @@ pub struct Quic {
     receive_window: u32,
     /// The application has read something since the last transmit.
     has_read: bool,
-    /// The stream that a client's application was last handed, and how much it had read of it until then.
-    reading: Option<(StreamId, Option<u64>)>,
+    /// How many bidirectional streams this end has opened.
+    opened: u64,
     stream_limit: StreamLimit,
     /// CONNECTION_CLOSE has been sent since the peer was last heard.
     close_sent: bool,
@@ -84,7 +84,7 @@ impl Quic {
             connection_window: config.connection_window,
             receive_window: config.connection_window,
             has_read: false,
-            reading: None,
+            opened: 0,
             stream_limit: StreamLimit::new(config),
             close_sent: false,
         }
@@ -167,7 +167,16 @@ impl Quic {
 
     /// Opens a stream, unless the peer's limit is reached. [`StreamEvent::Available`] then follows.
     pub fn open(&mut self, dir: Dir) -> Option<StreamId> {
-        self.inner.streams().open(dir).inspect(|id| self.tap.lock().on_stream(*id))
+        let id = self.inner.streams().open(dir)?;
+        self.tap.lock().on_stream(id);
+        self.opened += u64::from(dir == Dir::Bi);
+        Some(id)
+    }
+
+    /// How many more bidirectional streams the peer allows now, and how many it did at first.
+    pub fn bidi_streams_left(&self) -> (u64, u64) {
+        let peer = self.tap.lock().peer;
+        (peer.max_streams_bidi.saturating_sub(self.opened), peer.initial_max_streams_bidi)
     }
 
     /// The next stream that the peer has opened.
@@ -180,13 +189,24 @@ impl Quic {
         Some(id)
     }
 
-    /// The receiving half of a stream.
-    pub fn recv_stream(&mut self, id: StreamId) -> RecvStream<'_> {
-        if self.inner.side().is_client() {
-            self.note_reading();
-            self.reading = Some((id, self.inner.recv_stream(id).bytes_read().ok()));
-        }
-        self.inner.recv_stream(id)
+    /// Takes up to `max` bytes from a stream, in order, or gives `None` once it has ended.
+    pub fn read(&mut self, id: StreamId, max: usize) -> Result<Option<Bytes>, ReadError> {
+        let mut stream = self.inner.recv_stream(id);
+        // noq forgets a stream once its end has been read.
+        let Ok(mut chunks) = stream.read(true) else { return Ok(None) };
+        let chunk = chunks.next(max)?;
+        self.has_read |= chunk.is_some();
+        Ok(chunk.map(|chunk| chunk.bytes))
+    }
+
+    /// The code with which the peer has reset a stream, if it has. The stream is then forgotten.
+    pub fn received_reset(&mut self, id: StreamId) -> Option<VarInt> {
+        self.inner.recv_stream(id).received_reset().ok()?
+    }
+
+    /// Abandons the receiving half of a stream, if it is still open.
+    pub fn stop(&mut self, id: StreamId, code: VarInt) {
+        let _ = self.inner.recv_stream(id).stop(code);
     }
 
     /// Says what a stream carries. Call it before the first write, and again when that changes. A stream
@@ -237,6 +257,11 @@ impl Quic {
     /// Whether no more than `bytes` of [`Config::receive_bytes`] are in use.
     pub fn is_unread_within(&mut self, bytes: usize) -> bool {
         self.tap.lock().intake.is_within(bytes, &mut self.inner)
+    }
+
+    /// Whether so much is unread that the peer may soon be out of credit for all of its streams.
+    pub fn is_window_crowded(&mut self) -> bool {
+        !self.is_unread_within(self.receive_window as usize / 4 * 3)
     }
 
     /// Changes [`Config::send_buffer`]. What is written already stays.
@@ -344,18 +369,10 @@ impl Quic {
         &mut self.inner
     }
 
-    fn note_reading(&mut self) {
-        if let Some((id, before)) = self.reading.take() {
-            self.has_read |= self.inner.recv_stream(id).bytes_read().ok() != before;
-        }
-    }
-
     /// noq returns credit an eighth of a window at a time. While unread responses hold the rest, the server
     /// would use up what it keeps for urgent ones long before that.
     fn return_scarce_credit(&mut self) {
-        let crowded = self.receive_window as usize / 4 * 3;
-        self.note_reading();
-        if std::mem::take(&mut self.has_read) && !self.tap.lock().intake.is_within(crowded, &mut self.inner) {
+        if std::mem::take(&mut self.has_read) && self.side().is_client() && self.is_window_crowded() {
             // A window that grows is announced at once. That lends a byte, which the next read repays.
             self.inner.set_receive_window(self.receive_window.saturating_sub(1).into());
             self.inner.set_receive_window(self.receive_window.into());

@@ -6,18 +6,17 @@
 use bytes::BytesMut;
 use noq_proto::{Connection, Dir};
 
-use super::tap::frame::{Frame, Piece, cut, frames};
+use super::tap::frame::{Frame, Piece, UNKNOWN, cut, frames};
 
 /// What noq keeps for a frame, and what a packet takes beside its payload.
 const FRAME_BYTES: usize = 64;
 const PACKET_BYTES: usize = 48;
 /// Room past the limit for packets that may let the reader go on.
-const RESERVE_BYTES: usize = 16 * 1024;
+pub(super) const RESERVE_BYTES: usize = 16 * 1024;
 /// Once half of the room is taken, a stream may hold only this many frames shorter than `CRUMB_BYTES`. More
 /// are refused, and come back joined up, so that one slow stream of tiny writes cannot take the room of all.
 const MAX_CRUMBS: usize = 128;
 const CRUMB_BYTES: u16 = 256;
-const WIDE_WINDOW: u32 = 1024 * 1024;
 /// How many of the latest frames a new one is compared with.
 const LOOKBACK: usize = 256;
 
@@ -42,22 +41,9 @@ struct Held {
 }
 
 impl Intake {
-    pub(super) fn new(window: u32) -> Self {
-        Self {
-            held: Vec::new(),
-            bytes: 0,
-            limit: Self::bound(window) - RESERVE_BYTES,
-            sweep_at: 0,
-            next_number: 0,
-        }
-    }
-
-    /// The most that unread data takes up, given the connection's window.
-    pub(super) fn bound(window: u32) -> usize {
-        // Many responses that stall at once come in short frames. Were room to run out before the credit does,
-        // urgent responses would be refused with them. Only a phone's window is wide, and it can afford that.
-        let overhead = if window > WIDE_WINDOW { window / 2 } else { window / 8 };
-        window as usize + overhead as usize + 2 * RESERVE_BYTES
+    /// It takes up at most `bytes`.
+    pub(super) fn new(bytes: usize) -> Self {
+        Self { held: Vec::new(), bytes: 0, limit: bytes - RESERVE_BYTES, sweep_at: 0, next_number: 0 }
     }
 
     /// Whether it takes up no more than `bytes` now.
@@ -75,7 +61,9 @@ impl Intake {
         let (before, certain) = (self.held.len(), number >= self.next_number);
         let packet_bytes = (payload.len() + PACKET_BYTES).min(u16::MAX.into()) as u16;
         let (mut duplicates, mut unblocks, mut crumbs) = (Vec::new(), false, false);
+        let mut understood = 0;
         for (place, frame) in frames(payload) {
+            understood = place.end;
             let Frame::Stream(piece, _) = frame else { continue };
             let earlier =
                 self.held.iter().rev().take(LOOKBACK).filter(|held| held.piece.stream == piece.stream);
@@ -102,6 +90,10 @@ impl Intake {
         }
         self.bytes = bytes;
         self.next_number = self.next_number.max(number + 1);
+        if let Some(kind) = payload.get_mut(understood) {
+            // noq takes one frame of an extension that was never agreed, and would read what follows unmetered.
+            *kind = UNKNOWN;
+        }
         cut(payload, &duplicates);
         true
     }
@@ -150,9 +142,19 @@ mod tests {
     use crate::quic::Config;
 
     #[test]
+    fn no_frame_hides_stream_data_from_the_count() {
+        // PING, and noq's PATH_RETIRE_CONNECTION_ID.
+        let mut payload = BytesMut::from(&[0x01, 0x7e, 0x79, 0, 0][..]);
+        let stream = StreamId::new(Side::Client, Dir::Bi, 0);
+        Piece { stream, offset: 0, len: 3, fin: false }.encode(b"abc", &mut payload);
+        assert!(Intake::new(Config::server().receive_bytes()).admit(0, &mut payload));
+        assert_eq!(payload[..2], [0x01, UNKNOWN]);
+    }
+
+    #[test]
     fn a_phone_has_room_for_a_whole_window_of_short_frames() {
         let (window, len) = (Config::client().connection_window, 512);
-        let mut intake = Intake::new(window);
+        let mut intake = Intake::new(Config::client().receive_bytes());
         for number in 0..u64::from(window) / u64::from(len) {
             let stream = StreamId::new(Side::Client, Dir::Bi, number % 100);
             let mut payload = BytesMut::new();

@@ -23,13 +23,13 @@ pub use noq_proto as noq;
 pub use noq_proto::{
     AcceptError, ConnectError, ConnectionError, ConnectionEvent, ConnectionHandle, ConnectionId,
     ConnectionIdGenerator, DatagramEvent, Dir, EcnCodepoint, EndpointEvent, Event, FinishError, FourTuple,
-    Incoming, ReadError, RecvStream, RetryError, Side, StreamEvent, StreamId, Transmit, VarInt, WriteError,
+    Incoming, ReadError, RetryError, Side, StreamEvent, StreamId, Transmit, VarInt, WriteError,
 };
 
 pub use self::class::Class;
 pub use self::config::Config;
 pub use self::connection::{Quic, Stats};
 pub use self::endpoint::{CidGeneratorFactory, DialError, Endpoint, EndpointOptions, TlsError};
-pub use self::stream_limit::{STREAM_STATE_BYTES, UnopenedStreams};
+pub use self::stream_limit::{LEAST_SEND_BUFFER, STREAM_STATE_BYTES, UnopenedStreams};
 pub use self::tap::frame::Piece;
 pub(crate) use self::tap::frame::put_varint;

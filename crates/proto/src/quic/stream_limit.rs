@@ -11,11 +11,10 @@ use super::tap::Tap;
 
 /// QUIC's state and HTTP/3's for one open request, less its data, as a counting allocator sees it.
 pub const STREAM_STATE_BYTES: usize = 704;
-const FIRST_LIMIT: u32 = 176;
 const MARGIN: u32 = 128;
 const LEAST_STEP: u32 = 16;
 /// However much is set aside, this much of the send buffer stays.
-const LEAST_SEND_BUFFER: u64 = 16 * 1024;
+pub const LEAST_SEND_BUFFER: u32 = 16 * 1024;
 
 /// The memory of streams that the peer cannot open yet.
 #[derive(Debug, Clone, Copy)]
@@ -28,7 +27,7 @@ pub struct UnopenedStreams {
 
 #[derive(Debug)]
 pub(super) struct StreamLimit {
-    pub(super) current: u32,
+    current: u32,
     wanted: u32,
     most: u32,
     send_buffer: u64,
@@ -37,7 +36,7 @@ pub(super) struct StreamLimit {
 
 impl StreamLimit {
     pub(super) fn new(config: &Config) -> Self {
-        let first = config.bidi_streams.min(FIRST_LIMIT);
+        let first = config.first_bidi_streams();
         Self {
             current: first,
             wanted: first,
@@ -78,11 +77,25 @@ impl StreamLimit {
         }
     }
 
-    /// Raises the limit, as far as the memory has been given back.
+    /// Gives the peer the streams that it should have by now.
     pub(super) fn apply(&mut self, noq: &mut Connection, tap: &Tap) {
-        if self.wanted == self.current {
-            return;
+        if self.wanted != self.current {
+            self.raise(noq, tap);
         }
+        // noq returns streams an eighth of the limit at a time, however few the peer has left (against RFC 9000
+        // section 4.6). So once half of those that are free are held back, it is made to return them.
+        let free = u64::from(self.current).saturating_sub(noq.streams().remote_open_streams(Dir::Bi));
+        if (1..=u64::from(self.current / 4)).contains(&free)
+            && 2 * tap.lock().announced_streams_left() <= free
+        {
+            // A lower limit takes no stream back, and makes any number worth announcing.
+            noq.set_max_concurrent_streams(Dir::Bi, 0u32.into());
+            noq.set_max_concurrent_streams(Dir::Bi, self.current.into());
+        }
+    }
+
+    /// Raises the limit, as far as the memory has been given back.
+    fn raise(&mut self, noq: &mut Connection, tap: &Tap) {
         let limit = if self.fit(tap) { self.wanted } else { self.affordable(tap) };
         if limit == self.wanted || limit >= self.current + LEAST_STEP {
             self.current = limit;
@@ -91,7 +104,7 @@ impl StreamLimit {
     }
 
     fn affordable(&self, tap: &Tap) -> u32 {
-        let used = self.aside + tap.lock().schedule.held() + LEAST_SEND_BUFFER;
+        let used = self.aside + tap.lock().schedule.held() + u64::from(LEAST_SEND_BUFFER);
         let owed = used.saturating_sub(self.send_buffer).div_ceil(STREAM_STATE_BYTES as u64);
         (u64::from(self.most).saturating_sub(owed) as u32).min(self.wanted)
     }
@@ -99,7 +112,7 @@ impl StreamLimit {
     /// Sizes the send buffer, and says whether it and what is set aside leave the wanted streams their memory.
     fn fit(&self, tap: &Tap) -> bool {
         let left = (self.send_buffer + self.loan()).saturating_sub(self.aside);
-        let least = LEAST_SEND_BUFFER.min(self.send_buffer);
+        let least = self.send_buffer.min(LEAST_SEND_BUFFER.into());
         let schedule = &mut tap.lock().schedule;
         schedule.set_send_buffer(left.max(least));
         schedule.reduce_loan(0) && left >= least

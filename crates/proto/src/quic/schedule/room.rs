@@ -97,6 +97,7 @@ impl Schedule {
         let reserve = match stream.rank.lane {
             Lane::Control => 0,
             Lane::Express => self.credit_reserve / 4,
+            Lane::Bulk if stream.class.may_be_awaited() => self.credit_reserve / 2,
             Lane::Bulk => self.credit_reserve + self.debt.of(stream.rank.level).min(self.credit_reserve),
         };
         self.max_data.saturating_sub(self.written + reserve).min(stream.limit - stream.written)

@@ -69,6 +69,8 @@ pub(super) struct Sender {
     /// How many of the peer's bidirectional streams the application has accepted.
     accepted: u64,
     bidi_streams: u64,
+    /// How many of them the peer has been told that it may open.
+    announced: u64,
     flight: Flight,
     /// Room in the window that packets give up until the next acknowledgement, as they have left the link.
     written_off: u64,
@@ -117,7 +119,7 @@ impl Sender {
             now,
             schedule: Schedule::new(config.send_buffer.into(), StreamLimit::new(config).loan()),
             controller: Controller::new(now, config.initial_window.into()),
-            intake: Intake::new(config.connection_window),
+            intake: Intake::new(config.receive_bytes()),
             receipts: Receipts::default(),
             prompter: Prompter::default(),
             uplink: Uplink::default(),
@@ -133,6 +135,7 @@ impl Sender {
             peer: PeerParams::default(),
             accepted: 0,
             bidi_streams: config.bidi_streams.into(),
+            announced: config.first_bidi_streams().into(),
             flight: Flight::default(),
             written_off: 0,
             mtu: 1200,
@@ -158,6 +161,11 @@ impl Sender {
             heard_at: now,
             wake_at: None,
         }
+    }
+
+    /// How many more bidirectional streams the peer knows that it may open.
+    pub(super) fn announced_streams_left(&self) -> u64 {
+        self.announced.saturating_sub(self.accepted)
     }
 
     /// Starts to track the sending half of a stream that the application has opened or accepted.

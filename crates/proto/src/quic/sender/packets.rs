@@ -46,7 +46,10 @@ impl Sender {
             eliciting += usize::from(frame.is_ack_eliciting());
             match frame {
                 Frame::Stream(piece, data) => self.on_stream_frame(number, piece, data),
-                Frame::MaxData(_) | Frame::MaxStreamData(..) | Frame::MaxStreams => {
+                Frame::MaxData(_) | Frame::MaxStreamData(..) | Frame::MaxStreams(..) => {
+                    if let Frame::MaxStreams(Dir::Bi, limit) = frame {
+                        self.announced = limit;
+                    }
                     self.watch(number, None, &payload[place], Care::Modest);
                 }
                 Frame::Ack(_) => self.acking = true,
@@ -111,6 +114,9 @@ impl Sender {
                 Frame::Stream(piece, _) => heard.asks |= piece.stream.dir() == Dir::Bi,
                 Frame::Ack(ack) => self.on_ack(&ack),
                 Frame::MaxData(limit) => self.schedule.on_max_data(limit),
+                Frame::MaxStreams(Dir::Bi, limit) => {
+                    self.peer.max_streams_bidi = self.peer.max_streams_bidi.max(limit);
+                }
                 Frame::MaxStreamData(id, limit) if self.schedule.contains(id) || self.awaits_accept(id) => {
                     self.schedule.allow(id, limit);
                 }

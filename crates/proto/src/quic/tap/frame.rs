@@ -3,10 +3,12 @@
 use std::ops::{Range, RangeInclusive};
 
 use noq_proto::coding::{Decodable, Encodable};
-use noq_proto::{StreamId, VarInt};
+use noq_proto::{Dir, StreamId, VarInt};
 
 pub(in crate::quic) const PADDING: u8 = 0x00;
 pub(in crate::quic) const PING: u8 = 0x01;
+/// A frame type that nothing defines, at which noq closes the connection (RFC 9000 section 12.4).
+pub(in crate::quic) const UNKNOWN: u8 = 0x21;
 
 /// Larkwire's own frame type, sent only to a peer that has asked for it.
 pub(in crate::quic) const PARITY: u64 = 0x2c57;
@@ -22,7 +24,7 @@ pub(in crate::quic) enum Frame<'a> {
     Stream(Piece, &'a [u8]),
     MaxData(u64),
     MaxStreamData(StreamId, u64),
-    MaxStreams,
+    MaxStreams(Dir, u64),
     Ping,
     Datagram,
     Parity(&'a [u8]),
@@ -53,8 +55,7 @@ pub(in crate::quic) struct Ack<'a> {
     ranges: &'a [u8],
 }
 
-/// The frames of `payload`, each with its place. Ends early at a frame that is unknown or cut short, for
-/// which noq closes the connection.
+/// The frames of `payload`, each with its place. Ends early at a frame that is unknown or cut short.
 pub(in crate::quic) fn frames(payload: &[u8]) -> impl Iterator<Item = (Range<usize>, Frame<'_>)> {
     let mut rest = Reader(payload);
     std::iter::from_fn(move || {
@@ -185,7 +186,8 @@ impl<'a> Reader<'a> {
             0x08..=0x0f => self.stream(kind),
             0x10 => self.varint().map(Frame::MaxData),
             0x11 => Some(Frame::MaxStreamData(self.stream_id()?, self.varint()?)),
-            0x12 | 0x13 => self.varint().map(|_| Frame::MaxStreams),
+            0x12 => self.varint().map(|limit| Frame::MaxStreams(Dir::Bi, limit)),
+            0x13 => self.varint().map(|limit| Frame::MaxStreams(Dir::Uni, limit)),
             0x1c => self.skip_varints(2)?.counted().map(|_| Frame::Silent),
             0x1d => self.skip_varints(1)?.counted().map(|_| Frame::Silent),
             0x31 => self.counted().map(|_| Frame::Datagram),
@@ -277,7 +279,7 @@ mod tests {
             (&[0x0f, 4, 0x41, 0, 2, 7, 8], Frame::Stream(piece, &[7, 8])),
             (&[0x10, 0x44, 0], Frame::MaxData(1024)),
             (&[0x11, 4, 0x44, 0], Frame::MaxStreamData(stream(4), 1024)),
-            (&[0x13, 9], Frame::MaxStreams),
+            (&[0x13, 9], Frame::MaxStreams(Dir::Uni, 9)),
             (&[0x1c, 10, 8, 1, 7], Frame::Silent),
             (&[0x1d, 0x41, 0, 0], Frame::Silent),
             (&[0x31, 2, 0, 0], Frame::Datagram),

@@ -13,6 +13,9 @@ const MAX_DATAGRAM_FRAME_SIZE: u64 = 0x20;
 pub(in crate::quic) struct PeerParams {
     pub(in crate::quic) idle_timeout: Option<Duration>,
     pub(in crate::quic) max_data: u64,
+    pub(in crate::quic) initial_max_streams_bidi: u64,
+    /// That, or the highest MAX_STREAMS since.
+    pub(in crate::quic) max_streams_bidi: u64,
     max_stream_data_bidi_local: u64,
     max_stream_data_bidi_remote: u64,
     max_stream_data_uni: u64,
@@ -25,6 +28,8 @@ impl Default for PeerParams {
         Self {
             idle_timeout: None,
             max_data: 0,
+            initial_max_streams_bidi: 0,
+            max_streams_bidi: 0,
             max_stream_data_bidi_local: 0,
             max_stream_data_bidi_remote: 0,
             max_stream_data_uni: 0,
@@ -43,6 +48,7 @@ impl PeerParams {
             (0x05, Some(value)) => peer.max_stream_data_bidi_local = value,
             (0x06, Some(value)) => peer.max_stream_data_bidi_remote = value,
             (0x07, Some(value)) => peer.max_stream_data_uni = value,
+            (0x08, Some(value)) => (peer.initial_max_streams_bidi, peer.max_streams_bidi) = (value, value),
             (0x0a, Some(value)) => peer.ack_delay_exponent = value,
             (0x0b, Some(value)) => peer.max_ack_delay = Duration::from_millis(value),
             _ => {}

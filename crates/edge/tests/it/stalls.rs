@@ -1,0 +1,139 @@
+//! A phone that leaves large responses unread keeps its rides and payments. Nothing is cut off here, so a ride
+//! that waited for the stalled responses would wait for good.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use futures_util::stream;
+use http::{Request, Response};
+use http_body::Frame;
+use http_body_util::StreamBody;
+use hyper::body::Incoming;
+use hyper::server::conn::{http1, http2};
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use larkwire::Body;
+use tokio::net::TcpListener;
+
+use crate::support::{Answer, Site, eventually, one_route, request, soon};
+
+const PIECE: Bytes = Bytes::from_static(&[b'm'; 16 * 1024]);
+const PIECES: usize = 32;
+/// Too long to count as small by its size alone.
+const RECEIPT_BYTES: usize = 3000;
+/// Requests this far apart do not look like a burst.
+const APART: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy)]
+struct Stall {
+    scheme: &'static str,
+    /// The headers of the requests that stall.
+    headers: &'static [(&'static str, &'static str)],
+    /// `sized`, or `chunked` for responses of unknown length.
+    folder: &'static str,
+}
+
+const MARKED: Stall = Stall { scheme: "http", headers: &[("priority", "u=5")], folder: "sized" };
+
+#[tokio::test]
+async fn rides_pass_more_stalled_responses_than_the_phone_has_streams() {
+    rides_pass(MARKED).await;
+}
+
+#[tokio::test]
+async fn rides_pass_stalled_responses_that_were_asked_for_singly_and_with_no_priority() {
+    rides_pass(Stall { headers: &[], ..MARKED }).await;
+}
+
+#[tokio::test]
+async fn rides_pass_stalled_responses_of_unknown_length() {
+    rides_pass(Stall { headers: &[], folder: "chunked", ..MARKED }).await;
+}
+
+#[tokio::test]
+async fn rides_pass_stalled_responses_that_an_http2_backend_has_sent_ahead() {
+    rides_pass(Stall { scheme: "h2c", ..MARKED }).await;
+}
+
+async fn rides_pass(stall: Stall) {
+    let (url, asked) = backend(stall.scheme).await;
+    let site = Site::start(&one_route(&[&url], "head_timeout = '1h'\nbody_timeout = '1h'")).await;
+    let mut stalled = Vec::new();
+    for n in 0..600 {
+        stalled.push(site.open(request(
+            "GET",
+            &format!("/api/v1/maps/{}/{n}", stall.folder),
+            stall.headers,
+            (),
+        )));
+        if stall.headers.is_empty() && n < 150 {
+            tokio::time::sleep(APART).await;
+        }
+    }
+    eventually("a full window", async || site.phone.stats().quic.received_bytes > 4_000_000).await;
+
+    // More rides than the streams and the credit that are kept for them, so that both must come back.
+    let rounds = async {
+        for round in 0..100 {
+            let key = format!("key-{round:032}");
+            let answers = [
+                site.send(request("GET", "/api/v1/rides/7", &[("priority", "u=1")], ())),
+                site.send(request("GET", "/api/v1/rides/7", &[], ())),
+                site.send(request("POST", "/api/v1/pay", &[("idempotency-key", &key)], "10 EUR")),
+            ];
+            let lengths = join_all(answers).await.into_iter().map(|answer| answer.unwrap().body.len());
+            assert_eq!(lengths.collect::<Vec<_>>(), [400, 400, RECEIPT_BYTES]);
+            tokio::time::sleep(APART).await;
+        }
+    };
+    soon("every ride", rounds).await;
+    assert!((8..200).contains(&asked.load(SeqCst)), "{asked:?} responses were stalled");
+
+    // Nothing was turned away or cut off to make room.
+    assert!(site.admin("/metrics").await.contains("larkwire_shed_bulk_total 0"));
+    let begun = stalled
+        .into_iter()
+        .take(8)
+        .map(async |response| Answer::read(response.await.unwrap().unwrap()).await.body.len());
+    assert_eq!(soon("the first responses", join_all(begun)).await, [PIECES * PIECE.len(); 8]);
+}
+
+/// Serves rides, payments and maps, and counts the last.
+async fn backend(scheme: &'static str) -> (String, Arc<AtomicUsize>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, asked) =
+        (format!("{scheme}://{}", listener.local_addr().unwrap()), Arc::<AtomicUsize>::default());
+    let count = asked.clone();
+    let service = service_fn(move |request: Request<Incoming>| {
+        let path = request.uri().path();
+        count.fetch_add(path.contains("/maps/").into(), SeqCst);
+        let body = if path.contains("/chunked/") {
+            Body::new(StreamBody::new(stream::iter(
+                [PIECE; PIECES].map(|it| Ok::<_, Infallible>(Frame::data(it))),
+            )))
+        } else if path.contains("/sized/") {
+            PIECE.repeat(PIECES).into()
+        } else {
+            vec![b'r'; if path.ends_with("/pay") { RECEIPT_BYTES } else { 400 }].into()
+        };
+        async { Ok::<_, Infallible>(Response::new(body)) }
+    });
+    tokio::spawn(async move {
+        while let Ok((tcp, _)) = listener.accept().await {
+            tcp.set_nodelay(true).unwrap();
+            let (io, service) = (TokioIo::new(tcp), service.clone());
+            match scheme {
+                "h2c" => {
+                    tokio::spawn(http2::Builder::new(TokioExecutor::new()).serve_connection(io, service))
+                }
+                _ => tokio::spawn(http1::Builder::new().serve_connection(io, service)),
+            };
+        }
+    });
+    (url, asked)
+}

@@ -1,0 +1,46 @@
+//! Tells interactive requests from bulk ones, and keeps a client's last streams for the former.
+
+use std::time::Instant;
+
+use super::{Connection, Event};
+use crate::priority::{Burst, Family, Priority};
+
+/// Whether someone is taken to be waiting for a request.
+pub(super) struct Urgency {
+    pub(super) interactive: bool,
+    /// Set if that is a guess.
+    pub(super) family: Option<Family>,
+    /// The connection's detector, once the request has gone ahead.
+    pub(super) burst: Burst,
+}
+
+impl Connection {
+    /// Judges a request by its priority, or with none, by its siblings.
+    pub(super) fn urgency(&self, now: Instant, path: &[u8], priority: Priority) -> Urgency {
+        let mut burst = self.burst;
+        if let Some(interactive) = priority.interactive() {
+            return Urgency { interactive, family: None, burst };
+        }
+        let (family, open) = (Family::of(path), self.requests.values().filter_map(|request| request.family));
+        Urgency { interactive: !burst.includes(now, family, open), family: Some(family), burst }
+    }
+
+    /// Whether a bulk request may open a stream. Responses that the app leaves unread could hold them all.
+    ///
+    /// What is kept is more than the eighth of its limit that a server on noq or quinn may hold back. No server
+    /// waits in vain for it to be used, since it shrinks to nothing as requests end.
+    pub(super) fn has_bulk_stream(&self) -> bool {
+        let (left, first_limit) = self.quic.bidi_streams_left();
+        let kept = first_limit.min(self.requests.len() as u64) / 6;
+        // With none left the attempt must reach QUIC, which then tells the server.
+        left > kept || left == 0
+    }
+
+    /// Tells a bulk request that was kept from a stream when it may have one.
+    pub(super) fn release_withheld(&mut self) {
+        if self.withheld && self.has_bulk_stream() {
+            self.withheld = false;
+            self.events.push_back(Event::Ready);
+        }
+    }
+}
