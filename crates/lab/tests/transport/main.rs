@@ -1,5 +1,6 @@
 //! Congestion control, scheduling and repair, in virtual time.
 
+mod busy;
 mod citizen;
 mod copies;
 mod end;

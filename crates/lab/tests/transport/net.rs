@@ -97,6 +97,9 @@ pub(crate) struct Net {
     pub(crate) delays: Vec<Duration>,
     /// Sees each datagram, and its sender.
     pub(crate) meddler: Option<Meddler>,
+    /// By the [`Direction`] that it sends in: an end this busy reads, and runs its timers, only so often.
+    pub(crate) turns: [Option<Duration>; 2],
+    epoch: Instant,
     held: Vec<(Instant, Direction, Packet)>,
     seed: u64,
 }
@@ -113,7 +116,8 @@ impl Net {
         let (now, seed, spec) = (Instant::now(), spec.seed, Arc::new(spec));
         let links =
             [Direction::Up, Direction::Down].map(|direction| Link::new(spec.clone(), direction, 0, now));
-        Self { now, flows: Vec::new(), links, delays: Vec::new(), meddler: None, held: Vec::new(), seed }
+        let (flows, delays, turns, held) = Default::default();
+        Self { now, flows, links, delays, meddler: None, turns, epoch: now, held, seed }
     }
 
     /// A link with one Larkwire flow, which has yet to connect.
@@ -204,11 +208,10 @@ impl Net {
         let until = self.now + length;
         (0..self.flows.len()).for_each(|flow| self.drive(flow));
         while self.now < until {
-            let timers =
-                self.flows.iter_mut().flat_map(|flow| [flow.client.timeout(), flow.server.timeout()]);
+            let timers: Vec<_> = (0..self.flows.len()).flat_map(|flow| self.timers(flow)).collect();
             let arrivals =
                 self.links.iter().map(Link::next_at).chain(self.held.iter().map(|held| Some(held.0)));
-            self.now = timers.chain(arrivals).flatten().fold(until, Instant::min).max(self.now);
+            self.now = timers.into_iter().chain(arrivals).flatten().fold(until, Instant::min).max(self.now);
             let now = self.now;
             for direction in [Direction::Up, Direction::Down] {
                 while let Some(packet) = self.links[direction as usize].pop(now) {
@@ -219,17 +222,44 @@ impl Net {
                 self.deliver(direction, packet);
             }
             for index in 0..self.flows.len() {
-                let Flow { client, server, .. } = &mut self.flows[index];
-                if [client.timeout(), server.timeout()].into_iter().flatten().any(|due| due <= now) {
-                    client.on_timeout(now);
-                    server.on_timeout(now);
+                if self.timers(index).into_iter().flatten().any(|due| due <= now) {
+                    for direction in self.awake() {
+                        self.flows[index].sender(direction).on_timeout(now);
+                    }
                     self.drive(index);
                 }
             }
         }
     }
 
+    /// When the end that sends in `direction` runs, from `time` on.
+    fn turn(&self, direction: Direction, time: Instant) -> Instant {
+        let Some(turn) = self.turns[direction as usize] else { return time };
+        self.epoch + turn * (time.max(self.now) - self.epoch).as_nanos().div_ceil(turn.as_nanos()) as u32
+    }
+
+    fn awake(&self) -> Vec<Direction> {
+        [Direction::Up, Direction::Down]
+            .into_iter()
+            .filter(|&it| self.turn(it, self.now) == self.now)
+            .collect()
+    }
+
+    fn timers(&mut self, flow: usize) -> [Option<Instant>; 2] {
+        let Flow { client, server, waiting, .. } = &mut self.flows[flow];
+        let (mut up, down, has_asked) = (client.timeout(), server.timeout(), !waiting.is_empty());
+        if has_asked && !self.awake().contains(&Direction::Up) {
+            up = Some(self.now);
+        }
+        [up.map(|due| self.turn(Direction::Up, due)), down.map(|due| self.turn(Direction::Down, due))]
+    }
+
     fn deliver(&mut self, direction: Direction, (index, address, datagram): Packet) {
+        let read_at =
+            self.turn(if direction == Direction::Up { Direction::Down } else { Direction::Up }, self.now);
+        if read_at > self.now {
+            return self.held.push((read_at, direction, (index, address, datagram)));
+        }
         let flow = &mut self.flows[index];
         match direction {
             Direction::Up => flow.server.receive(self.now, address, datagram),
@@ -240,8 +270,8 @@ impl Net {
     }
 
     fn drive(&mut self, index: usize) {
-        let flow = &mut self.flows[index];
-        for direction in [Direction::Up, Direction::Down] {
+        for direction in self.awake() {
+            let flow = &mut self.flows[index];
             loop {
                 flow.play(self.now, direction);
                 let from = flow.address;

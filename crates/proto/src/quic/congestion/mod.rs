@@ -139,8 +139,9 @@ impl Controller {
         }
         let credit = URGENT_PACKETS * self.mtu;
         let unused = self.window.saturating_sub(in_flight) / self.mtu * self.mtu;
-        let bulk = self.pacer.room(now, self.burst()).min(unused);
-        let urgent = self.pacer.urgent_room(now, self.pace, credit + self.burst());
+        let burst = self.burst(now);
+        let bulk = self.pacer.room(now, burst).min(unused);
+        let urgent = self.pacer.urgent_room(now, self.pace, credit + burst);
         Room { bulk, urgent: urgent.min((self.window + credit).saturating_sub(in_flight)).max(bulk) }
     }
 
@@ -150,8 +151,15 @@ impl Controller {
         (in_flight + self.mtu <= window).then(|| self.pacer.next_burst())
     }
 
+    /// The sender has come back for data that [`Self::next_send`] made due. How late it is shows how long the
+    /// process takes over a turn. Acknowledgements lie unread for as long, which is no queue on the path.
+    pub(super) fn on_woken(&mut self, now: Instant, due: Instant) {
+        self.pacer.on_woken(now, due);
+        self.rtt.set_lag(self.pacer.lag().as_secs_f64());
+    }
+
     pub(super) fn on_sent(&mut self, now: Instant, size: u16, in_flight: u64) -> Sent {
-        if seconds(self.pacer.next_burst(), now) > PAUSE {
+        if seconds(self.pacer.next_burst(), now) > PAUSE + self.pacer.lag().as_secs_f64() {
             self.train = self.train.wrapping_add(1);
         }
         self.pacer.on_sent(now, size.into(), self.pace);
@@ -184,6 +192,8 @@ impl Controller {
 
     /// Everything is acknowledged, and nothing waits.
     pub(super) fn on_idle(&mut self) {
+        self.pacer.forget_lag();
+        self.rtt.set_lag(0.0);
         self.sampler.clear();
         self.crowd = Crowd::default();
     }

@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 /// A timer that fires this late costs no throughput.
 const CATCH_UP: Duration = Duration::from_millis(2);
+/// A process that is later than this has been paused, and is not merely busy.
+const MAX_LAG: Duration = Duration::from_millis(150);
 
 #[derive(Debug)]
 pub(super) struct Pacer {
@@ -11,15 +13,37 @@ pub(super) struct Pacer {
     paid_at: Instant,
     /// What is left of the burst under way, in bytes.
     burst: u64,
+    /// How late bursts have been leaving, beyond [`CATCH_UP`].
+    lag: Duration,
 }
 
 impl Pacer {
     pub(super) fn new(now: Instant) -> Self {
-        Self { paid_at: now, burst: 0 }
+        Self { paid_at: now, burst: 0, lag: Duration::ZERO }
     }
 
     pub(super) fn next_burst(&self) -> Instant {
         self.paid_at
+    }
+
+    /// Data that could have left at `due` was kept waiting until now, as the process was busy.
+    pub(super) fn on_woken(&mut self, now: Instant, due: Instant) {
+        let late = now.saturating_duration_since(due + CATCH_UP).min(MAX_LAG);
+        self.lag = late.max(self.lag * 7 / 8);
+    }
+
+    pub(super) fn lag(&self) -> Duration {
+        self.lag
+    }
+
+    pub(super) fn forget_lag(&mut self) {
+        self.lag = Duration::ZERO;
+    }
+
+    /// The seconds that a burst must make up for. With one burst in each of a busy process's turns, the
+    /// connection would otherwise get a small part of its rate.
+    pub(super) fn arrears(&self, now: Instant) -> f64 {
+        now.saturating_duration_since(self.paid_at).min(self.lag).as_secs_f64()
     }
 
     /// Bytes that may leave now, in bursts of `burst`.
@@ -36,7 +60,7 @@ impl Pacer {
     }
 
     pub(super) fn on_sent(&mut self, now: Instant, size: u64, rate: f64) {
-        let earliest = now.checked_sub(CATCH_UP).unwrap_or(now);
+        let earliest = now.checked_sub(CATCH_UP + self.lag).unwrap_or(now);
         self.paid_at = self.paid_at.max(earliest) + Duration::from_secs_f64(size as f64 / rate);
         self.burst = self.burst.saturating_sub(size);
     }

@@ -21,16 +21,18 @@ pub(super) struct Rtt {
     /// The mean step from one sample to the next. A queue changes slowly, so it adds little to this.
     step: f64,
     steps: u32,
+    /// What this end adds by being late.
+    lag: f64,
 }
 
 impl Rtt {
     pub(super) fn new(guess: f64) -> Self {
-        Self { min: guess, min_seen_at: None, latest: guess, smoothed: guess, step: 0.0, steps: 0 }
+        Self { min: guess, min_seen_at: None, latest: guess, smoothed: guess, step: 0.0, steps: 0, lag: 0.0 }
     }
 
     pub(super) fn update(&mut self, now: Instant, sample: f64, alone: bool) {
         let Some(min_seen_at) = self.min_seen_at else {
-            *self = Self { min_seen_at: Some(now), ..Self::new(sample) };
+            *self = Self { min_seen_at: Some(now), lag: self.lag, ..Self::new(sample) };
             return;
         };
         self.steps = (self.steps + 1).min(32);
@@ -51,6 +53,10 @@ impl Rtt {
         self.min_seen_at = Some(now);
     }
 
+    pub(super) fn set_lag(&mut self, lag: f64) {
+        self.lag = lag;
+    }
+
     pub(super) fn min_is_stale(&self, now: Instant) -> bool {
         self.min_seen_at.is_some_and(|at| now - at > MIN_LIFETIME)
     }
@@ -69,7 +75,7 @@ impl Rtt {
 
     /// How much jitter adds to the minimum when the link is busy but has no queue.
     pub(super) fn jitter(&self) -> f64 {
-        STEPS_IN_JITTER * self.step
+        STEPS_IN_JITTER * self.step + self.lag
     }
 
     /// The round trip with no queue.

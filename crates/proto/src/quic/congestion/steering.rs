@@ -18,6 +18,7 @@ const WINDOW_SLACK: f64 = 0.04;
 const BURST: f64 = 0.0075;
 const SHALLOW_BURST: f64 = 0.005;
 const MAX_BURST_PACKETS: u64 = 32;
+const MAX_ARREARS_PACKETS: u64 = 96;
 
 impl Controller {
     /// The queue, in seconds, at which a flow of this rate holds steady. It is longer for a slower flow, so
@@ -61,10 +62,10 @@ impl Controller {
 
     /// A few milliseconds of the link, in whole packets. A probe sends bursts more often and no longer, or a
     /// shallow buffer would drop runs that pass for fades.
-    pub(super) fn burst(&self) -> u64 {
+    pub(super) fn burst(&self, now: Instant) -> u64 {
         let length = if self.is_congested() { SHALLOW_BURST } else { BURST };
-        ((self.rate.unwrap_or(self.pace).min(self.pace) * length) as u64 / self.mtu)
-            .clamp(1, MAX_BURST_PACKETS)
-            * self.mtu
+        let packets = |rate: f64, length: f64| (rate * length) as u64 / self.mtu;
+        let own = packets(self.rate.unwrap_or(self.pace).min(self.pace), length).clamp(1, MAX_BURST_PACKETS);
+        (own + packets(self.pace, self.pacer.arrears(now)).min(MAX_ARREARS_PACKETS)) * self.mtu
     }
 }

@@ -109,6 +109,8 @@ pub(super) struct Sender {
     /// When the last ack-eliciting packet left.
     sent_at: Instant,
     heard_at: Instant,
+    /// When the pacer lets go of the data that waits.
+    data_at: Option<Instant>,
     wake_at: Option<Instant>,
 }
 
@@ -159,6 +161,7 @@ impl Sender {
             nudges: NUDGES,
             sent_at: now,
             heard_at: now,
+            data_at: None,
             wake_at: None,
         }
     }
@@ -217,6 +220,9 @@ impl Sender {
         }
         let mtu = u64::from(self.mtu);
         let packet = mtu - self.overhead;
+        if let Some(due) = self.data_at.take_if(|due| *due <= now) {
+            self.controller.on_woken(now, due);
+        }
         let room = self.controller.room(now, self.in_flight(), self.mtu);
         let packets = |bytes: u64| (bytes / mtu).min(max_datagrams.get() as u64);
         let probe = std::mem::take(&mut self.probe) || self.probe_at().is_some_and(|at| at <= now);
@@ -274,6 +280,7 @@ impl Sender {
                 .next_send(in_flight, false)
                 .filter(|_| backlog || self.tail_exposed || !self.parity.is_empty()),
         };
+        self.data_at = data_at.filter(|at| *at > now && !stalled);
         let copies_at = self.copies.due().and_then(|due| if due > now { Some(due) } else { urgent_at });
         let times =
             [data_at, copies_at, self.schedule.linger_until(), self.probe_at(), self.prompter.ping_at()];
@@ -282,7 +289,7 @@ impl Sender {
 
     /// Nothing may be sent until the peer is heard.
     pub(super) fn on_held_back(&mut self) {
-        self.wake_at = None;
+        (self.data_at, self.wake_at) = (None, None);
     }
 
     fn on_dry(&mut self) {
