@@ -1,5 +1,5 @@
-//! A phone that leaves large responses unread keeps its rides and payments. Nothing is cut off here, so a ride
-//! that waited for the stalled responses would wait for good.
+//! A phone keeps its rides and payments while large transfers stall. Nothing is cut off here, so a ride
+//! that waited for those would wait for good.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use larkwire::Body;
 use tokio::net::TcpListener;
 
-use crate::support::{Answer, Site, eventually, one_route, request, soon};
+use crate::support::{Answer, Mock, Site, eventually, one_route, request, soon};
 
 const PIECE: Bytes = Bytes::from_static(&[b'm'; 16 * 1024]);
 const PIECES: usize = 32;
@@ -136,4 +136,30 @@ async fn backend(scheme: &'static str) -> (String, Arc<AtomicUsize>) {
         }
     });
     (url, asked)
+}
+
+#[tokio::test]
+async fn rides_pass_uploads_that_their_backend_does_not_read() {
+    let (uploads, mut rides) = (Mock::start(), Mock::start());
+    rides.always("ride");
+    let more =
+        format!("[pool.rides]\nbackends = ['{}']\n[[route]]\npath = '/ride'\npool = 'rides'", rides.url);
+    let rules = one_route(&[&uploads.url], "pool = 'main'\nhead_timeout = '1h'\nbody_timeout = '1h'");
+    let site = Site::start(&format!("{rules}{more}")).await;
+    let stalled: Vec<_> =
+        (0..3).map(|_| site.open(request("PUT", "/photo", &[], vec![b'u'; 32 << 20]))).collect();
+    let mut sent = 0;
+    eventually("the uploads stalling", async || {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        uploads.requests() >= 2
+            && std::mem::replace(&mut sent, site.phone.stats().quic.sent_bytes) + 1000 > sent
+    })
+    .await;
+
+    // Together they are many times the credit that is kept for them.
+    for _ in 0..200 {
+        let ride = site.send(request("PUT", "/ride", &[("priority", "u=1")], vec![b'r'; 1000]));
+        assert_eq!(soon("a ride", ride).await.unwrap().body, "ride");
+    }
+    assert!(!stalled.iter().any(tokio::task::JoinHandle::is_finished));
 }

@@ -369,10 +369,10 @@ impl Quic {
         &mut self.inner
     }
 
-    /// noq returns credit an eighth of a window at a time. While unread responses hold the rest, the server
+    /// noq returns credit an eighth of a window at a time. While unread messages hold the rest, the peer
     /// would use up what it keeps for urgent ones long before that.
     fn return_scarce_credit(&mut self) {
-        if std::mem::take(&mut self.has_read) && self.side().is_client() && self.is_window_crowded() {
+        if std::mem::take(&mut self.has_read) && self.is_window_crowded() {
             // A window that grows is announced at once. That lends a byte, which the next read repays.
             self.inner.set_receive_window(self.receive_window.saturating_sub(1).into());
             self.inner.set_receive_window(self.receive_window.into());
