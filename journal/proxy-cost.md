@@ -115,6 +115,4 @@ A load of phones that stall 100 to 450 large responses while they keep sending r
 The first fix had a fault of its own. It makes noq announce credit by lending one byte, and it took any look at a stream for a read. The byte came,
 which was a look, and a stalled connection sent 29 packets a second. Now only a real read counts.
 
-After those, 283 to 529 were late in three runs. On phones that stall 300 or more a ride finds no stream. In the last run two lossy phones that stall
-100 and 200 were late as well, with rides that waited at the edge, so the 48 KiB cap has not closed every way of losing the reserve. Keeping some streams back in the client
-was not built. noq returns those too an eighth at a time, so the reserve would have to be about 60.
+After those, 283 to 529 were late in three runs. [stalled-transfers.md](stalled-transfers.md) has the rest.

@@ -1,0 +1,30 @@
+# Rides behind stalled transfers
+
+**Problem.** With a connection held to 1 MiB, a phone that left 100 or more large responses unread delayed its own rides by up to 30 s: 529 of
+2,876 in an audit, after four earlier fixes ([proxy-cost.md](proxy-cost.md#what-the-limit-broke)). Each of those had closed the one hole that a trace showed.
+This time we listed all that a ride needs, asked who else can take it, and wrote the tests first (`crates/edge/tests/it/stalls.rs`). All five failed.
+
+| A ride needs | What took it | Remedy |
+| --- | --- | --- |
+| A stream | Bulk requests opened them all | The client keeps up to a sixth of the server's first limit from bulk requests |
+| That stream back | noq announces streams only past an eighth of its limit, and ignores STREAMS_BLOCKED. Behind 500 open streams of 512, only 12 more requests ever ran | The edge makes noq announce them once half of the free ones are held back |
+| Memory at the edge | The reserve closed once 64 KiB waited for credit. An HTTP/2 backend passes that with five responses, since hyper hands over 16 KiB at a time | The reserve counts only the requests that were started on it, until their responses have left |
+| To be told from a tile | Downloads asked for singly and with no priority were each taken for a ride, and filled the reserve | Eight open siblings make a burst, as four within 10 ms do. A guess may fill only part of the reserve |
+| Credit for its response | A response of unknown length passed for a small message piece by piece, and took the credit kept for those | In a burst it is ranked as bulk from its head on |
+| The same, for a receipt of 3 KB | Over 1,200 bytes and with no priority it was bulk | Up to 8 KiB it may use half of what is kept |
+| Credit for its request | Two uploads that a backend did not read held the edge's window, and noq returns credit an eighth at a time | The edge returns scarce credit after each read, as phones already did |
+
+The rule of open siblings replaced a second guess in the backlog, which had its own idea of what a sibling is. The one idea now skips `api` and
+a version, and adds the path's depth. The first segment alone made tiles and rides under `/api` one family, and the folder made each `/img/HASH/thumb` its own.
+
+**Not built.**
+
+| Option | Why not |
+| --- | --- |
+| Cut off the response that has stalled longest when a ride has no room | It is the only remedy that needs no guess, but unmarked downloads would then evict each other, and an app that reads its responses in turn would get errors |
+| A second connection once the first is clogged | It needs the same guess to keep the second clear, and gives one phone 2 MiB of the edge |
+| A small stream window that grows as the app reads | The right cure for credit: 128 unread responses would fill the phone's window, where two now do. noq's stream window is fixed |
+
+**Wrong guesses.** We suspected a single leak past the 48 KiB that a response is promised before its head. Reading the code showed one, for responses of unknown length, but
+the design was at fault: a reserve that depends on what bulk traffic holds is no reserve. We also thought that the client would have to keep 60 streams,
+to cover noq's eighth. Making the edge announce sooner brought that to 29. The first version of the test sent its unmarked rides back to back on loopback, where they are a burst.
