@@ -1,17 +1,22 @@
 //! A client's settings.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use larkwire_proto::Config;
 use rustls::pki_types::ServerName;
 
 use super::context::Context;
-use super::edges::{Host, SavedState};
+use super::edges::SavedState;
+use super::host::Host;
 use super::route::Routes;
-use super::{Client, Minter, race, tcp};
+use super::{Client, Minter, tcp};
 use crate::net::Network;
 use crate::tls::{self, ClientTls};
 use crate::{ConnectOptions, Timeouts};
+
+/// How long one dial is waited for. Divided by the stagger, it bounds the sockets that a race holds.
+const DIAL_LIFETIME: Duration = Duration::from_secs(4);
 
 /// Builds a [`Client`]. Every setting is optional.
 #[derive(Clone, Default)]
@@ -116,7 +121,7 @@ impl Builder {
         let tcp = self.tcp_fallback.unwrap_or(self.network.is_none()).then(|| tls.config(tcp::ALPN));
 
         let mut quic = ConnectOptions::new(tls);
-        quic.handshake_timeout = race::DIAL_LIFETIME;
+        quic.handshake_timeout = DIAL_LIFETIME;
         quic.network = self.network.unwrap_or(quic.network);
         quic.protocol = self.protocol.unwrap_or(quic.protocol);
 

@@ -15,6 +15,7 @@ use super::link::Link;
 use super::payments::{self, Prepared};
 use super::route::{Route, Routes};
 use super::setback::{Remedy, Setback, Tally, edge_error, left_behind};
+use super::timing::after;
 use super::uplink::{Need, Uplink};
 use super::upload::Upload;
 use super::{Attempts, REPLAY_LIMIT};
@@ -325,11 +326,6 @@ impl Call {
     fn remaining(&self) -> Timeouts {
         Timeouts { head: self.deadline.saturating_duration_since(Instant::now()), ..self.timeouts }
     }
-}
-
-/// The time `wait` after `time`, where a wait too long to add is as good as for ever.
-pub(super) fn after(time: Instant, wait: Duration) -> Instant {
-    time + wait.min(Duration::from_secs(u32::MAX.into()))
 }
 
 fn conclude(error: Error, may_have_run: bool, handle: Option<&Handle>) -> Error {

@@ -16,9 +16,10 @@ use http_body_util::BodyExt;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::ReusableBoxFuture;
 
-use super::call::{Call, after};
+use super::call::Call;
 use super::link::Link;
 use super::setback::left_behind;
+use super::timing::after;
 use super::{REPLAY_LIMIT, SHEDDING};
 use crate::payment::{VERDICT, Verdict};
 use crate::{Body, Error, ErrorKind, Outcome};

@@ -1,14 +1,11 @@
 //! The addresses that a route may dial, in the order in which to try them.
 
-use std::fmt;
-use std::io;
-use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::net::SocketAddr;
 
-use http::uri::Authority;
 use rand::seq::SliceRandom;
-use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
+
+use super::host::Host;
 
 /// What a client has learned about its edges: their addresses, which one worked, and whether UDP did.
 ///
@@ -40,48 +37,6 @@ impl Default for Versioned {
 impl SavedState {
     pub(super) fn new(routes: Vec<SavedEdges>) -> Self {
         Self(Versioned::V1(routes))
-    }
-}
-
-/// A DNS name or an IP address, with a port.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Host {
-    pub(super) name: Arc<str>,
-    port: u16,
-}
-
-impl Host {
-    pub(super) fn parse(text: &str) -> Option<Self> {
-        Self::from_authority(&text.trim().parse().ok()?)
-    }
-
-    pub(super) fn from_authority(authority: &Authority) -> Option<Self> {
-        // `Authority` lets through user names, and ports that are no number.
-        let port = match authority.as_str().strip_prefix(authority.host())? {
-            "" => 443,
-            port => port.strip_prefix(':')?.parse().ok().filter(|port| *port != 0)?,
-        };
-        let name = authority.host().trim_matches(['[', ']']).to_ascii_lowercase();
-        ServerName::try_from(name.as_str()).ok()?;
-        Some(Self { name: name.into(), port })
-    }
-
-    /// The address, if the host needs no lookup.
-    pub(super) fn literal(&self) -> Option<SocketAddr> {
-        Some(SocketAddr::new(self.name.parse::<IpAddr>().ok()?, self.port))
-    }
-
-    pub(super) async fn look_up(&self) -> io::Result<Vec<SocketAddr>> {
-        Ok(tokio::net::lookup_host((&*self.name, self.port)).await?.collect())
-    }
-}
-
-impl fmt::Display for Host {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.literal() {
-            Some(address) => address.fmt(f),
-            None => write!(f, "{}:{}", self.name, self.port),
-        }
     }
 }
 
@@ -197,15 +152,6 @@ mod tests {
         let mut edges = Edges::new(vec![host(name)], &SavedState::default());
         edges.update(&host(name), addresses.iter().map(|address| address.parse().unwrap()).collect());
         edges
-    }
-
-    #[test]
-    fn hosts_are_read_as_people_write_them() {
-        assert_eq!(host(" Edge.Example.com\n").to_string(), "edge.example.com:443");
-        assert_eq!(host("[::1]:4433").literal(), "[::1]:4433".parse().ok());
-        for bad in ["", "::1", "https://edge.example", "edge:", "edge:0", "edge:70000", "me@edge", "a b"] {
-            assert_eq!(Host::parse(bad), None, "{bad}");
-        }
     }
 
     #[test]

@@ -57,8 +57,14 @@ impl Link {
         let name = context.server_name.as_deref().unwrap_or(&target.host.name);
         let (wire, announcement) = match context.tcp.as_ref().filter(|_| transport == Transport::Tcp) {
             Some(tls) => {
-                let silence_limit = context.quic.protocol.silence_limit;
-                (Wire::Tcp(Tcp::connect(target.address, name, tls.clone(), silence_limit).await?), None)
+                let (dial_limit, silence_limit) =
+                    (context.quic.handshake_timeout, context.quic.protocol.silence_limit);
+                (
+                    Wire::Tcp(
+                        Tcp::connect(target.address, name, tls.clone(), dial_limit, silence_limit).await?,
+                    ),
+                    None,
+                )
             }
             None => {
                 let connection = Connection::connect(target.address, name, &context.quic).await?;

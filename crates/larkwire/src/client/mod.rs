@@ -15,14 +15,15 @@
 //! - its method is idempotent, or
 //! - it has an idempotency key, and the edge has a ledger that holds it to one execution.
 
-// From the request down: a `call` makes attempts, on links that a `route` gives it. A route's `uplink` keeps
-// one `link` alive, and replaces it with the winner of a `race` among the known `edges`.
+// From the request down: a `call` makes attempts, on links that a `route` gives it. Behind a route's `uplink`, a
+// `supervisor` keeps one `link` alive, and replaces it with the winner of a `race` among the known `edges`.
 mod announcement;
 mod builder;
 mod call;
 mod context;
 mod download;
 mod edges;
+mod host;
 mod link;
 #[cfg(feature = "opentelemetry")]
 mod otel;
@@ -31,7 +32,9 @@ mod race;
 mod route;
 mod scout;
 mod setback;
+mod supervisor;
 mod tcp;
+mod timing;
 mod uplink;
 mod upload;
 
@@ -136,7 +139,7 @@ impl Client {
             )
         })?;
         let now = Instant::now();
-        let deadline = call::after(now, self.routes.context().timeouts.head);
+        let deadline = timing::after(now, self.routes.context().timeouts.head);
         route.main().link(uplink::Need { since: now, deadline, answering: true }).await.map(drop)
     }
 

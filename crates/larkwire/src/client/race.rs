@@ -17,12 +17,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use super::context::Context;
-use super::edges::{Edges, Host, Target};
+use super::edges::{Edges, Target};
+use super::host::Host;
 use super::link::{Link, Transport};
+use super::timing::{at, jittered};
 use crate::{Error, ErrorKind, Outcome};
 
-/// How long one dial is waited for. Divided by the stagger, it bounds the sockets that a race holds.
-pub(super) const DIAL_LIFETIME: Duration = Duration::from_secs(4);
 /// How long QUIC races alone, unless UDP is known to be blocked.
 const QUIC_HEAD_START: Duration = Duration::from_millis(400);
 /// How long TCP races alone where QUIC's handshakes succeed and nothing after them does.
@@ -45,11 +45,6 @@ fn stagger(earlier_dials: u32) -> Duration {
         4..48 => 1100,
         _ => 6000,
     })
-}
-
-/// Spreads a wait by a quarter either way, so that phones which failed together do not return together.
-pub(super) fn jittered(wait: Duration) -> Duration {
-    wait.mul_f64(rand::random_range(0.75..1.25))
 }
 
 /// One search for a link. Dropping it drops every dial.
@@ -250,13 +245,5 @@ impl Race {
 
     fn tried(&self, transport: Transport, target: &Target) -> Tried {
         self.tried.get(&(transport, target.address)).copied().unwrap_or_default()
-    }
-}
-
-/// Waits until `time`, or for ever if there is none.
-async fn at(time: Option<Instant>) {
-    match time {
-        Some(time) => sleep_until(time).await,
-        None => std::future::pending().await,
     }
 }

@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::context::Context;
-use super::edges::{Edges, Host, SavedState, Target};
+use super::edges::{Edges, SavedState, Target};
+use super::host::Host;
 use super::link::Link;
 use super::setback::Budget;
 use super::uplink::Uplink;

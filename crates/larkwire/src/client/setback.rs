@@ -8,7 +8,7 @@ use http::Response;
 use tokio::time::timeout;
 
 use super::link::Link;
-use super::race::jittered;
+use super::timing::jittered;
 use crate::{Body, Error, ErrorKind, Outcome};
 
 /// How many connections may fail under one request. It could be the request that brings them down.

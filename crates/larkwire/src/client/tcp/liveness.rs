@@ -14,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::errors::from_hyper;
 use crate::{Body, Error, ErrorKind, Outcome};
 
 /// How long HTTP/2 may be quiet, with requests open, before it is pinged.
@@ -133,7 +134,7 @@ impl http_body::Body for WatchedBody {
     ) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
         if let Poll::Ready(next) = Pin::new(&mut self.body).poll_frame(cx) {
             self.stalled = None;
-            let failure = |error| super::from_hyper(error).with_outcome(Outcome::OutcomeUnknown);
+            let failure = |error| from_hyper(error).with_outcome(Outcome::OutcomeUnknown);
             return Poll::Ready(next.map(|frame| frame.map_err(failure)));
         }
         let limit = self.stall_limit;

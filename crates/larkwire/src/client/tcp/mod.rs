@@ -1,8 +1,8 @@
 //! The fallback for networks that block UDP: HTTP/2 or HTTP/1.1 over TLS, with the outcomes of HTTP/3.
 
+mod errors;
 mod liveness;
 
-use std::error::Error as _;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use http::header::HOST;
 use http::{HeaderValue, Request, Response, Uri};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use hyper::client::conn::{TrySendError, http1, http2};
+use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
@@ -22,10 +22,10 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::sync::CancellationToken;
 
+use self::errors::{from_unsent, unsent};
 use self::liveness::{Liveness, PING_AFTER, Watched, WatchedBody};
-use super::call::after;
-use super::race::DIAL_LIFETIME;
-use crate::{Body, BoxError, Error, ErrorKind, Outcome, Timeouts};
+use super::timing::after;
+use crate::{Body, Error, ErrorKind, Outcome, Timeouts};
 
 pub(super) const ALPN: &[&[u8]] = &[b"h2", b"http/1.1"];
 /// How many idle HTTP/1.1 connections are kept.
@@ -51,6 +51,7 @@ struct Dialer {
     address: SocketAddr,
     name: ServerName<'static>,
     tls: TlsConnector,
+    limit: Duration,
     liveness: Arc<Liveness>,
 }
 
@@ -61,10 +62,11 @@ impl Tcp {
         address: SocketAddr,
         name: &str,
         tls: Arc<rustls::ClientConfig>,
+        dial_limit: Duration,
         silence_limit: Duration,
     ) -> Result<Self, Error> {
         let name = ServerName::try_from(name.to_owned()).map_err(|error| unsent(ErrorKind::Tls, error))?;
-        let dialer = Dialer { address, name, tls: tls.into(), liveness: Arc::default() };
+        let dialer = Dialer { address, name, tls: tls.into(), limit: dial_limit, liveness: Arc::default() };
         let started = Instant::now();
         let stream = dialer.dial().await?;
         // TCP and TLS took a round trip each.
@@ -188,7 +190,7 @@ impl Dialer {
             socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
             self.tls.connect(self.name.clone(), Watched::new(stream, self.liveness.clone())).await
         };
-        timeout(DIAL_LIFETIME, dial).await.unwrap_or_else(|late| Err(late.into())).map_err(|error| {
+        timeout(self.limit, dial).await.unwrap_or_else(|late| Err(late.into())).map_err(|error| {
             let is_tls = error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>());
             let kind = if is_tls { ErrorKind::Tls } else { ErrorKind::Connect };
             unsent(kind, format!("cannot connect to {} over TCP: {error}", self.address))
@@ -210,33 +212,4 @@ fn to_origin_form(request: &mut Request<Body>) {
         request.headers_mut().insert(HOST, host);
     }
     *request.uri_mut() = uri.path_and_query.map(Uri::from).unwrap_or_default();
-}
-
-fn unsent(kind: ErrorKind, cause: impl Into<BoxError>) -> Error {
-    Error::new(Outcome::NotProcessed, kind, cause)
-}
-
-/// hyper hands a request back only if it wrote none of it.
-fn from_unsent(mut error: TrySendError<Request<Body>>) -> Error {
-    match error.take_message() {
-        Some(_) => unsent(ErrorKind::ConnectionLost, error.into_error()),
-        None => from_hyper(error.into_error()),
-    }
-}
-
-fn from_hyper(error: hyper::Error) -> Error {
-    let http2 = error.source().and_then(|cause| cause.downcast_ref::<h2::Error>());
-    let (outcome, kind) = match http2.filter(|error| error.is_remote()) {
-        // RFC 9113 section 8.7. h2 fails a stream with the peer's GOAWAY only if it is above the last one taken.
-        Some(error) if error.is_go_away() => (Outcome::NotProcessed, ErrorKind::ConnectionLost),
-        Some(error) if error.reason() == Some(h2::Reason::REFUSED_STREAM) => {
-            (Outcome::NotProcessed, ErrorKind::Rejected)
-        }
-        Some(_) => (Outcome::OutcomeUnknown, ErrorKind::Reset),
-        None if error.is_timeout() => (Outcome::OutcomeUnknown, ErrorKind::Silent),
-        None if error.is_user() => (Outcome::OutcomeUnknown, ErrorKind::Body),
-        None if error.is_parse() => (Outcome::OutcomeUnknown, ErrorKind::Protocol),
-        None => (Outcome::OutcomeUnknown, ErrorKind::ConnectionLost),
-    };
-    Error::new(outcome, kind, error)
 }

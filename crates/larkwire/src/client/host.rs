@@ -1,0 +1,64 @@
+//! The name and port of a server, as an app writes them.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::{fmt, io};
+
+use http::uri::Authority;
+use rustls::pki_types::ServerName;
+
+/// A DNS name or an IP address, with a port.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Host {
+    pub(super) name: Arc<str>,
+    port: u16,
+}
+
+impl Host {
+    pub(super) fn parse(text: &str) -> Option<Self> {
+        Self::from_authority(&text.trim().parse().ok()?)
+    }
+
+    pub(super) fn from_authority(authority: &Authority) -> Option<Self> {
+        // `Authority` lets through user names, and ports that are no number.
+        let port = match authority.as_str().strip_prefix(authority.host())? {
+            "" => 443,
+            port => port.strip_prefix(':')?.parse().ok().filter(|port| *port != 0)?,
+        };
+        let name = authority.host().trim_matches(['[', ']']).to_ascii_lowercase();
+        ServerName::try_from(name.as_str()).ok()?;
+        Some(Self { name: name.into(), port })
+    }
+
+    /// The address, if the host needs no lookup.
+    pub(super) fn literal(&self) -> Option<SocketAddr> {
+        Some(SocketAddr::new(self.name.parse::<IpAddr>().ok()?, self.port))
+    }
+
+    pub(super) async fn look_up(&self) -> io::Result<Vec<SocketAddr>> {
+        Ok(tokio::net::lookup_host((&*self.name, self.port)).await?.collect())
+    }
+}
+
+impl fmt::Display for Host {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.literal() {
+            Some(address) => address.fmt(f),
+            None => write!(f, "{}:{}", self.name, self.port),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hosts_are_read_as_people_write_them() {
+        assert_eq!(Host::parse(" Edge.Example.com\n").unwrap().to_string(), "edge.example.com:443");
+        assert_eq!(Host::parse("[::1]:4433").unwrap().literal(), "[::1]:4433".parse().ok());
+        for bad in ["", "::1", "https://edge.example", "edge:", "edge:0", "edge:70000", "me@edge", "a b"] {
+            assert_eq!(Host::parse(bad), None, "{bad}");
+        }
+    }
+}
