@@ -13,16 +13,18 @@ use larkwire_lab::workload::{self, Generator, Kind, Workload, right_body};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::network::Internet;
-use crate::world::{Phone, World, address, get};
+use crate::world::{Phone, Visit, World, address, get, pass};
 
 const FAULT_AT: Duration = Duration::from_secs(4);
 
+fn serve(request: Request<Body>) -> Response<Body> {
+    let path = request.uri().path_and_query().unwrap().as_str().as_bytes();
+    let length = workload::built_in_response_bytes(path).unwrap_or(100);
+    Response::new(right_body(path, length).into())
+}
+
 fn city(edges: usize) -> World {
-    let mut world = World::new(edges, async |_, request: Request<Body>| {
-        let path = request.uri().path_and_query().unwrap().as_str().as_bytes();
-        let length = workload::built_in_response_bytes(path).unwrap_or(100);
-        Response::new(right_body(path, length).into())
-    });
+    let mut world = World::new(edges, async |_, request| serve(request));
     world.link = LinkSpec::city();
     world
 }
@@ -97,6 +99,28 @@ async fn waits_of_those_caught(strike: fn(&Internet, SocketAddr)) -> Vec<Duratio
     let waits: Vec<_> = spans.iter().map(|span| span.end - span.start).collect();
     assert!(waits.len() > 1000);
     waits
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_amid_fades_fails_no_request_even_if_no_two_responses_are_alike() {
+    let mut world = World::new(3, async |visit: Visit, request| {
+        let mut response = serve(request);
+        response.headers_mut().insert("x-request-id", visit.earlier.into());
+        response
+    });
+    world.link = LinkSpec::city();
+    let phones = join_all((0..200).map(|_| world.phone_at(0))).await;
+    let drain = async {
+        sleep(FAULT_AT).await;
+        let fade = async {
+            pass(150).await;
+            phones.iter().for_each(|phone| phone.radio.set_in_tunnel(true));
+            pass(600).await;
+            phones.iter().for_each(|phone| phone.radio.set_in_tunnel(false));
+        };
+        tokio::join!(world.server(0).drain(Duration::from_secs(30)), fade);
+    };
+    tokio::join!(drive(&phones, FAULT_AT + Duration::from_secs(1)), drain);
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,21 +3,14 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use larkwire::client::Unkeyed;
 use larkwire::payment::Verdict;
 use larkwire::{ErrorKind, Outcome};
 use tokio::time::Instant;
 
 use crate::payments::verdict;
-use crate::world::{World, address, get, ok, pass, post, slowly, trickle};
+use crate::world::{World, address, get, ok, pass, post, slowly, trickle, unkeyed_post};
 
 const SILENCE_LIMIT_AND_A_SECOND: Duration = Duration::from_secs(11);
-
-fn unkeyed_post() -> http::Request<larkwire::Body> {
-    let mut request = post();
-    request.extensions_mut().insert(Unkeyed);
-    request
-}
 
 #[tokio::test(start_paused = true)]
 async fn phones_spread_over_the_edges_with_one_handshake_each() {

@@ -5,4 +5,5 @@ mod failover;
 mod network;
 mod payments;
 mod retries;
+mod suspicion;
 mod world;

@@ -15,6 +15,7 @@ use super::link::Link;
 use super::payments::{self, Prepared};
 use super::route::{Route, Routes};
 use super::setback::{Remedy, Setback, Tally, edge_error, left_behind};
+use super::stragglers::{Answer, Stragglers};
 use super::timing::after;
 use super::uplink::{Need, Uplink};
 use super::upload::Upload;
@@ -26,10 +27,10 @@ use crate::{Body, Error, ErrorKind, Outcome, Timeouts};
 const DETOUR_PATIENCE: Duration = Duration::from_millis(1500);
 
 pub(super) struct Call {
-    route: Arc<Route>,
-    head: Parts,
+    pub(super) route: Arc<Route>,
+    head: Arc<Parts>,
     body: Upload,
-    handle: Option<Handle>,
+    pub(super) handle: Option<Handle>,
     /// The app has a copy of the handle, so its stamp can never change.
     handle_is_shared: bool,
     /// Some attempt may have run. Nothing clears this: a later "not processed" is about that attempt alone.
@@ -83,7 +84,7 @@ impl Call {
         let accepted = Instant::now();
         Ok(Self {
             route: routes.select(&head.uri)?,
-            head,
+            head: Arc::new(head),
             body: Upload::new(Body::empty()),
             handle: None,
             handle_is_shared: false,
@@ -97,34 +98,36 @@ impl Call {
         })
     }
 
-    /// Makes attempts until one brings a response, and returns it with the link that its body is on.
-    pub(super) async fn run(&mut self) -> Result<(Response<Body>, Link), Error> {
+    /// Makes attempts until one brings a response.
+    pub(super) async fn run(&mut self) -> Result<Answer, Error> {
         if self.may_have_run && !self.may_repeat() {
             let cause = "the request's server keeps no ledger, so sending it again could run it twice";
             return Err(self.fail(Error::new(Outcome::OutcomeUnknown, ErrorKind::InvalidRequest, cause)));
         }
-        loop {
-            let link = self.link().await?;
-            match self.attempt(&link).await {
-                Ok(mut response) => {
-                    self.may_have_run = true;
-                    self.route.budget.earn();
-                    self.keep_detour();
-                    response.extensions_mut().insert(Attempts(self.attempts));
-                    return Ok((response, link));
-                }
-                Err(setback) => Box::pin(self.recover(&link, setback)).await?,
-            }
-        }
+        let stragglers = Stragglers::default();
+        let answer = tokio::select! {
+            biased;
+            answer = self.make_attempts(&stragglers) => answer,
+            answer = stragglers.answer() => Ok(answer),
+        };
+        self.detour = None;
+        let (mut response, link) = match answer {
+            Ok(answer) => answer,
+            Err(error) => stragglers.last_chance().await.ok_or(error)?,
+        };
+        self.may_have_run = true;
+        self.route.budget.earn();
+        response.extensions_mut().insert(Attempts(self.attempts));
+        Ok((response, link))
     }
 
-    /// Goes on after the response's body has failed on `link`. The new head must come by `deadline`.
+    /// Goes on after the response's body has failed or fallen silent on `link`. The new head must come by `deadline`.
     pub(super) async fn run_again(
         &mut self,
         link: &Link,
         error: Error,
         deadline: Instant,
-    ) -> Result<(Response<Body>, Link), Error> {
+    ) -> Result<Answer, Error> {
         self.deadline = deadline;
         self.recover(link, Setback::on(link, error)).await?;
         self.run().await
@@ -150,9 +153,26 @@ impl Call {
         (self.head.method.is_idempotent() || has_ledger) && self.body.can_replay()
     }
 
-    /// Turns the last attempt's error into the whole request's.
-    pub(super) fn fail(&self, error: Error) -> Error {
+    /// Whether another attempt is safe, and would leave an open one unharmed.
+    pub(super) fn may_duplicate(&self) -> bool {
+        self.may_repeat() && self.body.has_ended()
+    }
+
+    fn fail(&self, error: Error) -> Error {
         conclude(error, self.may_have_run, self.handle.as_ref())
+    }
+
+    async fn make_attempts(&mut self, stragglers: &Stragglers) -> Result<Answer, Error> {
+        loop {
+            let link = self.link().await?;
+            match self.attempt(&link, stragglers).await {
+                Ok(response) => {
+                    self.keep_detour();
+                    return Ok((response, link));
+                }
+                Err(setback) => Box::pin(self.recover(&link, setback)).await?,
+            }
+        }
     }
 
     async fn link(&mut self) -> Result<Link, Error> {
@@ -181,7 +201,7 @@ impl Call {
         }
     }
 
-    async fn attempt(&mut self, link: &Link) -> Result<Response<Body>, Setback> {
+    async fn attempt(&mut self, link: &Link, stragglers: &Stragglers) -> Result<Response<Body>, Setback> {
         if self.handle.is_some() {
             Box::pin(self.check_ledger(link)).await?;
         }
@@ -194,17 +214,17 @@ impl Call {
             remedy: Remedy::None,
         })?;
         // Only a payment's head differs from one attempt to the next.
-        let stamped = self.handle.as_ref().map(|handle| {
-            let mut head = Box::new(self.head.clone());
-            handle.apply(&mut head.headers);
-            head
-        });
+        let mut head = self.head.clone();
+        if let Some(handle) = &self.handle {
+            handle.apply(&mut Arc::make_mut(&mut head).headers);
+        }
         self.attempts += 1;
         if self.attempts > 1 {
             self.route.context.stats.lock().retries += 1;
         }
 
-        let (timeouts, this) = (self.remaining(), &*self);
+        let (timeouts, this, own_link) = (self.remaining(), &*self, link.clone());
+        let mut attempt = Box::pin(async move { own_link.send(&head, body, timeouts).await });
         // `may_repeat` is asked late, since a streamed body may outgrow what is kept of it.
         let leave = async move {
             // The main link is idle during a detour, so its silence limit has yet to start. Sitting out the
@@ -219,8 +239,11 @@ impl Call {
         };
         let sent = tokio::select! {
             biased;
-            sent = link.send(stamped.as_deref().unwrap_or(&this.head), body, timeouts) => sent,
-            () = leave => Err(left_behind()),
+            sent = &mut attempt => sent,
+            () = leave => {
+                stragglers.keep(attempt, link.clone(), self.deadline);
+                Err(left_behind())
+            }
         };
         self.judge(link, sent.map_err(|error| Setback::on(link, error))?).await
     }
@@ -328,7 +351,8 @@ impl Call {
     }
 }
 
-fn conclude(error: Error, may_have_run: bool, handle: Option<&Handle>) -> Error {
+/// Turns an attempt's error into the whole request's.
+pub(super) fn conclude(error: Error, may_have_run: bool, handle: Option<&Handle>) -> Error {
     if !may_have_run && error.outcome() == Outcome::NotProcessed {
         return error;
     }

@@ -1,27 +1,31 @@
 //! A response body that outlives its edge.
 //!
 //! A tile's head arrives long before its last byte, so most requests that a dying edge catches have already
-//! been handed to the app. Such a request is sent again, and the new head and body are checked against all
-//! that was delivered. If they match, what the app reads is exactly the second response. If not, it gets an error.
+//! been handed to the app. Such a request is sent again, and goes on where it stopped if the new response matches.
+//! The first stays open until then, since an edge that is only suspected may yet finish it.
 
-use std::collections::VecDeque;
+use std::future::{pending, poll_fn};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
-use bytes::{Buf, Bytes};
-use http::header::{AGE, ALT_SVC, CONTENT_TYPE, DATE};
-use http::{HeaderMap, Response, StatusCode};
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use http::Response;
+use http::header::CONTENT_TYPE;
 use http_body::{Body as _, Frame, SizeHint};
-use http_body_util::BodyExt;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::ReusableBoxFuture;
 
-use super::call::Call;
+use super::call::{Call, conclude};
 use super::link::Link;
+use super::route::Route;
 use super::setback::left_behind;
+use super::sources::{Identity, Read, Sources, changed};
+use super::stragglers::Answer;
 use super::timing::after;
-use super::{REPLAY_LIMIT, SHEDDING};
-use crate::payment::{VERDICT, Verdict};
+use crate::payment::{Handle, Verdict};
 use crate::{Body, Error, ErrorKind, Outcome};
 
 type Next = Option<Result<Frame<Bytes>, Error>>;
@@ -40,133 +44,126 @@ pub(super) async fn fetch(mut call: Call) -> Result<Response<Body>, Error> {
     let identity = Identity::of(&response);
     Ok(response.map(|body| {
         let remaining = body.size_hint().exact();
-        // An event stream does not start again from its beginning. Only the app knows how to take it up.
-        // A refusal leaves the key free, so a second fetch could run what the app has just seen refused.
-        let delivered = (!is_event_stream && !is_refusal).then(Vec::new);
         let download = Box::new(Download {
-            call,
-            link,
-            body,
-            identity,
-            is_event_stream,
-            delivered,
-            delivered_bytes: 0,
-            to_skip: VecDeque::new(),
+            // An event stream does not start again from its beginning. Only the app knows how to take it up.
+            // A refusal leaves the key free, so a second fetch could run what the app has just seen refused.
+            sources: Sources::new(identity, body, link, !is_event_stream && !is_refusal),
+            event_route: is_event_stream.then(|| call.route.clone()),
+            handle: call.handle.clone(),
+            stall_limit: call.timeouts.body_stall,
+            call: Some(call),
+            refetch: None,
+            has_refetched: false,
+            has_failed_once: false,
+            failure: None,
         });
         Body::new(Resumable { next: Some(ReusableBoxFuture::new(download.next())), remaining })
     }))
 }
 
-/// A head, less the fields that say only when and how it was delivered. Any other, such as a cookie or a
-/// signature, may belong with the body of its own execution.
-#[derive(PartialEq)]
-struct Identity(StatusCode, HeaderMap);
-
-impl Identity {
-    fn of(response: &Response<Body>) -> Self {
-        let mut headers = response.headers().clone();
-        for name in [DATE, AGE, ALT_SVC, SHEDDING, VERDICT] {
-            headers.remove(name);
-        }
-        Self(response.status(), headers)
-    }
+struct Download {
+    sources: Sources,
+    /// The route of an event stream.
+    event_route: Option<Arc<Route>>,
+    handle: Option<Handle>,
+    stall_limit: Duration,
+    /// `None` while `refetch` has it, and once nothing more can be fetched.
+    call: Option<Call>,
+    refetch: Option<BoxFuture<'static, (Call, Result<Answer, Error>)>>,
+    has_refetched: bool,
+    /// Another fetch has been of no use, so suspicion alone starts no more.
+    has_failed_once: bool,
+    /// Why it was, unless the body has advanced since.
+    failure: Option<Error>,
 }
 
-struct Download {
-    call: Call,
-    link: Link,
-    body: Body,
-    identity: Identity,
-    is_event_stream: bool,
-    /// All that the app has read, or `None` once that cannot be matched against a second response.
-    delivered: Option<Vec<Bytes>>,
-    delivered_bytes: usize,
-    /// What the app has read and `body` has yet to repeat.
-    to_skip: VecDeque<Bytes>,
+enum Event {
+    Read(Read),
+    Refetched(Box<(Call, Result<Answer, Error>)>),
+    Suspected(Link),
 }
 
 impl Download {
     async fn next(mut self: Box<Self>) -> (Box<Self>, Next) {
-        let next = self.read().await.map_err(|error| self.call.fail(error)).transpose();
+        let next = self.read().await.map_err(|error| conclude(error, true, self.handle.as_ref())).transpose();
         (self, next)
     }
 
     async fn read(&mut self) -> Result<Option<Frame<Bytes>>, Error> {
-        // A link limits its own stalls, but the app's wait goes on through a second fetch and the skipped bytes.
-        let (stalled_at, mut fetched_again) = (after(Instant::now(), self.call.timeouts.body_stall), false);
+        let stalled_at = after(Instant::now(), self.stall_limit);
         loop {
-            // An event stream cannot be taken up, but the app can open another: tell it without delay.
-            let leaves = self.is_event_stream || (self.delivered.is_some() && self.call.may_repeat());
-            let next = tokio::select! {
-                biased;
-                next = self.body.frame() => next,
-                () = self.link.abandoned(), if leaves => Some(Err(left_behind())),
-                () = async { Box::pin(sleep_until(stalled_at)).await }, if fetched_again => return Err(stalled()),
-            };
-            match next.transpose() {
-                Ok(frame) => match frame.map(Frame::into_data) {
-                    Some(Ok(data)) => {
-                        if let Some(data) = self.deliver(data)? {
-                            return Ok(Some(Frame::data(data)));
-                        }
+            match self.event(stalled_at).await? {
+                Event::Read(Read::Next(frame)) => {
+                    self.failure = None;
+                    if !self.sources.takes_more() {
+                        (self.call, self.refetch) = (None, None);
                     }
-                    _ if !self.to_skip.is_empty() => return Err(changed()),
-                    Some(Err(trailers)) => {
-                        self.delivered = None;
-                        return Ok(Some(trailers));
+                    return Ok(frame);
+                }
+                Event::Read(Read::Failed(..)) if self.refetch.is_some() || self.failure.is_some() => {}
+                Event::Read(Read::Failed(_, error)) if !self.sources.takes_more() => return Err(error),
+                Event::Read(Read::Failed(link, error)) => self.fetch_again(link, error, stalled_at),
+                Event::Read(Read::Differed) => self.note_failure(changed()),
+                Event::Suspected(link) => self.fetch_again(link, left_behind(), stalled_at),
+                Event::Refetched(refetched) => {
+                    let (call, answer) = *refetched;
+                    (self.call, self.refetch) = (Some(call), None);
+                    if let Err(error) = answer.and_then(|(response, link)| self.sources.add(response, link)) {
+                        self.note_failure(error);
                     }
-                    None => return Ok(None),
-                },
-                Err(error) => {
-                    Box::pin(self.fetch_again(error, stalled_at)).await?;
-                    fetched_again = true;
                 }
             }
-        }
-    }
-
-    /// Returns the part of `data` that the app has not read before, if any.
-    fn deliver(&mut self, mut data: Bytes) -> Result<Option<Bytes>, Error> {
-        while let Some(old) = self.to_skip.front_mut().filter(|_| !data.is_empty()) {
-            let overlap = old.len().min(data.len());
-            if old.split_to(overlap) != data[..overlap] {
-                return Err(changed());
+            if self.sources.link().is_none() && self.refetch.is_none() {
+                return Err(self.failure.take().unwrap_or_else(changed));
             }
-            data.advance(overlap);
-            self.to_skip.pop_front_if(|old| old.is_empty());
         }
-        if data.is_empty() {
-            return Ok(None);
-        }
-        if let Some(delivered) = &mut self.delivered {
-            delivered.push(data.clone());
-            self.delivered_bytes += data.len();
-            self.delivered.take_if(|_| self.delivered_bytes > REPLAY_LIMIT);
-        }
-        Ok(Some(data))
     }
 
-    async fn fetch_again(&mut self, error: Error, deadline: Instant) -> Result<(), Error> {
-        let Some(delivered) = &self.delivered else { return Err(error) };
-        self.to_skip = delivered.iter().cloned().collect();
-        self.body = Body::empty();
-        let (response, link) = self.call.run_again(&self.link, error, deadline).await?;
-        if Identity::of(&response) != self.identity {
-            return Err(changed());
+    async fn event(&mut self, stalled_at: Instant) -> Result<Event, Error> {
+        let Self { sources, event_route, call, refetch, has_refetched, has_failed_once, .. } = self;
+        let is_watched = event_route.is_some()
+            || (sources.takes_more() && !*has_failed_once && call.as_ref().is_some_and(Call::may_duplicate));
+        let watched = sources.link().filter(|_| is_watched).cloned();
+        let suspicion = async {
+            let Some(link) = watched else { return pending().await };
+            link.abandoned().await;
+            let Some(route) = event_route else { return Ok(Event::Suspected(link)) };
+            // An event stream cannot be taken up, but the app can open another: tell it as soon as that would help.
+            Box::pin(route.outlives(&link)).await;
+            Err(left_behind())
+        };
+        let refetched = async {
+            let Some(refetch) = refetch else { return pending().await };
+            Box::new(refetch.await)
+        };
+        tokio::select! {
+            biased;
+            read = poll_fn(|cx| sources.poll_read(cx)) => Ok(Event::Read(read)),
+            refetched = refetched => Ok(Event::Refetched(refetched)),
+            suspicion = suspicion => suspicion,
+            // A link limits its own stalls, but the app's wait goes on through a second fetch and the skipped bytes.
+            () = async { Box::pin(sleep_until(stalled_at)).await }, if *has_refetched => Err(stalled()),
         }
-        (self.body, self.link) = (response.into_body(), link);
-        Ok(())
+    }
+
+    fn fetch_again(&mut self, link: Link, error: Error, deadline: Instant) {
+        self.has_refetched = true;
+        self.refetch = self.call.take().map(|mut call| -> BoxFuture<'static, _> {
+            Box::pin(async move {
+                let answer = call.run_again(&link, error, deadline).await;
+                (call, answer)
+            })
+        });
+    }
+
+    fn note_failure(&mut self, error: Error) {
+        (self.has_failed_once, self.failure) = (true, Some(error));
     }
 }
 
 fn stalled() -> Error {
     let cause = "the response was cut short, and fetching it again took too long";
     Error::new(Outcome::OutcomeUnknown, ErrorKind::Timeout, cause)
-}
-
-fn changed() -> Error {
-    let cause = "the response was cut short, and was different when fetched again";
-    Error::new(Outcome::OutcomeUnknown, ErrorKind::ConnectionLost, cause)
 }
 
 /// Polls a [`Download`] as a body.

@@ -141,8 +141,8 @@ impl Link {
         self.abandoned.run_until_cancelled(going_away).await;
     }
 
-    /// Tells the requests that can safely be sent elsewhere to go. The others stay, as their only chance of
-    /// an answer is here.
+    /// Tells the requests that can safely be sent again to try elsewhere too. All stay open here, as the edge
+    /// may be alive.
     pub(super) fn abandon(&self) {
         self.abandoned.cancel();
     }
@@ -154,6 +154,13 @@ impl Link {
     /// Waits until [`is_silent`](Self::is_silent).
     pub(super) async fn falls_silent(&self) {
         while !self.is_silent() {
+            tokio::time::sleep(PING_TIME).await;
+        }
+    }
+
+    /// Waits until the edge is heard from, or the connection has ended.
+    pub(super) async fn silence_ends(&self) {
+        while self.is_silent() && !self.quic().is_some_and(Connection::is_closed) {
             tokio::time::sleep(PING_TIME).await;
         }
     }

@@ -32,6 +32,8 @@ mod race;
 mod route;
 mod scout;
 mod setback;
+mod sources;
+mod stragglers;
 mod supervisor;
 mod tcp;
 mod timing;

@@ -27,6 +27,8 @@ const PING_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the old link has after a dial is answered. If a tunnel has just ended, one ping has left since the
 /// dial did, and its answer is at most an interval and a delayed acknowledgement behind.
 const GRACE: Duration = Duration::from_millis(150);
+/// How long a link that has been left is silent before it tries a new socket, which costs it its window.
+const REBIND_AFTER: Duration = Duration::from_secs(1);
 /// The least mean time between one connection and the next, against an edge that accepts and then closes.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(350);
 /// How long a QUIC connection must go on answering pings before it replaces a TCP one that works.
@@ -155,8 +157,6 @@ impl Supervisor {
                 tracing::debug!(from = %link.target.address, to = %successor.target.address, "left a silent edge");
                 self.shared.context.stats.lock().moves += 1;
                 link.abandon();
-                // The fault may be in the old socket or its NAT mapping, and some requests cannot move.
-                link.rebind();
                 Some(successor)
             }
             successor = self.return_to_quic(link), if link.quic().is_none() => Some(successor),
@@ -286,12 +286,20 @@ async fn keeps_answering(link: &Link) -> bool {
 }
 
 /// Watches a link that takes no new requests until its last one ends. There is no reason to be patient with
-/// it: at its first silence, the requests that can move do.
+/// it: at its first silence, the requests that can be repeated try elsewhere too.
 async fn see_out(link: Link, mut network_changes: watch::Receiver<()>) {
+    let mut is_rebound = false;
     while link.open_requests() > 0 {
         if link.is_silent() {
             link.abandon();
+            // The fault may be in the socket or its NAT mapping, and some requests have no other edge.
+            if !is_rebound && link.silent_for() >= REBIND_AFTER {
+                link.rebind();
+                is_rebound = true;
+            }
             link.ping();
+        } else {
+            is_rebound = false;
         }
         tokio::select! {
             () = sleep(PING_INTERVAL) => {}

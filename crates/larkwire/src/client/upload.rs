@@ -53,6 +53,14 @@ impl Upload {
         }
     }
 
+    /// Whether the source has given all that it has, so that two attempts need not share it.
+    pub(super) fn has_ended(&self) -> bool {
+        match self {
+            Self::Memory(_) => true,
+            Self::Stream(recording) => recording.lock().has_ended(),
+        }
+    }
+
     /// The body from its start, or `None` if its start is gone.
     pub(super) fn replay(&self) -> Option<Body> {
         match self {
@@ -70,6 +78,10 @@ impl Upload {
 }
 
 impl Recording {
+    fn has_ended(&self) -> bool {
+        self.ended || self.source.is_end_stream()
+    }
+
     fn keep(&mut self, frame: Option<&Result<Frame<Bytes>, Error>>) {
         let kept = match frame {
             None => return self.ended = true,
@@ -137,7 +149,7 @@ impl http_body::Body for Replay {
     fn is_end_stream(&self) -> bool {
         let recording = self.recording.lock();
         let is_current = recording.attempt == self.attempt;
-        is_current && self.backlog.len() == 0 && (recording.ended || recording.source.is_end_stream())
+        is_current && self.backlog.len() == 0 && recording.has_ended()
     }
 
     fn size_hint(&self) -> SizeHint {
