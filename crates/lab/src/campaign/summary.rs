@@ -13,6 +13,8 @@ use super::{Campaign, Fault};
 use crate::history::{Findings, millis};
 use crate::report::{Marker, Report, grouped};
 
+/// Within this, 99% of the safe requests that a failed edge catches should be answered.
+const FAILOVER_TARGET: Duration = Duration::from_secs(3);
 /// The silence limit, and a second more.
 const NO_EDGE_TARGET: Duration = Duration::from_secs(11);
 
@@ -127,7 +129,8 @@ fn timings(blows: &[Blow], sightings: &[Sighting], recoveries: &[Duration]) -> V
     let failover = |kind| {
         let caught = of(kind).flat_map(|blow| {
             let edge = blow.edge.map(|(address, _)| address);
-            during(blow).filter(move |seen| seen.key.is_none() && seen.left() == edge)
+            let caught = during(blow).filter(move |seen| seen.key.is_none() && seen.left() == edge);
+            caught.inspect(move |seen| trace_if_slow(seen, blow, blows))
         });
         caught.map(|seen| if seen.answered { seen.wait() } else { Duration::MAX }).collect()
     };
@@ -163,6 +166,16 @@ fn timings(blows: &[Blow], sightings: &[Sighting], recoveries: &[Duration]) -> V
         ("rides before the first fault", calm_rides.map(Sighting::wait).collect()),
     ];
     all.into_iter().filter_map(|(name, waits)| Timing::new(name, waits)).collect()
+}
+
+/// Logs how much of a long wait came before `blow`, and which faults the request met.
+fn trace_if_slow(seen: &Sighting, blow: &Blow, blows: &[Blow]) {
+    if seen.wait() > FAILOVER_TARGET {
+        let met: Vec<_> = blows.iter().filter(|blow| blow.touches(seen)).map(|blow| blow.fault).collect();
+        let (wait_ms, before_ms) =
+            (millis(seen.wait()), millis(blow.struck.saturating_duration_since(seen.due)));
+        tracing::debug!(fault = %blow.fault, wait_ms, before_ms, ?met, "a caught request was slow");
+    }
 }
 
 impl Timing {

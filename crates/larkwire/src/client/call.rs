@@ -11,6 +11,7 @@ use http_body_util::BodyExt;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::announcement::Announcement;
+use super::line::Rank;
 use super::link::Link;
 use super::payments::{self, Prepared};
 use super::route::{Route, Routes};
@@ -19,7 +20,7 @@ use super::stragglers::{Answer, Stragglers};
 use super::timing::after;
 use super::uplink::{Need, Uplink};
 use super::upload::Upload;
-use super::{Attempts, REPLAY_LIMIT};
+use super::{Attempts, REPLAY_LIMIT, scout};
 use crate::payment::{self, Handle, Stamp, Verdict};
 use crate::{Body, Error, ErrorKind, Outcome, Timeouts};
 
@@ -36,6 +37,7 @@ pub(super) struct Call {
     /// Some attempt may have run. Nothing clears this: a later "not processed" is about that attempt alone.
     may_have_run: bool,
     pub(super) timeouts: Timeouts,
+    is_bulk: bool,
     accepted: Instant,
     deadline: Instant,
     attempts: u32,
@@ -84,6 +86,7 @@ impl Call {
         let accepted = Instant::now();
         Ok(Self {
             route: routes.select(&head.uri)?,
+            is_bulk: scout::is_bulk(&head),
             head: Arc::new(head),
             body: Upload::new(Body::empty()),
             handle: None,
@@ -177,7 +180,7 @@ impl Call {
 
     async fn link(&mut self) -> Result<Link, Error> {
         let need = Need {
-            since: self.accepted,
+            rank: Rank { is_bulk: self.is_bulk, since: self.accepted },
             deadline: self.deadline,
             answering: !self.head.method.is_idempotent(),
         };

@@ -24,6 +24,7 @@ mod context;
 mod download;
 mod edges;
 mod host;
+mod line;
 mod link;
 #[cfg(feature = "opentelemetry")]
 mod otel;
@@ -140,9 +141,8 @@ impl Client {
                 "this client has no edge to connect to",
             )
         })?;
-        let now = Instant::now();
-        let deadline = timing::after(now, self.routes.context().timeouts.head);
-        route.main().link(uplink::Need { since: now, deadline, answering: true }).await.map(drop)
+        let deadline = timing::after(Instant::now(), self.routes.context().timeouts.head);
+        route.main().link(uplink::Need::answering_by(deadline)).await.map(drop)
     }
 
     /// Tells the client that the phone is on another network, as when Wi-Fi gives way to cellular.

@@ -162,8 +162,7 @@ impl Route {
             if link.silent_for() < LONG_SILENCE {
                 continue;
             }
-            let now = Instant::now();
-            let need = Need { since: now, deadline: now + LONG_SILENCE, answering: true };
+            let need = Need::answering_by(Instant::now() + LONG_SILENCE);
             let Ok(other) = self.main().link(need).await else { continue };
             other.ping();
             sleep(other.answer_time() + PING_TIME).await;

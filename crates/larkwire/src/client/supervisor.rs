@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::context::Context;
 use super::edges::Edges;
+use super::line::Line;
 use super::link::{Link, PING_TIME};
 use super::race::{Progress, Race};
 use super::timing::jittered;
@@ -41,7 +42,8 @@ const UPGRADE_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_se
 /// What passes between a supervisor and the requests that it serves.
 pub(super) struct Shared {
     pub(super) context: Arc<Context>,
-    pub(super) state: watch::Sender<State>,
+    pub(super) state: Mutex<State>,
+    pub(super) line: Line,
     /// Wakes an idle supervisor. It sets no timer while no request is open, to spare the battery.
     pub(super) activity: Notify,
 }
@@ -64,7 +66,8 @@ pub(super) fn start(
     edges: Arc<Mutex<Edges>>,
     avoid: Option<SocketAddr>,
 ) -> (Arc<Shared>, AbortHandle) {
-    let shared = Arc::new(Shared { context, state: watch::Sender::default(), activity: Notify::new() });
+    let shared =
+        Arc::new(Shared { context, state: Mutex::default(), line: Line::default(), activity: Notify::new() });
     let supervisor = Supervisor {
         shared: shared.clone(),
         edges,
@@ -76,16 +79,14 @@ pub(super) fn start(
 }
 
 impl Shared {
-    /// Changes the state in a way that no waiting request needs to hear of.
-    pub(super) fn note(&self, change: impl FnOnce(&mut State)) {
-        self.state.send_if_modified(|state| {
-            change(state);
-            false
-        });
+    /// Changes the state in a way that the waiting requests must hear of.
+    fn announce(&self, change: impl FnOnce(&mut State)) {
+        change(&mut self.state.lock());
+        self.line.call_all();
     }
 
     fn wanted_until(&self) -> Option<Instant> {
-        self.state.borrow().wanted_until.filter(|time| *time > Instant::now())
+        self.state.lock().wanted_until.filter(|time| *time > Instant::now())
     }
 }
 
@@ -102,7 +103,7 @@ impl Supervisor {
     async fn run(mut self) {
         let mut network_changes = self.shared.context.network_changes.subscribe();
         loop {
-            let link = self.shared.state.borrow().link.clone();
+            let link = self.shared.state.lock().link.clone();
             let step = async {
                 match &link {
                     Some(link) => self.tend(link).await,
@@ -123,21 +124,22 @@ impl Supervisor {
         while self.shared.wanted_until().is_none() {
             self.shared.activity.notified().await;
         }
-        self.shared.note(|state| _ = state.dark_since.get_or_insert_with(Instant::now));
+        self.shared.state.lock().dark_since.get_or_insert_with(Instant::now);
         sleep_until(self.reconnect_at).await;
         let mut race = self.race();
         while let Some(wanted_until) = self.shared.wanted_until() {
             match timeout_at(wanted_until, race.next()).await {
                 Ok(Progress::Won(link)) => return self.adopt(link),
-                Ok(Progress::Setback(error)) => self.shared.note(|state| {
+                Ok(Progress::Setback(error)) => {
+                    let mut state = self.shared.state.lock();
                     // A refusal or a bad certificate explains more than the timeouts that follow it.
                     if state.last_error.is_none() || error.kind() != ErrorKind::Connect {
                         state.last_error = Some(error);
                     }
-                }),
+                }
                 Ok(Progress::Hopeless(error)) => {
                     self.reconnect_at = Instant::now() + jittered(RECONNECT_INTERVAL);
-                    return self.shared.state.send_modify(|state| {
+                    return self.shared.announce(|state| {
                         state.last_error = Some(error);
                         state.wanted_until = None;
                         state.hopeless_races += 1;
@@ -169,7 +171,7 @@ impl Supervisor {
             Some(successor) => self.adopt(successor),
             None => {
                 self.edges.lock().demote(&link.target);
-                self.shared.state.send_modify(|state| state.link = None);
+                self.shared.announce(|state| state.link = None);
             }
         }
     }
@@ -178,7 +180,7 @@ impl Supervisor {
     async fn rescue(&self, link: &Link) -> Link {
         loop {
             self.wait_for_overdue_answer(link).await;
-            self.shared.note(|state| state.dark_since = Instant::now().checked_sub(link.silent_for()));
+            self.shared.state.lock().dark_since = Instant::now().checked_sub(link.silent_for());
             tokio::select! {
                 biased;
                 () = self.ping_until_heard(link) => {}
@@ -191,7 +193,7 @@ impl Supervisor {
     async fn wait_for_overdue_answer(&self, link: &Link) {
         loop {
             if !link.is_unanswered() {
-                self.shared.note(|state| state.dark_since = None);
+                self.shared.state.lock().dark_since = None;
             }
             if self.is_idle(link) {
                 self.shared.activity.notified().await;
@@ -266,7 +268,7 @@ impl Supervisor {
         }
         self.avoid = None;
         self.reconnect_at = Instant::now() + jittered(RECONNECT_INTERVAL);
-        self.shared.state.send_modify(|state| {
+        self.shared.announce(|state| {
             *state = State { link: Some(link), hopeless_races: state.hopeless_races, ..State::default() };
         });
     }

@@ -9,6 +9,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::context::Context;
 use super::edges::Edges;
+use super::line::Rank;
 use super::link::Link;
 use super::supervisor::{self, LISTEN_INTERVAL, Shared};
 use crate::{Error, ErrorKind, Outcome};
@@ -22,11 +23,16 @@ pub(super) struct Uplink {
 /// A request's wait for a link.
 #[derive(Clone, Copy)]
 pub(super) struct Need {
-    /// When the request was accepted.
-    pub(super) since: Instant,
+    pub(super) rank: Rank,
     pub(super) deadline: Instant,
     /// Whether to wait out a silence. What is not sent into one can still end as not processed.
     pub(super) answering: bool,
+}
+
+impl Need {
+    pub(super) fn answering_by(deadline: Instant) -> Self {
+        Self { rank: Rank { is_bulk: false, since: Instant::now() }, deadline, answering: true }
+    }
 }
 
 impl Uplink {
@@ -45,36 +51,36 @@ impl Uplink {
     }
 
     pub(super) fn current(&self) -> Option<Link> {
-        self.shared.state.borrow().link.clone()
+        self.shared.state.lock().link.clone()
     }
 
     /// Waits for a link that takes requests. It gives up at the deadline, or when the request has spent the
     /// silence limit with no edge answering.
     pub(super) async fn link(&self, need: Need) -> Result<Link, Error> {
-        let Shared { context, state, activity } = &*self.shared;
-        let mut changes = state.subscribe();
-        let hopeless_races = changes.borrow().hopeless_races;
+        let Shared { context, state, line, activity } = &*self.shared;
+        let hopeless_races = state.lock().hopeless_races;
         let asked = Instant::now();
         loop {
             let now = Instant::now();
-            let (give_up, has_link) = {
-                let state = changes.borrow_and_update();
+            let (place, look_again) = {
+                let mut state = state.lock();
                 let link = state.link.as_ref().filter(|link| link.takes_requests());
                 if let Some(link) = link.filter(|link| !(need.answering && link.is_silent())) {
                     activity.notify_one();
                     return Ok(link.clone());
                 }
-                let dark_since = state.dark_since.unwrap_or(asked).max(need.since);
+                let dark_since = state.dark_since.unwrap_or(asked).max(need.rank.since);
                 let give_up = need.deadline.min(dark_since + context.quic.protocol.silence_limit);
                 if now >= give_up || state.hopeless_races != hopeless_races {
                     return Err(state.last_error.clone().unwrap_or_else(no_answer));
                 }
-                (give_up, link.is_some())
+                let look_again = if link.is_some() { give_up.min(now + LISTEN_INTERVAL) } else { give_up };
+                state.wanted_until = state.wanted_until.max(Some(give_up));
+                // Under the lock, so that no news can come between the look and the wait.
+                (line.join(need.rank), look_again)
             };
-            self.shared.note(|state| state.wanted_until = state.wanted_until.max(Some(give_up)));
             activity.notify_one();
-            let look_again = if has_link { give_up.min(now + LISTEN_INTERVAL) } else { give_up };
-            _ = Box::pin(timeout_at(look_again, changes.changed())).await;
+            _ = Box::pin(timeout_at(look_again, place.called())).await;
         }
     }
 }
