@@ -26,6 +26,12 @@ We also assumed that every HTTP/2 backend allows 100 streams. Past a lower limit
 payment behind two event streams waited out its timeout and fell into doubt. The edge now reads the limit from each
 connection, and a new connection waits for the backend's SETTINGS.
 
+A third wrong guess was that flow control keeps a shared connection's streams apart. h2 also ends a connection when short
+DATA frames lie unread, at 256 bytes each against half of the connection's window. Eight stalled streams of 20-byte
+messages did that in a test. Backends have such guards too, as against a burst of cancellations. So keyed requests now have
+connections of their own, which costs one more for each backend and worker, and the window is 100 MiB where it was 3. The
+streams' windows still bound what is read ahead. The widest window would never end a connection, but would let one hold 800 MiB.
+
 ## The proxy's share of the edge
 
 All figures are from one worker on a shared 32-core machine whose load average was 20 to 65. Absolute times are inflated,

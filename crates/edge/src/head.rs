@@ -118,8 +118,14 @@ impl Head {
 
 impl Lines {
     /// Keeps the fields that may cross the edge, in their order, and leaves `room` for more.
-    fn clean<'a>(mut fields: impl Iterator<Item = Line<'a>> + Clone, removed: &Removed, room: usize) -> Self {
+    ///
+    /// Whitespace around a value is no part of it (RFC 9110 section 5.5). HTTP/1.1 loses it on the way here, so
+    /// keeping it would make one key two, and to an HTTP/2 backend it is malformed (RFC 9113 section 8.2.1).
+    fn clean<'a>(fields: impl Iterator<Item = Line<'a>> + Clone, removed: &Removed, room: usize) -> Self {
         let bytes: usize = fields.clone().map(|(name, value, _)| name.len() + value.len() + 4).sum();
+        let mut fields = fields
+            .map(|(name, value, never_index)| (name, value.trim_ascii(), never_index))
+            .filter(|&(name, value, _)| !(value.is_empty() && name == b"cookie"));
         let mut lines = Self { text: Vec::with_capacity(bytes + room), never_indexed: Vec::new() };
         let mut has_cookie = false;
         while let Some((name, value, mut never_index)) = fields.next() {

@@ -1,7 +1,7 @@
 //! Which header fields cross the edge, and how to read the few that it acts on.
 //!
-//! Fields that cross keep their bytes and their order, except that where they pass through a [`HeaderMap`]
-//! the repeats of a name move up behind the first, which RFC 9110 section 5.3 allows.
+//! Fields that cross keep their order, and their bytes less any whitespace around a value. Where they pass
+//! through a [`HeaderMap`] the repeats of a name move up behind the first, which RFC 9110 section 5.3 allows.
 
 use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, TE, TRANSFER_ENCODING};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
@@ -45,6 +45,7 @@ impl Removed {
             let kept = headers.iter().filter(|(name, _)| !self.has(name.as_ref()));
             *headers = kept.map(|(name, value)| (name.clone(), value.clone())).collect();
         }
+        headers.values_mut().for_each(trim);
     }
 }
 
@@ -107,8 +108,18 @@ pub(crate) fn list(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item 
     lines.flat_map(|line| line.as_bytes().split(|&byte| byte == b',')).map(<[u8]>::trim_ascii)
 }
 
+/// RFC 9110 section 5.5.
+fn trim(value: &mut HeaderValue) {
+    let text = value.as_bytes().trim_ascii();
+    if text.len() < value.len() {
+        let mut trimmed = HeaderValue::from_bytes(text).expect("a part of a value is one");
+        trimmed.set_sensitive(value.is_sensitive());
+        *value = trimmed;
+    }
+}
+
 fn type_starts_with(headers: &HeaderMap, kind: &[u8]) -> bool {
-    let start = headers.get(CONTENT_TYPE).and_then(|value| value.as_bytes().get(..kind.len()));
+    let start = headers.get(CONTENT_TYPE).and_then(|value| value.as_bytes().trim_ascii().get(..kind.len()));
     start.is_some_and(|start| start.eq_ignore_ascii_case(kind))
 }
 

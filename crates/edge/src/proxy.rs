@@ -6,12 +6,12 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use http::header::{EXPECT, HOST};
+use http::header::{DATE, EXPECT, HOST};
 use http::request::Parts;
 use http::uri::{Authority, PathAndQuery, Scheme};
-use http::{Method, Request, Response, StatusCode, Uri};
+use http::{HeaderValue, Method, Request, Response, StatusCode, Uri};
 use http_body::Body as _;
 use larkwire::Body;
 use larkwire::payment::{KEY, QUERY, Query, STAMP, Verdict};
@@ -114,10 +114,15 @@ impl tower_service::Service<Request<Body>> for Proxy {
 }
 
 impl Visit {
-    /// Counts and logs the response.
+    /// Dates, counts and logs the response.
     fn end(&self, answer: Answer) -> Result<Response<Body>, Infallible> {
         let reason = answer.as_ref().err().map(|refusal| refusal.reason);
-        let response = answer.unwrap_or_else(|refusal| self.worker.refuse(refusal));
+        let mut response = answer.unwrap_or_else(|refusal| self.worker.refuse(refusal));
+        // RFC 9110 section 6.6.1
+        if !response.headers().contains_key(DATE) {
+            let now = HeaderValue::try_from(httpdate::fmt_http_date(SystemTime::now()));
+            response.headers_mut().insert(DATE, now.expect("a date is ASCII"));
+        }
         let (status, waited) = (response.status(), self.started.elapsed());
         if let Some(route) = &self.route {
             route.meter.record(status, waited);
@@ -213,13 +218,28 @@ fn make_absolute(head: &mut Parts) -> Result<Authority, Refusal> {
     if !head.uri.path().starts_with('/') {
         return Err(Refusal::BAD_PATH);
     }
+    if head.headers.get_all(HOST).iter().nth(1).is_some() {
+        return Err(Refusal::BAD_HOST);
+    }
     if head.uri.authority().is_none() {
-        let host = headers::only(&head.headers, HOST).ok_or(Refusal::BAD_HOST)?;
+        let host = head.headers.get(HOST).ok_or(Refusal::BAD_HOST)?;
         let path = head.uri.path_and_query().map_or(PathAndQuery::from_static("/"), Clone::clone);
         let uri = Uri::builder().scheme(Scheme::HTTPS).authority(host.as_bytes()).path_and_query(path);
         head.uri = uri.build().map_err(|_| Refusal::BAD_HOST)?;
     }
-    head.uri.authority().filter(|host| !host.as_str().contains('@')).cloned().ok_or(Refusal::BAD_HOST)
+    head.uri.authority().filter(|host| is_host_and_port(host)).cloned().ok_or(Refusal::BAD_HOST)
+}
+
+/// RFC 9110 section 7.2. `http` also takes a user, no name, and any text as a port, which the route would
+/// ignore and a backend might not.
+fn is_host_and_port(authority: &Authority) -> bool {
+    let name = authority.host();
+    !name.is_empty()
+        && match authority.as_str().strip_prefix(name).map(str::as_bytes) {
+            Some([]) => true,
+            Some([b':', port @ ..]) => port.iter().all(u8::is_ascii_digit),
+            _ => false,
+        }
 }
 
 /// Methods are case-sensitive (RFC 9110 section 9.1), but some backends read `post` as POST.
@@ -231,9 +251,12 @@ fn query(head: &Parts) -> Option<Query> {
     (head.method == Query::METHOD).then(|| Query::from_headers(&head.headers))?
 }
 
-/// Answers `expect: 100-continue` (RFC 9110 section 10.1.1). Over HTTP/1.1 hyper does.
+/// Answers `expect: 100-continue` (RFC 9110 section 10.1.1). Over HTTP/1.1 hyper does, and over HTTP/2 it cannot.
 fn invite_body(head: &Parts) {
-    if head.headers.get(EXPECT).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"100-continue"))
+    if head
+        .headers
+        .get(EXPECT)
+        .is_some_and(|value| value.as_bytes().trim_ascii().eq_ignore_ascii_case(b"100-continue"))
         && let Some(interim) = head.extensions.get::<Interim>()
     {
         let mut response = Response::new(());

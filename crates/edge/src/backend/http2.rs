@@ -23,6 +23,10 @@ use crate::head::Head;
 pub(super) const WINDOW_BYTES: u32 = 32 * 1024;
 /// The least that RFC 9113 section 6.5.2 recommends a server to allow. More requests get another connection.
 const STREAMS: u32 = 100;
+/// Room for every stream's window, so that a slow phone holds up no other. It is far wider than that because h2
+/// charges each short frame that lies unread 256 bytes, and ends the connection at half of this. So all streams
+/// can fill their windows with messages of 16 bytes.
+const CONNECTION_WINDOW_BYTES: u32 = 2 * STREAMS * (WINDOW_BYTES / 16) * 256;
 /// hyper gives no signal when a backend's settings arrive, so a new connection looks this often.
 const SETTINGS_POLL: Duration = Duration::from_millis(1);
 const PING_AFTER: Duration = Duration::from_secs(300);
@@ -46,8 +50,7 @@ impl Http2 {
             .max_header_list_size(MAX_HEAD_BYTES as u32)
             .max_send_buf_size(WINDOW_BYTES as usize)
             .initial_stream_window_size(WINDOW_BYTES)
-            // Room for every stream's window, so that a slow phone holds up no other.
-            .initial_connection_window_size(WINDOW_BYTES * STREAMS)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .initial_max_send_streams(0)
             .handshake(TokioIo::new(io))
             .await?;

@@ -26,9 +26,16 @@ pub(crate) struct Lane {
     heard: AtomicBool,
     /// The most recently used is last, so that the spare ones grow old and are closed.
     idle: Mutex<Vec<(Box<Http1>, Instant)>>,
-    shared: Mutex<Vec<(Http2, Instant)>>,
+    shared: Mutex<Vec<Shared>>,
     /// Held while opening an HTTP/2 connection, so that a burst opens one.
     dialing: tokio::sync::Mutex<()>,
+}
+
+/// An HTTP/2 connection, which carries either keyed requests or others.
+struct Shared {
+    connection: Http2,
+    keyed: bool,
+    used: Instant,
 }
 
 /// One request's place in a lane, given up on drop.
@@ -82,7 +89,7 @@ impl Lane {
         self.idle.lock().retain_mut(|(connection, used)| {
             used.elapsed() < limit && connection.is_quiet(&mut Context::from_waker(Waker::noop()))
         });
-        self.shared.lock().retain(|(connection, used)| {
+        self.shared.lock().retain(|Shared { connection, used, .. }| {
             !connection.is_closed() && (connection.streams() > 0 || used.elapsed() < limit)
         });
     }
@@ -93,25 +100,27 @@ impl Lane {
             || self.open() * 4 / quarters >= limits.max_open.get()
     }
 
-    fn share(&self) -> Option<Connection> {
+    fn share(&self, keyed: bool) -> Option<Connection> {
         let mut shared = self.shared.lock();
-        let (connection, used) = shared.iter_mut().find(|(it, _)| it.has_room() && !it.is_closed())?;
+        let fits =
+            |it: &&mut Shared| it.keyed == keyed && it.connection.has_room() && !it.connection.is_closed();
+        let Shared { connection, used, .. } = shared.iter_mut().find(fits)?;
         *used = Instant::now();
         Some(Connection::Http2(connection.clone(), None))
     }
 
-    async fn dial(&self) -> io::Result<Connection> {
+    async fn dial(&self, keyed: bool) -> io::Result<Connection> {
         let dialer = &self.backend.dialer;
         let _dialing = match dialer.url.http2 {
             true => Some(tokio::time::timeout(dialer.timeout, self.dialing.lock()).await?),
             false => None,
         };
-        if let Some(opened_meanwhile) = self.share() {
+        if let Some(opened_meanwhile) = self.share(keyed) {
             return Ok(opened_meanwhile);
         }
         let connection = dialer.dial().await?;
         if let Connection::Http2(connection, _) = &connection {
-            self.shared.lock().push((connection.clone(), Instant::now()));
+            self.shared.lock().push(Shared { connection: connection.clone(), keyed, used: Instant::now() });
         }
         Ok(connection)
     }
@@ -123,9 +132,9 @@ impl Slot {
     }
 
     /// `fresh` rules out a used HTTP/1.1 connection. HTTP/2 says which requests it never processed.
-    pub(super) async fn connect(&self, fresh: bool) -> io::Result<Connection> {
+    pub(super) async fn connect(&self, fresh: bool, keyed: bool) -> io::Result<Connection> {
         let pooled = match (self.lane.backend.dialer.url.http2, fresh) {
-            (true, _) => self.lane.share(),
+            (true, _) => self.lane.share(keyed),
             (false, false) => {
                 self.lane.idle.lock().pop().map(|(connection, _)| Connection::Http1(connection))
             }
@@ -134,14 +143,14 @@ impl Slot {
         match pooled {
             Some(connection) => Ok(connection),
             // Boxed, or every request would carry the room for a TLS handshake.
-            None => Box::pin(self.lane.dial()).await,
+            None => Box::pin(self.lane.dial(keyed)).await,
         }
     }
 
     /// Sends no more requests on a connection that has failed one. Those under way carry on.
     pub(super) fn retire(&self, connection: &Connection) {
         if let Connection::Http2(failed, _) = connection {
-            self.lane.shared.lock().retain(|(other, _)| !other.is_same(failed));
+            self.lane.shared.lock().retain(|other| !other.connection.is_same(failed));
         }
     }
 

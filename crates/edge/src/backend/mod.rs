@@ -20,8 +20,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use http::{HeaderName, Response};
+use http::{HeaderValue, Response};
 use larkwire::Body;
+use larkwire_proto::Priority;
 
 use self::connection::Connection;
 use self::health::Backend;
@@ -33,7 +34,6 @@ use self::upload::Upload;
 pub(crate) use self::watch::start;
 use crate::config::RouteSettings;
 use crate::head::Head;
-use crate::headers;
 use crate::refusal::Refusal;
 
 /// How often a request is offered again after a connection turned it down unprocessed.
@@ -53,6 +53,9 @@ pub(crate) enum Delivery {
     Repeatable,
     /// Never.
     AtMostOnce,
+    /// Never, and a failure leaves its key in doubt. So it shares a connection only with its like: a backend may
+    /// end an HTTP/2 connection over any request on it, as over too many cancellations.
+    Keyed,
 }
 
 impl Pool {
@@ -74,6 +77,7 @@ impl Pool {
         let mut unreachable = Vec::new();
         let mut turned_down = 0;
         let mut may_have_run = false;
+        let only_once = delivery != Delivery::Repeatable;
         let refusal = loop {
             let slot = match self.pick(head, delivery, &unreachable) {
                 Ok(slot) => slot,
@@ -81,9 +85,9 @@ impl Pool {
             };
             // A backend may close an idle HTTP/1.1 connection just as a request is written to it, which
             // looks the same as a crash while running it. A new connection has no such race.
-            let fresh = delivery == Delivery::AtMostOnce || may_have_run || turned_down > 0;
+            let fresh = only_once || may_have_run || turned_down > 0;
             let backend = slot.backend();
-            let mut connection = match slot.connect(fresh).await {
+            let mut connection = match slot.connect(fresh, delivery == Delivery::Keyed).await {
                 Ok(connection) => connection,
                 Err(error) => {
                     backend.mark_unreachable(&error);
@@ -92,7 +96,7 @@ impl Pool {
                 }
             };
             // A request that took a connection of its own leaves none behind, or idle ones would pile up.
-            if let (Connection::Http1(connection), Delivery::AtMostOnce) = (&mut connection, delivery) {
+            if only_once && let Connection::Http1(connection) = &mut connection {
                 connection.use_once();
             }
             let (body, progress) = upload.next();
@@ -112,7 +116,7 @@ impl Pool {
                 }
                 Some(Err(SendError::Failed(error))) => {
                     backend.suspect(&error);
-                    if delivery == Delivery::AtMostOnce || may_have_run || !upload.rewind(None) {
+                    if only_once || may_have_run || !upload.rewind(None) {
                         return Err(Refusal::BACKEND_FAILED);
                     }
                     may_have_run = true;
@@ -148,6 +152,7 @@ impl Pool {
 
 /// Whether the request is less urgent than the default (RFC 9218 section 4.1).
 fn is_background(head: &Head) -> bool {
-    headers::list(&head.header_map(), HeaderName::from_static("priority"))
-        .any(|item| matches!(item, [b'u', b'=', b'4'..=b'7']))
+    let headers = head.header_map();
+    let lines: Vec<_> = headers.get_all("priority").iter().map(HeaderValue::as_bytes).collect();
+    Priority::parse(&lines.join(&b',')).urgency > Some(3)
 }

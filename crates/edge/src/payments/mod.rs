@@ -163,7 +163,7 @@ enum Forwarded {
 }
 
 async fn forward(head: &Head, body: Buffer, route: &Route) -> Forwarded {
-    let response = match route.pool.send(head, body.into(), Delivery::AtMostOnce, &route.rules).await {
+    let response = match route.pool.send(head, body.into(), Delivery::Keyed, &route.rules).await {
         Ok(response) => response,
         Err(refusal) if refusal.verdict == Verdict::Unavailable => return Forwarded::NotRun(Err(refusal)),
         Err(refusal) => return Forwarded::Unknown(refusal),

@@ -114,3 +114,17 @@ async fn requests_go_around_a_backend_that_holds_one() {
         assert_eq!(site.ask(get("/")).await.body, "quick");
     }
 }
+
+#[tokio::test]
+async fn a_requests_urgency_is_read_as_a_structured_field() {
+    let (site, mut backend) = Site::with_mock("pool.max_waiting = 4").await;
+    let mut held = Vec::new();
+    for _ in 0..3 {
+        held.push((site.open(get("/")), backend.next().await));
+    }
+    backend.always("");
+    for (lines, status) in [(&["u=5;x"][..], 503), (&["u=5", "u=1"], 200), (&["x=\"a,u=5,b\""], 200)] {
+        let headers: Vec<_> = lines.iter().map(|line| ("priority", *line)).collect();
+        assert_eq!(site.ask(request("GET", "/", &headers, ())).await.status, status, "{lines:?}");
+    }
+}

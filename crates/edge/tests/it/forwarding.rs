@@ -1,6 +1,7 @@
-use http::HeaderValue;
+use http::{HeaderMap, HeaderValue};
+use http_body::Frame;
 
-use crate::support::{Site, get, request};
+use crate::support::{KEY, Site, channel, get, payment, request, with};
 
 const ADDED: [&str; 5] = [
     "x-forwarded-for: 127.0.0.1",
@@ -137,4 +138,63 @@ async fn trailers_of_which_nothing_is_left_are_not_sent() {
     let response = "HTTP/1.1 200 \r\ntransfer-encoding: chunked\r\n\r\n0\r\nalt-svc: clear\r\n\r\n";
     backend.next().await.respond(response).await;
     assert_eq!(answer.await.unwrap().trailers, None);
+}
+
+#[tokio::test]
+async fn whitespace_around_a_value_is_no_part_of_it() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let (upload, body) = channel();
+    let headers = [("a", " 1 2\t"), ("cookie", " "), ("cookie", "b=1 "), ("cookie", ""), ("trailer", "sum")];
+    let _answer = site.send(request("GET", "/", &headers, body));
+    upload
+        .send(Frame::trailers(HeaderMap::from_iter([("sum".parse().unwrap(), " 1 ".parse().unwrap())])))
+        .unwrap();
+    let mut exchange = backend.next().await;
+    assert_eq!(exchange.lines()[1..3], ["a: 1 2", "cookie: b=1"]);
+    assert_eq!(exchange.read_until("\r\n\r\n").await, "0\r\nsum: 1\r\n\r\n");
+}
+
+#[tokio::test]
+async fn a_padded_key_is_the_same_key_over_every_protocol() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("paid");
+    let padded = format!("{KEY} ");
+    assert_eq!(site.ask(with(payment(), &[("idempotency-key", &padded)])).await.gist(), (200, None));
+    let retry = site.send_http1(&format!(
+        "POST /pay HTTP/1.1\r\nhost: api.test\r\nidempotency-key: {padded}\r\nauthorization: Bearer ann\r\n\
+         content-length: 6\r\nconnection: close\r\n\r\n10 EUR"
+    ));
+    let retry = retry.await.unwrap();
+    assert_eq!((retry.contains("larkwire-verdict: replayed"), backend.requests()), (true, 1), "{retry}");
+}
+
+#[tokio::test]
+async fn every_response_has_one_date() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let old = "Sun, 06 Nov 1994 08:49:37 GMT";
+    for (line, is_kept) in [(format!("date: {old}\r\n"), true), (String::new(), false)] {
+        let answer = site.send(get("/"));
+        backend.next().await.respond(format!("HTTP/1.1 204 \r\n{line}\r\n")).await;
+        let headers = answer.await.unwrap().headers;
+        assert_eq!(headers.get_all("date").iter().map(|date| date == old).collect::<Vec<_>>(), [is_kept]);
+    }
+    assert!(site.ask(request("POST", "/no-key", &[], ())).await.headers.contains_key("date"));
+}
+
+#[tokio::test]
+async fn a_request_with_an_unclear_host_reaches_no_backend() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("");
+    for (start, status) in [
+        ("/ HTTP/1.1\r\nhost: api.test:other.test", 400),
+        ("/ HTTP/1.1\r\nhost: :443", 400),
+        ("/ HTTP/1.1\r\nhost: api.test:1@api.test", 400),
+        ("https://api.test/ HTTP/1.1\r\nhost: api.test\r\nhost: other.test", 400),
+        ("/ HTTP/1.1\r\nhost: api.test:", 200),
+        ("/ HTTP/1.1\r\nhost: [::1]:8443", 200),
+    ] {
+        let response = site.send_http1(&format!("GET {start}\r\nconnection: close\r\n\r\n")).await.unwrap();
+        assert!(response.starts_with(&format!("HTTP/1.1 {status} ")), "{start}: {response}");
+    }
+    assert_eq!(backend.requests(), 2);
 }

@@ -10,15 +10,17 @@ use http_body::Frame;
 use larkwire::payment::Verdict::{Unavailable, Unknown};
 use larkwire::tls::ServerTls;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::support::{Answer, Site, channel, folder, get, next_data, one_route, payment, request, soon};
+use crate::support::{
+    Answer, Site, channel, client_tls, folder, get, next_data, one_route, payment, request, soon,
+};
 
 type Stream = (Request<RecvStream>, SendResponse<Bytes>);
 
-/// Hands every stream but a probe's to the test.
+/// Hands every stream but a probe's to the test. A request for `/fatal` ends its connection.
 struct Backend {
     url: String,
     streams: mpsc::UnboundedReceiver<Stream>,
@@ -61,6 +63,9 @@ async fn serve(io: impl AsyncRead + AsyncWrite + Unpin, limit: u32, streams: mps
         return;
     };
     while let Some(Ok(stream)) = connection.accept().await {
+        if stream.0.uri().path() == "/fatal" {
+            return;
+        }
         if stream.0.method() == "OPTIONS" { ok(stream) } else { _ = streams.send(stream) }
     }
 }
@@ -210,4 +215,43 @@ async fn a_tls_backend_must_prove_its_name() {
         }
         assert_eq!(answer.await.unwrap().gist(), gist);
     }
+}
+
+#[tokio::test]
+async fn short_messages_that_a_phone_leaves_unread_break_no_connection() {
+    let (site, mut backend) = Backend::with_site("").await;
+    let (other, waiting) = (site.send(get("/ride")), backend.next().await);
+    // HTTP/2 to the edge, as that lets the test grant no credit at all.
+    let tcp = TcpStream::connect(site.edge.local_addr()).await.unwrap();
+    let tls = TlsConnector::from(client_tls(site.folder.path()).config(&[b"h2"]));
+    let tls = tls.connect("localhost".try_into().unwrap(), tcp).await.unwrap();
+    let handshake = h2::client::Builder::new().initial_window_size(0).handshake::<_, Bytes>(tls);
+    let (mut phone, connection) = handshake.await.unwrap();
+    tokio::spawn(connection);
+
+    let mut held = Vec::new();
+    for _ in 0..8 {
+        let response = phone.send_request(get("/watch").map(drop), true).unwrap();
+        let mut messages = backend.next().await.1.send_response(Response::new(()), false).unwrap();
+        for _ in 0..1600 {
+            messages.send_data("twenty bytes of news".into(), false).unwrap();
+        }
+        held.push((response, messages));
+    }
+    ok(waiting);
+    assert_eq!(other.await.unwrap().gist(), (200, None));
+}
+
+/// Backends do that to a connection with too many cancellations, for one.
+#[tokio::test]
+async fn a_backend_that_ends_a_connection_over_other_requests_leaves_no_payment_in_doubt() {
+    let (site, mut backend) = Backend::with_site("require_key = false").await;
+    let (paid, paying) = (site.send(payment()), backend.next().await);
+    for method in ["GET", "POST"] {
+        let (_upload, body) = channel();
+        let other = site.send(request(method, "/fatal", &[("content-length", "9999")], body));
+        assert_eq!(other.await.unwrap().gist(), (502, Some(Unknown)));
+    }
+    ok(paying);
+    assert_eq!(paid.await.unwrap().gist(), (200, None));
 }

@@ -139,3 +139,25 @@ async fn an_early_answer_resets_an_http2_request_only_after_its_body_has_had_tim
     let reason = std::future::poll_fn(|cx| upload.poll_reset(cx)).await;
     assert!(began.elapsed() >= Duration::from_secs(2), "{reason:?} after {:?}", began.elapsed());
 }
+
+/// A lost segment holds up all that follows it, so requests and their cancellations can be read together.
+#[tokio::test]
+async fn a_screen_of_tiles_that_arrives_cancelled_costs_no_other_request() {
+    let (identity, server) = start(handler(async |_| Response::new("ride".into())), |builder| builder);
+    let frame = |kind: u8, flags: u8, stream: u8, payload: &[u8]| {
+        [&[0, 0, payload.len() as u8, kind, flags, 0, 0, 0, stream], payload].concat()
+    };
+    let get = |stream| frame(1, 5, stream, b"\x82\x87\x84\x01\x01a");
+    let mut bytes = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(4, 0, 0, &[])].concat();
+    for tile in (1..120).step_by(2) {
+        bytes.extend([get(tile), frame(3, 0, tile, &[0, 0, 0, 8])].concat());
+    }
+    bytes.extend(get(121));
+    let mut stream = dial(&identity, &server, b"h2").await;
+    stream.write_all(&bytes).await.unwrap();
+    stream.flush().await.unwrap();
+    let mut read = Vec::new();
+    while !read.ends_with(&frame(0, 1, 121, b"ride")) {
+        read.push(stream.read_u8().await.expect("the connection stays open"));
+    }
+}

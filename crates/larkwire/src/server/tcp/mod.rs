@@ -124,6 +124,9 @@ where
         builder.http1().timer(TokioTimer::new()).header_read_timeout(None);
         builder.http1().max_buf_size(BUFFER_BYTES.max(config.headers.section_bytes));
         (builder.http2().max_concurrent_streams(STREAMS))
+            // Behind a lost segment, a screen of tiles can arrive together with its cancellations, and h2
+            // would end the connection at 20. `Standing` is what limits a client that only cancels.
+            .max_pending_accept_reset_streams(STREAMS as usize)
             .max_header_list_size(config.headers.section_bytes.try_into()?)
             .initial_connection_window_size(config.quic.connection_window)
             .initial_stream_window_size(config.quic.stream_window)
@@ -163,8 +166,10 @@ where
     ) -> Result<Response<Either<Running<B>, Empty<Bytes>>>, BoxError> {
         client.running.send_replace(());
         let presence = client.running.subscribe();
-        let priority = request.headers().get("priority").map(|field| Priority::parse(field.as_bytes()));
-        let interactive = priority.and_then(Priority::interactive).unwrap_or(!request.method().is_safe());
+        // The lines of a structured field are parsed as one (RFC 8941 section 4.2).
+        let lines: Vec<_> = request.headers().get_all("priority").iter().map(HeaderValue::as_bytes).collect();
+        let interactive =
+            Priority::parse(&lines.join(&b',')).interactive().unwrap_or(!request.method().is_safe());
         let loan = client.standing.borrow_mut().admit(
             &self.share,
             driver::now(),
