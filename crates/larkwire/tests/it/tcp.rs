@@ -5,13 +5,14 @@ use std::time::Duration;
 use http::{Request, Response};
 use http_body_util::BodyExt;
 use hyper::client::conn::{http1, http2};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use larkwire::payment::Verdict;
 use larkwire::proto::Config;
 use larkwire::server::{Builder, Peer};
 use larkwire::{Body, Server};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::Mutex;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
@@ -74,6 +75,57 @@ async fn a_drain_lets_a_tcp_request_finish() {
     });
     drop(server);
     assert_eq!(response.await.unwrap().unwrap().collect().await.unwrap().to_bytes(), "late");
+}
+
+#[tokio::test]
+async fn a_ping_that_crosses_the_end_of_a_drain_does_not_cut_the_last_response() {
+    const LENGTH: usize = 400_000;
+    let (service, mut requests) = by_hand();
+    let (identity, server) = start(service, |builder| builder);
+    // A link that carries nothing, up or down, while its lock is held.
+    let (up, down) = (Mutex::new(()), Mutex::new(()));
+    let (near, far) = tokio::io::duplex(1024);
+    let (from_client, to_client) = tokio::io::split(far);
+    let (from_server, to_server) = TcpStream::connect(server.local_addr()).await.unwrap().into_split();
+    let link =
+        async { tokio::join!(carry(from_client, to_server, &up), carry(from_server, to_client, &down)) };
+
+    let exchange = async {
+        let tls = TlsConnector::from(identity.client().config(&[b"h2"]));
+        let stream = TokioIo::new(tls.connect(NAME.try_into().unwrap(), near).await.unwrap());
+        let mut builder = http2::Builder::new(TokioExecutor::new());
+        builder.timer(TokioTimer::new()).keep_alive_interval(Duration::from_millis(10));
+        let (mut client, connection) = builder.handshake(stream).await.unwrap();
+        tokio::spawn(connection);
+        let response = tokio::spawn(client.send_request(get("/")));
+        let (_request, answer) = requests.recv().await.unwrap();
+        let read = async {
+            let step = || tokio::time::sleep(Duration::from_millis(300));
+            step().await;
+            let up = up.lock().await;
+            step().await;
+            let down = down.lock().await;
+            answer.send(Response::new(vec![0; LENGTH].into())).unwrap();
+            step().await;
+            drop(up);
+            step().await;
+            drop(down);
+            response.await.unwrap().unwrap().collect().await.unwrap().to_bytes()
+        };
+        assert_eq!(tokio::join!(server.drain(Duration::from_secs(100)), read).1.len(), LENGTH);
+    };
+    tokio::join!(link, exchange);
+}
+
+async fn carry(mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin, open: &Mutex<()>) {
+    let mut buffer = [0; 1024];
+    while let Ok(length @ 1..) = from.read(&mut buffer).await {
+        drop(open.lock().await);
+        if to.write_all(&buffer[..length]).await.is_err() {
+            break;
+        }
+    }
+    _ = to.shutdown().await;
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! HTTP/2 and HTTP/1.1 over TLS, for networks that block UDP. hyper speaks both.
 
+mod lingering;
 mod running;
 mod unread;
 
@@ -27,6 +28,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use tower_service::Service;
 
+use self::lingering::Lingering;
 use self::running::{Running, Watchdog};
 use super::admission::{Share, Standing};
 use super::budget::Account;
@@ -115,9 +117,11 @@ where
         // A client that stops reading, or has gone, holds its responses no longer than it would over QUIC.
         #[cfg(any(target_os = "linux", target_os = "android"))]
         socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(config.silence_limit))?;
-        let stream =
-            timeout(config.handshake_limit, TlsAcceptor::from(settings.tcp_tls.clone()).accept(stream))
-                .await??;
+        let mut stream = timeout(
+            config.handshake_limit,
+            TlsAcceptor::from(settings.tcp_tls.clone()).accept(Lingering::new(stream)),
+        )
+        .await??;
         self.share.tally.count(|stats| stats.handshakes += 1);
 
         let mut builder = auto::Builder::new(Local);
@@ -135,6 +139,8 @@ where
             Some(b"h2") => (builder.http2_only(), Protocol::Http2),
             _ => (builder.http1_only(), Protocol::Http1),
         };
+        // An HTTP/1.1 client sends nothing while it reads, and an idle one would hold up a drain.
+        stream.get_mut().0.limit = (protocol == Protocol::Http2).then_some(config.handshake_limit);
         let standing = RefCell::new(Standing::new(account, driver::now()));
         let client = Rc::new(Client {
             peer: Peer::new(addr, protocol),
