@@ -13,7 +13,7 @@ use larkwire_lab::workload::{self, Generator, Kind, Workload, right_body};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::network::Internet;
-use crate::world::{Phone, Visit, World, address, get, pass};
+use crate::world::{Phone, Visit, World, address, get, pass, trickle};
 
 const FAULT_AT: Duration = Duration::from_secs(4);
 
@@ -121,6 +121,31 @@ async fn a_drain_amid_fades_fails_no_request_even_if_no_two_responses_are_alike(
         tokio::join!(world.server(0).drain(Duration::from_secs(30)), fade);
     };
     tokio::join!(drive(&phones, FAULT_AT + Duration::from_secs(1)), drain);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tunnels_and_new_addresses_end_no_event_stream() {
+    let mut world = World::new(3, async |_, _| {
+        let events = Response::builder().header("content-type", "text/event-stream");
+        events.body(trickle(["e"; 30], 1000)).unwrap()
+    });
+    world.link = LinkSpec::city();
+    let moves = join_all((0..400).map(async |index| {
+        let phone = world.connected_phone().await;
+        let events = phone.fetch(get());
+        pass(2000).await;
+        phone.radio.set_in_tunnel(true);
+        pass(1000 + index * 15).await;
+        phone.radio.set_in_tunnel(false);
+        for _ in 0..5 {
+            pass(4000).await;
+            phone.radio.expire_nat_mappings();
+        }
+        assert_eq!(events.await.unwrap().unwrap().len(), 30);
+        phone.client.stats().moves
+    }))
+    .await;
+    println!("400 tunnels and 2,000 new addresses: {} moves", moves.iter().sum::<u64>());
 }
 
 #[tokio::test(start_paused = true)]

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::ReusableBoxFuture;
 
 use super::call::{Call, conclude};
+use super::inquest;
 use super::link::Link;
 use super::route::Route;
 use super::setback::left_behind;
@@ -129,7 +130,7 @@ impl Download {
             link.abandoned().await;
             let Some(route) = event_route else { return Ok(Event::Suspected(link)) };
             // An event stream cannot be taken up, but the app can open another: tell it as soon as that would help.
-            Box::pin(route.outlives(&link)).await;
+            Box::pin(inquest::finds_dead(route, &link)).await;
             Err(left_behind())
         };
         let refetched = async {

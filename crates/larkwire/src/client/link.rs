@@ -54,6 +54,7 @@ enum Wire {
 
 impl Link {
     pub(super) async fn dial(context: &Context, target: Target, transport: Transport) -> Result<Self, Error> {
+        context.stats.lock().dials += 1;
         let name = context.server_name.as_deref().unwrap_or(&target.host.name);
         let (wire, announcement) = match context.tcp.as_ref().filter(|_| transport == Transport::Tcp) {
             Some(tls) => {

@@ -24,6 +24,7 @@ mod context;
 mod download;
 mod edges;
 mod host;
+mod inquest;
 mod line;
 mod link;
 #[cfg(feature = "opentelemetry")]

@@ -187,7 +187,6 @@ impl Race {
         self.schedule(transport, now + pause);
         let (target, context) = (target?, self.context.clone());
         self.tried.entry((transport, target.address)).or_default().dials += 1;
-        context.stats.lock().dials += 1;
         self.dials.push(Box::pin(async move {
             (transport, target.address, Link::dial(&context, target, transport).await)
         }));

@@ -1,26 +1,22 @@
 //! Which edges a request goes to, and over which uplink.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use http::Uri;
 use http::uri::Scheme;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
 
 use super::context::Context;
 use super::edges::{Edges, SavedState, Target};
 use super::host::Host;
-use super::link::{Link, PING_TIME};
+use super::link::Link;
 use super::setback::Budget;
-use super::uplink::{Need, Uplink};
+use super::uplink::Uplink;
 use crate::{Connection, Error, ErrorKind, Outcome};
 
 /// How many hosts a client without edges stays connected to.
 const MAX_DIRECT_ROUTES: usize = 64;
-/// A dozen pings go unanswered in this time, which no run of losses explains.
-const LONG_SILENCE: Duration = Duration::from_millis(1500);
 
 /// One route to the configured edges, or else one for each host that requests name.
 pub(super) struct Routes {
@@ -151,24 +147,6 @@ impl Route {
             *detour = Weak::new();
             *self.main.lock() = Some(uplink.clone());
             self.promoted.notify_waiters();
-        }
-    }
-
-    /// Waits until `link` has been left and is still silent while another answers, which rules out a tunnel.
-    pub(super) async fn outlives(&self, link: &Link) {
-        link.abandoned().await;
-        loop {
-            sleep(LONG_SILENCE.saturating_sub(link.silent_for()).max(PING_TIME)).await;
-            if link.silent_for() < LONG_SILENCE {
-                continue;
-            }
-            let need = Need::answering_by(Instant::now() + LONG_SILENCE);
-            let Ok(other) = self.main().link(need).await else { continue };
-            other.ping();
-            sleep(other.answer_time() + PING_TIME).await;
-            if !other.is_unanswered() && link.silent_for() >= LONG_SILENCE {
-                return;
-            }
         }
     }
 

@@ -1,0 +1,67 @@
+//! Decides that an edge is dead, for a response that nothing could replace and that should not wait for it.
+//!
+//! Silence alone is too little. It may be a tunnel, so another link must answer. Or the edge may be waiting to
+//! validate the phone's new address, which takes seconds if its challenges are lost, so fresh dials must fail too.
+
+use std::future::pending;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use super::link::{Link, PING_TIME, Transport};
+use super::route::Route;
+use super::uplink::Need;
+use crate::ErrorKind;
+
+/// How long the fresh dials have, beside a ping's round trip, and the pause after one that was answered.
+const PATIENCE: Duration = Duration::from_millis(800);
+
+/// Waits until `link` has been left, and its edge is dead as far as a phone can tell.
+pub(super) async fn finds_dead(route: &Route, link: &Link) {
+    link.abandoned().await;
+    loop {
+        link.falls_silent().await;
+        let began = Instant::now();
+        if !another_answers(route).await || link.silent_for() < began.elapsed() {
+            continue;
+        }
+        let others_still_answer = async {
+            sleep(PATIENCE).await;
+            another_answers(route).await
+        };
+        tokio::select! {
+            () = answers_a_dial(route, link) => sleep(PATIENCE).await,
+            they_do = others_still_answer => if they_do && link.silent_for() >= began.elapsed() { return },
+        }
+    }
+}
+
+async fn another_answers(route: &Route) -> bool {
+    let Ok(other) = route.main().link(Need::answering_by(Instant::now() + PATIENCE)).await else {
+        return false;
+    };
+    other.ping();
+    sleep(other.answer_time() + PING_TIME).await;
+    !other.is_unanswered()
+}
+
+async fn answers_a_dial(route: &Route, link: &Link) {
+    let dial = async |delay| {
+        sleep(delay).await;
+        let dialled = Link::dial(&route.context, link.target.clone(), Transport::Quic).await;
+        // A draining edge answers in order to refuse.
+        if dialled.is_err_and(|error| error.kind() != ErrorKind::Rejected) {
+            pending().await
+        }
+    };
+    // A TCP connection cannot follow a new address, so a live edge would not save it.
+    if link.quic().is_none() {
+        return pending().await;
+    }
+    // One handshake can be unlucky.
+    tokio::select! {
+        () = dial(Duration::ZERO) => {}
+        () = dial(PATIENCE / 3) => {}
+        () = dial(PATIENCE * 2 / 3) => {}
+    }
+}
