@@ -14,6 +14,11 @@ bootstrap:
     - encoding: UTF8
     - locale: C
     - data-checksums
+  # Patroni unsets synchronous_standby_names on standbys, and sets it again as it promotes one. That takes effect
+  # only once the checkpointer is free, and edges take no payments until then. So the setting gets a default that
+  # no standby matches, in a file that every node inherits.
+  post_bootstrap: >-
+    psql -Xc "COPY (VALUES ('synchronous_standby_names = nobody')) TO PROGRAM 'cat >> postgresql.base.conf'"
   dcs:
     # A commit waits for a standby, even while there is none, and only that standby can be promoted.
     synchronous_mode: true

@@ -68,9 +68,7 @@ async fn a_primary_that_is_cut_off_is_replaced_and_rejoins() {
 async fn a_deposed_primary_that_nobody_demotes_is_left_and_answers_nothing() {
     let run = Run::start(&[]).await;
     let primary = run.ask("primary").await;
-    let (login, hosts) = run.url.split_once('@').unwrap();
-    let host = hosts.split([',', '/']).nth(primary.parse().unwrap()).unwrap();
-    let old_url = format!("{login}@{host}/larkwire");
+    let old_url = run.url_of(&primary);
     let loyal = open_with(&old_url, Options::default()).await;
 
     // With only its Patroni stopped, PostgreSQL goes on as a primary after its successor has taken over.
@@ -91,9 +89,32 @@ async fn a_deposed_primary_that_nobody_demotes_is_left_and_answers_nothing() {
     assert!(loyal.status(&unheard_of).await.is_err());
 
     // That error proves something only if the old server still takes itself for the primary.
-    let (old, connection) = tokio_postgres::connect(&old_url, tokio_postgres::NoTls).await.unwrap();
-    tokio::spawn(connection);
+    let old = connect(&old_url).await;
     assert!(!old.query_one("SELECT pg_is_in_recovery()", &[]).await.unwrap().get::<_, bool>(0));
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_successor_whose_checkpointer_is_held_up_confirms_nothing_until_it_has_a_standby() {
+    let run = Run::start(&[]).await;
+    let (primary, successor) = (run.ask("primary").await, run.ask("synchronous").await);
+    let third = ["0", "1", "2"].into_iter().find(|&node| node != primary && node != successor).unwrap();
+    let admin = connect(&run.url_of(&successor).replace("//larkwire:", "//postgres:")).await;
+    let pause = pause_checkpointer(&admin).await;
+    run.cluster(&["kill", third]).await;
+    run.cluster(&["kill", &primary]).await;
+
+    let alone = Instant::now();
+    let waiting =
+        "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = 'larkwire'";
+    until("an edge's commit waits for a standby", async || {
+        assert!(run.load.confirmed.lock().iter().all(|&begun| begun <= alone), "a payment is on one disk");
+        !admin.query(waiting, &[]).await.unwrap().is_empty()
+    })
+    .await;
+    drop(pause);
+    run.survive(&["start", third]).await;
     run.check().await;
 }
 
@@ -117,11 +138,10 @@ async fn standbys_that_return_with_an_old_or_an_empty_disk_catch_up_and_can_take
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
 async fn edges_follow_a_failover_from_one_gatherer_to_the_next() {
     let run = Run::start(&[]).await;
-    let (login, hosts) = run.url.rsplit_once('/').unwrap().0.split_once('@').unwrap();
-    let urls: Vec<_> = hosts.split(',').map(|host| format!("{login}@{host}/larkwire")).collect();
+    let urls = ["0", "1", "2"].map(|node| run.url_of(node));
     let _gatherers = join_all(urls.iter().map(|url| Gathering::start(url))).await;
     let until_gathered_at = async |node: &str| {
-        let url = format!("{}?application_name=larkwire", urls[node.parse::<usize>().unwrap()]);
+        let url = format!("{}?application_name=larkwire", run.url_of(node));
         until_gathered(&run.load.edges[0], &url).await;
     };
 
@@ -184,6 +204,12 @@ impl Run {
         let run = Self { folder, url, load, tasks };
         run.until_resumed(Instant::now(), "the start").await;
         run
+    }
+
+    /// The ledger's URL with only that node in it.
+    fn url_of(&self, node: &str) -> String {
+        let (login, hosts) = self.url.split_once('@').unwrap();
+        format!("{login}@{}/larkwire", hosts.split([',', '/']).nth(node.parse().unwrap()).unwrap())
     }
 
     async fn survive(&self, fault: &[&str]) {

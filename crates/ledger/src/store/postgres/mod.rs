@@ -4,6 +4,7 @@ mod columns;
 mod connection;
 mod gather;
 mod servers;
+mod standby;
 mod target;
 
 use std::ops::RangeInclusive;

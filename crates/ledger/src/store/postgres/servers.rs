@@ -8,6 +8,7 @@ use tokio::time::sleep;
 
 use super::connection::Connection;
 use super::patiently;
+use super::standby::see_a_commit_wait;
 use super::target::Target;
 use crate::Error;
 use crate::store::IfMissing;
@@ -35,6 +36,9 @@ impl Servers {
         let connection = self.find_primary().await?;
         self.suspect = Some(connection.server);
         self.needs_standby |= connection.replicated;
+        if self.needs_standby {
+            see_a_commit_wait(&connection, self.connect(connection.server)).await?;
+        }
         Ok(connection)
     }
 

@@ -6,9 +6,8 @@ use std::sync::mpsc;
 use larkwire_ledger::{Gatherer, Ledger};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
-use tokio_postgres::NoTls;
 
-use super::until;
+use super::{connect, until};
 
 const MARK: &str = "?application_name=gathered";
 
@@ -60,8 +59,7 @@ pub(super) fn with_own_name(location: &str) -> Option<String> {
 
 /// Waits until `ledger` commits although no other connection has the `application_name` in `url`.
 pub(crate) async fn until_gathered(ledger: &Ledger, url: &str) {
-    let (client, connection) = tokio_postgres::connect(url, NoTls).await.unwrap();
-    tokio::spawn(connection);
+    let client = connect(url).await;
     let direct = "SELECT FROM pg_stat_activity
         WHERE application_name = current_setting('application_name') AND pid <> pg_backend_pid()";
     until("the edge uses a gatherer", async || {

@@ -12,7 +12,7 @@ use larkwire_ledger::{
 use tempfile::TempDir;
 
 pub(crate) use self::gathering::{Gathering, gathered, until_gathered};
-pub(crate) use self::postgres::Postgres;
+pub(crate) use self::postgres::{Postgres, connect, pause_checkpointer};
 pub(crate) use self::relay::{Hold, Relay};
 
 pub(crate) const TOKEN: &str = "Bearer first-token";

@@ -6,7 +6,8 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 
-use nix::unistd::{User, geteuid};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::{Pid, User, geteuid};
 use tempfile::TempDir;
 use tokio_postgres::{Client, NoTls};
 
@@ -54,8 +55,7 @@ impl Postgres {
 
     /// A connection whose commits wait for no standby.
     pub(crate) async fn admin(&self) -> Client {
-        let (client, connection) = tokio_postgres::connect(&self.url(), NoTls).await.unwrap();
-        tokio::spawn(connection);
+        let client = connect(&self.url()).await;
         client.batch_execute("SET synchronous_commit = local").await.unwrap();
         client
     }
@@ -77,8 +77,12 @@ impl Postgres {
     /// Runs a program as the server's user, beside its data folder.
     pub(crate) fn call(&self, program: &str, args: &[&str]) {
         let output = self.command(program).args(args).output().expect("run crates/ledger/cluster/install.sh");
-        let log = fs::read_to_string(self.folder.path().join("log")).unwrap_or_default();
-        assert!(output.status.success(), "{program}: {}{log}", String::from_utf8_lossy(&output.stderr));
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{program}: {said}{}", self.log());
+    }
+
+    pub(crate) fn log(&self) -> String {
+        fs::read_to_string(self.folder.path().join("log")).unwrap_or_default()
     }
 
     fn command(&self, program: &str) -> Command {
@@ -98,6 +102,26 @@ impl Postgres {
         fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
         chown(path, self.user.as_ref().map(|user| user.uid.as_raw()), None).unwrap();
     }
+}
+
+pub(crate) async fn connect(url: &str) -> Client {
+    let (client, connection) = tokio_postgres::connect(url, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    client
+}
+
+/// Stops the process that tells commits whether to wait for a standby, until the result is dropped.
+pub(crate) async fn pause_checkpointer(admin: &Client) -> impl Sized + use<> {
+    struct Paused(Pid);
+    impl Drop for Paused {
+        fn drop(&mut self) {
+            let _ = kill(self.0, Signal::SIGCONT);
+        }
+    }
+    let checkpointer = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'";
+    let pid = Pid::from_raw(admin.query_one(checkpointer, &[]).await.unwrap().get(0));
+    kill(pid, Signal::SIGSTOP).unwrap();
+    Paused(pid)
 }
 
 impl Drop for Postgres {

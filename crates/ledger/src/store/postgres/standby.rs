@@ -1,0 +1,57 @@
+//! Proof that a primary's commits wait for a standby.
+//!
+//! `synchronous_standby_names` proves nothing. Commits go by a flag that the checkpointer sets when it next reads
+//! the settings, and a failover may set them and promote the server while the checkpointer is busy. No query
+//! shows that flag, but any role can see its own commits waiting.
+
+use std::future::pending;
+
+use super::connection::Connection;
+use crate::Error;
+
+/// With no standby named, `larkwire.apply` raises the error that says what to change.
+const REFUSE_IF_UNSET: &str = "
+    SELECT FROM larkwire.apply(NULL, NULL, NULL, NULL, true, NULL, NULL, NULL, NULL)
+    WHERE current_setting('synchronous_standby_names') = ''
+";
+/// A lock goes by the same name.
+const WAITING: &str = "SELECT FROM pg_stat_activity WHERE (wait_event_type, wait_event) = ('IPC', 'SyncRep')";
+/// A commit waits only if its transaction wrote to the WAL.
+const COMMIT_REPEATEDLY: &str = "
+    DO $$ BEGIN
+        WHILE clock_timestamp() < statement_timestamp() + '100 ms' LOOP
+            PERFORM pg_logical_emit_message(true, 'larkwire', '');
+            COMMIT;
+        END LOOP;
+    END $$
+";
+
+/// Returns once a commit has been seen waiting. If none is under way, `second` is connected to make some.
+pub(super) async fn see_a_commit_wait(
+    primary: &Connection,
+    second: impl Future<Output = Result<Connection, Error>>,
+) -> Result<(), Error> {
+    primary.query(REFUSE_IF_UNSET, &[]).await?;
+    if !primary.query(WAITING, &[]).await?.is_empty() {
+        return Ok(());
+    }
+    let second = second.await?;
+    // Both loops run in the server, since a wait can be far shorter than a round trip to it.
+    let watch = format!(
+        "DO $$ BEGIN
+            FOR look IN 1..500 LOOP
+                IF EXISTS ({WAITING}) THEN RETURN; END IF;
+                PERFORM pg_sleep(0.001);
+            END LOOP;
+            RAISE 'its commits do not wait for a standby yet';
+        END $$"
+    );
+    let commit = async {
+        second.query(COMMIT_REPEATEDLY, &[]).await?;
+        pending().await
+    };
+    tokio::select! {
+        seen = primary.query(&watch, &[]) => seen.map(drop),
+        failure = commit => failure,
+    }
+}
