@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::clock::{HEARTBEAT, View};
-use crate::store::{MAX_BATCH_BYTES, MAX_BATCH_OPS, Op, Outcome, Reply, Session};
+use crate::store::{Op, Outcome, Reply, Session, batch_len};
 use crate::{Error, Options};
 
 /// A gatherer commits a session's batches one after another, but the second can make its way there
@@ -192,7 +192,8 @@ impl Worker {
             self.queue.push_back(job);
         }
         self.queue.retain(Job::is_wanted);
-        let jobs: Vec<Job> = self.queue.drain(..self.batch_len()).collect();
+        let count = batch_len(self.queue.iter().map(|job| std::slice::from_ref(&job.op)));
+        let jobs: Vec<Job> = self.queue.drain(..count).collect();
         let upkeep_is_due =
             Instant::now() >= self.next_upkeep && self.flights.iter().all(|flight| flight.upkeep.is_none());
         let upkeep = upkeep_is_due.then(|| self.upkeep.take());
@@ -225,16 +226,6 @@ impl Worker {
             }
         }
         Ok(())
-    }
-
-    fn batch_len(&self) -> usize {
-        let mut bytes = 0;
-        let fits = |job: &&Job| {
-            let room = bytes < MAX_BATCH_BYTES;
-            bytes += job.op.bytes();
-            room
-        };
-        self.queue.iter().take(MAX_BATCH_OPS).take_while(fits).count()
     }
 
     /// A heartbeat may find a tick due. Whoever wins the tick expires keys until none are left to expire.

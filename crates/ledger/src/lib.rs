@@ -55,4 +55,4 @@ pub use ledger::{Decision, Ledger, Reclaim, Status, default_path};
 pub use options::Options;
 pub use payment::Payment;
 pub use seal::Caller;
-pub use store::Gatherer;
+pub use store::{Gatherer, check_location};

@@ -166,12 +166,9 @@ checked! {
 }
 
 checked! {
-    /// A PostgreSQL URL or a file's path. A near miss would quietly become a file, and a ledger of its own.
+    /// A PostgreSQL URL or a file's path.
     Location(String) from "String", |text: String| {
-        let is_url = text.starts_with("postgres://") || text.starts_with("postgresql://");
-        let doubtful = text.is_empty() || text.starts_with(['~', '$']) || text.contains([':', '=']);
-        let is_path = !doubtful || (text.starts_with(['/', '.']) && !text.contains("://"));
-        (is_url || is_path).then_some(text).ok_or_else(|| "write a postgres:// URL or a file's plain path".into())
+        larkwire_ledger::check_location(&text).map(|()| text).map_err(|error| error.to_string())
     }
 }
 

@@ -117,7 +117,7 @@ impl Payments {
                     refused.headers_mut().insert(payment::VERDICT, verdict.into());
                 }
                 // If this fails the ledger keeps trying. Either way this attempt did not run.
-                claim.release().await.inspect_err(|error| _ = ledger_failed(error)).ok();
+                let _ = claim.release().await;
                 return answer;
             }
             Forwarded::Ran(response) => store(claim, response).await,

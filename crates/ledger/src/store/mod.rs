@@ -30,8 +30,8 @@ use crate::key::KeyId;
 /// The version of the tables and of the records in them.
 pub(crate) const FORMAT: i32 = 1;
 /// A transaction takes on no more work once it holds this many operations, or this many [bytes](Op::bytes).
-pub(crate) const MAX_BATCH_OPS: usize = 256;
-pub(crate) const MAX_BATCH_BYTES: usize = 4 << 20;
+const MAX_BATCH_OPS: usize = 256;
+const MAX_BATCH_BYTES: usize = 4 << 20;
 /// The most keys that one [`Op::Expire`] removes.
 const EXPIRY_STEP: i64 = 512;
 /// The milliseconds of silence after which [`Op::Expire`] removes a row of `sessions`. A process that
@@ -71,11 +71,9 @@ pub(crate) enum IfMissing {
 
 impl Session {
     pub(crate) fn new(location: &str, if_missing: IfMissing) -> Result<Self, Error> {
+        check_location(location)?;
         let store = if is_postgres(location) {
             Store::Postgres(Box::new(postgres::Postgres::new(location, if_missing)?))
-        } else if location.contains(":/") || location.contains("host=") || location.starts_with("postgres:") {
-            // Taken as a path, a mistyped URL would give each edge a ledger of its own.
-            return Err(Error::Unusable("give a file's path, or a URL that starts with postgres://".into()));
         } else {
             Store::Sqlite(sqlite::Sqlite::new(Path::new(location), if_missing)?)
         };
@@ -181,7 +179,7 @@ pub(crate) enum Op {
 
 impl Op {
     /// The size of the response that it stores. All else is small.
-    pub(crate) fn bytes(&self) -> usize {
+    fn bytes(&self) -> usize {
         match self {
             Self::Key(_, KeyOp::Settle { record, .. }) => record.len(),
             _ => 0,
@@ -265,9 +263,33 @@ impl Table {
     }
 }
 
+/// How many of some pieces of work, from the first on, one transaction takes.
+pub(crate) fn batch_len<'a>(pieces: impl Iterator<Item = &'a [Op]>) -> usize {
+    let (mut count, mut bytes) = (0, 0);
+    let fits = |ops: &&[Op]| {
+        let has_room = count < MAX_BATCH_OPS && bytes < MAX_BATCH_BYTES;
+        count += ops.len();
+        bytes += ops.iter().map(Op::bytes).sum::<usize>();
+        has_room
+    };
+    pieces.take_while(fits).count()
+}
+
 /// How many sequence numbers a batch uses up. A gatherer applies each operation as a batch of its own.
 fn steps(ops: &[Op]) -> i64 {
     ops.len().max(1) as i64
+}
+
+/// Refuses what is neither a PostgreSQL URL nor plainly a file's path.
+///
+/// Taken as a path, a mistyped URL would give each edge a ledger of its own.
+pub fn check_location(location: &str) -> Result<(), Error> {
+    let doubtful = location.is_empty() || location.starts_with(['~', '$']) || location.contains([':', '=']);
+    let is_path = !doubtful || (location.starts_with(['/', '.']) && !location.contains("://"));
+    if is_postgres(location) || is_path {
+        return Ok(());
+    }
+    Err(Error::Unusable("write a postgres:// URL or a file's plain path".into()))
 }
 
 fn is_postgres(location: &str) -> bool {

@@ -36,12 +36,7 @@ struct Open {
 
 impl Sqlite {
     pub(super) fn new(path: &Path, if_missing: IfMissing) -> Result<Self, Error> {
-        // SQLite reads "", ":memory:" and "file:..." as requests for a database that is not kept.
-        if path == Path::new(":memory:") {
-            return Err(Error::Unusable(
-                "a ledger in memory would forget payments; give a file's path".into(),
-            ));
-        }
+        // SQLite reads some relative names, such as ":memory:", as requests for a database that is not kept.
         let path = std::path::absolute(path).map_err(|error| file_error(path, &error))?;
         Ok(Self { path, if_missing, open: None })
     }

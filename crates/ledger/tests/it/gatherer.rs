@@ -77,11 +77,9 @@ async fn a_paused_gatherer_is_left_and_the_claims_that_it_held_take_no_effect() 
     until("the releases are durable", async || ledger.flush().await.is_ok()).await;
     drop(pause);
 
-    until("the refusal makes it start afresh", async || {
-        credential(&admin).await.is_some_and(|now| now != before)
-    })
-    .await;
-    let other = open(&server.url()).await;
+    until("the batch is refused", async || server.log().contains("a later batch has overtaken")).await;
+    let other = open(&gathered(&server.url())).await;
+    assert_eq!(credential(&admin).await, Some(before), "one edge's stale batch closed every edge's link");
     for attempt in &attempts {
         assert_eq!(other.status(attempt).await, Ok(Status::Absent));
     }
@@ -101,6 +99,21 @@ async fn a_gatherer_confirms_nothing_on_the_strength_of_a_cancelled_wait_for_the
     let cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
     tokio::spawn(async move { while admin.query(cancel, &[]).await.is_ok() {} });
     assert!(claim.complete(&receipt("paid")).await.is_err());
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_gatherer_that_loses_one_connection_starts_afresh_with_a_new_key() {
+    let server = Postgres::start(&[]);
+    let (_gatherer, admin) = (Gathering::start(&server.url()).await, server.admin().await);
+    let ledger = open(&gathered(&server.url())).await;
+    let before = credential(&admin).await.unwrap();
+
+    let end_one =
+        "SELECT pg_terminate_backend(max(pid)) FROM pg_stat_activity WHERE application_name = 'gatherer'";
+    admin.batch_execute(end_one).await.unwrap();
+    until("it has a new key", async || credential(&admin).await.is_some_and(|now| now != before)).await;
+    pay(&ledger, &attempt("a")).await;
 }
 
 #[tokio::test]
@@ -151,10 +164,13 @@ async fn a_restored_dump_does_not_lead_edges_to_the_original_ledger() {
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 #[allow(deprecated, reason = "the gatherer has only ring")]
 async fn only_the_ledgers_owner_can_get_the_key_that_opens_a_link() {
-    let server = Postgres::start(&[]);
+    let server = Postgres::start(&["log_statement=all"]);
     let (gatherer, admin) = (Gathering::start(&server.url()).await, server.admin().await);
     let _ledger = open(&gathered(&server.url())).await;
     let (certificate, key) = credential(&admin).await.unwrap();
+
+    let in_hex: String = key.iter().map(|byte| format!("{byte:02x}")).collect();
+    assert!(server.log().contains("larkwire.gatherers") && !server.log().contains(&in_hex));
 
     let is_greeted = async |own: Option<(Vec<u8>, Vec<u8>)>| {
         let mut roots = RootCertStore::empty();

@@ -102,6 +102,29 @@ async fn nothing_is_written_or_read_on_the_strength_of_a_cancelled_wait_for_the_
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn nothing_is_confirmed_until_the_checkpointer_has_read_that_commits_must_wait() {
+    let server = Postgres::start(&[]);
+    let admin = server.admin().await;
+    let pause = pause_checkpointer(&admin).await;
+    server.reload("synchronous_standby_names = 'absent'").await;
+    let is_set = "SELECT WHERE current_setting('synchronous_standby_names') <> ''";
+    until("the setting shows", async || !admin.query(is_set, &[]).await.unwrap().is_empty()).await;
+
+    let ledger = Ledger::open(&server.url(), impatient()).await.unwrap();
+    until("the cause is named", async || {
+        let refusal = ledger.claim(&attempt("a"), &payment(), Reclaim::Never).await.unwrap_err();
+        refusal.to_string().contains("do not wait for a standby")
+    })
+    .await;
+
+    drop(pause);
+    let waiting =
+        "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE '%larkwire.apply%'";
+    until("a batch is sent, and waits", async || !admin.query(waiting, &[]).await.unwrap().is_empty()).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn settings_that_can_lose_a_commit_are_refused() {
     let server = Postgres::create();
     for (settings, cause) in [
@@ -188,12 +211,20 @@ async fn tls_checks_the_server_and_can_present_a_client_certificate() {
     server.write("server.key", &own.signing_key.serialize_pem());
     let certificate = server.write("client.crt", &client.cert.pem());
     let key = server.write("client.key", &client.signing_key.serialize_pem());
+    let marked = |name, pem: String| server.write(name, &format!("\u{feff}{pem}"));
+    let marked = format!(
+        "sslrootcert={}&sslcert={}&sslkey={}",
+        marked("marked-server.crt", own.cert.pem()),
+        marked("marked-client.crt", client.cert.pem()),
+        marked("marked-client.key", client.signing_key.serialize_pem()),
+    );
     let other_roots = server.write("other.crt", &other.cert.pem());
     server.write("pg_hba.conf", "hostssl all all all trust clientcert=verify-ca");
     server.run(&["ssl=on", "ssl_ca_file=client.crt"]);
 
     let url = |query: &str| format!("{}?sslcert={certificate}&sslkey={key}&{query}", server.url());
     pay(&open(&url(&format!("sslmode=verify-full&sslrootcert={roots}"))).await, &attempt("a")).await;
+    pay(&open(&format!("{}?{marked}", server.url())).await, &attempt("b")).await;
     assert_unusable(&url(&format!("sslmode=require&sslrootcert={other_roots}")), "certificate").await;
     assert_unusable(&url("sslmode=disable"), "pg_hba.conf").await;
     assert_unusable(&format!("{}?sslrootcert={roots}", server.url()), "client certificate").await;

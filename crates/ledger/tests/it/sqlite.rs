@@ -50,9 +50,9 @@ async fn anything_but_a_ledger_of_this_format_is_refused_and_left_as_it_is() {
     refused("not a database").await;
 
     assert_unusable(&folder.path().display().to_string(), "unable to open").await;
-    assert_unusable("", "empty").await;
-    assert_unusable(":memory:", "forget").await;
-    for typo in ["mysql://db/pay", "postgres:/db/pay", " postgres://db/pay", "host=db dbname=pay"] {
+    let typos =
+        ["mysql://db/pay", "postgres:/db/pay", " postgres://db/pay", "host=db dbname=pay", "dbname=pay"];
+    for typo in typos.into_iter().chain(["", ":memory:", "~/ledger.db"]) {
         assert_unusable(typo, "postgres://").await;
     }
 }

@@ -3,15 +3,17 @@
 use std::error::Error as _;
 use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::net::{TcpStream, UnixStream};
 use tokio::task::JoinSet;
+use tokio_postgres::binary_copy::BinaryCopyInWriter;
 use tokio_postgres::config::Host;
 use tokio_postgres::error::{Severity, SqlState};
 use tokio_postgres::tls::MakeTlsConnect;
-use tokio_postgres::types::ToSql;
+use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{AsyncMessage, Client, Row, Statement};
 use tokio_util::either::Either;
 
@@ -137,6 +139,21 @@ impl Connection {
         arguments: &[&(dyn ToSql + Sync)],
     ) -> Result<Vec<Row>, Error> {
         patiently(&self.name, async { self.client.query(sql, arguments).await.map_err(query_error) }).await
+    }
+
+    /// Feeds one row to a binary `COPY FROM STDIN`.
+    pub(super) async fn copy_row(
+        &self,
+        sql: &str,
+        types: &[Type],
+        row: &[&(dyn ToSql + Sync)],
+    ) -> Result<(), Error> {
+        let copy = async {
+            let mut writer = pin!(BinaryCopyInWriter::new(self.client.copy_in(sql).await?, types));
+            writer.as_mut().write(row).await?;
+            writer.finish().await.map(drop)
+        };
+        patiently(&self.name, async { copy.await.map_err(query_error) }).await
     }
 }
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use percent_encoding::percent_decode_str;
 use rustls::crypto::CryptoProvider;
+use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, RootCertStore};
 use tokio_postgres::Config;
 use tokio_postgres::config::{Host, SslMode};
@@ -134,7 +134,7 @@ impl TlsOptions {
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(match self.roots.as_deref() {
             None | Some("system") => rustls_native_certs::load_native_certs().certs,
-            Some(path) => certificates(path)?,
+            Some(path) => sections(path)?,
         });
         if roots.is_empty() {
             return Err("no certificate authority was found; give sslrootcert=FILE, in PEM".into());
@@ -150,9 +150,10 @@ impl TlsOptions {
         let mut config = match (&self.certificate, &self.key) {
             (None, None) => builder.with_no_client_auth(),
             (Some(certificate), Some(path)) => {
-                let key = PrivateKeyDer::from_pem_file(path).map_err(|error| format!("{path}: {error}"))?;
+                let key = sections::<PrivateKeyDer>(path)?.into_iter().next();
+                let key = key.ok_or_else(|| format!("{path} holds no private key in PEM"))?;
                 builder
-                    .with_client_auth_cert(certificates(certificate)?, key)
+                    .with_client_auth_cert(sections(certificate)?, key)
                     .map_err(|error| format!("{path}: {error}"))?
             }
             _ => return Err("sslcert and sslkey go together".into()),
@@ -167,9 +168,11 @@ pub(super) fn crypto_provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
-fn certificates(path: &str) -> Result<Vec<CertificateDer<'static>>, String> {
-    CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
+/// Every section of one kind in a PEM file, which some editors begin with a byte order mark.
+fn sections<T: PemObject>(path: &str) -> Result<Vec<T>, String> {
+    let text = std::fs::read(path).map_err(|error| format!("{path}: {error}"))?;
+    T::pem_slice_iter(text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text))
+        .collect::<Result<_, _>>()
         .map_err(|error| format!("{path}: {error}"))
 }
 

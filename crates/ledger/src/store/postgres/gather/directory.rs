@@ -2,11 +2,12 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures_util::future::select_ok;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
+use tokio_postgres::types::Type;
 
 use super::link::{Credential, Link};
 use crate::Error;
@@ -26,10 +27,9 @@ const CREATE: &str = "
         DELETE FROM larkwire.gatherers WHERE pid NOT IN (SELECT pid FROM pg_stat_activity);
     END $$
 ";
-const ANNOUNCE: &str = "
-    INSERT INTO larkwire.gatherers
-    SELECT $1, $2, $3, pid, backend_start FROM pg_stat_activity WHERE pid = pg_backend_pid()
-";
+const THIS_CONNECTION: &str = "SELECT pid, backend_start FROM pg_stat_activity WHERE pid = pg_backend_pid()";
+/// A server that logs statements logs their parameters too, but not what is copied.
+const ANNOUNCE: &str = "COPY larkwire.gatherers FROM STDIN (FORMAT binary)";
 const TABLE_EXISTS: &str = "SELECT WHERE to_regclass('larkwire.gatherers') IS NOT NULL";
 /// A row counts only while the connection that wrote it is open on this very server. So a restored dump
 /// does not lead its edges to the original ledger.
@@ -75,7 +75,11 @@ pub(super) async fn announce(
     credential: &Credential,
 ) -> Result<(), Error> {
     primary.query(CREATE, &[]).await?;
-    primary.query(ANNOUNCE, &[&address.to_string(), &credential.certificate, &credential.key]).await.map(drop)
+    let this = primary.query(THIS_CONNECTION, &[]).await?.pop().ok_or(Error::Damaged)?;
+    let (pid, started): (i32, SystemTime) = (this.get("pid"), this.get("backend_start"));
+    let types = [Type::TEXT, Type::BYTEA, Type::BYTEA, Type::INT4, Type::TIMESTAMPTZ];
+    let Credential { certificate, key } = credential;
+    primary.copy_row(ANNOUNCE, &types, &[&address.to_string(), certificate, key, &pid, &started]).await
 }
 
 /// Connects to whichever of the primary's gatherers answers first, if it has any.

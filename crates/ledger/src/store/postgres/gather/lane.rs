@@ -1,10 +1,6 @@
-//! One of a gatherer's connections, which commits whatever batches are waiting as one transaction.
+//! One of a gatherer's connections, which commits several edges' batches as one transaction.
 
-use std::convert::Infallible;
-use std::time::Duration;
-
-use tokio::sync::{Mutex, mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::sync::oneshot;
 use tokio_postgres::Statement;
 use tokio_postgres::types::ToSql;
 
@@ -12,7 +8,7 @@ use super::Batch;
 use crate::Error;
 use crate::store::postgres::columns::{Columns, lock_order, outcome, view};
 use crate::store::postgres::connection::Connection;
-use crate::store::{Answer, MAX_BATCH_BYTES, MAX_BATCH_OPS, Op, Outcome, steps};
+use crate::store::{Answer, Op, Outcome, steps};
 
 /// Calls `larkwire.apply` once for each operation, in order. Calling it once for each batch would take
 /// the keys' locks out of order, and two edges' retries could then deadlock.
@@ -23,8 +19,6 @@ const APPLY_EACH: &str = "
         larkwire.apply(sender, batch, confirmed, spare_identity, $5,
             ARRAY[kind], ARRAY[key], ($8::bigint[])[4 * step - 3 : 4 * step], ARRAY[record]) AS result
 ";
-/// How long a lane stays silent. The server closes idle connections, and a dead one should be noticed.
-const KEEP_ALIVE: Duration = Duration::from_secs(2);
 
 pub(super) struct Job {
     pub(super) batch: Batch,
@@ -50,18 +44,24 @@ impl Lane {
         Ok(Self { apply_each: connection.prepare(APPLY_EACH).await?, connection, needs_standby })
     }
 
-    pub(super) async fn run(self, queue: &Mutex<mpsc::UnboundedReceiver<Job>>) -> Result<Infallible, Error> {
-        loop {
-            let Ok(jobs) = timeout(KEEP_ALIVE, take_jobs(queue)).await else {
-                self.connection.query("SELECT", &[]).await?;
-                continue;
-            };
-            let answers = self.commit(&jobs).await?;
-            for (job, answer) in jobs.into_iter().zip(answers) {
-                // Its edge may have left.
-                let _ = job.reply.send(answer);
+    /// Commits `jobs`, if there are any, and gives the lane back unless its connection is lost.
+    ///
+    /// A failed commit leaves its jobs unanswered, which closes only their own links. It may be one edge's
+    /// doing: a batch that was held up on the way fails once its sender has gone on without it.
+    pub(super) async fn carry(self, jobs: Vec<Job>) -> Result<Self, Error> {
+        if !jobs.is_empty() {
+            match self.commit(&jobs).await {
+                Ok(answers) => {
+                    // An edge may have left.
+                    jobs.into_iter().zip(answers).for_each(|(job, answer)| _ = job.reply.send(answer));
+                    return Ok(self);
+                }
+                Err(error) => tracing::warn!(edges = jobs.len(), "a commit failed: {error}"),
             }
         }
+        drop(jobs);
+        self.connection.query("SELECT", &[]).await?;
+        Ok(self)
     }
 
     async fn commit(&self, jobs: &[Job]) -> Result<Vec<Answer>, Error> {
@@ -98,20 +98,6 @@ impl Lane {
         let rows = self.connection.commit(&self.apply_each, &arguments).await?;
         answers(jobs, &order, &rows).ok_or(Error::Damaged)
     }
-}
-
-/// Waits for a job, and takes those behind it too. Cancelling it loses none.
-async fn take_jobs(queue: &Mutex<mpsc::UnboundedReceiver<Job>>) -> Vec<Job> {
-    let mut queue = queue.lock().await;
-    let (mut jobs, mut ops, mut bytes) = (Vec::new(), 0, 0);
-    let mut next = queue.recv().await;
-    while let Some(job) = next {
-        ops += job.batch.ops.len();
-        bytes += job.batch.ops.iter().map(Op::bytes).sum::<usize>();
-        jobs.push(job);
-        next = if ops < MAX_BATCH_OPS && bytes < MAX_BATCH_BYTES { queue.try_recv().ok() } else { None };
-    }
-    jobs
 }
 
 /// The sort is stable, so a batch's operations on one key stay in order.

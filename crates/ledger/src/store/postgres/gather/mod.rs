@@ -8,6 +8,7 @@
 //! connection: it finds the primary, and sends the same work there under a later sequence number.
 
 mod directory;
+mod dispatch;
 mod lane;
 mod link;
 mod pipeline;
@@ -15,12 +16,13 @@ mod pipeline;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{select_all, try_join_all};
+use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -99,7 +101,7 @@ impl Gatherer {
         }
     }
 
-    /// The first error closes every link and ends the credential, so an edge never follows a gatherer to
+    /// The loss of any connection closes every link and ends the credential, so an edge never follows a gatherer to
     /// a server that it has not checked for itself.
     async fn serve_one_primary(&mut self) -> Result<Infallible, Error> {
         let first = self.servers.connect_to_primary().await?;
@@ -116,12 +118,11 @@ impl Gatherer {
 
         // Each link queues one batch at a time, which bounds the queue.
         let (jobs, queue) = mpsc::unbounded_channel();
-        let queue = Mutex::new(queue);
-        let mut lanes = select_all(lanes.into_iter().map(|lane| Box::pin(lane.run(&queue))));
+        let mut dispatch = pin!(dispatch::dispatch(lanes, queue));
         let mut links = JoinSet::new();
         loop {
             tokio::select! {
-                (failure, ..) = &mut lanes => return failure,
+                failure = &mut dispatch => return failure,
                 socket = self.accept() => drop(links.spawn(serve_edge(socket, acceptor.clone(), jobs.clone()))),
                 Some(_) = links.join_next() => {}
             }
