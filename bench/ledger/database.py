@@ -2,17 +2,21 @@
 
 import os
 import time
+import uuid
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
-from programs import Process, cpu_seconds, machine_seconds, output, stat
+from programs import Process, cpu_seconds, family, machine_seconds, output
 
 PRELOAD_SESSIONS = 8
-# Over wal_keep_size in patroni.yml by enough for a run.
-WAL_BYTES = 8 << 30
+# This bounds the WAL that filling leaves on the disk.
+KEYS_PER_CHECKPOINT = 2_000_000
+# A run's WAL, with room to spare.
+RUN_WAL_BYTES = 3 << 30
+RETENTION_MS = 86_400_000
+CHECKPOINTER = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
 
 
 @dataclass
@@ -21,24 +25,47 @@ class Database:
 
     url: str
 
-    def preload(self, keys: int, rate: int) -> dict[str, float]:
-        """Copies one real record under random keys, dated to expire at `rate`. Returns the bytes of a key."""
+    def top_up(self, keys: int, rate: int) -> None:
+        """Copies one real record under random keys until there are `keys`, dated to expire at `rate`."""
+        missing = keys - self.count_keys()
+        # The copies follow on from earlier ones, which are far older than any real payment.
+        start = self.number(f"""
+            SELECT coalesce((SELECT max(settled_at) FROM larkwire.settled WHERE settled_at < now - {RETENTION_MS // 2}),
+                now - {RETENTION_MS}) FROM larkwire.ledger""")
         statement = f"""
-            WITH sample AS MATERIALIZED (SELECT now, record FROM larkwire.ledger, larkwire.settled LIMIT 1)
+            WITH sample AS MATERIALIZED (SELECT record FROM larkwire.settled LIMIT 1)
             INSERT INTO larkwire.settled
-            SELECT md5(n::text)::uuid, now - 86400000 + n::bigint * 1000 / {rate}, record
-            FROM sample, generate_series({{}}, {keys}, {PRELOAD_SESSIONS}) AS n"""
-        with ThreadPoolExecutor(PRELOAD_SESSIONS) as pool:
-            list(pool.map(self.sql, (statement.format(first) for first in range(PRELOAD_SESSIONS))))
-        self.sql("VACUUM larkwire.settled")
-        self.recycle_wal()
+            SELECT md5('{uuid.uuid4()}' || n)::uuid, {start} + n::bigint * 1000 / {rate}, record
+            FROM sample, generate_series({{}}, {{}}, {PRELOAD_SESSIONS}) AS n"""
+        for done in range(0, missing, KEYS_PER_CHECKPOINT):
+            last = min(done + KEYS_PER_CHECKPOINT, missing)
+            shares = [statement.format(done + 1 + session, last) for session in range(PRELOAD_SESSIONS)]
+            with ThreadPoolExecutor(PRELOAD_SESSIONS) as pool:
+                list(pool.map(self.sql, shares))
+            self.checkpoint()
+        # Otherwise autovacuum would read all of a new table during the run.
+        if missing > keys // 2:
+            self.sql("VACUUM larkwire.settled")
+
+    def count_keys(self) -> int:
+        return self.number("SELECT count(*) FROM larkwire.settled")
+
+    def bytes_per_key(self) -> dict[str, float]:
         sizes = {
             "table": "pg_table_size('larkwire.settled')",
             "key_index": "pg_relation_size('larkwire.settled_pkey')",
             "time_index": "pg_relation_size('larkwire.settled_settled_at_idx')",
         }
+        keys = self.count_keys()
         per_key = {name: round(self.number(f"SELECT {size}") / keys, 1) for name, size in sizes.items()}
         return per_key | {"record": self.number("SELECT length(record) FROM larkwire.settled LIMIT 1")}
+
+    def standbys(self) -> list[str]:
+        """The state of each standby. It ends the benchmark unless one is synchronous."""
+        states = self.sql("SELECT sync_state FROM pg_stat_replication WHERE state = 'streaming'").split()
+        if "sync" not in states:
+            raise SystemExit("the primary has no synchronous standby")
+        return states
 
     def recycle_wal(self) -> None:
         """Leaves every node with old WAL files to reuse, as a server that has run for a while has.
@@ -46,15 +73,17 @@ class Database:
         It ends with a checkpoint, so the next run starts at the worst time: each first change of a page
         copies it into the WAL.
         """
-        self.sql(f"""DO $$ BEGIN WHILE pg_current_wal_lsn() - '0/0' < {WAL_BYTES} LOOP
+        enough = f"pg_size_bytes(current_setting('wal_keep_size')) + {RUN_WAL_BYTES}"
+        self.sql(f"""DO $$ BEGIN WHILE pg_current_wal_lsn() - '0/0' < {enough} LOOP
             PERFORM pg_logical_emit_message(false, '', ''), pg_switch_wal(); END LOOP; END $$""")
+        self.checkpoint()
+
+    def checkpoint(self) -> None:
         self.sql("CHECKPOINT")
         end = self.sql("SELECT pg_current_wal_lsn()")
         while self.number(f"SELECT count(*) FROM pg_stat_replication WHERE replay_lsn < '{end}'"):
             time.sleep(0.5)
-        login, hosts = self.superuser().rpartition("/")[0].split("@")
-        for host in hosts.split(","):
-            output("psql", "-Xc", "CHECKPOINT", f"{login}@{host}/larkwire")
+        self.on_each_node("CHECKPOINT")
         os.sync()
 
     def watch(self, seconds: int, gatherer: Process | None) -> dict[str, Any]:
@@ -70,13 +99,12 @@ class Database:
             "per_second": {name: round((after[name] - before[name]) / took, 2) for name in after},
             "vacuums": round(after["vacuums"] - before["vacuums"]),
             "waits": dict(waits.most_common(6)),
+            "standbys": self.standbys(),
+            "connections": self.number("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'larkwire'"),
         }
 
     def counters(self, gatherer: Process | None) -> dict[str, float]:
-        checkpointer = self.number("SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'")
-        postmaster = stat(checkpointer)[1]
-        family = [postmaster, *Path(f"/proc/{postmaster}/task/{postmaster}/children").read_text().split()]
-        cpu = {"postgres": cpu_seconds(list(map(int, family))), **machine_seconds()}
+        cpu = {"postgres": cpu_seconds(family(self.number(CHECKPOINTER))), **machine_seconds()}
         if gatherer:
             cpu["gatherer"] = cpu_seconds([gatherer.pid])
         query = """SELECT (pg_current_wal_lsn() - '0/0') / 1e6, pg_snapshot_xmax(pg_current_snapshot()),
@@ -84,6 +112,14 @@ class Database:
         names = ["wal_mb", "commits", "settled", "expired", "vacuums"]
         counts = dict(zip(names, map(float, self.sql(query).split("|")), strict=True))
         return {f"{name}_cpu_s": value for name, value in cpu.items()} | counts
+
+    def processes(self) -> list[int]:
+        """Those of every node, which must all be on this machine."""
+        return [pid for checkpointer in self.on_each_node(CHECKPOINTER) for pid in family(int(checkpointer))]
+
+    def on_each_node(self, statement: str) -> list[str]:
+        login, hosts = self.superuser().rpartition("/")[0].split("@")
+        return [output("psql", "-XAtqc", statement, f"{login}@{host}/larkwire") for host in hosts.split(",")]
 
     def superuser(self) -> str:
         return self.url.replace("//larkwire:", "//postgres:")

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from programs import Process, address, cpu_seconds, output, read_line, sleep_until, spawn
+from programs import IN_MEMORY, Process, address, cpu_seconds, output, read_line, sleep_until, spawn, temporary_folder
 
 # Seconds from the start until waits count. Phones connect in the first half, and pay in the second.
 WARM_UP = 10
@@ -63,15 +63,16 @@ class WholeEdges:
 
     args: argparse.Namespace
     stack: ExitStack
-    folder: Path
     count: int
 
     def __post_init__(self) -> None:
+        # The histories are the benchmark's own, and would queue with the WAL on the disk.
+        self.folder = temporary_folder(self.stack, IN_MEMORY)
         self.certificate, key = self.folder / "cert.pem", self.folder / "key.pem"
         output("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
                "-subj", "/CN=localhost", "-addext", "subjectAltName=DNS:localhost",
                "-addext", "basicConstraints=CA:FALSE", "-keyout", key, "-out", self.certificate)  # fmt: skip
-        backend = address(self.serve("backend", "--threads", "2", "--history", self.folder / "backend.jsonl"))
+        backend = address(self.serve("backend", "--threads", "4", "--history", self.folder / "backend.jsonl"))
         edge = ["edge", "--backend", f"h2c://{backend}", "--workers", "1", "--ledger", self.args.ledger]
         self.edges = [self.serve(*edge, "--cert", self.certificate, "--key", key) for _ in range(self.count)]
         self.addresses = list(map(address, self.edges))
@@ -91,13 +92,15 @@ class WholeEdges:
         report = json.loads(output(self.args.larkwire, *fleet))
         findings = json.loads(output(self.args.larkwire, "check", "--json", *histories))
         keyed, unkeyed = report["payment_ms"], report["other_ms"]
+        payments = findings["payments"]
         return {
+            "added_ms": {name: round(keyed[name] - unkeyed[name], 1) for name in ("p50", "p99")},
             "payment_ms": {name: round(keyed[name], 1) for name in PERCENTILES},
             "unkeyed_ms": {name: round(unkeyed[name], 1) for name in PERCENTILES},
             "p99_by_5_s": [round(window["interactive_p99_ms"]) for window in report["windows"]],
             "measured": keyed["count"],
-            **{name: report[name] for name in ("failed", "wrong", "unfinished")},
-            "payments": findings["payments"],
+            "failed": report["failed"] + payments["sent"] - payments["replayed_in_audit"],
+            "payments": payments,
             "edges_cpu_s": cpu_seconds([edge.pid for edge in self.edges]),
         }
 

@@ -3,12 +3,18 @@
 import os
 import re
 import subprocess
+import tempfile
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 Process = subprocess.Popen[str]
 TICKS = os.sysconf("SC_CLK_TCK")
+ON_DISK, IN_MEMORY = "/var/tmp", "/dev/shm"
+
+
+def temporary_folder(stack: ExitStack, parent: str) -> Path:
+    return Path(stack.enter_context(tempfile.TemporaryDirectory(dir=parent)))
 
 
 def spawn(stack: ExitStack, *command: str | Path) -> Process:
@@ -51,6 +57,17 @@ def stat(pid: int) -> list[str]:
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     except OSError:
         return []
+
+
+def family(pid: int) -> list[int]:
+    """The parent of a process, and all of that parent's children."""
+    parent = stat(pid)[1]
+    return list(map(int, [parent, *Path(f"/proc/{parent}/task/{parent}/children").read_text().split()]))
+
+
+def confine(pid: int, cores: list[int]) -> None:
+    with suppress(ProcessLookupError):
+        os.sched_setaffinity(pid, cores)
 
 
 def cpu_seconds(pids: list[int]) -> float:

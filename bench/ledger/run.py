@@ -7,11 +7,13 @@ does only an edge's ledger work. With --whole-edges, phones pay through real edg
     crates/ledger/cluster/install.sh
     cargo build --release --bins --examples -p larkwire-cli -p larkwire-ledger
 
-With no PART, everything runs on this machine. For several machines, start the database on three with
-`crates/ledger/cluster/cluster FOLDER up --hosts`, and give its URL as --ledger to these parts:
+With no PART, everything runs on this machine, on a new cluster or on the one that --ledger names. Each run
+prints its figures as a line of JSON, and the last lines sum them up.
 
-    fill     once, to store --keys keys that expire at --rate
-    recycle  before each later run: a checkpoint, which also frees WAL files for reuse
+For several machines, start the database on three with `crates/ledger/cluster/cluster FOLDER up --hosts`,
+and give its URL as --ledger to these parts:
+
+    fill     before each run: tops the keys up to --keys, which expire at --rate, and takes a checkpoint
     watch    on the primary's machine: runs the gatherer, and measures both
     pay      on each other machine, with its share of --edges and --rate
 
@@ -21,7 +23,6 @@ With no PART, everything runs on this machine. For several machines, start the d
 import argparse
 import json
 import os
-import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -30,20 +31,20 @@ from typing import Any
 
 from database import Database
 from payers import WARM_UP, LedgerOnly, WholeEdges
-from programs import Process, address, output, sleep_until, spawn
+from programs import ON_DISK, Process, address, confine, output, sleep_until, spawn, temporary_folder
 
 ROOT = Path(__file__).resolve().parents[2]
 CLUSTER = ROOT / "crates/ledger/cluster/cluster"
-# Preloaded keys start to expire as soon as the first edge runs, so this many seconds' worth are added.
-HEAD_START = 30
+# Keys expire whenever an edge runs, so this many seconds' worth are added for the time in which none pays.
+HEAD_START = 120
 # Seconds in which the workload is written, and the edges find the gatherer.
 LEAD_TIME = 20
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("part", nargs="?", choices=["fill", "recycle", "watch", "pay"], metavar="PART")
-    parser.add_argument("--ledger", metavar="URL", help="the cluster that a PART uses")
+    parser.add_argument("part", nargs="?", choices=["fill", "watch", "pay"], metavar="PART")
+    parser.add_argument("--ledger", metavar="URL", help="a running cluster")
     parser.add_argument("--at", type=float, metavar="UNIX_TIME", help="when `watch` and `pay` start")
     parser.add_argument("--larkwire", type=Path, default=ROOT / "target/release/larkwire")
     parser.add_argument("--edges", type=int, default=400)
@@ -51,48 +52,98 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=10_000, help="payments a second")
     parser.add_argument("--keys", type=int, default=10_000_000, help="keys stored throughout")
     parser.add_argument("--seconds", type=int, default=60)
+    parser.add_argument("--runs", type=int, default=1)
+    parser.add_argument("--database-cores", type=int, help="for all nodes and the gatherer [default: a quarter]")
     parser.add_argument("--response-bytes", type=int, default=200)
     parser.add_argument("--gatherer", default="127.0.0.1:0", metavar="ADDR", help="where it listens, or `none`")
     parser.add_argument("--sqlite", action="store_true", help="use an empty SQLite file instead")
     parser.add_argument("--set", action="append", default=["shared_buffers=8GB"], metavar="NAME=VALUE")
     args = parser.parse_args()
-    if bool(args.part) != bool(args.ledger) or (args.part in ("watch", "pay")) != bool(args.at):
-        parser.error("--ledger goes with a PART, and --at with `watch` and `pay`")
+    if (args.part and not args.ledger) or (args.part in ("watch", "pay")) != bool(args.at):
+        parser.error("a PART needs --ledger, and --at goes with `watch` and `pay`")
     with ExitStack() as stack:
-        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp")))
-        print(json.dumps(run(args, stack, folder)))
+        if args.part:
+            print(json.dumps(run_part(args, stack)))
+            return
+        if not args.ledger and not args.sqlite:
+            args.ledger = start_cluster(args, stack)
+            print(json.dumps(fill(args)), flush=True)
+        runs = []
+        for _ in range(args.runs):
+            runs.append(run_on_sqlite(args) if args.sqlite else run_on_postgres(args))
+            print(json.dumps(runs[-1]), flush=True)
+    for number, run in enumerate(runs, 1):
+        print(f"Run {number}: {summary(run)}")
+    if any(run.get("failed") or run["unsettled"] for run in runs):
+        raise SystemExit("some requests failed, were not replayed or were left unsettled")
 
 
-def run(args: argparse.Namespace, stack: ExitStack, folder: Path) -> dict[str, Any]:
+def run_part(args: argparse.Namespace, stack: ExitStack) -> dict[str, Any]:
     match args.part:
         case "fill":
-            return fill(args, folder)
-        case "recycle":
-            Database(args.ledger).recycle_wal()
-            return {}
+            return fill(args)
         case "watch":
             return watch(args, start_gatherer(args, stack), args.at) | await_the_end(args)
-        case "pay":
-            return start_payers(args, stack, folder).pay(args.at)
-    if args.sqlite:
-        args.ledger = str(folder / "ledger.db")
-        return start_payers(args, stack, folder).pay(time.time() + LEAD_TIME) | count_unsettled(args)
-
-    settings = [f"--set={setting}" for setting in args.set]
-    args.ledger = output(CLUSTER, folder, "up", "--direct", f"--owner={os.getpid()}", *settings)
-    stack.callback(output, CLUSTER, folder, "down")
-    result, gatherer, payers = fill(args, folder), start_gatherer(args, stack), start_payers(args, stack, folder)
-    start = time.time() + LEAD_TIME
-    with ThreadPoolExecutor() as pool:
-        watched = pool.submit(watch, args, gatherer, start)
-        return result | payers.pay(start) | watched.result() | count_unsettled(args)
+        case _:
+            return start_payers(args, stack).pay(args.at)
 
 
-def fill(args: argparse.Namespace, folder: Path) -> dict[str, Any]:
-    (folder / "sample").mkdir()
+def run_on_sqlite(args: argparse.Namespace) -> dict[str, Any]:
     with ExitStack() as stack:
-        WholeEdges(args, stack, folder / "sample", 1).pay_once()
-    return {"bytes_per_key": Database(args.ledger).preload(args.keys + HEAD_START * args.rate, args.rate)}
+        args.ledger = str(temporary_folder(stack, ON_DISK) / "ledger.db")
+        return start_payers(args, stack).pay(time.time() + LEAD_TIME) | count_unsettled(args)
+
+
+def run_on_postgres(args: argparse.Namespace) -> dict[str, Any]:
+    top_up(args)
+    with ExitStack() as stack, ThreadPoolExecutor() as pool:
+        gatherer = start_gatherer(args, stack)
+        set_cores_aside(args, stack, gatherer)
+        payers = start_payers(args, stack)
+        start = time.time() + LEAD_TIME
+        watched = pool.submit(watch, args, gatherer, start)
+        return payers.pay(start) | watched.result() | count_unsettled(args)
+
+
+def set_cores_aside(args: argparse.Namespace, stack: ExitStack, gatherer: Process | None) -> None:
+    """Keeps the database and all that starts from now on off each other's cores, as in a deployment."""
+    cores = sorted(os.sched_getaffinity(0))
+    count = len(cores) // 4 if args.database_cores is None else args.database_cores
+    rest, own = cores[: len(cores) - count], cores[len(cores) - count :]
+    for pid in Database(args.ledger).processes() + ([gatherer.pid] if gatherer else []):
+        confine(pid, own or cores)
+    os.sched_setaffinity(0, rest)
+    stack.callback(os.sched_setaffinity, 0, cores)
+
+
+def summary(run: dict[str, Any]) -> str:
+    def waits(name: str) -> str:
+        return f"{run[name]['p50']} / {run[name]['p99']} ms"
+
+    added = f"the ledger added {waits('added_ms')} at p50 / p99"
+    if "payment_ms" not in run:
+        return added
+    return f"payments took {waits('payment_ms')} and requests with no key {waits('unkeyed_ms')}, so {added}"
+
+
+def start_cluster(args: argparse.Namespace, stack: ExitStack) -> str:
+    folder, settings = temporary_folder(stack, ON_DISK), [f"--set={setting}" for setting in args.set]
+    url = output(CLUSTER, folder, "up", "--direct", f"--owner={os.getpid()}", *settings)
+    stack.callback(output, CLUSTER, folder, "down")
+    return url
+
+
+def fill(args: argparse.Namespace) -> dict[str, Any]:
+    top_up(args)
+    return {"bytes_per_key": Database(args.ledger).bytes_per_key()}
+
+
+def top_up(args: argparse.Namespace) -> None:
+    with ExitStack() as stack:
+        WholeEdges(args, stack, 1).pay_once()
+    database = Database(args.ledger)
+    database.top_up(args.keys + HEAD_START * args.rate, args.rate)
+    database.recycle_wal()
 
 
 def start_gatherer(args: argparse.Namespace, stack: ExitStack) -> Process | None:
@@ -103,8 +154,8 @@ def start_gatherer(args: argparse.Namespace, stack: ExitStack) -> Process | None
     return gatherer
 
 
-def start_payers(args: argparse.Namespace, stack: ExitStack, folder: Path) -> LedgerOnly | WholeEdges:
-    return WholeEdges(args, stack, folder, args.edges) if args.whole_edges else LedgerOnly(args, stack)
+def start_payers(args: argparse.Namespace, stack: ExitStack) -> LedgerOnly | WholeEdges:
+    return WholeEdges(args, stack, args.edges) if args.whole_edges else LedgerOnly(args, stack)
 
 
 def watch(args: argparse.Namespace, gatherer: Process | None, start: float) -> dict[str, Any]:
@@ -125,7 +176,7 @@ def count_unsettled(args: argparse.Namespace) -> dict[str, Any]:
     claims = output(args.larkwire, "ledger", "list", "--all", "--json", "--ledger", args.ledger)
     result = {"unsettled": len(claims.splitlines())}
     if not args.sqlite:
-        result["keys_at_end"] = Database(args.ledger).number("SELECT count(*) FROM larkwire.settled")
+        result["keys_at_end"] = Database(args.ledger).count_keys()
     return result
 
 
