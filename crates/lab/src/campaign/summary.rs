@@ -126,14 +126,21 @@ impl Summary {
 fn timings(blows: &[Blow], sightings: &[Sighting], recoveries: &[Duration]) -> Vec<Timing> {
     let of = |kind: fn(Fault) -> bool| blows.iter().filter(move |blow| kind(blow.fault));
     let during = |blow| sightings.iter().filter(move |seen| Blow::touches(blow, seen));
-    let failover = |kind| {
-        let caught = of(kind).flat_map(|blow| {
-            let edge = blow.edge.map(|(address, _)| address);
-            let caught = during(blow).filter(move |seen| seen.key.is_none() && seen.left() == edge);
-            caught.inspect(move |seen| trace_if_slow(seen, blow, blows))
-        });
-        caught.map(|seen| if seen.answered { seen.wait() } else { Duration::MAX }).collect()
+    let caught = |blow| {
+        let edge = Blow::address(blow);
+        during(blow)
+            .filter(move |seen| seen.key.is_none() && seen.left() == edge)
+            .map(move |seen| (blow, seen))
     };
+    let until_answer = |seen: &Sighting, from| if seen.answered { seen.ended - from } else { Duration::MAX };
+    let failover = |kind| {
+        let caught = of(kind).flat_map(caught).inspect(|(blow, seen)| trace_if_slow(seen, blow, blows));
+        caught.map(|(_, seen)| until_answer(seen, seen.due)).collect()
+    };
+    // This leaves out no request, but the time that an earlier fault had already cost it.
+    let since_the_blow = of(|fault| is_kill(fault) || is_freeze(fault) || is_cut(fault))
+        .flat_map(caught)
+        .map(|(blow, seen)| until_answer(seen, seen.due.max(blow.struck)));
     // A request that began later could be saved by the edges' return, and would say nothing of the limit.
     let stranded = of(|fault| fault == Fault::NoEdgeLeft).flat_map(|blow| {
         let cutoff = blow.struck + BLACKOUT - NO_EDGE_TARGET;
@@ -150,15 +157,10 @@ fn timings(blows: &[Blow], sightings: &[Sighting], recoveries: &[Duration]) -> V
     let calm_rides = sightings.iter().take_while(|seen| Some(seen.ended) < first_blow).filter(is_ride);
 
     let all = [
-        ("safe requests caught by a killed edge", failover(|fault| fault == Fault::EdgeKilled)),
-        (
-            "... by a frozen edge",
-            failover(|fault| matches!(fault, Fault::EdgePaused | Fault::EdgePausedLong)),
-        ),
-        (
-            "... by an edge cut off",
-            failover(|f| matches!(f, Fault::EdgeDeaf | Fault::EdgeMute | Fault::EdgeCutOff)),
-        ),
+        ("safe requests caught by a killed edge", failover(is_kill)),
+        ("... by a frozen edge", failover(is_freeze)),
+        ("... by an edge cut off", failover(is_cut)),
+        ("... all three, from when the fault struck", since_the_blow.collect()),
         ("until a request ends, with no edge left", stranded.collect()),
         ("link's return to a new request's answer", recoveries.to_vec()),
         ("no payment, after losing the primary", of(Fault::needs_cluster).map(longest_gap).collect()),
@@ -166,6 +168,18 @@ fn timings(blows: &[Blow], sightings: &[Sighting], recoveries: &[Duration]) -> V
         ("rides before the first fault", calm_rides.map(Sighting::wait).collect()),
     ];
     all.into_iter().filter_map(|(name, waits)| Timing::new(name, waits)).collect()
+}
+
+fn is_kill(fault: Fault) -> bool {
+    fault == Fault::EdgeKilled
+}
+
+fn is_freeze(fault: Fault) -> bool {
+    matches!(fault, Fault::EdgePaused | Fault::EdgePausedLong)
+}
+
+fn is_cut(fault: Fault) -> bool {
+    matches!(fault, Fault::EdgeDeaf | Fault::EdgeMute | Fault::EdgeCutOff)
 }
 
 /// Logs how much of a long wait came before `blow`, and which faults the request met.

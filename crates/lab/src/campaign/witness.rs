@@ -86,6 +86,10 @@ impl Sighting {
 }
 
 impl Blow {
+    pub(super) fn address(&self) -> Option<SocketAddr> {
+        self.edge.map(|(address, _)| address)
+    }
+
     /// Whether the request was open at any time from this blow until it was mended.
     pub(super) fn touches(&self, seen: &Sighting) -> bool {
         seen.ended >= self.struck && self.mended.is_none_or(|mended| seen.due <= mended)
