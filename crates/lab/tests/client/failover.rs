@@ -134,33 +134,6 @@ async fn with_no_edge_left_every_request_ends_within_the_silence_limit_and_a_sec
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_waited_out_an_outage_is_sent_rides_first_and_then_oldest_first() {
-    for is_connected in [false, true] {
-        let mut world = World::new(1, async |_, _| ok());
-        let phone = if is_connected { world.connected_phone().await } else { world.phone() };
-        world.kill(0);
-        if is_connected {
-            // The connection lasts until the middle of the wait.
-            drop(phone.fetch(get()));
-            pass(6000).await;
-        }
-        let mut fetches = Vec::new();
-        for number in 0..400 {
-            let request = http::Request::get(format!("https://api.test/{number}"));
-            let request = request.header("priority", if number % 10 == 9 { "u=1" } else { "u=5" });
-            fetches.push(phone.fetch(request.body(larkwire::Body::empty()).unwrap()));
-            pass(20).await;
-        }
-        world.start(0);
-        join_all(fetches).await.into_iter().for_each(|fetched| assert_eq!(fetched.unwrap().unwrap(), "ok"));
-
-        let order: Vec<u32> =
-            world.seen().iter().map(|(_, head)| head.uri.path()[1..].parse().unwrap()).collect();
-        assert!(order.is_sorted_by_key(|number| (number % 10 != 9, number)), "{order:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_restarted_edge_is_noticed_without_waiting_for_silence() {
     let mut world = World::new(1, async |_, _| ok());
     let phone = world.connected_phone().await;

@@ -3,6 +3,7 @@
 mod city;
 mod failover;
 mod network;
+mod order;
 mod payments;
 mod retries;
 mod suspicion;

@@ -2,6 +2,7 @@
 
 mod request;
 mod task;
+mod waiting;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

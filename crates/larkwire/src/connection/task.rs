@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::ConnectOptions;
+use super::waiting::Waiting;
 use crate::driver::{self, Driver, Notice, Phase, Session};
 use crate::net::{Datagram, Network, Socket};
 use crate::{BoxError, Error, ErrorKind, Outcome, tls};
@@ -28,8 +29,9 @@ pub(super) struct Link {
 /// What passes between a [`Link`] and its task.
 #[derive(Default)]
 pub(super) struct Control {
-    /// Notified when the phase changes, or there is room for another request.
+    /// Notified when the phase changes.
     pub(super) status: Notify,
+    pub(super) waiting: Waiting,
     next_socket: Mutex<Option<Box<dyn Socket>>>,
     abandoned: AtomicBool,
 }
@@ -47,8 +49,8 @@ impl Link {
         })?;
         let control = Arc::<Control>::default();
         let runtime = tokio::runtime::Handle::current();
-        let announcer = Announcer(control.clone());
-        runtime.spawn(Task { driver, session: session.clone(), datagrams: Vec::new(), announcer });
+        let announcer = Announcer { session: session.clone(), control: control.clone() };
+        runtime.spawn(Task { driver, datagrams: Vec::new(), announcer });
         Ok(Self { session, control, remote, runtime, network: options.network.clone() })
     }
 
@@ -93,19 +95,22 @@ fn dial(
 
 struct Task {
     driver: Driver,
-    session: Arc<Session>,
     datagrams: Vec<Datagram>,
     /// Declared after the driver, whose drop closes the connection, so that waiters wake to see that.
     announcer: Announcer,
 }
 
-struct Announcer(Arc<Control>);
+struct Announcer {
+    session: Arc<Session>,
+    control: Arc<Control>,
+}
 
 impl Future for Task {
     type Output = ();
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
-        let Self { driver, session, datagrams, announcer: Announcer(control) } = self.get_mut();
+        let Self { driver, datagrams, announcer } = self.get_mut();
+        let Announcer { session, control } = &*announcer;
         if let Some(socket) = control.next_socket.lock().take() {
             driver.outbox.replace_socket(socket);
             session.update(|state, now| state.h3.quic_mut().network_changed(now));
@@ -117,9 +122,9 @@ impl Future for Task {
                 driver.endpoint.ignore(incoming);
             }
         }
-        let (mut gone, mut unused) = (false, false);
+        let (mut has_news, mut gone, mut unused) = (false, false, false);
         driver.advance(cx, now, |_, state, notice| match notice {
-            Notice::Status => control.status.notify_waiters(),
+            Notice::Status => has_news = true,
             Notice::Advanced => {
                 let open = !matches!(state.phase, Phase::Closed(_)) && !state.h3.is_going_away();
                 unused = open && !state.has_streams() && control.abandoned.load(Ordering::Relaxed);
@@ -127,6 +132,9 @@ impl Future for Task {
             Notice::Gone => gone = true,
             Notice::Request(..) | Notice::Failed => {}
         });
+        if has_news {
+            announcer.announce();
+        }
         if unused {
             // An upload that was answered early may still be on its way, so this lingers.
             session.update(|state, now| match state.phase {
@@ -138,9 +146,17 @@ impl Future for Task {
     }
 }
 
+impl Announcer {
+    /// Passes on that the phase has changed, or that there is room for another request.
+    fn announce(&self) {
+        self.control.status.notify_waiters();
+        self.control.waiting.admit(&self.session);
+    }
+}
+
 impl Drop for Announcer {
     fn drop(&mut self) {
-        self.0.status.notify_waiters();
+        self.announce();
     }
 }
 

@@ -1,0 +1,76 @@
+//! The order in which waiting requests are sent.
+
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::join_all;
+use http::Request;
+use larkwire::{Body, Outcome, Timeouts};
+
+use crate::world::{World, get, ok, pass, slowly};
+
+fn numbered(number: u32, priority: &str) -> Request<Body> {
+    Request::get(format!("https://api.test/{number}"))
+        .header("priority", priority)
+        .body(Body::empty())
+        .unwrap()
+}
+
+fn numbers_seen(world: &World) -> Vec<u32> {
+    world.seen().iter().map(|(_, head)| head.uri.path()[1..].parse().unwrap()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_waited_out_an_outage_is_sent_rides_first_and_then_oldest_first() {
+    for is_connected in [false, true] {
+        let mut world = World::new(1, async |_, _| ok());
+        let phone = if is_connected { world.connected_phone().await } else { world.phone() };
+        world.kill(0);
+        if is_connected {
+            // The connection lasts until the middle of the wait.
+            drop(phone.fetch(get()));
+            pass(6000).await;
+        }
+        let mut fetches = Vec::new();
+        for number in 0..400 {
+            fetches.push(phone.fetch(numbered(number, if number % 10 == 9 { "u=1" } else { "u=5" })));
+            pass(20).await;
+        }
+        world.start(0);
+        join_all(fetches).await.into_iter().for_each(|fetched| assert_eq!(fetched.unwrap().unwrap(), "ok"));
+
+        let order = numbers_seen(&world);
+        assert!(order.is_sorted_by_key(|number| (number % 10 != 9, number)), "{order:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_get_their_streams_in_order_though_the_oldest_are_not_being_polled() {
+    let world = World::new(1, async |_, _| ok());
+    let connection = world.connected_phone().await.client.connection().unwrap();
+    let mut early: Vec<_> =
+        (0..1000).map(|number| Box::pin(connection.send(numbered(number, "u=1")))).collect();
+    early.iter_mut().for_each(|send| assert!(send.now_or_never().is_none()));
+    pass(500).await;
+
+    connection.send(numbered(1000, "u=1")).await.unwrap();
+    assert_eq!(numbers_seen(&world), Vec::from_iter(0..=1000));
+    assert!(join_all(early).await.iter().all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_gives_up_waiting_for_a_stream_is_never_sent() {
+    let world = World::new(1, slowly);
+    let connection = world.connected_phone().await.client.connection().unwrap();
+    let ahead: Vec<_> =
+        (0..600).map(|number| tokio::spawn(connection.send(numbered(number, "u=1")))).collect();
+    pass(1).await;
+    assert!(connection.send(numbered(600, "u=1")).now_or_never().is_none());
+    let mut hasty = numbered(601, "u=1");
+    hasty.extensions_mut().insert(Timeouts { head: Duration::from_millis(50), ..Timeouts::default() });
+    assert_eq!(connection.send(hasty).await.unwrap_err().outcome(), Outcome::NotProcessed);
+
+    join_all(ahead).await.into_iter().for_each(|sent| drop(sent.unwrap().unwrap()));
+    pass(2000).await;
+    assert_eq!(world.seen().len(), 600);
+}
