@@ -5,6 +5,7 @@
 //!
 //! [`quic`] is the transport: it schedules, paces and repairs. A [`Connection`] speaks HTTP/3 (RFC 9114) over it.
 
+mod cache;
 mod config;
 mod connection;
 mod error;
@@ -14,6 +15,7 @@ mod priority;
 pub mod quic;
 mod settings;
 
+pub use cache::prefetch;
 pub use config::{Config, Timeouts};
 pub use connection::{Connection, Event, HeaderBytes, Recv, Sent, Stats};
 pub use error::{Cause, Code, ConnectionError, Failure, SendError};

@@ -109,6 +109,7 @@ impl Future for Task {
     type Output = ();
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
+        larkwire_proto::prefetch(&*self);
         let Self { driver, datagrams, announcer } = self.get_mut();
         let Announcer { session, control } = &*announcer;
         if let Some(socket) = control.next_socket.lock().take() {

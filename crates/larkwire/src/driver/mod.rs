@@ -14,7 +14,6 @@ mod bell;
 mod outbox;
 mod session;
 mod stream;
-mod warm;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::pin::{Pin, pin};
@@ -185,7 +184,7 @@ impl Driver {
         let Some(Entry { session, timer: old_timer, inbox, .. }) = self.entries[handle.0].take() else {
             return;
         };
-        warm::warm(Arc::as_ptr(&session) as usize, size_of::<Session>());
+        session.prefetch();
         let mut state = session.lock();
         state.dequeue();
         let mut notify = |state: &mut State, notice| notify(&session, state, notice);

@@ -95,6 +95,14 @@ impl Session {
         self.state.lock()
     }
 
+    /// Starts to bring the connection back into the processor's cache, after a wait.
+    pub(super) fn prefetch(&self) {
+        let state = self.lock();
+        if !state.wrecked {
+            state.h3.quic().prefetch(self);
+        }
+    }
+
     /// Changes the state machine, and has the driver send what comes of it.
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut State, Instant) -> T) -> T {
         let mut state = self.lock();

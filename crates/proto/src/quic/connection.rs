@@ -90,6 +90,14 @@ impl Quic {
         }
     }
 
+    /// Starts to bring into the processor's cache what most calls need, and all of `owner`, which holds `self`.
+    pub fn prefetch<T>(&self, owner: &T) {
+        self.tap.prefetch();
+        // The sender arrives meanwhile, and says where the rest is.
+        crate::prefetch(owner);
+        self.tap.lock().prefetch();
+    }
+
     /// Takes in an event from the [`Endpoint`](super::Endpoint).
     pub fn handle_event(&mut self, now: Instant, event: ConnectionEvent) {
         {
@@ -159,7 +167,10 @@ impl Quic {
             Event::Stream(StreamEvent::Finished { id } | StreamEvent::Stopped { id, .. }) => {
                 self.tap.lock().forget(id)
             }
-            Event::HandshakeConfirmed => (self.opening, self.confirmed) = (None, true),
+            Event::HandshakeConfirmed => {
+                (self.opening, self.confirmed) = (None, true);
+                self.tap.lock().footprint.survey(&self.inner);
+            }
             _ => {}
         }
         Some(event)

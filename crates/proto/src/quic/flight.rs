@@ -7,6 +7,7 @@ use std::time::Instant;
 use super::congestion::Sent;
 use super::repair::CopyId;
 use super::tap::frame::Piece;
+use crate::cache::prefetch_queue;
 
 /// Ack-eliciting packets that are neither acknowledged nor declared lost, in order of number.
 #[derive(Default)]
@@ -27,6 +28,12 @@ pub(super) enum Cargo {
 }
 
 impl Flight {
+    pub(super) fn prefetch(&self) {
+        prefetch_queue(&self.packets);
+        prefetch_queue(&self.cargo);
+        prefetch_queue(&self.suspects);
+    }
+
     pub(super) fn bytes(&self) -> u64 {
         self.bytes
     }

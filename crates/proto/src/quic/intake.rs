@@ -46,6 +46,10 @@ impl Intake {
         Self { held: Vec::new(), bytes: 0, limit: bytes - RESERVE_BYTES, sweep_at: 0, next_number: 0 }
     }
 
+    pub(super) fn prefetch(&self) {
+        crate::cache::prefetch_ends(&self.held);
+    }
+
     /// Whether it takes up no more than `bytes` now.
     pub(super) fn is_within(&mut self, bytes: usize, noq: &mut Connection) -> bool {
         if self.bytes > bytes {

@@ -6,6 +6,7 @@ mod congestion;
 mod connection;
 mod endpoint;
 mod flight;
+mod footprint;
 mod intake;
 mod migration;
 mod opening;

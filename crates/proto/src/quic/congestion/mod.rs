@@ -88,6 +88,10 @@ pub(super) struct Controller {
 }
 
 impl Controller {
+    pub(super) fn prefetch(&self) {
+        self.sampler.prefetch();
+    }
+
     pub(super) fn new(now: Instant, initial_window: u64) -> Self {
         let mut controller = Self {
             mtu: 1200,

@@ -43,6 +43,10 @@ struct Point {
 }
 
 impl Sampler {
+    pub(super) fn prefetch(&self) {
+        crate::cache::prefetch_queue(&self.points);
+    }
+
     /// Takes in the newest acknowledged packet and its round trip. Gives a sample once the busy period is
     /// long enough.
     pub(super) fn on_ack(

@@ -60,6 +60,10 @@ pub(in crate::quic) struct Plan {
 }
 
 impl Copies {
+    pub(in crate::quic) fn prefetch(&self) {
+        crate::cache::prefetch_ends(&self.watched);
+    }
+
     /// Starts to watch a frame that has just been sent, if there is room.
     pub(in crate::quic) fn watch(
         &mut self,

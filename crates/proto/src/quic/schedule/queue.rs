@@ -79,6 +79,10 @@ impl Queue {
 
     /// The stream to serve. Lower levels take their share in portions of `portion` bytes.
     pub(super) fn next(&self, portion: u64) -> Option<Next> {
+        // An emptied set keeps its node, and `first` would wait for that to come from memory.
+        if self.is_empty() {
+            return None;
+        }
         let &(level, _, id) = self.waiting.first()?;
         if self.overtaken >= URGENT_SHARE * portion && level > 0 {
             let heads = std::iter::successors(self.first_below(level), |head| self.first_below(head.0));

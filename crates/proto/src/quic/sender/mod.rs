@@ -17,6 +17,7 @@ use super::Config;
 use super::class::Lane;
 use super::congestion::{Controller, Room};
 use super::flight::Flight;
+use super::footprint::Footprint;
 use super::intake::Intake;
 use super::receipts::Receipts;
 use super::repair::{Budget, Copies, Parcel, Radio, Recovery};
@@ -46,6 +47,7 @@ pub(super) struct Sender {
     pub(super) schedule: Schedule,
     pub(super) controller: Controller,
     pub(super) intake: Intake,
+    pub(super) footprint: Footprint,
     receipts: Receipts,
     prompter: Prompter,
     uplink: Uplink,
@@ -122,6 +124,7 @@ impl Sender {
             schedule: Schedule::new(config.send_buffer.into(), StreamLimit::new(config).loan()),
             controller: Controller::new(now, config.initial_window.into()),
             intake: Intake::new(config.receive_bytes()),
+            footprint: Footprint::default(),
             receipts: Receipts::default(),
             prompter: Prompter::default(),
             uplink: Uplink::default(),
@@ -186,6 +189,14 @@ impl Sender {
     pub(super) fn forget(&mut self, id: StreamId) {
         self.schedule.remove(id);
         self.copies.forget(id);
+    }
+
+    pub(super) fn prefetch(&self) {
+        self.footprint.prefetch();
+        self.flight.prefetch();
+        self.copies.prefetch();
+        self.intake.prefetch();
+        self.controller.prefetch();
     }
 
     pub(super) fn request_probe(&mut self) {

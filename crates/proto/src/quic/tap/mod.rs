@@ -31,6 +31,11 @@ impl Tap {
         Self(Arc::new(Mutex::new(sender)))
     }
 
+    /// Asks for the sender itself, which taking the lock would wait for.
+    pub(super) fn prefetch(&self) {
+        crate::prefetch(&*self.0);
+    }
+
     pub(super) fn lock(&self) -> MutexGuard<'_, Sender> {
         self.0.lock()
     }
