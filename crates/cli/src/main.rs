@@ -58,7 +58,6 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    allocator::DEPTH.store(std::env::var("RC").map_or(0, |v| v.parse().unwrap()), std::sync::atomic::Ordering::Relaxed);
     let cli = Cli::parse();
     cli.logging.install();
     larkwire_lab::stage::exit_with_parent();
