@@ -14,8 +14,10 @@ This time we listed all that a ride needs, asked who else can take it, and wrote
 | The same, for a receipt of 3 KB | Over 1,200 bytes and with no priority it was bulk | Up to 8 KiB it may use half of what is kept |
 | Credit for its request | Two uploads that a backend did not read held the edge's window, and noq returns credit an eighth at a time | The edge returns scarce credit after each read, as phones already did |
 
-The rule of open siblings replaced a second guess in the backlog, which had its own idea of what a sibling is. The one idea now skips `api` and
-a version, and adds the path's depth. The first segment alone made tiles and rides under `/api` one family, and the folder made each `/img/HASH/thumb` its own.
+The rule of open siblings replaced a second guess in the backlog, which had its own idea of what a sibling is. The first segment alone made tiles and rides under `/api` one
+family. Skipping `api` and a version, and adding the depth (4c167de), failed the audit again: `PUT /h1/rides/7/position` passed for a sibling of `GET /h1/packs/3/data`, and all such rides
+waited 22 s to be rejected. Siblings must now agree in their method and in every segment with no digit or dot. That misses `/users/ann/avatar`, but a tile taken for a ride costs
+a few copies, and a ride taken for a tile can be lost.
 
 **Not built.**
 

@@ -1,9 +1,9 @@
 //! How urgent a message is: said in RFC 9218's terms, or guessed when the app says nothing.
 
-use std::hash::BuildHasher;
+use std::hash::{Hash, Hasher};
 use std::time::{Duration, Instant};
 
-use rustc_hash::FxBuildHasher;
+use rustc_hash::FxHasher;
 
 /// The priority of a response (RFC 9218 section 4).
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -56,17 +56,21 @@ impl Priority {
     }
 }
 
-/// What the paths of sibling requests, such as map tiles, have in common: their depth, and their first segment
-/// that is not `api` or a version.
+/// What sibling requests, such as map tiles, have in common: their method, and their path but for the segments
+/// that look like an ID or a file's name.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Family(u32);
 
 impl Family {
-    pub(crate) fn of(path: &[u8]) -> Self {
-        let path = path.split(|&byte| byte == b'?').next().unwrap_or_default();
-        let mut segments = path.split(|&byte| byte == b'/');
-        let name = segments.find(|segment| !matches!(*segment, [] | b"api" | [b'v', b'0'..=b'9', ..]));
-        Self(FxBuildHasher.hash_one((name, segments.count())) as u32)
+    pub(crate) fn of(method: &[u8], path: &[u8]) -> Self {
+        let mut hasher = FxHasher::default();
+        method.hash(&mut hasher);
+        for segment in path.split(|&byte| byte == b'?').next().unwrap_or_default().split(|&byte| byte == b'/')
+        {
+            let varies = segment.iter().any(|&byte| byte.is_ascii_digit() || byte == b'.');
+            (!varies).then_some(segment).hash(&mut hasher);
+        }
+        Self(hasher.finish() as u32)
     }
 }
 
@@ -126,7 +130,7 @@ mod tests {
     fn a_burst_needs_several_siblings_close_together() {
         let (mut burst, now) = (Burst::default(), Instant::now());
         let mut includes =
-            |at, n| burst.includes(at, Family::of(format!("/tiles/{n}").as_bytes()), [].into_iter());
+            |at, n| burst.includes(at, Family::of(b"GET", format!("/tiles/{n}").as_bytes()), [].into_iter());
         let seen: Vec<_> = (0..5).map(|n| includes(now, n)).collect();
         assert_eq!(seen, [false, false, false, true, true]);
         assert!(!includes(now + Duration::from_secs(1), 9));
@@ -134,7 +138,7 @@ mod tests {
 
     #[test]
     fn requests_that_come_singly_are_a_burst_once_many_are_open() {
-        let (tile, ride) = (Family::of(b"/tiles/1"), Family::of(b"/rides/1"));
+        let (tile, ride) = (Family::of(b"GET", b"/tiles/1"), Family::of(b"GET", b"/rides/1"));
         let includes =
             |family, open| Burst::default().includes(Instant::now(), family, vec![tile; open].into_iter());
         assert_eq!([includes(tile, 7), includes(tile, 8), includes(ride, 8)], [false, true, false]);
@@ -145,11 +149,15 @@ mod tests {
         for (path, sibling, other) in [
             ("/api/v1/tiles/16/3/4.mvt", "/api/v1/tiles/15/9/9.mvt", "/api/v1/rides/a7/b/c"),
             ("/app/tiles/16/3/4.mvt", "/app/tiles/15/9/9.mvt", "/app/rides/a7?from=/1/2"),
+            ("/app/packs/1/data", "/app/packs/2/data", "/app/rides/7/position"),
+            ("/static/app.js", "/static/app.css", "/static/config"),
             ("/img/a7f/thumb", "/img/c01/thumb", "/rides/a7/eta"),
             ("/tile?x=1", "/tile?x=2/3", "/ride"),
         ] {
-            let [path, sibling, other] = [path, sibling, other].map(|path| Family::of(path.as_bytes()));
+            let [path, sibling, other] =
+                [path, sibling, other].map(|path| Family::of(b"GET", path.as_bytes()));
             assert!(path == sibling && path != other);
         }
+        assert_ne!(Family::of(b"GET", b"/rides/7"), Family::of(b"PUT", b"/rides/7"));
     }
 }

@@ -190,7 +190,7 @@ impl Connection {
                 // Payments made together are no screen of tiles.
                 let priority = request.priority;
                 if head.method != b"POST" || priority.urgency.is_some() {
-                    let Urgency { interactive, family, burst } = self.urgency(now, head.path, priority);
+                    let Urgency { interactive, family, burst } = self.urgency(now, &head, priority);
                     self.burst = burst;
                     let request = self.request(id);
                     (request.interactive, request.family) = (interactive, family);

@@ -68,7 +68,7 @@ impl Connection {
         let length = head.body_length(false).after(0, end)?;
         self.check_size(fields)?;
         let priority = head.priority.as_deref().map(Priority::parse).unwrap_or_default();
-        let Urgency { interactive, family, burst } = self.urgency(now, head.path, priority);
+        let Urgency { interactive, family, burst } = self.urgency(now, &head, priority);
         if !interactive && !self.has_bulk_stream() {
             self.withheld = true;
             return Err(SendError::Blocked);

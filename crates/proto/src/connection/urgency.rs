@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use super::{Connection, Event};
+use crate::message::Head;
 use crate::priority::{Burst, Family, Priority};
 
 /// Whether someone is taken to be waiting for a request.
@@ -16,12 +17,13 @@ pub(super) struct Urgency {
 
 impl Connection {
     /// Judges a request by its priority, or with none, by its siblings.
-    pub(super) fn urgency(&self, now: Instant, path: &[u8], priority: Priority) -> Urgency {
+    pub(super) fn urgency(&self, now: Instant, head: &Head<'_>, priority: Priority) -> Urgency {
         let mut burst = self.burst;
         if let Some(interactive) = priority.interactive() {
             return Urgency { interactive, family: None, burst };
         }
-        let (family, open) = (Family::of(path), self.requests.values().filter_map(|request| request.family));
+        let (family, open) =
+            (Family::of(head.method, head.path), self.requests.values().filter_map(|request| request.family));
         Urgency { interactive: !burst.includes(now, family, open), family: Some(family), burst }
     }
 
