@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use http::{HeaderValue, Response};
+use http::Response;
 
 use super::Stats;
 use super::budget::{Account, Budget, Loan};
-use super::request_queue::{Part, RequestQueue};
+use super::request_queue::{Part, RequestQueue, Seat};
 use super::stats::Tally;
-use crate::client::SHEDDING;
+use crate::client::{SHEDDING, warning};
 use crate::driver;
 
 /// What a running request is taken to cost in its task and in the service's buffers.
@@ -37,6 +37,7 @@ pub(super) struct Share {
 /// What one connection has had of a [`Share`].
 pub(super) struct Standing {
     account: Arc<Account>,
+    pub(super) seat: Seat,
     /// When the connection will have paid off its cancellations.
     cancels_paid_at: Instant,
     /// Until when its bulk requests belong to one burst.
@@ -61,9 +62,9 @@ impl Share {
     }
 
     /// Tells the client, with a response that it gets anyway, that its next burst is likely to be turned away.
-    pub(super) fn warn_if_shedding<B>(&self, mut response: Response<B>) -> Response<B> {
-        if self.queue.is_overwhelmed(driver::now()) {
-            response.headers_mut().insert(SHEDDING, HeaderValue::from_static("?1"));
+    pub(super) fn warn_if_shedding<B>(&self, seat: Seat, mut response: Response<B>) -> Response<B> {
+        if let Some(hold) = self.queue.warning(driver::now(), seat) {
+            response.headers_mut().insert(SHEDDING, warning(hold));
         }
         response
     }
@@ -90,7 +91,7 @@ impl Share {
 
 impl Standing {
     pub(super) fn new(account: Arc<Account>, now: Instant) -> Self {
-        Self { account, cancels_paid_at: now, burst_ends: now, burst_is_let_in: true }
+        Self { account, seat: Seat::random(), cancels_paid_at: now, burst_ends: now, burst_is_let_in: true }
     }
 
     /// Finds the memory for a request, which holds the loan until it ends.
@@ -125,7 +126,7 @@ impl Standing {
         if now < self.burst_ends {
             return self.burst_is_let_in && share.queue.lets_in(now, Part::Rest);
         }
-        self.burst_is_let_in = share.queue.lets_in(now, Part::First);
+        self.burst_is_let_in = share.queue.lets_in(now, Part::First(self.seat));
         self.burst_ends = now + if self.burst_is_let_in { BURST } else { REFUSED_BURST };
         self.burst_is_let_in
     }

@@ -15,6 +15,7 @@ use super::allowance::Charge;
 use super::backlog::RESPONDING_BYTES;
 use super::budget::Loan;
 use super::heads::Mapped;
+use super::request_queue::Seat;
 use super::{Peer, Rejected, heads};
 use crate::driver::{Head, Receiver, Sender, Session};
 use crate::{Body, BoxError};
@@ -36,6 +37,7 @@ pub(super) struct Exchange {
     pub(super) loan: Loan,
     pub(super) charge: Option<Charge>,
     pub(super) mapped: Mapped,
+    pub(super) seat: Seat,
     pub(super) share: Arc<Share>,
 }
 
@@ -84,7 +86,7 @@ impl Exchange {
             };
             let body = (unless_stopped(&self.sender, pin!(response)).await)
                 .and_then(|response| succeeded(response.map_err(Into::into)))
-                .map(|response| self.share.warn_if_shedding(response))
+                .map(|response| self.share.warn_if_shedding(self.seat, response))
                 .and_then(|response| send_head(&mut self.sender, response, is_head));
             let Some(body) = body else { return };
             if let Some(charge) = &mut self.charge {

@@ -125,6 +125,7 @@ impl Phone {
             loan,
             charge,
             mapped: self.mapped,
+            seat: self.standing.seat,
             share: share.clone(),
         })
     }

@@ -8,11 +8,15 @@
 //! to both ends, and their repair then multiplies the load. A request in this queue has been acknowledged, and
 //! costs nothing more.
 
+mod rota;
+
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, Semaphore};
 
+use self::rota::Rota;
+pub(super) use self::rota::Seat;
 use crate::driver;
 
 /// Rounds are kept short: a connection sends one paced burst in each, and takes a long one for congestion.
@@ -47,13 +51,15 @@ pub(super) struct RequestQueue {
     bulk: Semaphore,
     someone_waits: Notify,
     load: Mutex<Load>,
+    /// Locked only while `load` is.
+    rota: Mutex<Rota>,
     epoch: Instant,
 }
 
 /// Where a bulk request stands in its connection's burst.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub(super) enum Part {
-    First,
+    First(Seat),
     /// The first was let in.
     Rest,
 }
@@ -87,31 +93,44 @@ struct Place<'a> {
 impl RequestQueue {
     pub(super) fn new() -> Self {
         let [interactive, bulk] = [INTERACTIVE_STARTS, BULK_STARTS].map(Semaphore::new);
-        Self { interactive, bulk, someone_waits: Notify::new(), load: Mutex::default(), epoch: driver::now() }
+        let (epoch, load) = (driver::now(), Mutex::default());
+        Self { interactive, bulk, someone_waits: Notify::new(), load, rota: Rota::new(epoch).into(), epoch }
     }
 
     /// Whether a bulk request may join. If not, it is turned away as it arrives, which needs no task or timer.
     pub(super) fn lets_in(&self, now: Instant, part: Part) -> bool {
         let mut load = self.load.lock();
-        let is_shedding = is_recent(load.shed_at, now);
-        if !is_shedding && !load.has_stood(now, PEAK) {
-            return true;
-        }
-        let has_room = load.packets < driver::DATAGRAMS_PER_TURN && load.pace * load.waiting < BULK_PATIENCE;
-        let chance = match part {
-            _ if !has_room => 0.0,
-            Part::First => load.chance(now),
-            Part::Rest => return true,
+        let Part::First(seat) = part else {
+            let lets_in = !load.may_shed(now) || load.has_room();
+            if !lets_in {
+                load.on_shed(now, 0.0);
+            }
+            return lets_in;
         };
-        let luck = load.luck + chance;
-        load.luck = luck.fract();
-        let lets_in = luck >= 1.0;
-        if !lets_in {
-            load.on_shed(now, chance);
-        } else if is_shedding && part == Part::First {
-            load.promised = Some((load.promised(now) + FOLLOWERS, now));
+        let (chance, rota) = self.review(&load, now);
+        if rota.is_open(now, seat) {
+            let luck = load.luck + (chance / rota.share()).min(1.0);
+            load.luck = luck.fract();
+            if luck >= 1.0 {
+                if is_recent(load.shed_at, now) || rota.share() < 1.0 {
+                    load.promised = Some((load.promised(now) + FOLLOWERS, now));
+                }
+                return true;
+            }
         }
-        lets_in
+        load.on_shed(now, chance);
+        false
+    }
+
+    /// If the worker is turning most new bursts away, for how long it will refuse this connection's.
+    pub(super) fn warning(&self, now: Instant, seat: Seat) -> Option<Duration> {
+        let mut load = self.load.lock();
+        let (_, rota) = self.review(&load, now);
+        if rota.share() < 1.0 {
+            // Bursts that phones keep to themselves are shed all the same.
+            load.on_shed(now, 0.0);
+        }
+        is_recent(load.overwhelmed_at, now).then(|| rota.hold(now, seat))
     }
 
     /// Waits for a request's turn to start, and says whether it came in time.
@@ -125,11 +144,6 @@ impl RequestQueue {
     pub(super) fn on_packets(&self, count: usize) {
         let mut load = self.load.lock();
         (load.packets, load.most_packets) = (count, load.most_packets.max(count));
-    }
-
-    /// Whether the worker has just been turning away most new bursts.
-    pub(super) fn is_overwhelmed(&self, now: Instant) -> bool {
-        is_recent(self.load.lock().overwhelmed_at, now)
     }
 
     /// Whether the worker is overwhelmed, or late with its packets for longer than a burst explains. A queue of
@@ -163,6 +177,13 @@ impl RequestQueue {
         }
     }
 
+    /// A new burst's chance, and the rota once it has taken that in.
+    fn review(&self, load: &Load, now: Instant) -> (f32, MutexGuard<'_, Rota>) {
+        let (chance, mut rota) = (load.chance(now), self.rota.lock());
+        rota.on_chance(now, chance);
+        (chance, rota)
+    }
+
     async fn wait_in_line(&self, starts: &Semaphore, interactive: bool) -> bool {
         let place = Place::new(&self.load);
         self.someone_waits.notify_one();
@@ -188,8 +209,21 @@ impl RequestQueue {
 impl Load {
     /// The chance that a new burst is let in.
     fn chance(&self, now: Instant) -> f32 {
+        if !self.may_shed(now) {
+            return 1.0;
+        } else if !self.has_room() {
+            return 0.0;
+        }
         let wait = self.pace.mul_f32(self.waiting as f32 + self.promised(now));
         (-wait.saturating_sub(LONG_WAIT).div_duration_f32(HALVING)).exp2()
+    }
+
+    fn may_shed(&self, now: Instant) -> bool {
+        is_recent(self.shed_at, now) || self.has_stood(now, PEAK)
+    }
+
+    fn has_room(&self) -> bool {
+        self.packets < driver::DATAGRAMS_PER_TURN && self.pace * self.waiting < BULK_PATIENCE
     }
 
     fn promised(&self, now: Instant) -> f32 {

@@ -77,6 +77,8 @@ async fn while_packets_pile_up_only_interactive_requests_start_and_the_queue_clo
 struct Fates {
     served: usize,
     bursts_refused: usize,
+    /// Bursts that their phones had been told to hold back.
+    bursts_held: usize,
     /// Requests of bursts that were let in, and that were shed all the same.
     wasted: usize,
     /// Bursts that arrived while repair was paused.
@@ -99,11 +101,21 @@ async fn offer(times_capacity: f64, round_trip: Option<Duration>) -> Fates {
     while at < end {
         at += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / (200.0 * times_capacity));
         tokio::time::sleep_until(at).await;
-        let (queue, fates) = (queue.clone(), fates.clone());
+        let (queue, fates, seat) = (queue.clone(), fates.clone(), Seat(rng.random()));
+        // A phone's last response came so long before its burst.
+        let silence = Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln());
         tokio::spawn(async move {
+            if round_trip.is_some() {
+                let hold = queue.warning(driver::now(), seat).map(crate::client::warning);
+                let seconds = hold.and_then(|value| value.to_str().ok()?.split_once('=')?.1.parse().ok());
+                sleep(silence).await;
+                if silence < Duration::from_secs(seconds.unwrap_or(0)) {
+                    return fates.lock().bursts_held += 1;
+                }
+            }
             let is_warned = is_recent(queue.load.lock().shed_at, driver::now());
             fates.lock().bursts_strained += usize::from(queue.is_strained(driver::now()));
-            if !queue.lets_in(driver::now(), Part::First) {
+            if !queue.lets_in(driver::now(), Part::First(seat)) {
                 return fates.lock().bursts_refused += 1;
             }
             let request = async || match queue.lets_in(driver::now(), Part::Rest) && queue.wait(false).await {
@@ -139,8 +151,32 @@ async fn past_its_peak_a_worker_stays_busy_and_serves_the_bursts_that_it_lets_in
     for times_capacity in [1.2, 2.0, 4.0] {
         for round_trip in [None, Some(Duration::ZERO), Some(Duration::from_millis(130))] {
             let fates = offer(times_capacity, round_trip).await;
+            println!("{times_capacity} times, {round_trip:?}: {fates:?}");
             assert!(fates.served > 30 * 8000 * 9 / 10, "{times_capacity} times, {round_trip:?}: {fates:?}");
             assert!(fates.wasted < fates.served / 50, "{times_capacity} times, {round_trip:?}: {fates:?}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_a_heavy_overload_most_bursts_that_find_no_room_are_never_sent() {
+    let fates = offer(4.0, Some(Duration::from_millis(130))).await;
+    assert!(fates.bursts_held > fates.bursts_refused, "{fates:?}");
+}
+
+#[test]
+fn every_connection_is_open_for_the_same_share_of_the_time_and_all_are_once_there_is_room() {
+    let began = Instant::now();
+    let (mut rota, at) = (Rota::new(began), |tenths: u32| began + Duration::from_millis(100) * tenths);
+    rota.on_chance(at(10), 0.2);
+    for seat in [0.0, 0.3, 0.99].map(Seat) {
+        let open = (10..810).filter(|&tenths| rota.is_open(at(tenths), seat)).count();
+        assert!((190..=210).contains(&open), "{open}");
+        assert!((10..90).all(|tenths| {
+            let opens = at(tenths) + rota.hold(at(tenths), seat);
+            rota.is_open(opens + Duration::from_millis(500), seat)
+        }));
+    }
+    (11..=16).for_each(|tenths| rota.on_chance(at(tenths), 1.0));
+    assert_eq!(rota.share(), 1.0);
 }
