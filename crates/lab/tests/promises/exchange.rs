@@ -160,6 +160,31 @@ fn a_priority_may_be_spread_over_several_field_lines() {
 }
 
 #[test]
+fn only_requests_that_say_they_are_bulk_are_refused_unread_and_only_for_a_time() {
+    let mut pair: Pair = connect_with(LinkSpec::clean(), Config::client().standard(), Config::server());
+    let (bulk, urgent) = (("priority", "u=5, i"), ("priority", "u=1"));
+    // The first round has literals, and later ones refer to the table.
+    for _ in 0..4 {
+        let until = pair.now + SECOND;
+        pair.server().unwrap().refuse_bulk_until(until);
+        let tile = send(&mut pair, &request("GET", &[("x-tag", "a"), bulk]), true);
+        let others = [&[urgent][..], &[], &[bulk, urgent], &[("prioritx", "u=5")], &[bulk]].map(|extra| {
+            let list = request("GET", extra);
+            (send(&mut pair, &list, true), list)
+        });
+        let update = Priority { urgency: Some(1), incremental: false };
+        pair.client().unwrap().set_priority(others[4].0, update);
+        run(&mut pair, SECOND);
+        assert_eq!(heads(pair.server()), others);
+        let failures = failures(pair.client());
+        assert!(matches!(&failures[..], [(id, failure)] if *id == tile && failure.not_processed()));
+    }
+    send(&mut pair, &request("GET", &[bulk]), true);
+    run(&mut pair, SECOND);
+    assert_eq!(heads(pair.server()).len(), 1);
+}
+
+#[test]
 fn a_simulation_repeats_exactly_from_its_seed() {
     let run = |seed| {
         let workload = Workload::generated(Generator::new(Kind::RushHour, 8, 20 * SECOND, 1));

@@ -131,7 +131,7 @@ impl Future for Task {
                 unused = open && !state.has_streams() && control.abandoned.load(Ordering::Relaxed);
             }
             Notice::Gone => gone = true,
-            Notice::Request(..) | Notice::Failed => {}
+            Notice::Request(..) | Notice::Refused | Notice::Failed => {}
         });
         if has_news {
             announcer.announce();

@@ -70,6 +70,8 @@ pub(crate) enum Notice {
     Status,
     /// The peer has opened a request.
     Request(StreamId, Head),
+    /// A bulk request has been rejected unread.
+    Refused,
     /// A request has failed or been cancelled by the peer.
     Failed,
     /// The driver has finished a visit.
@@ -172,6 +174,7 @@ impl State {
                         wake(&mut slot.reader);
                     });
                 }
+                Event::Refused => return Some(Notice::Refused),
                 Event::Interim { .. } => {}
                 Event::Readable(id) => self.with_slot(id, |slot| wake(&mut slot.reader)),
                 Event::Writable(id) => self.with_slot(id, |slot| wake(&mut slot.writer)),

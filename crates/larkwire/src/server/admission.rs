@@ -116,6 +116,11 @@ impl Standing {
         loan
     }
 
+    /// The end of the last burst, if that was turned away.
+    pub(super) fn refuses_bulk_until(&self) -> Option<Instant> {
+        (!self.burst_is_let_in).then_some(self.burst_ends)
+    }
+
     /// A request that was still running has been cancelled.
     pub(super) fn on_cancel(&mut self, now: Instant) {
         self.cancels_paid_at = self.cancels_paid_at.max(now) + CANCEL_INTERVAL;

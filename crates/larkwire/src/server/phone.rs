@@ -114,6 +114,9 @@ impl Phone {
     ) -> Option<Exchange> {
         let loan = self.standing.admit(share, now, head.fields.len(), head.interactive);
         let (Some(loan), Some(addr)) = (loan, state.h3.quic().remote_address()) else {
+            if let Some(until) = self.standing.refuses_bulk_until() {
+                state.h3.refuse_bulk_until(until);
+            }
             state.h3.reject(id);
             return None;
         };

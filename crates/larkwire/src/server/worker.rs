@@ -143,6 +143,7 @@ impl Worker {
             }
             match notice {
                 Notice::Request(id, head) => admitted.extend(phone.admit(share, state, now, id, head)),
+                Notice::Refused => share.count_shed(false),
                 Notice::Failed => phone.standing.on_cancel(now),
                 Notice::Advanced => {
                     if phone.resume(share, state, now, admitted) {

@@ -59,6 +59,7 @@ pub struct Connection {
     /// Requests with bytes of their heads to read, once the application has taken the events before them.
     unread_heads: VecDeque<StreamId>,
     heads_on_demand: bool,
+    refuses_bulk_until: Option<Instant>,
     burst: Burst,
     /// A bulk request waits for one of the streams that are kept for interactive ones.
     withheld: bool,
@@ -102,6 +103,8 @@ pub enum Event {
         /// it is a POST or no part of a burst.
         interactive: bool,
     },
+    /// A bulk request has been rejected unread, as [`Connection::refuse_bulk_until`] allows.
+    Refused,
     /// A 1xx response.
     Interim {
         /// The request's stream.
@@ -168,6 +171,7 @@ impl Connection {
             early_priorities: FxHashMap::default(),
             unread_heads: VecDeque::new(),
             heads_on_demand: false,
+            refuses_bulk_until: None,
             burst: Burst::default(),
             withheld: false,
             held: 0,

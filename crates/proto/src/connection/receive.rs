@@ -14,6 +14,7 @@ use super::{Connection, Event, qpack_id};
 use crate::error::{Cause, Code, ConnectionError, Failure};
 use crate::frame::{self, Frame, Halt, Incoming};
 use crate::message::{self, Head, Malformed};
+use crate::priority::Priority;
 use crate::quic::{Dir, StreamId};
 use crate::{Field, qpack};
 
@@ -47,6 +48,8 @@ enum Stop {
     Halt(Halt),
     Malformed(Malformed),
     TooLarge,
+    /// A bulk request, while those are refused.
+    Unwanted,
     Connection(ConnectionError),
 }
 
@@ -81,6 +84,12 @@ impl Connection {
     /// A few bytes can decode to a whole list, so otherwise the events of a few packets can take megabytes.
     pub fn decode_on_demand(&mut self) {
         self.heads_on_demand = true;
+    }
+
+    /// Until then, a request that its `priority` marks as bulk may be rejected with no [`Event::Head`], where
+    /// that spares decoding it. [`Event::Refused`] counts it. Server only.
+    pub fn refuse_bulk_until(&mut self, until: Instant) {
+        self.refuses_bulk_until = Some(until);
     }
 
     pub(super) fn accept_requests(&mut self, now: Instant) -> Result<(), ConnectionError> {
@@ -241,6 +250,9 @@ impl Connection {
     fn read_fields(&mut self, id: StreamId) -> Result<Vec<Field>, Stop> {
         let before = self.request(id).inbound.held();
         let result = self.read_block(id).and_then(|(section, block)| {
+            if self.is_unwanted(id, &section, &block) {
+                return Err(Stop::Unwanted);
+            }
             let fields = self.decoder.decode(section, &block)?;
             self.received_header_bytes +=
                 HeaderBytes { raw: raw_size(&fields) as u64, encoded: block.len() as u64 };
@@ -249,6 +261,14 @@ impl Connection {
         let after = self.request(id).inbound.held();
         self.set_held(self.held - before + after);
         result
+    }
+
+    fn is_unwanted(&mut self, id: StreamId, section: &qpack::Section, block: &[u8]) -> bool {
+        self.refuses_bulk_until.is_some_and(|until| self.liveness.last_contact() < until)
+            && self.request(id).inbound.phase == Phase::Head
+            && !self.request(id).reprioritized
+            && (self.decoder.peek(section, block, b"priority"))
+                .is_some_and(|field| Priority::parse(&field).interactive() == Some(false))
     }
 
     /// Gives a header block once all of it, and every insert that it needs, has arrived.
@@ -293,6 +313,11 @@ impl Connection {
                 return Err(ConnectionError::violation(Code::FRAME_ERROR, "a stream ends inside a frame"));
             }
             Stop::Connection(error) => return Err(error),
+            Stop::Unwanted => {
+                self.reject(id);
+                self.events.push_back(Event::Refused);
+                return Ok(Recv::Pending);
+            }
             Stop::Halt(Halt::Finished) => {
                 let code = if server { Code::REQUEST_INCOMPLETE } else { Code::MESSAGE_ERROR };
                 (code, Failure::unknown(Cause::Malformed(Malformed::NoHead)))

@@ -2,6 +2,8 @@
 
 mod standard;
 
+use bytes::Bytes;
+
 use crate::index::InsertCount;
 use crate::table::Table;
 use crate::wire::instruction::DecoderInstruction;
@@ -144,6 +146,16 @@ impl Decoder {
             self.acknowledged = self.acknowledged.max(section.required());
         }
         Ok(fields)
+    }
+
+    /// The value of the one field called `name` in a block that [`is_ready`](Self::is_ready), found without
+    /// decoding the other values. It changes nothing, so the block must still be decoded or its stream cancelled.
+    ///
+    /// `None` leaves the question to [`decode`](Self::decode): there may be no such field, several or a fault.
+    /// So does a compact block, which has few literals to skip.
+    pub fn peek(&self, section: &Section, whole_block: &[u8], name: &[u8]) -> Option<Bytes> {
+        let Start::Standard(prefix) = section.start else { return None };
+        standard::peek(whole_block.get(section.skipped..)?, prefix, &self.table, name)
     }
 
     /// Gives up on a stream that may still have undecoded blocks, which frees what they pin

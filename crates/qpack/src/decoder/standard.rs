@@ -45,6 +45,36 @@ pub(super) fn decode(lines: &[u8], prefix: Prefix, table: &Table, room: usize) -
     Ok(block.list.finish())
 }
 
+/// The value of the only line called `wanted`.
+pub(super) fn peek(lines: &[u8], prefix: Prefix, table: &Table, wanted: &[u8]) -> Option<Bytes> {
+    let (mut input, mut found, mut spelled) = (Reader(lines), None, Vec::new());
+    let look_up = |source| match source {
+        Source::Static(index) => Some((index.name(), index.value())),
+        Source::Dynamic(index) => entry(table, prefix, index).ok().map(|it| (&it.name[..], &it.value[..])),
+    };
+    while !input.0.is_empty() {
+        let value = match Line::read(&mut input, prefix.base).ok()? {
+            Line::Indexed(source) => match look_up(source)? {
+                (name, value) if name == wanted => Bytes::copy_from_slice(value),
+                _ => continue,
+            },
+            Line::NameReference { name, value, .. } if look_up(name)?.0 == wanted => value.decode().ok()?,
+            Line::Literal { name, value, .. } if name.is(wanted, &mut spelled) => value.decode().ok()?,
+            _ => continue,
+        };
+        if found.replace(value).is_some() {
+            return None;
+        }
+    }
+    found
+}
+
+/// Section 2.2.3.
+#[inline]
+fn entry(table: &Table, prefix: Prefix, index: Absolute) -> Result<&Entry, Fault> {
+    table.get(index).filter(|_| prefix.required.includes(index)).ok_or(Fault::NoSuchEntry)
+}
+
 const USUAL_FIELDS: usize = 28;
 
 struct Block<'a> {
@@ -54,7 +84,7 @@ struct Block<'a> {
     list: List,
 }
 
-impl<'a> Block<'a> {
+impl Block<'_> {
     /// The next name and value, and whether they must never be indexed.
     #[inline]
     fn field(&mut self) -> Result<(Text, Text, bool), Fault> {
@@ -63,13 +93,15 @@ impl<'a> Block<'a> {
                 (Text::fixed(index.name()), Text::fixed(index.value()), false)
             }
             Line::Indexed(Source::Dynamic(index)) => {
-                let entry = self.entry(index)?;
+                let entry = entry(self.table, self.prefix, index)?;
                 (Text::Shared(entry.name.clone()), Text::Shared(entry.value.clone()), false)
             }
             Line::NameReference { name, value, never_index } => {
                 let name = match name {
                     Source::Static(index) => Text::fixed(index.name()),
-                    Source::Dynamic(index) => Text::Shared(self.entry(index)?.name.clone()),
+                    Source::Dynamic(index) => {
+                        Text::Shared(entry(self.table, self.prefix, index)?.name.clone())
+                    }
                 };
                 (name, self.spell(value)?, never_index)
             }
@@ -82,11 +114,5 @@ impl<'a> Block<'a> {
     #[inline]
     fn spell(&mut self, literal: Literal<'_>) -> Result<Text, Fault> {
         literal.spell(self.list.text()).map(Text::Spelled)
-    }
-
-    /// Section 2.2.3.
-    #[inline]
-    fn entry(&self, index: Absolute) -> Result<&'a Entry, Fault> {
-        self.table.get(index).filter(|_| self.prefix.required.includes(index)).ok_or(Fault::NoSuchEntry)
     }
 }

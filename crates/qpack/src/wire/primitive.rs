@@ -121,6 +121,13 @@ impl Literal<'_> {
         Ok(out.len() - start)
     }
 
+    /// Whether this spells `text`. Its length nearly always settles that, and otherwise it is spelled in `scratch`.
+    pub(crate) fn is(self, text: &[u8], scratch: &mut Vec<u8>) -> bool {
+        let len = if self.huffman { huffman::bit_len(text).div_ceil(8) } else { text.len() };
+        scratch.clear();
+        self.bytes.len() == len && self.spell(scratch).is_ok() && scratch == text
+    }
+
     fn shortest_text(huffman: bool, len: usize) -> usize {
         if huffman { len / Self::MAX_EXPANSION } else { len }
     }
