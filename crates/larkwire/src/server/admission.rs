@@ -43,6 +43,7 @@ pub(super) struct Standing {
     /// Until when its bulk requests belong to one burst.
     burst_ends: Instant,
     burst_is_let_in: bool,
+    leads: bool,
 }
 
 impl Share {
@@ -51,9 +52,11 @@ impl Share {
     }
 
     /// Finds the time for a request that has been [admitted](Standing::admit).
-    pub(super) async fn take_turn(&self, interactive: bool) -> bool {
-        let came = self.queue.wait(interactive).await;
+    pub(super) async fn take_turn(&self, interactive: bool, leads: bool) -> bool {
+        crate::count(4 + usize::from(interactive), 1);
+        let came = (leads && !interactive && self.queue.lets_lead()) || self.queue.wait(interactive).await;
         if came {
+            crate::count(9, usize::from(!interactive));
             self.tally.count(|stats| stats.requests += 1)
         } else {
             self.count_shed(interactive)
@@ -91,7 +94,7 @@ impl Share {
 
 impl Standing {
     pub(super) fn new(account: Arc<Account>, now: Instant) -> Self {
-        Self { account, seat: Seat::random(), cancels_paid_at: now, burst_ends: now, burst_is_let_in: true }
+        Self { account, seat: Seat::random(), cancels_paid_at: now, burst_ends: now, leads: false, burst_is_let_in: true }
     }
 
     /// Finds the memory for a request, which holds the loan until it ends.
@@ -116,6 +119,10 @@ impl Standing {
         loan
     }
 
+    pub(super) fn began_burst(&mut self, _: Instant) -> bool {
+        std::mem::take(&mut self.leads)
+    }
+
     /// The end of the last burst, if that was turned away.
     pub(super) fn refuses_bulk_until(&self) -> Option<Instant> {
         (!self.burst_is_let_in).then_some(self.burst_ends)
@@ -132,6 +139,8 @@ impl Standing {
             return self.burst_is_let_in && share.queue.lets_in(now, Part::Rest);
         }
         self.burst_is_let_in = share.queue.lets_in(now, Part::First(self.seat));
+        self.leads = self.burst_is_let_in;
+        crate::count(6 + usize::from(self.leads), 1);
         self.burst_ends = now + if self.burst_is_let_in { BURST } else { REFUSED_BURST };
         self.burst_is_let_in
     }

@@ -38,6 +38,7 @@ pub(super) struct Exchange {
     pub(super) charge: Option<Charge>,
     pub(super) mapped: Mapped,
     pub(super) seat: Seat,
+    pub(super) leads: bool,
     pub(super) share: Arc<Share>,
 }
 
@@ -73,7 +74,7 @@ impl Exchange {
     {
         async move {
             let _loan = &self.loan;
-            match unless_stopped(&self.sender, pin!(self.share.take_turn(self.head.interactive))).await {
+            match unless_stopped(&self.sender, pin!(self.share.take_turn(self.head.interactive, self.leads))).await {
                 Some(true) => {}
                 Some(false) => return self.sender.reject(),
                 None => return,

@@ -114,7 +114,7 @@ impl Phone {
     ) -> Option<Exchange> {
         let loan = self.standing.admit(share, now, head.fields.len(), head.interactive);
         let (Some(loan), Some(addr)) = (loan, state.h3.quic().remote_address()) else {
-            if let Some(until) = self.standing.refuses_bulk_until() {
+            if let Some(until) = self.standing.refuses_bulk_until().filter(|_| crate::knob("K_PEEK", 1.0) > 0.0) {
                 state.h3.refuse_bulk_until(until);
             }
             state.h3.reject(id);
@@ -129,6 +129,7 @@ impl Phone {
             charge,
             mapped: self.mapped,
             seat: self.standing.seat,
+            leads: self.standing.began_burst(now),
             share: share.clone(),
         })
     }

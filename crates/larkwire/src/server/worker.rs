@@ -131,6 +131,8 @@ impl Worker {
         let now = driver::now();
         let strained = self.share.queue.is_strained(now);
         let Self { driver, phones, share, handshakes, admitted, batching, .. } = self;
+        crate::count(3, 1);
+        driver.timer_gap = Duration::from_millis(if strained { crate::knob(if share.queue.is_odd() { "B_GAP" } else { "K_GAP" }, 0.0) as u64 } else { 0 });
         driver.outbox.gathers = batching.as_ref().is_some_and(|batching| batching.is_crowded(now));
         driver.advance(cx, now, |session, state, notice| {
             let Some(phone) = phones.get_mut(&session.handle.0) else { return };

@@ -49,6 +49,7 @@ const GRID: Duration = Duration::from_millis(250);
 pub(super) struct RequestQueue {
     interactive: Semaphore,
     bulk: Semaphore,
+    leads: Semaphore,
     someone_waits: Notify,
     load: Mutex<Load>,
     /// Locked only while `load` is.
@@ -94,7 +95,7 @@ impl RequestQueue {
     pub(super) fn new() -> Self {
         let [interactive, bulk] = [INTERACTIVE_STARTS, BULK_STARTS].map(Semaphore::new);
         let (epoch, load) = (driver::now(), Mutex::default());
-        Self { interactive, bulk, someone_waits: Notify::new(), load, rota: Rota::new(epoch).into(), epoch }
+        Self { leads: Semaphore::new(0), interactive, bulk, someone_waits: Notify::new(), load, rota: Rota::new(epoch).into(), epoch }
     }
 
     /// Whether a bulk request may join. If not, it is turned away as it arrives, which needs no task or timer.
@@ -140,6 +141,14 @@ impl RequestQueue {
         starts.forget_permits(1) == 1 || Box::pin(self.wait_in_line(starts, interactive)).await
     }
 
+    pub(super) fn is_odd(&self) -> bool {
+        self.epoch.elapsed().as_millis() / 500 % 2 == 1
+    }
+
+    pub(super) fn lets_lead(&self) -> bool {
+        self.leads.forget_permits(1) == 1
+    }
+
     /// The worker has found `count` packets in its socket.
     pub(super) fn on_packets(&self, count: usize) {
         let mut load = self.load.lock();
@@ -163,12 +172,18 @@ impl RequestQueue {
         loop {
             self.someone_waits.notified().await;
             self.load.lock().formed = Some(driver::now());
-            let mut cleared = false;
+            let (mut cleared, mut round) = (false, 0);
             while !cleared {
                 // The runtime polls the sockets before this returns.
                 tokio::task::yield_now().await;
                 let behind = std::mem::take(&mut self.load.lock().most_packets) >= BEHIND_PACKETS;
-                let bulk = if behind { 0 } else { BULK_STARTS };
+                let odd = self.is_odd();
+                round += 1;
+                let every = crate::knob(if odd { "B_EVERY" } else { "K_EVERY" }, 1.0) as usize;
+                let starts = crate::knob(if odd { "B_STARTS" } else { "K_STARTS" }, 64.0);
+                let bulk = if behind || round % every != 0 { 0 } else { starts as usize };
+                refill(&self.leads, crate::knob("K_LEADS", 0.0) as usize);
+                crate::count(8, 1);
                 cleared = refill(&self.interactive, INTERACTIVE_STARTS) && refill(&self.bulk, bulk);
             }
             tokio::task::yield_now().await;
@@ -181,6 +196,11 @@ impl RequestQueue {
     fn review(&self, load: &Load, now: Instant) -> (f32, MutexGuard<'_, Rota>) {
         let (chance, mut rota) = (load.chance(now), self.rota.lock());
         rota.on_chance(now, chance);
+        thread_local!(static LAST: std::cell::Cell<u128> = const { std::cell::Cell::new(0) });
+        let tick = (now - self.epoch).as_millis() / 500;
+        if LAST.replace(tick) != tick && crate::knob("K_LOG", 0.0) > 0.0 {
+            eprintln!("{tick} wait {} pace {:?} chance {chance:.2} share {:.2} visits/in/timer/turns/bulk/int/refused/let/rounds {:?}", load.waiting, load.pace, rota.share(), crate::COUNTS.take());
+        }
         (chance, rota)
     }
 
@@ -215,7 +235,7 @@ impl Load {
             return 0.0;
         }
         let wait = self.pace.mul_f32(self.waiting as f32 + self.promised(now));
-        (-wait.saturating_sub(LONG_WAIT).div_duration_f32(HALVING)).exp2()
+        (-wait.saturating_sub(Duration::from_millis(crate::knob("K_WAIT", 400.0) as u64)).div_duration_f32(Duration::from_millis(crate::knob("K_HALF", 150.0) as u64))).exp2()
     }
 
     fn may_shed(&self, now: Instant) -> bool {

@@ -46,7 +46,7 @@ impl Rota {
 
     /// The share of connections that are open.
     pub(super) fn share(&self) -> f32 {
-        if self.mean_chance < OVERWHELMED { (SPARE * self.mean_chance).max(LEAST_SHARE) } else { 1.0 }
+        if self.mean_chance < crate::knob("K_ROTA", 0.5) as f32 { (crate::knob("K_SPARE", 1.25) as f32 * self.mean_chance).max(LEAST_SHARE) } else { 1.0 }
     }
 
     pub(super) fn is_open(&self, now: Instant, seat: Seat) -> bool {

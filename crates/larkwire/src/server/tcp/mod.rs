@@ -183,7 +183,7 @@ where
             interactive,
         );
         let mut response = if let Some(loan) = loan
-            && self.share.take_turn(interactive).await
+            && self.share.take_turn(interactive, false).await
         {
             request.extensions_mut().insert(client.peer);
             heads::join_cookies(request.headers_mut())?;
