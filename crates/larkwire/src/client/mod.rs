@@ -60,8 +60,6 @@ use self::payments::Prepared;
 pub use self::payments::{Status, Unkeyed};
 use self::route::Routes;
 pub(crate) use self::scout::SHEDDING;
-#[cfg(feature = "server")]
-pub(crate) use self::scout::warning;
 use crate::payment::Handle;
 use crate::{Body, BoxError, Connection, Error, ErrorKind, Outcome};
 

@@ -3,7 +3,6 @@
 //! An edge has to decode a request to reject it, and at twice its capacity that alone takes all of its time.
 //! So once it has shed a bulk request, or says that it is shedding those of others, each burst of them sends a
 //! *scout* ahead. If the scout is answered the rest follow. If it is shed they fail as it did, unsent.
-//! While the edge has asked the phone to hold back, not even a scout goes.
 
 use std::time::Duration;
 
@@ -17,9 +16,6 @@ use crate::{Error, ErrorKind, Outcome};
 
 /// The header that a server adds to its responses while it turns most bursts away for want of time.
 pub(crate) const SHEDDING: HeaderName = HeaderName::from_static("larkwire-shedding");
-/// Its values, by the seconds for which the client is to send no bulk request. They are few, so that they fit in
-/// the header table, and short, so that a phone which hears nothing more soon tries again.
-const WARNINGS: [&str; 4] = ["?1", "?1;hold=1", "?1;hold=2", "?1;hold=3"];
 
 /// For how long after a warning the edge is taken to be overloaded.
 const BUSY_FOR: Duration = Duration::from_secs(5);
@@ -48,13 +44,6 @@ struct News {
     /// When a scout was last answered.
     cleared_at: Option<Instant>,
     warned_at: Option<Instant>,
-    held_until: Option<Instant>,
-}
-
-/// The value of [`SHEDDING`] that comes nearest to asking for `hold`.
-#[cfg(feature = "server")]
-pub(crate) fn warning(hold: Duration) -> http::HeaderValue {
-    http::HeaderValue::from_static(WARNINGS[(hold.as_secs_f32().round() as usize).min(WARNINGS.len() - 1)])
 }
 
 /// Whether the app has said that no one is waiting for this read.
@@ -72,12 +61,9 @@ impl Scouting {
 
     /// Takes note of a response's headers.
     pub(super) fn hear(&self, headers: &HeaderMap) {
-        let mut news = self.news.lock();
-        news.held_until = headers.get(SHEDDING).map(|value| {
-            let (now, seconds) = (Instant::now(), WARNINGS.iter().position(|known| value == known));
-            news.warned_at = Some(now);
-            now + Duration::from_secs(seconds.unwrap_or(0) as u64)
-        });
+        if headers.contains_key(SHEDDING) {
+            self.news.lock().warned_at = Some(Instant::now());
+        }
     }
 
     /// Runs `send` for a bulk request, with what is left of `limit`, unless its scout is shed.
@@ -89,13 +75,10 @@ impl Scouting {
         let (asked, mut lead) = (Instant::now(), None);
         if self.is_busy() || is_recent(self.news.lock().shed_at, WARY_FOR) {
             lead = Box::pin(timeout(PATIENCE.min(limit / 2), self.lead.lock())).await.ok();
-            let News { shed_at, cleared_at, held_until, .. } = *self.news.lock();
+            let News { shed_at, cleared_at, .. } = *self.news.lock();
             let shut_for = if self.is_busy() { SHUT_AFTER_WARNING } else { SHUT_FOR };
             if cleared_at > shed_at && cleared_at.is_some_and(|at| asked < at + OPEN_FOR) {
                 lead = None;
-            } else if held_until.is_some_and(|until| Instant::now() < until) {
-                let cause = "the edge is overloaded, and has asked for no requests like this one for now";
-                return Err(Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause));
             } else if shed_at.is_some_and(|at| asked < at + shut_for) {
                 let cause = "the edge is overloaded, and has just turned away a request like this one";
                 return Err(Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause));
@@ -165,35 +148,6 @@ mod tests {
         let scouting = Scouting::default();
         burst(&scouting, true, ROUND_TRIP).await;
         assert_eq!(burst(&scouting, false, 20 * SECOND).await, (40, 40, 20 * SECOND + PATIENCE));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn nothing_is_sent_while_the_edges_latest_word_is_to_hold_back() {
-        let scouting = Scouting::default();
-        let hear = |value: Option<&str>| {
-            scouting.hear(&value.map(|value| (SHEDDING, value.parse().unwrap())).into_iter().collect())
-        };
-        hear(Some("?1;hold=2"));
-        assert_eq!(burst(&scouting, false, ROUND_TRIP).await, (0, 0, Duration::ZERO));
-        assert_eq!(burst(&scouting, false, ROUND_TRIP).await, (40, 40, 2 * ROUND_TRIP));
-        for next in [None, Some("?1"), Some("?1;hold=86400")] {
-            hear(Some("?1;hold=3"));
-            hear(next);
-            assert_eq!(burst(&scouting, false, ROUND_TRIP).await.1, 40);
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_burst_whose_scout_is_answered_follows_it_whatever_the_answer_says() {
-        let scouting = Scouting::default();
-        let warn = |value: &str| scouting.hear(&[(SHEDDING, value.parse().unwrap())].into_iter().collect());
-        warn("?1");
-        let send = async |_| {
-            sleep(ROUND_TRIP).await;
-            warn("?1;hold=3");
-            Ok(())
-        };
-        assert!(join_all((0..40).map(|_| scouting.send(30 * SECOND, send))).await.iter().all(Result::is_ok));
     }
 
     #[test]

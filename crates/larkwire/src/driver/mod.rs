@@ -68,7 +68,7 @@ pub(crate) struct Driver {
     /// Every connection's next deadline. One `alarm` serves them all.
     timers: BTreeSet<(Instant, ConnectionHandle)>,
     alarm: Pin<Box<Sleep>>,
-    /// The least time from a visit to the next one that only a timer asks for.
+    /// How long after a visit a connection's timers are left to wait for the next one.
     pub(crate) timer_gap: Duration,
 }
 
@@ -191,9 +191,6 @@ impl Driver {
         let mut state = session.lock();
         state.dequeue();
         let mut notify = |state: &mut State, notice| notify(&session, state, notice);
-        crate::count(0, 1);
-        crate::count(1, inbox.len());
-        crate::count(2, usize::from(inbox.is_empty() && old_timer.is_some_and(|due| due <= now)));
         let visit = |state: &mut State| {
             for packet in inbox {
                 state.h3.handle_event(now, packet);
@@ -202,7 +199,8 @@ impl Driver {
                     notify(state, notice);
                 }
             }
-            if old_timer.is_some_and(|due| due <= now + self.timer_gap) || crate::knob("K_IGAP", 0.0) > 0.0 && state.h3.poll_timeout().is_some_and(|due| due <= now) {
+            // A timer that has been put off runs with whatever brings a visit first.
+            if old_timer.is_some_and(|due| due <= now + self.timer_gap) {
                 state.h3.handle_timeout(now);
             }
             self.visit(cx, handle, state, &mut notify)
@@ -262,17 +260,8 @@ impl Driver {
         notify(state, Notice::Advanced);
         self.unfinished.extend(again.then_some(handle));
         // What a held connection could not send stays due, and must not keep the task spinning.
-        let soonest = if self.outbox.is_blocked() { now + HELD_TIMER } else {
-            let (client, idle) = (state.h3.quic().side().is_client(), state.h3.open_requests() == 0);
-            let ms = |ms: f64| Duration::from_millis(ms as u64);
-            let lone = state.h3.quic().unacked_bytes() < 1200 && !state.h3.quic().inner().is_handshaking();
-            now + match (client, idle && lone) {
-                (true, true) => ms(crate::knob("K_IGAP", 0.0)),
-                (true, false) => ms(if lone { crate::knob("K_CGAP", 0.0) } else { 0.0 }),
-                (false, true) => self.timer_gap.max(ms(1.3 * crate::knob("K_IGAP", 0.0))),
-                (false, false) => self.timer_gap,
-            }
-        };
+        let soonest =
+            now + self.timer_gap.max(if self.outbox.is_blocked() { HELD_TIMER } else { Duration::ZERO });
         Visit::Lives { timer: state.h3.poll_timeout().map(|timer| timer.max(soonest)) }
     }
 

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use http::Response;
+use http::{HeaderValue, Response};
 
 use super::Stats;
 use super::budget::{Account, Budget, Loan};
-use super::request_queue::{Part, RequestQueue, Seat};
+use super::request_queue::{Lane, Part, RequestQueue};
 use super::stats::Tally;
-use crate::client::{SHEDDING, warning};
+use crate::client::SHEDDING;
 use crate::driver;
 
 /// What a running request is taken to cost in its task and in the service's buffers.
@@ -37,13 +37,11 @@ pub(super) struct Share {
 /// What one connection has had of a [`Share`].
 pub(super) struct Standing {
     account: Arc<Account>,
-    pub(super) seat: Seat,
     /// When the connection will have paid off its cancellations.
     cancels_paid_at: Instant,
     /// Until when its bulk requests belong to one burst.
     burst_ends: Instant,
     burst_is_let_in: bool,
-    leads: bool,
 }
 
 impl Share {
@@ -52,22 +50,20 @@ impl Share {
     }
 
     /// Finds the time for a request that has been [admitted](Standing::admit).
-    pub(super) async fn take_turn(&self, interactive: bool, leads: bool) -> bool {
-        crate::count(4 + usize::from(interactive), 1);
-        let came = (leads && !interactive && self.queue.lets_lead()) || self.queue.wait(interactive).await;
+    pub(super) async fn take_turn(&self, lane: Lane) -> bool {
+        let came = self.queue.wait(lane).await;
         if came {
-            crate::count(9, usize::from(!interactive));
             self.tally.count(|stats| stats.requests += 1)
         } else {
-            self.count_shed(interactive)
+            self.count_shed(lane == Lane::Interactive)
         }
         came
     }
 
     /// Tells the client, with a response that it gets anyway, that its next burst is likely to be turned away.
-    pub(super) fn warn_if_shedding<B>(&self, seat: Seat, mut response: Response<B>) -> Response<B> {
-        if let Some(hold) = self.queue.warning(driver::now(), seat) {
-            response.headers_mut().insert(SHEDDING, warning(hold));
+    pub(super) fn warn_if_shedding<B>(&self, mut response: Response<B>) -> Response<B> {
+        if self.queue.is_overwhelmed(driver::now()) {
+            response.headers_mut().insert(SHEDDING, HeaderValue::from_static("?1"));
         }
         response
     }
@@ -94,7 +90,7 @@ impl Share {
 
 impl Standing {
     pub(super) fn new(account: Arc<Account>, now: Instant) -> Self {
-        Self { account, seat: Seat::random(), cancels_paid_at: now, burst_ends: now, leads: false, burst_is_let_in: true }
+        Self { account, cancels_paid_at: now, burst_ends: now, burst_is_let_in: true }
     }
 
     /// Finds the memory for a request, which holds the loan until it ends.
@@ -104,23 +100,19 @@ impl Standing {
         now: Instant,
         fields: usize,
         interactive: bool,
-    ) -> Option<Loan> {
+    ) -> Option<(Loan, Lane)> {
         // Stream limits do not bound the work of a peer that resets each request as soon as it has begun.
         if self.cancels_paid_at > now + CANCEL_BURST * CANCEL_INTERVAL {
             share.tally.count(|stats| stats.shed_resetting += 1);
             return None;
         }
-        let has_time = interactive || self.finds_room(share, now);
+        let lane = if interactive { Some(Lane::Interactive) } else { self.find_room(share, now) };
         let bytes = REQUEST_BYTES + fields * FIELD_BYTES;
-        let loan = has_time.then(|| self.account.borrow(bytes, interactive)).flatten();
-        if loan.is_none() {
+        let admitted = lane.and_then(|lane| Some((self.account.borrow(bytes, interactive)?, lane)));
+        if admitted.is_none() {
             share.count_shed(interactive);
         }
-        loan
-    }
-
-    pub(super) fn began_burst(&mut self, _: Instant) -> bool {
-        std::mem::take(&mut self.leads)
+        admitted
     }
 
     /// The end of the last burst, if that was turned away.
@@ -134,14 +126,12 @@ impl Standing {
     }
 
     /// A burst is let in or turned away whole, since its answers or its rejections then share packets.
-    fn finds_room(&mut self, share: &Share, now: Instant) -> bool {
+    fn find_room(&mut self, share: &Share, now: Instant) -> Option<Lane> {
         if now < self.burst_ends {
-            return self.burst_is_let_in && share.queue.lets_in(now, Part::Rest);
+            return (self.burst_is_let_in && share.queue.lets_in(now, Part::Rest)).then_some(Lane::Bulk);
         }
-        self.burst_is_let_in = share.queue.lets_in(now, Part::First(self.seat));
-        self.leads = self.burst_is_let_in;
-        crate::count(6 + usize::from(self.leads), 1);
+        self.burst_is_let_in = share.queue.lets_in(now, Part::First);
         self.burst_ends = now + if self.burst_is_let_in { BURST } else { REFUSED_BURST };
-        self.burst_is_let_in
+        self.burst_is_let_in.then_some(Lane::Scout)
     }
 }

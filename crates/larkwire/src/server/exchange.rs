@@ -15,7 +15,7 @@ use super::allowance::Charge;
 use super::backlog::RESPONDING_BYTES;
 use super::budget::Loan;
 use super::heads::Mapped;
-use super::request_queue::Seat;
+use super::request_queue::Lane;
 use super::{Peer, Rejected, heads};
 use crate::driver::{Head, Receiver, Sender, Session};
 use crate::{Body, BoxError};
@@ -35,10 +35,9 @@ pub(super) struct Exchange {
     pub(super) receiver: Option<Receiver>,
     pub(super) sender: Sender,
     pub(super) loan: Loan,
+    pub(super) lane: Lane,
     pub(super) charge: Option<Charge>,
     pub(super) mapped: Mapped,
-    pub(super) seat: Seat,
-    pub(super) leads: bool,
     pub(super) share: Arc<Share>,
 }
 
@@ -74,7 +73,7 @@ impl Exchange {
     {
         async move {
             let _loan = &self.loan;
-            match unless_stopped(&self.sender, pin!(self.share.take_turn(self.head.interactive, self.leads))).await {
+            match unless_stopped(&self.sender, pin!(self.share.take_turn(self.lane))).await {
                 Some(true) => {}
                 Some(false) => return self.sender.reject(),
                 None => return,
@@ -87,7 +86,7 @@ impl Exchange {
             };
             let body = (unless_stopped(&self.sender, pin!(response)).await)
                 .and_then(|response| succeeded(response.map_err(Into::into)))
-                .map(|response| self.share.warn_if_shedding(self.seat, response))
+                .map(|response| self.share.warn_if_shedding(response))
                 .and_then(|response| send_head(&mut self.sender, response, is_head));
             let Some(body) = body else { return };
             if let Some(charge) = &mut self.charge {

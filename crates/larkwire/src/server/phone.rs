@@ -112,9 +112,9 @@ impl Phone {
         head: Head,
         charge: Option<Charge>,
     ) -> Option<Exchange> {
-        let loan = self.standing.admit(share, now, head.fields.len(), head.interactive);
-        let (Some(loan), Some(addr)) = (loan, state.h3.quic().remote_address()) else {
-            if let Some(until) = self.standing.refuses_bulk_until().filter(|_| crate::knob("K_PEEK", 1.0) > 0.0) {
+        let admitted = self.standing.admit(share, now, head.fields.len(), head.interactive);
+        let (Some((loan, lane)), Some(addr)) = (admitted, state.h3.quic().remote_address()) else {
+            if let Some(until) = self.standing.refuses_bulk_until() {
                 state.h3.refuse_bulk_until(until);
             }
             state.h3.reject(id);
@@ -126,10 +126,9 @@ impl Phone {
             sender: Sender::new(&self.session, state, id),
             head,
             loan,
+            lane,
             charge,
             mapped: self.mapped,
-            seat: self.standing.seat,
-            leads: self.standing.began_burst(now),
             share: share.clone(),
         })
     }

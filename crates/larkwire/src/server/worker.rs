@@ -25,6 +25,9 @@ use crate::net::{Datagram, Socket};
 
 /// How much of a turn may go to handshakes before the phones already here are served again.
 const HANDSHAKE_SLICE: Duration = Duration::from_millis(1);
+/// A strained worker runs a connection's timers no more often. An acknowledgement then waits for the response, and
+/// a pacer sends fewer and longer bursts. It is less than a client allows before it suspects the edge.
+const STRAINED_TIMER_GAP: Duration = Duration::from_millis(80);
 
 /// What a worker is built from.
 pub(super) struct Parts {
@@ -131,8 +134,7 @@ impl Worker {
         let now = driver::now();
         let strained = self.share.queue.is_strained(now);
         let Self { driver, phones, share, handshakes, admitted, batching, .. } = self;
-        crate::count(3, 1);
-        driver.timer_gap = Duration::from_millis(if strained { crate::knob(if share.queue.is_odd() { "B_GAP" } else { "K_GAP" }, 0.0) as u64 } else { 0 });
+        driver.timer_gap = if strained { STRAINED_TIMER_GAP } else { Duration::ZERO };
         driver.outbox.gathers = batching.as_ref().is_some_and(|batching| batching.is_crowded(now));
         driver.advance(cx, now, |session, state, notice| {
             let Some(phone) = phones.get_mut(&session.handle.0) else { return };

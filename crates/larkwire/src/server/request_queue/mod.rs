@@ -8,19 +8,20 @@
 //! to both ends, and their repair then multiplies the load. A request in this queue has been acknowledged, and
 //! costs nothing more.
 
-mod rota;
-
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
-use self::rota::Rota;
-pub(super) use self::rota::Seat;
 use crate::driver;
 
-/// Rounds are kept short: a connection sends one paced burst in each, and takes a long one for congestion.
+/// Rounds are kept short, since an interactive request takes about three.
 const BULK_STARTS: usize = 64;
+/// An overwhelmed worker trades some of that wait for throughput: most bursts then start in one round, and share
+/// one visit to their connection.
+const OVERWHELMED_BULK_STARTS: usize = 128;
+/// So few that an app whose bulk requests all come singly still makes a queue, and is shed.
+const SCOUT_STARTS: usize = 8;
 const INTERACTIVE_STARTS: usize = 512;
 /// After a turn that found this many packets, the next round starts no bulk request.
 const BEHIND_PACKETS: usize = 512;
@@ -39,6 +40,10 @@ const PEAK: Duration = Duration::from_millis(500);
 const STRAIN: Duration = Duration::from_millis(100);
 /// For how long after it has turned a request away a worker counts as shedding.
 const AFTERMATH: Duration = Duration::from_secs(1);
+/// A worker is overwhelmed when it has turned away most of about this many bursts, or at once when a burst's chance
+/// is hopeless. The queue swings, and one long wait in a slight overload is no reason to leave rides without repair.
+const RECENT_BURSTS: f32 = 100.0;
+const HOPELESS: f32 = 0.05;
 const BULK_PATIENCE: Duration = Duration::from_secs(2);
 const INTERACTIVE_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -48,21 +53,29 @@ const GRID: Duration = Duration::from_millis(250);
 /// One worker's queue. Another thread takes its lock only to read the lag.
 pub(super) struct RequestQueue {
     interactive: Semaphore,
+    scouts: Semaphore,
     bulk: Semaphore,
-    leads: Semaphore,
     someone_waits: Notify,
     load: Mutex<Load>,
-    /// Locked only while `load` is.
-    rota: Mutex<Rota>,
     epoch: Instant,
 }
 
 /// Where a bulk request stands in its connection's burst.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Part {
-    First(Seat),
+    First,
     /// The first was let in.
     Rest,
+}
+
+/// Where a request waits.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Lane {
+    Interactive,
+    /// The first bulk request of a burst, which passes the others if it can. The rest may be waiting in the phone
+    /// for its answer, and until they come the queue seems to have room for more bursts.
+    Scout,
+    Bulk,
 }
 
 #[derive(Default)]
@@ -79,6 +92,8 @@ struct Load {
     most_packets: usize,
     shed_at: Option<Instant>,
     overwhelmed_at: Option<Instant>,
+    /// The share of recent bursts that were turned away.
+    refused_share: f32,
     /// Chances add up here, which spaces the bursts that get in more evenly than dice would.
     luck: f32,
     /// How many requests were expected to follow those let in, and when that was.
@@ -93,66 +108,65 @@ struct Place<'a> {
 
 impl RequestQueue {
     pub(super) fn new() -> Self {
-        let [interactive, bulk] = [INTERACTIVE_STARTS, BULK_STARTS].map(Semaphore::new);
-        let (epoch, load) = (driver::now(), Mutex::default());
-        Self { leads: Semaphore::new(0), interactive, bulk, someone_waits: Notify::new(), load, rota: Rota::new(epoch).into(), epoch }
+        let [interactive, scouts, bulk] = [INTERACTIVE_STARTS, SCOUT_STARTS, BULK_STARTS].map(Semaphore::new);
+        Self {
+            interactive,
+            scouts,
+            bulk,
+            someone_waits: Notify::new(),
+            load: Mutex::default(),
+            epoch: driver::now(),
+        }
     }
 
     /// Whether a bulk request may join. If not, it is turned away as it arrives, which needs no task or timer.
     pub(super) fn lets_in(&self, now: Instant, part: Part) -> bool {
         let mut load = self.load.lock();
-        let Part::First(seat) = part else {
-            let lets_in = !load.may_shed(now) || load.has_room();
-            if !lets_in {
-                load.on_shed(now, 0.0);
-            }
-            return lets_in;
+        let is_shedding = is_recent(load.shed_at, now);
+        if !is_shedding && !load.has_stood(now, PEAK) {
+            load.refused_share = 0.0;
+            return true;
+        }
+        let has_room = load.packets < driver::DATAGRAMS_PER_TURN && load.pace * load.waiting < BULK_PATIENCE;
+        let chance = match part {
+            _ if !has_room => 0.0,
+            Part::First => load.chance(now),
+            Part::Rest => return true,
         };
-        let (chance, rota) = self.review(&load, now);
-        if rota.is_open(now, seat) {
-            let luck = load.luck + (chance / rota.share()).min(1.0);
-            load.luck = luck.fract();
-            if luck >= 1.0 {
-                if is_recent(load.shed_at, now) || rota.share() < 1.0 {
-                    load.promised = Some((load.promised(now) + FOLLOWERS, now));
-                }
-                return true;
-            }
+        let luck = load.luck + chance;
+        load.luck = luck.fract();
+        let lets_in = luck >= 1.0;
+        if part == Part::First {
+            load.refused_share += (1.0 - chance - load.refused_share) / RECENT_BURSTS;
         }
-        load.on_shed(now, chance);
-        false
-    }
-
-    /// If the worker is turning most new bursts away, for how long it will refuse this connection's.
-    pub(super) fn warning(&self, now: Instant, seat: Seat) -> Option<Duration> {
-        let mut load = self.load.lock();
-        let (_, rota) = self.review(&load, now);
-        if rota.share() < 1.0 {
-            // Bursts that phones keep to themselves are shed all the same.
-            load.on_shed(now, 0.0);
+        if !lets_in {
+            load.on_shed(now, chance);
+        } else if is_shedding && part == Part::First {
+            load.promised = Some((load.promised(now) + FOLLOWERS, now));
         }
-        is_recent(load.overwhelmed_at, now).then(|| rota.hold(now, seat))
+        lets_in
     }
 
     /// Waits for a request's turn to start, and says whether it came in time.
-    pub(super) async fn wait(&self, interactive: bool) -> bool {
+    pub(super) async fn wait(&self, lane: Lane) -> bool {
+        if lane == Lane::Scout && self.scouts.forget_permits(1) == 1 {
+            return true;
+        }
+        let interactive = lane == Lane::Interactive;
         let starts = if interactive { &self.interactive } else { &self.bulk };
         // Boxed, so that only those who wait pay for the timer's size.
         starts.forget_permits(1) == 1 || Box::pin(self.wait_in_line(starts, interactive)).await
-    }
-
-    pub(super) fn is_odd(&self) -> bool {
-        self.epoch.elapsed().as_millis() / 500 % 2 == 1
-    }
-
-    pub(super) fn lets_lead(&self) -> bool {
-        self.leads.forget_permits(1) == 1
     }
 
     /// The worker has found `count` packets in its socket.
     pub(super) fn on_packets(&self, count: usize) {
         let mut load = self.load.lock();
         (load.packets, load.most_packets) = (count, load.most_packets.max(count));
+    }
+
+    /// Whether the worker has just been turning away most new bursts.
+    pub(super) fn is_overwhelmed(&self, now: Instant) -> bool {
+        is_recent(self.load.lock().overwhelmed_at, now)
     }
 
     /// Whether the worker is overwhelmed, or late with its packets for longer than a burst explains. A queue of
@@ -172,36 +186,23 @@ impl RequestQueue {
         loop {
             self.someone_waits.notified().await;
             self.load.lock().formed = Some(driver::now());
-            let (mut cleared, mut round) = (false, 0);
+            let mut cleared = false;
             while !cleared {
                 // The runtime polls the sockets before this returns.
                 tokio::task::yield_now().await;
                 let behind = std::mem::take(&mut self.load.lock().most_packets) >= BEHIND_PACKETS;
-                let odd = self.is_odd();
-                round += 1;
-                let every = crate::knob(if odd { "B_EVERY" } else { "K_EVERY" }, 1.0) as usize;
-                let starts = crate::knob(if odd { "B_STARTS" } else { "K_STARTS" }, 64.0);
-                let bulk = if behind || round % every != 0 { 0 } else { starts as usize };
-                refill(&self.leads, crate::knob("K_LEADS", 0.0) as usize);
-                crate::count(8, 1);
+                let (scouts, bulk) = match behind {
+                    true => (0, 0),
+                    false if self.is_overwhelmed(driver::now()) => (SCOUT_STARTS, OVERWHELMED_BULK_STARTS),
+                    false => (SCOUT_STARTS, BULK_STARTS),
+                };
+                refill(&self.scouts, scouts);
                 cleared = refill(&self.interactive, INTERACTIVE_STARTS) && refill(&self.bulk, bulk);
             }
             tokio::task::yield_now().await;
             let mut load = self.load.lock();
             (load.formed, load.lag, load.pace) = Default::default();
         }
-    }
-
-    /// A new burst's chance, and the rota once it has taken that in.
-    fn review(&self, load: &Load, now: Instant) -> (f32, MutexGuard<'_, Rota>) {
-        let (chance, mut rota) = (load.chance(now), self.rota.lock());
-        rota.on_chance(now, chance);
-        thread_local!(static LAST: std::cell::Cell<u128> = const { std::cell::Cell::new(0) });
-        let tick = (now - self.epoch).as_millis() / 500;
-        if LAST.replace(tick) != tick && crate::knob("K_LOG", 0.0) > 0.0 {
-            eprintln!("{tick} wait {} pace {:?} chance {chance:.2} share {:.2} visits/in/timer/turns/bulk/int/refused/let/rounds {:?}", load.waiting, load.pace, rota.share(), crate::COUNTS.take());
-        }
-        (chance, rota)
     }
 
     async fn wait_in_line(&self, starts: &Semaphore, interactive: bool) -> bool {
@@ -229,21 +230,8 @@ impl RequestQueue {
 impl Load {
     /// The chance that a new burst is let in.
     fn chance(&self, now: Instant) -> f32 {
-        if !self.may_shed(now) {
-            return 1.0;
-        } else if !self.has_room() {
-            return 0.0;
-        }
         let wait = self.pace.mul_f32(self.waiting as f32 + self.promised(now));
-        (-wait.saturating_sub(Duration::from_millis(crate::knob("K_WAIT", 400.0) as u64)).div_duration_f32(Duration::from_millis(crate::knob("K_HALF", 150.0) as u64))).exp2()
-    }
-
-    fn may_shed(&self, now: Instant) -> bool {
-        is_recent(self.shed_at, now) || self.has_stood(now, PEAK)
-    }
-
-    fn has_room(&self) -> bool {
-        self.packets < driver::DATAGRAMS_PER_TURN && self.pace * self.waiting < BULK_PATIENCE
+        (-wait.saturating_sub(LONG_WAIT).div_duration_f32(HALVING)).exp2()
     }
 
     fn promised(&self, now: Instant) -> f32 {
@@ -252,7 +240,7 @@ impl Load {
 
     fn on_shed(&mut self, now: Instant, chance: f32) {
         self.shed_at = Some(now);
-        if chance < 0.5 {
+        if chance < HOPELESS || self.refused_share > 0.5 {
             self.overwhelmed_at = Some(now);
         }
     }

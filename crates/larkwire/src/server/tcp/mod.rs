@@ -176,14 +176,14 @@ where
         let lines: Vec<_> = request.headers().get_all("priority").iter().map(HeaderValue::as_bytes).collect();
         let interactive =
             Priority::parse(&lines.join(&b',')).interactive().unwrap_or(!request.method().is_safe());
-        let loan = client.standing.borrow_mut().admit(
+        let admitted = client.standing.borrow_mut().admit(
             &self.share,
             driver::now(),
             request.headers().len(),
             interactive,
         );
-        let mut response = if let Some(loan) = loan
-            && self.share.take_turn(interactive, false).await
+        let mut response = if let Some((loan, lane)) = admitted
+            && self.share.take_turn(lane).await
         {
             request.extensions_mut().insert(client.peer);
             heads::join_cookies(request.headers_mut())?;
