@@ -74,8 +74,14 @@ def overload(rig: Rig, args: Namespace) -> None:
     """One worker: its peak, and then a steady load of twice that."""
     seconds = args.seconds or 12
 
+    def peak_around(traffic: Traffic, guess: float) -> Peak:
+        return find_peak(rig, rig.cpus, 1, traffic, (0.5 * guess, 1.5 * guess), seconds)
+
     def trial(traffic: Traffic) -> list[object]:
-        peak = find_peak(rig, rig.cpus, 1, traffic, (0.5 * args.capacity, 1.5 * args.capacity), seconds)
+        peak = peak_around(traffic, args.capacity)
+        if not peak.passed:
+            # Twice a peak that the load never passed would be less than twice the real one.
+            peak = peak_around(traffic, peak.answers)
         with rig.site("edge", 1, rig.cpus) as site:
             groups = offer(site, traffic, args.times * peak.answers, seconds, 0)
             samples, reports = groups[0].watch(site.proxy), [group.report() for group in groups]
