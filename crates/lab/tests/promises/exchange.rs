@@ -162,6 +162,8 @@ fn a_priority_may_be_spread_over_several_field_lines() {
 #[test]
 fn only_requests_that_say_they_are_bulk_are_refused_unread_and_only_for_a_time() {
     let mut pair: Pair = connect_with(LinkSpec::clean(), Config::client().standard(), Config::server());
+    // Heads are then read after the update that comes with them.
+    pair.server().unwrap().decode_on_demand();
     let (bulk, urgent) = (("priority", "u=5, i"), ("priority", "u=1"));
     // The first round has literals, and later ones refer to the table.
     for _ in 0..4 {
@@ -176,6 +178,7 @@ fn only_requests_that_say_they_are_bulk_are_refused_unread_and_only_for_a_time()
         pair.client().unwrap().set_priority(others[4].0, update);
         run(&mut pair, SECOND);
         assert_eq!(heads(pair.server()), others);
+        run(&mut pair, SECOND);
         let failures = failures(pair.client());
         assert!(matches!(&failures[..], [(id, failure)] if *id == tile && failure.not_processed()));
     }
