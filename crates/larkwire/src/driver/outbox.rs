@@ -53,7 +53,10 @@ impl Outbox {
         }
         let start = self.bytes.len();
         self.bytes.extend_from_slice(&self.buffer[..transmit.size]);
-        self.unsent.push_back((transmit, start));
+        let most = self.max_segments().get();
+        if !self.unsent.back_mut().is_some_and(|(last, _)| join(last, &transmit, most)) {
+            self.unsent.push_back((transmit, start));
+        }
     }
 
     /// Carries on through another socket.
@@ -82,6 +85,22 @@ impl Outbox {
     pub(super) fn max_segments(&self) -> NonZeroUsize {
         self.socket.max_segments().min(MAX_SEGMENTS)
     }
+}
+
+/// Makes `next` one more segment of the transmit before it, if it can be. Repair sends equal packets in a row,
+/// which noq cannot batch.
+fn join(last: &mut quic::Transmit, next: &quic::Transmit, max_segments: usize) -> bool {
+    let segment = last.segment_size.unwrap_or(last.size);
+    let fits = (last.destination, last.ecn, last.src_ip) == (next.destination, next.ecn, next.src_ip)
+        && next.segment_size.is_none()
+        && next.size <= segment
+        && last.size.is_multiple_of(segment)
+        && last.size / segment < max_segments
+        && last.size + next.size <= GATHERED_BYTES;
+    if fits {
+        (last.size, last.segment_size) = (last.size + next.size, Some(segment));
+    }
+    fits
 }
 
 fn poll_send(
@@ -133,6 +152,23 @@ mod tests {
             sent.push(transmit.contents.to_vec());
             Poll::Ready(Ok(()))
         }
+    }
+
+    #[test]
+    fn packets_join_while_they_go_to_one_place_and_only_the_last_is_shorter() {
+        let transmit = |port, size| {
+            let destination = ([127, 0, 0, 1], port).into();
+            quic::Transmit { destination, size, ecn: None, segment_size: None, src_ip: None }
+        };
+        let joined = |packets: &[(u16, usize)]| {
+            let mut last = transmit(1, 100);
+            let count =
+                packets.iter().filter(|(port, size)| join(&mut last, &transmit(*port, *size), 4)).count();
+            (count, last.size, last.segment_size)
+        };
+        assert_eq!(joined(&[(1, 100); 5]), (3, 400, Some(100)));
+        assert_eq!(joined(&[(1, 60), (1, 40)]), (1, 160, Some(100)));
+        assert_eq!(joined(&[(2, 100), (1, 101)]), (0, 100, None));
     }
 
     #[test]
