@@ -48,7 +48,7 @@ impl OurStreams {
         Self {
             control,
             encoder: Critical::new(ENCODER_STREAM, Class::Control),
-            decoder: Critical::new(DECODER_STREAM, Class::Feedback { pressing: true }),
+            decoder: Critical::new(DECODER_STREAM, Class::Feedback),
             feedback: Feedback::default(),
         }
     }
@@ -129,9 +129,6 @@ impl Connection {
             && (inserts > feedback.inserts || feedback.next.is_none_or(|next| next <= now))
         {
             let gap = (self.quic.stats().rtt / BATCHES_PER_ROUND_TRIP).min(LONGEST_BATCH);
-            if let Some(id) = self.ours.decoder.id {
-                self.quic.classify(id, Class::Feedback { pressing: inserts > feedback.inserts });
-            }
             (feedback.inserts, feedback.next) = (inserts, Some(now + gap));
             self.ours.decoder.send(&mut self.quic, std::mem::take(&mut feedback.batch).into());
         }

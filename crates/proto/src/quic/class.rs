@@ -7,10 +7,7 @@ pub enum Class {
     Control,
     /// The QPACK decoder stream. It goes first too, but as nothing waits on it, it lingers for a few
     /// milliseconds in the hope of sharing a packet.
-    Feedback {
-        /// The peer's encoder would gain from hearing soon.
-        pressing: bool,
-    },
+    Feedback,
     /// A request or a response.
     Message {
         /// From 0 (most urgent) to 7, as in RFC 9218 section 4.1. `None` when the app gave no signal.
@@ -73,7 +70,7 @@ impl Class {
     pub(super) fn rank(self, written: u64, held: u64) -> Rank {
         let (urgency, size) = match self {
             Self::Control => return Rank { level: 0, lane: Lane::Control, care: Care::Urgent },
-            Self::Feedback { .. } => return Rank { level: 0, lane: Lane::Control, care: Care::Overdue },
+            Self::Feedback => return Rank { level: 0, lane: Lane::Control, care: Care::Overdue },
             Self::Message { urgency, size, .. } => (urgency.unwrap_or(DEFAULT_URGENCY).min(7), size),
         };
         let size = size.map_or(held, |size| size.max(written.saturating_sub(HEAD_BYTES)));

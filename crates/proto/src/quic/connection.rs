@@ -103,7 +103,6 @@ impl Quic {
         {
             let mut sender = self.tap.lock();
             sender.now = now;
-            sender.visit(now);
             sender.intake.sweep(&mut self.inner);
         }
         self.inner.handle_event(event);
@@ -119,8 +118,6 @@ impl Quic {
 
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Instant) {
-        self.tap.lock().visit(now);
-        self.tap.lock().timer_fired = true;
         if self.inner.poll_timeout().is_some_and(|due| due <= now) {
             self.tap.lock().now = now;
             self.inner.handle_timeout(now);
@@ -426,9 +423,6 @@ impl Quic {
         self.return_scarce_credit();
         self.stream_limit.apply(&mut self.inner, &self.tap);
         let max_datagrams = self.tap.lock().prepare(now, &mut self.inner, max_datagrams);
-        if let Some(due) = self.inner.poll_timeout().filter(|due| self.tap.lock().lifts_ack(*due)) {
-            self.inner.handle_timeout(due);
-        }
         let Some(transmit) = self.inner.poll_transmit(now, max_datagrams, buf) else {
             let mut sender = self.tap.lock();
             sender.on_drained(now);

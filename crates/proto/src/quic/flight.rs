@@ -48,10 +48,6 @@ impl Flight {
 
     pub(super) fn push(&mut self, number: u64, sent: Sent) {
         self.bytes += u64::from(sent.size);
-        if let Some((last, before)) = self.packets.back_mut() {
-            before.followed =
-                *last + 1 == number && sent.at - before.at < std::time::Duration::from_millis(1);
-        }
         self.packets.push_back((number, sent));
     }
 
@@ -78,8 +74,8 @@ impl Flight {
     }
 
     /// The next suspect that was sent before `time`.
-    pub(super) fn convict(&mut self, time: Instant) -> Option<(u64, Sent)> {
-        self.suspects.pop_front_if(|(_, sent)| sent.at <= time)
+    pub(super) fn convict(&mut self, time: Instant) -> Option<Sent> {
+        self.suspects.pop_front_if(|(_, sent)| sent.at <= time).map(|(_, sent)| sent)
     }
 
     /// The lowest number whose acknowledgement would be news.

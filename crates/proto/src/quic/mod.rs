@@ -1,6 +1,5 @@
 //! QUIC below HTTP/3: `noq-proto`, with the sending policy that a lossy link needs.
 
-pub mod census;
 mod class;
 mod config;
 mod congestion;

@@ -7,8 +7,6 @@ use std::time::Instant;
 pub(in crate::quic) struct Sent {
     pub(in crate::quic) at: Instant,
     pub(in crate::quic) size: u16,
-    /// The next packet left at the same time.
-    pub(in crate::quic) followed: bool,
     /// All bytes sent up to and including this packet.
     pub(super) total_bytes: u64,
     /// Numbers the stretches in which the sender always had data. Only within one does a rate mean anything.

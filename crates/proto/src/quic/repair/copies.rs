@@ -43,7 +43,6 @@ struct Watched {
     bytes: Bytes,
     care: Care,
     due: Instant,
-    slack: Duration,
     /// When the acknowledgement of the first packet is overdue.
     overdue: Instant,
     patience: Duration,
@@ -82,18 +81,8 @@ impl Copies {
         let id = self.next_id;
         self.next_id.0 += 1;
         let bytes = Bytes::copy_from_slice(bytes);
-        let mut watched = Watched {
-            id,
-            piece,
-            bytes,
-            care,
-            due: now,
-            slack: Duration::ZERO,
-            overdue: now + patience,
-            patience,
-            volley,
-            sent: 0,
-        };
+        let mut watched =
+            Watched { id, piece, bytes, care, due: now, overdue: now + patience, patience, volley, sent: 0 };
         if watched.schedule(now) {
             self.due = Some(self.due.map_or(watched.due, |due| due.min(watched.due)));
             self.bytes += watched.bytes.len();
@@ -124,10 +113,6 @@ impl Copies {
         self.retain(|watched| watched.piece.is_none_or(|piece| piece.stream != stream));
     }
 
-    pub(in crate::quic) fn is_ready(&self, now: Instant) -> bool {
-        self.watched.iter().any(|watched| watched.due <= now + watched.slack)
-    }
-
     pub(in crate::quic) fn due(&self) -> Option<Instant> {
         self.due
     }
@@ -145,7 +130,7 @@ impl Copies {
     ) {
         for urgent in [true, false] {
             self.watched.retain_mut(|watched| {
-                if watched.due > now + EARLY.max(watched.slack) || (watched.care == Care::Urgent) != urgent {
+                if watched.due > now + EARLY || (watched.care == Care::Urgent) != urgent {
                     return true;
                 }
                 let len = watched.frame_len();
@@ -189,19 +174,15 @@ impl Copies {
 pub(in crate::quic) struct Parcel {
     pub(in crate::quic) frames: Vec<u8>,
     pub(in crate::quic) ids: Vec<CopyId>,
-    pub(in crate::quic) late: bool,
 }
 
 impl Watched {
     /// Sets the time of the next copy. Returns false if there is none.
     fn schedule(&mut self, now: Instant) -> bool {
         if self.sent < self.volley.copies {
-            let gap = self.volley.gap(self.sent);
-            self.slack = gap.mul_f64(crate::quic::census::knob!("SLACK", 0));
-            self.due = (now + gap + gap.mul_f64(crate::quic::census::knob!("LAG", 0))).min(self.overdue);
+            self.due = (now + self.volley.gap(self.sent)).min(self.overdue);
             return true;
         }
-        self.slack = Duration::ZERO;
         let late = self.sent - self.volley.copies;
         self.due = if late == 0 {
             self.overdue.max(now + self.volley.gap(self.sent))
@@ -220,7 +201,6 @@ impl Watched {
             Some(piece) => piece.encode(&self.bytes, &mut out.frames),
             None => out.frames.put_slice(&self.bytes),
         }
-        out.late = self.sent >= self.volley.copies;
         out.ids.push(self.id);
     }
 }

@@ -2,10 +2,16 @@
 
 use std::time::Duration;
 
-use crate::quic::census::knob;
 use crate::quic::class::Care;
 use crate::quic::congestion::LossCount;
 
+/// Close copies beat a short run of losses soonest.
+const AMONG_SHORT_RUNS: Timetable = Timetable { copies: 5, span: Duration::from_millis(60), bend: 1.5 };
+/// Long runs are most likely fades, which only time gets a copy past. One is as likely to end at any moment
+/// as at any other, so copies are evenly spaced.
+const AMONG_LONG_RUNS: Timetable = Timetable { copies: 6, span: Duration::from_millis(120), bend: 1.0 };
+/// Serves for both, at the price of more copies.
+const AMONG_UNKNOWN_RUNS: Timetable = Timetable { copies: 7, span: Duration::from_millis(110), bend: 1.7 };
 /// How many runs of losses it takes to trust that they are short.
 const KNOWN_RUNS: f64 = 20.0;
 /// A link that has lost nothing may just have been lucky. Until it has carried this many packets, urgent
@@ -18,7 +24,6 @@ const HEARD_WEIGHT: f64 = 100.0;
 /// Up to `copies` copies, of which number k of n goes at `span` times (k / n) to the power of `bend`.
 struct Timetable {
     copies: u8,
-    sends: u8,
     span: Duration,
     bend: f64,
 }
@@ -33,16 +38,8 @@ pub(in crate::quic) struct Volley {
 impl Volley {
     /// The wait before the next copy.
     pub(super) fn gap(&self, copies_sent: u8) -> Duration {
-        let Timetable { span, bend, sends, .. } = self.runs.timetable();
-        if copies_sent >= self.copies && sends < 7 {
-            return Duration::from_millis(20);
-        }
-        if sends == 0 {
-            return if copies_sent == 0 { span } else { Duration::ZERO };
-        }
-        let packets = self.copies.max(3) + 1;
-        let sends = sends.min(packets);
-        let at = |copy: u8| (f64::from(copy * sends / packets) / f64::from(sends.max(2) - 1)).powf(bend);
+        let Timetable { span, bend, .. } = self.runs.timetable();
+        let at = |copy: u8| (f64::from(copy) / f64::from(self.copies.max(3))).powf(bend);
         span.mul_f64(at(copies_sent + 1) - at(copies_sent))
     }
 }
@@ -53,25 +50,15 @@ enum Runs {
     #[default]
     Unknown,
     Short,
-    Brief,
-    UnknownBusy,
     Long,
 }
 
 impl Runs {
     fn timetable(self) -> Timetable {
-        let table = |copies: f64, sends: f64, span: f64, bend| Timetable {
-            copies: copies as u8,
-            sends: sends as u8,
-            span: Duration::from_millis(span as u64),
-            bend,
-        };
         match self {
-            Self::Unknown => table(knob!("UN", 7), knob!("US", 8), knob!("UT", 110), knob!("UB", 1.7)),
-            Self::UnknownBusy => table(7.0, 8.0, 110.0, 1.7),
-            Self::Short => table(5.0, 8.0, 60.0, 1.5),
-            Self::Brief => table(knob!("BN", 5), knob!("BS", 1), knob!("BT", 20), 1.0),
-            Self::Long => table(knob!("LN", 6), knob!("LS", 8), knob!("LT", 120), 1.0),
+            Self::Unknown => AMONG_UNKNOWN_RUNS,
+            Self::Short => AMONG_SHORT_RUNS,
+            Self::Long => AMONG_LONG_RUNS,
         }
     }
 }
@@ -100,28 +87,18 @@ impl Losses {
             Care::Overdue => return Volley::default(),
         };
         let tolerated = per_kilobyte * (len + 40) as f64 / 1000.0;
-        let spaced = packet_rate > 0.0
-            || care != Care::Urgent && knob!("ONLYU", 1) > 0.0
-            || len == 0
-            || self.rate == 0.0;
-        let runs = match self.runs {
-            Runs::Brief if spaced && knob!("BUSY", 1) > 0.0 => Runs::Short,
-            Runs::Unknown if spaced && knob!("UBUSY", 1) > 0.0 => Runs::UnknownBusy,
-            runs => runs,
-        };
         let copies = if self.rate > 0.0 {
             // Other packets in between use up a short run, so on a busy link fewer copies do.
-            let apart =
-                if matches!(runs, Runs::Long | Runs::Brief) { 1.0 } else { 1.0 + packet_rate * 0.003 };
+            let apart = if self.runs == Runs::Long { 1.0 } else { 1.0 + packet_rate * 0.003 };
             let memory = ((self.again - self.rate) / (1.0 - self.rate)).clamp(0.0, 0.55);
             let again = self.rate + (1.0 - self.rate) * memory.powf(apart);
-            ((tolerated / self.rate).log(again).ceil() as u8).min(runs.timetable().copies)
+            ((tolerated / self.rate).log(again).ceil() as u8).min(self.runs.timetable().copies)
         } else if care == Care::Urgent && self.packets < UNPROVEN_PACKETS {
             UNPROVEN_COPIES
         } else {
             0
         };
-        Volley { copies, runs }
+        Volley { copies, runs: self.runs }
     }
 
     /// Whether losses come in runs that a few packets of parity seldom mend.
@@ -147,44 +124,16 @@ pub(in crate::quic) struct Radio {
     /// Peers skip a number now and then on purpose (RFC 9000 section 21.4). A lone gap from here on is
     /// taken for that.
     next_skip: u64,
-    evidence: f64,
-    /// The packet that left together with the one lost last.
-    companion: Option<u64>,
-    heard_at: Option<std::time::Instant>,
-    train: u8,
 }
 
 impl Radio {
-    fn weigh(&mut self, ended: f64, went_on: f64) {
-        let fade = knob!("FADE", 0.88);
-        self.evidence += ended * (0.5 / (1.0 - fade)).ln() + went_on * (0.5 / fade).ln();
-    }
-
-    pub(in crate::quic) fn on_lost(&mut self, number: u64, followed: bool) {
-        if self.companion == Some(number) {
-            self.weigh(-1.0, 1.0);
-        } else {
-            self.evidence = self.evidence.clamp(-knob!("FLOOR", 8), knob!("CEIL", 10));
-        }
-        self.companion = followed.then_some(number + 1);
-        if followed {
-            self.weigh(1.0, 0.0);
-        }
-    }
-
-    pub(in crate::quic) fn on_heard(&mut self, now: std::time::Instant, number: u64, bytes: usize) {
+    pub(in crate::quic) fn on_heard(&mut self, number: u64) {
         let Some(mut missing) = number.checked_sub(self.next_number.unwrap_or(number)) else { return };
         self.next_number = Some(number + 1);
         if missing == 1 && number > self.next_skip {
             self.next_skip = number.next_power_of_two().max(64);
             missing = 0;
         }
-        let since = self.heard_at.replace(now).map_or(1.0, |at| (now - at).as_secs_f64());
-        if missing > 0 && self.train >= 4 && knob!("HEARD", 0) > 0.0 && since < 0.2 {
-            self.evidence = self.evidence.clamp(-knob!("FLOOR", 8), knob!("CEIL", 10));
-            self.weigh(knob!("HEARD", 0), knob!("HEARD", 0) * (missing.min(32) - 1) as f64);
-        }
-        self.train = if bytes > 1000 && since < 0.015 { self.train.saturating_add(1) } else { 0 };
         // A longer gap is an outage, which copies cannot cross.
         let missing = missing.min(32) as f64;
         self.heard.add(missing + 1.0, missing, missing.min(1.0));
@@ -206,13 +155,7 @@ impl Radio {
         let again = 1.0 - (runs_seen + 3.0) / (sent.lost + self.heard.lost + 6.0);
         let runs = match again {
             0.65.. => Runs::Long,
-            _ if self.evidence > knob!("SURE", 99) => Runs::Brief,
-            _ if self.evidence < -knob!("LSURE", 99) => Runs::Long,
-            ..0.6
-                if runs_seen > KNOWN_RUNS && knob!("OLD", 1) > 0.0 && self.evidence > knob!("OLDE", -99) =>
-            {
-                Runs::Short
-            }
+            ..0.6 if runs_seen > KNOWN_RUNS => Runs::Short,
             _ => Runs::Unknown,
         };
         let rate = ((lost + suspected) / (packets + 12.0 * suspected).max(1.0)).min(0.5);

@@ -131,9 +131,7 @@ impl Schedule {
                 stream.vanguard = self.waves.on_bulk(stream.seat, size);
             }
             self.rerank(id, 0);
-            if !self.lingering.contains(&id) {
-                self.enqueue(id);
-            }
+            self.enqueue(id);
             self.room_grew = true;
         }
     }
@@ -150,7 +148,7 @@ impl Schedule {
         if stream.rank.lane == Lane::Bulk {
             self.debt.on_write(stream.rank.level, taken);
         }
-        if !matches!(stream.class, Class::Feedback { .. }) {
+        if stream.class != Class::Feedback {
             self.enqueue(id);
         } else if taken > 0 && !self.lingering.contains(&id) {
             self.lingering.push(id);
@@ -209,21 +207,7 @@ impl Schedule {
 
     /// Lets lingering streams go, if they have waited long enough or another packet is about to leave.
     pub(super) fn release_lingering(&mut self, now: Instant, company: bool) {
-        if self.lingering.is_empty() {
-            return;
-        }
-        let pressing = self.lingering.iter().filter_map(|id| self.streams.get(id)).any(|stream| {
-            stream.class == Class::Feedback { pressing: true }
-                || stream.queued() > crate::quic::census::knob!("LAZYB", 16) as u64
-        });
-        let latest = now
-            + if pressing {
-                LINGER
-            } else {
-                Duration::from_millis(crate::quic::census::knob!("LAZY", 20) as u64)
-            };
-        self.linger_until = Some(self.linger_until.map_or(latest, |until| until.min(latest)));
-        if company || self.linger_until <= Some(now) {
+        if !self.lingering.is_empty() && (company || *self.linger_until.get_or_insert(now + LINGER) <= now) {
             self.linger_until = None;
             while let Some(id) = self.lingering.pop() {
                 self.enqueue(id);
@@ -249,10 +233,6 @@ impl Schedule {
             stream.watched = care != Care::Bulk;
         }
         ((!again || !stream.watched).then_some(care), again)
-    }
-
-    pub(super) fn was_sent(&self, piece: Piece) -> bool {
-        self.streams.get(&piece.stream).is_none_or(|stream| piece.offset < stream.sent)
     }
 
     /// Repair has given up on a stream's frame, and leaves it to noq's retransmissions.

@@ -114,12 +114,6 @@ pub(super) struct Sender {
     /// When the pacer lets go of the data that waits.
     data_at: Option<Instant>,
     wake_at: Option<Instant>,
-    visited_at: Instant,
-    pub(super) timer_fired: bool,
-    /// When the oldest packet came that has yet to be acknowledged.
-    ack_owed_since: Option<Instant>,
-    /// A packet is about to leave that an acknowledgement may share.
-    offers_lift: bool,
 }
 
 impl Sender {
@@ -172,10 +166,6 @@ impl Sender {
             heard_at: now,
             data_at: None,
             wake_at: None,
-            visited_at: now,
-            timer_fired: false,
-            ack_owed_since: None,
-            offers_lift: false,
         }
     }
 
@@ -247,17 +237,18 @@ impl Sender {
         let room = self.controller.room(now, self.in_flight(), self.mtu);
         let packets = |bytes: u64| (bytes / mtu).min(max_datagrams.get() as u64);
         let probe = std::mem::take(&mut self.probe) || self.probe_at().is_some_and(|at| at <= now);
-        let pinging = probe || self.prompter.poll_ping(now);
-        if pinging {
+        if probe {
             noq.ping();
-            self.nudges = self.nudges.saturating_sub(probe.into());
+            self.nudges = self.nudges.saturating_sub(1);
+        } else if self.prompter.poll_ping(now) {
+            noq.ping();
         }
 
         // What noq still holds leaves before new bulk data, but not before urgent data.
         let backlog = self.schedule.backlog();
         let frames = |packets: u64, taken: u64| (packets * packet).saturating_sub(taken + ACK_ROOM);
         let urgent_room = frames(packets(room.urgent), 0);
-        let copies_due = self.copies.is_ready(now);
+        let copies_due = self.copies.due().is_some_and(|due| due <= now);
         let company = copies_due || probe || self.schedule.has_waiting() && room.bulk > 0;
         self.schedule.release_lingering(
             now,
@@ -273,23 +264,6 @@ impl Sender {
             self.post_parity(noq, packets(room.bulk));
         }
 
-        self.offers_lift = match crate::quic::census::knob!("LIFT", 0) as u8 {
-            0 => false,
-            1 => {
-                (urgent > 0 || pinging)
-                    && bulk + backlog == 0
-                    && self.flight.bytes() < 8 * mtu
-                    && self.burst_since.is_none()
-            }
-            2 => {
-                (urgent + bulk > 0 || pinging)
-                    && backlog == 0
-                    && urgent + bulk < packet - ACK_ROOM
-                    && !self.schedule.has_waiting()
-            }
-            _ => urgent + bulk > 0 || pinging,
-        };
-
         // With no backlog noq has only what it was just given, and small frames of its own.
         let ahead = urgent.div_ceil(packet) + u64::from(probe || self.urgent_backlog && room.urgent >= mtu);
         let allowed = if backlog == 0 { u64::MAX } else { packets(room.bulk).max(ahead) };
@@ -298,19 +272,8 @@ impl Sender {
         max_datagrams.min(NonZeroUsize::new(allowed as usize).unwrap_or(NonZeroUsize::MIN))
     }
 
-    /// Whether noq's next timer, at `due`, is for an acknowledgement that may share the packet about to leave.
-    pub(super) fn lifts_ack(&self, due: Instant) -> bool {
-        self.offers_lift
-            && self.ack_owed_since.is_some_and(|since| {
-                (since + Duration::from_millis(21)..=since + Duration::from_millis(25)).contains(&due)
-            })
-    }
-
     /// noq has nothing more to send for now.
     pub(super) fn on_drained(&mut self, now: Instant) {
-        if std::mem::take(&mut self.timer_fired) {
-            crate::quic::census::count(self.side, "idle");
-        }
         let backlog = self.schedule.backlog() > 0;
         if !backlog && !self.schedule.has_waiting() && self.parity.is_empty() {
             self.on_dry();

@@ -41,7 +41,6 @@ impl Sender {
         self.overhead = (size - payload.len()) as u64;
         self.parcel_room = usize::from(self.mtu) - self.overhead as usize - DATAGRAM_MARGIN;
         let (mut placeholders, mut eliciting, mut pings) = (Vec::new(), 0, 0);
-        self.census(payload);
         let (mut challenges, mut padding) = (false, 0..0);
         for (place, frame) in frames(payload) {
             eliciting += usize::from(frame.is_ack_eliciting());
@@ -53,7 +52,7 @@ impl Sender {
                     }
                     self.watch(number, None, &payload[place], Care::Modest);
                 }
-                Frame::Ack(_) => (self.acking, self.ack_owed_since) = (true, None),
+                Frame::Ack(_) => self.acking = true,
                 Frame::Datagram => placeholders.push(place),
                 Frame::Ping => pings += 1,
                 Frame::Other => challenges |= payload[place.start] == PATH_CHALLENGE,
@@ -98,7 +97,7 @@ impl Sender {
         // Nothing else is an answer: a peer that has gone deaf still sends probes and data. It counts even in
         // a packet that there is no room for.
         self.unanswered_since.take_if(|_| frames(payload).any(|(_, frame)| matches!(frame, Frame::Ack(_))));
-        self.radio.on_heard(self.now, number, payload.len());
+        self.radio.on_heard(number);
         if let Some(recovery) = &mut self.recovery {
             recovery.on_packet(self.now, number, payload, self.radio.has_lost());
         }
@@ -123,9 +122,6 @@ impl Sender {
                 }
                 _ => {}
             }
-        }
-        if heard.eliciting {
-            self.ack_owed_since.get_or_insert(self.now);
         }
         self.help_with(number, payload, heard);
         // The peer is back from an outage. One acknowledged packet will show noq that the rest were lost.
@@ -155,39 +151,6 @@ impl Sender {
 
     pub(in crate::quic) fn on_congestion_mark(&mut self, sent_at: Instant) {
         self.controller.on_congestion_mark(self.now, sent_at);
-    }
-
-    fn census(&mut self, payload: &[u8]) {
-        let kinds = frames(payload).map(|(place, frame)| match frame {
-            Frame::Stream(piece, _) if self.schedule.was_sent(piece) => "resent",
-            Frame::Stream(piece, _) if piece.stream.dir() == Dir::Bi => "new",
-            Frame::Stream(..) => "uni",
-            Frame::Datagram => match self.parcels.front() {
-                Some(parcel) if parcel.ids.is_empty() => "parity",
-                Some(parcel) if parcel.frames.len() <= 2 => "trail",
-                Some(parcel) if parcel.late => "late",
-                _ => "copy",
-            },
-            Frame::MaxData(_) | Frame::MaxStreamData(..) | Frame::MaxStreams(..) => "credit",
-            Frame::Ping => "ping",
-            Frame::Other if payload[place.start] == 0x1f => "pto",
-            Frame::Ack(_) | Frame::Silent => "ack",
-            _ => "other",
-        });
-        let order = [
-            "pto", "new", "resent", "copy", "late", "parity", "trail", "uni", "credit", "ping", "other",
-            "ack",
-        ];
-        let kind = kinds.min_by_key(|kind| order.iter().position(|known| known == kind));
-        crate::quic::census::count(self.side, kind.unwrap_or("other"));
-        self.timer_fired = false;
-    }
-
-    pub(in crate::quic) fn visit(&mut self, now: Instant) {
-        if now >= self.visited_at + std::time::Duration::from_millis(2) {
-            self.visited_at = now;
-            crate::quic::census::count(self.side, "VISITS");
-        }
     }
 
     fn on_stream_frame(&mut self, number: u64, piece: Piece, data: &[u8]) {
@@ -220,8 +183,7 @@ impl Sender {
             // noq retransmits after three later packets, which is quick. The controller waits longer, or
             // reordering would pass for congestion.
             let overtaken_until = sent.at.checked_sub(self.controller.rtt() / 6).unwrap_or(sent.at);
-            while let Some((number, lost)) = self.flight.convict(overtaken_until) {
-                self.radio.on_lost(number, lost.followed);
+            while let Some(lost) = self.flight.convict(overtaken_until) {
                 self.controller.on_lost(self.now, &lost);
             }
             // A delay well past the peer's own limit (RFC 9002 section 5.3) is not to be trusted either way.

@@ -104,7 +104,7 @@ impl Sender {
         }
         for _ in 0..packets {
             let Some(frames) = self.parity.pop() else { break };
-            self.post(noq, Parcel { frames, ids: Vec::new(), late: false });
+            self.post(noq, Parcel { frames, ids: Vec::new() });
         }
     }
 

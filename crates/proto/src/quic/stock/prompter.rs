@@ -56,10 +56,6 @@ impl Prompter {
             self.asked_at = None;
             return false;
         }
-        let early = rtt.mul_f64(crate::quic::census::knob!("PEARLY", 0));
-        if self.ping_at.is_some_and(|at| at <= now + early) {
-            self.ping_at = Some(now);
-        }
         if heard.asks {
             self.asked_at = Some(now);
             if self.ping_at.is_none() {
@@ -81,8 +77,7 @@ impl Prompter {
     /// Any packet that the client must acknowledge does the work of a PING. Returns whether one was queued.
     pub(in crate::quic) fn on_sent(&mut self, now: Instant, rtt: Duration) -> bool {
         let expecting = self.asked_at.is_some_and(|at| now - at < LINGER);
-        self.ping_at = expecting
-            .then(|| now + rtt.mul_f64(crate::quic::census::knob!("BEAT", BEAT_ROUND_TRIPS)).max(MIN_BEAT));
+        self.ping_at = expecting.then(|| now + rtt.mul_f64(BEAT_ROUND_TRIPS).max(MIN_BEAT));
         std::mem::take(&mut self.pinging)
     }
 
