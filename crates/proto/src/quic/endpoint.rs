@@ -19,7 +19,8 @@ use super::migration::{Migration, Stranded, is_detour};
 use super::recent::{Prefix, RecentIds};
 use super::secrets::{RandomCids, TokenKey};
 use super::sender::Sender;
-use super::tap::{Tap, is_short_header};
+use super::tap::Tap;
+use super::wire::is_short_header;
 use super::{Config, Quic};
 
 /// The QUIC state of one UDP socket.

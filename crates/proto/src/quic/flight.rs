@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use super::congestion::Sent;
 use super::repair::CopyId;
-use super::tap::frame::Piece;
+use super::wire::frame::Piece;
 use crate::cache::prefetch_queue;
 
 /// Ack-eliciting packets that are neither acknowledged nor declared lost, in order of number.

@@ -6,7 +6,7 @@
 use bytes::BytesMut;
 use noq_proto::{Connection, Dir};
 
-use super::tap::frame::{Frame, Piece, UNKNOWN, cut, frames};
+use super::wire::frame::{Frame, Piece, UNKNOWN, cut, frames};
 
 /// What noq keeps for a frame, and what a packet takes beside its payload.
 const FRAME_BYTES: usize = 64;

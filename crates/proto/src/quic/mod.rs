@@ -19,6 +19,7 @@ mod sender;
 mod stock;
 mod stream_limit;
 mod tap;
+mod wire;
 
 pub use noq_proto as noq;
 pub use noq_proto::{
@@ -32,5 +33,5 @@ pub use self::config::Config;
 pub use self::connection::{Quic, Stats};
 pub use self::endpoint::{CidGeneratorFactory, DialError, Endpoint, EndpointOptions, TlsError};
 pub use self::stream_limit::{LEAST_SEND_BUFFER, STREAM_STATE_BYTES, UnopenedStreams};
-pub use self::tap::frame::Piece;
-pub(crate) use self::tap::frame::put_varint;
+pub use self::wire::frame::Piece;
+pub(crate) use self::wire::frame::put_varint;

@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use super::tap::frame::put_varint;
+use super::wire::frame::put_varint;
 
 const ACK: u8 = 0x02;
 /// noq leaves `ack_delay_exponent` at its default.
@@ -54,7 +54,7 @@ mod tests {
     use std::ops::RangeInclusive;
 
     use super::*;
-    use crate::quic::tap::frame::{Frame, frames};
+    use crate::quic::wire::frame::{Frame, frames};
 
     fn acknowledged(packets: impl IntoIterator<Item = (u64, bool)>) -> Vec<RangeInclusive<u64>> {
         let (now, mut receipts) = (Instant::now(), Receipts::default());

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use noq_proto::ConnectionHandle;
 
-use super::tap::is_short_header;
+use super::wire::is_short_header;
 
 /// Longer than a cellular uplink's queue.
 const STRAGGLE: Duration = Duration::from_secs(2);

@@ -10,7 +10,7 @@ use noq_proto::StreamId;
 
 use super::plan::Volley;
 use crate::quic::class::Care;
-use crate::quic::tap::frame::{PING, Piece};
+use crate::quic::wire::frame::{PING, Piece};
 
 /// How many frames, and how many of their bytes, are watched at once. Others rely on retransmission.
 const MAX_WATCHED: usize = 256;

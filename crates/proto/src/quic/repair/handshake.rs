@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use noq_proto::Transmit;
 
-use crate::quic::tap::frame::Reader;
-use crate::quic::tap::is_short_header;
+use crate::quic::wire::frame::Reader;
+use crate::quic::wire::is_short_header;
 
 /// Milliseconds before each replay of a hello. The first leaves time for most links to answer.
 const HELLO_GAPS: &[u16] = &[170, 40, 80, 160, 320];

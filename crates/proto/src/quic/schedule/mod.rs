@@ -20,7 +20,7 @@ use self::stream::Stream;
 use self::waves::Waves;
 use super::class::{Care, Class, Lane};
 use super::congestion::Room;
-use super::tap::frame::Piece;
+use super::wire::frame::Piece;
 
 /// The most that one stream may have waiting, so that a download cannot keep others out of the buffer.
 const STREAM_QUEUE_BYTES: u64 = 128 * 1024;

@@ -24,8 +24,8 @@ use super::repair::{Budget, Copies, Parcel, Radio, Recovery};
 use super::schedule::Schedule;
 use super::stock::{Prompter, Uplink};
 use super::stream_limit::StreamLimit;
-use super::tap::PeerParams;
-use super::tap::frame::Piece;
+use super::wire::PeerParams;
+use super::wire::frame::Piece;
 
 /// A 1-RTT packet's header and tag, with the longest connection ID that we issue. The tap corrects it.
 const PACKET_OVERHEAD: u64 = 32;

@@ -9,8 +9,8 @@ use super::{NUDGES, Sender};
 use crate::quic::class::Care;
 use crate::quic::flight::Cargo;
 use crate::quic::stock::Heard;
-use crate::quic::tap::PeerParams;
-use crate::quic::tap::frame::{Ack, Frame, PADDING, Piece, frames};
+use crate::quic::wire::PeerParams;
+use crate::quic::wire::frame::{Ack, Frame, PADDING, Piece, frames};
 
 const PATH_CHALLENGE: u8 = 0x1a;
 /// How much less than a packet's frames noq lets a DATAGRAM frame be, at the most.

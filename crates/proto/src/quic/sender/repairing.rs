@@ -7,7 +7,7 @@ use super::Sender;
 use crate::quic::class::Care;
 use crate::quic::flight::Cargo;
 use crate::quic::repair::{Losses, MAX_BLOCK_PACKETS, Parcel, Plan, Volley, protect};
-use crate::quic::tap::frame::{Frame, PADDING, PING, Piece, frames, varint_len};
+use crate::quic::wire::frame::{Frame, PADDING, PING, Piece, frames, varint_len};
 
 /// The round trips that a burst must have lasted for its end to get parity or, at a peer that takes none,
 /// copies of retransmissions. Shorter bursts are on time even with a loss.

@@ -12,7 +12,7 @@ use noq_proto::transport_parameters::TransportParameters;
 use noq_proto::{ConnectError, ConnectionId, PathId, Side, TransportError};
 
 use super::Tap;
-use super::params::{PeerParams, with_datagrams};
+use crate::quic::wire::{PeerParams, is_short_header, with_datagrams};
 
 /// A TLS configuration, session or key, with one connection's tap on it.
 pub(in crate::quic) struct Tapped<T> {
@@ -158,9 +158,4 @@ impl PacketKey for Tapped<Box<dyn PacketKey>> {
     fn integrity_limit(&self) -> u64 {
         self.inner.integrity_limit()
     }
-}
-
-/// RFC 9000 section 17.3.
-pub(in crate::quic) fn is_short_header(packet: &[u8]) -> bool {
-    packet.first().is_some_and(|byte| byte & 0x80 == 0)
 }

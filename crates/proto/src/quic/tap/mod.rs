@@ -6,17 +6,13 @@
 //! pinned.
 
 mod crypto;
-pub(super) mod frame;
 mod gate;
-mod params;
 
 use std::fmt;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 
-pub(super) use self::crypto::is_short_header;
-pub(super) use self::params::PeerParams;
 use super::sender::Sender;
 
 /// A connection's sender, shared with the objects that noq owns.

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use bytes::BytesMut;
 
 use self::code::{Points, SHARD_BYTES, Shard};
-use crate::quic::tap::frame::{Frame, PARITY, Reader, cut, frames, put_varint};
+use crate::quic::wire::frame::{Frame, PARITY, Reader, cut, frames, put_varint};
 
 /// The widest span of packet numbers that one block covers.
 pub(in crate::quic) const MAX_BLOCK_PACKETS: usize = 192;

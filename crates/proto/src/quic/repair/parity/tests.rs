@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use proptest::sample::subsequence;
 
 use super::*;
-use crate::quic::tap::frame::{PING, Piece};
+use crate::quic::wire::frame::{PING, Piece};
 
 const ROOM: usize = 1400;
 

@@ -40,7 +40,7 @@ impl Default for PeerParams {
 }
 
 impl PeerParams {
-    pub(super) fn new(params: &TransportParameters) -> Self {
+    pub(in crate::quic) fn new(params: &TransportParameters) -> Self {
         let mut peer = Self::default();
         for_each(params, |id, value| match (id, Reader(value).varint()) {
             (0x01, Some(value @ 1..)) => peer.idle_timeout = Some(Duration::from_millis(value)),
@@ -73,7 +73,10 @@ impl PeerParams {
 
 /// `params` as if the peer took DATAGRAM frames, so that noq agrees to queue placeholders. The tap
 /// overwrites each of them, so the peer never sees one.
-pub(super) fn with_datagrams(params: &TransportParameters, side: Side) -> Result<TransportParameters, Error> {
+pub(in crate::quic) fn with_datagrams(
+    params: &TransportParameters,
+    side: Side,
+) -> Result<TransportParameters, Error> {
     let mut encoded = Vec::new();
     for_each(params, |id, value| {
         if id != MAX_DATAGRAM_FRAME_SIZE {
