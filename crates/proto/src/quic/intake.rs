@@ -6,6 +6,7 @@
 use bytes::BytesMut;
 use noq_proto::{Connection, Dir};
 
+use super::arrivals::Arrival;
 use super::wire::frame::{Frame, Piece, UNKNOWN, cut, frames};
 
 /// What noq keeps for a frame, and what a packet takes beside its payload.
@@ -28,7 +29,6 @@ pub(super) struct Intake {
     limit: usize,
     /// Sweeps happen as `held` doubles, so that they cost a constant for each frame.
     sweep_at: usize,
-    next_number: u64,
 }
 
 #[derive(Debug)]
@@ -43,7 +43,7 @@ struct Held {
 impl Intake {
     /// It takes up at most `bytes`.
     pub(super) fn new(bytes: usize) -> Self {
-        Self { held: Vec::new(), bytes: 0, limit: bytes - RESERVE_BYTES, sweep_at: 0, next_number: 0 }
+        Self { held: Vec::new(), bytes: 0, limit: bytes - RESERVE_BYTES, sweep_at: 0 }
     }
 
     pub(super) fn prefetch(&self) {
@@ -61,8 +61,8 @@ impl Intake {
 
     /// Cuts out the packet's duplicate frames. Returns false if the packet must be dropped unread and
     /// unacknowledged, which the peer takes for a loss.
-    pub(super) fn admit(&mut self, number: u64, payload: &mut BytesMut) -> bool {
-        let (before, certain) = (self.held.len(), number >= self.next_number);
+    pub(super) fn admit(&mut self, Arrival { number, skipped }: Arrival, payload: &mut BytesMut) -> bool {
+        let (before, certain) = (self.held.len(), skipped.is_some());
         let packet_bytes = (payload.len() + PACKET_BYTES).min(u16::MAX.into()) as u16;
         let (mut duplicates, mut unblocks, mut crumbs) = (Vec::new(), false, false);
         let mut understood = 0;
@@ -93,18 +93,12 @@ impl Intake {
             return false;
         }
         self.bytes = bytes;
-        self.next_number = self.next_number.max(number + 1);
         if let Some(kind) = payload.get_mut(understood) {
             // noq takes one frame of an extension that was never agreed, and would read what follows unmetered.
             *kind = UNKNOWN;
         }
         cut(payload, &duplicates);
         true
-    }
-
-    /// noq has dropped a packet that came before the handshake's end, and will drop it if it comes again.
-    pub(super) fn on_dropped(&mut self, number: u64) {
-        self.next_number = self.next_number.max(number + 1);
     }
 
     /// Forgets the frames that have been read, when enough have gathered. Call it before each packet.
@@ -151,7 +145,10 @@ mod tests {
         let mut payload = BytesMut::from(&[0x01, 0x7e, 0x79, 0, 0][..]);
         let stream = StreamId::new(Side::Client, Dir::Bi, 0);
         Piece { stream, offset: 0, len: 3, fin: false }.encode(b"abc", &mut payload);
-        assert!(Intake::new(Config::server().receive_bytes()).admit(0, &mut payload));
+        assert!(
+            Intake::new(Config::server().receive_bytes())
+                .admit(Arrival { number: 0, skipped: Some(0) }, &mut payload)
+        );
         assert_eq!(payload[..2], [0x01, UNKNOWN]);
     }
 
@@ -164,7 +161,7 @@ mod tests {
             let mut payload = BytesMut::new();
             Piece { stream, offset: number / 100 * u64::from(len), len, fin: false }
                 .encode(&[0; 512], &mut payload);
-            assert!(intake.admit(number, &mut payload), "packet {number}");
+            assert!(intake.admit(Arrival { number, skipped: Some(0) }, &mut payload), "packet {number}");
         }
     }
 }

@@ -1,5 +1,6 @@
 //! QUIC below HTTP/3: `noq-proto`, with the sending policy that a lossy link needs.
 
+mod arrivals;
 mod class;
 mod config;
 mod congestion;

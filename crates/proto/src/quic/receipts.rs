@@ -5,6 +5,7 @@
 
 use std::time::Instant;
 
+use super::arrivals::Arrival;
 use super::wire::frame::put_varint;
 
 const ACK: u8 = 0x02;
@@ -15,25 +16,25 @@ const DELAY_EXPONENT: u32 = 3;
 /// left for its own ACK frames.
 #[derive(Debug, Default)]
 pub(super) struct Receipts {
-    next_number: u64,
-    /// Bit `n` stands for packet `next_number - 1 - n`.
+    /// The newest packet and when it came, if it was taken.
+    newest: Option<(u64, Instant)>,
+    /// Bit `n` stands for the packet `n` before the newest.
     taken: u64,
-    newest_at: Option<Instant>,
 }
 
 impl Receipts {
     /// Notes a packet that was decrypted, and whether noq goes on to read it.
-    pub(super) fn on_packet(&mut self, now: Instant, number: u64, taken: bool) {
-        let Some(skipped) = number.checked_sub(self.next_number) else { return };
+    pub(super) fn on_packet(&mut self, now: Instant, arrival: Arrival, taken: bool) {
+        let Some(skipped) = arrival.skipped else { return };
         let shift = u32::try_from(skipped + 1).unwrap_or(u32::MAX);
         self.taken = self.taken.unbounded_shl(shift) | u64::from(taken);
-        self.next_number = number + 1;
-        self.newest_at = taken.then_some(now);
+        self.newest = taken.then_some((arrival.number, now));
     }
 
     /// An ACK frame (RFC 9000 section 19.3), unless the newest packet was not taken.
     pub(super) fn ack_frame(&self, now: Instant) -> Option<Vec<u8>> {
-        let delay = (now - self.newest_at?).as_micros() as u64 >> DELAY_EXPONENT;
+        let (largest, came_at) = self.newest?;
+        let delay = (now - came_at).as_micros() as u64 >> DELAY_EXPONENT;
         let (mut rest, mut runs) = (self.taken, Vec::new());
         while rest != 0 {
             let run = if rest & 1 == 1 { rest.trailing_ones() } else { rest.trailing_zeros() };
@@ -42,7 +43,7 @@ impl Receipts {
             rest = rest.unbounded_shr(run);
         }
         let mut frame = vec![ACK];
-        for field in [self.next_number - 1, delay, runs.len() as u64 / 2].into_iter().chain(runs) {
+        for field in [largest, delay, runs.len() as u64 / 2].into_iter().chain(runs) {
             put_varint(field, &mut frame);
         }
         Some(frame)
@@ -54,11 +55,14 @@ mod tests {
     use std::ops::RangeInclusive;
 
     use super::*;
+    use crate::quic::arrivals::Arrivals;
     use crate::quic::wire::frame::{Frame, frames};
 
     fn acknowledged(packets: impl IntoIterator<Item = (u64, bool)>) -> Vec<RangeInclusive<u64>> {
-        let (now, mut receipts) = (Instant::now(), Receipts::default());
-        packets.into_iter().for_each(|(number, taken)| receipts.on_packet(now, number, taken));
+        let (now, mut arrivals, mut receipts) = (Instant::now(), Arrivals::default(), Receipts::default());
+        packets
+            .into_iter()
+            .for_each(|(number, taken)| receipts.on_packet(now, arrivals.place(number), taken));
         let frame = receipts.ack_frame(now).unwrap_or_default();
         let ranges = frames(&frame).flat_map(|(place, ack)| match ack {
             Frame::Ack(ack) if place.len() == frame.len() => ack.ranges().collect::<Vec<_>>(),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::quic::arrivals::Arrival;
 use crate::quic::class::Care;
 use crate::quic::congestion::LossCount;
 
@@ -120,16 +121,16 @@ impl Losses {
 pub(in crate::quic) struct Radio {
     /// Gaps in the peer's packet numbers. They stand in for the sender's own losses while those are few.
     heard: LossCount,
-    next_number: Option<u64>,
     /// Peers skip a number now and then on purpose (RFC 9000 section 21.4). A lone gap from here on is
     /// taken for that.
     next_skip: u64,
 }
 
 impl Radio {
-    pub(in crate::quic) fn on_heard(&mut self, number: u64) {
-        let Some(mut missing) = number.checked_sub(self.next_number.unwrap_or(number)) else { return };
-        self.next_number = Some(number + 1);
+    pub(in crate::quic) fn on_heard(&mut self, Arrival { number, skipped }: Arrival) {
+        let Some(skipped) = skipped else { return };
+        // What went missing before the first packet did so on another path, or in the handshake.
+        let mut missing = if self.heard.packets > 0.0 { skipped } else { 0 };
         if missing == 1 && number > self.next_skip {
             self.next_skip = number.next_power_of_two().max(64);
             missing = 0;

@@ -5,14 +5,15 @@ use std::time::{Duration, Instant};
 use bytes::BytesMut;
 
 use super::Sender;
+use crate::quic::arrivals::Arrival;
 use crate::quic::stock::Heard;
 
 /// From QUIC's acknowledgement-frequency extension, which noq reads from any peer.
 const IMMEDIATE_ACK: u8 = 0x1f;
 
 impl Sender {
-    /// Takes in packet `number`, which noq is about to read.
-    pub(super) fn help_with(&mut self, number: u64, payload: &mut BytesMut, heard: Heard) {
+    /// Takes in a packet that noq is about to read.
+    pub(super) fn help_with(&mut self, arrival: Arrival, payload: &mut BytesMut, heard: Heard) {
         if !self.has_stock_client() {
             return self.prompter.rest();
         }
@@ -22,7 +23,7 @@ impl Sender {
             // What is in flight has most likely arrived, so up to a window more may follow at the same pace.
             self.written_off = self.written_off.max(self.window());
         }
-        let at_once = self.prompter.on_packet(self.now, number, heard, rtt);
+        let at_once = self.prompter.on_packet(self.now, arrival, heard, rtt);
         if !self.pings_for_losses() {
             self.prompter.rest();
         } else if at_once && heard.non_probing {

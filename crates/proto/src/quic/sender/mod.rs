@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use noq_proto::{Connection, Side, StreamId};
 
 use super::Config;
+use super::arrivals::Arrivals;
 use super::class::Lane;
 use super::congestion::{Controller, Room};
 use super::flight::Flight;
@@ -48,6 +49,7 @@ pub(super) struct Sender {
     pub(super) controller: Controller,
     pub(super) intake: Intake,
     pub(super) footprint: Footprint,
+    arrivals: Arrivals,
     receipts: Receipts,
     prompter: Prompter,
     uplink: Uplink,
@@ -125,6 +127,7 @@ impl Sender {
             controller: Controller::new(now, config.initial_window.into()),
             intake: Intake::new(config.receive_bytes()),
             footprint: Footprint::default(),
+            arrivals: Arrivals::default(),
             receipts: Receipts::default(),
             prompter: Prompter::default(),
             uplink: Uplink::default(),

@@ -87,23 +87,23 @@ impl Sender {
 
     /// A packet has been decrypted, and noq is about to read it. Returns false if it must not.
     pub(in crate::quic) fn on_opened(&mut self, number: u64, payload: &mut BytesMut) -> bool {
+        let arrival = self.arrivals.place(number);
         if !self.established {
-            self.intake.on_dropped(number);
-            self.receipts.on_packet(self.now, number, false);
+            self.receipts.on_packet(self.now, arrival, false);
             return true;
         }
         let silence = self.now - self.heard_at;
         (self.heard_at, self.nudges) = (self.now, NUDGES);
-        // Nothing else is an answer: a peer that has gone deaf still sends probes and data. It counts even in
-        // a packet that there is no room for.
-        self.unanswered_since.take_if(|_| frames(payload).any(|(_, frame)| matches!(frame, Frame::Ack(_))));
-        self.radio.on_heard(number);
+        self.radio.on_heard(arrival);
         if let Some(recovery) = &mut self.recovery {
             recovery.on_packet(self.now, number, payload, self.radio.has_lost());
         }
-        let admitted = self.intake.admit(number, payload);
-        self.receipts.on_packet(self.now, number, admitted);
+        let admitted = self.intake.admit(arrival, payload);
+        self.receipts.on_packet(self.now, arrival, admitted);
         if !admitted {
+            // An answer counts even in a packet that there is no room for.
+            self.unanswered_since
+                .take_if(|_| frames(payload).any(|(_, frame)| matches!(frame, Frame::Ack(_))));
             return false;
         }
         let mut heard = Heard::default();
@@ -123,7 +123,7 @@ impl Sender {
                 _ => {}
             }
         }
-        self.help_with(number, payload, heard);
+        self.help_with(arrival, payload, heard);
         // The peer is back from an outage. One acknowledged packet will show noq that the rest were lost.
         // Meanwhile there is room for a few answers.
         let long = 2 * self.patience();
@@ -163,7 +163,8 @@ impl Sender {
     }
 
     fn on_ack(&mut self, ack: &Ack<'_>) {
-        self.confirmed = true;
+        // Nothing else is an answer: a peer that has gone deaf still sends probes and data.
+        (self.confirmed, self.unanswered_since) = (true, None);
         let Some(oldest) = self.flight.first_open() else { return };
         let mut newest = None;
         for range in ack.ranges().take_while(|range| *range.end() >= oldest) {

@@ -6,13 +6,15 @@
 
 use std::time::{Duration, Instant};
 
+use crate::quic::arrivals::Arrival;
+
 /// The time between PING frames, in round trips, and the least that it can be.
 const BEAT_ROUND_TRIPS: f64 = 0.4;
 const MIN_BEAT: Duration = Duration::from_millis(40);
 /// How long after a request another is expected.
 const LINGER: Duration = Duration::from_secs(4);
 /// A link counts as lossy for this many packets after a gap.
-const LOSSY_FOR_PACKETS: u64 = 200;
+const LOSSY_FOR_PACKETS: u8 = 200;
 /// How many packets in a row are acknowledged at once, since an acknowledgement can be lost too. A gap gets
 /// enough to pass the client's packet threshold.
 const ACKS_AFTER_GAP: u8 = 3;
@@ -20,8 +22,8 @@ const ACKS_AFTER_DATA: u8 = 2;
 
 #[derive(Debug, Default)]
 pub(in crate::quic) struct Prompter {
-    next_number: u64,
-    lossy_until: u64,
+    /// For how many more packets the link counts as lossy.
+    lossy_for: u8,
     acks_owed: u8,
     asked_at: Option<Instant>,
     ping_at: Option<Instant>,
@@ -44,15 +46,16 @@ impl Prompter {
     pub(in crate::quic) fn on_packet(
         &mut self,
         now: Instant,
-        number: u64,
+        arrival: Arrival,
         heard: Heard,
         rtt: Duration,
     ) -> bool {
-        if number > self.next_number {
-            (self.lossy_until, self.acks_owed) = (number + LOSSY_FOR_PACKETS, ACKS_AFTER_GAP);
+        match arrival.skipped {
+            Some(0) => self.lossy_for = self.lossy_for.saturating_sub(1),
+            Some(_) => (self.lossy_for, self.acks_owed) = (LOSSY_FOR_PACKETS, ACKS_AFTER_GAP),
+            None => {}
         }
-        self.next_number = self.next_number.max(number + 1);
-        if self.next_number > self.lossy_until {
+        if self.lossy_for == 0 {
             self.asked_at = None;
             return false;
         }
