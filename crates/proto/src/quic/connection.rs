@@ -422,7 +422,14 @@ impl Quic {
         }
         self.return_scarce_credit();
         self.stream_limit.apply(&mut self.inner, &self.tap);
-        let max_datagrams = self.tap.lock().prepare(now, &mut self.inner, max_datagrams);
+        let (max_datagrams, early) = {
+            let mut sender = self.tap.lock();
+            let max_datagrams = sender.prepare(now, &mut self.inner, max_datagrams);
+            (max_datagrams, sender.lift.early_timeout(|| self.inner.poll_timeout()))
+        };
+        if let Some(due) = early {
+            self.inner.handle_timeout(due);
+        }
         let Some(transmit) = self.inner.poll_transmit(now, max_datagrams, buf) else {
             let mut sender = self.tap.lock();
             sender.on_drained(now);

@@ -9,6 +9,7 @@ mod endpoint;
 mod flight;
 mod footprint;
 mod intake;
+mod lift;
 mod migration;
 mod opening;
 mod receipts;

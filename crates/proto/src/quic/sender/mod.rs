@@ -20,6 +20,7 @@ use super::congestion::{Controller, Room};
 use super::flight::Flight;
 use super::footprint::Footprint;
 use super::intake::Intake;
+use super::lift::Lift;
 use super::receipts::Receipts;
 use super::repair::{Budget, Copies, Parcel, Radio, Recovery};
 use super::schedule::Schedule;
@@ -49,6 +50,7 @@ pub(super) struct Sender {
     pub(super) controller: Controller,
     pub(super) intake: Intake,
     pub(super) footprint: Footprint,
+    pub(super) lift: Lift,
     arrivals: Arrivals,
     receipts: Receipts,
     prompter: Prompter,
@@ -127,6 +129,7 @@ impl Sender {
             controller: Controller::new(now, config.initial_window.into()),
             intake: Intake::new(config.receive_bytes()),
             footprint: Footprint::default(),
+            lift: Lift::default(),
             arrivals: Arrivals::default(),
             receipts: Receipts::default(),
             prompter: Prompter::default(),
@@ -240,11 +243,10 @@ impl Sender {
         let room = self.controller.room(now, self.in_flight(), self.mtu);
         let packets = |bytes: u64| (bytes / mtu).min(max_datagrams.get() as u64);
         let probe = std::mem::take(&mut self.probe) || self.probe_at().is_some_and(|at| at <= now);
-        if probe {
+        let pinging = probe || self.prompter.poll_ping(now);
+        if pinging {
             noq.ping();
-            self.nudges = self.nudges.saturating_sub(1);
-        } else if self.prompter.poll_ping(now) {
-            noq.ping();
+            self.nudges = self.nudges.saturating_sub(probe.into());
         }
 
         // What noq still holds leaves before new bulk data, but not before urgent data.
@@ -266,6 +268,11 @@ impl Sender {
         if room.bulk > 0 && urgent + bulk + backlog == 0 {
             self.post_parity(noq, packets(room.bulk));
         }
+
+        // A full packet has no room, and amid many an acknowledgement finds one soon enough.
+        let fed = urgent + bulk;
+        self.lift.offered =
+            (fed > 0 || pinging) && fed + ACK_ROOM < packet && backlog == 0 && !self.schedule.has_waiting();
 
         // With no backlog noq has only what it was just given, and small frames of its own.
         let ahead = urgent.div_ceil(packet) + u64::from(probe || self.urgent_backlog && room.urgent >= mtu);

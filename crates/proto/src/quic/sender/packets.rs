@@ -52,7 +52,10 @@ impl Sender {
                     }
                     self.watch(number, None, &payload[place], Care::Modest);
                 }
-                Frame::Ack(_) => self.acking = true,
+                Frame::Ack(_) => {
+                    self.acking = true;
+                    self.lift.on_ack_sent();
+                }
                 Frame::Datagram => placeholders.push(place),
                 Frame::Ping => pings += 1,
                 Frame::Other => challenges |= payload[place.start] == PATH_CHALLENGE,
@@ -122,6 +125,9 @@ impl Sender {
                 }
                 _ => {}
             }
+        }
+        if heard.eliciting {
+            self.lift.on_eliciting(self.now);
         }
         self.help_with(arrival, payload, heard);
         // The peer is back from an outage. One acknowledged packet will show noq that the rest were lost.

@@ -1,0 +1,54 @@
+//! Lets an acknowledgement share a packet that leaves anyway (RFC 9000 section 13.2.1).
+//!
+//! noq writes an ACK frame only once it is due, so a quick response would be followed by a packet with nothing
+//! else. It cannot be asked for one, but its timer can be run early.
+
+use std::time::{Duration, Instant};
+
+/// noq's `max_ack_delay`. A peer that asks for another gets its acknowledgements by the timer.
+const ACK_DELAY: Duration = Duration::from_millis(25);
+/// noq counts from when the endpoint took the packet in, which may be this long before the connection did.
+const HANDOVER: Duration = Duration::from_millis(4);
+
+#[derive(Debug, Default)]
+pub(super) struct Lift {
+    /// When the oldest packet came that has yet to be acknowledged.
+    owed_since: Option<Instant>,
+    /// A packet with room to spare is about to leave.
+    pub(super) offered: bool,
+}
+
+impl Lift {
+    pub(super) fn on_eliciting(&mut self, now: Instant) {
+        self.owed_since.get_or_insert(now);
+    }
+
+    pub(super) fn on_ack_sent(&mut self) {
+        self.owed_since = None;
+    }
+
+    /// The time to tell noq that it is, given when its next timer is due. No other timer may run early, or
+    /// packets that are on their way would pass for lost.
+    pub(super) fn early_timeout(&self, next_timer: impl FnOnce() -> Option<Instant>) -> Option<Instant> {
+        let latest = self.owed_since.filter(|_| self.offered)? + ACK_DELAY;
+        next_timer().filter(|due| (latest - HANDOVER..=latest).contains(due))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_timer_of_an_acknowledgement_that_is_owed_runs_early() {
+        let (now, mut lift) = (Instant::now(), Lift { offered: true, ..Lift::default() });
+        let runs = |lift: &Lift| {
+            [10, 24, 25, 26].map(|ms| lift.early_timeout(|| Some(now + Duration::from_millis(ms))).is_some())
+        };
+        lift.on_eliciting(now);
+        lift.on_eliciting(now + ACK_DELAY / 2);
+        assert_eq!(runs(&lift), [false, true, true, false]);
+        lift.on_ack_sent();
+        assert_eq!(runs(&lift), [false; 4]);
+    }
+}
