@@ -32,6 +32,8 @@ struct Feedback {
     next: Option<Instant>,
     /// The inserts that the peer has been told of.
     inserts: u64,
+    /// A stream was cancelled, which the peer may still count as blocked.
+    cancelled: bool,
 }
 
 /// A stream that lives as long as the connection. It opens once the peer's limits are known.
@@ -48,7 +50,7 @@ impl OurStreams {
         Self {
             control,
             encoder: Critical::new(ENCODER_STREAM, Class::Control),
-            decoder: Critical::new(DECODER_STREAM, Class::Feedback),
+            decoder: Critical::new(DECODER_STREAM, Class::Feedback { pressing: true }),
             feedback: Feedback::default(),
         }
     }
@@ -84,6 +86,10 @@ impl OurStreams {
         put_varint(id.into(), &mut payload);
         payload.extend(priority.to_field().as_bytes());
         self.control.send(quic, control_frame(frame::PRIORITY_UPDATE, &payload));
+    }
+
+    pub(super) fn on_cancelled(&mut self) {
+        self.feedback.cancelled = true;
     }
 
     pub(super) fn open_streams(&self) -> usize {
@@ -129,6 +135,10 @@ impl Connection {
             && (inserts > feedback.inserts || feedback.next.is_none_or(|next| next <= now))
         {
             let gap = (self.quic.stats().rtt / BATCHES_PER_ROUND_TRIP).min(LONGEST_BATCH);
+            if let Some(id) = self.ours.decoder.id {
+                let pressing = std::mem::take(&mut feedback.cancelled) || inserts > feedback.inserts;
+                self.quic.classify(id, Class::Feedback { pressing });
+            }
             (feedback.inserts, feedback.next) = (inserts, Some(now + gap));
             self.ours.decoder.send(&mut self.quic, std::mem::take(&mut feedback.batch).into());
         }

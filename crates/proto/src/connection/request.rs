@@ -189,6 +189,7 @@ impl Connection {
         self.quic.stop(id, code.into());
         // Blocks that we will never read would pin their entries for good (RFC 9204 section 2.2.2.2).
         self.decoder.cancel(qpack_id(id));
+        self.ours.on_cancelled();
         self.set_held(self.held - inbound.held());
     }
 

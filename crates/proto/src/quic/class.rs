@@ -5,9 +5,12 @@
 pub enum Class {
     /// The HTTP/3 control stream or the QPACK encoder stream. Other streams may wait on it, so it goes first.
     Control,
-    /// The QPACK decoder stream. It goes first too, but as nothing waits on it, it lingers for a few
-    /// milliseconds in the hope of sharing a packet.
-    Feedback,
+    /// The QPACK decoder stream. It goes first too, but as nothing waits on it, it lingers in the hope of
+    /// sharing a packet.
+    Feedback {
+        /// It has news of inserts or of cancelled streams, and so lingers for milliseconds and not for seconds.
+        pressing: bool,
+    },
     /// A request or a response.
     Message {
         /// From 0 (most urgent) to 7, as in RFC 9218 section 4.1. `None` when the app gave no signal.
@@ -70,7 +73,7 @@ impl Class {
     pub(super) fn rank(self, written: u64, held: u64) -> Rank {
         let (urgency, size) = match self {
             Self::Control => return Rank { level: 0, lane: Lane::Control, care: Care::Urgent },
-            Self::Feedback => return Rank { level: 0, lane: Lane::Control, care: Care::Overdue },
+            Self::Feedback { .. } => return Rank { level: 0, lane: Lane::Control, care: Care::Overdue },
             Self::Message { urgency, size, .. } => (urgency.unwrap_or(DEFAULT_URGENCY).min(7), size),
         };
         let size = size.map_or(held, |size| size.max(written.saturating_sub(HEAD_BYTES)));

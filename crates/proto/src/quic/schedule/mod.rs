@@ -27,7 +27,11 @@ const STREAM_QUEUE_BYTES: u64 = 128 * 1024;
 /// What control streams may hold together, beside the send buffer.
 pub(super) const CONTROL_BUFFER_BYTES: u64 = 32 * 1024;
 /// How long [`Class::Feedback`] waits for a packet to share.
-pub(super) const LINGER: Duration = Duration::from_millis(20);
+const LINGER: Duration = Duration::from_millis(20);
+/// That for a few acknowledgements of blocks, which only let the peer evict entries. They go with the next
+/// request at the latest, so its response can count on them. The radio is still awake by then.
+const LONG_LINGER: Duration = Duration::from_secs(3);
+const FEW_FEEDBACK_BYTES: u64 = 16;
 /// About what a STREAM frame adds to its data.
 const FRAME_OVERHEAD: u64 = 8;
 
@@ -131,7 +135,9 @@ impl Schedule {
                 stream.vanguard = self.waves.on_bulk(stream.seat, size);
             }
             self.rerank(id, 0);
-            self.enqueue(id);
+            if !self.lingering.contains(&id) {
+                self.enqueue(id);
+            }
             self.room_grew = true;
         }
     }
@@ -148,7 +154,7 @@ impl Schedule {
         if stream.rank.lane == Lane::Bulk {
             self.debt.on_write(stream.rank.level, taken);
         }
-        if stream.class != Class::Feedback {
+        if !matches!(stream.class, Class::Feedback { .. }) {
             self.enqueue(id);
         } else if taken > 0 && !self.lingering.contains(&id) {
             self.lingering.push(id);
@@ -207,7 +213,15 @@ impl Schedule {
 
     /// Lets lingering streams go, if they have waited long enough or another packet is about to leave.
     pub(super) fn release_lingering(&mut self, now: Instant, company: bool) {
-        if !self.lingering.is_empty() && (company || *self.linger_until.get_or_insert(now + LINGER) <= now) {
+        if self.lingering.is_empty() {
+            return;
+        }
+        let pressing = self.lingering.iter().filter_map(|id| self.streams.get(id)).any(|stream| {
+            stream.class == Class::Feedback { pressing: true } || stream.queued() > FEW_FEEDBACK_BYTES
+        });
+        let latest = now + if pressing { LINGER } else { LONG_LINGER };
+        let until = *self.linger_until.insert(self.linger_until.map_or(latest, |until| until.min(latest)));
+        if company || until <= now {
             self.linger_until = None;
             while let Some(id) = self.lingering.pop() {
                 self.enqueue(id);
