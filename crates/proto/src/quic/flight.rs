@@ -2,12 +2,15 @@
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::congestion::Sent;
 use super::repair::CopyId;
 use super::wire::frame::Piece;
 use crate::cache::prefetch_queue;
+
+/// Packets that leave within this time leave together.
+const TOGETHER: Duration = Duration::from_millis(1);
 
 /// Ack-eliciting packets that are neither acknowledged nor declared lost, in order of number.
 #[derive(Default)]
@@ -48,6 +51,9 @@ impl Flight {
 
     pub(super) fn push(&mut self, number: u64, sent: Sent) {
         self.bytes += u64::from(sent.size);
+        if let Some((last, before)) = self.packets.back_mut() {
+            before.followed = *last + 1 == number && sent.at - before.at < TOGETHER;
+        }
         self.packets.push_back((number, sent));
     }
 
@@ -74,8 +80,8 @@ impl Flight {
     }
 
     /// The next suspect that was sent before `time`.
-    pub(super) fn convict(&mut self, time: Instant) -> Option<Sent> {
-        self.suspects.pop_front_if(|(_, sent)| sent.at <= time).map(|(_, sent)| sent)
+    pub(super) fn convict(&mut self, time: Instant) -> Option<(u64, Sent)> {
+        self.suspects.pop_front_if(|(_, sent)| sent.at <= time)
     }
 
     /// The lowest number whose acknowledgement would be news.

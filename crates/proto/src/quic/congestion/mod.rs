@@ -179,6 +179,7 @@ impl Controller {
         };
         Sent {
             at: now,
+            followed: false,
             size,
             total_bytes: self.sent_bytes,
             period: self.period,

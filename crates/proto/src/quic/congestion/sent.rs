@@ -7,6 +7,8 @@ use std::time::Instant;
 pub(in crate::quic) struct Sent {
     pub(in crate::quic) at: Instant,
     pub(in crate::quic) size: u16,
+    /// The next packet left with it.
+    pub(in crate::quic) followed: bool,
     /// All bytes sent up to and including this packet.
     pub(super) total_bytes: u64,
     /// Numbers the stretches in which the sender always had data. Only within one does a rate mean anything.

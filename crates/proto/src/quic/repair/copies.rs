@@ -184,11 +184,8 @@ impl Watched {
             return true;
         }
         let late = self.sent - self.volley.copies;
-        self.due = if late == 0 {
-            self.overdue.max(now + self.volley.gap(self.sent))
-        } else {
-            now + self.patience / 2
-        };
+        self.due =
+            if late == 0 { self.overdue.max(now + self.patience / 8) } else { now + self.patience / 2 };
         late < OVERDUE_COPIES && self.care != Care::Bulk
     }
 

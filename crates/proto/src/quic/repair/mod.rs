@@ -1,6 +1,7 @@
 //! Gets urgent data through a lossy link without waiting for a retransmission.
 
 mod copies;
+mod fades;
 mod handshake;
 mod parity;
 mod plan;

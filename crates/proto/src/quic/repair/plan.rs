@@ -2,17 +2,26 @@
 
 use std::time::Duration;
 
+use super::fades::FadeTest;
 use crate::quic::arrivals::Arrival;
 use crate::quic::class::Care;
 use crate::quic::congestion::LossCount;
 
 /// Close copies beat a short run of losses soonest.
-const AMONG_SHORT_RUNS: Timetable = Timetable { copies: 5, span: Duration::from_millis(60), bend: 1.5 };
+const AMONG_SHORT_RUNS: Timetable = Timetable { copies: 5, sends: 6, span_ms: 60, bend: 1.5 };
 /// Long runs are most likely fades, which only time gets a copy past. One is as likely to end at any moment
 /// as at any other, so copies are evenly spaced.
-const AMONG_LONG_RUNS: Timetable = Timetable { copies: 6, span: Duration::from_millis(120), bend: 1.0 };
+const AMONG_LONG_RUNS: Timetable = Timetable { copies: 6, sends: 7, span_ms: 120, bend: 1.0 };
 /// Serves for both, at the price of more copies.
-const AMONG_UNKNOWN_RUNS: Timetable = Timetable { copies: 7, span: Duration::from_millis(110), bend: 1.7 };
+const AMONG_UNKNOWN_RUNS: Timetable = Timetable { copies: 7, sends: 8, span_ms: 110, bend: 1.7 };
+/// On a quiet connection each send wakes both ends, and is acknowledged by itself. So where packets that leave
+/// together are not lost together, all the copies leave at once.
+const QUIET_WITHOUT_FADES: Timetable = Timetable { copies: 5, sends: 1, span_ms: 0, bend: 1.0 };
+/// Until that is known they go in three groups, whose fates will tell.
+const QUIET_AND_UNSURE: Timetable = Timetable { copies: 7, sends: 3, span_ms: 110, bend: 1.25 };
+/// On a path this long a miss costs so much that long runs get more copies, at the same times.
+const FAR: Duration = Duration::from_millis(250);
+const FAR_COPIES: u8 = 3;
 /// How many runs of losses it takes to trust that they are short.
 const KNOWN_RUNS: f64 = 20.0;
 /// A link that has lost nothing may just have been lucky. Until it has carried this many packets, urgent
@@ -22,46 +31,40 @@ const UNPROVEN_COPIES: u8 = 2;
 /// The most packets' worth of weight that the other direction's losses have.
 const HEARD_WEIGHT: f64 = 100.0;
 
-/// Up to `copies` copies, of which number k of n goes at `span` times (k / n) to the power of `bend`.
+/// A frame and up to `copies` copies, dealt evenly among up to `sends` sends. Of those, counted from 0, number k
+/// of n goes at the span times (k / n) to the power of `bend`.
+#[derive(Debug)]
 struct Timetable {
     copies: u8,
-    span: Duration,
+    sends: u8,
+    span_ms: u8,
     bend: f64,
 }
 
 /// The copies of one frame that go out before its acknowledgement could be back.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy)]
 pub(in crate::quic) struct Volley {
     pub(in crate::quic) copies: u8,
-    runs: Runs,
+    timetable: &'static Timetable,
 }
 
 impl Volley {
     /// The wait before the next copy.
     pub(super) fn gap(&self, copies_sent: u8) -> Duration {
-        let Timetable { span, bend, .. } = self.runs.timetable();
-        let at = |copy: u8| (f64::from(copy) / f64::from(self.copies.max(3))).powf(bend);
-        span.mul_f64(at(copies_sent + 1) - at(copies_sent))
+        let Timetable { sends, span_ms, bend, .. } = *self.timetable;
+        let packets = self.copies.max(3) + 1;
+        let sends = sends.min(packets);
+        let at = |copy: u8| (f64::from(copy * sends / packets) / f64::from(sends.max(2) - 1)).powf(bend);
+        Duration::from_millis(span_ms.into()).mul_f64(at(copies_sent + 1) - at(copies_sent))
     }
 }
 
 /// How long the radio's runs of losses are.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Runs {
-    #[default]
     Unknown,
     Short,
     Long,
-}
-
-impl Runs {
-    fn timetable(self) -> Timetable {
-        match self {
-            Self::Unknown => AMONG_UNKNOWN_RUNS,
-            Self::Short => AMONG_SHORT_RUNS,
-            Self::Long => AMONG_LONG_RUNS,
-        }
-    }
 }
 
 /// What is known of the radio's loss.
@@ -73,6 +76,8 @@ pub(in crate::quic) struct Losses {
     /// The chance that a packet is lost if the one before it was.
     again: f64,
     runs: Runs,
+    /// Whether the link fades, once that is known.
+    fades: Option<bool>,
 }
 
 impl Losses {
@@ -80,12 +85,20 @@ impl Losses {
     /// the frame's length, so that the last byte spent on any frame buys about the same.
     ///
     /// `packet_rate` is how many other packets a second will go between the copies.
-    pub(in crate::quic) fn volley(&self, care: Care, len: usize, packet_rate: f64) -> Volley {
+    pub(in crate::quic) fn volley(&self, care: Care, len: usize, packet_rate: f64, rtt: Duration) -> Volley {
+        let quiet = care == Care::Urgent && packet_rate == 0.0 && self.rate > 0.0;
+        let timetable = match self.runs {
+            Runs::Long => &AMONG_LONG_RUNS,
+            _ if quiet && self.fades == Some(false) => &QUIET_WITHOUT_FADES,
+            _ if quiet => &QUIET_AND_UNSURE,
+            Runs::Short => &AMONG_SHORT_RUNS,
+            Runs::Unknown => &AMONG_UNKNOWN_RUNS,
+        };
         let per_kilobyte = match care {
             Care::Urgent => 0.005,
             Care::Modest => 0.3,
             Care::Bulk => 0.03,
-            Care::Overdue => return Volley::default(),
+            Care::Overdue => return Volley { copies: 0, timetable },
         };
         let tolerated = per_kilobyte * (len + 40) as f64 / 1000.0;
         let copies = if self.rate > 0.0 {
@@ -93,13 +106,14 @@ impl Losses {
             let apart = if self.runs == Runs::Long { 1.0 } else { 1.0 + packet_rate * 0.003 };
             let memory = ((self.again - self.rate) / (1.0 - self.rate)).clamp(0.0, 0.55);
             let again = self.rate + (1.0 - self.rate) * memory.powf(apart);
-            ((tolerated / self.rate).log(again).ceil() as u8).min(self.runs.timetable().copies)
+            ((tolerated / self.rate).log(again).ceil() as u8).min(timetable.copies)
         } else if care == Care::Urgent && self.packets < UNPROVEN_PACKETS {
             UNPROVEN_COPIES
         } else {
             0
         };
-        Volley { copies, runs: self.runs }
+        let far = quiet && copies > 0 && self.runs == Runs::Long && rtt > FAR;
+        Volley { copies: copies + if far { FAR_COPIES } else { 0 }, timetable }
     }
 
     /// Whether losses come in runs that a few packets of parity seldom mend.
@@ -124,6 +138,7 @@ pub(in crate::quic) struct Radio {
     /// Peers skip a number now and then on purpose (RFC 9000 section 21.4). A lone gap from here on is
     /// taken for that.
     next_skip: u64,
+    pub(in crate::quic) fades: FadeTest,
 }
 
 impl Radio {
@@ -154,12 +169,14 @@ impl Radio {
         // Until there are many, runs are taken to be two packets long.
         let runs_seen = sent.runs + self.heard.runs;
         let again = 1.0 - (runs_seen + 3.0) / (sent.lost + self.heard.lost + 6.0);
+        let fades = self.fades.verdict();
         let runs = match again {
+            _ if fades == Some(true) => Runs::Long,
             0.65.. => Runs::Long,
             ..0.6 if runs_seen > KNOWN_RUNS => Runs::Short,
             _ => Runs::Unknown,
         };
         let rate = ((lost + suspected) / (packets + 12.0 * suspected).max(1.0)).min(0.5);
-        Losses { packets, rate, again, runs }
+        Losses { packets, rate, again, runs, fades }
     }
 }

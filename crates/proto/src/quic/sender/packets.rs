@@ -190,7 +190,8 @@ impl Sender {
             // noq retransmits after three later packets, which is quick. The controller waits longer, or
             // reordering would pass for congestion.
             let overtaken_until = sent.at.checked_sub(self.controller.rtt() / 6).unwrap_or(sent.at);
-            while let Some(lost) = self.flight.convict(overtaken_until) {
+            while let Some((number, lost)) = self.flight.convict(overtaken_until) {
+                self.radio.fades.on_lost(number, lost.followed);
                 self.controller.on_lost(self.now, &lost);
             }
             // A delay well past the peer's own limit (RFC 9002 section 5.3) is not to be trusted either way.

@@ -185,7 +185,7 @@ impl Sender {
     fn volley(&self, care: Care, len: usize) -> Volley {
         let packet_rate =
             if self.schedule.is_busy() { self.controller.rate() / f64::from(self.mtu) } else { 0.0 };
-        self.losses().volley(care, len, packet_rate)
+        self.losses().volley(care, len, packet_rate, self.controller.base_rtt())
     }
 
     fn losses(&self) -> Losses {
