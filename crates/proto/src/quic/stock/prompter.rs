@@ -8,9 +8,12 @@ use std::time::{Duration, Instant};
 
 use crate::quic::arrivals::Arrival;
 
-/// The time between PING frames, in round trips, and the least that it can be.
-const BEAT_ROUND_TRIPS: f64 = 0.4;
+/// The longest time between PING frames, in round trips, and the least that it can be.
+const BEAT_ROUND_TRIPS: f64 = 0.48;
 const MIN_BEAT: Duration = Duration::from_millis(40);
+/// A PING that is due within this many round trips goes when a packet comes. Answers then set the beat, about
+/// three in a round trip, and the timer seldom has to wake the connection.
+const EARLY_ROUND_TRIPS: f64 = 0.35;
 /// How long after a request another is expected.
 const LINGER: Duration = Duration::from_secs(4);
 /// A link counts as lossy for this many packets after a gap.
@@ -58,6 +61,9 @@ impl Prompter {
         if self.lossy_for == 0 {
             self.asked_at = None;
             return false;
+        }
+        if self.ping_at.is_some_and(|at| at <= now + rtt.mul_f64(EARLY_ROUND_TRIPS)) {
+            self.ping_at = Some(now);
         }
         if heard.asks {
             self.asked_at = Some(now);
