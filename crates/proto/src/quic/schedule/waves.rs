@@ -9,6 +9,8 @@ const MAX_STREAMS: u8 = 128;
 /// How many streams lead a wave, and the longest message that may go with them.
 const VANGUARD_STREAMS: u8 = 8;
 const VANGUARD_MESSAGE_BYTES: u64 = 16 * 1024;
+/// A wave is well under way once it has a message for this seat.
+const UNDER_WAY_STREAMS: u8 = 3 * VANGUARD_STREAMS;
 
 /// Numbers the waves, in the order in which they began.
 #[derive(Debug, Default)]
@@ -18,6 +20,8 @@ pub(super) struct Waves {
     joined_at: Option<Instant>,
     /// The wave's first stream carries bulk data. If not, it may be a straggler whose packet was lost.
     begins_with_bulk: bool,
+    /// The highest seat that has had a bulk message.
+    furthest: u8,
 }
 
 /// A stream's wave, and how many were opened before it in that wave.
@@ -42,9 +46,16 @@ impl Waves {
     ///
     /// The vanguard keeps the link busy until the wave is whole. Sorting any sooner would make a race of it:
     /// a message that is a packet short as shorter ones arrive waits for them all, so a stranger's loss could
-    /// cost it 100 ms.
+    /// cost it 100 ms. A leader that comes when the wave is well under way, since it waited for a lost packet, is
+    /// sorted like the rest. Otherwise those that have taken its place would now wait for it.
     pub(super) fn on_bulk(&mut self, seat: Seat, size: u64) -> bool {
-        self.begins_with_bulk |= seat.wave == self.current && seat.number == 0;
+        if seat.wave == self.current {
+            self.begins_with_bulk |= seat.number == 0;
+            self.furthest = self.furthest.max(seat.number);
+            if self.furthest >= UNDER_WAY_STREAMS {
+                return false;
+            }
+        }
         seat.number < VANGUARD_STREAMS + u8::from(!self.begins_with_bulk) && size <= VANGUARD_MESSAGE_BYTES
     }
 }
