@@ -222,7 +222,9 @@ impl Net {
                 self.deliver(direction, packet);
             }
             for index in 0..self.flows.len() {
-                if self.timers(index).into_iter().flatten().any(|due| due <= now) {
+                let has_asked =
+                    self.turns[Direction::Up as usize].is_some() && !self.flows[index].waiting.is_empty();
+                if has_asked || self.timers(index).into_iter().flatten().any(|due| due <= now) {
                     for direction in self.awake() {
                         self.flows[index].sender(direction).on_timeout(now);
                     }
