@@ -425,7 +425,7 @@ impl Quic {
         let (max_datagrams, early) = {
             let mut sender = self.tap.lock();
             let max_datagrams = sender.prepare(now, &mut self.inner, max_datagrams);
-            (max_datagrams, sender.lift.early_timeout(|| self.inner.poll_timeout()))
+            (max_datagrams, sender.early_timeout(&self.inner))
         };
         if let Some(due) = early {
             self.inner.handle_timeout(due);

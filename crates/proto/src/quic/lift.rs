@@ -14,8 +14,6 @@ const HANDOVER: Duration = Duration::from_millis(4);
 pub(super) struct Lift {
     /// When the oldest packet came that has yet to be acknowledged.
     owed_since: Option<Instant>,
-    /// A packet with room to spare is about to leave.
-    pub(super) offered: bool,
 }
 
 impl Lift {
@@ -29,9 +27,9 @@ impl Lift {
 
     /// The time to tell noq that it is, given when its next timer is due. No other timer may run early, or
     /// packets that are on their way would pass for lost.
-    pub(super) fn early_timeout(&self, next_timer: impl FnOnce() -> Option<Instant>) -> Option<Instant> {
-        let latest = self.owed_since.filter(|_| self.offered)? + ACK_DELAY;
-        next_timer().filter(|due| (latest - HANDOVER..=latest).contains(due))
+    pub(super) fn early_timeout(&self, next_timer: Instant) -> Option<Instant> {
+        let latest = self.owed_since? + ACK_DELAY;
+        (latest - HANDOVER..=latest).contains(&next_timer).then_some(next_timer)
     }
 }
 
@@ -41,9 +39,9 @@ mod tests {
 
     #[test]
     fn only_the_timer_of_an_acknowledgement_that_is_owed_runs_early() {
-        let (now, mut lift) = (Instant::now(), Lift { offered: true, ..Lift::default() });
+        let (now, mut lift) = (Instant::now(), Lift::default());
         let runs = |lift: &Lift| {
-            [10, 24, 25, 26].map(|ms| lift.early_timeout(|| Some(now + Duration::from_millis(ms))).is_some())
+            [10, 24, 25, 26].map(|ms| lift.early_timeout(now + Duration::from_millis(ms)).is_some())
         };
         lift.on_eliciting(now);
         lift.on_eliciting(now + ACK_DELAY / 2);

@@ -11,7 +11,7 @@ use std::time::Instant;
 pub(super) use self::copies::{Copies, CopyId, MAX_WATCHED_BYTES, Parcel, Plan};
 pub(super) use self::handshake::Replay;
 pub(super) use self::parity::{MAX_BLOCK_PACKETS, Recovery, protect};
-pub(super) use self::plan::{Losses, Radio, Volley};
+pub(super) use self::plan::{Losses, Radio, Traffic, Volley};
 
 /// Limits copies to a share of the link's rate, beyond a burst that covers a cold start.
 #[derive(Debug)]

@@ -67,6 +67,16 @@ enum Runs {
     Long,
 }
 
+/// What a frame and its copies travel in.
+#[derive(Debug, Clone, Copy)]
+pub(in crate::quic) struct Traffic {
+    /// Its packet is the only one to leave now.
+    pub(in crate::quic) alone: bool,
+    /// How many other packets a second will go between the copies.
+    pub(in crate::quic) packet_rate: f64,
+    pub(in crate::quic) rtt: Duration,
+}
+
 /// What is known of the radio's loss.
 #[derive(Debug, Clone, Copy)]
 pub(in crate::quic) struct Losses {
@@ -83,10 +93,13 @@ pub(in crate::quic) struct Losses {
 impl Losses {
     /// The fewest copies that bring the chance of losing them all under what is tolerated. That grows with
     /// the frame's length, so that the last byte spent on any frame buys about the same.
-    ///
-    /// `packet_rate` is how many other packets a second will go between the copies.
-    pub(in crate::quic) fn volley(&self, care: Care, len: usize, packet_rate: f64, rtt: Duration) -> Volley {
-        let quiet = care == Care::Urgent && packet_rate == 0.0 && self.rate > 0.0;
+    pub(in crate::quic) fn volley(
+        &self,
+        care: Care,
+        len: usize,
+        Traffic { alone, packet_rate, rtt }: Traffic,
+    ) -> Volley {
+        let quiet = care == Care::Urgent && alone && self.rate > 0.0;
         let timetable = match self.runs {
             Runs::Long => &AMONG_LONG_RUNS,
             _ if quiet && self.fades == Some(false) => &QUIET_WITHOUT_FADES,

@@ -50,7 +50,7 @@ pub(super) struct Sender {
     pub(super) controller: Controller,
     pub(super) intake: Intake,
     pub(super) footprint: Footprint,
-    pub(super) lift: Lift,
+    lift: Lift,
     arrivals: Arrivals,
     receipts: Receipts,
     prompter: Prompter,
@@ -108,6 +108,8 @@ pub(super) struct Sender {
     uncovered: usize,
     /// noq holds a retransmission that must not wait for the pacer.
     urgent_backlog: bool,
+    /// One packet is about to leave, with room to spare, and no more wait.
+    alone: bool,
     /// A PING must go out, whatever the window.
     probe: bool,
     /// Quick probes that are left, until the peer is heard again.
@@ -166,6 +168,7 @@ impl Sender {
             tail_exposed: false,
             uncovered: 0,
             urgent_backlog: false,
+            alone: false,
             probe: false,
             nudges: NUDGES,
             sent_at: now,
@@ -269,9 +272,8 @@ impl Sender {
             self.post_parity(noq, packets(room.bulk));
         }
 
-        // A full packet has no room, and amid many an acknowledgement finds one soon enough.
         let fed = urgent + bulk;
-        self.lift.offered =
+        self.alone =
             (fed > 0 || pinging) && fed + ACK_ROOM < packet && backlog == 0 && !self.schedule.has_waiting();
 
         // With no backlog noq has only what it was just given, and small frames of its own.
@@ -280,6 +282,11 @@ impl Sender {
         self.gate_shut = allowed == 0;
         self.urgent_backlog &= self.gate_shut;
         max_datagrams.min(NonZeroUsize::new(allowed as usize).unwrap_or(NonZeroUsize::MIN))
+    }
+
+    /// The time up to which to run noq's timers now, so that an acknowledgement shares the packet about to leave.
+    pub(super) fn early_timeout(&self, noq: &Connection) -> Option<Instant> {
+        self.alone.then(|| self.lift.early_timeout(noq.poll_timeout()?))?
     }
 
     /// noq has nothing more to send for now.

@@ -6,7 +6,7 @@ use noq_proto::Connection;
 use super::Sender;
 use crate::quic::class::Care;
 use crate::quic::flight::Cargo;
-use crate::quic::repair::{Losses, MAX_BLOCK_PACKETS, Parcel, Plan, Volley, protect};
+use crate::quic::repair::{Losses, MAX_BLOCK_PACKETS, Parcel, Plan, Traffic, Volley, protect};
 use crate::quic::wire::frame::{Frame, PADDING, PING, Piece, frames, varint_len};
 
 /// The round trips that a burst must have lasted for its end to get parity or, at a peer that takes none,
@@ -185,7 +185,11 @@ impl Sender {
     fn volley(&self, care: Care, len: usize) -> Volley {
         let packet_rate =
             if self.schedule.is_busy() { self.controller.rate() / f64::from(self.mtu) } else { 0.0 };
-        self.losses().volley(care, len, packet_rate, self.controller.base_rtt())
+        self.losses().volley(
+            care,
+            len,
+            Traffic { alone: self.alone, packet_rate, rtt: self.controller.base_rtt() },
+        )
     }
 
     fn losses(&self) -> Losses {
