@@ -4,6 +4,7 @@ mod busy;
 mod citizen;
 mod copies;
 mod end;
+mod frugal;
 mod net;
 mod recovery;
 mod resets;
