@@ -213,3 +213,27 @@ async fn a_screen_of_tiles_that_arrives_cancelled_costs_no_other_request() {
         read.push(stream.read_u8().await.expect("the connection stays open"));
     }
 }
+
+#[tokio::test]
+async fn an_early_answer_reaches_an_http1_client_that_finishes_its_upload_first() {
+    let (identity, server) = start(handler(async |_| Response::new("refused".into())), |builder| builder);
+    let mut stream = dial(&identity, &server, b"http/1.1").await;
+    // More than the kernel's buffers hold.
+    let upload = vec![0; 16 << 20];
+    let head = format!("POST / HTTP/1.1\r\nhost: a\r\ncontent-length: {}\r\n\r\n", upload.len());
+    stream.write_all(&[head.as_bytes(), &upload].concat()).await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    assert!(response.ends_with("refused"), "{response}");
+}
+
+#[tokio::test]
+async fn an_idle_http1_connection_holds_up_no_drain() {
+    let mut config = Config::server();
+    config.handshake_limit = Duration::from_secs(1000);
+    let (identity, server) = start(echo(), |builder| builder.protocol(config));
+    let mut stream = dial(&identity, &server, b"http/1.1").await;
+    stream.write_all(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await.unwrap();
+    stream.read_u8().await.unwrap();
+    tokio::time::timeout(Duration::from_secs(50), server.drain(Duration::from_secs(1000))).await.unwrap();
+}

@@ -1,10 +1,13 @@
 //! Closes a TCP connection in stages, as in RFC 9112 section 9.6.
 //!
-//! An HTTP/2 client sends pings and window updates for as long as it reads. One that meets a closed socket draws
-//! a reset, and the kernel then discards the end of the last response.
+//! An HTTP/2 client sends pings and window updates for as long as it reads, and an HTTP/1.1 client may go on with
+//! an upload that has been answered. Whatever meets a closed socket draws a reset, and the kernel then discards
+//! the end of the last response.
 
+use std::cell::Cell;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -16,13 +19,13 @@ use tokio::time::{Sleep, sleep};
 pub(super) struct Lingering {
     stream: TcpStream,
     /// The longest wait for that.
-    pub(super) limit: Option<Duration>,
+    limit: Rc<Cell<Option<Duration>>>,
     timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl Lingering {
-    pub(super) fn new(stream: TcpStream) -> Self {
-        Self { stream, limit: None, timer: None }
+    pub(super) fn new(stream: TcpStream, limit: Rc<Cell<Option<Duration>>>) -> Self {
+        Self { stream, limit, timer: None }
     }
 }
 
@@ -61,7 +64,7 @@ impl AsyncWrite for Lingering {
         let Self { stream, limit, timer } = self.get_mut();
         if timer.is_none() {
             ready!(Pin::new(&mut *stream).poll_shutdown(cx))?;
-            *timer = limit.map(|limit| Box::pin(sleep(limit)));
+            *timer = limit.get().map(|limit| Box::pin(sleep(limit)));
         }
         let mut discarded = [0; 1024];
         while timer.as_mut().is_some_and(|timer| timer.as_mut().poll(cx).is_pending()) {

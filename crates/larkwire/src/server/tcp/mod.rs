@@ -4,7 +4,7 @@ mod lingering;
 mod running;
 mod unread;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::pin::pin;
@@ -117,11 +117,10 @@ where
         // A client that stops reading, or has gone, holds its responses no longer than it would over QUIC.
         #[cfg(any(target_os = "linux", target_os = "android"))]
         socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(config.silence_limit))?;
-        let mut stream = timeout(
-            config.handshake_limit,
-            TlsAcceptor::from(settings.tcp_tls.clone()).accept(Lingering::new(stream)),
-        )
-        .await??;
+        let linger = Rc::new(Cell::new(Some(config.handshake_limit)));
+        let handshake =
+            TlsAcceptor::from(settings.tcp_tls.clone()).accept(Lingering::new(stream, linger.clone()));
+        let stream = timeout(config.handshake_limit, handshake).await??;
         self.share.tally.count(|stats| stats.handshakes += 1);
 
         let mut builder = auto::Builder::new(Local);
@@ -139,8 +138,6 @@ where
             Some(b"h2") => (builder.http2_only(), Protocol::Http2),
             _ => (builder.http1_only(), Protocol::Http1),
         };
-        // An HTTP/1.1 client sends nothing while it reads, and an idle one would hold up a drain.
-        stream.get_mut().0.limit = (protocol == Protocol::Http2).then_some(config.handshake_limit);
         let standing = RefCell::new(Standing::new(account, driver::now()));
         let client = Rc::new(Client {
             peer: Peer::new(addr, protocol),
@@ -156,6 +153,10 @@ where
             () = client.stalled.cancelled() => return Err(STALLED.into()),
             () = self.common.draining.child_token().cancelled_owned() => {}
             () = client.idle_for(config.quic.idle_timeout) => {}
+        }
+        // An idle HTTP/1.1 client is sending nothing, and would hold up a drain by not noticing the close.
+        if protocol == Protocol::Http1 && client.running.is_closed() {
+            linger.set(None);
         }
         connection.as_mut().graceful_shutdown();
         tokio::select! {
