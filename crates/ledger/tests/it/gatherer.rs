@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use larkwire_ledger::operator::Operator;
@@ -114,6 +114,24 @@ async fn a_gatherer_that_loses_one_connection_starts_afresh_with_a_new_key() {
     admin.batch_execute(end_one).await.unwrap();
     until("it has a new key", async || credential(&admin).await.is_some_and(|now| now != before)).await;
     pay(&ledger, &attempt("a")).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn an_edge_does_not_rush_back_to_a_gatherer_whose_commits_fail() {
+    let server = Postgres::start(&[]);
+    let _gatherer = Gathering::start(&server.url()).await;
+    let ledger = open(&gathered(&server.url())).await;
+    let bar = "ALTER TABLE larkwire.sessions ADD CONSTRAINT barred
+        CHECK (current_setting('application_name') <> 'gatherer')";
+    let start = Instant::now();
+    server.admin().await.batch_execute(bar).await.unwrap();
+
+    for n in 0..200 {
+        pay(&ledger, &attempt(&n.to_string())).await;
+    }
+    let returns = server.log().matches("violates check constraint").count() as u64 - 1;
+    assert!(returns <= start.elapsed().as_secs(), "it went back {returns} times");
 }
 
 #[tokio::test]

@@ -33,6 +33,7 @@ pub(super) struct Postgres {
     servers: Servers,
     /// Any failure ends it, and so starts a new search for the primary.
     route: Option<Route>,
+    has_used_a_gatherer: bool,
 }
 
 /// How batches reach the primary.
@@ -43,7 +44,7 @@ enum Route {
 
 impl Postgres {
     pub(super) fn new(url: &str, if_missing: IfMissing) -> Result<Self, Error> {
-        Ok(Self { servers: Servers::new(url, if_missing)?, route: None })
+        Ok(Self { servers: Servers::new(url, if_missing)?, route: None, has_used_a_gatherer: false })
     }
 
     pub(super) async fn send(&mut self, header: &Header, ops: &[Op]) -> Result<Pending, Error> {
@@ -89,13 +90,15 @@ impl Postgres {
     async fn take_route(&mut self) -> Result<Route, Error> {
         let Some(mut route) = self.route.take() else {
             let connection = Arc::new(self.servers.connect_to_primary().await?);
-            return Ok(Route::Direct(connection.clone(), Some(Search::start(connection))));
+            let search = Search::start(connection.clone(), self.has_used_a_gatherer);
+            return Ok(Route::Direct(connection, Some(search)));
         };
         if let Route::Direct(_, Some(search)) = &mut route
             && let Some(link) = search.found()
         {
             // The loss of a gatherer says nothing against its server.
             self.servers.suspect = None;
+            self.has_used_a_gatherer = true;
             route = Route::Gathered(Pipeline::new(link));
         }
         Ok(route)

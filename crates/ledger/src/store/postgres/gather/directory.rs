@@ -44,9 +44,15 @@ const PERIOD: Duration = Duration::from_secs(4);
 pub(in crate::store::postgres) struct Search(JoinSet<Link>);
 
 impl Search {
-    pub(in crate::store::postgres) fn start(primary: Arc<Connection>) -> Self {
+    /// An edge that `has_left_one` pauses first, or a gatherer that kept failing would cost the primary a new
+    /// connection for every batch.
+    pub(in crate::store::postgres) fn start(primary: Arc<Connection>, has_left_one: bool) -> Self {
+        let pause = || sleep(PERIOD.mul_f64(rand::random_range(0.5..1.5)));
         let mut task = JoinSet::new();
         task.spawn(async move {
+            if has_left_one {
+                pause().await;
+            }
             let mut last_error = None;
             loop {
                 match join(&primary).await {
@@ -57,7 +63,7 @@ impl Search {
                     }
                     _ => {}
                 }
-                sleep(PERIOD.mul_f64(rand::random_range(0.5..1.5))).await;
+                pause().await;
             }
         });
         Self(task)
