@@ -25,13 +25,13 @@ class Database:
 
     url: str
 
-    def top_up(self, keys: int, rate: int) -> None:
-        """Copies one real record under random keys until there are `keys`, dated to expire at `rate`."""
-        missing = keys - self.count_keys()
-        # The copies follow on from earlier ones, which are far older than any real payment.
-        start = self.number(f"""
-            SELECT coalesce((SELECT max(settled_at) FROM larkwire.settled WHERE settled_at < now - {RETENTION_MS // 2}),
-                now - {RETENTION_MS}) FROM larkwire.ledger""")
+    def top_up(self, keys: int, due: int, rate: int) -> None:
+        """Copies one real record under random keys, until there are `keys` and `due` of them will expire at `rate`."""
+        # Earlier copies are far older than any real payment.
+        now = self.number("SELECT now FROM larkwire.ledger")
+        copies = f"larkwire.settled WHERE settled_at < {now - RETENTION_MS // 2}"
+        missing = max(keys - self.count_keys(), due - self.number(f"SELECT count(*) FROM {copies}"))
+        start = self.number(f"SELECT coalesce(max(settled_at), {now - RETENTION_MS}) FROM {copies}")
         statement = f"""
             WITH sample AS MATERIALIZED (SELECT record FROM larkwire.settled LIMIT 1)
             INSERT INTO larkwire.settled
@@ -74,7 +74,8 @@ class Database:
         copies it into the WAL.
         """
         enough = f"pg_size_bytes(current_setting('wal_keep_size')) + {RUN_WAL_BYTES}"
-        self.sql(f"""DO $$ BEGIN WHILE pg_current_wal_lsn() - '0/0' < {enough} LOOP
+        self.sql(f"""DO $$ BEGIN FOR file IN 1..({enough}) / pg_size_bytes(current_setting('wal_segment_size')) LOOP
+            EXIT WHEN (SELECT sum(size) FROM pg_ls_waldir()) >= {enough};
             PERFORM pg_logical_emit_message(false, '', ''), pg_switch_wal(); END LOOP; END $$""")
         self.checkpoint()
 

@@ -73,6 +73,9 @@ def main() -> None:
             runs.append(run_on_sqlite(args) if args.sqlite else run_on_postgres(args))
             print(json.dumps(runs[-1]), flush=True)
     for number, run in enumerate(runs, 1):
+        if rates := run.get("per_second"):
+            print(f"Run {number}: {rates['settled']:.0f} keys settled and {rates['expired']:.0f} expired a second")
+    for number, run in enumerate(runs, 1):
         print(f"Run {number}: {summary(run)}")
     if any(run.get("failed") or run["unsettled"] for run in runs):
         raise SystemExit("some requests failed, were not replayed or were left unsettled")
@@ -142,7 +145,7 @@ def top_up(args: argparse.Namespace) -> None:
     with ExitStack() as stack:
         WholeEdges(args, stack, 1).pay_once()
     database = Database(args.ledger)
-    database.top_up(args.keys + HEAD_START * args.rate, args.rate)
+    database.top_up(args.keys + HEAD_START * args.rate, (HEAD_START + args.seconds) * args.rate, args.rate)
     database.recycle_wal()
 
 
