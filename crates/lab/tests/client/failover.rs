@@ -187,6 +187,23 @@ async fn requests_leave_a_draining_edge_that_dies() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn requests_at_an_edge_that_was_left_for_its_refusals_still_move_if_it_dies() {
+    let mut world = World::new(2, async |visit, request| match (visit.edge, request.method().as_str()) {
+        (0, "POST") => verdict(Verdict::Unavailable),
+        (0, _) => std::future::pending().await,
+        _ => ok(),
+    });
+    let phone = world.phone_at(0).await;
+    let caught = phone.fetch(get());
+    phone.fetch(post()).await.unwrap().unwrap();
+    assert_eq!(phone.edge(), 1);
+    world.kill(0);
+    let killed = Instant::now();
+    assert_eq!(caught.await.unwrap().unwrap(), "ok");
+    assert!(killed.elapsed() < Duration::from_secs(2), "{:?}", killed.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_change_of_address_loses_and_repeats_no_request() {
     for is_told in [false, true] {
         let world = World::new(2, slowly);

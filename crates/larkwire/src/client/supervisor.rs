@@ -79,6 +79,10 @@ pub(super) fn start(
 }
 
 impl Shared {
+    pub(super) fn see_out(&self, link: Link) {
+        tokio::spawn(see_out(link, self.context.network_changes.subscribe()));
+    }
+
     /// Changes the state in a way that the waiting requests must hear of.
     fn announce(&self, change: impl FnOnce(&mut State)) {
         change(&mut self.state.lock());
@@ -166,7 +170,7 @@ impl Supervisor {
         if link.quic().is_some() {
             self.last_quic_was_barren = !link.has_served();
         }
-        tokio::spawn(see_out(link.clone(), self.shared.context.network_changes.subscribe()));
+        self.shared.see_out(link.clone());
         match successor {
             Some(successor) => self.adopt(successor),
             None => {

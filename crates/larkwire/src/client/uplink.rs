@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout_at};
 
@@ -88,6 +89,10 @@ impl Uplink {
 impl Drop for Uplink {
     fn drop(&mut self) {
         self.supervisor.abort();
+        // A route that follows a detour drops its main uplink, whatever is still open on it.
+        if let (Some(link), Ok(_)) = (self.current(), Handle::try_current()) {
+            self.shared.see_out(link);
+        }
     }
 }
 
