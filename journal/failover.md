@@ -65,6 +65,37 @@ execution's `set-cookie` or signature with another's body. Now the whole head mu
 `alt-svc` and the verdict. The price is that a backend which stamps each response with a fresh ID gets an error where it
 had a second fetch.
 
+## When the suspicion is wrong
+
+A false alarm was meant to cost a handshake and no more, but leaving a link cancelled the attempts on it. Under load on `city`, one GET
+in 42,287 failed during a drain: a run of losses passed for silence, the response was fetched again, and it differed. The same
+cancellation failed a request whose only edge was draining, and a payment whose response was too large to replay.
+
+| Option | Result |
+| --- | --- |
+| Wait longer before leaving a draining edge | Not built. Any threshold is passed by some tunnel, and requests at an edge that really died wait that much longer. |
+| **Keep the old attempt, and read both** (86867f9) | No failure in `suspicion.rs`, where 6 of 8 tests had failed. Caught by a dead edge: p99 1.89-1.95 s, as before. |
+
+The price is in the failures that remain. If the edge is dead and no other can finish the request, the app now hears so at the silence
+limit, 10 s, where it had heard in about 2 s. An old attempt's head is taken only once its link answers again: a deaf edge can send
+a head and never the body, and that would displace a second attempt that was about to succeed.
+
+An event stream cannot be fetched again, so for it the client has to decide. Silence of 1.5 s while another edge answers (86867f9) still ended
+3 streams in 1,800 changes of address. After one on `city`, an edge is mute on that connection for over a second about one time in ten, and for up to 2.6 s,
+apparently because it may send a lost path challenge again only as the phone's small pings earn it the bytes. Fresh dials to the same edge do not
+share that wait, so they settle it (f83326b): no stream ended in 13 runs of 400 tunnels and 2,000 new addresses. About 8% of such events still cause a
+needless move, which now costs only time.
+
+## The order of a backlog
+
+After 15 s with no edge, a phone on `city` had its first answer 0.2-0.6 s after the edges returned, so no back-off outlives an outage. But it
+had up to 465 requests and 3 MB waiting, which took up to 5.4 s of its link, and they were woken in no order: the oldest finished among the last.
+They are now woken rides first and then oldest first (81a4e8e). That took the p99 of their waits from 11.6 s to 10.9 s (one run before, two after).
+It can do little more: most of that time no edge was up, and the rest is the link's.
+
+The wait for a stream had the same fault. With 200 requests every 300 ms, some waited out their 30 s while 12,000 later ones were answered. A
+fair lock would let a future that nobody polls hold up the rest, so the connection's own task starts them (8abc184).
+
 ## A firewall that passes handshakes
 
 Where UDP is dropped only after the handshake, QUIC won every race, and the client went from one silent connection to
