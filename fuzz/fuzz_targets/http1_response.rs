@@ -14,8 +14,11 @@ use hyper::rt::{Read, ReadBufCursor, Write};
 #[path = "../../crates/edge/src/headers.rs"]
 mod headers;
 
+/// Half of the inputs follow this head. From nothing, the search takes minutes to get as far as a chunk.
+const CHUNKED: &[u8] = b"HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n";
+
 /// What the highest bytes of an input stand for, so that a short one reaches every rule and limit.
-const WORDS: [(&str, usize); 16] = [
+const WORDS: [(&str, usize); 19] = [
     ("HTTP/1.1 200 OK\r\n", 1),
     ("HTTP/1.0 200 \r\n", 1),
     ("HTTP/1.1 103 \r\n", 1),
@@ -23,13 +26,16 @@ const WORDS: [(&str, usize); 16] = [
     ("HTTP/1.1 304 \r\n", 1),
     ("HTTP/1.1 ", 1),
     ("content-length: ", 1),
+    ("content-length: 1\r\n", 1),
     ("Transfer-Encoding: ", 1),
     ("chunked", 1),
     ("connection: ", 1),
     ("close", 1),
     ("keep-alive", 1),
     ("\r\n", 1),
+    ("1\r\na\r\n", 1),
     ("0\r\n", 1),
+    ("0\r\n\r\n", 1),
     ("x: 1\r\n", 49),
     ("a", 1020),
 ];
@@ -76,13 +82,14 @@ mod backend {
     }
 }
 
-libfuzzer_sys::fuzz_target!(|input: (bool, u8, &[u8])| {
-    let (bodiless, step, script) = input;
+libfuzzer_sys::fuzz_target!(|input: (bool, bool, u8, &[u8])| {
+    let (bodiless, is_chunked, step, script) = input;
     let word = |&byte: &u8| match WORDS.get(usize::from(u8::MAX - byte)) {
         Some((word, times)) => word.repeat(*times).into_bytes(),
         None => vec![byte],
     };
-    let text: Vec<u8> = script.iter().take(256).flat_map(word).collect();
+    let mut text = if is_chunked { CHUNKED.to_vec() } else { Vec::new() };
+    text.extend(script.iter().take(256).flat_map(word));
     let whole = backend::read(&text, usize::MAX, bodiless);
     assert_eq!(backend::read(&text, 1 + usize::from(step) + text.len() / 512, bodiless), whole);
 
