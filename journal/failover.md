@@ -82,7 +82,7 @@ a head and never the body, and that would displace a second attempt that was abo
 
 An event stream cannot be fetched again, so for it the client has to decide. Silence of 1.5 s while another edge answers (86867f9) still ended
 3 streams in 1,800 changes of address. After one on `city`, an edge is mute on that connection for over a second about one time in ten, and for up to 2.6 s,
-apparently because it may send a lost path challenge again only as the phone's small pings earn it the bytes. Fresh dials to the same edge do not
+when a path challenge or its response is lost ([repair.md](repair.md)). Fresh dials to the same edge do not
 share that wait, so they settle it (f83326b): no stream ended in 13 runs of 400 tunnels and 2,000 new addresses. About 8% of such events still cause a
 needless move, which now costs only time.
 

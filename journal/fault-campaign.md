@@ -55,7 +55,25 @@ own check and by the histories.
 Back to back, the p99 of safe requests caught by a killed or frozen edge was about 2.1 s in most campaigns and 5.8 s in
 two of ten figures. A phone that has just moved is on the busiest edge, which is the next to be struck. Leaving such
 requests out would drop the slowest on purpose, so both are reported: back to back, and with 5 s of rest, where the
-p99 was 2.0 s. An edge that is cut off takes longer to leave than a dead one, 3.2 s with rest. Why was not pursued.
+p99 was 2.0 s. An edge that was cut off took longer to leave, [as its probes counted as answers](failover.md#an-edge-that-sends-but-cannot-hear).
+
+Seed 3 on SQLite then gave a p99 of 13.5 s for a killed edge. We guessed at a back-off that outlived the outage before it, or at dialling
+the dead edge first. It was neither: in virtual time a phone has its first answer 0.2-0.6 s after the edges return, and twelve faults
+4 s apart leave every second's p99 under 2.3 s. So the campaign now logs which faults each slow request met. Two runs of that seed, on four
+cores of a busy machine (2-3% of requests started late), both with the backlog [sent oldest first](failover.md#the-order-of-a-backlog):
+
+| p99 of those caught, s | At 81a4e8e | At 8abc184 |
+| --- | --- | --- |
+| By a killed edge | 11.5 | 8.2 |
+| By a frozen edge | 4.9 | 2.3 |
+| By an edge cut off | 3.0 | 3.1 |
+| All three, from when the fault struck | | 2.8 |
+| Of those over 3 s, how many met a second fault | 559 of 614 | 329 of 369 |
+
+Every wait of over 7 s also met the time with no edge left, which ends 5 to 6 s before that kill. In the first run those requests had waited up to 11.5 s
+before the kill, and at most 2.6 s after it. In the second they were nearly all one phone's, which was still working off 250 tiles at about a third of its link's
+rate; why its connection was that slow is not known. Others had sat at a frozen backend for up to 3.9 s, or were caught by two edges in turn. So
+the aim of 3 s holds for a fault by itself, and is missed in this campaign's rows, which run from a request's start and stay as they were.
 
 ## Losing a third of the edges
 
