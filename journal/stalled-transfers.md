@@ -11,7 +11,8 @@ This time we listed all that a ride needs, asked who else can take it, and wrote
 | Memory at the edge | The reserve closed once 64 KiB waited for credit. An HTTP/2 backend passes that with five responses, since hyper hands over 16 KiB at a time | The reserve counts only the requests that were started on it, until their responses have left |
 | To be told from a tile | Downloads asked for singly and with no priority were each taken for a ride, and filled the reserve | Eight open siblings make a burst, as four within 10 ms do. A guess may fill only part of the reserve |
 | Credit for its response | A response of unknown length passed for a small message piece by piece, and took the credit kept for those | In a burst it is ranked as bulk from its head on |
-| The same, for a receipt of 3 KB | Over 1,200 bytes and with no priority it was bulk | Up to 8 KiB it may use half of what is kept |
+| The same, for a receipt of 3 KB | Over 1,200 bytes and with no priority it was bulk | Up to 8 KiB it may use half of what is kept, and up to 64 KiB if it is marked urgent |
+| Memory for a payment's body of 9 KB | Stalled responses had used up the overdraft too, so 18 of 20 were refused | The first 64 KiB of keyed bodies are granted whatever else is held |
 | Credit for its request | Two uploads that a backend did not read held the edge's window, and noq returns credit an eighth at a time | The edge returns scarce credit after each read, as phones already did |
 
 The rule of open siblings replaced a second guess in the backlog, which had its own idea of what a sibling is. The first segment alone made tiles and rides under `/api` one

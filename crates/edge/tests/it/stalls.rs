@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use futures_util::stream;
 use http::{Request, Response};
 use http_body::Frame;
-use http_body_util::StreamBody;
+use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
@@ -26,6 +26,8 @@ const PIECE: Bytes = Bytes::from_static(&[b'm'; 16 * 1024]);
 const PIECES: usize = 32;
 /// Too long to count as small by its size alone.
 const RECEIPT_BYTES: usize = 3000;
+/// More than is kept for it in either direction.
+const ORDER_BYTES: usize = 40_000;
 /// Requests this far apart do not look like a burst.
 const APART: Duration = Duration::from_millis(20);
 
@@ -81,13 +83,16 @@ async fn rides_pass(stall: Stall) {
     let rounds = async {
         for round in 0..100 {
             let key = format!("key-{round:032}");
+            let other_key = format!("{key}-2");
+            let large = [("idempotency-key", &*other_key), ("priority", "u=0")];
             let answers = [
                 site.send(request("GET", "/api/v1/rides/7", &[("priority", "u=1")], ())),
                 site.send(request("GET", "/api/v1/rides/7", &[], ())),
                 site.send(request("POST", "/api/v1/pay", &[("idempotency-key", &key)], "10 EUR")),
+                site.send(request("POST", "/api/v1/order", &large, vec![b'o'; ORDER_BYTES])),
             ];
             let lengths = join_all(answers).await.into_iter().map(|answer| answer.unwrap().body.len());
-            assert_eq!(lengths.collect::<Vec<_>>(), [400, 400, RECEIPT_BYTES]);
+            assert_eq!(lengths.collect::<Vec<_>>(), [400, 400, RECEIPT_BYTES, ORDER_BYTES]);
             tokio::time::sleep(APART).await;
         }
     };
@@ -118,10 +123,12 @@ async fn backend(scheme: &'static str) -> (String, Arc<AtomicUsize>) {
             )))
         } else if path.contains("/sized/") {
             PIECE.repeat(PIECES).into()
+        } else if path.ends_with("/order") {
+            vec![b'o'; ORDER_BYTES].into()
         } else {
             vec![b'r'; if path.ends_with("/pay") { RECEIPT_BYTES } else { 400 }].into()
         };
-        async { Ok::<_, Infallible>(Response::new(body)) }
+        async { request.into_body().collect().await.map(|_| Response::new(body)) }
     });
     tokio::spawn(async move {
         while let Ok((tcp, _)) = listener.accept().await {

@@ -48,6 +48,8 @@ pub struct Allowance {
 pub struct Hold {
     pool: Arc<Pool>,
     bytes: usize,
+    /// The part of `bytes` that counts in [`Pool::reserved`].
+    reserved: usize,
 }
 
 /// What one running request holds.
@@ -64,6 +66,8 @@ pub(super) struct Pool {
     /// The part of `bytes` that the send buffer could not use anyway.
     beside_buffer: usize,
     held: AtomicUsize,
+    /// The part of `held` that came from [`Allowance::reserve`].
+    reserved: AtomicUsize,
     /// How many requests run.
     running: AtomicUsize,
     /// What the send buffer is to leave free for requests that wait.
@@ -85,12 +89,17 @@ impl Allowance {
     }
 
     /// Sets `bytes` aside, and waits while the send buffer drains to make room for them. `None` means that the
-    /// connection's requests already hold too much. They may pass its limit by 64 KiB.
+    /// connection's requests already hold too much. They may pass its limit by 64 KiB, so that much is
+    /// granted at once, whatever stalled responses hold.
     pub async fn reserve(&self, bytes: usize) -> Option<Hold> {
         let with_h3 = |look: fn(&Pool, &mut Connection) -> bool| {
             Some(look(&self.pool, &mut self.session.upgrade()?.lock().h3))
         };
-        let hold = self.count(bytes);
+        let mut hold = self.count(bytes);
+        hold.reserved = bytes;
+        if self.pool.reserved.fetch_add(bytes, Relaxed) + bytes <= OVERDRAFT_BYTES {
+            return Some(hold);
+        }
         if !with_h3(|pool, h3| pool.overdraft(h3, 0) <= OVERDRAFT_BYTES)? {
             return None;
         }
@@ -124,6 +133,7 @@ impl Hold {
 impl Drop for Hold {
     fn drop(&mut self) {
         self.resize(0);
+        self.pool.reserved.fetch_sub(self.reserved, Relaxed);
     }
 }
 
@@ -152,6 +162,7 @@ impl Pool {
             bytes,
             beside_buffer,
             held: 0.into(),
+            reserved: 0.into(),
             running: 0.into(),
             wanted: 0.into(),
             link_was_full: false.into(),
@@ -166,7 +177,7 @@ impl Pool {
 
     fn hold(self: &Arc<Self>, bytes: usize) -> Hold {
         self.held.fetch_add(bytes, Relaxed);
-        Hold { pool: self.clone(), bytes }
+        Hold { pool: self.clone(), bytes, reserved: 0 }
     }
 
     /// Whether `bytes` more may be held.

@@ -26,6 +26,8 @@ pub enum Class {
 const SMALL_BYTES: u64 = 1200;
 /// The longest body that may pass the pacer and be copied, however urgent the app says it is.
 const EXPRESS_BYTES: u64 = 8 * 1024;
+/// The longest urgent body that may use credit which bulk data has to leave.
+const AWAITED_BYTES: u64 = 64 * 1024;
 /// How much longer than its body a message may be and still count as that short.
 const HEAD_BYTES: u64 = 4 * 1024;
 /// RFC 9218 section 4.1.
@@ -65,7 +67,11 @@ impl Class {
 
     /// Whether it is known to be so short that it may well be an answer that someone awaits.
     pub(super) fn may_be_awaited(self) -> bool {
-        matches!(self, Self::Message { urgency: None, size: Some(..=EXPRESS_BYTES), .. })
+        matches!(
+            self,
+            Self::Message { urgency: None, size: Some(..=EXPRESS_BYTES), .. }
+                | Self::Message { urgency: Some(..DEFAULT_URGENCY), size: Some(..=AWAITED_BYTES), .. }
+        )
     }
 
     /// `written` counts every byte of the stream, and `held` those not yet acknowledged. A stream of
