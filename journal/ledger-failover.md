@@ -41,6 +41,21 @@ accepts a deposed primary whose Patroni is stuck. The ledger asks all hosts at o
 head start over a host that has just failed a batch. A test that stops only Patroni found that the operator's
 command, which had no retry, could still pick the deposed primary. It now tries twice.
 
+## A new primary that waited for nobody
+
+`larkwire.apply` checks `synchronous_standby_names` in its own process. But a commit waits only if a shared flag is set, and
+only the checkpointer sets it, when it next reads the settings. Patroni unsets the name on standbys and sets it as it promotes one.
+With the checkpointer paused, a promoted server with no standby confirmed a payment in 0.1 s.
+
+| Option | Finding |
+| --- | --- |
+| `CHECKPOINT` before promotion, or waiting for the new timeline's first checkpoint | Not built: failover would wait for every dirty buffer |
+| Reading `pg_stat_replication` after a commit | Not built: it needs a further role, and a quick standby looks like one that was waited for |
+| A default for the setting that standbys inherit (kept) | The flag is never off, so failover takes no longer. It covers only clusters made from our `patroni.yml` |
+| Seeing a commit in the wait event `SyncRep` before using a connection (kept) | Any role can see its own. On an idle server it takes a second connection for a moment |
+
+Without the last, the test on a plain server granted a claim.
+
 ## Timing
 
 `ttl` is 20 s, and nearly all of the outage is waiting for it. docs/ledger.md has the measured times. A clock offset
