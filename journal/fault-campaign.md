@@ -68,7 +68,7 @@ cores of a busy machine (2-3% of requests started late), both with the backlog [
 | By a frozen edge | 4.9 | 2.3 |
 | By an edge cut off | 3.0 | 3.1 |
 | All three, from when the fault struck | | 2.8 |
-| Of those over 3 s, how many met a second fault | 559 of 614 | 329 of 369 |
+| Of those over 3 s, how many met a second fault | 558 of 613 | 329 of 369 |
 
 Every wait of over 7 s also met the time with no edge left, which ends 5 to 6 s before that kill. In the first run those requests had waited up to 11.5 s
 before the kill, and at most 2.6 s after it. In the second they were nearly all one phone's, which was still working off 250 tiles at about a third of its link's
