@@ -28,6 +28,9 @@ const KNOWN_RUNS: f64 = 20.0;
 /// frames get a few copies.
 const UNPROVEN_PACKETS: f64 = 60.0;
 const UNPROVEN_COPIES: u8 = 2;
+/// Fewer packets than this say little of the rate of loss. Small requests alone take long to add up to it, so
+/// meanwhile they get every copy.
+const YOUNG_PACKETS: f64 = 500.0;
 /// The most packets' worth of weight that the other direction's losses have.
 const HEARD_WEIGHT: f64 = 100.0;
 
@@ -114,7 +117,9 @@ impl Losses {
             Care::Overdue => return Volley { copies: 0, timetable },
         };
         let tolerated = per_kilobyte * (len + 40) as f64 / 1000.0;
-        let copies = if self.rate > 0.0 {
+        let copies = if quiet && self.fades.is_none() && self.packets < YOUNG_PACKETS {
+            timetable.copies
+        } else if self.rate > 0.0 {
             // Other packets in between use up a short run, so on a busy link fewer copies do.
             let apart = if self.runs == Runs::Long { 1.0 } else { 1.0 + packet_rate * 0.003 };
             let memory = ((self.again - self.rate) / (1.0 - self.rate)).clamp(0.0, 0.55);
@@ -178,7 +183,7 @@ impl Radio {
         let packets = sent.packets + weight * self.heard.packets;
         let lost = sent.lost + weight * self.heard.lost;
         // One loss in the first few packets most likely means a poor link, and one in a thousand does not.
-        let suspected = lost.min(1.0) * 3.0 * (1.0 - packets / 500.0).max(0.0);
+        let suspected = lost.min(1.0) * 3.0 * (1.0 - packets / YOUNG_PACKETS).max(0.0);
         // Until there are many, runs are taken to be two packets long.
         let runs_seen = sent.runs + self.heard.runs;
         let again = 1.0 - (runs_seen + 3.0) / (sent.lost + self.heard.lost + 6.0);
