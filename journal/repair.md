@@ -70,6 +70,74 @@ start 15 ms behind. We reach about 250. A quarter of the best peer's 661 ms is o
 siblings, and now ranks its requests lower: on `rural`, 3 MB less went up and interactive p99 fell from 774 to 666 ms (waves came with it).
 Asking the edge to acknowledge every 8th packet saved 0.3 of the 7.8 packets that it sent for a request.
 
+## Fewer packets for a small request
+
+**Problem.** A small request on `city` cost the edge more than it cost nginx, and a visit to a cold connection costs about three times
+what a send does. Commit e17d7d6 has a census of what each packet is for, and every variant below behind an environment variable
+(`cargo run -p larkwire-lab --example census rides:city`). It counts a visit for packets and timers at least 2 ms apart, and none for the backend's answer.
+
+Packets for each request, in / out at the edge, with rides and payments only (50 phones for 80 s, five seeds). "Stock" is our client in standard mode.
+
+| For | `clean`, before | after | `city`, before | after | `city`, stock, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| The message | 1.0 / 1.0 | 1.0 / 1.0 | 1.0 / 1.0 | 1.0 / 1.0 | 1.0 / 1.0 | 1.0 / 1.0 |
+| Early copies | 0.1 / 0.1 | 0.1 / 0.1 | 5.1 / 4.8 | 5.3 / 5.0 | 0 / 5.0 | 0 / 5.0 |
+| Bare ACKs | 1.1 / 1.8 | 0.9 / 0.1 | 2.9 / 3.5 | 2.0 / 1.8 | 11.5 / 1.1 | 10.2 / 0.2 |
+| The decoder stream | 0.9 / 0.1 | 0.1 / 0 | 0.8 / 0 | 0.1 / 0 | 0.9 / 0 | 0.1 / 0 |
+| Retransmissions, overdue copies, probes | 0 | 0 | 0.6 / 0.5 | 0.4 / 0.5 | 0.3 / 0.3 | 0.3 / 0.3 |
+| PING | 0 | 0 | 0 | 0 | 0 / 11.2 | 0 / 11.2 |
+| All | 3.2 / 3.1 | 2.1 / 1.3 | 10.4 / 9.9 | 8.8 / 8.4 | 13.7 / 18.7 | 11.6 / 17.8 |
+| Visits | 4.8 | 2.4 | 14.7 | 7.6 | 25.0 | 14.7 |
+
+MAX_STREAMS is 0.04 packets, and timers that send nothing are 0.1 to 0.3 visits. A stock client keeps its own decoder stream's packet, and the ACK for it.
+In the whole rush hour, visits fell from 2.2 to 1.8 on `clean`, from 4.2 to 3.1 on `city`, and from 5.7 to 4.4 for the stock client there.
+
+The copies cannot go: in runs of two, it takes six packets each way to bring the misses well under 1%. But there it is their number that counts, and
+not their times. So three things changed.
+
+- **The ACK shares the response's packet.** noq's ACK timer is run early, but only if its next timer is that one, and only for a packet that leaves alone.
+- **A Section Acknowledgment waits** up to 3 s for the next request.
+- **Copies leave together** where that works. Counting runs could not tell: among copies 20 ms apart a fade looks like a short run, and with rides
+  alone `fading` was taken for `city`, at a p99 of 308 ms. The fate of a packet that left *with* a lost one does tell, and that p99 is now 245.
+  The driver sends equal packets in a row with one system call.
+
+The edge's CPU, in µs a request, with one binary, side by side on a busy machine, one run each (300 phones on `city`, 600 with no loss, 150 for all requests):
+
+| Requests | Before | After |
+| --- | --- | --- |
+| Small, no loss | 355 | 314 |
+| Small, `city`, 10 s | 679 | 583 |
+| Small, `city`, 40 s | 822 | 669 |
+| Small, `city`, stock | 1,001 | 894 |
+| All, `city` | 375 | 346 |
+
+The rush hour's waits, before / after, as the mean of 12 fresh seeds for workload and link (32 on `rural`):
+
+| Link | Interactive p99, ms | p99.9 | Tile p99 | MB |
+| --- | --- | --- | --- | --- |
+| `city` | 185 / 190 | 323 / 336 | 783 / 784 | 295 / 295 |
+| `fading` | 257 / 254 | 386 / 376 | 840 / 832 | 293 / 293 |
+| `rural` | 647 / 635 | 1,314 / 1,326 | 4,836 / 4,974 | 283 / 285 |
+
+The bare ACKs had been doing work: they used up runs of losses, and showed a young connection that its link was lossy. On `rural`, p99 is
+693 ms without three more copies, and 633 with. With only rides, in a connection's first 10 s, p99 on `city` rose from 192 to 221 ms until young
+connections got every copy, and on `fading` it is still up, from 254 to 283. More blind copies would mend that, but 80 packets of them are over 0.5% of a clean link.
+
+| Not kept | Why |
+| --- | --- |
+| Judging fades by gaps among the packets heard, too | Reordering passes for short runs: p99 on `fading` was 286 ms |
+| Two groups until fades are known, or four | With two, rides on `fading` had 274 ms. Four cost a visit more and gained nothing |
+| The copies as one group, 12 ms after the original | 0.1 fewer ACKs, and 0.8 more visits |
+| Four copies at once | 0.5 fewer packets each way, no fewer visits, and p99.9 from 329 to 349 ms |
+| Sending a copy early when the connection is visited anyway | 0.7 fewer visits on `city` and 2 on `fading`, but p99 in the first 10 s on `city` from 195 to 212 ms |
+| An early ACK in every packet, full ones too | Two chaotic tests failed, and bulk data has few bare ACKs to save |
+
+An earlier try at early ACKs always failed the test in which small messages pass large ones. That did not recur, even with an ACK in every packet, so its
+cause stays unknown. Fewer packets did bring two other faults to light. Tiles that had waited for a lost insert passed all the others, as their wave's
+leaders. And a test's phone started a request only when some packet woke it. We first blamed that on groups of copies passing for rate samples, wrongly.
+
+Not built: copies that ask for no acknowledgement. They would save about two more packets, but the sender's noq would have to be kept from timing out on them.
+
 ## Tiles
 
 I expected copies of retransmissions and parity to matter most. The controller mattered more.
@@ -116,4 +184,6 @@ began a new round of replays, and a phone dialling a dead edge sent 390 packets 
   handshake, and one new connection in 100 hung when that packet came twice.
 - It cuts a batch to the size of its first datagram, and panics if a second loss probe does not fit. Counting two probes for
   each timeout was not enough, since a pause runs many timeouts at once.
-- If the two or three challenges of a new path are lost, it never sends again. We make it migrate once more.
+- If the two or three challenges of a new path are lost, it never sends again. We make it migrate once more. On `city` that
+  leaves over 5% of rebindings with a wait of about 2 s: noq gives up after three timeouts, we restart after 1 s, and that takes two more of the client's pings.
+  Padding those pings, so that each earns a whole challenge, changed nothing at p95.

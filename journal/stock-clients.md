@@ -43,11 +43,24 @@ make the client send *something*: an answer to a PING has a higher packet number
 | ... every half, for 0.5 s | 800 | 3.2 / 9.0 |
 | ... every half, for 5 s | 653 | 3.9 / 9.8 |
 | ... every quarter, for 5 s | 635 | 5.1 / 11.5 |
-| **Every 0.4, for 4 s** | 648 | 4.1 / 10.0 |
+| Every 0.4, for 4 s | 648 | 4.1 / 10.0 |
 
 Neither half does much alone: noq reports a gap only when an ack-eliciting packet follows it, and the answer to a PING is not one.
 The tap makes noq acknowledge by putting an IMMEDIATE_ACK frame in front of the decrypted packet. Writing ACK frames ourselves was
 the other way, but we cannot see the ECN counts, and a peer turns ECN off when they are missing.
+
+Each PING woke the connection twice, for its timer and for the answer. Now one that is nearly due goes when a packet comes, so answers set the beat.
+With only rides on `city` (our client in standard mode, 16 seeds, commit e17d7d6):
+
+| The timer, and how early a PING may go, in round trips | Visits a request | PINGs | p99 on `city` / `fading`, ms |
+| --- | --- | --- | --- |
+| 0.4, never | 20.4 | 11.1 | 478 / 452 |
+| 0.4, 0.28 | 16.9 | 12.6 | 482 / 452 |
+| **0.48, 0.35** | 15.1 | 11.3 | 484 / 458 |
+| 0.55, 0.4 (5 seeds) | 14.2 | 9.8 | 505 |
+| 0.7, 0.35 (5 seeds) | 11.6 | 7.4 | 545 |
+
+Before [the other savings](repair.md#fewer-packets-for-a-small-request) the first row had 25.0 visits, and 467 / 457 ms.
 
 The price is a third more packets on lossy links, so the edge's CPU for stock clients rises there. We chose the wait. An overloaded edge stops it
 with the rest of repair. What remains is a ride behind a burst in the client's own queue (about 430 ms with no loss) that is then lost once.
