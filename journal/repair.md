@@ -136,6 +136,10 @@ An earlier try at early ACKs always failed the test in which small messages pass
 cause stays unknown. Fewer packets did bring two other faults to light. Tiles that had waited for a lost insert passed all the others, as their wave's
 leaders. And a test's phone started a request only when some packet woke it. We first blamed that on groups of copies passing for rate samples, wrongly.
 
+The controller learned the radio's rate of runs from groups of copies too, and then took a burst's random loss for congestion now and then. Now it
+learns from a group's first packet only. In ten runs of the test of long turns, with other seeds each, it backed off needlessly 34 times before there were
+groups, 16 times with them, and 3 times now. That test still fails with two of those ten sets of seeds, at turns of 80 ms.
+
 Not built: copies that ask for no acknowledgement. They would save about two more packets, but the sender's noq would have to be kept from timing out on them.
 
 ## Tiles

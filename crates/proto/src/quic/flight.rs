@@ -2,15 +2,12 @@
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use super::congestion::Sent;
 use super::repair::CopyId;
 use super::wire::frame::Piece;
 use crate::cache::prefetch_queue;
-
-/// Packets that leave within this time leave together.
-const TOGETHER: Duration = Duration::from_millis(1);
 
 /// Ack-eliciting packets that are neither acknowledged nor declared lost, in order of number.
 #[derive(Default)]
@@ -49,10 +46,12 @@ impl Flight {
         self.packets.range(span(&self.packets, &(number..=number))).next().map(|(_, sent)| sent)
     }
 
-    pub(super) fn push(&mut self, number: u64, sent: Sent) {
+    pub(super) fn push(&mut self, number: u64, mut sent: Sent) {
         self.bytes += u64::from(sent.size);
-        if let Some((last, before)) = self.packets.back_mut() {
-            before.followed = *last + 1 == number && sent.at - before.at < TOGETHER;
+        if let Some((last, before)) = self.packets.back_mut()
+            && *last + 1 == number
+        {
+            before.precede(&mut sent);
         }
         self.packets.push_back((number, sent));
     }

@@ -1,6 +1,9 @@
 //! The controller's record of a packet in flight.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
+
+/// Packets that leave within this time leave together.
+const TOGETHER: Duration = Duration::from_millis(1);
 
 /// What the controller needs to know of a packet when its fate is known.
 #[derive(Debug, Clone, Copy)]
@@ -23,9 +26,21 @@ pub(in crate::quic) struct Sent {
 /// Whether a packet can have caused its own loss.
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Load {
-    /// No: only a few were in flight.
+    /// No: only a few were in flight, and none left just ahead of it.
     Light,
     /// Most likely not: the rate was below what the link had just delivered.
     UnderCeiling,
     Full,
+}
+
+impl Sent {
+    /// Takes in the packet with the next number.
+    pub(in crate::quic) fn precede(&mut self, next: &mut Self) {
+        self.followed = next.at - self.at < TOGETHER;
+        // A group of copies can overflow a shallow buffer. Its packets also share their runs of losses, so they
+        // would make the radio's rate of runs seem better known, and lower, than it is for a burst.
+        if self.followed && matches!(next.load, Load::Light) {
+            next.load = Load::Full;
+        }
+    }
 }
