@@ -81,13 +81,13 @@ Packets for each request, in / out at the edge, with rides and payments only (50
 | For | `clean`, before | after | `city`, before | after | `city`, stock, before | after |
 | --- | --- | --- | --- | --- | --- | --- |
 | The message | 1.0 / 1.0 | 1.0 / 1.0 | 1.0 / 1.0 | 1.0 / 1.0 | 1.0 / 1.0 | 1.0 / 1.0 |
-| Early copies | 0.1 / 0.1 | 0.1 / 0.1 | 5.1 / 4.8 | 5.3 / 5.0 | 0 / 5.0 | 0 / 5.0 |
-| Bare ACKs | 1.1 / 1.8 | 0.9 / 0.1 | 2.9 / 3.5 | 2.0 / 1.8 | 11.5 / 1.1 | 10.2 / 0.2 |
+| Early copies | 0.1 / 0.1 | 0.1 / 0.1 | 5.1 / 4.8 | 5.4 / 5.3 | 0 / 5.0 | 0 / 5.2 |
+| Bare ACKs | 1.1 / 1.8 | 0.9 / 0.1 | 2.9 / 3.5 | 1.9 / 1.8 | 11.5 / 1.1 | 10.2 / 0.2 |
 | The decoder stream | 0.9 / 0.1 | 0.1 / 0 | 0.8 / 0 | 0.1 / 0 | 0.9 / 0 | 0.1 / 0 |
 | Retransmissions, overdue copies, probes | 0 | 0 | 0.6 / 0.5 | 0.4 / 0.5 | 0.3 / 0.3 | 0.3 / 0.3 |
 | PING | 0 | 0 | 0 | 0 | 0 / 11.2 | 0 / 11.2 |
-| All | 3.2 / 3.1 | 2.1 / 1.3 | 10.4 / 9.9 | 8.8 / 8.4 | 13.7 / 18.7 | 11.6 / 17.8 |
-| Visits | 4.8 | 2.4 | 14.7 | 7.6 | 25.0 | 14.7 |
+| All | 3.2 / 3.1 | 2.1 / 1.3 | 10.4 / 9.9 | 8.9 / 8.7 | 13.7 / 18.7 | 11.6 / 18.0 |
+| Visits | 4.8 | 2.4 | 14.7 | 7.3 | 25.0 | 14.7 |
 
 MAX_STREAMS is 0.04 packets, and timers that send nothing are 0.1 to 0.3 visits. A stock client keeps its own decoder stream's packet, and the ACK for it.
 In the whole rush hour, visits fell from 2.2 to 1.8 on `clean`, from 4.2 to 3.1 on `city`, and from 5.7 to 4.4 for the stock client there.
@@ -101,7 +101,7 @@ not their times. So three things changed.
   alone `fading` was taken for `city`, at a p99 of 308 ms. The fate of a packet that left *with* a lost one does tell, and that p99 is now 245.
   The driver sends equal packets in a row with one system call.
 
-The edge's CPU, in µs a request, with one binary, side by side on a busy machine, one run each (300 phones on `city`, 600 with no loss, 150 for all requests):
+The edge's CPU, in µs a request, with that commit's binary, side by side on a busy machine, one run each (300 phones on `city`, 600 with no loss, 150 for all requests):
 
 | Requests | Before | After |
 | --- | --- | --- |
@@ -115,12 +115,12 @@ The rush hour's waits, before / after, as the mean of 12 fresh seeds for workloa
 
 | Link | Interactive p99, ms | p99.9 | Tile p99 | MB |
 | --- | --- | --- | --- | --- |
-| `city` | 185 / 190 | 323 / 336 | 783 / 784 | 295 / 295 |
-| `fading` | 257 / 254 | 386 / 376 | 840 / 832 | 293 / 293 |
-| `rural` | 647 / 635 | 1,314 / 1,326 | 4,836 / 4,974 | 283 / 285 |
+| `city` | 185 / 187 | 323 / 337 | 783 / 783 | 295 / 296 |
+| `fading` | 257 / 255 | 386 / 376 | 840 / 836 | 293 / 294 |
+| `rural` | 647 / 619 | 1,314 / 1,222 | 4,836 / 4,882 | 283 / 286 |
 
 The bare ACKs had been doing work: they used up runs of losses, and showed a young connection that its link was lossy. On `rural`, p99 is
-693 ms without three more copies, and 633 with. With only rides, in a connection's first 10 s, p99 on `city` rose from 192 to 221 ms until young
+683 ms without three more copies, and 629 with. With only rides, in a connection's first 10 s, p99 on `city` rose from 192 to 221 ms until young
 connections got every copy, and on `fading` it is still up, from 254 to 283. More blind copies would mend that, but 80 packets of them are over 0.5% of a clean link.
 
 | Not kept | Why |
@@ -137,7 +137,7 @@ cause stays unknown. Fewer packets did bring two other faults to light. Tiles th
 leaders. And a test's phone started a request only when some packet woke it. We first blamed that on groups of copies passing for rate samples, wrongly.
 
 The controller learned the radio's rate of runs from groups of copies too, and then took a burst's random loss for congestion now and then. Now it
-learns from a group's first packet only. In ten runs of the test of long turns, with other seeds each, it backed off needlessly 34 times before there were
+learns from a group's first packet only. In ten runs of the test of long turns, with other seeds each, it backed off needlessly 34 times with no
 groups, 16 times with them, and 3 times now. That test still fails with two of those ten sets of seeds, at turns of 80 ms.
 
 Not built: copies that ask for no acknowledgement. They would save about two more packets, but the sender's noq would have to be kept from timing out on them.
