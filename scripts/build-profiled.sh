@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Builds target/profiled/release/larkwire with profile-guided optimisation, trained on an edge at rush hour.
-# That edge takes about a seventh less CPU. The other commands, which are not trained, may be slower.
+# Builds target/profiled/release/larkwire with profile-guided optimisation, trained on a rush hour.
+# Its edge, fleet and backend take about a seventh less CPU. The other commands, which are not trained, may be slower.
 #
 # It needs openssl, and an llvm-profdata of rustc's LLVM version: `rustup component add llvm-tools`, or one on the PATH.
 set -euo pipefail
@@ -13,7 +13,7 @@ if [[ $(llvm-profdata --version 2>&1) != *"version $llvm."* ]]; then
 fi
 work=$(mktemp -d)
 trap 'jobs -p | xargs -r kill; wait; rm -r "$work"' EXIT
-export CARGO_TARGET_DIR=target/profiled LLVM_PROFILE_FILE=$work/other/%p.profraw
+export CARGO_TARGET_DIR=target/profiled LLVM_PROFILE_FILE=$work/build/%p.profraw
 export CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1
 larkwire=$CARGO_TARGET_DIR/release/larkwire
 
@@ -31,17 +31,17 @@ serve() {
 build -Cprofile-generate
 openssl req -x509 -subj /CN=edge.test -addext subjectAltName=DNS:edge.test -addext basicConstraints=critical,CA:FALSE \
     -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout "$work/key.pem" -out "$work/cert.pem" 2>/dev/null
+LLVM_PROFILE_FILE=$work/%p.profraw
 serve backend
-LLVM_PROFILE_FILE=$work/edge.profraw serve edge --backend "http://$address" --workers 1 \
+serve edge --backend "http://$address" --workers 1 \
     --cert "$work/cert.pem" --key "$work/key.pem" --ledger "$work/ledger"
-edge=$!
-for mode in "" --standard; do
+for mode in "--link city" "--link city --standard" ""; do
     $larkwire fleet --edge "$address" --ca "$work/cert.pem" --server-name edge.test \
-        --link city --phones 150 --seconds 10 $mode
+        --phones 150 --seconds 10 $mode
 done
-# The profile is written as the edge exits.
-kill $edge
-wait $edge
-llvm-profdata merge --output "$work/edge.profdata" "$work/edge.profraw"
-build "-Cprofile-use=$work/edge.profdata"
+# Each process writes its profile as it exits.
+jobs -p | xargs kill
+wait
+llvm-profdata merge --output "$work/all.profdata" "$work"/*.profraw
+build "-Cprofile-use=$work/all.profdata"
 echo "built $larkwire"
