@@ -12,6 +12,13 @@ const LINE_BYTES: usize = 64;
 /// The most that is fetched at one end of a list.
 const END_BYTES: usize = 256;
 
+/// An experiment: `PREFETCH` picks none (0), what safe code can name (1), or all (2).
+pub(crate) fn level() -> u8 {
+    static LEVEL: std::sync::LazyLock<u8> =
+        std::sync::LazyLock::new(|| std::env::var("PREFETCH").map_or(2, |level| level.parse().unwrap()));
+    *LEVEL
+}
+
 /// Addresses, which are never read or written through.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
 pub(crate) struct Span {
@@ -35,7 +42,9 @@ impl Span {
 /// Starts to bring `value` into the processor's cache, without what it points to.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    Span::of(value).prefetch();
+    if level() > 0 {
+        Span::of(value).prefetch();
+    }
 }
 
 /// The same for both ends of a list, and the place where it grows.
@@ -71,7 +80,7 @@ mod arch {
 
     /// The words that make up `value`. Those in its padding are arbitrary, and only assembly may read them.
     pub(crate) fn words<T: ?Sized>(value: &T) -> impl Iterator<Item = usize> {
-        (0..size_of_val(value) / size_of::<usize>()).map(move |index| {
+        (0..size_of_val(value) / size_of::<usize>() * usize::from(super::level() > 1)).map(move |index| {
             let (at, word);
             at = ptr::from_ref(value).cast::<usize>().wrapping_add(index);
             // SAFETY: the word lies within `value`, which is borrowed.

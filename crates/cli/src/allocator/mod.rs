@@ -1,5 +1,6 @@
 //! The allocator, and the return of its free memory to the system.
 
+mod choice;
 #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
 mod huge_pages;
 mod recycler;
@@ -19,7 +20,7 @@ use std::{io, thread};
 
 /// A request makes over a hundred small allocations, and glibc's take a fifth of an edge's time.
 #[global_allocator]
-static ALLOCATOR: recycler::Recycler = recycler::Recycler;
+static ALLOCATOR: choice::Choice = choice::Choice;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -27,7 +28,9 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 ///
 /// mimalloc gives back only in the course of allocating, so an idle process would stay at its peak size.
 pub(crate) fn keep_sweeping() -> io::Result<()> {
-    huge_pages::start();
+    if matches!(choice::which(), b'2' | b'3') {
+        huge_pages::start();
+    }
     let sweep = || {
         loop {
             thread::sleep(SWEEP_INTERVAL);

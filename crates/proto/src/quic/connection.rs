@@ -92,6 +92,9 @@ impl Quic {
 
     /// Starts to bring into the processor's cache what most calls need, and all of `owner`, which holds `self`.
     pub fn prefetch<T>(&self, owner: &T) {
+        if crate::cache::level() == 0 {
+            return;
+        }
         self.tap.prefetch();
         // The sender arrives meanwhile, and says where the rest is.
         crate::prefetch(owner);
