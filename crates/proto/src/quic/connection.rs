@@ -92,9 +92,6 @@ impl Quic {
 
     /// Starts to bring into the processor's cache what most calls need, and all of `owner`, which holds `self`.
     pub fn prefetch<T>(&self, owner: &T) {
-        if crate::cache::level() == 0 {
-            return;
-        }
         self.tap.prefetch();
         // The sender arrives meanwhile, and says where the rest is.
         crate::prefetch(owner);
@@ -170,10 +167,7 @@ impl Quic {
             Event::Stream(StreamEvent::Finished { id } | StreamEvent::Stopped { id, .. }) => {
                 self.tap.lock().forget(id)
             }
-            Event::HandshakeConfirmed => {
-                (self.opening, self.confirmed) = (None, true);
-                self.tap.lock().footprint.survey(&self.inner);
-            }
+            Event::HandshakeConfirmed => (self.opening, self.confirmed) = (None, true),
             _ => {}
         }
         Some(event)

@@ -199,7 +199,5 @@ impl Endpoint {
 fn transport(config: &Config, side: Side, tap: &Tap) -> Arc<TransportConfig> {
     let mut transport = config.transport(side);
     transport.congestion_controller_factory(Arc::new(tap.clone()));
-    let transport = Arc::new(transport);
-    tap.lock().footprint.on_config(&transport);
-    transport
+    Arc::new(transport)
 }

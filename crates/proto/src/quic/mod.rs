@@ -7,7 +7,6 @@ mod congestion;
 mod connection;
 mod endpoint;
 mod flight;
-mod footprint;
 mod intake;
 mod lift;
 mod migration;

@@ -18,7 +18,6 @@ use super::arrivals::Arrivals;
 use super::class::Lane;
 use super::congestion::{Controller, Room};
 use super::flight::Flight;
-use super::footprint::Footprint;
 use super::intake::Intake;
 use super::lift::Lift;
 use super::receipts::Receipts;
@@ -49,7 +48,6 @@ pub(super) struct Sender {
     pub(super) schedule: Schedule,
     pub(super) controller: Controller,
     pub(super) intake: Intake,
-    pub(super) footprint: Footprint,
     lift: Lift,
     arrivals: Arrivals,
     receipts: Receipts,
@@ -130,7 +128,6 @@ impl Sender {
             schedule: Schedule::new(config.send_buffer.into(), StreamLimit::new(config).loan()),
             controller: Controller::new(now, config.initial_window.into()),
             intake: Intake::new(config.receive_bytes()),
-            footprint: Footprint::default(),
             lift: Lift::default(),
             arrivals: Arrivals::default(),
             receipts: Receipts::default(),
@@ -200,8 +197,8 @@ impl Sender {
         self.copies.forget(id);
     }
 
+    /// Asks for the lists that acknowledgements and sends go through.
     pub(super) fn prefetch(&self) {
-        self.footprint.prefetch();
         self.flight.prefetch();
         self.copies.prefetch();
         self.intake.prefetch();

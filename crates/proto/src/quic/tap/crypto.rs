@@ -64,7 +64,6 @@ impl Session for Tapped<Box<dyn Session>> {
 
     fn write_handshake(&mut self, buf: &mut Vec<u8>) -> Option<Keys> {
         let Keys { header, packet } = self.inner.write_handshake(buf)?;
-        self.tap.lock().footprint.on_header_keys([&*header.local, &*header.remote]);
         Some(Keys { header, packet: self.tap.wrap_keys(packet) })
     }
 
@@ -122,9 +121,7 @@ impl PacketKey for Tapped<Box<dyn PacketKey>> {
     fn encrypt(&self, path: PathId, number: u64, packet: &mut [u8], header_len: usize) {
         if is_short_header(packet) {
             let (size, end) = (packet.len(), packet.len() - self.tag_len());
-            let mut sender = self.tap.lock();
-            sender.footprint.on_sealing(self, &*self.inner);
-            sender.on_sealing(number, size, &mut packet[header_len..end]);
+            self.tap.lock().on_sealing(number, size, &mut packet[header_len..end]);
         }
         self.inner.encrypt(path, number, packet, header_len);
     }
@@ -138,7 +135,6 @@ impl PacketKey for Tapped<Box<dyn PacketKey>> {
     ) -> Result<(), CryptoError> {
         self.inner.decrypt(path, number, header, payload)?;
         let mut sender = self.tap.lock();
-        sender.footprint.on_opened(self, &*self.inner);
         if !is_short_header(header) {
             sender.on_handshake_packet();
         } else if !sender.on_opened(number, payload) {
