@@ -65,8 +65,32 @@ Cores are edge / phones / backend. 100 phones had an interactive p99 of 203 ms, 
 With 7,500 phones edge and phones are both out of CPU, and nothing else gave way: the edge's sockets dropped no packet in any run. Under 1% of interactive requests failed, so
 the failures are nearly all tiles. The edge alone would need about 16 busy cores of this kind (extrapolated from 6,000).
 
-One thing is unexplained. Near saturation a few tiles take seconds although none is shed: their p99 was 2.4 s with 6,000 phones and 5.8 s in the
-run of 7,500 with no failure, against 0.9 s with 5,000. At 1d58c09 it is 0.9 s with 6,000, but 9.4 s or more with 7,500.
+## Tiles that took seconds
+
+Near saturation a few tiles took seconds although none was shed: at 1d58c09 their p99 was 0.9 s with 6,000 phones, and 9.4 s or more with 7,500.
+One worker shows it too. With 452 phones on a busy machine it answered 2,814 of 3,929 a second, shed nothing, and grew to 189 MiB.
+
+**The cause was the pacer.** It let 7.5 ms of the link go at each visit, and a saturated worker visits a connection once in a turn of 20 ms or more. So
+a connection sent at a fraction of its rate. Its acknowledgements lay in the socket meanwhile, which looked like a queue, so the controller took that fraction
+for the link's rate, and the next burst was smaller still. The rate outlives a pan. Tiles then waited in the connection's backlog, behind what seemed
+a full link, so the worker's queue saw no overload, and those that waited 20 s were rejected. Smaller bursts also cost more CPU, which kept the worker saturated.
+
+In virtual time, with an edge that runs only once in each turn, this is the p99 of 72 pans on `city` (`lab/tests/transport/busy.rs` has the like):
+
+| Turn, ms | 0 | 10 | 20 | 40 | 80 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0.58 s | 2.5 | 5.8 | 56 | never |
+| A late burst makes up for the lost time | 0.58 | 0.62 | 0.65 | 0.66 | 0.97 |
+| **And the lateness counts as jitter** (dd569fe) | 0.58 | 0.59 | 0.65 | 0.73 | 1.00 |
+
+The pacer measures its own lateness, so a slow phone gains too, and a timer that is on time changes nothing. We had expected the round-trip samples to be
+the larger part. The last row gains only when the phone's delay varies as well (1.40 against 1.51 s). So kernel timestamps, which could at best do the same, were not built.
+
+On sockets, two edges on one core at once with about 265 phones each had a tile p99 of 4.8 s before and 1.1 s after, for 1,972 and 2,320 answers a second.
+
+**What is left.** At turns of 80 ms one phone in ten has a p99 of 1.1 to 1.6 s, which a trace put down to the loss test taking the radio's loss for congestion.
+A delay elsewhere that wanders by 150 ms, as that of a saturated thread of phones does, still gives a p99 of 3.8 s. Restoring 60% of the peak rate after each pause gave 2.1 s,
+and so did a floor of a third of the peak. Neither was committed or tried against other flows: both would be wrong on a link that has really slowed.
 
 ## From 1 to 8 workers
 

@@ -121,19 +121,18 @@ have a model worker of 8,000 a second. With scouts and a 130 ms round trip, in 3
 | 500, 300, 400 | 231,962 | 20,884 |
 | **400, 150, 250** | 224,130 | 0 |
 
-Without scouts or without the round trip the last row serves over 239,000. Letting scouts pass the queue would shorten the loop, but
-an app whose bulk requests come singly would then have all of them pass its rides.
+Without scouts or without the round trip the last row serves over 239,000.
 
 **Rounds, again.** Offered about 13,000 on a slow and noisy core, a worker made 12,000 to 15,000 visits to connections a second whatever the
 setting, and a ride took about four. With 8, 20 and 64 starts a round it answered 3,849, 4,410 and 5,885, at a median interactive wait
 of 31, 49 and 70 ms. We had guessed that short rounds would be cheaper, by getting a ride's answer out before its acknowledgement is due.
-In another series 64, 128 and 256 gave 4,274 and 4,944, 4,301 and 3,476, and 4,217. So 64 stays.
+In another series 64, 128 and 256 gave 4,274 and 4,944, 4,301 and 3,476, and 4,217.
 
 **Stock clients** do not collapse, since they neither ping nor dial, but each of their tiles arrives as a packet of literals that has to be
 decrypted and decoded to be refused. Decoding was 18% of the overloaded worker, a third of that in allocations, which are now one for
-each block. Finding `priority` without decoding the rest might save another tenth of the worker. It would not reach 90%, and was not built.
+each block.
 
-**Where it stands.** One worker without loss on a 32-core virtual machine, 12 s, one run each. No ride was lost in any.
+**Where that left it.** One worker without loss on a 32-core virtual machine, 12 s, one run each. No ride was lost in any.
 
 | Commit | Client | Beside it | Peak | Offered | Answered | Interactive p99, ms | Resident, MiB |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -156,3 +155,45 @@ the real one. With small requests at 202 µs and tiles at 80, `r` is 2.5, and th
 
 The warning and the pause in repair at first followed any shed burst. They now need most new bursts to be turned away (41a7d55), so that a
 slight overload leaves rides their copies.
+
+## Cheaper visits and refusals
+
+**The method.** On a shared machine a core's speed changed twofold within seconds, so runs one after the other said nothing. Two edges pinned to the
+*same* core at once, each with half the load, rise and fall together. Their random loads differ by up to 7%, so we do not trust a gain of 2%. Rows marked "alternating" switched one edge every 500 ms
+instead, since sharing a core also shares its cache. The load was 1.5 to 2.7 times the peak, from our client without loss unless it says otherwise. One run each;
+9f7062b has the switches.
+
+| Change | Answers a second, without and with | Kept |
+| --- | --- | --- |
+| The pacer makes up for a late turn ([many-phones.md](many-phones.md)), with the next two rows | 3,820; 4,341 | yes |
+| Up to 8 scouts a round pass the queue | 4,142; 4,228, with a third fewer refusals | yes |
+| Connections take turns, and each ride's answer tells its phone for how long to send no tile (5c0944f) | 3,176; 3,216 and 3,050; 3,055 | no, removed in ffe8dbe |
+| The rest of a refused burst is refused by its `priority` alone, with no other value decoded | stock client: 3,207; 3,446 | yes |
+| A strained worker runs a connection's timers every 80 or 100 ms at most | 3,986; 4,034. On `city` 3,231; 3,487 | yes, 80 |
+| 128 bulk starts a round while overwhelmed | on `city` 3,388; 3,565, for 66 ms more at a ride's median | yes |
+| The last two together | stock client: 4,254; 4,590 | |
+| Bulk starts in every third or sixth round only, so that a ride ends while its connection is in the cache | alternating, tiles: 4,635; 3,907 and 7,152; 6,988 | no |
+| A phone that awaits an answer runs its timers every 250 ms at most | 3,997; 4,098 | no, it would delay the repair of a lost ride |
+| An idle phone keeps its acknowledgement for its next request, up to 1 s | 3,484; 3,592 | no, the edge would take that for the round trip |
+
+**Scouts** that waited in line hid their followers for 400 ms, and the queue swung between 700 and 3,200 requests. Passing it, they keep it within 850 to 1,600,
+and the model worker serves 239,900 of 240,000 at any load from 1.2 to 4 times, against 224,130. With only 8 a round, an app whose bulk requests come singly still makes a queue.
+The swing also made a slight overload look like a heavy one, and paused repair. A worker now counts as overwhelmed only once it has refused most of its last hundred or so bursts, or a burst's chance is under 5%.
+
+**Wrong guesses.** We took refused scouts for 7% of the worker. Telling phones to hold back halved them, and gained 1% at most. We also expected visits to be
+the cost of a ride, but taking away two thirds of those for timers gained 1% at most without loss. The profile is flat, and what
+a ride costs is the first touch of its connection.
+
+Holding back stream credit from stock clients was again not built. They open streams in order, so every tile would still have to be refused before the ride behind it could be sent.
+
+**Where it stands.** The aim is not shown to be met. Two edges on one core, each offered 9,000, answered 4,042 at 9e525d2 and 6,569 with these changes and the cheaper
+requests of the same time, at an interactive p99 of 179 and 151 ms. `overload` itself ran only on four cores of a busy machine, where the peak and the
+overload meet different speeds, and where the phones were short of CPU too:
+
+| Client | Kept, in four runs | Interactive p99, ms | Resident, MiB |
+| --- | --- | --- | --- |
+| Ours | 81, 84, 108 and 110% | 262 to 568 | 266 to 290 |
+| Stock | 48, 58, 86 and 109% | 247 to 2,466 | 186 to 307 |
+
+A share over 100% only shows the noise. With a stock client, rides were lost in two of seven runs at such a load, 0.2% and 0.08%. In the one that we looked into the machine had stalled
+for 3 s, the worker's queue had shed no ride, and the answers were 503s, most likely from a full backend pool. `overload` now looks for the peak again if the load never passed it, since twice such a peak would be too light a load.
