@@ -41,9 +41,6 @@ const TRANSMITS_PER_TURN: usize = 8;
 /// How late a connection's timers may be while the socket is full.
 const HELD_TIMER: Duration = Duration::from_millis(20);
 
-thread_local! { static SENT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) }; }
-static ST: parking_lot::Mutex<[[usize; 3]; 9]> = parking_lot::Mutex::new([[0; 3]; 9]);
-pub(crate) fn k(i: usize) -> u64 { static K: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or("0".into()).split(':').map(|v| v.parse().unwrap()).collect()); K.get(i).copied().unwrap_or(0) }
 /// The clock, which tokio's tests can pause.
 pub(crate) fn now() -> Instant {
     tokio::time::Instant::now().into_std()
@@ -169,9 +166,6 @@ impl Driver {
             std::mem::take(&mut self.held).into_iter().for_each(line_up);
         }
         while let Some(handle) = self.ready.pop_front() {
-            if k(0) > 0 && let Some(next) = self.ready.front().and_then(|next| self.entries[next.0].as_ref()) {
-                larkwire_proto::prefetch(&*next.session);
-            }
             self.advance_one(cx, now, handle, &mut notify);
         }
         // Once blocked, only the next turn's flush may clear the way, as it also frees those who are held.
@@ -195,8 +189,6 @@ impl Driver {
         };
         session.prefetch();
         let mut state = session.lock();
-        let cause = (!inbox.is_empty()) as usize + 2 * old_timer.is_some_and(|due| due <= now) as usize + 4 * state.queued as usize;
-        let sent0 = SENT.get();
         state.dequeue();
         let mut notify = |state: &mut State, notice| notify(&session, state, notice);
         let visit = |state: &mut State| {
@@ -228,7 +220,6 @@ impl Driver {
             notify(&mut state, Notice::Gone);
         }
         drop(state);
-        if k(1) > 0 { let mut s = ST.lock(); s[cause][(SENT.get() - sent0).min(2)] += 1; s[8][0] += 1; if s[8][0] % 20000 == 0 { eprintln!("{:?}", *s); } }
         if timer != old_timer {
             if let Some(old) = old_timer {
                 self.timers.remove(&(old, handle));
@@ -291,7 +282,6 @@ impl Driver {
             let Some(transmit) = state.h3.poll_transmit(now, segments, self.outbox.buffer()) else {
                 return false;
             };
-            SENT.set(SENT.get() + 1);
             self.outbox.send(cx, transmit);
         }
         true

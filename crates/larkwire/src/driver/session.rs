@@ -29,7 +29,7 @@ pub(crate) struct State {
     /// A slot lives as long as either half of its stream is held.
     pub(super) slots: FxHashMap<StreamId, Slot>,
     /// Whether the driver already means to visit this connection.
-    pub(super) queued: bool,
+    queued: bool,
     /// A panic has left the state machine unfit to call.
     pub(crate) wrecked: bool,
 }

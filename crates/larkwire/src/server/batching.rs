@@ -38,7 +38,7 @@ impl Batching {
         move || {
             let (mut began, now) = (began.lock(), Instant::now());
             if now < *crowded_until.lock() {
-                thread::sleep((BEAT + Duration::from_millis(crate::driver::k(2))).saturating_sub(now - *began));
+                thread::sleep(BEAT.saturating_sub(now - *began));
             }
             *began = Instant::now();
         }
