@@ -45,7 +45,7 @@ for small requests on `city` unless they say otherwise.
 | One visit for a connection's packets, timers and sends | two binaries 853, 801; one binary 1,021, 1,016 | yes |
 | Packets held for the connection's next timer, up to 1/16 of a round trip | 887, 845; p99 189, 218 ms | no |
 | Timers at least 1/16 of a round trip apart, on top of that | 853, 861 | no |
-| Prefetching a connection's two largest objects | from no gain to 7% in six runs, mostly 3 to 4% | no |
+| Prefetching a connection's two largest objects | from no gain to 7% in six runs, mostly 3 to 4% | later, with more (below) |
 | One timetable of copies for the frames of a packet | 1,016, 974; simulated p99 190.2, 191.6 ms over six seeds | no |
 | noq's ACK timer run early, so that the ACK rides on data | 986, 979; stock client with no loss 422, 403, and 3.7, 2.9 packets out | no |
 | The same, and our client asks for one ACK in four packets | 986, 961, and 13.1, 10.2 packets out | not with the above |
@@ -60,7 +60,7 @@ with the binary held fixed.
 Early ACKs failed three to five of the transport's and the promises' tests in each of three attempts, always among them the one in which small
 messages pass large ones. The cause was not found, and the gain did not justify a longer search.
 
-The profile-guided build is a script, since `cargo install` cannot run a training load. It builds twice, in about 30 CPU-minutes.
+The profile-guided build is a script, since `cargo install` cannot run a training load. It builds twice, in 20 to 30 CPU-minutes.
 Fat LTO alone is not the default: its serial link adds minutes to every build for 3 to 5%.
 
 **Wrong guesses.** Batching wake-ups was expected to be the large gain, twice. Then visits were: holding packets took away a fifth of them,
@@ -74,6 +74,47 @@ as they are silent between bursts. The window is four seconds.
 **The table of recent connection IDs** was suspected, since each packet writes to it. It is 0.02% of the instructions, and the function that
 it is in has 0.12% of the time. It stays as it is.
 
-**Not tried.** Another AES-GCM, since all cryptography is 3 to 4% and much of that is waiting for the key. `sendmmsg`, since the kernel's time is
+## Waiting for memory
+
+A second search ran on a Zen 5 machine that was busy with other work. There a dependent load took 190 ns within 4 MB, so the third-level cache was of no use,
+and a line that was prefetched with a few hundred others took 6 ns. A request on `city` is about 300,000 instructions, and the 1,000 hottest have 70% of the samples outside the kernel.
+
+Two or three edges ran at once on one workload, each with its own phones, and swapped cores three times a second. Like runs differ by about 3%.
+Figures are the CPU saved, for all requests on `city` unless they say otherwise. A change had to save 4% alone, and 6% if it relied on another crate's private layout.
+
+| Change | Edge | Phones | Kept |
+| --- | --- | --- | --- |
+| Prefetch the session, the sender and the ends of its lists (7f96729 has the switch, and fetches six small objects more) | 1.5 and 5%; small requests 5%; no loss 4 and 5%; 1 to 4% at saturation | 3 to 4%; less with no loss or at saturation | yes |
+| On top of that, noq's maps and rustls's keys, found by the look of their pointers (bb77a04) | 4 and 6%; small requests 6%; no loss 0 and 7%; 2 to 5% at saturation | 1 to 7% | no: it needs assembly, and guesses at private layouts |
+| Prefetch 10 lines behind every word that looks like a pointer (e45652e) | -3 and 3% | 0 to 2% | no: the 780 lines cost what they saved |
+| Prefetch the next connection in line (0074759) | 0 | | no |
+| A stack of freed blocks for each thread and size, so that the next block is warm (0e5e15a) | 2 to 4% | 2 to 5% | no |
+| Blocks up to 4 KiB in an arena of their own, whose full stretches become huge pages (0e5e15a) | 3 to 5%, and 6% in one earlier run | | no |
+| Both of those | 5 to 6% | | no: over 300 lines around an unsafe allocator |
+| Huge pages for the whole heap (`MIMALLOC_ALLOW_THP=1`) | 6 and 10%, for 190 KiB a busy phone in place of 155 | | no |
+| jemalloc, snmalloc (7f96729) | 0, -14% | -9, -32%, against mimalloc with huge pages | no |
+| Huge pages for the code (0074759) | 0 | | no |
+| One codegen unit, and `trace!` compiled out (0074759) | 1 to 5% | 2% | no: the build takes nearly three times as long |
+| 4 ms between wake-ups (0074759) | small requests 4%, for 3 ms at the median | | no |
+| The profile-guided build, trained on phones and backend too | 9 to 10% | 9 to 11% | in the script |
+
+Prefetching of both kinds and both changes to the allocator together saved 15% of the edge and 9% of the phones (0e5e15a), at the same resident size.
+That is the most that we found without a training load. It would not have reached the aim, and it put unsafe code in the core and under every allocation.
+
+The profile-guided build cannot be the default. Its two builds took 16 minutes on six shared cores, most of it in one thread, and a stored profile fits only the code and the compiler that made it.
+
+**Why a connection is visited**, in shares of visits, counted with 0074759's counters on the code of 0e5e15a:
+
+| Requests | Packets came, and none left | Packets came, and some left | A timer alone, which sent | A timer alone, which did not | A request's task alone |
+| --- | --- | --- | --- | --- | --- |
+| All, `city` | 34% | 14% | 44% | 1% | 7% |
+| Small, `city` | 38% | 10% | 42% | 1% | 8% |
+| Small, no loss | 42% | 9% | 22% | 0 | 26% |
+
+**Wrong guesses.** We expected timers that fire for nothing, and planned a timer wheel. They are 1% of visits. The visits that send nothing are for packets that came,
+and holding those had already cost the tail too much. Prefetching was expected to save a fifth, but many of the waits are for objects of single streams, each known only from the one before.
+The stacks of freed blocks at first made an idle phone 12 KiB larger, since one kept block holds its whole page. And `mi_realloc` fails on a block of another heap, which ended the first run of the arena alone.
+
+**Not tried.** Another AES-GCM, since all cryptography is 3 to 4%, ring already uses VAES, and much of that time is waiting for the key. `sendmmsg` or io_uring, since the kernel's time is
 in the packets and not in entering it: 17.1 of the 18.4% in `sendmsg` is under `udp_sendmsg`. An arena for each connection, which would let one
 prefetch cover all of noq's objects, but needs an allocator of our own.

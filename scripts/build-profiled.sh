@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds target/profiled/release/larkwire with profile-guided optimisation, trained on a rush hour.
-# Its edge, fleet and backend take about a seventh less CPU. The other commands, which are not trained, may be slower.
+# Its edge and fleet take a tenth to a seventh less CPU. Commands other than those and the backend may be slower.
 #
 # It needs openssl, and an llvm-profdata of rustc's LLVM version: `rustup component add llvm-tools`, or one on the PATH.
 set -euo pipefail
