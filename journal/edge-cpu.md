@@ -24,7 +24,8 @@ What a request costs in packets and in visits to its connection, from a trace of
 | Small, `city` | 10.9 | 11.6 | 4.3 | 18.1 |
 | Small, `city`, stock client | 3.5 | 6.9 | 0.9 | 10.9 |
 
-The copies that give a small request its short tail are also why it costs more than at nginx.
+The copies that give a small request its short tail are also why it costs more than at nginx. These counts, the shares of visits below and the
+trials of early ACKs date from before the packets were cut: [repair.md](repair.md#fewer-packets-for-a-small-request) has what replaced them.
 
 ## What was tried
 
