@@ -1,5 +1,6 @@
 //! How urgent a message is: said in RFC 9218's terms, or guessed when the app says nothing.
 
+use std::borrow::Cow;
 use std::hash::{Hash, Hasher};
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,16 @@ impl Priority {
     /// Reads the value of a `priority` field.
     pub fn parse(field: &[u8]) -> Self {
         Self::default().merge(field)
+    }
+
+    /// Reads a message's `priority` field, whose lines are parsed as one (RFC 8941 section 4.2).
+    pub fn from_lines<'a>(lines: impl IntoIterator<Item = &'a (impl AsRef<[u8]> + 'a)>) -> Self {
+        let mut lines = lines.into_iter().map(AsRef::as_ref);
+        let Some(mut field) = lines.next().map(Cow::Borrowed) else { return Self::default() };
+        for line in lines {
+            field.to_mut().extend(b",".iter().chain(line));
+        }
+        Self::parse(&field)
     }
 
     /// Applies the parameters that a `priority` field names, and keeps the rest.

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use http::{HeaderValue, Response};
+use http::Response;
 use larkwire::Body;
 use larkwire_proto::Priority;
 
@@ -152,7 +152,5 @@ impl Pool {
 
 /// Whether the request is less urgent than the default (RFC 9218 section 4.1).
 fn is_background(head: &Head) -> bool {
-    let headers = head.header_map();
-    let lines: Vec<_> = headers.get_all("priority").iter().map(HeaderValue::as_bytes).collect();
-    Priority::parse(&lines.join(&b',')).urgency > Some(3)
+    Priority::from_lines(head.header_map().get_all("priority")).urgency > Some(3)
 }

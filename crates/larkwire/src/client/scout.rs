@@ -48,8 +48,8 @@ struct News {
 
 /// Whether the app has said that no one is waiting for this read.
 pub(super) fn is_bulk(head: &Parts) -> bool {
-    let priority = || Priority::parse(head.headers.get("priority")?.as_bytes()).interactive();
-    head.method.is_safe() && priority() == Some(false)
+    head.method.is_safe()
+        && Priority::from_lines(head.headers.get_all("priority")).interactive() == Some(false)
 }
 
 impl Scouting {
@@ -157,6 +157,9 @@ mod tests {
         };
         assert!(is_bulk(&request("GET", "u=5, i")));
         assert!(!is_bulk(&request("GET", "u=1")));
+        let mut two_lines = request("GET", "i");
+        two_lines.headers.append("priority", "u=5".parse().unwrap());
+        assert!(is_bulk(&two_lines));
         assert!(!is_bulk(&request("POST", "u=5")));
         assert!(!is_bulk(&Request::new(()).into_parts().0));
     }

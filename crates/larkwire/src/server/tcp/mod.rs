@@ -173,10 +173,9 @@ where
     ) -> Result<Response<Either<Running<B>, Empty<Bytes>>>, BoxError> {
         client.running.send_replace(());
         let presence = client.running.subscribe();
-        // The lines of a structured field are parsed as one (RFC 8941 section 4.2).
-        let lines: Vec<_> = request.headers().get_all("priority").iter().map(HeaderValue::as_bytes).collect();
-        let interactive =
-            Priority::parse(&lines.join(&b',')).interactive().unwrap_or(!request.method().is_safe());
+        let interactive = Priority::from_lines(request.headers().get_all("priority"))
+            .interactive()
+            .unwrap_or(!request.method().is_safe());
         let admitted = client.standing.borrow_mut().admit(
             &self.share,
             driver::now(),
