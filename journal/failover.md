@@ -84,7 +84,15 @@ An event stream cannot be fetched again, so for it the client has to decide. Sil
 3 streams in 1,800 changes of address. After one on `city`, an edge is mute on that connection for over a second about one time in ten, and for up to 2.6 s,
 when a path challenge or its response is lost ([repair.md](repair.md)). Fresh dials to the same edge do not
 share that wait, so they settle it (f83326b): no stream ended in 13 runs of 400 tunnels and 2,000 new addresses. About 8% of such events still cause a
-needless move, which now costs only time.
+needless move, which now costs only time. An edge that is paused for 3 s cannot be told from a dead one, and does end the stream.
+
+At first each stream made its own dials. A phone with 60 streams made 362 when its edge was killed, and 181 at an edge that paused
+for 1.8 s, and the verdict slipped from 2.3 s to 4.1 s. A link's streams now share one inquest. It is a shared future and not a lock,
+so a stream that nobody reads cannot hold up the rest.
+
+A streamed upload has one source, and a second attempt took the rest of it from the first. A PUT at a live draining edge then failed after
+a 3 s tunnel if the other edge refused it. Now the second attempt waits for the body's end. The price is that an unfinished upload
+at a dead edge waits for the silence limit, and fails if more than 256 KiB of it have been read by then.
 
 ## The order of a backlog
 

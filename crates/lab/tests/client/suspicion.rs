@@ -190,3 +190,43 @@ async fn an_event_stream_at_a_draining_edge_outlasts_a_tunnel() {
         assert_eq!(events.await.unwrap().unwrap().len(), 12, "{tunnel_ms} ms");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn many_event_streams_make_no_more_dials_than_one() {
+    for is_killed in [true, false] {
+        let mut dials = Vec::new();
+        for streams in [1, 60] {
+            let mut world = World::new(2, async |_, _| {
+                let events = Response::builder().header("content-type", "text/event-stream");
+                events.body(trickle(["e"; 30], 1000)).unwrap()
+            });
+            let phone = world.connected_phone().await;
+            let all: Vec<_> = (0..streams).map(|_| phone.fetch(get())).collect();
+            pass(2500).await;
+            let before = phone.client.stats().dials;
+            if is_killed {
+                world.kill(phone.edge());
+            } else {
+                pause_edge(&world, &phone, 1800).await;
+            }
+            for events in all {
+                assert_eq!(events.await.unwrap().is_err(), is_killed);
+            }
+            dials.push(phone.client.stats().dials - before);
+        }
+        assert!(dials[1] <= dials[0], "killed: {is_killed}, dials: {dials:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_streamed_upload_at_a_draining_edge_outlasts_a_tunnel_though_the_other_edge_refuses() {
+    let world = World::new(2, async |visit: Visit, request: Request<Body>| match visit.earlier {
+        0 => Response::new(request.into_body().bytes(usize::MAX).await.unwrap_or_default().into()),
+        _ => verdict(Verdict::Unavailable),
+    });
+    let phone = world.connected_phone().await;
+    let caught = phone.fetch(Request::put("https://api.test/photo").body(trickle(["a"; 8], 1000)).unwrap());
+    pass(300).await;
+    during_a_drain(&world, &phone, enter_tunnel(&phone, 900, 3000)).await;
+    assert_eq!(caught.await.unwrap().unwrap(), "aaaaaaaa");
+}

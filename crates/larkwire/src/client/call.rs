@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::announcement::Announcement;
 use super::line::Rank;
-use super::link::Link;
+use super::link::{Link, PING_TIME};
 use super::payments::{self, Prepared};
 use super::route::{Route, Routes};
 use super::setback::{Remedy, Setback, Tally, edge_error, left_behind};
@@ -228,7 +228,7 @@ impl Call {
 
         let (timeouts, this, own_link) = (self.remaining(), &*self, link.clone());
         let mut attempt = Box::pin(async move { own_link.send(&head, body, timeouts).await });
-        // `may_repeat` is asked late, since a streamed body may outgrow what is kept of it.
+        // `may_duplicate` is asked late, since a streamed body may outgrow what is kept of it.
         let leave = async move {
             // The main link is idle during a detour, so its silence limit has yet to start. Sitting out the
             // detour's first would make the request wait for both.
@@ -236,8 +236,8 @@ impl Call {
                 () = link.abandoned() => {}
                 () = async { Box::pin(link.falls_silent()).await }, if this.detour.is_some() => {}
             }
-            if !this.may_repeat() {
-                std::future::pending::<()>().await;
+            if !this.may_duplicate() {
+                Box::pin(this.upload_ends_unheard(link)).await;
             }
         };
         let sent = tokio::select! {
@@ -249,6 +249,17 @@ impl Call {
             }
         };
         self.judge(link, sent.map_err(|error| Setback::on(link, error))?).await
+    }
+
+    /// Waits until a streamed body has ended while `link` is silent, for ever if it cannot be sent again.
+    /// Any sooner, a second attempt would take the rest of the body from an edge that may be alive.
+    async fn upload_ends_unheard(&self, link: &Link) {
+        while !(self.may_duplicate() && link.is_silent()) {
+            if !self.may_repeat() {
+                return std::future::pending().await;
+            }
+            sleep(PING_TIME).await;
+        }
     }
 
     /// Fixes the handle's stamp while that is still safe, and after that keeps it from servers with no ledger.

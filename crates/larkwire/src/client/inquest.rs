@@ -4,8 +4,12 @@
 //! validate the phone's new address, which takes seconds if its challenges are lost, so fresh dials must fail too.
 
 use std::future::pending;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared, WeakShared};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::link::{Link, PING_TIME, Transport};
@@ -16,9 +20,36 @@ use crate::ErrorKind;
 /// How long the fresh dials have, beside a ping's round trip, and the pause after one that was answered.
 const PATIENCE: Duration = Duration::from_millis(800);
 
+/// A link's one inquest. Any of the responses that wait for it drives it, and it ends with the last of them.
+#[derive(Default)]
+pub(super) struct Inquest(Mutex<Option<WeakShared<BoxFuture<'static, ()>>>>);
+
+impl Inquest {
+    fn join(&self, route: &Arc<Route>, link: &Link) -> Shared<BoxFuture<'static, ()>> {
+        let mut current = self.0.lock();
+        let running = current.as_ref().and_then(WeakShared::upgrade).filter(|held| held.peek().is_none());
+        running.unwrap_or_else(|| {
+            let (route, link) = (route.clone(), link.clone());
+            let started = async move { hold(&route, &link).await }.boxed().shared();
+            *current = started.downgrade();
+            started
+        })
+    }
+}
+
 /// Waits until `link` has been left, and its edge is dead as far as a phone can tell.
-pub(super) async fn finds_dead(route: &Route, link: &Link) {
+pub(super) async fn finds_dead(route: &Arc<Route>, link: &Link) {
     link.abandoned().await;
+    loop {
+        link.inquest.join(route, link).await;
+        // A reader that was away may find a verdict that the edge has since disproved.
+        if link.is_silent() {
+            return;
+        }
+    }
+}
+
+async fn hold(route: &Route, link: &Link) {
     loop {
         link.falls_silent().await;
         let began = Instant::now();

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use super::announcement::Announcement;
 use super::context::Context;
 use super::edges::Target;
+use super::inquest::Inquest;
 use super::scout::{self, Scouting};
 use super::tcp::Tcp;
 use crate::{Body, Connection, Error, Timeouts};
@@ -40,6 +41,7 @@ pub(super) struct Inner {
     pub(super) target: Target,
     /// What the server has said about its ledger, once it has.
     pub(super) announcement: Mutex<Option<Announcement>>,
+    pub(super) inquest: Inquest,
     wire: Wire,
     scouting: Scouting,
     abandoned: CancellationToken,
@@ -76,6 +78,7 @@ impl Link {
         Ok(Self(Arc::new(Inner {
             target,
             announcement: Mutex::new(announcement),
+            inquest: Inquest::default(),
             wire,
             scouting: Scouting::default(),
             abandoned: CancellationToken::new(),
