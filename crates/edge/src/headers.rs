@@ -3,7 +3,9 @@
 //! Fields that cross keep their order, and their bytes less any whitespace around a value. Where they pass
 //! through a [`HeaderMap`] the repeats of a name move up behind the first, which RFC 9110 section 5.3 allows.
 
-use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, TE, TRANSFER_ENCODING};
+use std::time::SystemTime;
+
+use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, DATE, TE, TRANSFER_ENCODING};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 
 /// The fields of one message that stop at the edge.
@@ -61,13 +63,19 @@ pub(crate) fn clean_response(response: &mut Response<()>) -> Removed {
     // RFC 9110 section 8.6. HTTP/3 clients fail a response that breaks it.
     let length =
         content_length(headers).filter(|_| !status.is_informational() && status != StatusCode::NO_CONTENT);
-    match (length, headers.get_all(CONTENT_LENGTH).iter().count()) {
+    match (length, list(headers, CONTENT_LENGTH).count()) {
         (_, 0) | (Some(_), 1) => {}
         (Some(length), _) => drop(headers.insert(CONTENT_LENGTH, length.into())),
         (None, _) => removed.named.push(CONTENT_LENGTH),
     }
     removed.strip(headers);
     removed
+}
+
+/// Gives a response the time now, unless it has a date (RFC 9110 section 6.6.1).
+pub(crate) fn date(headers: &mut HeaderMap) {
+    let now = || HeaderValue::try_from(httpdate::fmt_http_date(SystemTime::now())).expect("a date is ASCII");
+    headers.entry(DATE).or_insert_with(now);
 }
 
 /// The one use of `te` that crosses the edge (RFC 9114 section 4.2). gRPC servers insist on it.
@@ -90,10 +98,10 @@ pub(crate) fn only(headers: &HeaderMap, name: HeaderName) -> Option<&HeaderValue
     values.next().filter(|_| values.next().is_none())
 }
 
-/// The length that the head declares for the body, if it is one plain number.
+/// The length that the head declares for the body, if it is one plain number, however often it is repeated.
 pub(crate) fn content_length(headers: &HeaderMap) -> Option<u64> {
-    let mut values = headers.get_all(CONTENT_LENGTH).into_iter();
-    let digits = values.next().filter(|&first| values.all(|other| other == first))?.to_str().ok()?;
+    let mut values = list(headers, CONTENT_LENGTH);
+    let digits = str::from_utf8(values.next().filter(|&first| values.all(|other| other == first))?).ok()?;
     digits.parse().ok().filter(|_| !digits.starts_with('+'))
 }
 

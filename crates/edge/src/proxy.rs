@@ -6,12 +6,12 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
-use http::header::{DATE, EXPECT, HOST};
+use http::header::{EXPECT, HOST};
 use http::request::Parts;
 use http::uri::{Authority, PathAndQuery, Scheme};
-use http::{HeaderValue, Method, Request, Response, StatusCode, Uri};
+use http::{Method, Request, Response, StatusCode, Uri};
 use http_body::Body as _;
 use larkwire::Body;
 use larkwire::payment::{KEY, QUERY, Query, STAMP, Verdict};
@@ -118,11 +118,7 @@ impl Visit {
     fn end(&self, answer: Answer) -> Result<Response<Body>, Infallible> {
         let reason = answer.as_ref().err().map(|refusal| refusal.reason);
         let mut response = answer.unwrap_or_else(|refusal| self.worker.refuse(refusal));
-        // RFC 9110 section 6.6.1
-        if !response.headers().contains_key(DATE) {
-            let now = HeaderValue::try_from(httpdate::fmt_http_date(SystemTime::now()));
-            response.headers_mut().insert(DATE, now.expect("a date is ASCII"));
-        }
+        headers::date(response.headers_mut());
         let (status, waited) = (response.status(), self.started.elapsed());
         if let Some(route) = &self.route {
             route.meter.record(status, waited);

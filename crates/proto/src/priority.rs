@@ -73,6 +73,8 @@ impl Priority {
 pub(crate) struct Family(u32);
 
 impl Family {
+    const CROWD: usize = 8;
+
     pub(crate) fn of(method: &[u8], path: &[u8]) -> Self {
         let mut hasher = FxHasher::default();
         method.hash(&mut hasher);
@@ -82,6 +84,11 @@ impl Family {
             (!varies).then_some(segment).hash(&mut hasher);
         }
         Self(hasher.finish() as u32)
+    }
+
+    /// Whether many of the `open` requests are its own. That shows a burst that a slow uplink or app has spread out.
+    pub(crate) fn is_crowd(self, open: impl Iterator<Item = Self>) -> bool {
+        open.filter(|&family| family == self).nth(Self::CROWD - 1).is_some()
     }
 }
 
@@ -96,20 +103,13 @@ impl Burst {
     const GAP: Duration = Duration::from_millis(10);
     /// A screen's few API calls start together too, and those are interactive.
     const MIN_LENGTH: u32 = 4;
-    /// A slow uplink or a slow app spreads a burst out. It then shows in how many of its requests are open.
-    const MIN_OPEN: usize = 8;
 
-    /// Records a request, and says whether it is part of a burst, given the families of those still `open`.
-    pub(crate) fn includes(
-        &mut self,
-        now: Instant,
-        family: Family,
-        open: impl Iterator<Item = Family>,
-    ) -> bool {
+    /// Records a request, and says whether it is part of a burst.
+    pub(crate) fn includes(&mut self, now: Instant, family: Family) -> bool {
         let sibling = self.last.is_some_and(|(last, at)| last == family && now <= at + Self::GAP);
         self.length = if sibling { self.length.saturating_add(1) } else { 1 };
         self.last = Some((family, now));
-        self.length >= Self::MIN_LENGTH || open.filter(|&it| it == family).nth(Self::MIN_OPEN - 1).is_some()
+        self.length >= Self::MIN_LENGTH
     }
 }
 
@@ -140,8 +140,7 @@ mod tests {
     #[test]
     fn a_burst_needs_several_siblings_close_together() {
         let (mut burst, now) = (Burst::default(), Instant::now());
-        let mut includes =
-            |at, n| burst.includes(at, Family::of(b"GET", format!("/tiles/{n}").as_bytes()), [].into_iter());
+        let mut includes = |at, n| burst.includes(at, Family::of(b"GET", format!("/tiles/{n}").as_bytes()));
         let seen: Vec<_> = (0..5).map(|n| includes(now, n)).collect();
         assert_eq!(seen, [false, false, false, true, true]);
         assert!(!includes(now + Duration::from_secs(1), 9));
@@ -150,8 +149,7 @@ mod tests {
     #[test]
     fn requests_that_come_singly_are_a_burst_once_many_are_open() {
         let (tile, ride) = (Family::of(b"GET", b"/tiles/1"), Family::of(b"GET", b"/rides/1"));
-        let includes =
-            |family, open| Burst::default().includes(Instant::now(), family, vec![tile; open].into_iter());
+        let includes = |family: Family, open| family.is_crowd(vec![tile; open].into_iter());
         assert_eq!([includes(tile, 7), includes(tile, 8), includes(ride, 8)], [false, true, false]);
     }
 

@@ -30,6 +30,8 @@ pub(super) fn response(
 ) -> Response<Body> {
     slot.answered();
     let mut removed = headers::clean_response(&mut response);
+    // Before a payment's response is stored, so that each replay is the same.
+    headers::date(response.headers_mut());
     let mut source = Some((connection, slot));
     // Most bodies arrive with their head. Those free the connection now, whatever the phone does.
     let early =

@@ -111,7 +111,8 @@ async fn a_phone_gets_one_valid_length_or_none() {
     for (method, response, lengths) in [
         ("GET", "200 \r\ncontent-length: 2\r\ncontent-length: 2\r\n\r\nab", &["2"][..]),
         ("HEAD", "200 \r\ncontent-length: -1\r\n\r\n", &[]),
-        ("GET", "304 \r\ncontent-length: 5, 5\r\n\r\n", &[]),
+        ("GET", "304 \r\ncontent-length: 5, 5\r\n\r\n", &["5"]),
+        ("GET", "304 \r\ncontent-length: 5, 6\r\n\r\n", &[]),
         ("GET", "204 \r\ncontent-length: 5\r\n\r\n", &[]),
     ] {
         let answer = site.send(request(method, "/", &[], ()));

@@ -31,6 +31,13 @@ pub(super) struct Sqlite {
 
 struct Open {
     connection: Connection,
+    /// The database, its write-ahead log, and the log's index, which holds the locks.
+    files: [Known; 3],
+}
+
+/// A file as it was when SQLite opened it.
+struct Known {
+    path: PathBuf,
     inode: u64,
 }
 
@@ -74,14 +81,9 @@ impl Sqlite {
             Some(open) => open,
             closed => closed.insert(Open::new(&self.path, self.if_missing)?),
         };
+        open.check_files()?;
         let result = work(&mut open.connection).map_err(|error| sqlite_error(&self.path, &error))?;
-        // SQLite goes on writing to a deleted file, where no other edge would see the claim.
-        if !fs::metadata(&self.path).is_ok_and(|file| file.ino() == open.inode) {
-            let path = self.path.display();
-            return Err(Error::Unusable(format!(
-                "{path} was removed or replaced while in use; restart the edge"
-            )));
-        }
+        open.check_files()?;
         Ok(result)
     }
 }
@@ -91,7 +93,7 @@ impl Open {
         if if_missing == IfMissing::Create {
             create_file(path).map_err(|error| file_error(path, &error))?;
         }
-        let inode = fs::metadata(path).map_err(|error| file_error(path, &error))?.ino();
+        let database = Known::new(path.into())?;
         let failed = |error| sqlite_error(path, &error);
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let mut connection = Connection::open_with_flags(path, flags).map_err(failed)?;
@@ -105,7 +107,39 @@ impl Open {
         let settings =
             "PRAGMA journal_mode = WAL; PRAGMA fullfsync = ON; PRAGMA journal_size_limit = 67108864";
         connection.execute_batch(settings).map_err(failed)?;
-        Ok(Self { connection, inode })
+        // The side files are made by the first read, beside the file that any links lead to.
+        connection.query_row("SELECT count(*) FROM sqlite_schema", [], |_| Ok(())).map_err(failed)?;
+        let real = fs::canonicalize(path).map_err(|error| file_error(path, &error))?;
+        let side = |suffix: &str| {
+            let mut name = real.clone().into_os_string();
+            name.push(suffix);
+            Known::new(name.into())
+        };
+        Ok(Self { connection, files: [database, side("-wal")?, side("-shm")?] })
+    }
+
+    /// SQLite goes on using a deleted file, where no other edge would see a claim or a lock.
+    fn check_files(&self) -> Result<(), Error> {
+        let Some(gone) = self.files.iter().find(|file| !file.is_in_place()) else { return Ok(()) };
+        let [database, log, index] = &self.files;
+        if database.is_in_place() && index.is_in_place() && !log.path.exists() {
+            // The latest commits are now only in this process's descriptor. If this fails, the next call tries again.
+            let _ =
+                self.connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA wal_checkpoint(TRUNCATE)");
+        }
+        let path = gone.path.display();
+        Err(Error::Unusable(format!("{path} was removed or replaced while in use; restart the edge")))
+    }
+}
+
+impl Known {
+    fn new(path: PathBuf) -> Result<Self, Error> {
+        let inode = fs::metadata(&path).map_err(|error| file_error(&path, &error))?.ino();
+        Ok(Self { path, inode })
+    }
+
+    fn is_in_place(&self) -> bool {
+        fs::metadata(&self.path).is_ok_and(|file| file.ino() == self.inode)
     }
 }
 

@@ -94,6 +94,29 @@ async fn a_damaged_record_is_an_error_and_its_key_stays_taken() {
 }
 
 #[tokio::test]
+async fn a_deleted_side_file_stops_claims_and_loses_no_key() {
+    for suffix in ["-wal", "-shm"] {
+        let (folder, path) = sqlite_file();
+        let ledger = open_with(&path, Options { timeout: Duration::from_millis(300), ..options() }).await;
+        pay(&ledger, &attempt("paid")).await;
+        fs::remove_file(format!("{path}{suffix}")).unwrap();
+        until("the cause is named", async || {
+            let error = ledger.claim(&attempt("a"), &payment(), Reclaim::Never).await.unwrap_err();
+            error.to_string().contains(&format!("{suffix} was removed"))
+        })
+        .await;
+
+        // What would be left if the edge were killed now.
+        let copy = folder.path().join("copy.db").display().to_string();
+        fs::copy(&path, &copy).unwrap();
+        if suffix != "-wal" {
+            fs::copy(format!("{path}-wal"), format!("{copy}-wal")).unwrap();
+        }
+        assert_eq!(refusal(&open(&copy).await, &attempt("paid")).await, paid());
+    }
+}
+
+#[tokio::test]
 async fn a_deleted_file_takes_no_more_claims() {
     let (_folder, path) = sqlite_file();
     let ledger = open_with(&path, Options { timeout: Duration::from_millis(300), ..options() }).await;

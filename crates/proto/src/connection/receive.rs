@@ -196,14 +196,11 @@ impl Connection {
                 if let Some(field) = head.priority.as_ref().filter(|_| !request.reprioritized) {
                     request.priority = request.priority.merge(field);
                 }
-                // Payments made together are no screen of tiles.
                 let priority = request.priority;
-                if head.method != b"POST" || priority.urgency.is_some() {
-                    let Urgency { interactive, family, burst } = self.urgency(now, &head, priority);
-                    self.burst = burst;
-                    let request = self.request(id);
-                    (request.interactive, request.family) = (interactive, family);
-                }
+                let Urgency { interactive, family, burst } = self.urgency(now, &head, priority);
+                self.burst = burst;
+                let request = self.request(id);
+                (request.interactive, request.family) = (interactive, family);
             }
             let interactive = self.request(id).interactive;
             self.events.push_back(Event::Head { id, fields, end, blocked, interactive });

@@ -22,9 +22,14 @@ impl Connection {
         if let Some(interactive) = priority.interactive() {
             return Urgency { interactive, family: None, burst };
         }
-        let (family, open) =
-            (Family::of(head.method, head.path), self.requests.values().filter_map(|request| request.family));
-        Urgency { interactive: !burst.includes(now, family, open), family: Some(family), burst }
+        let family = Family::of(head.method, head.path);
+        let is_crowd = || family.is_crowd(self.requests.values().filter_map(|request| request.family));
+        let is_bulk = match head.method {
+            // Payments made together are no screen of tiles. But a client's many uploads must leave it streams.
+            b"POST" => !self.is_server() && is_crowd(),
+            _ => burst.includes(now, family) || is_crowd(),
+        };
+        Urgency { interactive: !is_bulk, family: Some(family), burst }
     }
 
     /// Whether a bulk request may open a stream. Responses that the app leaves unread could hold them all.

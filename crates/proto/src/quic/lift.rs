@@ -25,8 +25,8 @@ impl Lift {
         self.owed_since = None;
     }
 
-    /// The time to tell noq that it is, given when its next timer is due. No other timer may run early, or
-    /// packets that are on their way would pass for lost.
+    /// The time to tell noq that it is, given when its next timer is due. That is taken for the acknowledgement's
+    /// if it falls where that one would. About one in a hundred is a loss timer, which costs a needless retransmission.
     pub(super) fn early_timeout(&self, next_timer: Instant) -> Option<Instant> {
         let latest = self.owed_since? + ACK_DELAY;
         (latest - HANDOVER..=latest).contains(&next_timer).then_some(next_timer)
@@ -38,7 +38,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_timer_of_an_acknowledgement_that_is_owed_runs_early() {
+    fn a_timer_runs_early_only_if_it_is_due_when_an_acknowledgement_is() {
         let (now, mut lift) = (Instant::now(), Lift::default());
         let runs = |lift: &Lift| {
             [10, 24, 25, 26].map(|ms| lift.early_timeout(now + Duration::from_millis(ms)).is_some())

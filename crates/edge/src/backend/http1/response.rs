@@ -65,11 +65,10 @@ impl Reader {
         let Part::Head { bodiless } = self.next else { return Err("no response is due".into()) };
         let (mut parsed, mut fields) =
             (httparse::Response::new(&mut []), [MaybeUninit::uninit(); MAX_FIELDS]);
-        let status = ParserConfig::default().parse_response_with_uninit_headers(
-            &mut parsed,
-            &self.unread,
-            &mut fields,
-        )?;
+        // A proxy must remove such spaces (RFC 9112 section 5.1).
+        let status = ParserConfig::default()
+            .allow_spaces_after_header_name_in_responses(true)
+            .parse_response_with_uninit_headers(&mut parsed, &self.unread, &mut fields)?;
         let Some(length) = self.limited(status, MAX_HEAD_BYTES)? else { return Ok(None) };
         let mut response = Response::new(());
         *response.status_mut() = StatusCode::from_u16(parsed.code.unwrap_or_default())?;

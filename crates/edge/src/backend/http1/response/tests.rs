@@ -54,6 +54,8 @@ fn bodies_end_where_their_framing_says() {
     for (text, body, trailers) in [
         (ok("content-length: 0\r\n\r\n"), "", 0),
         (ok("Content-Length: 2\r\ncontent-length: 2\r\n\r\nab"), "ab", 0),
+        (ok("content-length: 2, 2\r\n\r\nab"), "ab", 0),
+        (ok("x-a : 1\r\ncontent-length\t: 2\r\n\r\nab"), "ab", 0),
         ("HTTP/1.0 200\r\nconnection: Keep-Alive\r\ncontent-length: 2\r\n\r\nab".into(), "ab", 0),
         ("HTTP/1.1 304 \r\ncontent-length: 2\r\n\r\n".into(), "", 0),
         (chunked("1\r\na\r\n0A ;x=\"y\"\r\n0\r\n\r\n12345\r\n0\r\n\r\n"), "a0\r\n\r\n12345", 0),
@@ -98,7 +100,7 @@ fn unclear_framing_is_an_error() {
             chunked("1\r\nab\r\n0\r\n\r\n"),
             chunked("1\r\na\n0\r\n\r\n"),
             chunked("0\r\nno colon\r\n\r\n"),
-            ok("content-length : 1\r\n\r\na"),
+            ok("content-length : 1\r\ncontent-length: 2\r\n\r\nab"),
             ok("folded: a\r\n content-length: 1\r\n\r\na"),
             ok("x: a\rcontent-length: 1\r\n\r\na"),
             "HTTP/1.0 200 \r\ntransfer-encoding: chunked\r\n\r\n0\r\n\r\n".into(),
