@@ -10,6 +10,7 @@ This time we listed all that a ride needs, asked who else can take it, and wrote
 | That stream back | noq announces streams only past an eighth of its limit, and ignores STREAMS_BLOCKED. Behind 500 open streams of 512, only 12 more requests ever ran | The edge makes noq announce them once half of the free ones are held back |
 | Memory at the edge | The reserve closed once 64 KiB waited for credit. An HTTP/2 backend passes that with five responses, since hyper hands over 16 KiB at a time | The reserve counts only the requests that were started on it, until their responses have left |
 | To be told from a tile | Downloads asked for singly and with no priority were each taken for a ride, and filled the reserve | Eight open siblings make a burst, as four within 10 ms do. A guess may fill only part of the reserve |
+| The same, when an outage has bunched ten rides | They made a burst, and waited behind the stalled one | While that is stuck, requests with no priority that are unlike any stalled response pass through the reserve |
 | Credit for its response | A response of unknown length passed for a small message piece by piece, and took the credit kept for those | In a burst it is ranked as bulk from its head on |
 | The same, for a receipt of 3 KB | Over 1,200 bytes and with no priority it was bulk | Up to 8 KiB it may use half of what is kept, and up to 64 KiB if it is marked urgent |
 | Memory for a payment's body of 9 KB | Stalled responses had used up the overdraft too, so 18 of 20 were refused | The first 64 KiB of keyed bodies are granted whatever else is held |

@@ -69,7 +69,7 @@ impl Priority {
 
 /// What sibling requests, such as map tiles, have in common: their method, and their path but for the segments
 /// that look like an ID or a file's name.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Family(u32);
 
 impl Family {

@@ -138,7 +138,10 @@ impl Backlog {
         let turn = if self.models.is_empty() {
             None
         } else {
-            self.take(h3, now).or_else(|| self.clear_window(h3)).or_else(|| self.shed_excess(h3))
+            self.take(h3, now)
+                .or_else(|| self.pass_stalled(h3, now))
+                .or_else(|| self.clear_window(h3))
+                .or_else(|| self.shed_excess(h3))
         };
         if turn.is_none() {
             let first = self.queues.iter().rev().find_map(VecDeque::front);
@@ -219,6 +222,20 @@ impl Backlog {
             Some(self.reserve.seat(h3, id, cost, kind == Kind::Guessed)?)
         };
         Some(self.pool.start(cost, ticket))
+    }
+
+    /// While stalled responses keep bulk requests from starting, those that are only guessed to be bulk and are
+    /// unlike them go through the reserve, a few at a time.
+    fn pass_stalled(&mut self, h3: &Connection, now: Instant) -> Option<Turn> {
+        if h3.queued_bytes() == 0 || self.started[0].is_some_and(|started| now < started + 2 * TRICKLE) {
+            return None;
+        }
+        let at = h3.first_unlike_responding(self.queues[0].iter().map(|it| it.id))?;
+        let Waiting { id, cost, .. } = self.queues[0][at];
+        let ticket = self.reserve.seat(h3, id, cost as usize, true)?;
+        let request = self.queues[0].remove(at)?;
+        self.bytes -= request.bytes();
+        Some(request.into_turn(Some(self.pool.start(cost as usize, Some(ticket)))))
     }
 
     /// The unread bodies of waiting requests must not take the window that running ones need in order to end.

@@ -68,12 +68,13 @@ impl Connection {
         let length = head.body_length(false).after(0, end)?;
         self.check_size(fields)?;
         let priority = head.priority.as_deref().map(Priority::parse).unwrap_or_default();
-        let Urgency { interactive, family, burst } = self.urgency(now, &head, priority);
-        if !interactive && !self.has_bulk_stream() {
+        let urgency = self.urgency(now, &head, priority);
+        if self.withholds(&urgency) {
             self.withheld = true;
             return Err(SendError::Blocked);
         }
         let id = self.quic.open(Dir::Bi).ok_or(SendError::Blocked)?;
+        let Urgency { interactive, family, burst } = urgency;
         self.burst = burst;
 
         let mut request = Request::new(timeouts);

@@ -2,9 +2,16 @@
 
 use std::time::Instant;
 
+use rustc_hash::FxHashSet;
+
+use super::request::Phase;
 use super::{Connection, Event};
 use crate::message::Head;
 use crate::priority::{Burst, Family, Priority};
+use crate::quic::StreamId;
+
+/// Rides that an outage has bunched look like a burst, so this many siblings may use the kept streams.
+const BUNCH: usize = 16;
 
 /// Whether someone is taken to be waiting for a request.
 pub(super) struct Urgency {
@@ -32,11 +39,33 @@ impl Connection {
         Urgency { interactive: !is_bulk, family: Some(family), burst }
     }
 
+    /// Of the requests that are `waiting`, the place of the first that has no priority and no sibling whose response
+    /// has begun. It may be a ride that came bunched with others, and no part of what has stalled. Server only.
+    pub fn first_unlike_responding(&self, mut waiting: impl Iterator<Item = StreamId>) -> Option<usize> {
+        let begun = self.requests.values().filter(|request| request.outbound.phase != Phase::Head);
+        let responding: FxHashSet<_> = begun.filter_map(|request| request.family).collect();
+        waiting.position(|id| {
+            self.requests
+                .get(&id)
+                .and_then(|request| request.family)
+                .is_some_and(|it| !responding.contains(&it))
+        })
+    }
+
+    /// Whether a request must wait, so that the last streams are left for interactive ones.
+    pub(super) fn withholds(&self, urgency: &Urgency) -> bool {
+        let siblings =
+            |family| self.requests.values().filter(|request| request.family == Some(family)).count();
+        !urgency.interactive
+            && !self.has_bulk_stream()
+            && urgency.family.is_none_or(|it| siblings(it) >= BUNCH)
+    }
+
     /// Whether a bulk request may open a stream. Responses that the app leaves unread could hold them all.
     ///
     /// What is kept is more than the eighth of its limit that a server on noq or quinn may hold back. No server
     /// waits in vain for it to be used, since it shrinks to nothing as requests end.
-    pub(super) fn has_bulk_stream(&self) -> bool {
+    fn has_bulk_stream(&self) -> bool {
         let (left, first_limit) = self.quic.bidi_streams_left();
         let kept = first_limit.min(self.requests.len() as u64) / 6;
         // With none left the attempt must reach QUIC, which then tells the server.
