@@ -3,7 +3,7 @@
 #![no_main]
 
 /// The reader is private to a module of this name.
-#[path = "../../crates/proto/src/quic/tap"]
+#[path = "../../crates/proto/src/quic/wire"]
 mod quic {
     #[allow(dead_code, reason = "only the reading half is fuzzed")]
     mod frame;
