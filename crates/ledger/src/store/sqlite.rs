@@ -26,7 +26,7 @@ const LOCK_RETRIES: i32 = 4000;
 pub(super) struct Sqlite {
     path: PathBuf,
     if_missing: IfMissing,
-    open: Option<Open>,
+    open: Option<Box<Open>>,
 }
 
 struct Open {
@@ -79,7 +79,7 @@ impl Sqlite {
     ) -> Result<T, Error> {
         let open = match &mut self.open {
             Some(open) => open,
-            closed => closed.insert(Open::new(&self.path, self.if_missing)?),
+            closed => closed.insert(Box::new(Open::new(&self.path, self.if_missing)?)),
         };
         open.check_files()?;
         let result = work(&mut open.connection).map_err(|error| sqlite_error(&self.path, &error))?;
