@@ -91,8 +91,8 @@ for 1.8 s, and the verdict slipped from 2.3 s to 4.1 s. A link's streams now sha
 so a stream that nobody reads cannot hold up the rest.
 
 A streamed upload has one source, and a second attempt took the rest of it from the first. A PUT at a live draining edge then failed after
-a 3 s tunnel if the other edge refused it. Now the second attempt waits for the body's end. The price is that an unfinished upload
-at a dead edge waits for the silence limit, and fails if more than 256 KiB of it have been read by then.
+a 3 s tunnel if the other edge refused it. Making every second attempt wait for the body's end (1220bcf) cured that, but an upload at a dead edge
+then waited for the silence limit, and failed if more than 256 KiB of it had been read by then. Dead edges are the commoner case, so only an upload at a draining edge waits.
 
 ## The order of a backlog
 

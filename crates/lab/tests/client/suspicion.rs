@@ -230,3 +230,19 @@ async fn a_streamed_upload_at_a_draining_edge_outlasts_a_tunnel_though_the_other
     during_a_drain(&world, &phone, enter_tunnel(&phone, 900, 3000)).await;
     assert_eq!(caught.await.unwrap().unwrap(), "aaaaaaaa");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_streamed_upload_leaves_a_dead_edge_before_it_outgrows_what_is_kept() {
+    let mut world = World::new(2, async |_, request: Request<Body>| {
+        Response::new(
+            request.into_body().bytes(usize::MAX).await.unwrap_or_default().len().to_string().into(),
+        )
+    });
+    let phone = world.connected_phone().await;
+    let piece: &str = "a".repeat(40_000).leak();
+    let caught =
+        phone.fetch(Request::put("https://api.test/photo").body(trickle([piece; 12], 1000)).unwrap());
+    pass(300).await;
+    world.kill(phone.edge());
+    assert_eq!(caught.await.unwrap().unwrap(), "480000");
+}

@@ -236,7 +236,10 @@ impl Call {
                 () = link.abandoned() => {}
                 () = async { Box::pin(link.falls_silent()).await }, if this.detour.is_some() => {}
             }
-            if !this.may_duplicate() {
+            // A second attempt takes a streamed body from the first. If it is refused, the request can start again
+            // here, unless this edge is draining.
+            let may_take_over = this.may_repeat() && (!link.is_going_away() || this.detour.is_some());
+            if !may_take_over && !this.may_duplicate() {
                 Box::pin(this.upload_ends_unheard(link)).await;
             }
         };

@@ -128,11 +128,14 @@ impl Link {
     }
 
     pub(super) fn takes_requests(&self) -> bool {
-        !self.abandoned.is_cancelled()
-            && match &self.wire {
-                Wire::Quic(connection) => !connection.is_going_away(),
-                Wire::Tcp(tcp) => !tcp.going_away().is_cancelled(),
-            }
+        !self.abandoned.is_cancelled() && !self.is_going_away()
+    }
+
+    pub(super) fn is_going_away(&self) -> bool {
+        match &self.wire {
+            Wire::Quic(connection) => connection.is_going_away(),
+            Wire::Tcp(tcp) => tcp.going_away().is_cancelled(),
+        }
     }
 
     pub(super) async fn stops_taking_requests(&self) {

@@ -196,7 +196,7 @@ impl Connection {
     fn forget(&mut self, id: StreamId) -> Option<Box<Request>> {
         let request = self.requests.remove(&id)?;
         self.queued -= request.outbound.queued;
-        self.release_withheld();
+        self.release_withheld(request.family);
         if self.requests.is_empty() {
             // Most phones are idle most of the time, so a burst's memory must not outlive it.
             self.requests.shrink_to(2);

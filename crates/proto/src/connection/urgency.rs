@@ -54,14 +54,16 @@ impl Connection {
 
     /// Whether a request must wait, so that the last streams are left for interactive ones.
     pub(super) fn withholds(&self, urgency: &Urgency) -> bool {
-        let siblings =
-            |family| self.requests.values().filter(|request| request.family == Some(family)).count();
-        !urgency.interactive
-            && !self.has_bulk_stream()
-            && urgency.family.is_none_or(|it| siblings(it) >= BUNCH)
+        !urgency.interactive && !self.has_stream_for(urgency.family)
     }
 
-    /// Whether a bulk request may open a stream. Responses that the app leaves unread could hold them all.
+    /// Whether a bulk request may open a stream, given its family if it is only guessed to be one.
+    fn has_stream_for(&self, family: Option<Family>) -> bool {
+        let siblings = || self.requests.values().filter(|request| request.family == family).count();
+        self.has_bulk_stream() || family.is_some() && siblings() < BUNCH
+    }
+
+    /// Whether any bulk request may open a stream. Responses that the app leaves unread could hold them all.
     ///
     /// What is kept is more than the eighth of its limit that a server on noq or quinn may hold back. No server
     /// waits in vain for it to be used, since it shrinks to nothing as requests end.
@@ -72,9 +74,9 @@ impl Connection {
         left > kept || left == 0
     }
 
-    /// Tells a bulk request that was kept from a stream when it may have one.
-    pub(super) fn release_withheld(&mut self) {
-        if self.withheld && self.has_bulk_stream() {
+    /// Tells a bulk request that was kept from a stream when it may have one, now that one of `family` has ended.
+    pub(super) fn release_withheld(&mut self, family: Option<Family>) {
+        if self.withheld && self.has_stream_for(family) {
             self.withheld = false;
             self.events.push_back(Event::Ready);
         }
