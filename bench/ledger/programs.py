@@ -65,6 +65,10 @@ def family(pid: int) -> list[int]:
     return list(map(int, [parent, *Path(f"/proc/{parent}/task/{parent}/children").read_text().split()]))
 
 
+def threads(pid: int) -> list[int]:
+    return list(map(int, os.listdir(f"/proc/{pid}/task")))
+
+
 def confine(pid: int, cores: list[int]) -> None:
     with suppress(ProcessLookupError):
         os.sched_setaffinity(pid, cores)

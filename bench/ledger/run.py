@@ -31,7 +31,7 @@ from typing import Any
 
 from database import Database
 from payers import WARM_UP, LedgerOnly, WholeEdges
-from programs import ON_DISK, Process, address, confine, output, sleep_until, spawn, temporary_folder
+from programs import ON_DISK, Process, address, confine, output, sleep_until, spawn, temporary_folder, threads
 
 ROOT = Path(__file__).resolve().parents[2]
 CLUSTER = ROOT / "crates/ledger/cluster/cluster"
@@ -53,7 +53,7 @@ def main() -> None:
     parser.add_argument("--keys", type=int, default=10_000_000, help="keys stored throughout")
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--runs", type=int, default=1)
-    parser.add_argument("--database-cores", type=int, help="for all nodes and the gatherer [default: a quarter]")
+    parser.add_argument("--database-cores", type=int, help="for all nodes and the gatherer [default: a third]")
     parser.add_argument("--response-bytes", type=int, default=200)
     parser.add_argument("--gatherer", default="127.0.0.1:0", metavar="ADDR", help="where it listens, or `none`")
     parser.add_argument("--sqlite", action="store_true", help="use an empty SQLite file instead")
@@ -111,9 +111,9 @@ def run_on_postgres(args: argparse.Namespace) -> dict[str, Any]:
 def set_cores_aside(args: argparse.Namespace, stack: ExitStack, gatherer: Process | None) -> None:
     """Keeps the database and all that starts from now on off each other's cores, as in a deployment."""
     cores = sorted(os.sched_getaffinity(0))
-    count = len(cores) // 4 if args.database_cores is None else args.database_cores
+    count = len(cores) // 3 if args.database_cores is None else args.database_cores
     rest, own = cores[: len(cores) - count], cores[len(cores) - count :]
-    for pid in Database(args.ledger).processes() + ([gatherer.pid] if gatherer else []):
+    for pid in Database(args.ledger).processes() + (threads(gatherer.pid) if gatherer else []):
         confine(pid, own or cores)
     os.sched_setaffinity(0, rest)
     stack.callback(os.sched_setaffinity, 0, cores)

@@ -13,6 +13,9 @@ use serde_json::{Value, json};
 
 use crate::{process, values};
 
+/// One thread cannot keep up with the links of 400 edges at 10,000 payments a second.
+const GATHERER_THREADS: usize = 3;
+
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// A SQLite file or a postgres:// URL [default: the edge's, in the user's state folder]
@@ -90,7 +93,13 @@ struct Resolve {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let runtime = process::runtime()?;
+    let runtime = match args.command {
+        Command::Gather { .. } => {
+            let threads = GATHERER_THREADS.min(process::cores());
+            tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?
+        }
+        _ => process::runtime()?,
+    };
     for line in runtime.block_on(execute(args))? {
         process::print(line + "\n")?;
     }
