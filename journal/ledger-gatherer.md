@@ -86,3 +86,35 @@ went from 2.1 to 3.3-4.2 ms at p90. The direct route slowed down too. So the lik
 One more run, in which connections were being cut on purpose to look for the cause, had a p99 of 0.6 s and no failure.
 
 Next is the same benchmark on machines with a real network. Sharding was not tried: in the slow state the primary's machine was still half idle.
+
+## All on one machine
+
+Then 400 whole edges, their phones, the backend and all three nodes ran on one otherwise idle 32-core AMD EPYC virtual machine, at 10,000 payments a
+second with 10 million keys and expiry running. **The target is missed there too.** The edges alone took 12 cores: each serves 25 payments a second, with cold caches.
+
+These rows are 10 s each, from two fleets whose settings were changed as they ran. The gatherer was a build with those settings exposed, and no replay was checked.
+
+| Gatherer's threads | Transactions start at least, µs apart | Cores for the nodes and the gatherer | Payment p99 in each 5 s, ms | Inside the gatherer, p50 / p99 |
+| --- | --- | --- | --- | --- |
+| 1 | 0, with lanes in turn and sweeps mixed in, as before | 8 | 508, 580 | 8.0 / 98 |
+| 1 | 500 | 8 | 151, 120, and later 295, 111 | 8.3 / 24 |
+| 1 | 500 | 8, split between them | 158, 161 | 8.0 / 25 |
+| 1 | 500 | 6 | 196, 142 | 9.5 / 34 |
+| 1 | 500 | none of their own | 187, 203 | 19 / 37 |
+| 3 | 500 | 8 | 35, 46 | 4.4 / 10 |
+| 3 (kept) | 500 | 10 | 31, 23 | 3.0 / 6.9 |
+| 3, with each edge pinned to a core | 1,000 | 10 | 35, 39 | 4.4 / 9.0 |
+
+Most of a payment's wait came before the gatherer had read its batch: one thread could not serve 400 links. On three it takes 1.2 cores.
+The wrong guess was the edges' run queues, from trials at a twelfth of the size.
+
+`bench/ledger/run.py --whole-edges --runs 3 --seconds 30` then gave these, with every payment replayed and checked:
+
+| Payment p50 / p99, ms | No key | Added | Cores held back by the host |
+| --- | --- | --- | --- |
+| 34 / 85 | 5.5 / 32 | 29 / 53 | 1.2 |
+| 105 / 238 | 16 / 149 | 89 / 89 | 3.7 |
+| 33 / 96 | 5.8 / 40 | 27 / 56 | 0.9 |
+
+Minutes earlier, the three-thread fleet above had 15 / 39 for payments and 3.0 / 9.7 with no key, with at most 0.1 cores held back. Why these runs were slower is not known.
+The host is one suspect. They also keep every payment's handle for the replay, and their gatherer dispatches on its main thread.
