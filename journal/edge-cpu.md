@@ -119,3 +119,10 @@ The stacks of freed blocks at first made an idle phone 12 KiB larger, since one 
 **Not tried.** Another AES-GCM, since all cryptography is 3 to 4%, ring already uses VAES, and much of that time is waiting for the key. `sendmmsg` or io_uring, since the kernel's time is
 in the packets and not in entering it: 17.1 of the 18.4% in `sendmsg` is under `udp_sendmsg`. An arena for each connection, which would let one
 prefetch cover all of noq's objects, but needs an allocator of our own.
+
+**Old and new in turn**, on a quiet machine, as a share of nginx's CPU with our client. Each is three runs. Only the lossy link shows a gain beyond the noise.
+
+| Commit | All, no loss | Small, no loss | All, `city` | Small, `city` |
+| --- | --- | --- | --- | --- |
+| 9e525d2 | 0.94 to 1.06 | 1.05 to 1.14 | 1.22 to 1.28 | 1.25 to 1.36 |
+| ac9b104 | 0.95 to 0.99 | 1.02 to 1.12 | 1.17 | 1.11 to 1.16 |

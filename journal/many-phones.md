@@ -112,3 +112,12 @@ CPU can be a third slower, while one worker has it nearly alone. As a control, e
 repeat that. In those, eight workers served 88 to 100% of what eight processes did, so most of the gap is the machine's, and up to an eighth may be ours.
 
 The one shared thing that we found was the table of open files, whose growth stalled every worker ([overload.md](overload.md)).
+
+**On the whole machine**, 9e525d2 and ac9b104 in turn with 7,500 phones:
+
+| Commit | Failed, of about 960,000 | Interactive p99, ms | Tile p99, ms | The edge's cores |
+| --- | --- | --- | --- | --- |
+| 9e525d2 | 23,800; 479; 32,944 | 1,966; 403; 1,620 | never; 6,685; never | 14.6; 14.5; 14.6 |
+| ac9b104 | 0; 0; 0 | 401; 354; 443 | 1,193; 1,097; 1,287 | 13.9; 13.3; 13.7 |
+
+The phones take 14.4 of their 15 cores, and the edge now has more to spare than they do. So this machine can no longer show whether the rest of the wait is the edge's.

@@ -186,7 +186,7 @@ a ride costs is the first touch of its connection.
 
 Holding back stream credit from stock clients was again not built. They open streams in order, so every tile would still have to be refused before the ride behind it could be sent.
 
-**Where it stands.** The aim is not shown to be met. Two edges on one core, each offered 9,000, answered 4,042 at 9e525d2 and 6,569 with these changes and the cheaper
+**On a busy machine.** Two edges on one core, each offered 9,000, answered 4,042 at 9e525d2 and 6,569 with these changes and the cheaper
 requests of the same time, at an interactive p99 of 179 and 151 ms. `overload` itself ran only on four cores of a busy machine, where the peak and the
 overload meet different speeds, and where the phones were short of CPU too:
 
@@ -197,3 +197,12 @@ overload meet different speeds, and where the phones were short of CPU too:
 
 A share over 100% only shows the noise. With a stock client, rides were lost in two of seven runs at such a load, 0.2% and 0.08%. In the one that we looked into the machine had stalled
 for 3 s, the worker's queue had shed no ride, and the answers were 503s, most likely from a full backend pool. `overload` now looks for the peak again if the load never passed it, since twice such a peak would be too light a load.
+
+**Where it stands.** On a quiet machine, the two commits in turn with our client:
+
+| Commit | Peak | Answered at twice that | Interactive p99, ms |
+| --- | --- | --- | --- |
+| 9e525d2 | 11,953; 14,313; 11,697 | 7,422; 8,195; 8,106, or 57 to 69% | 227; 462; 199 |
+| ac9b104 | 12,192; 14,382; 13,965 | 10,056; 10,245; 9,067, or 65 to 82% | 548; 244; 1,213 |
+
+A quarter more is answered, and the aim is still missed. Rides pay for it with longer waits, and in one run their p99 passed a second.
