@@ -40,7 +40,7 @@ def test_a_page_and_its_requests_load_with_both_tables_in_use(rig: Rig, mirror: 
     rig.wait_until("chromium", browser, lambda: mirror.verdict)
     browser.terminate()
     browser.wait(PATIENCE_S)
-    assert mirror.verdict == {"protocol": "h3", "right": 240, "problems": []}
+    assert mirror.verdict == {"protocol": "h3", "right": 300, "problems": []}
 
     # One event a line. The end of the log may be cut off.
     lines = net_log.read_text().splitlines()[:-1]
@@ -53,4 +53,9 @@ def test_a_page_and_its_requests_load_with_both_tables_in_use(rig: Rig, mirror: 
             stream_bytes[frame["stream_id"]] = min(end, stream_bytes.get(frame["stream_id"], end))
     # Either direction has a value of this length or more, which Huffman coding alone cannot halve.
     assert median(received) < len(POLICY) / 2
-    assert median(stream_bytes.values()) < len(POLICY) / 2
+    sent = [size for _, size in sorted(stream_bytes.items())]
+    bursts, singles = sent[:240], sent[240:]
+    assert len(singles) > 40 and median(singles) < len(POLICY) / 2
+    # A burst is encoded before any of it can be acknowledged. So in some, even on a link that loses nothing,
+    # Chromium fills its table and cannot put the token back. Later ones must recover.
+    assert min(median(bursts[first : first + 30]) for first in range(120, 240, 30)) < len(POLICY) / 2
