@@ -190,4 +190,5 @@ began a new round of replays, and a phone dialling a dead edge sent 390 packets 
   each timeout was not enough, since a pause runs many timeouts at once.
 - If the two or three challenges of a new path are lost, it never sends again. We make it migrate once more. On `city` that
   leaves over 5% of rebindings with a wait of about 2 s: noq gives up after three timeouts, we restart after 1 s, and that takes two more of the client's pings.
-  Padding those pings, so that each earns a whole challenge, changed nothing at p95.
+  Padding those pings, so that each earns a whole challenge, changed nothing at p95. It does help at p90 and p99
+  ([failover.md](failover.md#a-new-address-whose-validation-is-lost)).

@@ -186,6 +186,43 @@ fn a_new_address_is_challenged_until_it_answers() {
     }
 }
 
+/// Makes a small request from a new address, and loses the first `losses` PATH_RESPONSE frames. Returns the wait,
+/// and how many probes were padded.
+fn ask_from_a_new_address(mut losses: u32) -> (Duration, u32) {
+    let mut net = Net::with_phone(LinkSpec::clean());
+    net.time(Ask::RIDE);
+    net.run(secs(3));
+    net.flows[0].address = address(9, 40_000);
+    let padded = Rc::new(Cell::new(0));
+    let count = padded.clone();
+    net.meddler = Some(Box::new(move |direction, datagram, _| {
+        match (direction, datagram.len()) {
+            (Direction::Up, 1200) if losses > 0 => {
+                losses -= 1;
+                return Meddle::Drop;
+            }
+            (Direction::Up, 400..1200) => count.set(count.get() + 1),
+            _ => {}
+        }
+        Meddle::Pass
+    }));
+    let wait = net.time(Ask::download(50));
+    net.run(secs(3));
+    (wait, padded.get())
+}
+
+#[test]
+fn a_lost_path_response_is_asked_for_again_without_a_restart() {
+    let (wait, padded) = ask_from_a_new_address(1);
+    // Validation would start again only after a second.
+    assert!(wait < secs(1) && padded <= 4, "{wait:?}, {padded} padded");
+}
+
+#[test]
+fn a_new_address_costs_no_padded_probe_if_nothing_is_lost() {
+    assert_eq!(ask_from_a_new_address(0).1, 0);
+}
+
 #[test]
 fn a_paused_edge_wakes_to_many_timeouts_at_once() {
     for seed in 1..=1500 {

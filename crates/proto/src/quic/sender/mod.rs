@@ -112,6 +112,8 @@ pub(super) struct Sender {
     probe: bool,
     /// Quick probes that are left, until the peer is heard again.
     nudges: u8,
+    /// Probes that are still to be padded, as nothing has been acknowledged since a PATH_RESPONSE left.
+    padded_probes: u8,
     /// When the last ack-eliciting packet left.
     sent_at: Instant,
     heard_at: Instant,
@@ -168,6 +170,7 @@ impl Sender {
             alone: false,
             probe: false,
             nudges: NUDGES,
+            padded_probes: 0,
             sent_at: now,
             heard_at: now,
             data_at: None,
@@ -247,6 +250,9 @@ impl Sender {
         if pinging {
             noq.ping();
             self.nudges = self.nudges.saturating_sub(probe.into());
+        }
+        if probe && self.padded_probes > 0 {
+            self.post_padding(noq);
         }
 
         // What noq still holds leaves before new bulk data, but not before urgent data.

@@ -13,6 +13,9 @@ use crate::quic::wire::PeerParams;
 use crate::quic::wire::frame::{Ack, Frame, PADDING, Piece, frames};
 
 const PATH_CHALLENGE: u8 = 0x1a;
+const PATH_RESPONSE: u8 = 0x1b;
+/// How many probes are padded after a PATH_RESPONSE. The run of losses that took it may take the first ones too.
+const PADDED_PROBES: u8 = 4;
 /// How much less than a packet's frames noq lets a DATAGRAM frame be, at the most.
 const DATAGRAM_MARGIN: usize = 12;
 
@@ -58,6 +61,9 @@ impl Sender {
                 }
                 Frame::Datagram => placeholders.push(place),
                 Frame::Ping => pings += 1,
+                Frame::Other if payload[place.start] == PATH_RESPONSE && self.side.is_client() => {
+                    self.padded_probes = PADDED_PROBES;
+                }
                 Frame::Other => challenges |= payload[place.start] == PATH_CHALLENGE,
                 Frame::Silent if payload[place.start] == PADDING => padding = place,
                 _ => {}
@@ -171,6 +177,7 @@ impl Sender {
     fn on_ack(&mut self, ack: &Ack<'_>) {
         // Nothing else is an answer: a peer that has gone deaf still sends probes and data.
         (self.confirmed, self.unanswered_since) = (true, None);
+        self.padded_probes = 0;
         let Some(oldest) = self.flight.first_open() else { return };
         let mut newest = None;
         for range in ack.ranges().take_while(|range| *range.end() >= oldest) {

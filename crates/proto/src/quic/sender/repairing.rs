@@ -16,6 +16,9 @@ const PARITY_AMONG_LONG_RUNS_AFTER: f64 = 4.0;
 const COPIES_AFTER: f64 = 3.5;
 /// PING frames after a burst: enough for noq's threshold of three, with one lost.
 const TRAILING_PINGS: u8 = 4;
+/// A challenge fills 1,200 bytes, and a new address gets three for each that it has sent (RFC 9000 section 8.2.1).
+/// Bare probes would take over a second to earn one.
+const CHALLENGE_CREDIT: usize = 400;
 /// The most that a STREAM frame adds to its data.
 const STREAM_HEADER_BYTES: usize = 19;
 
@@ -104,6 +107,16 @@ impl Sender {
         }
         for _ in 0..packets {
             let Some(frames) = self.parity.pop() else { break };
+            self.post(noq, Parcel { frames, ids: Vec::new() });
+        }
+    }
+
+    /// Pads a probe, so that the server may repeat a challenge whose response was lost.
+    pub(super) fn post_padding(&mut self, noq: &mut Connection) {
+        if self.repair && self.parcels.is_empty() {
+            self.padded_probes -= 1;
+            let mut frames = vec![PADDING; CHALLENGE_CREDIT];
+            frames[0] = PING;
             self.post(noq, Parcel { frames, ids: Vec::new() });
         }
     }
