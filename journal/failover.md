@@ -94,6 +94,52 @@ A streamed upload has one source, and a second attempt took the rest of it from 
 a 3 s tunnel if the other edge refused it. Making every second attempt wait for the body's end (1220bcf) cured that, but an upload at a dead edge
 then waited for the silence limit, and failed if more than 256 KiB of it had been read by then. Dead edges are the commoner case, so only an upload at a draining edge waits.
 
+## A new address whose validation is lost
+
+After a NAT rebinding the edge sends nothing but challenges until one is answered, and on `city` 15% of first tries lose the challenge or
+the response. We guessed that noq retries late. Its timer is fine, 450 ms at a new IP address. But a challenge fills 1,200 bytes, the
+edge may send only three bytes for each that it has had from there, and a phone that is only listening sends pings of 30. So the retry waited
+for our own [restart after 1 s](repair.md#what-repair-found-in-noq). A phone that sends a request pays for the retry with it: 0.7% of those waited over 1.5 s.
+
+The table has the longest gap in an event stream of 20 events a second, across one change of IP address. It is over 2,000 phones in virtual time,
+and 4,000 in the first and last rows.
+
+| Option | p90 / p95 / p99, s | Needless moves | Verdict |
+| --- | --- | --- | --- |
+| None | 1.40 / 1.49 / 2.59 | 9.9% | |
+| Restart after 0.5 s | 1.00 / 1.19 / 1.87 | 7.3% | A restart voids the challenge in flight. With no loss and a 600 ms round trip, a request's p90 rose from 1.24 to 1.88 s. |
+| Send the response's datagram four times | 1.01 / 1.41 / 1.75 | 4.6% | RFC 9000 section 8.2.2 allows one response to a challenge. |
+| The challenge's too | 0.34 / 0.77 / 1.43 | 1.3% | It also breaks the amplification limit. |
+| Pad three probes in any silence | 1.00 / 1.40 / 1.81 | 3.4% | It costs bytes on every lossy link, where no address has changed. |
+| **Pad four probes after a response** | 1.00 / 1.42 / 1.88 | 4.6% | Nothing changes until a challenge has come. |
+
+With just one response lost, a small request now takes 0.90 s, where it took 1.75 s. A lost challenge costs what it did, as the phone cannot
+know that there was one. That is 8% of rebindings, which is why p95 hardly moves and why padding once seemed useless.
+
+## Faults that follow each other
+
+In the campaign some rows still have a p99 of 4 to 7 s. We guessed that a phone which has just moved is slower to move again: that it avoids an edge
+which has recovered, dials the dead one first, or is patient because a freeze stretched its round trip. None of these showed. Seeds 1 to 4 ran at full size on SQLite,
+on a busy machine (0.6-0.9% of requests started late), with each phone's edge, dials and bytes sampled every 100 ms:
+
+| A phone with requests open when its edge is struck | Count | Until it is on another edge, p50 / p99, s | With one dial |
+| --- | --- | --- | --- |
+| It had been there for 6 s | 1,708 | 0.83 / 2.10 | 95% |
+| It had come within the last 6 s | 1,236 | 0.83 / 2.14 | 94% |
+
+One row of the twelve missed 3 s: seed 3's killed edge, at 4.9 s. From when the fault struck, each campaign's p99 was 1.7 to 2.1 s. Of 70,939 caught
+requests, 230 took over 3 s:
+
+| What else they met | Count | Longest, s | Where the time went |
+| --- | --- | --- | --- |
+| No edge left, just before | 145 | 7.7 | Behind the [backlog](#the-order-of-a-backlog). The three phones that we traced had 260 to 340 requests open, and were still fetching them, at about 0.8 of the link's 1 MB/s, when the next fault came 5 to 6 s later. |
+| No edge left, just after | 2 | 10.7 | They failed at the silence limit. |
+| A frozen backend, just before | 63 | 5.5 | Up to 3.8 s at that backend, through an edge that was well. |
+| Another fault, or none | 20 | 3.8 | The two phones that we traced moved within 1 s, and then had 120 to 160 requests to fetch on a new connection. |
+
+So these requests were mostly late before their edge was struck, and seldom for want of a living edge. A row has only 600 to 15,000 requests, and one phone's
+backlog can be its slowest 1%: all 53 of seed 3's slow ones at a killed edge were one phone's, and ended within 1.5 s of the kill. The client was left as it is.
+
 ## The order of a backlog
 
 After 15 s with no edge, a phone on `city` had its first answer 0.2-0.6 s after the edges returned, so no back-off outlives an outage. But it

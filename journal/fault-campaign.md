@@ -74,6 +74,7 @@ Every wait of over 7 s also met the time with no edge left, which ends 5 to 6 s 
 before the kill, and at most 2.6 s after it. In the second they were nearly all one phone's, which was still working off 250 tiles at about a third of its link's
 rate; why its connection was that slow is not known. Others had sat at a frozen backend for up to 3.9 s, or were caught by two edges in turn. So
 the aim of 3 s holds for one fault in virtual time. Here 40 to 55 waits of over 3 s met no second fault, and the aim is missed in this campaign's rows, which run from a request's start and stay as they were.
+Sampling each phone [found no time lost in the move](failover.md#faults-that-follow-each-other).
 
 ## Losing a third of the edges
 
