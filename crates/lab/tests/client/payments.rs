@@ -216,3 +216,20 @@ async fn a_handle_applied_by_hand_is_refused_rather_than_replaced() {
     let error = world.phone().client.send(request).await.unwrap_err();
     assert_eq!((error.outcome(), world.seen().len()), (Outcome::OutcomeUnknown, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_with_two_keys_is_refused_rather_than_sent_under_one() {
+    let world = World::new(1, slowly);
+    let phone = world.phone();
+    let twice_keyed = || {
+        let mut request = post();
+        for key in ["aaaaaaaaaaaaaaaa", "bbbbbbbbbbbbbbbb"] {
+            request.headers_mut().append(KEY, key.parse().unwrap());
+        }
+        request
+    };
+    assert_eq!(phone.client.send(twice_keyed()).await.unwrap_err().outcome(), Outcome::NotProcessed);
+    let resumed = phone.client.resume(&Handle::new(Some(stamp(1))), twice_keyed()).await;
+    assert_eq!(resumed.unwrap_err().outcome(), Outcome::OutcomeUnknown);
+    assert!(world.seen().is_empty());
+}

@@ -58,6 +58,10 @@ impl Call {
             let cause = "the request has a handle's headers: pass the handle to `Client::resume` instead";
             return Err(Error::new(Outcome::OutcomeUnknown, ErrorKind::InvalidRequest, cause));
         }
+        if !head.method.is_safe() && head.headers.get_all(payment::KEY).iter().count() > 1 {
+            let cause = "the request has more than one `idempotency-key`: give it one, or none";
+            return Err(fail(Error::new(Outcome::NotProcessed, ErrorKind::InvalidRequest, cause)));
+        }
         let mut call = Self::start(routes, head).map_err(fail)?;
         if body.as_bytes().is_none()
             && body.size_hint().exact().is_some_and(|size| size <= REPLAY_LIMIT as u64)
