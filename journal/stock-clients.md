@@ -73,3 +73,21 @@ frame until a path is validated. Accepting the late response would not do: the n
 
 So here the tap does write an ACK frame, into the padding of each challenge. It names only packets that came in order, which noq has surely
 taken. After that 40 of 40 runs passed.
+
+## Handshakes that the edge gave up
+
+A stock client's small requests failed now and then on `city`, and once all of one phone's did on `fading`. Every error that we reproduced came from the edge's
+10 s for a handshake. quinn doubles its wait after each loss, to 1, 3, 7, 15, 31 and 63 s before it has measured a round trip, and these links lose packets in runs however far
+apart they are. Worse, a client takes the handshake for done once it has sent its Finished. It sends requests, and learns of the close only through them.
+
+Now a client that has answered gets 60 s. A Handshake packet shows that, and so does a 1-RTT packet that overtakes the Finished. The first alone covered 311 of 407 timeouts
+on an overloaded machine. An address that never answers still gets 10 s, so a forged hello holds no more than it did.
+
+| 1,500 phones with small requests on `city`, 22,775 a run | Errors, before / after | Unanswered 10 s after the last request, before / after |
+| --- | --- | --- |
+| 20 seeds | 98 (7 handshakes given up) / 0 | 110 / 153 |
+| 6 seeds, with all four processes on one core | 157 (11 handshakes) / 25, all of them 503s in one run | 97 / 235 |
+
+So the wait remains, and `bench/scale/run.sh cpu` counts what is unanswered as failed. Given 130 s, eight of the seeds that had left requests unanswered answered them all. The slowest
+took 24 to 27 s or 58 to 61 s, which is the client's retry at 31 or 63 s less the warm-up. The trial with 830 failures was not reproduced at its own load, but with 6,000 phones dialling on
+cores short of time, up to a tenth of the handshakes timed out. Nor was the run on `fading`, though the same timeouts occur there.

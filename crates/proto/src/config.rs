@@ -13,7 +13,8 @@ pub struct Config {
     pub headers: qpack::Limits,
     /// The most of the peer's table that our encoder uses, since it keeps a copy.
     pub encoder_table_bytes: usize,
-    /// How long the handshake may take.
+    /// How long the handshake may take. Once a QUIC client has answered from its address, a server allows it
+    /// `silence_limit`, if that is longer.
     pub handshake_limit: Duration,
     /// While requests are open, how long the peer may be quiet before it is pinged.
     pub ping_interval: Duration,

@@ -4,6 +4,7 @@ mod blocked_streams;
 mod credit;
 mod deadlines;
 mod exchange;
+mod handshake;
 mod harness;
 mod hoarding;
 mod isolation;

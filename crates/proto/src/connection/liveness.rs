@@ -164,7 +164,16 @@ impl Connection {
     /// A client also waits for SETTINGS. A server can serve without them.
     fn handshake_deadline(&self) -> Option<Instant> {
         let done = self.connected || (self.is_server() && !self.quic.inner().is_handshaking());
-        if done { None } else { self.liveness.started.checked_add(self.config.handshake_limit) }
+        if done {
+            return None;
+        }
+        let mut limit = self.config.handshake_limit;
+        if self.is_server() && self.quic.has_peer_answered() {
+            // The address is no forgery. A stock client doubles its wait after each loss, and may already have
+            // sent requests, which would all fail.
+            limit = limit.max(self.config.silence_limit);
+        }
+        self.liveness.started.checked_add(limit)
     }
 
     fn ping_due(&self) -> Option<Instant> {

@@ -342,6 +342,12 @@ impl Quic {
         self.tap.lock().peer.idle_timeout.map_or(self.idle_timeout, |theirs| theirs.min(self.idle_timeout))
     }
 
+    /// Whether the peer has used keys that it can have only from our part of the handshake.
+    pub(crate) fn has_peer_answered(&self) -> bool {
+        let sender = self.tap.lock();
+        sender.heard_handshake || sender.finished_overtaken
+    }
+
     /// Which end this is.
     pub fn side(&self) -> Side {
         self.inner.side()

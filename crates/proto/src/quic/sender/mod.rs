@@ -57,6 +57,8 @@ pub(super) struct Sender {
     pub(super) established: bool,
     /// The peer has sent a Handshake packet, which proves its address (RFC 9000 section 8.1).
     pub(super) heard_handshake: bool,
+    /// A 1-RTT packet has come before the peer's Finished.
+    pub(super) finished_overtaken: bool,
     /// The peer has acknowledged a 1-RTT packet, so it has finished the handshake too.
     pub(super) confirmed: bool,
     /// noq has sent an ACK frame since this was last cleared.
@@ -135,6 +137,7 @@ impl Sender {
             uplink: Uplink::default(),
             established: false,
             heard_handshake: false,
+            finished_overtaken: false,
             confirmed: false,
             acking: false,
             gate_shut: false,

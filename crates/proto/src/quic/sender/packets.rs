@@ -92,6 +92,7 @@ impl Sender {
     pub(in crate::quic) fn on_opened(&mut self, number: u64, payload: &mut BytesMut) -> bool {
         let arrival = self.arrivals.place(number);
         if !self.established {
+            self.finished_overtaken = true;
             self.receipts.on_packet(self.now, arrival, false);
             return true;
         }

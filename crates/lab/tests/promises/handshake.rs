@@ -1,0 +1,69 @@
+//! How long a server waits for a client to finish its handshake.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use larkwire_lab::link::{Direction, LinkSpec};
+use larkwire_lab::sim::{Pair, Site};
+use larkwire_proto::quic::noq::FrameStats;
+use larkwire_proto::quic::{Dir, Quic};
+use larkwire_proto::{Config, ConnectionError, Event};
+
+use crate::harness::*;
+
+type Frames = fn(FrameStats) -> u64;
+
+const NOTHING: Frames = |_| 0;
+const ACKS: Frames = |sent| sent.acks;
+const REQUESTS: Frames = |sent| sent.stream;
+
+/// The first two seconds of a client with no repair and no deadline, like a stock one. Its Finished is lost, and
+/// so is all that follows but what `passes`.
+fn with_finished_lost(passes: Frames) -> Pair<Quic> {
+    // On so long a path both ends repeat their first flights, which draws an acknowledgement that travels alone.
+    let link = Arc::new(LinkSpec { rtt: SECOND, ..LinkSpec::clean() });
+    let (client, server) = (Config::client().standard(), Config::server().standard());
+    let mut pair: Pair<Quic> = Pair::new(&Site::new(1), &link, 0, client, server, Instant::now());
+    let mut before = FrameStats::default();
+    pair.saboteur = Some(Box::new(move |direction, quic| {
+        direction == Direction::Up && {
+            let sent = quic.inner_mut().stats().frame_tx;
+            let before = std::mem::replace(&mut before, sent);
+            !quic.inner().is_handshaking() && (sent.crypto > before.crypto || passes(sent) == passes(before))
+        }
+    }));
+    pair.dial();
+    run(&mut pair, 2 * SECOND);
+    pair.client().unwrap().start(Dir::Bi, &headers(&request("GET", &[])));
+    pair
+}
+
+fn has_given_up(pair: &mut Pair<Quic>) -> bool {
+    events(pair.server())
+        .iter()
+        .any(|event| matches!(event, Event::Closed(ConnectionError::HandshakeTimeout)))
+}
+
+#[test]
+fn a_client_that_has_answered_may_take_long_over_its_finished() {
+    for passes in [ACKS, REQUESTS] {
+        let mut pair = with_finished_lost(passes);
+        run(&mut pair, 15 * SECOND);
+        assert!(!has_given_up(&mut pair) && pair.server().unwrap().quic().inner().is_handshaking());
+
+        pair.saboteur = None;
+        run(&mut pair, 30 * SECOND);
+        assert!(!heads(pair.server()).is_empty());
+    }
+}
+
+#[test]
+fn an_address_that_may_be_forged_gets_ten_seconds_and_no_handshake_gets_over_a_minute() {
+    for (passes, limit) in [(NOTHING, 10), (REQUESTS, 60)] {
+        let mut pair = with_finished_lost(passes);
+        run(&mut pair, (limit - 2) * SECOND);
+        assert!(!has_given_up(&mut pair));
+        run(&mut pair, 2 * SECOND);
+        assert!(has_given_up(&mut pair));
+    }
+}
