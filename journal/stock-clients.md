@@ -91,3 +91,34 @@ on an overloaded machine. An address that never answers still gets 10 s, so a fo
 So the wait remains, and `bench/scale/run.sh cpu` counts what is unanswered as failed. Given 130 s, eight of the seeds that had left requests unanswered answered them all. The slowest
 took 24 to 27 s or 58 to 61 s, which is the client's retry at 31 or 63 s less the warm-up. The trial with 830 failures was not reproduced at its own load, but with 6,000 phones dialling on
 cores short of time, up to a tenth of the handshakes timed out. Nor was the run on `fading`, though the same timeouts occur there.
+
+## Tiles rejected on `rural`
+
+The edge rejected about 1.5% of a stock client's requests and cut off a few more, all on a handful of the busiest phones. We guessed at the 176 KiB that waiting requests may hold. That
+did it in one of six traced runs, for 110 requests. The rest had waited their 20 s, or stalled for 30, on a link that was four fifths idle:
+
+1. Bursts of uncompressed requests fill the uplink for far longer than the 1.5 s that it may be blamed for. The controller then slows to 15 to 30 KB/s for about 10 s, and 300 tiles gather.
+2. One of them still started every 100 ms, each with memory from the send buffer, until that was at its floor of 16 KiB.
+3. So little carries 45 KB/s, or six tiles a second, and each that ended was replaced at once. The buffer stayed there for up to 30 s. New tiles also went before the long tails
+   of old ones, as the shortest goes first, and those were the ones cut off.
+
+| While requests leave the buffer under 144 KiB and the link is full, a bulk one starts | Rejected or cut off, of 34,519, by seed |
+| --- | --- |
+| Every 100 ms, as before | 36, 707, 524, 835, 729, 408, 567, 288 |
+| **Every 500 ms** | 4, 19, 59, 0, 56, 0, 198, 0 |
+| Every second | 64, 39, 14, 133, 0, 19, 0, 0 |
+| Never (seeds 2 to 6) | 85, 0, 0, 0, 0 |
+| Never, but only under 80 KiB (seeds 2 to 6) | 12, 3, 59, 101, 143 |
+| Never, and the uplink is blamed for 15 s (seeds 2 to 6) | 0, 0, 0, 0, 0 |
+
+With the row that is kept none was cut off. Never starting one would halve how many long downloads a busy connection can run, where at 500 ms as many start within their 20 s as before. Blaming the
+uplink for longer is the cure for the rest, but blinds the controller during an upload, so it would have to tell many requests from one body. It was not built.
+
+Our own client never met the new rule on `city` or `fading`, and 1 to 3 phones in 100 did on `rural`. In six runs there, with and without priorities, its median tile p99 went from 5,343 to 5,249 ms.
+Its interactive p99 was 593 to 733 ms before and 623 to 771 after.
+
+**What is left.** In some runs a phone or two leave hundreds of requests unanswered, with the change or without. Two that we traced reached the edge only after about 63 s, and from a third nothing came for 30 s
+in mid-burst. Both fit the client's doubling timeouts in a long run of losses, though we did not trace the client.
+
+The trace also showed bytes that no one is charged for. What is read with a response's head stays in its task while the head waits for room, and is counted only once the head has gone.
+One connection's count rose by 126 KiB within a second that way. The memory test passes, but has no scene with a slow link.

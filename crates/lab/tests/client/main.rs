@@ -1,5 +1,6 @@
 //! The real client against real servers, over emulated links, in virtual time.
 
+mod backlog;
 mod city;
 mod failover;
 mod network;

@@ -16,7 +16,7 @@ use http_body_util::StreamBody;
 use larkwire::client::Unkeyed;
 use larkwire::payment::{LedgerId, Stamp};
 use larkwire::tls::{ClientTls, ServerTls};
-use larkwire::{Body, Client, Error, Server};
+use larkwire::{Body, Client, Error, Server, server};
 use larkwire_lab::link::LinkSpec;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
@@ -76,6 +76,14 @@ impl World {
 
     /// Starts a fresh process at the edge's address.
     pub(crate) fn start(&mut self, edge: usize) {
+        self.start_with(edge, |builder| builder);
+    }
+
+    pub(crate) fn start_with(
+        &mut self,
+        edge: usize,
+        adjust: impl FnOnce(server::Builder) -> server::Builder,
+    ) {
         let (handler, seen) = (self.handler.clone(), self.seen.clone());
         let service = tower::service_fn(move |request: Request<Body>| {
             let (head, body) = request.into_parts();
@@ -86,6 +94,7 @@ impl World {
             async { Ok::<_, Infallible>(response.await) }
         });
         let server = Server::builder(self.tls.0.clone()).extra_settings(Stamp::to_settings(Some(stamp(1))));
+        let server = adjust(server);
         self.edges[edge] =
             Some(server.serve_on(self.internet.listen(address(edge)), address(edge), service).unwrap());
     }

@@ -202,6 +202,13 @@ impl Pool {
                 && held + PROVEN_SEND_BUFFER + RESERVE_BYTES > pool
     }
 
+    /// Whether responses wait for the link, and requests have taken the send buffer that would keep it busy.
+    pub(super) fn starves_link(&self, h3: &Connection) -> bool {
+        let pool = self.bytes + h3.quic().unopened_streams().unneeded_bytes;
+        let taken = self.held.load(Relaxed) + self.unpaid(h3) + RESERVE_BYTES;
+        taken + PROVEN_SEND_BUFFER > pool && is_link_full(h3)
+    }
+
     /// Has the send buffer leave `bytes` free as it drains. Otherwise a download would keep it full for good.
     pub(super) fn want(&self, bytes: usize) {
         self.wanted.store(bytes, Relaxed);

@@ -35,6 +35,9 @@ const WANTED_BYTES: usize = 16 * 1024;
 const PATIENCE: Duration = Duration::from_secs(20);
 /// What is running may be downloads that never end, so behind a full link a request still starts this often.
 const TRICKLE: Duration = Duration::from_millis(100);
+/// A send buffer at its floor passes about six tiles a second on a long path. Bulk requests must start less often
+/// than that while they have taken it, or they keep it there.
+const SLOW_TRICKLE: Duration = Duration::from_millis(500);
 
 /// A list that packs to more than this fits the model badly. After so many in a row, one becomes the model.
 const MISFIT_BYTES: usize = 384;
@@ -204,8 +207,10 @@ impl Backlog {
         kind: Kind,
     ) -> Option<Charge> {
         let interactive = kind != Kind::Bulk;
-        let is_due = self.started[usize::from(interactive)].is_none_or(|started| now >= started + TRICKLE);
-        if !is_due && self.pool.is_behind_link(h3, interactive) {
+        let within = |gap| self.started[usize::from(interactive)].is_some_and(|started| now < started + gap);
+        if within(TRICKLE) && self.pool.is_behind_link(h3, interactive)
+            || !interactive && within(SLOW_TRICKLE) && self.pool.starves_link(h3)
+        {
             return None;
         }
         self.admit(h3, id, cost, kind).inspect(|_| self.started[usize::from(interactive)] = Some(now))
