@@ -58,6 +58,11 @@ async fn rides_pass_stalled_responses_of_unknown_length() {
 }
 
 #[tokio::test]
+async fn rides_pass_stalled_responses_of_unknown_length_and_default_urgency() {
+    rides_pass(Stall { headers: &[("priority", "u=3")], folder: "chunked", ..MARKED }).await;
+}
+
+#[tokio::test]
 async fn rides_pass_stalled_responses_that_an_http2_backend_has_sent_ahead() {
     rides_pass(Stall { scheme: "h2c", ..MARKED }).await;
 }

@@ -131,3 +131,46 @@ fn the_last_streams_come_back_however_many_stay_open() {
         assert_eq!(opened, staying + 100);
     }
 }
+
+/// Whether a short answer still arrives once responses that come in small pieces, and are never read, have taken
+/// all the credit that they may.
+fn a_ride_passes_unread(extra: &[(&str, &str)], responses: usize, pieces: usize) -> bool {
+    let mut client = Config::client();
+    client.quic.connection_window = 128 * 1024;
+    let mut pair: Pair<Quic, Connection> = connect_with(LinkSpec::clean(), client, Config::server());
+    let ask = |pair: &mut Pair<Quic, Connection>, extra: &[(&str, &str)]| {
+        let id = pair.client().unwrap().start(Dir::Bi, &headers(&request("GET", extra)));
+        pair.client().unwrap().finish(id).unwrap();
+        run(pair, SECOND / 5);
+        assert_eq!(heads(pair.server()).len(), 1);
+        id
+    };
+    for _ in 0..responses {
+        let (id, now) = (ask(&mut pair, extra), pair.now);
+        pair.server().unwrap().send_response(now, id, &ok(), false).unwrap();
+        for _ in 0..pieces {
+            let now = pair.now;
+            pair.server().unwrap().send_body(now, id, vec![0; 512].into(), false).unwrap();
+            run(&mut pair, SECOND / 5);
+        }
+    }
+    let ride = ask(&mut pair, &[]);
+    respond(&mut pair, ride, vec![7; 1000], true);
+    run(&mut pair, SECOND);
+    pair.client().unwrap().take(ride).unwrap().ends_with(&[7; 1000])
+}
+
+#[test]
+fn an_unread_trickle_leaves_credit_for_a_ride() {
+    assert!(a_ride_passes_unread(&[("priority", "u=3")], 1, 300));
+}
+
+#[test]
+fn an_unread_trickle_with_no_priority_leaves_credit_for_a_ride() {
+    assert!(a_ride_passes_unread(&[], 1, 300));
+}
+
+#[test]
+fn many_short_unread_bulk_responses_leave_credit_for_a_ride() {
+    assert!(a_ride_passes_unread(&[("priority", "u=3")], 300, 1));
+}

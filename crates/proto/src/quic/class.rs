@@ -65,13 +65,19 @@ pub(super) enum Care {
 impl Class {
     pub(super) const DEFAULT: Self = Self::Message { urgency: None, incremental: false, size: None };
 
-    /// Whether it is known to be so short that it may well be an answer that someone awaits.
-    pub(super) fn may_be_awaited(self) -> bool {
-        matches!(
-            self,
-            Self::Message { urgency: None, size: Some(..=EXPRESS_BYTES), .. }
-                | Self::Message { urgency: Some(..DEFAULT_URGENCY), size: Some(..=AWAITED_BYTES), .. }
-        )
+    /// How many quarters of the credit that is kept for awaited messages it must leave to others.
+    ///
+    /// Credit comes back only when the peer's app reads. So a message that is express piece by piece, or marked
+    /// as bulk however short, could otherwise take it all for good.
+    pub(super) fn quarters_to_leave(self, lane: Lane, written: u64) -> u64 {
+        let Self::Message { urgency, size, .. } = self else { return 0 };
+        match (lane, urgency, size) {
+            (_, Some(DEFAULT_URGENCY..), _) => 4,
+            (Lane::Express, None, None) if written > 2 * SMALL_BYTES => 3,
+            (Lane::Express, ..) => 1,
+            (_, None, Some(..=EXPRESS_BYTES)) | (_, Some(_), Some(..=AWAITED_BYTES)) => 2,
+            _ => 4,
+        }
     }
 
     /// `written` counts every byte of the stream, and `held` those not yet acknowledged. A stream of

@@ -94,12 +94,11 @@ impl Schedule {
     }
 
     fn credit(&self, stream: &Stream) -> u64 {
-        let reserve = match stream.rank.lane {
-            Lane::Control => 0,
-            Lane::Express => self.credit_reserve / 4,
-            Lane::Bulk if stream.class.may_be_awaited() => self.credit_reserve / 2,
-            Lane::Bulk => self.credit_reserve + self.debt.of(stream.rank.level).min(self.credit_reserve),
-        };
+        let quarters = stream.class.quarters_to_leave(stream.rank.lane, stream.written);
+        let mut reserve = self.credit_reserve * quarters / 4;
+        if quarters == 4 && stream.rank.lane == Lane::Bulk {
+            reserve += self.debt.of(stream.rank.level).min(self.credit_reserve);
+        }
         self.max_data.saturating_sub(self.written + reserve).min(stream.limit - stream.written)
     }
 }
