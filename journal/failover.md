@@ -93,6 +93,7 @@ so a stream that nobody reads cannot hold up the rest.
 A streamed upload has one source, and a second attempt took the rest of it from the first. A PUT at a live draining edge then failed after
 a 3 s tunnel if the other edge refused it. Making every second attempt wait for the body's end (1220bcf) cured that, but an upload at a dead edge
 then waited for the silence limit, and failed if more than 256 KiB of it had been read by then. Dead edges are the commoner case, so only an upload at a draining edge waits.
+The attempt that loses the body is cancelled. Left open at an edge that was only paused, it drew a 408 for its stalled body, and that displaced the healthy attempt.
 
 ## A new address whose validation is lost
 

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use http::{Request, Response};
+use http_body_util::BodyExt;
 use larkwire::payment::Verdict;
 use larkwire::{Body, Outcome};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::payments::verdict;
 use crate::world::{
@@ -245,4 +246,36 @@ async fn a_streamed_upload_leaves_a_dead_edge_before_it_outgrows_what_is_kept() 
     pass(300).await;
     world.kill(phone.edge());
     assert_eq!(caught.await.unwrap().unwrap(), "480000");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edge_that_has_lost_a_streamed_upload_to_another_cannot_answer_it() {
+    let world = World::new(2, async |_, request: Request<Body>| {
+        let (mut body, mut length) = (request.into_body(), 0);
+        loop {
+            match timeout(Duration::from_secs(8), body.frame()).await {
+                Ok(Some(Ok(frame))) => length += frame.data_ref().map_or(0, |data| data.len()),
+                Ok(None) => return Response::new(length.to_string().into()),
+                _ => return Response::builder().status(408).body("the body stalled".into()).unwrap(),
+            }
+        }
+    });
+    let phone = world.connected_phone().await;
+    let caught = phone.fetch(Request::put("https://api.test/photo").body(trickle(["a"; 20], 1000)).unwrap());
+    pass(300).await;
+    pause_edge(&world, &phone, 3000).await;
+    assert_eq!(caught.await.unwrap().unwrap(), "20");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_early_head_from_an_edge_that_has_lost_a_streamed_upload_does_not_displace_the_second_attempt() {
+    let world = World::new(2, async |_, request: Request<Body>| {
+        pass(8000).await;
+        Response::new(request.into_body())
+    });
+    let phone = world.connected_phone().await;
+    let caught = phone.fetch(Request::put("https://api.test/photo").body(trickle(["a"; 20], 1000)).unwrap());
+    pass(300).await;
+    pause_edge(&world, &phone, 3000).await;
+    assert_eq!(caught.await.unwrap().unwrap().len(), 20);
 }

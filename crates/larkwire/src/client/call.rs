@@ -220,6 +220,10 @@ impl Call {
             ),
             remedy: Remedy::None,
         })?;
+        if !self.body.has_ended() {
+            // Earlier attempts will never get the rest of the body, so what they answer is about a stalled one.
+            stragglers.cancel();
+        }
         // Only a payment's head differs from one attempt to the next.
         let mut head = self.head.clone();
         if let Some(handle) = &self.handle {

@@ -46,6 +46,11 @@ impl Stragglers {
         }));
     }
 
+    /// Ends every attempt kept so far.
+    pub(super) fn cancel(&self) {
+        self.0.lock().clear();
+    }
+
     /// Waits for an answer, for ever if there is none.
     pub(super) async fn answer(&self) -> Answer {
         poll_fn(|cx| self.poll(cx).map_or(Poll::Pending, Poll::Ready)).await
