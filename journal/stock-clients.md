@@ -117,6 +117,9 @@ uplink for longer is the cure for the rest, but blinds the controller during an 
 Our own client never met the new rule on `city` or `fading`, and 1 to 3 phones in 100 did on `rural`. In six runs there, with and without priorities, its median tile p99 went from 5,343 to 5,249 ms.
 Its interactive p99 was 593 to 733 ms before and 623 to 771 after.
 
+The rule has a price where the memory is held by requests that do not end. With 60 long polls and 8 endless downloads on a lossless `city`, 46 to 54 of a burst of 100 tiles were rejected in four
+runs, and none at 100 ms. With 50 polls, or 4 downloads, none was.
+
 **What is left.** In some runs a phone or two leave hundreds of requests unanswered, with the change or without. Two that we traced reached the edge only after about 63 s, and from a third nothing came for 30 s
 in mid-burst. Both fit the client's doubling timeouts in a long run of losses, though we did not trace the client.
 
