@@ -117,8 +117,19 @@ uplink for longer is the cure for the rest, but blinds the controller during an 
 Our own client never met the new rule on `city` or `fading`, and 1 to 3 phones in 100 did on `rural`. In six runs there, with and without priorities, its median tile p99 went from 5,343 to 5,249 ms.
 Its interactive p99 was 593 to 733 ms before and 623 to 771 after.
 
-The rule has a price where the memory is held by requests that do not end. With 60 long polls and 8 endless downloads on a lossless `city`, 46 to 54 of a burst of 100 tiles were rejected in four
-runs, and none at 100 ms. With 50 polls, or 4 downloads, none was.
+At first (ed168db) the rule had a price where the memory is held by requests that do not end. With 60 long polls and 8 endless downloads on a lossless `city`, half of a burst of 100 tiles
+was rejected. The two scenes of `crates/lab/tests/client/backlog.rs` judged each remedy:
+
+| The rule holds | 340 tiles after a slow spell | Runs that lost tiles beside long polls |
+| --- | --- | --- |
+| Under 144 KiB | 17 to 19 s | 40 of 40 |
+| Never | Some are lost | 8 of 400 |
+| Only while 14 responses are being read | Some are lost: a short response leaves its task at once, and waits in the queue | Not counted |
+| Leaving out requests with no response yet | 18 to 21 s, as tiles that have just started count as long polls | 0 of 12 |
+| ... if they hold over 48 KiB | 17 to 19 s | 6 of 400 |
+| **Under the same share of what such requests leave** | 17 to 20 s | 0 of 1,200 |
+
+We took the last few failures for a race in the test, and ordering its requests changed nothing. A trace showed the same collapse as on `rural`, in the smaller pool that the polls leave. So the brake is needed there too.
 
 **What is left.** In some runs a phone or two leave hundreds of requests unanswered, with the change or without. Two that we traced reached the edge only after about 63 s, and from a third nothing came for 30 s
 in mid-burst. Both fit the client's doubling timeouts in a long run of losses, though we did not trace the client.

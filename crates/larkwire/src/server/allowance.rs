@@ -55,6 +55,8 @@ pub struct Hold {
 /// What one running request holds.
 pub(super) struct Charge {
     hold: Hold,
+    /// Its part of [`Pool::unanswered`].
+    unanswered: usize,
     _ticket: Option<Ticket>,
 }
 
@@ -68,6 +70,8 @@ pub(super) struct Pool {
     held: AtomicUsize,
     /// The part of `held` that came from [`Allowance::reserve`].
     reserved: AtomicUsize,
+    /// The part of `held` for requests whose response has yet to begin.
+    unanswered: AtomicUsize,
     /// How many requests run.
     running: AtomicUsize,
     /// What the send buffer is to leave free for requests that wait.
@@ -138,8 +142,10 @@ impl Drop for Hold {
 }
 
 impl Charge {
-    pub(super) fn resize(&mut self, bytes: usize) {
+    /// Notes that the response has begun, after which the request holds `bytes`.
+    pub(super) fn respond(&mut self, bytes: usize) {
         self.hold.resize(bytes);
+        self.hold.pool.unanswered.fetch_sub(std::mem::take(&mut self.unanswered), Relaxed);
     }
 
     pub(super) fn allowance(&self, session: Weak<Session>, id: StreamId) -> Allowance {
@@ -150,6 +156,7 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         self.hold.pool.running.fetch_sub(1, Relaxed);
+        self.hold.pool.unanswered.fetch_sub(self.unanswered, Relaxed);
     }
 }
 
@@ -163,6 +170,7 @@ impl Pool {
             beside_buffer,
             held: 0.into(),
             reserved: 0.into(),
+            unanswered: 0.into(),
             running: 0.into(),
             wanted: 0.into(),
             link_was_full: false.into(),
@@ -172,7 +180,8 @@ impl Pool {
     /// Charges a request that starts.
     pub(super) fn start(self: &Arc<Self>, bytes: usize, ticket: Option<Ticket>) -> Charge {
         self.running.fetch_add(1, Relaxed);
-        Charge { hold: self.hold(bytes), _ticket: ticket }
+        self.unanswered.fetch_add(bytes, Relaxed);
+        Charge { hold: self.hold(bytes), unanswered: bytes, _ticket: ticket }
     }
 
     fn hold(self: &Arc<Self>, bytes: usize) -> Hold {
@@ -206,7 +215,10 @@ impl Pool {
     pub(super) fn starves_link(&self, h3: &Connection) -> bool {
         let pool = self.bytes + h3.quic().unopened_streams().unneeded_bytes;
         let taken = self.held.load(Relaxed) + self.unpaid(h3) + RESERVE_BYTES;
-        taken + PROVEN_SEND_BUFFER > pool && is_link_full(h3)
+        // Starting fewer requests wins back nothing from long polls, so the buffer is owed a share of the rest.
+        let rest = pool.saturating_sub(self.unanswered.load(Relaxed));
+        let owed = PROVEN_SEND_BUFFER as u64 * rest as u64 / pool as u64;
+        taken + owed as usize > pool && is_link_full(h3)
     }
 
     /// Has the send buffer leave `bytes` free as it drains. Otherwise a download would keep it full for good.

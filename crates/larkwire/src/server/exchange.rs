@@ -90,7 +90,7 @@ impl Exchange {
                 .and_then(|response| send_head(&mut self.sender, response, is_head));
             let Some(body) = body else { return };
             if let Some(charge) = &mut self.charge {
-                charge.resize(RESPONDING_BYTES);
+                charge.respond(RESPONDING_BYTES);
             }
             let mut body = pin!(body);
             poll_fn(|cx| self.sender.poll_body(cx, body.as_mut())).await;
