@@ -132,45 +132,58 @@ fn the_last_streams_come_back_however_many_stay_open() {
     }
 }
 
-/// Whether a short answer still arrives once responses that come in small pieces, and are never read, have taken
-/// all the credit that they may.
-fn a_ride_passes_unread(extra: &[(&str, &str)], responses: usize, pieces: usize) -> bool {
+fn ask(pair: &mut Pair<Quic, Connection>, extra: &[(&str, &str)]) -> StreamId {
+    let id = pair.client().unwrap().start(Dir::Bi, &headers(&request("GET", extra)));
+    pair.client().unwrap().finish(id).unwrap();
+    run(pair, SECOND / 5);
+    assert_eq!(heads(pair.server()).len(), 1);
+    id
+}
+
+/// A client whose window has been offered responses that come in small pieces, and are never read.
+fn left_unread(extra: &[(&str, &str)], responses: usize, pieces: usize) -> Pair<Quic, Connection> {
     let mut client = Config::client();
-    client.quic.connection_window = 128 * 1024;
-    let mut pair: Pair<Quic, Connection> = connect_with(LinkSpec::clean(), client, Config::server());
-    let ask = |pair: &mut Pair<Quic, Connection>, extra: &[(&str, &str)]| {
-        let id = pair.client().unwrap().start(Dir::Bi, &headers(&request("GET", extra)));
-        pair.client().unwrap().finish(id).unwrap();
-        run(pair, SECOND / 5);
-        assert_eq!(heads(pair.server()).len(), 1);
-        id
-    };
+    client.quic.connection_window = 256 * 1024;
+    let mut pair = connect_with(LinkSpec::clean(), client, Config::server());
     for _ in 0..responses {
         let (id, now) = (ask(&mut pair, extra), pair.now);
         pair.server().unwrap().send_response(now, id, &ok(), false).unwrap();
         for _ in 0..pieces {
             let now = pair.now;
-            pair.server().unwrap().send_body(now, id, vec![0; 512].into(), false).unwrap();
+            pair.server().unwrap().send_body(now, id, vec![0; 1024].into(), false).unwrap();
             run(&mut pair, SECOND / 5);
         }
     }
-    let ride = ask(&mut pair, &[]);
-    respond(&mut pair, ride, vec![7; 1000], true);
-    run(&mut pair, SECOND);
-    pair.client().unwrap().take(ride).unwrap().ends_with(&[7; 1000])
+    pair
 }
+
+/// Whether all of a body arrives before the server knows its length.
+fn passes(mut pair: Pair<Quic, Connection>, extra: &[(&str, &str)], length: usize) -> bool {
+    let ride = ask(&mut pair, extra);
+    respond(&mut pair, ride, vec![7; length], false);
+    run(&mut pair, SECOND);
+    pair.client().unwrap().take(ride).unwrap().ends_with(&vec![7; length])
+}
+
+const BULK: &[(&str, &str)] = &[("priority", "u=3")];
 
 #[test]
 fn an_unread_trickle_leaves_credit_for_a_ride() {
-    assert!(a_ride_passes_unread(&[("priority", "u=3")], 1, 300));
+    assert!(passes(left_unread(BULK, 1, 300), &[], 1000));
 }
 
 #[test]
 fn an_unread_trickle_with_no_priority_leaves_credit_for_a_ride() {
-    assert!(a_ride_passes_unread(&[], 1, 300));
+    assert!(passes(left_unread(&[], 1, 300), &[], 1000));
 }
 
 #[test]
 fn many_short_unread_bulk_responses_leave_credit_for_a_ride() {
-    assert!(a_ride_passes_unread(&[("priority", "u=3")], 300, 1));
+    assert!(passes(left_unread(BULK, 300, 1), &[], 1000));
+}
+
+#[test]
+fn the_credit_for_a_ride_of_unknown_length_covers_its_head_too() {
+    assert!(passes(left_unread(BULK, 1, 300), &[], 1200));
+    assert!(passes(left_unread(BULK, 1, 300), &[("priority", "u=1")], 8192));
 }

@@ -40,6 +40,8 @@ pub(super) struct Rank {
     pub(super) level: u8,
     pub(super) lane: Lane,
     pub(super) care: Care,
+    /// How many quarters of the credit that is kept for awaited messages it must leave to others.
+    pub(super) quarters_to_leave: u8,
 }
 
 /// Each lane has a part of the window, the send buffer and the peer's credit that later ones cannot take.
@@ -65,35 +67,44 @@ pub(super) enum Care {
 impl Class {
     pub(super) const DEFAULT: Self = Self::Message { urgency: None, incremental: false, size: None };
 
-    /// How many quarters of the credit that is kept for awaited messages it must leave to others.
-    ///
-    /// Credit comes back only when the peer's app reads. So a message that is express piece by piece, or marked
-    /// as bulk however short, could otherwise take it all for good.
-    pub(super) fn quarters_to_leave(self, lane: Lane, written: u64) -> u64 {
-        let Self::Message { urgency, size, .. } = self else { return 0 };
-        match (lane, urgency, size) {
-            (_, Some(DEFAULT_URGENCY..), _) => 4,
-            (Lane::Express, None, None) if written > 2 * SMALL_BYTES => 3,
-            (Lane::Express, ..) => 1,
-            (_, None, Some(..=EXPRESS_BYTES)) | (_, Some(_), Some(..=AWAITED_BYTES)) => 2,
-            _ => 4,
-        }
-    }
-
     /// `written` counts every byte of the stream, and `held` those not yet acknowledged. A stream of
     /// unknown length is judged by the latter, so each event of an event stream is a small message.
     pub(super) fn rank(self, written: u64, held: u64) -> Rank {
+        let rank = |level, lane, care| Rank {
+            level,
+            lane,
+            care,
+            quarters_to_leave: self.quarters_to_leave(lane, written),
+        };
         let (urgency, size) = match self {
-            Self::Control => return Rank { level: 0, lane: Lane::Control, care: Care::Urgent },
-            Self::Feedback { .. } => return Rank { level: 0, lane: Lane::Control, care: Care::Overdue },
+            Self::Control => return rank(0, Lane::Control, Care::Urgent),
+            Self::Feedback { .. } => return rank(0, Lane::Control, Care::Overdue),
             Self::Message { urgency, size, .. } => (urgency.unwrap_or(DEFAULT_URGENCY).min(7), size),
         };
         let size = size.map_or(held, |size| size.max(written.saturating_sub(HEAD_BYTES)));
         let small = size <= SMALL_BYTES;
         if urgency < DEFAULT_URGENCY && size <= EXPRESS_BYTES || urgency == DEFAULT_URGENCY && small {
-            return Rank { level: 1 + urgency, lane: Lane::Express, care: Care::Urgent };
+            return rank(1 + urgency, Lane::Express, Care::Urgent);
         }
-        let care = if small { Care::Modest } else { Care::Bulk };
-        Rank { level: 2 + DEFAULT_URGENCY + urgency, lane: Lane::Bulk, care }
+        rank(2 + DEFAULT_URGENCY + urgency, Lane::Bulk, if small { Care::Modest } else { Care::Bulk })
+    }
+
+    /// Credit comes back only when the peer's app reads. So a message that is express piece by piece, or marked
+    /// as bulk however short, must not be able to take all that is kept.
+    fn quarters_to_leave(self, lane: Lane, written: u64) -> u8 {
+        let Self::Message { urgency, size, .. } = self else { return 0 };
+        let is_short = match (urgency, size) {
+            (Some(DEFAULT_URGENCY..), _) => return 4,
+            (Some(_), Some(size)) => size <= AWAITED_BYTES,
+            (Some(_), None) => written <= EXPRESS_BYTES + HEAD_BYTES,
+            (None, Some(size)) => size <= EXPRESS_BYTES,
+            (None, None) => written <= 2 * SMALL_BYTES,
+        };
+        match lane {
+            Lane::Express if is_short || urgency.is_some() => 1,
+            Lane::Express => 3,
+            _ if is_short => 2,
+            _ => 4,
+        }
     }
 }

@@ -94,7 +94,7 @@ impl Schedule {
     }
 
     fn credit(&self, stream: &Stream) -> u64 {
-        let quarters = stream.class.quarters_to_leave(stream.rank.lane, stream.written);
+        let quarters = u64::from(stream.rank.quarters_to_leave);
         let mut reserve = self.credit_reserve * quarters / 4;
         if quarters == 4 && stream.rank.lane == Lane::Bulk {
             reserve += self.debt.of(stream.rank.level).min(self.credit_reserve);
