@@ -95,6 +95,10 @@ a 3 s tunnel if the other edge refused it. Making every second attempt wait for 
 then waited for the silence limit, and failed if more than 256 KiB of it had been read by then. Dead edges are the commoner case, so only an upload at a draining edge waits.
 The attempt that loses the body is cancelled. Left open at an edge that was only paused, it drew a 408 for its stalled body, and that displaced the healthy attempt.
 
+The edge states the length of a chunked response that it happens to have read whole, since a known length ranks better. That made 102 of 13,850 identical responses differ from
+the rest, and an audit lost tiles to it when their edge died. Dropping the header would cost short responses their rank, so the client now accepts a length that only one
+fetch states, and holds the other to it.
+
 ## A new address whose validation is lost
 
 After a NAT rebinding the edge sends nothing but challenges until one is answered, and on `city` 15% of first tries lose the challenge or

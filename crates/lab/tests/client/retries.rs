@@ -286,3 +286,30 @@ async fn after_its_tiles_are_shed_a_phone_keeps_most_of_the_next_burst_to_itself
     assert_eq!(sent_of_60("u=5").await, 1);
     assert_eq!(sent_of_60("u=1").await, 60);
 }
+
+/// An edge adds the length of a response that it has read whole, so two fetches of the same one can differ in that.
+#[tokio::test(start_paused = true)]
+async fn a_response_goes_on_from_a_fetch_that_differs_only_in_stating_its_length() {
+    for (lengths, last, is_whole) in [
+        ([Some(6), None], "ef", true),
+        ([None, Some(6)], "ef", true),
+        ([Some(6), None], "e", false),
+        ([Some(6), None], "efg", false),
+        ([Some(6), Some(7)], "efg", false),
+    ] {
+        let mut world = World::new(2, move |visit: Visit, _| async move {
+            let is_first = visit.earlier == 0;
+            let mut response = Response::new(trickle(["ab", "cd", if is_first { "ef" } else { last }], 1000));
+            let length = lengths[usize::from(!is_first)]
+                .map(|length: u64| (http::header::CONTENT_LENGTH, length.into()));
+            response.headers_mut().extend(length);
+            response
+        });
+        match fetch_through_a_kill(&mut world, get(), 2500).await {
+            Ok(body) => assert!(is_whole && body == "abcdef", "{lengths:?}, {last}"),
+            Err(error) => {
+                assert!(!is_whole && error.to_string().contains("different"), "{lengths:?}: {error}")
+            }
+        }
+    }
+}

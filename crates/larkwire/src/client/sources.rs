@@ -8,7 +8,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
-use http::header::{AGE, ALT_SVC, DATE};
+use http::header::{AGE, ALT_SVC, CONTENT_LENGTH, DATE};
 use http::{HeaderMap, Response, StatusCode};
 use http_body::{Body as _, Frame};
 
@@ -41,12 +41,18 @@ struct Source {
     body: Body,
     /// What the app has read and `body` has yet to repeat.
     to_skip: VecDeque<Bytes>,
+    /// What is left of the length that the app was told, where `body` has stated none of its own.
+    owed: Option<u64>,
 }
 
 /// A head, less the fields that say only when and how it was delivered. Any other, such as a cookie or a
 /// signature, may belong with the body of its own execution.
-#[derive(PartialEq)]
-pub(super) struct Identity(StatusCode, HeaderMap);
+pub(super) struct Identity {
+    status: StatusCode,
+    headers: HeaderMap,
+    /// An edge adds it if it happens to have read the whole response, so one fetch may have it and another not.
+    length: Option<u64>,
+}
 
 impl Identity {
     pub(super) fn of(response: &Response<Body>) -> Self {
@@ -54,13 +60,19 @@ impl Identity {
         for name in [DATE, AGE, ALT_SVC, SHEDDING, VERDICT] {
             headers.remove(name);
         }
-        Self(response.status(), headers)
+        let length = headers.remove(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
+        Self { status: response.status(), headers, length }
+    }
+
+    fn agrees_with(&self, other: &Self) -> bool {
+        (self.status, &self.headers) == (other.status, &other.headers)
+            && self.length.zip(other.length).is_none_or(|(own, others)| own == others)
     }
 }
 
 impl Sources {
     pub(super) fn new(identity: Identity, body: Body, link: Link, is_repeatable: bool) -> Self {
-        let open = vec![Source { link, body, to_skip: VecDeque::new() }];
+        let open = vec![Source { link, body, to_skip: VecDeque::new(), owed: None }];
         Self { open, identity, delivered: is_repeatable.then(Vec::new), delivered_bytes: 0 }
     }
 
@@ -75,9 +87,11 @@ impl Sources {
     }
 
     pub(super) fn add(&mut self, response: Response<Body>, link: Link) -> Result<(), Error> {
-        let delivered = self.delivered.as_ref().filter(|_| Identity::of(&response) == self.identity);
+        let identity = Identity::of(&response);
+        let delivered = self.delivered.as_ref().filter(|_| identity.agrees_with(&self.identity));
         let to_skip = delivered.ok_or_else(changed)?.iter().cloned().collect();
-        self.open.push(Source { link, body: response.into_body(), to_skip });
+        let owed = self.identity.length.filter(|_| identity.length.is_none());
+        self.open.push(Source { link, body: response.into_body(), to_skip, owed });
         Ok(())
     }
 
@@ -129,7 +143,7 @@ impl Source {
                         Some(rest) if rest.is_empty() => {}
                         Some(rest) => break Read::Next(Some(Frame::data(rest))),
                     },
-                    _ if !self.to_skip.is_empty() => break Read::Differed,
+                    _ if !self.to_skip.is_empty() || self.owed > Some(0) => break Read::Differed,
                     Some(Err(trailers)) => break Read::Next(Some(trailers)),
                     None => break Read::Next(None),
                 },
@@ -137,8 +151,11 @@ impl Source {
         })
     }
 
-    /// Returns the part of `data` that the app has not read, or `None` if the other part differs.
+    /// Returns the part of `data` that the app has not read, or `None` if the other part differs or it is too long.
     fn skip(&mut self, mut data: Bytes) -> Option<Bytes> {
+        if let Some(owed) = &mut self.owed {
+            *owed = owed.checked_sub(data.len() as u64)?;
+        }
         while let Some(old) = self.to_skip.front_mut().filter(|_| !data.is_empty()) {
             let overlap = old.len().min(data.len());
             if old.split_to(overlap) != data[..overlap] {
