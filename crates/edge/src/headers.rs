@@ -106,7 +106,7 @@ pub(crate) fn content_length(headers: &HeaderMap) -> Option<u64> {
 }
 
 /// The field names that a field lists.
-pub(crate) fn names(headers: &HeaderMap, name: HeaderName) -> Vec<HeaderName> {
+fn names(headers: &HeaderMap, name: HeaderName) -> Vec<HeaderName> {
     list(headers, name).filter_map(|item| HeaderName::from_bytes(item).ok()).collect()
 }
 

@@ -66,6 +66,16 @@ async fn an_upload_streams_before_it_ends_and_its_trailers_are_cleaned() {
 }
 
 #[tokio::test]
+async fn trailers_arrive_unannounced_too() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let (upload, body) = channel();
+    let _answer = site.send(request("PUT", "/log", &[], body));
+    let trailers = [("sum", "1"), ("cookie", "late")].map(|(n, v)| (n.parse().unwrap(), v.parse().unwrap()));
+    upload.send(Frame::trailers(HeaderMap::from_iter(trailers))).unwrap();
+    assert_eq!(backend.next().await.read_until("\r\n\r\n").await, "0\r\nsum: 1\r\n\r\n");
+}
+
+#[tokio::test]
 async fn the_body_of_a_get_is_not_dropped() {
     let (site, mut backend) = Site::with_mock("").await;
     let (upload, body) = channel();

@@ -14,7 +14,6 @@ use tokio::io::AsyncWrite;
 
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
-use crate::headers;
 
 /// A backend acts on these before it reads a body, so they may not follow one (RFC 9110 section 6.5.1).
 const NO_TRAILERS: [HeaderName; 6] = [AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, COOKIE, TE, TRAILER];
@@ -45,8 +44,7 @@ pub(super) enum WriteError {
 enum Framing {
     /// So many bytes are still owed.
     Length(u64),
-    /// With the names of the trailers that the head announces.
-    Chunked(Vec<HeaderName>),
+    Chunked,
 }
 
 impl Writer {
@@ -76,8 +74,7 @@ impl Writer {
             }
             None => put(&[b"transfer-encoding: chunked\r\n\r\n"]),
         }
-        let announced = || headers::names(&head.header_map(), TRAILER);
-        let framing = length.map_or_else(|| Framing::Chunked(announced()), Framing::Length);
+        let framing = length.map_or(Framing::Chunked, Framing::Length);
         let step = if whole.is_none() && head.allowance.is_some() { PACKET_BYTES } else { SMALL_BODY_BYTES };
         Self { step, out, data: Bytes::new(), body: (whole != Some(0)).then_some(body), framing }
     }
@@ -134,7 +131,7 @@ impl Writer {
                 *owed = owed.checked_sub(data.len() as u64).ok_or("the body is longer than declared")?;
                 self.out.extend_from_slice(data);
             }
-            Framing::Chunked(_) => {
+            Framing::Chunked => {
                 write!(self.out, "{:x}\r\n", data.len())?;
                 self.out.extend_from_slice(data);
                 self.out.extend_from_slice(b"\r\n");
@@ -147,10 +144,10 @@ impl Writer {
         match &self.framing {
             Framing::Length(0) => {}
             Framing::Length(_) => return Err("the body is shorter than declared".into()),
-            Framing::Chunked(announced) => {
+            Framing::Chunked => {
                 self.out.extend_from_slice(b"0\r\n");
                 for (name, value) in &trailers {
-                    if announced.contains(name) && !NO_TRAILERS.contains(name) {
+                    if !NO_TRAILERS.contains(name) {
                         self.out.extend([name.as_ref(), &b": "[..], value.as_bytes(), b"\r\n"].concat());
                     }
                 }
