@@ -113,3 +113,12 @@ counts the kernel's receive buffer of each backend connection.
 A stopped process still accepts connections, in the kernel. At first only a request's timeout made a backend suspect, so
 for 25 s every payment sent to it fell into doubt. Now a second with requests waiting and no answer starts a probe, which
 has 3 s. A long poll looks the same, which is why silence and single failures never take a backend out by themselves.
+
+## Unread bodies on HTTP/2
+
+An audit had one phone send two 3 MB uploads that an HTTP/2 backend did not read. They used up the window of the shared connection, and any phone's
+200-byte PUT then waited 25 s. We had guarded only the other direction, where the window is ours to set. hyper does not say how much of the backend's window is left.
+
+A connection for each large or streamed body cures it, and was built first. But every gRPC call is streamed, so 7,500 phones that each watch a ride would have held 7,500 connections.
+Now a connection takes its next such request once the last one's body has ended within 4 KiB, and calls that send one message share as before. Small bodies that were
+read whole never meet a large one.

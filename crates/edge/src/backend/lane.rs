@@ -13,6 +13,7 @@ use super::connection::Connection;
 use super::health::Backend;
 use super::http1::Http1;
 use super::http2::Http2;
+use super::upload::Progress;
 
 /// Only its worker touches a lane, apart from a sweep each second, so its locks are free.
 #[repr(align(128))]
@@ -26,15 +27,22 @@ pub(crate) struct Lane {
     heard: AtomicBool,
     /// The most recently used is last, so that the spare ones grow old and are closed.
     idle: Mutex<Vec<(Box<Http1>, Instant)>>,
-    shared: Mutex<Vec<Shared>>,
+    /// HTTP/2 connections, for each kind of [`Company`].
+    shared: Mutex<[Vec<Shared>; 4]>,
     /// Held while opening an HTTP/2 connection, so that a burst opens one.
     dialing: tokio::sync::Mutex<()>,
 }
 
-/// An HTTP/2 connection, which carries either keyed requests or others.
+/// Decides which requests one may share an HTTP/2 connection with.
+pub(super) struct Company {
+    pub(super) keyed: bool,
+    /// A body that may be large. Left unread by the backend, it would use up the window of the whole connection.
+    pub(super) upload: Option<Progress>,
+}
+
 struct Shared {
     connection: Http2,
-    keyed: bool,
+    last_upload: Option<Progress>,
     used: Instant,
 }
 
@@ -42,6 +50,21 @@ struct Shared {
 pub(super) struct Slot {
     lane: Arc<Lane>,
     waiting: bool,
+}
+
+impl Company {
+    fn kind(&self) -> usize {
+        usize::from(self.keyed) * 2 + usize::from(self.upload.is_some())
+    }
+}
+
+impl Shared {
+    fn has_room(&self) -> bool {
+        let Self { connection, last_upload, .. } = self;
+        (connection.streams() == 0 || last_upload.as_ref().is_none_or(Progress::ended_small))
+            && connection.has_room()
+            && !connection.is_closed()
+    }
 }
 
 impl Lane {
@@ -89,9 +112,13 @@ impl Lane {
         self.idle.lock().retain_mut(|(connection, used)| {
             used.elapsed() < limit && connection.is_quiet(&mut Context::from_waker(Waker::noop()))
         });
-        self.shared.lock().retain(|Shared { connection, used, .. }| {
+        self.retain_shared(|Shared { connection, used, .. }| {
             !connection.is_closed() && (connection.streams() > 0 || used.elapsed() < limit)
         });
+    }
+
+    fn retain_shared(&self, keep: impl Fn(&Shared) -> bool) {
+        self.shared.lock().iter_mut().for_each(|connections| connections.retain(&keep));
     }
 
     fn is_filled_to(&self, quarters: usize) -> bool {
@@ -100,27 +127,27 @@ impl Lane {
             || self.open() * 4 / quarters >= limits.max_open.get()
     }
 
-    fn share(&self, keyed: bool) -> Option<Connection> {
+    fn share(&self, company: &Company) -> Option<Connection> {
         let mut shared = self.shared.lock();
-        let fits =
-            |it: &&mut Shared| it.keyed == keyed && it.connection.has_room() && !it.connection.is_closed();
-        let Shared { connection, used, .. } = shared.iter_mut().find(fits)?;
-        *used = Instant::now();
+        let Shared { connection, last_upload, used } =
+            shared[company.kind()].iter_mut().find(|it| it.has_room())?;
+        (*last_upload, *used) = (company.upload.clone(), Instant::now());
         Some(Connection::Http2(connection.clone(), None))
     }
 
-    async fn dial(&self, keyed: bool) -> io::Result<Connection> {
+    async fn dial(&self, company: &Company) -> io::Result<Connection> {
         let dialer = &self.backend.dialer;
-        let _dialing = match dialer.url.http2 {
+        let _dialing = match dialer.url.http2 && company.upload.is_none() {
             true => Some(tokio::time::timeout(dialer.timeout, self.dialing.lock()).await?),
             false => None,
         };
-        if let Some(opened_meanwhile) = self.share(keyed) {
+        if let Some(opened_meanwhile) = self.share(company) {
             return Ok(opened_meanwhile);
         }
         let connection = dialer.dial().await?;
         if let Connection::Http2(connection, _) = &connection {
-            self.shared.lock().push(Shared { connection: connection.clone(), keyed, used: Instant::now() });
+            let (connection, last_upload) = (connection.clone(), company.upload.clone());
+            self.shared.lock()[company.kind()].push(Shared { connection, last_upload, used: Instant::now() });
         }
         Ok(connection)
     }
@@ -132,9 +159,9 @@ impl Slot {
     }
 
     /// `fresh` rules out a used HTTP/1.1 connection. HTTP/2 says which requests it never processed.
-    pub(super) async fn connect(&self, fresh: bool, keyed: bool) -> io::Result<Connection> {
+    pub(super) async fn connect(&self, fresh: bool, company: &Company) -> io::Result<Connection> {
         let pooled = match (self.lane.backend.dialer.url.http2, fresh) {
-            (true, _) => self.lane.share(keyed),
+            (true, _) => self.lane.share(company),
             (false, false) => {
                 self.lane.idle.lock().pop().map(|(connection, _)| Connection::Http1(connection))
             }
@@ -143,14 +170,14 @@ impl Slot {
         match pooled {
             Some(connection) => Ok(connection),
             // Boxed, or every request would carry the room for a TLS handshake.
-            None => Box::pin(self.lane.dial(keyed)).await,
+            None => Box::pin(self.lane.dial(company)).await,
         }
     }
 
     /// Sends no more requests on a connection that has failed one. Those under way carry on.
     pub(super) fn retire(&self, connection: &Connection) {
         if let Connection::Http2(failed, _) = connection {
-            self.lane.shared.lock().retain(|other| !other.connection.is_same(failed));
+            self.lane.retain_shared(|other| !other.connection.is_same(failed));
         }
     }
 

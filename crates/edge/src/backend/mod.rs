@@ -28,7 +28,7 @@ use self::connection::Connection;
 use self::health::Backend;
 pub(crate) use self::health::Health;
 pub(crate) use self::lane::Lane;
-use self::lane::Slot;
+use self::lane::{Company, Slot};
 use self::transport::SendError;
 use self::upload::Upload;
 pub(crate) use self::watch::start;
@@ -87,7 +87,8 @@ impl Pool {
             // looks the same as a crash while running it. A new connection has no such race.
             let fresh = only_once || may_have_run || turned_down > 0;
             let backend = slot.backend();
-            let mut connection = match slot.connect(fresh, delivery == Delivery::Keyed).await {
+            let company = Company { keyed: delivery == Delivery::Keyed, upload: upload.if_large() };
+            let mut connection = match slot.connect(fresh, &company).await {
                 Ok(connection) => connection,
                 Err(error) => {
                     backend.mark_unreachable(&error);

@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::support::{
-    Answer, Site, channel, client_tls, folder, get, next_data, one_route, payment, request, soon,
+    Answer, Site, channel, client_tls, eventually, folder, get, next_data, one_route, payment, request, soon,
 };
 
 type Stream = (Request<RecvStream>, SendResponse<Bytes>);
@@ -254,4 +254,47 @@ async fn a_backend_that_ends_a_connection_over_other_requests_leaves_no_payment_
     }
     ok(paying);
     assert_eq!(paid.await.unwrap().gist(), (200, None));
+}
+
+/// The backend's window is for the whole connection, and each of these bodies would fill it.
+#[tokio::test]
+async fn a_body_that_the_backend_leaves_unread_holds_up_no_other() {
+    let (site, mut backend) = Backend::with_site("head_timeout = '1h'").await;
+    let send = |length, key: Option<&str>| {
+        let headers = Vec::from_iter(key.map(|key| ("idempotency-key", key)));
+        site.open(request(if key.is_some() { "POST" } else { "PUT" }, "/", &headers, vec![b'u'; length]))
+    };
+    let mut stalled = Vec::new();
+    for key in [None, Some("a-large-payment-that-stalls")] {
+        let (response, (mut request, respond)) = (send(70_000, key), backend.next().await);
+        let window = request.body_mut().flow_control().clone();
+        eventually("a full window", async || window.used_capacity() == 65_535).await;
+        stalled.push((response, request, respond));
+    }
+    for (length, key) in [(200, None), (20_000, None), (200, Some("a-small-payment-after-them"))] {
+        let answer = send(length, key);
+        let (mut request, respond) = backend.next().await;
+        let mut read = 0;
+        while let Some(data) = soon("the body", request.body_mut().data()).await {
+            read += data.unwrap().len();
+        }
+        assert_eq!(read, length);
+        ok((request, respond));
+        assert_eq!(answer.await.unwrap().unwrap().status(), 200);
+    }
+}
+
+#[tokio::test]
+async fn grpc_calls_that_have_sent_their_one_message_share_a_connection() {
+    let (site, mut backend) = Backend::with_site("require_key = false").await;
+    let mut watching = Vec::new();
+    for stream_id in [1, 3, 5, 7] {
+        let response =
+            site.open(request("POST", "/Ride/Watch", &[("content-type", "application/grpc")], "7"));
+        let (mut request, mut respond) = backend.next().await;
+        while request.body_mut().data().await.is_some() {}
+        assert_eq!(respond.stream_id().as_u32(), stream_id);
+        let replies = respond.send_response(Response::new(()), false).unwrap();
+        watching.push((response.await.unwrap().unwrap(), replies));
+    }
 }
