@@ -120,5 +120,8 @@ An audit had one phone send two 3 MB uploads that an HTTP/2 backend did not read
 200-byte PUT then waited 25 s. We had guarded only the other direction, where the window is ours to set. hyper does not say how much of the backend's window is left.
 
 A connection for each large or streamed body cures it, and was built first. But every gRPC call is streamed, so 7,500 phones that each watch a ride would have held 7,500 connections.
-Now a connection takes its next such request once the last one's body has ended within 4 KiB, and calls that send one message share as before. Small bodies that were
-read whole never meet a large one.
+Now a connection takes its next such request once the last one's body has ended within 4 KiB, so calls that send one message share, if they come one after another. A burst of 60 still opened
+60 connections, which later bursts reused. Small bodies that were read whole never meet a large one.
+
+At first a connection was also reused once its request had ended. But a backend can answer early, or be cancelled, and still hold the body, and the next large payment then stalled.
+So each body over 4 KiB costs a dial, as every POST does on HTTP/1.1.

@@ -59,11 +59,13 @@ impl Company {
 }
 
 impl Shared {
+    /// A backend may keep a large body unread even after its request has been answered or cancelled.
+    fn has_window(&self) -> bool {
+        self.last_upload.as_ref().is_none_or(Progress::ended_small)
+    }
+
     fn has_room(&self) -> bool {
-        let Self { connection, last_upload, .. } = self;
-        (connection.streams() == 0 || last_upload.as_ref().is_none_or(Progress::ended_small))
-            && connection.has_room()
-            && !connection.is_closed()
+        self.has_window() && self.connection.has_room() && !self.connection.is_closed()
     }
 }
 
@@ -112,8 +114,9 @@ impl Lane {
         self.idle.lock().retain_mut(|(connection, used)| {
             used.elapsed() < limit && connection.is_quiet(&mut Context::from_waker(Waker::noop()))
         });
-        self.retain_shared(|Shared { connection, used, .. }| {
-            !connection.is_closed() && (connection.streams() > 0 || used.elapsed() < limit)
+        self.retain_shared(|it| {
+            !it.connection.is_closed()
+                && (it.connection.streams() > 0 || it.has_window() && it.used.elapsed() < limit)
         });
     }
 

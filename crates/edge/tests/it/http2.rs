@@ -256,14 +256,24 @@ async fn a_backend_that_ends_a_connection_over_other_requests_leaves_no_payment_
     assert_eq!(paid.await.unwrap().gist(), (200, None));
 }
 
+fn upload(length: usize, key: Option<&str>) -> Request<larkwire::Body> {
+    let headers = Vec::from_iter(key.map(|key| ("idempotency-key", key)));
+    request(if key.is_some() { "POST" } else { "PUT" }, "/", &headers, vec![b'u'; length])
+}
+
+async fn length_of(body: &mut RecvStream) -> usize {
+    let mut length = 0;
+    while let Some(data) = soon("the body", body.data()).await {
+        length += data.unwrap().len();
+    }
+    length
+}
+
 /// The backend's window is for the whole connection, and each of these bodies would fill it.
 #[tokio::test]
 async fn a_body_that_the_backend_leaves_unread_holds_up_no_other() {
     let (site, mut backend) = Backend::with_site("head_timeout = '1h'").await;
-    let send = |length, key: Option<&str>| {
-        let headers = Vec::from_iter(key.map(|key| ("idempotency-key", key)));
-        site.open(request(if key.is_some() { "POST" } else { "PUT" }, "/", &headers, vec![b'u'; length]))
-    };
+    let send = |length, key| site.open(upload(length, key));
     let mut stalled = Vec::new();
     for key in [None, Some("a-large-payment-that-stalls")] {
         let (response, (mut request, respond)) = (send(70_000, key), backend.next().await);
@@ -274,13 +284,30 @@ async fn a_body_that_the_backend_leaves_unread_holds_up_no_other() {
     for (length, key) in [(200, None), (20_000, None), (200, Some("a-small-payment-after-them"))] {
         let answer = send(length, key);
         let (mut request, respond) = backend.next().await;
-        let mut read = 0;
-        while let Some(data) = soon("the body", request.body_mut().data()).await {
-            read += data.unwrap().len();
-        }
-        assert_eq!(read, length);
+        assert_eq!(length_of(request.body_mut()).await, length);
         ok((request, respond));
         assert_eq!(answer.await.unwrap().unwrap().status(), 200);
+    }
+}
+
+/// The edge cannot see whether a backend has let go of such a body.
+#[tokio::test]
+async fn a_body_that_stays_unread_after_its_request_has_ended_holds_up_no_other() {
+    let keys = [Some("a-large-payment-that-stalls"), Some("the-next-large-payment")];
+    for ([first, next], is_answered) in [([None; 2], true), ([None; 2], false), (keys, true)] {
+        let (site, mut backend) = Backend::with_site("head_timeout = '1h'").await;
+        let (response, (mut unread, mut respond)) = (site.open(upload(200_000, first)), backend.next().await);
+        let window = unread.body_mut().flow_control().clone();
+        eventually("a full window", async || window.used_capacity() == 65_535).await;
+        if is_answered {
+            respond.send_response(Response::new(()), true).unwrap();
+            assert_eq!(response.await.unwrap().unwrap().status(), 200);
+        } else {
+            response.abort();
+            soon("a reset", std::future::poll_fn(|cx| respond.poll_reset(cx))).await.unwrap();
+        }
+        let (_answer, (mut request, _respond)) = (site.open(upload(20_000, next)), backend.next().await);
+        assert_eq!(length_of(request.body_mut()).await, 20_000);
     }
 }
 
