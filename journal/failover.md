@@ -97,7 +97,7 @@ The attempt that loses the body is cancelled. Left open at an edge that was only
 
 The edge states the length of a chunked response that it happens to have read whole, since a known length ranks better. That made 102 of 13,850 identical responses differ from
 the rest, and an audit lost tiles to it when their edge died. Dropping the header would cost short responses their rank, so the client now accepts a length that only one
-fetch states, and holds the other to it.
+fetch states, and holds the other to it. It does so before passing any of that on: a fetch that turned out longer or shorter had by then displaced an edge that was only paused.
 
 ## A new address whose validation is lost
 

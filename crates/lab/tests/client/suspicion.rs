@@ -77,6 +77,23 @@ async fn a_begun_response_goes_on_at_a_paused_edge_if_no_other_can_finish_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fetch_of_another_length_that_it_does_not_state_leaves_the_response_to_a_paused_edge() {
+    for second in [["ab", "X"], ["abX", "YZ12"]] {
+        let world = World::new(2, move |visit: Visit, _| async move {
+            if visit.earlier > 0 {
+                return Response::new(trickle(second, 100));
+            }
+            Response::builder().header("content-length", 6).body(trickle(["ab", "cd", "ef"], 1000)).unwrap()
+        });
+        let phone = world.connected_phone().await;
+        let caught = phone.fetch(get());
+        pass(1500).await;
+        pause_edge(&world, &phone, 8000).await;
+        assert_eq!(caught.await.unwrap().unwrap(), "abcdef");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_second_fetch_must_also_match_what_the_first_edge_delivered_meanwhile() {
     for (second, matches) in [("abcdef", true), ("abcXef", false)] {
         let mut world = World::new(2, move |visit: Visit, _| async move {

@@ -8,9 +8,11 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
+use futures_util::stream;
 use http::header::{AGE, ALT_SVC, CONTENT_LENGTH, DATE};
 use http::{HeaderMap, Response, StatusCode};
 use http_body::{Body as _, Frame};
+use http_body_util::StreamBody;
 
 use super::link::Link;
 use super::{REPLAY_LIMIT, SHEDDING};
@@ -41,8 +43,14 @@ struct Source {
     body: Body,
     /// What the app has read and `body` has yet to repeat.
     to_skip: VecDeque<Bytes>,
-    /// What is left of the length that the app was told, where `body` has stated none of its own.
-    owed: Option<u64>,
+    /// What `body` has brought, while it has yet to prove a length that the app was told and it has not stated.
+    /// Passing any of it on would drop an older source that may be the only one to fit.
+    unproved: Option<Unproved>,
+}
+
+struct Unproved {
+    frames: Vec<Frame<Bytes>>,
+    owed: u64,
 }
 
 /// A head, less the fields that say only when and how it was delivered. Any other, such as a cookie or a
@@ -64,15 +72,20 @@ impl Identity {
         Self { status: response.status(), headers, length }
     }
 
-    fn agrees_with(&self, other: &Self) -> bool {
-        (self.status, &self.headers) == (other.status, &other.headers)
-            && self.length.zip(other.length).is_none_or(|(own, others)| own == others)
+    fn admits(&self, other: &Self) -> bool {
+        let length_fits = match (self.length, other.length) {
+            (None, _) => true,
+            (Some(own), Some(others)) => own == others,
+            // The other is held in memory until its end.
+            (Some(own), None) => own <= REPLAY_LIMIT as u64,
+        };
+        length_fits && (self.status, &self.headers) == (other.status, &other.headers)
     }
 }
 
 impl Sources {
     pub(super) fn new(identity: Identity, body: Body, link: Link, is_repeatable: bool) -> Self {
-        let open = vec![Source { link, body, to_skip: VecDeque::new(), owed: None }];
+        let open = vec![Source { link, body, to_skip: VecDeque::new(), unproved: None }];
         Self { open, identity, delivered: is_repeatable.then(Vec::new), delivered_bytes: 0 }
     }
 
@@ -88,10 +101,11 @@ impl Sources {
 
     pub(super) fn add(&mut self, response: Response<Body>, link: Link) -> Result<(), Error> {
         let identity = Identity::of(&response);
-        let delivered = self.delivered.as_ref().filter(|_| identity.agrees_with(&self.identity));
+        let delivered = self.delivered.as_ref().filter(|_| self.identity.admits(&identity));
         let to_skip = delivered.ok_or_else(changed)?.iter().cloned().collect();
         let owed = self.identity.length.filter(|_| identity.length.is_none());
-        self.open.push(Source { link, body: response.into_body(), to_skip, owed });
+        let unproved = owed.map(|owed| Unproved { frames: Vec::new(), owed });
+        self.open.push(Source { link, body: response.into_body(), to_skip, unproved });
         Ok(())
     }
 
@@ -134,6 +148,9 @@ impl Sources {
 
 impl Source {
     fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<Read> {
+        if let Err(loss) = ready!(self.poll_prove(cx)) {
+            return Poll::Ready(loss);
+        }
         Poll::Ready(loop {
             match ready!(Pin::new(&mut self.body).poll_frame(cx)).transpose() {
                 Err(error) => break Read::Failed(self.link.clone(), error),
@@ -143,7 +160,7 @@ impl Source {
                         Some(rest) if rest.is_empty() => {}
                         Some(rest) => break Read::Next(Some(Frame::data(rest))),
                     },
-                    _ if !self.to_skip.is_empty() || self.owed > Some(0) => break Read::Differed,
+                    _ if !self.to_skip.is_empty() => break Read::Differed,
                     Some(Err(trailers)) => break Read::Next(Some(trailers)),
                     None => break Read::Next(None),
                 },
@@ -151,11 +168,28 @@ impl Source {
         })
     }
 
-    /// Returns the part of `data` that the app has not read, or `None` if the other part differs or it is too long.
-    fn skip(&mut self, mut data: Bytes) -> Option<Bytes> {
-        if let Some(owed) = &mut self.owed {
-            *owed = owed.checked_sub(data.len() as u64)?;
+    /// Reads an unproved body to its end, and if its length is right, sets it back to its start.
+    fn poll_prove(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Read>> {
+        while let Some(Unproved { frames, owed }) = &mut self.unproved {
+            let frame = ready!(Pin::new(&mut self.body).poll_frame(cx)).transpose();
+            match frame.map_err(|error| Read::Failed(self.link.clone(), error))? {
+                Some(frame) => {
+                    let length = frame.data_ref().map_or(0, Bytes::len);
+                    *owed = owed.checked_sub(length as u64).ok_or(Read::Differed)?;
+                    frames.push(frame);
+                }
+                None if *owed > 0 => return Poll::Ready(Err(Read::Differed)),
+                None => {
+                    let frames = std::mem::take(frames).into_iter().map(Ok::<_, Error>);
+                    (self.body, self.unproved) = (Body::new(StreamBody::new(stream::iter(frames))), None);
+                }
+            }
         }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Returns the part of `data` that the app has not read, or `None` if the other part differs.
+    fn skip(&mut self, mut data: Bytes) -> Option<Bytes> {
         while let Some(old) = self.to_skip.front_mut().filter(|_| !data.is_empty()) {
             let overlap = old.len().min(data.len());
             if old.split_to(overlap) != data[..overlap] {
