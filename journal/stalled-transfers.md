@@ -14,6 +14,7 @@ This time we listed all that a ride needs, asked who else can take it, and wrote
 | Credit for its response | A response of unknown length passed for a small message piece by piece, and took the credit kept for those | In a burst it is ranked as bulk from its head on |
 | The same, for a receipt of 3 KB | Over 1,200 bytes and with no priority it was bulk | Up to 8 KiB it may use half of what is kept, and up to 64 KiB if it is marked urgent |
 | The same, behind a trickle | The next audit: `u=3` is bulk to the client, but its pieces ranked as small messages and took what is kept. Rides waited up to 46 s. An unread event stream could do the same | Credit follows the whole message and not its rank. Anything marked as bulk leaves all that is kept, and an unmarked stream that has passed 2,400 bytes leaves three quarters (`crates/lab/tests/promises/credit.rs`) |
+| The same, with no `content-length` | Its head and framing counted towards its size, and an urgent upload became bulk at 8 KiB | Only the body counts, and an urgent one may reach 64 KiB either way |
 | Memory for a payment's body of 9 KB | Stalled responses had used up the overdraft too, so 18 of 20 were refused | The first 64 KiB of keyed bodies are granted whatever else is held |
 | Credit for its request | Two uploads that a backend did not read held the edge's window, and noq returns credit an eighth at a time | The edge returns scarce credit after each read, as phones already did |
 

@@ -187,3 +187,19 @@ fn the_credit_for_a_ride_of_unknown_length_covers_its_head_too() {
     assert!(passes(left_unread(BULK, 1, 300), &[], 1200));
     assert!(passes(left_unread(BULK, 1, 300), &[("priority", "u=1")], 8192));
 }
+
+#[test]
+fn a_long_head_costs_a_ride_of_unknown_length_no_credit() {
+    let mut pair = left_unread(BULK, 1, 300);
+    let (ride, now) = (ask(&mut pair, &[]), pair.now);
+    let head = fields(&[(":status", "200"), ("x-policy", &"~".repeat(6000))]);
+    pair.server().unwrap().send_response(now, ride, &head, false).unwrap();
+    pair.server().unwrap().send_body(now, ride, vec![7; 1200].into(), false).unwrap();
+    run(&mut pair, SECOND);
+    assert!(pair.client().unwrap().take(ride).unwrap().ends_with(&[7; 1200]));
+}
+
+#[test]
+fn an_urgent_message_of_unknown_length_may_be_as_long_as_one_that_states_it() {
+    assert!(passes(left_unread(BULK, 1, 300), &[("priority", "u=1")], 15_000));
+}

@@ -67,14 +67,14 @@ pub(super) enum Care {
 impl Class {
     pub(super) const DEFAULT: Self = Self::Message { urgency: None, incremental: false, size: None };
 
-    /// `written` counts every byte of the stream, and `held` those not yet acknowledged. A stream of
-    /// unknown length is judged by the latter, so each event of an event stream is a small message.
-    pub(super) fn rank(self, written: u64, held: u64) -> Rank {
+    /// `written` counts every byte of the stream, `head` those of its head, and `held` those not yet acknowledged.
+    /// A stream of unknown length is judged by the last, so each event of an event stream is a small message.
+    pub(super) fn rank(self, written: u64, head: u64, held: u64) -> Rank {
         let rank = |level, lane, care| Rank {
             level,
             lane,
             care,
-            quarters_to_leave: self.quarters_to_leave(lane, written),
+            quarters_to_leave: self.quarters_to_leave(lane, written.saturating_sub(head)),
         };
         let (urgency, size) = match self {
             Self::Control => return rank(0, Lane::Control, Care::Urgent),
@@ -91,14 +91,14 @@ impl Class {
 
     /// Credit comes back only when the peer's app reads. So a message that is express piece by piece, or marked
     /// as bulk however short, must not be able to take all that is kept.
-    fn quarters_to_leave(self, lane: Lane, written: u64) -> u8 {
+    fn quarters_to_leave(self, lane: Lane, framed_body: u64) -> u8 {
         let Self::Message { urgency, size, .. } = self else { return 0 };
         let is_short = match (urgency, size) {
             (Some(DEFAULT_URGENCY..), _) => return 4,
             (Some(_), Some(size)) => size <= AWAITED_BYTES,
-            (Some(_), None) => written <= EXPRESS_BYTES + HEAD_BYTES,
+            (Some(_), None) => framed_body <= AWAITED_BYTES + HEAD_BYTES,
             (None, Some(size)) => size <= EXPRESS_BYTES,
-            (None, None) => written <= 2 * SMALL_BYTES,
+            (None, None) => framed_body <= 2 * SMALL_BYTES,
         };
         match lane {
             Lane::Express if is_short || urgency.is_some() => 1,

@@ -130,7 +130,7 @@ impl Schedule {
             stream.class = class;
             if let Class::Message { size: Some(size), .. } = class
                 && stream.written == 0
-                && class.rank(0, 0).lane == Lane::Bulk
+                && class.rank(0, 0, 0).lane == Lane::Bulk
             {
                 stream.vanguard = self.waves.on_bulk(stream.seat, size);
             }
@@ -320,7 +320,10 @@ impl Schedule {
     /// Ranks a stream as it would be with `more` bytes. One that changes level loses its place.
     fn rerank(&mut self, id: StreamId, more: u64) {
         let Some(stream) = self.streams.get_mut(&id) else { return };
-        let rank = stream.class.rank(stream.written + more, stream.held() + more);
+        if stream.head == 0 {
+            stream.head = more;
+        }
+        let rank = stream.class.rank(stream.written + more, stream.head, stream.held() + more);
         let old = std::mem::replace(&mut stream.rank, rank);
         self.urgent_blocked |= rank.lane != Lane::Bulk;
         self.held[old.lane as usize] -= stream.held();

@@ -29,6 +29,8 @@ pub(super) struct Stream {
     /// noq has been given everything below this.
     fed: u64,
     pub(super) written: u64,
+    /// The length of the first write that was offered, which is a message's head.
+    pub(super) head: u64,
     /// The peer's flow control limit.
     pub(super) limit: u64,
     /// The bytes from `acked` or a little before, up to `written`, each chunk with its offset.
@@ -48,13 +50,14 @@ impl Stream {
     pub(super) fn new(limit: u64) -> Self {
         Self {
             class: Class::DEFAULT,
-            rank: Class::DEFAULT.rank(0, 0),
+            rank: Class::DEFAULT.rank(0, 0, 0),
             seat: Seat::default(),
             vanguard: false,
             acked: 0,
             sent: 0,
             fed: 0,
             written: 0,
+            head: 0,
             limit,
             chunks: VecDeque::new(),
             islands: Vec::new(),
