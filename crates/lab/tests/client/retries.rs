@@ -313,3 +313,21 @@ async fn a_response_goes_on_from_a_fetch_that_differs_only_in_stating_its_length
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_response_goes_on_from_a_fetch_that_states_no_length_and_is_held_to_the_first() {
+    let piece: &str = "a".repeat(100_000).leak();
+    for (last, is_whole) in [("bc", true), ("b", false), ("bcd", false)] {
+        let mut world = World::new(2, move |visit: Visit, _| async move {
+            let is_first = visit.earlier == 0;
+            let mut response =
+                Response::new(trickle([piece, piece, piece, if is_first { "bc" } else { last }], 1000));
+            response.headers_mut().extend(is_first.then(|| (http::header::CONTENT_LENGTH, 300_002.into())));
+            response
+        });
+        match fetch_through_a_kill(&mut world, get(), 1900).await {
+            Ok(body) => assert!(is_whole && body == piece.repeat(3) + "bc", "{last}"),
+            Err(error) => assert!(!is_whole && error.to_string().contains("different"), "{last}: {error}"),
+        }
+    }
+}

@@ -8,11 +8,9 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
-use futures_util::stream;
 use http::header::{AGE, ALT_SVC, CONTENT_LENGTH, DATE};
 use http::{HeaderMap, Response, StatusCode};
 use http_body::{Body as _, Frame};
-use http_body_util::StreamBody;
 
 use super::link::Link;
 use super::{REPLAY_LIMIT, SHEDDING};
@@ -43,14 +41,13 @@ struct Source {
     body: Body,
     /// What the app has read and `body` has yet to repeat.
     to_skip: VecDeque<Bytes>,
-    /// What `body` has brought, while it has yet to prove a length that the app was told and it has not stated.
-    /// Passing any of it on would drop an older source that may be the only one to fit.
-    unproved: Option<Unproved>,
-}
-
-struct Unproved {
-    frames: Vec<Frame<Bytes>>,
-    owed: u64,
+    /// What is left of the length that the app was told, where `body` has stated none of its own.
+    owed: Option<u64>,
+    /// Whether it is read to its end first. Passing any of it on would drop an older source, which may be the only
+    /// one of the right length.
+    is_on_trial: bool,
+    /// What it brought on trial, with `None` for its end.
+    read_ahead: VecDeque<Option<Frame<Bytes>>>,
 }
 
 /// A head, less the fields that say only when and how it was delivered. Any other, such as a cookie or a
@@ -73,19 +70,14 @@ impl Identity {
     }
 
     fn admits(&self, other: &Self) -> bool {
-        let length_fits = match (self.length, other.length) {
-            (None, _) => true,
-            (Some(own), Some(others)) => own == others,
-            // The other is held in memory until its end.
-            (Some(own), None) => own <= REPLAY_LIMIT as u64,
-        };
-        length_fits && (self.status, &self.headers) == (other.status, &other.headers)
+        (self.status, &self.headers) == (other.status, &other.headers)
+            && self.length.zip(other.length).is_none_or(|(own, others)| own == others)
     }
 }
 
 impl Sources {
     pub(super) fn new(identity: Identity, body: Body, link: Link, is_repeatable: bool) -> Self {
-        let open = vec![Source { link, body, to_skip: VecDeque::new(), unproved: None }];
+        let open = vec![Source::new(link, body, VecDeque::new(), None)];
         Self { open, identity, delivered: is_repeatable.then(Vec::new), delivered_bytes: 0 }
     }
 
@@ -104,8 +96,7 @@ impl Sources {
         let delivered = self.delivered.as_ref().filter(|_| self.identity.admits(&identity));
         let to_skip = delivered.ok_or_else(changed)?.iter().cloned().collect();
         let owed = self.identity.length.filter(|_| identity.length.is_none());
-        let unproved = owed.map(|owed| Unproved { frames: Vec::new(), owed });
-        self.open.push(Source { link, body: response.into_body(), to_skip, unproved });
+        self.open.push(Source::new(link, response.into_body(), to_skip, owed));
         Ok(())
     }
 
@@ -147,13 +138,15 @@ impl Sources {
 }
 
 impl Source {
+    fn new(link: Link, body: Body, to_skip: VecDeque<Bytes>, owed: Option<u64>) -> Self {
+        let is_on_trial = owed.is_some_and(|length| length <= REPLAY_LIMIT as u64);
+        Self { link, body, to_skip, owed, is_on_trial, read_ahead: VecDeque::new() }
+    }
+
     fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<Read> {
-        if let Err(loss) = ready!(self.poll_prove(cx)) {
-            return Poll::Ready(loss);
-        }
         Poll::Ready(loop {
-            match ready!(Pin::new(&mut self.body).poll_frame(cx)).transpose() {
-                Err(error) => break Read::Failed(self.link.clone(), error),
+            match ready!(self.poll_after_trial(cx)) {
+                Err(loss) => break loss,
                 Ok(frame) => match frame.map(Frame::into_data) {
                     Some(Ok(data)) => match self.skip(data) {
                         None => break Read::Differed,
@@ -168,24 +161,28 @@ impl Source {
         })
     }
 
-    /// Reads an unproved body to its end, and if its length is right, sets it back to its start.
-    fn poll_prove(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Read>> {
-        while let Some(Unproved { frames, owed }) = &mut self.unproved {
-            let frame = ready!(Pin::new(&mut self.body).poll_frame(cx)).transpose();
-            match frame.map_err(|error| Read::Failed(self.link.clone(), error))? {
-                Some(frame) => {
-                    let length = frame.data_ref().map_or(0, Bytes::len);
-                    *owed = owed.checked_sub(length as u64).ok_or(Read::Differed)?;
-                    frames.push(frame);
-                }
+    fn poll_after_trial(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<Frame<Bytes>>, Read>> {
+        while self.is_on_trial {
+            let frame = ready!(self.poll_within_length(cx))?;
+            self.is_on_trial = frame.is_some();
+            self.read_ahead.push_back(frame);
+        }
+        self.read_ahead
+            .pop_front()
+            .map_or_else(|| self.poll_within_length(cx), |frame| Poll::Ready(Ok(frame)))
+    }
+
+    fn poll_within_length(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<Frame<Bytes>>, Read>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(cx)).transpose();
+        let frame = frame.map_err(|error| Read::Failed(self.link.clone(), error))?;
+        if let Some(owed) = &mut self.owed {
+            match frame.as_ref().and_then(Frame::data_ref) {
+                Some(data) => *owed = owed.checked_sub(data.len() as u64).ok_or(Read::Differed)?,
                 None if *owed > 0 => return Poll::Ready(Err(Read::Differed)),
-                None => {
-                    let frames = std::mem::take(frames).into_iter().map(Ok::<_, Error>);
-                    (self.body, self.unproved) = (Body::new(StreamBody::new(stream::iter(frames))), None);
-                }
+                None => {}
             }
         }
-        Poll::Ready(Ok(()))
+        Poll::Ready(Ok(frame))
     }
 
     /// Returns the part of `data` that the app has not read, or `None` if the other part differs.
