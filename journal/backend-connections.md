@@ -124,4 +124,5 @@ Now a connection takes its next such request once the last one's body has ended 
 60 connections, which later bursts reused. Small bodies that were read whole never meet a large one.
 
 At first a connection was also reused once its request had ended. But a backend can answer early, or be cancelled, and still hold the body, and the next large payment then stalled.
-So each body over 4 KiB costs a dial, as every POST does on HTTP/1.1.
+So each body over 4 KiB costs a dial, as every POST does on HTTP/1.1. Left to the sweep, such connections piled up, 396 for 100 callers, so each now closes with its response.
+hyper shuts a socket down before it drops it, which left a few in TIME-WAIT, so it gets one that ignores that.

@@ -16,7 +16,7 @@ use larkwire::{Body, BoxError};
 use parking_lot::Mutex;
 
 use super::http1::MAX_HEAD_BYTES;
-use super::transport::{Io, SendError};
+use super::transport::{Io, NoShutdown, SendError};
 use crate::head::Head;
 
 /// The most that is read ahead of a slow phone.
@@ -31,7 +31,7 @@ const CONNECTION_WINDOW_BYTES: u32 = 2 * STREAMS * (WINDOW_BYTES / 16) * 256;
 const SETTINGS_POLL: Duration = Duration::from_millis(1);
 const PING_AFTER: Duration = Duration::from_secs(300);
 
-type Driver = http2::Connection<TokioIo<Io>, Body, TokioExecutor>;
+type Driver = http2::Connection<TokioIo<NoShutdown>, Body, TokioExecutor>;
 
 /// A share of a connection. Each clone stands for one stream.
 #[derive(Clone)]
@@ -52,7 +52,7 @@ impl Http2 {
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .initial_max_send_streams(0)
-            .handshake(TokioIo::new(io))
+            .handshake(TokioIo::new(NoShutdown(io)))
             .await?;
         let running = Arc::new(Mutex::new(driver));
         let driver = Arc::downgrade(&running);

@@ -190,12 +190,16 @@ impl Slot {
         self.lane.heard.store(true, Relaxed);
     }
 
-    /// Keeps a connection whose response has been read to the end.
+    /// Keeps a connection whose response has been read to the end, if it can take another request.
     pub(super) fn finish(self, connection: Connection) {
-        if let Connection::Http1(connection) = connection
-            && connection.is_reusable()
-        {
-            self.lane.idle.lock().push((connection, Instant::now()));
+        match connection {
+            Connection::Http1(connection) if connection.is_reusable() => {
+                self.lane.idle.lock().push((connection, Instant::now()));
+            }
+            Connection::Http1(_) => {}
+            Connection::Http2(..) => {
+                self.lane.retain_shared(|it| !it.last_upload.as_ref().is_some_and(Progress::is_large));
+            }
         }
     }
 }

@@ -93,7 +93,12 @@ impl Upload {
 
 impl Progress {
     pub(super) fn ended_small(&self) -> bool {
-        self.0.as_ref().is_some_and(|it| it.ended.load(Relaxed) && it.bytes.load(Relaxed) <= SMALL_BODY_BYTES)
+        self.0.as_ref().is_some_and(|it| it.ended.load(Relaxed)) && !self.is_large()
+    }
+
+    /// Only of one from [`Upload::if_large`], where a body in memory is always large.
+    pub(super) fn is_large(&self) -> bool {
+        self.0.as_ref().is_none_or(|it| it.bytes.load(Relaxed) > SMALL_BODY_BYTES)
     }
 
     /// Gives up on `future` after a whole `limit` in which the body did not move.

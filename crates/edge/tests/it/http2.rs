@@ -325,3 +325,21 @@ async fn grpc_calls_that_have_sent_their_one_message_share_a_connection() {
         watching.push((response.await.unwrap().unwrap(), replies));
     }
 }
+
+#[tokio::test]
+async fn a_connection_that_carried_a_large_body_ends_in_a_reset() {
+    let (listener, url) = listen("h2c").await;
+    let site = Site::start(&one_route(&[&url], "")).await;
+    let answer = site.send(request("PUT", "/", &[], "u".repeat(6000) + "end"));
+    let (mut tcp, _) = soon("a connection", listener.accept()).await.unwrap();
+    tcp.write_all(&[0, 0, 0, 4, 0, 0, 0, 0, 0]).await.unwrap();
+    let mut read = Vec::new();
+    while !read.ends_with(b"end") {
+        read.push(tcp.read_u8().await.unwrap());
+    }
+    // HEADERS with status 200, which ends stream 1.
+    tcp.write_all(&[0, 0, 1, 1, 5, 0, 0, 0, 1, 0x88]).await.unwrap();
+    assert_eq!(answer.await.unwrap().gist(), (200, None));
+    let end = soon("the connection's end", tcp.read_to_end(&mut read)).await;
+    assert_eq!(end.unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
+}
