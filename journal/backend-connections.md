@@ -121,7 +121,7 @@ An audit had one phone send two 3 MB uploads that an HTTP/2 backend did not read
 
 A connection for each large or streamed body cures it, and was built first. But every gRPC call is streamed, so 7,500 phones that each watch a ride would have held 7,500 connections.
 Now a connection takes its next such request once the last one's body has ended within 4 KiB, so calls that send one message share, if they come one after another. A burst of 60 still opened
-60 connections, which later bursts reused. Small bodies that were read whole never meet a large one.
+60 connections, so a gRPC call now gets 5 ms for its body to end, and then counts as small. Small bodies that were read whole never meet a large one.
 
 At first a connection was also reused once its request had ended. But a backend can answer early, or be cancelled, and still hold the body, and the next large payment then stalled.
 So each body over 4 KiB costs a dial, as every POST does on HTTP/1.1. Left to the sweep, such connections piled up, 396 for 100 callers, so each now closes with its response.

@@ -31,6 +31,8 @@ use crate::routes::{Route, Routes};
 
 /// How long a body of unknown length may take to turn out small, before it is streamed.
 const SMALL_BODY_WAIT: Duration = Duration::from_millis(100);
+/// The same for a series of messages. Most are gRPC calls of one, which can then share a backend's connection.
+const MESSAGES_WAIT: Duration = Duration::from_millis(5);
 
 type Answer = Result<Response<Body>, Refusal>;
 
@@ -106,8 +108,8 @@ impl tower_service::Service<Request<Body>> for Proxy {
                 Box::pin(async move { visit.end(visit.worker.pay(attempt, head, body, &peer, route).await) })
             }
             Ok((Job::Forward(head), route)) => {
-                let may_stream = may_stream(&parts, &head);
-                Box::pin(async move { visit.end(forward(&head, body, may_stream, &route).await) })
+                let is_stream = headers::is_stream(&parts.headers);
+                Box::pin(async move { visit.end(forward(&head, body, is_stream, &route).await) })
             }
         }
     }
@@ -197,9 +199,9 @@ fn prepare(parts: &Parts, body: &Body, peer: &Peer, route: &Route) -> Result<Job
     })
 }
 
-async fn forward(head: &Head, mut body: Body, may_stream: bool, route: &Route) -> Answer {
-    if !may_stream && body.as_bytes().is_none() {
-        body = read_if_small(head, body, route).await?;
+async fn forward(head: &Head, mut body: Body, is_stream: bool, route: &Route) -> Answer {
+    if head.length.is_none_or(|length| length <= SMALL_BODY_BYTES as u64) && body.as_bytes().is_none() {
+        body = read_if_small(head, body, is_stream, route).await?;
     }
     let delivery = if head.method.is_idempotent() { Delivery::Repeatable } else { Delivery::AtMostOnce };
     route.pool.send(head, body, delivery, &route.rules).await
@@ -261,16 +263,12 @@ fn invite_body(head: &Parts) {
     }
 }
 
-/// Whether the head alone shows that the body is to be passed on as it comes.
-fn may_stream(parts: &Parts, head: &Head) -> bool {
-    headers::is_stream(&parts.headers) || head.length.is_some_and(|length| length > SMALL_BODY_BYTES as u64)
-}
-
 /// A small body is read first. Then a lossy link holds no backend connection, and the request can be
 /// sent again if a backend fails.
-async fn read_if_small(head: &Head, body: Body, route: &Route) -> Result<Body, Refusal> {
-    let surely_small = head.length.is_some() || head.method.is_safe();
-    let patience = if surely_small { *route.rules.body_timeout } else { SMALL_BODY_WAIT };
+async fn read_if_small(head: &Head, body: Body, is_stream: bool, route: &Route) -> Result<Body, Refusal> {
+    let surely_small = !is_stream && (head.length.is_some() || head.method.is_safe());
+    let wait = if is_stream { MESSAGES_WAIT } else { SMALL_BODY_WAIT };
+    let patience = if surely_small { *route.rules.body_timeout } else { wait };
     let mut buffer = Buffer::new(body);
     buffer.data.reserve_exact(head.length.map_or(0, |length| length as usize));
     match timeout(patience, buffer.fill(SMALL_BODY_BYTES)).await {

@@ -343,3 +343,16 @@ async fn a_connection_that_carried_a_large_body_ends_in_a_reset() {
     let end = soon("the connection's end", tcp.read_to_end(&mut read)).await;
     assert_eq!(end.unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
 }
+
+#[tokio::test]
+async fn a_burst_of_grpc_calls_with_one_message_shares_connections() {
+    let (site, mut backend) = Backend::with_site("require_key = false").await;
+    let call = || request("POST", "/Ride/Quote", &[("content-type", "application/grpc")], "7");
+    let _burst: Vec<_> = (0..40).map(|_| site.open(call())).collect();
+    let mut streams = Vec::new();
+    for _ in 0..40 {
+        streams.push(backend.next().await);
+    }
+    let connections = streams.iter().filter(|(_, respond)| respond.stream_id().as_u32() == 1).count();
+    assert!(connections < 10, "{connections}");
+}
