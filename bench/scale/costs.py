@@ -43,7 +43,10 @@ def cpu(rig: Rig, args: Namespace) -> None:
                 running = site.fleet("--workload", workload, *link_flags(trial.link))
             running.wait_until(WARM_UP_S)
             samples, report = running.watch(site.proxy), running.report()
-        return (samples[-1].cpu_s - samples[0].cpu_s) * 1e6 / (report["requests"] - lost(report)), lost(report)
+        answered = report["requests"] - lost(report)
+        if not answered:
+            raise RuntimeError(f"every request failed in {trial}: {report['failures']}")
+        return (samples[-1].cpu_s - samples[0].cpu_s) * 1e6 / answered, lost(report)
 
     def cell(traffic: str, client: str, link: str) -> str:
         micros, failed = zip(*(costs[Trial(traffic, client, link, proxy)] for proxy in args.proxies), strict=True)
