@@ -3,6 +3,7 @@
 mod backlog;
 mod city;
 mod failover;
+mod metrics;
 mod network;
 mod order;
 mod payments;

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkwire_proto::Config;
+use larkwire_proto::qpack::Minter;
 use rustls::pki_types::ServerName;
 
 use super::context::Context;
 use super::edges::SavedState;
 use super::host::Host;
 use super::route::Routes;
-use super::{Client, Minter, tcp};
+use super::tcp;
 use crate::net::Network;
 use crate::tls::{self, ClientTls};
 use crate::{ConnectOptions, Timeouts};
@@ -18,7 +19,7 @@ use crate::{ConnectOptions, Timeouts};
 /// How long one dial is waited for. Divided by the stagger, it bounds the sockets that a race holds.
 const DIAL_LIFETIME: Duration = Duration::from_secs(4);
 
-/// Builds a [`Client`]. Every setting is optional.
+/// Builds a [`Client`](crate::Client). Every setting is optional.
 #[derive(Clone, Default)]
 #[must_use]
 pub struct Builder {
@@ -100,14 +101,13 @@ impl Builder {
         self
     }
 
-    /// Starts from what [`Client::save`] gave. What it says of hosts that are no longer edges is ignored.
+    /// Starts from what [`Client::save`](crate::Client::save) gave. What it says of hosts that are no longer edges is ignored.
     pub fn restore(mut self, saved: SavedState) -> Self {
         self.saved = saved;
         self
     }
 
-    /// Checks the settings. Nothing is sent until the client is used.
-    pub fn build(self) -> Result<Client, BuildError> {
+    pub(super) fn into_routes(self) -> Result<Routes, BuildError> {
         let edges = self.edges.into_iter().map(|edge| Host::parse(&edge).ok_or(BuildError::Edge(edge)));
         let edges: Vec<_> = edges.collect::<Result<_, _>>()?;
         if let Some(name) = self.server_name.as_deref().filter(|name| ServerName::try_from(*name).is_err()) {
@@ -140,7 +140,7 @@ impl Builder {
             network_changes: Default::default(),
             stats: Default::default(),
         };
-        Ok(Client { routes: Arc::new(Routes::new(context, edges, self.saved)) })
+        Ok(Routes::new(context, edges, self.saved))
     }
 }
 

@@ -11,21 +11,22 @@ use http_body_util::BodyExt;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::announcement::Announcement;
-use super::line::Rank;
+use super::channel::{Channel, Need};
+use super::hedge::{Answer, Hedges};
 use super::link::{Link, PING_TIME};
+use super::metrics::{Attempts, Meter, Metrics, raw_size};
+use super::overload;
 use super::payments::{self, Prepared};
+use super::retry::{Failure, Remedy, RetryPolicy, edge_error, left_behind};
 use super::route::{Route, Routes};
-use super::setback::{Remedy, Setback, Tally, edge_error, left_behind};
-use super::stragglers::{Answer, Stragglers};
-use super::timing::after;
-use super::uplink::{Need, Uplink};
-use super::upload::Upload;
-use super::{Attempts, REPLAY_LIMIT, scout};
+use super::timer::after;
+use super::upload::{REPLAY_LIMIT, Upload};
+use super::wait_queue::Rank;
 use crate::payment::{self, Handle, Stamp, Verdict};
-use crate::{Body, Error, ErrorKind, Outcome, Timeouts};
+use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts};
 
 /// How long a refused request waits for another edge before it asks the first again.
-const DETOUR_PATIENCE: Duration = Duration::from_millis(1500);
+const DETOUR_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub(super) struct Call {
     pub(super) route: Arc<Route>,
@@ -41,9 +42,12 @@ pub(super) struct Call {
     accepted: Instant,
     deadline: Instant,
     attempts: u32,
-    tally: Tally,
-    /// The uplink to another edge, after a refusal.
-    detour: Option<Arc<Uplink>>,
+    /// When the first attempt had its link, and whether that was older than the request.
+    first_link: Option<(Instant, bool)>,
+    meter: Option<Meter>,
+    policy: RetryPolicy,
+    /// The channel to another edge, after a refusal.
+    detour: Option<Arc<Channel>>,
 }
 
 impl Call {
@@ -90,7 +94,7 @@ impl Call {
         let accepted = Instant::now();
         Ok(Self {
             route: routes.select(&head.uri)?,
-            is_bulk: scout::is_bulk(&head),
+            is_bulk: overload::is_bulk(&head),
             head: Arc::new(head),
             body: Upload::new(Body::empty()),
             handle: None,
@@ -100,7 +104,9 @@ impl Call {
             accepted,
             deadline: after(accepted, timeouts.head),
             attempts: 0,
-            tally: Tally::default(),
+            first_link: None,
+            meter: None,
+            policy: RetryPolicy::default(),
             detour: None,
         })
     }
@@ -111,21 +117,49 @@ impl Call {
             let cause = "the request's server keeps no ledger, so sending it again could run it twice";
             return Err(self.fail(Error::new(Outcome::OutcomeUnknown, ErrorKind::InvalidRequest, cause)));
         }
-        let stragglers = Stragglers::default();
+        let hedges = Hedges::default();
         let answer = tokio::select! {
             biased;
-            answer = self.make_attempts(&stragglers) => answer,
-            answer = stragglers.answer() => Ok(answer),
+            answer = self.make_attempts(&hedges) => answer,
+            answer = hedges.answer() => Ok(answer),
         };
         self.detour = None;
         let (mut response, link) = match answer {
             Ok(answer) => answer,
-            Err(error) => stragglers.last_chance().await.ok_or(error)?,
+            Err(error) => hedges.last_chance().await.ok_or(error)?,
         };
         self.may_have_run = true;
         self.route.budget.earn();
         response.extensions_mut().insert(Attempts(self.attempts));
+        let meter = self.measure(&response, &link);
+        response.extensions_mut().insert(meter);
         Ok((response, link))
+    }
+
+    fn measure(&mut self, response: &Response<Body>, link: &Link) -> Meter {
+        let (edge, protocol, attempts) = (link.target.address, response.version(), self.attempts);
+        if let Some(meter) = &self.meter {
+            meter.update(|metrics| *metrics = Metrics { edge, protocol, attempts, ..*metrics });
+            return meter.clone();
+        }
+        let (sent, reused_connection) = self.first_link.expect("a response follows an attempt");
+        let compressed = response.extensions().get::<HeaderBytes>().map(|bytes| bytes.encoded);
+        let metrics = Metrics {
+            edge,
+            protocol,
+            attempts,
+            reused_connection,
+            sent: sent - self.accepted,
+            head: self.accepted.elapsed(),
+            finished: None,
+            request_header_bytes: compressed.unwrap_or_else(|| raw_size(&self.head.headers)),
+            request_body_bytes: 0,
+            response_header_bytes: raw_size(response.headers()),
+            response_body_bytes: 0,
+        };
+        let meter = Meter::new(self.accepted, metrics);
+        self.body.report_to(&meter);
+        self.meter.insert(meter).clone()
     }
 
     /// Goes on after the response's body has failed or fallen silent on `link`. The new head must come by `deadline`.
@@ -136,7 +170,7 @@ impl Call {
         deadline: Instant,
     ) -> Result<Answer, Error> {
         self.deadline = deadline;
-        self.recover(link, Setback::on(link, error)).await?;
+        self.recover(link, Failure::on(link, error)).await?;
         self.run().await
     }
 
@@ -149,7 +183,7 @@ impl Call {
                     self.keep_detour();
                     return Ok(stamp);
                 }
-                Err(setback) => self.recover(&link, setback).await?,
+                Err(failure) => self.recover(&link, failure).await?,
             }
         }
     }
@@ -169,15 +203,16 @@ impl Call {
         conclude(error, self.may_have_run, self.handle.as_ref())
     }
 
-    async fn make_attempts(&mut self, stragglers: &Stragglers) -> Result<Answer, Error> {
+    async fn make_attempts(&mut self, hedges: &Hedges) -> Result<Answer, Error> {
         loop {
             let link = self.link().await?;
-            match self.attempt(&link, stragglers).await {
+            self.first_link.get_or_insert_with(|| (Instant::now(), link.connected_at <= self.accepted));
+            match self.attempt(&link, hedges).await {
                 Ok(response) => {
                     self.keep_detour();
                     return Ok((response, link));
                 }
-                Err(setback) => Box::pin(self.recover(&link, setback)).await?,
+                Err(failure) => Box::pin(self.recover(&link, failure)).await?,
             }
         }
     }
@@ -189,7 +224,7 @@ impl Call {
             answering: !self.head.method.is_idempotent(),
         };
         if let Some(detour) = &self.detour {
-            let deadline = self.deadline.min(Instant::now() + DETOUR_PATIENCE);
+            let deadline = self.deadline.min(Instant::now() + DETOUR_TIMEOUT);
             match detour.link(Need { deadline, ..need }).await {
                 Ok(link) => return Ok(link),
                 Err(_) => self.detour = None,
@@ -208,11 +243,11 @@ impl Call {
         }
     }
 
-    async fn attempt(&mut self, link: &Link, stragglers: &Stragglers) -> Result<Response<Body>, Setback> {
+    async fn attempt(&mut self, link: &Link, hedges: &Hedges) -> Result<Response<Body>, Failure> {
         if self.handle.is_some() {
             Box::pin(self.check_ledger(link)).await?;
         }
-        let body = self.body.replay().ok_or_else(|| Setback {
+        let body = self.body.replay().ok_or_else(|| Failure {
             error: Error::new(
                 Outcome::NotProcessed,
                 ErrorKind::TooLarge,
@@ -222,7 +257,7 @@ impl Call {
         })?;
         if !self.body.has_ended() {
             // Earlier attempts will never get the rest of the body, so what they answer is about a stalled one.
-            stragglers.cancel();
+            hedges.cancel();
         }
         // Only a payment's head differs from one attempt to the next.
         let mut head = self.head.clone();
@@ -255,11 +290,11 @@ impl Call {
             biased;
             sent = &mut attempt => sent,
             () = leave => {
-                stragglers.keep(attempt, link.clone(), self.deadline);
+                hedges.keep(attempt, link.clone(), self.deadline);
                 Err(left_behind())
             }
         };
-        self.judge(link, sent.map_err(|error| Setback::on(link, error))?).await
+        self.judge(link, sent.map_err(|error| Failure::on(link, error))?).await
     }
 
     /// Waits until a streamed body has ended while `link` is silent, for ever if it cannot be sent again.
@@ -274,14 +309,14 @@ impl Call {
     }
 
     /// Fixes the handle's stamp while that is still safe, and after that keeps it from servers with no ledger.
-    async fn check_ledger(&mut self, link: &Link) -> Result<(), Setback> {
+    async fn check_ledger(&mut self, link: &Link) -> Result<(), Failure> {
         let stamp = self.stamp_of(link).await?;
         if self.may_restamp() {
             self.handle = self.handle.take().map(|handle| handle.restamped(stamp));
         } else if stamp.is_none() && self.handle.as_ref().and_then(Handle::stamp).is_some() {
             let cause = format!("{} keeps no ledger, so it could run the request twice", link.target.address);
             let error = Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause);
-            return Err(Setback { error, remedy: Remedy::BackOff(Duration::ZERO) });
+            return Err(Failure { error, remedy: Remedy::BackOff(Duration::ZERO) });
         }
         Ok(())
     }
@@ -290,17 +325,17 @@ impl Call {
         !self.handle_is_shared && !self.may_have_run
     }
 
-    async fn stamp_of(&mut self, link: &Link) -> Result<Option<Stamp>, Setback> {
+    async fn stamp_of(&mut self, link: &Link) -> Result<Option<Stamp>, Failure> {
         let stamp = tokio::select! {
             biased;
             stamp = payments::stamp_of(link, &self.head.uri, self.remaining()) => stamp,
             () = link.abandoned() => Err(left_behind().with_outcome(Outcome::NotProcessed)),
         };
-        stamp.map_err(|error| Setback::on(link, error))
+        stamp.map_err(|error| Failure::on(link, error))
     }
 
     /// Sorts the responses that are for the app from the verdicts that are for the client.
-    async fn judge(&mut self, link: &Link, response: Response<Body>) -> Result<Response<Body>, Setback> {
+    async fn judge(&mut self, link: &Link, response: Response<Body>) -> Result<Response<Body>, Failure> {
         use Outcome::{NotProcessed, OutcomeUnknown};
 
         let Some(verdict) = Verdict::from_headers(response.headers()) else { return Ok(response) };
@@ -315,7 +350,7 @@ impl Call {
                     *link.announcement.lock() = Some(Announcement::new(Some(stamp)));
                 }
                 // A fixed stamp may yet suit another edge, but no amount of waiting makes it suit this one.
-                let worth_trying = self.may_restamp() || self.tally.refusals == 0;
+                let worth_trying = self.may_restamp() || self.policy.refusals == 0;
                 (NotProcessed, if worth_trying { Remedy::BackOff(Duration::ZERO) } else { Remedy::None })
             }
             Verdict::Running => (OutcomeUnknown, Remedy::AskAgain(retry_after)),
@@ -324,7 +359,7 @@ impl Call {
             Verdict::Unknown if self.handle.is_some() => (OutcomeUnknown, Remedy::None),
             // One backend may be stuck. After two the request itself is slow, and more copies only add load.
             Verdict::Unknown
-                if response.status() == StatusCode::GATEWAY_TIMEOUT && self.tally.refusals > 0 =>
+                if response.status() == StatusCode::GATEWAY_TIMEOUT && self.policy.refusals > 0 =>
             {
                 (OutcomeUnknown, Remedy::None)
             }
@@ -337,14 +372,14 @@ impl Call {
                 return Ok(response);
             }
         };
-        Err(Setback { error: Box::pin(edge_error(outcome, response)).await, remedy })
+        Err(Failure { error: Box::pin(edge_error(outcome, response)).await, remedy })
     }
 
     /// Waits until it is time for the next attempt, or fails if there is to be none.
-    async fn recover(&mut self, link: &Link, Setback { error, remedy }: Setback) -> Result<(), Error> {
+    async fn recover(&mut self, link: &Link, Failure { error, remedy }: Failure) -> Result<(), Error> {
         self.may_have_run |= error.outcome() == Outcome::OutcomeUnknown;
         let is_safe = if self.may_have_run { self.may_repeat() } else { self.body.can_replay() };
-        let pause = self.tally.pause_for(remedy, self.may_have_run && self.handle.is_some());
+        let pause = self.policy.pause_for(remedy, self.may_have_run && self.handle.is_some());
         let Some(pause) = pause.filter(|pause| is_safe && Instant::now() + *pause < self.deadline) else {
             return Err(self.fail(error));
         };
@@ -367,7 +402,7 @@ impl Call {
     /// With no budget for a retry of its own, waits to see whether those of others find a better edge.
     async fn follow_the_others(&mut self, overloaded: &Link) -> bool {
         let was_on_detour = self.detour.take().is_some();
-        let give_up = self.deadline.min(Instant::now() + DETOUR_PATIENCE);
+        let give_up = self.deadline.min(Instant::now() + DETOUR_TIMEOUT);
         !was_on_detour && timeout_at(give_up, self.route.leaves(&overloaded.target)).await.is_ok()
     }
 

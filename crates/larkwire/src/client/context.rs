@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use larkwire_proto::qpack::Minter;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::{Minter, Stats};
+use super::metrics::Stats;
 use crate::{ConnectOptions, Timeouts};
 
 pub(super) struct Context {

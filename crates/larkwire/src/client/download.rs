@@ -19,13 +19,14 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::ReusableBoxFuture;
 
 use super::call::{Call, conclude};
+use super::hedge::Answer;
 use super::inquest;
 use super::link::Link;
+use super::metrics::Meter;
+use super::retry::left_behind;
 use super::route::Route;
-use super::setback::left_behind;
 use super::sources::{Identity, Read, Sources, changed};
-use super::stragglers::Answer;
-use super::timing::after;
+use super::timer::after;
 use crate::payment::{Handle, Verdict};
 use crate::{Body, Error, ErrorKind, Outcome};
 
@@ -34,7 +35,9 @@ type Next = Option<Result<Frame<Bytes>, Error>>;
 /// Runs `call` to its response.
 pub(super) async fn fetch(mut call: Call) -> Result<Response<Body>, Error> {
     let (response, link) = call.run().await?;
+    let meter = response.extensions().get::<Meter>().expect("a call measures its response").clone();
     if response.body().is_end_stream() {
+        meter.finish();
         return Ok(response);
     }
     let is_event_stream = response
@@ -58,7 +61,7 @@ pub(super) async fn fetch(mut call: Call) -> Result<Response<Body>, Error> {
             has_failed_once: false,
             failure: None,
         });
-        Body::new(Resumable { next: Some(ReusableBoxFuture::new(download.next())), remaining })
+        Body::new(Resumable { next: Some(ReusableBoxFuture::new(download.next())), remaining, meter })
     }))
 }
 
@@ -172,6 +175,7 @@ struct Resumable {
     /// `None` once the body has ended or failed.
     next: Option<ReusableBoxFuture<'static, (Box<Download>, Next)>>,
     remaining: Option<u64>,
+    meter: Meter,
 }
 
 impl http_body::Body for Resumable {
@@ -186,13 +190,21 @@ impl http_body::Body for Resumable {
                 future.set(download.next());
                 let read = frame.data_ref().map_or(0, |data| data.len() as u64);
                 self.remaining = self.remaining.map(|remaining| remaining.saturating_sub(read));
+                self.meter.update(|metrics| metrics.response_body_bytes += read);
+                // A reader that knows the length may stop here.
+                if self.remaining == Some(0) {
+                    self.meter.finish();
+                }
             }
             // A reader that polls on after an error must not find what looks like the body's end.
             Some(Err(error)) => {
                 let error = error.clone();
                 future.set(async move { (download, Some(Err(error))) });
             }
-            None => self.next = None,
+            None => {
+                self.next = None;
+                self.meter.finish();
+            }
         }
         Poll::Ready(next)
     }

@@ -12,13 +12,13 @@ use futures_util::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::channel::Need;
 use super::link::{Link, PING_TIME, Transport};
 use super::route::Route;
-use super::uplink::Need;
 use crate::ErrorKind;
 
 /// How long the fresh dials have, beside a ping's round trip, and the pause after one that was answered.
-const PATIENCE: Duration = Duration::from_millis(800);
+const TIMEOUT: Duration = Duration::from_millis(800);
 
 /// A link's one inquest. Any of the responses that wait for it drives it, and it ends with the last of them.
 #[derive(Default)]
@@ -57,18 +57,18 @@ async fn hold(route: &Route, link: &Link) {
             continue;
         }
         let others_still_answer = async {
-            sleep(PATIENCE).await;
+            sleep(TIMEOUT).await;
             another_answers(route).await
         };
         tokio::select! {
-            () = answers_a_dial(route, link) => sleep(PATIENCE).await,
+            () = answers_a_dial(route, link) => sleep(TIMEOUT).await,
             they_do = others_still_answer => if they_do && link.silent_for() >= began.elapsed() { return },
         }
     }
 }
 
 async fn another_answers(route: &Route) -> bool {
-    let Ok(other) = route.main().link(Need::answering_by(Instant::now() + PATIENCE)).await else {
+    let Ok(other) = route.main().link(Need::answering_by(Instant::now() + TIMEOUT)).await else {
         return false;
     };
     other.ping();
@@ -92,7 +92,7 @@ async fn answers_a_dial(route: &Route, link: &Link) {
     // One handshake can be unlucky.
     tokio::select! {
         () = dial(Duration::ZERO) => {}
-        () = dial(PATIENCE / 3) => {}
-        () = dial(PATIENCE * 2 / 3) => {}
+        () = dial(TIMEOUT / 3) => {}
+        () = dial(TIMEOUT * 2 / 3) => {}
     }
 }

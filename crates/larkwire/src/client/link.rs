@@ -10,13 +10,14 @@ use http::request::Parts;
 use http::{Request, Response};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::announcement::Announcement;
 use super::context::Context;
 use super::edges::Target;
 use super::inquest::Inquest;
-use super::scout::{self, Scouting};
+use super::overload::{self, Overload};
 use super::tcp::Tcp;
 use crate::{Body, Connection, Error, Timeouts};
 
@@ -39,11 +40,12 @@ pub(super) struct Link(Arc<Inner>);
 
 pub(super) struct Inner {
     pub(super) target: Target,
+    pub(super) connected_at: Instant,
     /// What the server has said about its ledger, once it has.
     pub(super) announcement: Mutex<Option<Announcement>>,
     pub(super) inquest: Inquest,
     wire: Wire,
-    scouting: Scouting,
+    overload: Overload,
     abandoned: CancellationToken,
     used: Notify,
     has_served: AtomicBool,
@@ -77,10 +79,11 @@ impl Link {
         };
         Ok(Self(Arc::new(Inner {
             target,
+            connected_at: Instant::now(),
             announcement: Mutex::new(announcement),
             inquest: Inquest::default(),
             wire,
-            scouting: Scouting::default(),
+            overload: Overload::default(),
             abandoned: CancellationToken::new(),
             used: Notify::new(),
             has_served: AtomicBool::new(false),
@@ -93,10 +96,10 @@ impl Link {
         body: Body,
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
-        if !scout::is_bulk(head) {
+        if !overload::is_bulk(head) {
             return self.send_now(head, body, timeouts).await;
         }
-        self.scouting
+        self.overload
             .send(timeouts.head, |left| self.send_now(head, body, Timeouts { head: left, ..timeouts }))
             .await
     }
@@ -105,12 +108,12 @@ impl Link {
         self.used.notify_waiters();
         let response = match &self.wire {
             Wire::Quic(connection) => {
-                connection.pause_repair(self.scouting.is_busy());
+                connection.pause_repair(self.overload.is_busy());
                 connection.exchange(head, body, timeouts).await
             }
             Wire::Tcp(tcp) => Box::pin(tcp.send(Request::from_parts(head.clone(), body), timeouts)).await,
         }?;
-        self.scouting.hear(response.headers());
+        self.overload.hear(response.headers());
         self.has_served.store(true, Relaxed);
         Ok(response)
     }
@@ -207,7 +210,7 @@ impl Link {
     }
 
     pub(super) fn answer_time(&self) -> Duration {
-        let is_prompt = self.quic().is_some() && !self.scouting.is_busy();
+        let is_prompt = self.quic().is_some() && !self.overload.is_busy();
         self.rtt() + if is_prompt { ANSWER_SLACK } else { QUEUED_ANSWER_SLACK }
     }
 

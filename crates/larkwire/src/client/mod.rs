@@ -15,32 +15,33 @@
 //! - its method is idempotent, or
 //! - it has an idempotency key, and the edge has a ledger that holds it to one execution.
 
-// From the request down: a `call` makes attempts, on links that a `route` gives it. Behind a route's `uplink`, a
+// From the request down: a `call` makes attempts, on links that a `route` gives it. Behind a route's `channel`, a
 // `supervisor` keeps one `link` alive, and replaces it with the winner of a `race` among the known `edges`.
 mod announcement;
 mod builder;
 mod call;
+mod channel;
 mod context;
 mod download;
 mod edges;
+mod happy_eyeballs;
+mod hedge;
 mod host;
 mod inquest;
-mod line;
 mod link;
+mod metrics;
 #[cfg(feature = "opentelemetry")]
 mod otel;
+mod overload;
 mod payments;
-mod race;
+mod retry;
 mod route;
-mod scout;
-mod setback;
 mod sources;
-mod stragglers;
 mod supervisor;
 mod tcp;
-mod timing;
-mod uplink;
+mod timer;
 mod upload;
+mod wait_queue;
 
 use std::fmt;
 use std::sync::Arc;
@@ -54,19 +55,16 @@ use tokio::time::Instant;
 pub use self::builder::{BuildError, Builder};
 use self::call::Call;
 pub use self::edges::SavedState;
+pub use self::metrics::{Attempts, Meter, Metrics, Stats};
 #[cfg(feature = "opentelemetry")]
 pub use self::otel::MintedIds;
+pub(crate) use self::overload::SHEDDING;
 use self::payments::Prepared;
 pub use self::payments::{Status, Unkeyed};
 use self::route::Routes;
-pub(crate) use self::scout::SHEDDING;
+pub use self::upload::REPLAY_LIMIT;
 use crate::payment::Handle;
 use crate::{Body, BoxError, Connection, Error, ErrorKind, Outcome};
-
-/// The most bytes of a streamed body that are kept so that its request can be sent again.
-///
-/// Past this, a request whose edge fails ends in an error. A request body in memory has no such limit.
-pub const REPLAY_LIMIT: usize = 256 * 1024;
 
 /// Sends requests. Clones share their connection, so an app needs just one.
 ///
@@ -142,8 +140,8 @@ impl Client {
                 "this client has no edge to connect to",
             )
         })?;
-        let deadline = timing::after(Instant::now(), self.routes.context().timeouts.head);
-        route.main().link(uplink::Need::answering_by(deadline)).await.map(drop)
+        let deadline = timer::after(Instant::now(), self.routes.context().timeouts.head);
+        route.main().link(channel::Need::answering_by(deadline)).await.map(drop)
     }
 
     /// Tells the client that the phone is on another network, as when Wi-Fi gives way to cellular.
@@ -187,6 +185,21 @@ impl Client {
     }
 }
 
+impl Builder {
+    /// Checks the settings. Nothing is sent until the client is used.
+    pub fn build(self) -> Result<Client, BuildError> {
+        Ok(Client { routes: Arc::new(self.into_routes()?) })
+    }
+}
+
+#[cfg(feature = "opentelemetry")]
+impl MintedIds {
+    /// Draws its IDs from `client`'s [`minter`](Client::minter).
+    pub fn new(client: &Client) -> Self {
+        Self(client.minter().clone())
+    }
+}
+
 impl<B> tower_service::Service<Request<B>> for Client
 where
     B: http_body::Body<Error: Into<BoxError>> + Send + 'static,
@@ -209,24 +222,4 @@ impl fmt::Debug for Client {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Client").field("stats", &self.stats()).finish_non_exhaustive()
     }
-}
-
-/// A response extension: how many attempts it took to get the response's head.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Attempts(pub u32);
-
-/// What a [`Client`] has had to do.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[non_exhaustive]
-pub struct Stats {
-    /// Handshakes started, over QUIC or TCP.
-    pub dials: u64,
-    /// Connections put to use.
-    pub connections: u64,
-    /// Those of them that ran over TCP.
-    pub tcp_connections: u64,
-    /// Times that a silent edge was left for one that answered.
-    pub moves: u64,
-    /// Attempts after a request's first.
-    pub retries: u64,
 }

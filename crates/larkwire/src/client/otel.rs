@@ -13,14 +13,7 @@ use opentelemetry_sdk::trace::IdGenerator;
 ///     .build();
 /// ```
 #[derive(Clone, Debug)]
-pub struct MintedIds(Minter);
-
-impl MintedIds {
-    /// Draws its IDs from `client`'s [`minter`](super::Client::minter).
-    pub fn new(client: &super::Client) -> Self {
-        Self(client.minter().clone())
-    }
-}
+pub struct MintedIds(pub(super) Minter);
 
 impl IdGenerator for MintedIds {
     fn new_trace_id(&self) -> TraceId {

@@ -7,10 +7,10 @@ use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::request::Parts;
 use http::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 
-use super::REPLAY_LIMIT;
 use super::announcement::Announcement;
 use super::link::Link;
-use super::setback::edge_error;
+use super::retry::edge_error;
+use super::upload::REPLAY_LIMIT;
 use crate::payment::{self, Handle, Query, Stamp, Verdict};
 use crate::{Body, Error, Outcome, Timeouts};
 

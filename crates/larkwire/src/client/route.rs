@@ -1,4 +1,4 @@
-//! Which edges a request goes to, and over which uplink.
+//! Which edges a request goes to, and over which channel.
 
 use std::sync::{Arc, Weak};
 
@@ -7,12 +7,12 @@ use http::uri::Scheme;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::channel::Channel;
 use super::context::Context;
 use super::edges::{Edges, SavedState, Target};
 use super::host::Host;
 use super::link::Link;
-use super::setback::Budget;
-use super::uplink::Uplink;
+use super::retry::RetryBudget;
 use crate::{Connection, Error, ErrorKind, Outcome};
 
 /// How many hosts a client without edges stays connected to.
@@ -90,15 +90,15 @@ impl Routes {
 
 /// A set of edges that can stand in for each other.
 ///
-/// Requests use the main uplink. Those that its edge turns away try a detour to another edge, which becomes
-/// the main uplink only if it serves them. So a phone leaves an edge that has lost its backends, but stays
+/// Requests use the main channel. Those that its edge turns away try a detour to another edge, which becomes
+/// the main channel only if it serves them. So a phone leaves an edge that has lost its backends, but stays
 /// where it is when the whole fleet has lost its ledger.
 pub(super) struct Route {
     pub(super) context: Arc<Context>,
-    pub(super) budget: Budget,
+    pub(super) budget: RetryBudget,
     edges: Arc<Mutex<Edges>>,
-    main: Mutex<Option<Arc<Uplink>>>,
-    detour: Mutex<Weak<Uplink>>,
+    main: Mutex<Option<Arc<Channel>>>,
+    detour: Mutex<Weak<Channel>>,
     promoted: Notify,
 }
 
@@ -111,46 +111,46 @@ impl Route {
             main: Mutex::default(),
             detour: Mutex::default(),
             promoted: Notify::new(),
-            budget: Budget::default(),
+            budget: RetryBudget::default(),
         })
     }
 
-    pub(super) fn main(&self) -> Arc<Uplink> {
+    pub(super) fn main(&self) -> Arc<Channel> {
         let mut main = self.main.lock();
-        // An uplink's task ends with the runtime that it started in, and a client may outlive that.
-        main.take_if(|uplink| uplink.has_stopped());
-        main.get_or_insert_with(|| Uplink::start(self.context.clone(), self.edges.clone(), None)).clone()
+        // A channel's task ends with the runtime that it started in, and a client may outlive that.
+        main.take_if(|channel| channel.has_stopped());
+        main.get_or_insert_with(|| Channel::start(self.context.clone(), self.edges.clone(), None)).clone()
     }
 
     pub(super) fn current(&self) -> Option<Link> {
         self.main.lock().as_ref()?.current()
     }
 
-    /// An uplink to some other address than `refuser`'s, if there is one. It closes with its last request.
-    pub(super) fn detour(&self, refuser: &Target) -> Option<Arc<Uplink>> {
+    /// A channel to some other address than `refuser`'s, if there is one. It closes with its last request.
+    pub(super) fn detour(&self, refuser: &Target) -> Option<Arc<Channel>> {
         let mut detour = self.detour.lock();
-        if let Some(uplink) = detour.upgrade() {
-            return Some(uplink);
+        if let Some(channel) = detour.upgrade() {
+            return Some(channel);
         }
         let avoid = refuser.address;
         self.edges.lock().targets().iter().find(|target| target.address != avoid)?;
         self.edges.lock().demote(refuser);
-        let uplink = Uplink::start(self.context.clone(), self.edges.clone(), Some(avoid));
-        *detour = Arc::downgrade(&uplink);
-        Some(uplink)
+        let channel = Channel::start(self.context.clone(), self.edges.clone(), Some(avoid));
+        *detour = Arc::downgrade(&channel);
+        Some(channel)
     }
 
-    /// Makes a detour that has served a request the main uplink.
-    pub(super) fn promote(&self, uplink: &Arc<Uplink>) {
+    /// Makes a detour that has served a request the main channel.
+    pub(super) fn promote(&self, channel: &Arc<Channel>) {
         let mut detour = self.detour.lock();
-        if detour.as_ptr() == Arc::as_ptr(uplink) {
+        if detour.as_ptr() == Arc::as_ptr(channel) {
             *detour = Weak::new();
-            *self.main.lock() = Some(uplink.clone());
+            *self.main.lock() = Some(channel.clone());
             self.promoted.notify_waiters();
         }
     }
 
-    /// Waits for the main uplink to be to some other address than `target`'s.
+    /// Waits for the main channel to be to some other address than `target`'s.
     pub(super) async fn leaves(&self, target: &Target) {
         let promoted = self.promoted.notified();
         if self.current().is_some_and(|link| link.target == *target) {

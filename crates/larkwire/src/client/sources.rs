@@ -13,7 +13,8 @@ use http::{HeaderMap, Response, StatusCode};
 use http_body::{Body as _, Frame};
 
 use super::link::Link;
-use super::{REPLAY_LIMIT, SHEDDING};
+use super::overload::SHEDDING;
+use super::upload::REPLAY_LIMIT;
 use crate::payment::VERDICT;
 use crate::{Body, Error, ErrorKind, Outcome};
 

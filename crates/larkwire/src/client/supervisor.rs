@@ -15,10 +15,10 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::context::Context;
 use super::edges::Edges;
-use super::line::Line;
+use super::happy_eyeballs::{HappyEyeballs, Progress};
 use super::link::{Link, PING_TIME};
-use super::race::{Progress, Race};
-use super::timing::jittered;
+use super::timer::jittered;
+use super::wait_queue::WaitQueue;
 use crate::{Error, ErrorKind};
 
 /// How often a silent link is checked for an answer.
@@ -43,7 +43,7 @@ const UPGRADE_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_se
 pub(super) struct Shared {
     pub(super) context: Arc<Context>,
     pub(super) state: Mutex<State>,
-    pub(super) line: Line,
+    pub(super) queue: WaitQueue,
     /// Wakes an idle supervisor. It sets no timer while no request is open, to spare the battery.
     pub(super) activity: Notify,
 }
@@ -66,8 +66,12 @@ pub(super) fn start(
     edges: Arc<Mutex<Edges>>,
     avoid: Option<SocketAddr>,
 ) -> (Arc<Shared>, AbortHandle) {
-    let shared =
-        Arc::new(Shared { context, state: Mutex::default(), line: Line::default(), activity: Notify::new() });
+    let shared = Arc::new(Shared {
+        context,
+        state: Mutex::default(),
+        queue: WaitQueue::default(),
+        activity: Notify::new(),
+    });
     let supervisor = Supervisor {
         shared: shared.clone(),
         edges,
@@ -86,7 +90,7 @@ impl Shared {
     /// Changes the state in a way that the waiting requests must hear of.
     fn announce(&self, change: impl FnOnce(&mut State)) {
         change(&mut self.state.lock());
-        self.line.call_all();
+        self.queue.call_all();
     }
 
     fn wanted_until(&self) -> Option<Instant> {
@@ -134,7 +138,7 @@ impl Supervisor {
         while let Some(wanted_until) = self.shared.wanted_until() {
             match timeout_at(wanted_until, race.next()).await {
                 Ok(Progress::Won(link)) => return self.adopt(link),
-                Ok(Progress::Setback(error)) => {
+                Ok(Progress::Failure(error)) => {
                     let mut state = self.shared.state.lock();
                     // A refusal or a bad certificate explains more than the timeouts that follow it.
                     if state.last_error.is_none() || error.kind() != ErrorKind::Connect {
@@ -255,8 +259,8 @@ impl Supervisor {
         link.open_requests() == 0 && self.shared.wanted_until().is_none()
     }
 
-    fn race(&self) -> Race {
-        Race::new(self.shared.context.clone(), self.edges.clone(), self.avoid)
+    fn race(&self) -> HappyEyeballs {
+        HappyEyeballs::new(self.shared.context.clone(), self.edges.clone(), self.avoid)
     }
 
     fn adopt(&mut self, link: Link) {

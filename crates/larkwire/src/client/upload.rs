@@ -9,8 +9,13 @@ use http::HeaderMap;
 use http_body::{Body as _, Frame, SizeHint};
 use parking_lot::Mutex;
 
-use super::REPLAY_LIMIT;
+use super::metrics::Meter;
 use crate::{Body, Error, ErrorKind, Outcome};
+
+/// The most bytes of a streamed body that are kept so that its request can be sent again.
+///
+/// Past this, a request whose edge fails ends in an error. A request body in memory has no such limit.
+pub const REPLAY_LIMIT: usize = 256 * 1024;
 
 pub(super) enum Upload {
     Memory(Bytes),
@@ -23,7 +28,9 @@ pub(super) struct Recording {
     length: Option<u64>,
     /// All that `source` has given, or `None` once that is too much or it has failed.
     kept: Option<Vec<Kept>>,
+    /// How much `source` has given.
     kept_bytes: usize,
+    meter: Option<Meter>,
     ended: bool,
     /// Only the latest attempt may read, or two would each get a part of the stream.
     attempt: u32,
@@ -41,9 +48,28 @@ impl Upload {
             return Self::Memory(bytes.clone());
         }
         let length = source.size_hint().exact();
-        let recording =
-            Recording { source, length, kept: Some(Vec::new()), kept_bytes: 0, ended: false, attempt: 0 };
+        let recording = Recording {
+            source,
+            length,
+            kept: Some(Vec::new()),
+            kept_bytes: 0,
+            meter: None,
+            ended: false,
+            attempt: 0,
+        };
         Self::Stream(Arc::new(Mutex::new(recording)))
+    }
+
+    /// Has `meter` count the body's bytes, those to come too.
+    pub(super) fn report_to(&self, meter: &Meter) {
+        match self {
+            Self::Memory(bytes) => meter.update(|metrics| metrics.request_body_bytes = bytes.len() as u64),
+            Self::Stream(recording) => {
+                let mut recording = recording.lock();
+                recording.meter = Some(meter.clone());
+                recording.report();
+            }
+        }
     }
 
     pub(super) fn can_replay(&self) -> bool {
@@ -78,6 +104,12 @@ impl Upload {
 }
 
 impl Recording {
+    fn report(&self) {
+        if let Some(meter) = &self.meter {
+            meter.update(|metrics| metrics.request_body_bytes = self.kept_bytes as u64);
+        }
+    }
+
     fn has_ended(&self) -> bool {
         self.ended || self.source.is_end_stream()
     }
@@ -90,6 +122,7 @@ impl Recording {
                 Some(data) if data.is_empty() => return,
                 Some(data) => {
                     self.kept_bytes = self.kept_bytes.saturating_add(data.len());
+                    self.report();
                     (self.kept_bytes <= REPLAY_LIMIT).then(|| Kept::Data(data.clone()))
                 }
                 None => frame.trailers_ref().cloned().map(Kept::Trailers),

@@ -1,5 +1,6 @@
 //! A client's connection to one server.
 
+mod options;
 mod request;
 mod task;
 mod waiting;
@@ -9,14 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
+use http::request::Parts;
 use http::{Request, Response};
-use larkwire_proto::qpack::Minter;
-use larkwire_proto::{Config, Stats};
+use larkwire_proto::{Stats, Timeouts};
 
+pub use self::options::ConnectOptions;
 use self::task::Link;
 use crate::driver::{self, Phase, State};
-use crate::net::{Network, Udp};
-use crate::tls::ClientTls;
 use crate::{Body, Error, ErrorKind, Outcome};
 
 /// One HTTP/3 connection. It reports each failure as it happens and retries nothing; most apps want a
@@ -25,36 +25,6 @@ use crate::{Body, Error, ErrorKind, Outcome};
 /// Clones share the connection. It closes once every clone, request and body has been dropped.
 #[derive(Clone)]
 pub struct Connection(Arc<Link>);
-
-/// How to make a [`Connection`].
-#[derive(Clone, Debug)]
-#[non_exhaustive]
-pub struct ConnectOptions {
-    /// Whom to trust.
-    pub tls: ClientTls,
-    /// Limits, timers and extensions.
-    pub protocol: Arc<Config>,
-    /// Where packets go.
-    pub network: Arc<dyn Network>,
-    /// How long the handshake may take.
-    pub handshake_timeout: Duration,
-    /// The source of the IDs in this connection's requests, so that compact blocks need carry only a counter.
-    pub minter: Option<Minter>,
-}
-
-impl ConnectOptions {
-    /// A phone's defaults, over real UDP.
-    pub fn new(tls: ClientTls) -> Self {
-        let protocol = Arc::new(Config::client());
-        Self {
-            tls,
-            handshake_timeout: protocol.handshake_limit,
-            protocol,
-            network: Arc::new(Udp),
-            minter: None,
-        }
-    }
-}
 
 impl Connection {
     /// Connects to `remote`, which must prove that it is `server_name`. Needs a tokio runtime.
@@ -85,7 +55,7 @@ impl Connection {
 
     /// Sends a request, and returns once the response's head has arrived.
     ///
-    /// The URI must be absolute, unless there is a `host` header. A [`Timeouts`](crate::Timeouts) extension
+    /// The URI must be absolute, unless there is a `host` header. A [`Timeouts`] extension
     /// replaces the default deadlines, and a [`HeaderList`](crate::HeaderList) sets the order of the headers.
     /// The response has its own `HeaderList`, and the request's [`HeaderBytes`](crate::HeaderBytes).
     /// Dropping the future, or the body before its end, cancels the request.
@@ -96,6 +66,16 @@ impl Connection {
         let (connection, (head, body)) = (self.clone(), request.into_parts());
         let timeouts = head.extensions.get().copied().unwrap_or_default();
         async move { connection.exchange(&head, body, timeouts).await }
+    }
+
+    /// [`send`](Self::send), for a caller that keeps the head for another attempt.
+    pub(crate) fn exchange(
+        &self,
+        head: &Parts,
+        body: Body,
+        timeouts: Timeouts,
+    ) -> impl Future<Output = Result<Response<Body>, Error>> {
+        self.0.exchange(head, body, timeouts)
     }
 
     /// Waits for the connection to end, and says why it did.

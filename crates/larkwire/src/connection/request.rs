@@ -8,21 +8,20 @@ use http::{Method, Response, StatusCode, header};
 use http_body::Body as _;
 use larkwire_proto::{HeaderBytes, Timeouts};
 
-use super::Connection;
+use super::task::Link;
 use super::waiting::Unsent;
 use crate::driver::{self, Receiver};
 use crate::{Body, Error, ErrorKind, Outcome, message};
 
-impl Connection {
-    /// [`send`](Self::send), for a caller that keeps the head for another attempt.
-    pub(crate) async fn exchange(
+impl Link {
+    pub(super) async fn exchange(
         &self,
         head: &Parts,
         body: Body,
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
         let is_head = head.method == Method::HEAD;
-        let (mut receiver, header_bytes) = self.start(head, body, timeouts).await?;
+        let (mut receiver, header_bytes) = self.open_stream(head, body, timeouts).await?;
         let head = poll_fn(|cx| receiver.poll_head(cx)).await?;
         let mut response = message::response(head.fields).map_err(Error::unrepresentable)?;
         response.extensions_mut().insert(header_bytes);
@@ -33,7 +32,7 @@ impl Connection {
     }
 
     /// Waits for a stream, writes the head to it, and sets the body going.
-    async fn start(
+    async fn open_stream(
         &self,
         head: &Parts,
         body: Body,
@@ -44,10 +43,10 @@ impl Connection {
         let content = body.as_bytes().cloned().or_else(|| body.is_end_stream().then(Default::default));
 
         let request = Unsent { fields, content, timeouts, accepted: driver::now() };
-        let started = self.0.control.waiting.start(&self.0.session, request).await?;
+        let started = self.control.waiting.start(&self.session, request).await?;
         if let Some(mut sender) = started.sender {
             // An upload goes on while the caller reads the response, so it needs a task of its own.
-            self.0.runtime.spawn(async move {
+            self.runtime.spawn(async move {
                 let mut body = pin!(body);
                 poll_fn(|cx| sender.poll_body(cx, body.as_mut())).await;
             });

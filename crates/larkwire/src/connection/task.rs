@@ -11,7 +11,7 @@ use larkwire_proto::quic::{ConnectionId, ConnectionIdGenerator, Endpoint, Endpoi
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::ConnectOptions;
+use super::options::ConnectOptions;
 use super::waiting::Waiting;
 use crate::driver::{self, Driver, Notice, Phase, Session};
 use crate::net::{Datagram, Network, Socket};

@@ -24,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::errors::{from_unsent, unsent};
 use self::liveness::{Liveness, PING_AFTER, Watched, WatchedBody};
-use super::timing::after;
+use super::timer::after;
 use crate::{Body, Error, ErrorKind, Outcome, Timeouts};
 
 pub(super) const ALPN: &[&[u8]] = &[b"h2", b"http/1.1"];

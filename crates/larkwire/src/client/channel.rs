@@ -10,13 +10,13 @@ use tokio::time::{Instant, timeout_at};
 
 use super::context::Context;
 use super::edges::Edges;
-use super::line::Rank;
 use super::link::Link;
 use super::supervisor::{self, LISTEN_INTERVAL, Shared};
+use super::wait_queue::Rank;
 use crate::{Error, ErrorKind, Outcome};
 
 /// The requests' side of a supervisor. Dropping it stops the supervisor.
-pub(super) struct Uplink {
+pub(super) struct Channel {
     shared: Arc<Shared>,
     supervisor: AbortHandle,
 }
@@ -36,7 +36,7 @@ impl Need {
     }
 }
 
-impl Uplink {
+impl Channel {
     /// Starts a supervisor, whose first link will not be to `avoid`.
     pub(super) fn start(
         context: Arc<Context>,
@@ -58,7 +58,7 @@ impl Uplink {
     /// Waits for a link that takes requests. It gives up at the deadline, or when the request has spent the
     /// silence limit with no edge answering.
     pub(super) async fn link(&self, need: Need) -> Result<Link, Error> {
-        let Shared { context, state, line, activity } = &*self.shared;
+        let Shared { context, state, queue, activity } = &*self.shared;
         let hopeless_races = state.lock().hopeless_races;
         let asked = Instant::now();
         loop {
@@ -78,7 +78,7 @@ impl Uplink {
                 let look_again = if link.is_some() { give_up.min(now + LISTEN_INTERVAL) } else { give_up };
                 state.wanted_until = state.wanted_until.max(Some(give_up));
                 // Under the lock, so that no news can come between the look and the wait.
-                (line.join(need.rank), look_again)
+                (queue.join(need.rank), look_again)
             };
             activity.notify_one();
             _ = Box::pin(timeout_at(look_again, place.called())).await;
@@ -86,10 +86,10 @@ impl Uplink {
     }
 }
 
-impl Drop for Uplink {
+impl Drop for Channel {
     fn drop(&mut self) {
         self.supervisor.abort();
-        // A route that follows a detour drops its main uplink, whatever is still open on it.
+        // A route that follows a detour drops its main channel, whatever is still open on it.
         if let (Some(link), Ok(_)) = (self.current(), Handle::try_current()) {
             self.shared.see_out(link);
         }

@@ -22,9 +22,9 @@ pub(super) type Answer = (Response<Body>, Link);
 
 /// One request's attempts. Dropping it cancels them.
 #[derive(Default)]
-pub(super) struct Stragglers(Mutex<Vec<BoxFuture<'static, Option<Answer>>>>);
+pub(super) struct Hedges(Mutex<Vec<BoxFuture<'static, Option<Answer>>>>);
 
-impl Stragglers {
+impl Hedges {
     /// Takes over an attempt. It wakes nobody: the same task must go on to poll for an answer.
     pub(super) fn keep(
         &self,

@@ -20,7 +20,7 @@ use super::context::Context;
 use super::edges::{Edges, Target};
 use super::host::Host;
 use super::link::{Link, Transport};
-use super::timing::{at, jittered};
+use super::timer::{at, jittered};
 use crate::{Error, ErrorKind, Outcome};
 
 /// How long QUIC races alone, unless UDP is known to be blocked.
@@ -48,7 +48,7 @@ fn stagger(earlier_dials: u32) -> Duration {
 }
 
 /// One search for a link. Dropping it drops every dial.
-pub(super) struct Race {
+pub(super) struct HappyEyeballs {
     context: Arc<Context>,
     edges: Arc<Mutex<Edges>>,
     avoid: Option<SocketAddr>,
@@ -75,12 +75,12 @@ struct Tried {
 pub(super) enum Progress {
     Won(Link),
     /// A dial or a lookup failed, and the race goes on.
-    Setback(Error),
+    Failure(Error),
     /// Waiting will not help: no name resolves, or no address has a certificate to trust.
     Hopeless(Error),
 }
 
-impl Race {
+impl HappyEyeballs {
     pub(super) fn new(context: Arc<Context>, edges: Arc<Mutex<Edges>>, avoid: Option<SocketAddr>) -> Self {
         let now = Instant::now();
         let (names, udp_blocked, needs_lookup) = {
@@ -216,7 +216,7 @@ impl Race {
         match transport {
             Transport::Quic => Some(self.judge(error)),
             // A captive portal answers TCP with its own certificate, and then goes away.
-            Transport::Tcp => (error.kind() == ErrorKind::Tls).then_some(Progress::Setback(error)),
+            Transport::Tcp => (error.kind() == ErrorKind::Tls).then_some(Progress::Failure(error)),
         }
     }
 
@@ -233,7 +233,7 @@ impl Race {
         {
             Progress::Hopeless(error)
         } else {
-            Progress::Setback(error)
+            Progress::Failure(error)
         }
     }
 

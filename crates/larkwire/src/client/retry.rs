@@ -8,7 +8,7 @@ use http::Response;
 use tokio::time::timeout;
 
 use super::link::Link;
-use super::timing::jittered;
+use super::timer::jittered;
 use crate::{Body, Error, ErrorKind, Outcome};
 
 /// How many connections may fail under one request. It could be the request that brings them down.
@@ -21,7 +21,7 @@ const REFUSAL_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::fro
 const EXPLANATION: (Duration, usize) = (Duration::from_millis(250), 1024);
 
 /// An attempt that brought no response for the app, and what to do about it if another is safe.
-pub(super) struct Setback {
+pub(super) struct Failure {
     pub(super) error: Error,
     pub(super) remedy: Remedy,
 }
@@ -34,13 +34,13 @@ pub(super) enum Remedy {
     Resend,
     /// The edge is up but did not serve this. Pause at least so long, and try another if there is one.
     BackOff(Duration),
-    /// The edge is overloaded. Back off, and only within the [`Budget`].
+    /// The edge is overloaded. Back off, and only within the [`RetryBudget`].
     Shed,
     /// An earlier attempt is still running. Ask for its result after so long.
     AskAgain(Duration),
 }
 
-impl Setback {
+impl Failure {
     pub(super) fn on(link: &Link, error: Error) -> Self {
         let remedy = match (error.kind(), link.takes_requests()) {
             (ErrorKind::Rejected, true) => Remedy::Shed,
@@ -54,15 +54,15 @@ impl Setback {
     }
 }
 
-/// One request's setbacks so far.
+/// One request's failures so far.
 #[derive(Default)]
-pub(super) struct Tally {
+pub(super) struct RetryPolicy {
     lost_links: u32,
     pub(super) refusals: u32,
 }
 
-impl Tally {
-    /// Counts a setback, and returns how long to pause, or `None` to give up.
+impl RetryPolicy {
+    /// Counts a failure, and returns how long to pause, or `None` to give up.
     pub(super) fn pause_for(&mut self, remedy: Remedy, payment_in_doubt: bool) -> Option<Duration> {
         let [first, longest] = REFUSAL_PAUSES;
         let at_least = match remedy {
@@ -85,22 +85,22 @@ impl Tally {
 /// Holds the retries of shed requests to one for every ten responses, after a burst of five. Turning a request
 /// away costs an edge a good part of serving it, so free retries would keep it overloaded.
 #[derive(Default)]
-pub(super) struct Budget {
+pub(super) struct RetryBudget {
     /// How many responses it will take to pay for the retries so far.
-    debt: AtomicU32,
+    deficit: AtomicU32,
 }
 
-impl Budget {
+impl RetryBudget {
     const RETRY: u32 = 10;
-    const MAX_DEBT: u32 = 5 * Self::RETRY;
+    const MAX_DEFICIT: u32 = 5 * Self::RETRY;
 
     pub(super) fn spend(&self) -> bool {
-        let borrow = |debt| Some(debt + Self::RETRY).filter(|debt| *debt <= Self::MAX_DEBT);
-        self.debt.fetch_update(Relaxed, Relaxed, borrow).is_ok()
+        let borrow = |deficit| Some(deficit + Self::RETRY).filter(|deficit| *deficit <= Self::MAX_DEFICIT);
+        self.deficit.fetch_update(Relaxed, Relaxed, borrow).is_ok()
     }
 
     pub(super) fn earn(&self) {
-        _ = self.debt.fetch_update(Relaxed, Relaxed, |debt| debt.checked_sub(1));
+        _ = self.deficit.fetch_update(Relaxed, Relaxed, |deficit| deficit.checked_sub(1));
     }
 }
 

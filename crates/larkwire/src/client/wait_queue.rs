@@ -18,7 +18,7 @@ pub(super) struct Rank {
 }
 
 #[derive(Default)]
-pub(super) struct Line(Mutex<Waiting>);
+pub(super) struct WaitQueue(Mutex<Waiting>);
 
 #[derive(Default)]
 struct Waiting {
@@ -28,21 +28,21 @@ struct Waiting {
 
 type Key = (Rank, u64);
 
-/// Dropping it leaves the line.
+/// Dropping it leaves the queue.
 pub(super) struct Place<'a> {
-    line: &'a Line,
+    queue: &'a WaitQueue,
     key: Key,
     called: oneshot::Receiver<()>,
 }
 
-impl Line {
+impl WaitQueue {
     pub(super) fn join(&self, rank: Rank) -> Place<'_> {
         let (call, called) = oneshot::channel();
         let mut waiting = self.0.lock();
         waiting.joined += 1;
         let key = (rank, waiting.joined);
         waiting.places.insert(key, call);
-        Place { line: self, key, called }
+        Place { queue: self, key, called }
     }
 
     pub(super) fn call_all(&self) {
@@ -59,6 +59,6 @@ impl Place<'_> {
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        self.line.0.lock().places.remove(&self.key);
+        self.queue.0.lock().places.remove(&self.key);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! An edge has to decode a request to reject it, and at twice its capacity that alone takes all of its time.
 //! So once it has shed a bulk request, or says that it is shedding those of others, each burst of them sends a
-//! *scout* ahead. If the scout is answered the rest follow. If it is shed they fail as it did, unsent.
+//! *probe* ahead. If the probe is answered the rest follow. If it is shed they fail as it did, unsent.
 
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ pub(crate) const SHEDDING: HeaderName = HeaderName::from_static("larkwire-sheddi
 
 /// For how long after a warning the edge is taken to be overloaded.
 const BUSY_FOR: Duration = Duration::from_secs(5);
-/// For how long after a rejection bursts send a scout.
+/// For how long after a rejection bursts send a probe.
 const WARY_FOR: Duration = Duration::from_secs(30);
 /// How long after a rejection a new request is taken to belong to the same burst.
 const SHUT_FOR: Duration = Duration::from_millis(50);
@@ -27,21 +27,21 @@ const SHUT_FOR: Duration = Duration::from_millis(50);
 const SHUT_AFTER_WARNING: Duration = Duration::from_secs(1);
 /// How long after an answer the way is taken to be clear.
 const OPEN_FOR: Duration = Duration::from_millis(250);
-/// An edge sheds a bulk request sooner than this, so a scout that takes longer just has a slow backend.
-const PATIENCE: Duration = Duration::from_millis(2500);
+/// An edge sheds a bulk request sooner than this, so a probe that takes longer just has a slow backend.
+const TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// What one connection has learnt of its edge's load.
 #[derive(Default)]
-pub(super) struct Scouting {
+pub(super) struct Overload {
     news: Mutex<News>,
-    /// Held by the scout.
+    /// Held by the probe.
     lead: tokio::sync::Mutex<()>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct News {
     shed_at: Option<Instant>,
-    /// When a scout was last answered.
+    /// When a probe was last answered.
     cleared_at: Option<Instant>,
     warned_at: Option<Instant>,
 }
@@ -52,7 +52,7 @@ pub(super) fn is_bulk(head: &Parts) -> bool {
         && Priority::from_lines(head.headers.get_all("priority")).interactive() == Some(false)
 }
 
-impl Scouting {
+impl Overload {
     /// Whether the edge is overloaded. Its delays and losses are then its own, and copies of packets, pings
     /// and second dials would only add to them.
     pub(super) fn is_busy(&self) -> bool {
@@ -66,7 +66,7 @@ impl Scouting {
         }
     }
 
-    /// Runs `send` for a bulk request, with what is left of `limit`, unless its scout is shed.
+    /// Runs `send` for a bulk request, with what is left of `limit`, unless its probe is shed.
     pub(super) async fn send<T, F: Future<Output = Result<T, Error>>>(
         &self,
         limit: Duration,
@@ -74,7 +74,7 @@ impl Scouting {
     ) -> Result<T, Error> {
         let (asked, mut lead) = (Instant::now(), None);
         if self.is_busy() || is_recent(self.news.lock().shed_at, WARY_FOR) {
-            lead = Box::pin(timeout(PATIENCE.min(limit / 2), self.lead.lock())).await.ok();
+            lead = Box::pin(timeout(TIMEOUT.min(limit / 2), self.lead.lock())).await.ok();
             let News { shed_at, cleared_at, .. } = *self.news.lock();
             let shut_for = if self.is_busy() { SHUT_AFTER_WARNING } else { SHUT_FOR };
             if cleared_at > shed_at && cleared_at.is_some_and(|at| asked < at + OPEN_FOR) {
@@ -114,7 +114,7 @@ mod tests {
     const ROUND_TRIP: Duration = Duration::from_millis(100);
 
     /// Asks for 40 tiles. Returns how many were sent, how many answered, and how long it all took.
-    async fn burst(scouting: &Scouting, edge_sheds: bool, delay: Duration) -> (usize, usize, Duration) {
+    async fn burst(overload: &Overload, edge_sheds: bool, delay: Duration) -> (usize, usize, Duration) {
         sleep(SECOND).await;
         let (began, sent) = (Instant::now(), Cell::new(0));
         let send = async |_| {
@@ -126,7 +126,7 @@ mod tests {
                 Ok(())
             }
         };
-        let results = join_all((0..40).map(|_| scouting.send(30 * SECOND, send))).await;
+        let results = join_all((0..40).map(|_| overload.send(30 * SECOND, send))).await;
         let mut errors = results.iter().filter_map(|result| result.as_ref().err());
         assert!(errors.all(|error| error.outcome() == Outcome::NotProcessed));
         (sent.get(), results.iter().flatten().count(), began.elapsed())
@@ -134,20 +134,20 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_edge_that_sheds_is_sent_one_request_of_each_burst_until_it_answers() {
-        let scouting = Scouting::default();
-        assert_eq!(burst(&scouting, false, ROUND_TRIP).await, (40, 40, ROUND_TRIP));
-        assert_eq!(burst(&scouting, true, ROUND_TRIP).await, (40, 0, ROUND_TRIP));
-        assert_eq!(burst(&scouting, true, ROUND_TRIP).await, (1, 0, ROUND_TRIP));
-        assert_eq!(burst(&scouting, false, ROUND_TRIP).await, (40, 40, 2 * ROUND_TRIP));
+        let overload = Overload::default();
+        assert_eq!(burst(&overload, false, ROUND_TRIP).await, (40, 40, ROUND_TRIP));
+        assert_eq!(burst(&overload, true, ROUND_TRIP).await, (40, 0, ROUND_TRIP));
+        assert_eq!(burst(&overload, true, ROUND_TRIP).await, (1, 0, ROUND_TRIP));
+        assert_eq!(burst(&overload, false, ROUND_TRIP).await, (40, 40, 2 * ROUND_TRIP));
         sleep(WARY_FOR).await;
-        assert_eq!(burst(&scouting, false, ROUND_TRIP).await, (40, 40, ROUND_TRIP));
+        assert_eq!(burst(&overload, false, ROUND_TRIP).await, (40, 40, ROUND_TRIP));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_scout_does_not_hold_the_others_for_long() {
-        let scouting = Scouting::default();
-        burst(&scouting, true, ROUND_TRIP).await;
-        assert_eq!(burst(&scouting, false, 20 * SECOND).await, (40, 40, 20 * SECOND + PATIENCE));
+        let overload = Overload::default();
+        burst(&overload, true, ROUND_TRIP).await;
+        assert_eq!(burst(&overload, false, 20 * SECOND).await, (40, 40, 20 * SECOND + TIMEOUT));
     }
 
     #[test]

@@ -1,0 +1,40 @@
+//! A connection's settings.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkwire_proto::Config;
+use larkwire_proto::qpack::Minter;
+
+use crate::net::{Network, Udp};
+use crate::tls::ClientTls;
+
+/// How to make a [`Connection`](crate::Connection).
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct ConnectOptions {
+    /// Whom to trust.
+    pub tls: ClientTls,
+    /// Limits, timers and extensions.
+    pub protocol: Arc<Config>,
+    /// Where packets go.
+    pub network: Arc<dyn Network>,
+    /// How long the handshake may take.
+    pub handshake_timeout: Duration,
+    /// The source of the IDs in this connection's requests, so that compact blocks need carry only a counter.
+    pub minter: Option<Minter>,
+}
+
+impl ConnectOptions {
+    /// A phone's defaults, over real UDP.
+    pub fn new(tls: ClientTls) -> Self {
+        let protocol = Arc::new(Config::client());
+        Self {
+            tls,
+            handshake_timeout: protocol.handshake_limit,
+            protocol,
+            network: Arc::new(Udp),
+            minter: None,
+        }
+    }
+}
