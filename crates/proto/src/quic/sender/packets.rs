@@ -96,6 +96,10 @@ impl Sender {
 
     /// A packet has been decrypted, and noq is about to read it. Returns false if it must not.
     pub(in crate::quic) fn on_opened(&mut self, number: u64, payload: &mut BytesMut) -> bool {
+        // noq would drop it unread, and so would not close the connection over a false acknowledgement in it.
+        if self.arrivals.is_duplicate(number) {
+            return false;
+        }
         let arrival = self.arrivals.place(number);
         if !self.established {
             self.finished_overtaken = true;
@@ -219,5 +223,31 @@ impl Sender {
     fn awaits_accept(&self, id: StreamId) -> bool {
         let allowed = self.accepted..self.accepted + self.bidi_streams;
         id.dir() == Dir::Bi && id.initiator() != self.side && allowed.contains(&id.index())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use noq_proto::Side;
+
+    use super::*;
+    use crate::quic::Config;
+
+    #[test]
+    fn a_repeated_or_very_old_packet_number_acknowledges_nothing() {
+        let mut sender = Sender::new(Instant::now(), Side::Server, &Config::server());
+        sender.established = true;
+        let mut ping = [0x01];
+        for number in [3, 500, 498] {
+            assert!(sender.on_opened(number, &mut BytesMut::from(&ping[..])));
+        }
+        sender.on_sealing(0, 30, &mut ping);
+        let ack_all = || BytesMut::from(&[0x02, 0x81, 0, 0, 0, 0, 0, 0x81, 0, 0, 0][..]);
+        for number in [500, 498, 3, 4] {
+            assert!(!sender.on_opened(number, &mut ack_all()));
+            assert_eq!(sender.flight.bytes(), 30);
+        }
+        assert!(sender.on_opened(499, &mut BytesMut::from(&[0x02, 0, 0, 0, 0][..])));
+        assert_eq!(sender.flight.bytes(), 0);
     }
 }
