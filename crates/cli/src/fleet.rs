@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use larkwire::tls::ClientTls;
 use larkwire_lab::fleet::{self, Fleet, Options, Progress, Target};
 use larkwire_lab::history;
-use larkwire_lab::report::{Report, grouped};
+use larkwire_lab::report::{Floor, Report, grouped};
 use larkwire_lab::workload::WARM_UP;
 
 use crate::process;
@@ -111,16 +111,20 @@ impl Args {
 async fn watch(options: Options, show_progress: bool) -> anyhow::Result<Report> {
     let mut interrupt = pin!(process::stop_signal()?);
     let mut interrupted = false;
+    let (mut workload, link) = (options.workload.clone(), options.link.clone());
     let mut fleet = Fleet::start(options)?;
     let mut ticks = tokio::time::interval_at((fleet.epoch() + PROGRESS_PERIOD).into(), PROGRESS_PERIOD);
     loop {
         tokio::select! {
-            report = fleet.report() => return report,
+            report = fleet.report() => {
+                return Ok(Report { floor: link.map(|link| Floor::of(&workload, &link)), ..report? });
+            }
             () = &mut interrupt => {
                 anyhow::ensure!(!interrupted, "interrupted with requests still open");
                 eprintln!("Waiting for the open requests. Press Ctrl-C again to give up on them.");
                 interrupted = true;
                 interrupt.set(process::stop_signal()?);
+                workload = workload.until(fleet.epoch().elapsed());
                 fleet.stop();
             }
             _ = ticks.tick(), if show_progress => {

@@ -14,6 +14,7 @@ mod qpack;
 mod request;
 mod scenario;
 mod sim;
+mod trace;
 mod values;
 
 use std::process::ExitCode;
@@ -45,6 +46,8 @@ enum Command {
     Backend(backend::Args),
     /// Relay UDP, giving each client its own emulated link
     Link(link::Args),
+    /// Print a generated cellular link, in the format of recorded ones
+    Trace(trace::Args),
     /// Run many phones in one process, and check every response
     Fleet(fleet::Args),
     /// Run phones and an edge in virtual time
@@ -68,6 +71,7 @@ fn main() -> ExitCode {
         Command::Ledger(args) => ledger::run(args),
         Command::Backend(args) => backend::run(args),
         Command::Link(args) => link::run(args),
+        Command::Trace(args) => trace::run(args),
         Command::Fleet(args) => fleet::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Check(args) => check::run(args),

@@ -1,7 +1,7 @@
 //! The network under one thread's phones: an emulated link for each, over a bounded pool of real UDP sockets.
 //!
 //! While the pool lasts every connection has a socket to itself. Beyond that they share, as phones behind a carrier's
-//! NAT share an address, and are told apart by the tag in their connection IDs.
+//! NAT share an address, and are told apart by the phone's number in their connection IDs.
 
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
@@ -43,8 +43,9 @@ struct State {
     pool_size: u32,
     sockets: FxHashMap<SocketId, UdpSocket>,
     ports_opened: u32,
-    /// A phone's index is its tag.
     phones: Vec<Phone>,
+    /// Each phone's index, by the number that its connection IDs start with.
+    indexes: FxHashMap<u32, u32>,
     /// When each phone's links next deliver. An entry that differs from [`Phone::due`] is out of date.
     schedule: BinaryHeap<Reverse<(Instant, u32)>>,
     /// Packets that have crossed their link and wait for the real socket.
@@ -87,13 +88,15 @@ struct Inbox {
 /// One phone's [`Network`].
 struct Radio {
     tower: Tower,
-    tag: u32,
+    index: u32,
+    number: u32,
 }
 
 /// One connection's [`Socket`].
 struct Port {
     tower: Tower,
-    tag: u32,
+    index: u32,
+    phone: u32,
     number: u32,
     route: Route,
 }
@@ -107,6 +110,7 @@ impl Tower {
             sockets: FxHashMap::default(),
             ports_opened: 0,
             phones: Vec::new(),
+            indexes: FxHashMap::default(),
             schedule: BinaryHeap::new(),
             outbox: VecDeque::new(),
             pump: None,
@@ -117,16 +121,18 @@ impl Tower {
         tower
     }
 
-    /// Adds a phone. Its `number` picks the link's random sequence, and outages count from `epoch`.
+    /// Adds a phone. Its `number` starts its connection IDs and picks the link's random sequence.
+    /// Outages count from `epoch`.
     pub fn add_phone(&self, link: Option<&Arc<LinkSpec>>, number: u32, epoch: Instant) -> Arc<dyn Network> {
         let links = link.map(|spec| Links {
             up: Link::new(spec.clone(), Direction::Up, number.into(), epoch),
             down: Link::new(spec.clone(), Direction::Down, number.into(), epoch),
         });
         let mut state = self.0.lock();
-        let tag = state.phones.len() as u32;
+        let index = state.phones.len() as u32;
         state.phones.push(Phone { links, ..Phone::default() });
-        Arc::new(Radio { tower: self.clone(), tag })
+        state.indexes.insert(number, index);
+        Arc::new(Radio { tower: self.clone(), index, number })
     }
 
     /// All UDP payload sent so far by the phones, and to them, whether or not it arrived.
@@ -187,12 +193,12 @@ impl Cuts {
 }
 
 impl State {
-    fn send(&mut self, tag: u32, packet: Outgoing) {
+    fn send(&mut self, index: u32, packet: Outgoing) {
         self.bytes_up += packet.1.len() as u64;
-        match &mut self.phones[tag as usize].links {
+        match &mut self.phones[index as usize].links {
             Some(links) => {
                 links.up.push(Instant::now(), packet.1.len(), packet);
-                self.reschedule(tag);
+                self.reschedule(index);
             }
             None => {
                 self.outbox.push_back(packet);
@@ -207,52 +213,52 @@ impl State {
         if self.cuts.drops(datagram.remote, Direction::Down) {
             return;
         }
-        match net::tag_of(&datagram.payload).filter(|&tag| (tag as usize) < self.phones.len()) {
-            Some(tag) => self.pass_down(now, tag, route, datagram),
+        match net::tag_of(&datagram.payload).and_then(|number| self.indexes.get(&number).copied()) {
+            Some(index) => self.pass_down(now, index, route, datagram),
             // A stateless reset names no connection, so every phone that it may be for gets it.
             None => {
-                for tag in 0..self.phones.len() {
-                    if self.phones[tag].inboxes.iter().any(|inbox| inbox.route == route) {
-                        self.pass_down(now, tag as u32, route, datagram.clone());
+                for index in 0..self.phones.len() {
+                    if self.phones[index].inboxes.iter().any(|inbox| inbox.route == route) {
+                        self.pass_down(now, index as u32, route, datagram.clone());
                     }
                 }
             }
         }
     }
 
-    fn pass_down(&mut self, now: Instant, tag: u32, route: Route, datagram: Datagram) {
-        let phone = &mut self.phones[tag as usize];
+    fn pass_down(&mut self, now: Instant, index: u32, route: Route, datagram: Datagram) {
+        let phone = &mut self.phones[index as usize];
         match &mut phone.links {
             Some(links) => {
                 links.down.push(now, datagram.payload.len(), (route, datagram));
-                self.reschedule(tag);
+                self.reschedule(index);
             }
             None => deliver(&mut phone.inboxes, route, datagram),
         }
     }
 
-    fn reschedule(&mut self, tag: u32) {
-        let phone = &mut self.phones[tag as usize];
+    fn reschedule(&mut self, index: u32) {
+        let phone = &mut self.phones[index as usize];
         let arrivals = phone.links.iter().flat_map(|links| [links.up.next_at(), links.down.next_at()]);
         let Some(due) = arrivals.flatten().min().filter(|&due| phone.due != Some(due)) else { return };
         phone.due = Some(due);
         if self.schedule.peek().is_none_or(|&Reverse((first, _))| due < first) {
             wake(&mut self.pump);
         }
-        self.schedule.push(Reverse((due, tag)));
+        self.schedule.push(Reverse((due, index)));
     }
 
     fn advance(&mut self, now: Instant) {
-        while let Some(&Reverse((due, tag))) = self.schedule.peek().filter(|entry| entry.0.0 <= now) {
+        while let Some(&Reverse((due, index))) = self.schedule.peek().filter(|entry| entry.0.0 <= now) {
             self.schedule.pop();
-            let phone = &mut self.phones[tag as usize];
+            let phone = &mut self.phones[index as usize];
             let Some(links) = phone.links.as_mut().filter(|_| phone.due == Some(due)) else { continue };
             self.outbox.extend(std::iter::from_fn(|| links.up.pop(now)));
             while let Some((route, datagram)) = links.down.pop(now) {
                 deliver(&mut phone.inboxes, route, datagram);
             }
             phone.due = None;
-            self.reschedule(tag);
+            self.reschedule(index);
         }
     }
 
@@ -304,26 +310,26 @@ impl Network for Radio {
         }
         state.ports_opened = number.wrapping_add(1);
         let route = (id, remote);
-        state.phones[self.tag as usize].inboxes.push(Inbox {
+        state.phones[self.index as usize].inboxes.push(Inbox {
             port: number,
             route,
             datagrams: Vec::new(),
             reader: None,
         });
-        Ok(Box::new(Port { tower: self.tower.clone(), tag: self.tag, number, route }))
+        Ok(Box::new(Port { tower: self.tower.clone(), index: self.index, phone: self.number, number, route }))
     }
 }
 
 impl fmt::Debug for Radio {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Radio").field("tag", &self.tag).finish_non_exhaustive()
+        f.debug_struct("Radio").field("number", &self.number).finish_non_exhaustive()
     }
 }
 
 impl Socket for Port {
     fn poll_recv(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) -> Poll<io::Result<()>> {
         let mut state = self.tower.0.lock();
-        let mut inboxes = state.phones[self.tag as usize].inboxes.iter_mut();
+        let mut inboxes = state.phones[self.index as usize].inboxes.iter_mut();
         let inbox =
             inboxes.find(|inbox| inbox.port == self.number).expect("an inbox lives as long as its port");
         if inbox.datagrams.is_empty() {
@@ -336,17 +342,17 @@ impl Socket for Port {
 
     fn poll_send(&mut self, _: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>> {
         let route = (self.route.0, transmit.destination);
-        self.tower.0.lock().send(self.tag, (route, Bytes::copy_from_slice(transmit.contents)));
+        self.tower.0.lock().send(self.index, (route, Bytes::copy_from_slice(transmit.contents)));
         Poll::Ready(Ok(()))
     }
 
     fn tag(&self) -> Option<u32> {
-        Some(self.tag)
+        Some(self.phone)
     }
 }
 
 impl Drop for Port {
     fn drop(&mut self) {
-        self.tower.0.lock().phones[self.tag as usize].inboxes.retain(|inbox| inbox.port != self.number);
+        self.tower.0.lock().phones[self.index as usize].inboxes.retain(|inbox| inbox.port != self.number);
     }
 }

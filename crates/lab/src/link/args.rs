@@ -1,10 +1,13 @@
 //! The command-line flags that describe a link.
 
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use clap::value_parser;
 
-use super::{LinkSpec, LossRuns, Outage, Policer, RateChange, Rates};
+use super::spec::RADIO_QUEUE_BYTES;
+use super::{Direction, LinkSpec, LossRuns, Outage, Policer, Radio, RateChange, Rates, Trace};
 
 /// The flags that describe a link. Without `--link`, they change `clean`.
 #[derive(Debug, Clone, Default, PartialEq, clap::Args)]
@@ -43,6 +46,30 @@ pub struct LinkArgs {
     /// What each queue holds, as time at the link's rate
     #[arg(long, value_name = "MS", value_parser = millis)]
     pub queue_ms: Option<Duration>,
+    /// Replace the rate from the phone with a recorded link, in Mahimahi's format, plain or xz
+    #[arg(long, value_name = "FILE", value_parser = trace)]
+    pub up_trace: Option<Arc<Trace>>,
+    /// The same to the phone
+    #[arg(long, value_name = "FILE", value_parser = trace)]
+    pub down_trace: Option<Arc<Trace>>,
+    /// Replace both rates with traces of this kind, drawn from the seed
+    #[arg(long, value_name = "KIND")]
+    pub radio: Option<Radio>,
+    /// What each queue holds, in thousands of bytes [default with a trace: 1000]
+    #[arg(long, value_name = "N")]
+    pub queue_kb: Option<u32>,
+    /// A packet that finds the uplink idle waits from half of this to all of it
+    #[arg(long, value_name = "MS", value_parser = millis)]
+    pub grant_ms: Option<Duration>,
+    /// Deliver in batches, this far apart
+    #[arg(long, value_name = "MS", value_parser = millis)]
+    pub batch_ms: Option<Duration>,
+    /// Packets that the link layer sends again, which holds up all behind them
+    #[arg(long, value_name = "PERCENT", value_parser = percent)]
+    pub retry_percent: Option<f64>,
+    /// How long that takes [default: 8]
+    #[arg(long, value_name = "MS", value_parser = millis)]
+    pub retry_ms: Option<Duration>,
     /// Lose everything for a while; may be repeated
     #[arg(long, value_name = "AT_MS:FOR_MS", value_parser = outage)]
     pub outage: Vec<Outage>,
@@ -78,6 +105,11 @@ impl LinkArgs {
         let runs = self.fade_ms.map(LossRuns::Fades).or(self.mean_burst_packets.map(LossRuns::Packets));
         let mut rate_changes = self.rate_change.clone();
         rate_changes.sort_by_key(|change| change.at);
+        let seed = self.seed.unwrap_or(base.seed);
+        let drawn = |direction| self.radio.map(|radio| Arc::new(radio.trace(direction, seed)));
+        let up_trace = self.up_trace.clone().or_else(|| drawn(Direction::Up));
+        let down_trace = self.down_trace.clone().or_else(|| drawn(Direction::Down));
+        let deep = (up_trace.is_some() || down_trace.is_some()) && self.queue_ms.is_none();
         LinkSpec {
             rtt: self.rtt_ms.unwrap_or(base.rtt),
             jitter: self.jitter_ms.unwrap_or(base.jitter),
@@ -90,10 +122,17 @@ impl LinkArgs {
                 down_kbit: self.down_kbit.unwrap_or(base.rates.down_kbit),
             },
             rate_changes,
+            up_trace,
+            down_trace,
             queue: self.queue_ms.unwrap_or(base.queue),
+            queue_bytes: self.queue_kb.map(|kb| u64::from(kb) * 1000).or(deep.then_some(RADIO_QUEUE_BYTES)),
+            grant: self.grant_ms.unwrap_or(base.grant),
+            batch: self.batch_ms.unwrap_or(base.batch),
+            retry: share(self.retry_percent, base.retry),
+            retry_delay: self.retry_ms.unwrap_or(base.retry_delay),
             policer: self.policer,
             outages: self.outage.clone(),
-            seed: self.seed.unwrap_or(base.seed),
+            seed,
         }
     }
 
@@ -122,6 +161,10 @@ fn number(text: &str, range: std::ops::RangeInclusive<f64>) -> Result<f64, Strin
 
 fn millis(text: &str) -> Result<Duration, String> {
     number(text, 0.0..=1e9).map(|ms| Duration::from_secs_f64(ms / 1e3))
+}
+
+fn trace(path: &str) -> Result<Arc<Trace>, String> {
+    Trace::read(Path::new(path)).map(Arc::new).map_err(|error| format!("{error:#}"))
 }
 
 fn fade(text: &str) -> Result<Duration, String> {

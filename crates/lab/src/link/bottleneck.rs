@@ -1,25 +1,39 @@
 //! The policer and the drop-tail queue. Times are seconds since the link's epoch, and may be negative.
 //!
-//! The queue stores no packets. The rates are known in advance, so a packet's departure is known when it enters.
+//! The queue stores no packets. The capacity is known in advance, so a packet's departure is known when it enters.
 
 use super::{Direction, LinkSpec};
 
 #[derive(Debug)]
 pub(super) struct Bottleneck {
     direction: Direction,
+    /// Where in its trace the link is at its epoch.
+    offset: f64,
+    /// When the queue's present contents began to leave, or will.
+    busy_from: f64,
     /// When the last queued byte leaves.
     busy_until: f64,
+    /// How much of the link's capacity has been used or has gone to waste, once that byte has left.
+    spent: f64,
     /// When the policer's bucket is full again.
     bucket_full_at: f64,
 }
 
 impl Bottleneck {
-    pub(super) fn new(direction: Direction) -> Self {
-        Self { direction, busy_until: f64::NEG_INFINITY, bucket_full_at: f64::NEG_INFINITY }
+    pub(super) fn new(direction: Direction, offset: f64) -> Self {
+        let never = f64::NEG_INFINITY;
+        Self { direction, offset, busy_from: never, busy_until: never, spent: never, bucket_full_at: never }
     }
 
-    /// When a packet that enters at `now` has left the queue, or `None` if it is dropped.
-    pub(super) fn admit(&mut self, spec: &LinkSpec, now: f64, bytes: usize) -> Option<f64> {
+    /// When a packet that enters at `now` has left the queue, or `None` if it is dropped. If it finds the link
+    /// idle, it first waits as long as `grant` says.
+    pub(super) fn admit(
+        &mut self,
+        spec: &LinkSpec,
+        now: f64,
+        bytes: usize,
+        grant: impl FnOnce() -> f64,
+    ) -> Option<f64> {
         let bytes = bytes as f64;
         if let Some(policer) = spec.policer {
             let rate = policer.rates.bytes_per_second(self.direction);
@@ -31,43 +45,64 @@ impl Bottleneck {
         }
 
         // An idle link takes any packet, even one larger than its queue.
-        let room = spec.queue.as_secs_f64() * self.rate_at(spec, now).0;
-        if self.busy_until > now && self.backlog(spec, now) + bytes > room {
+        if self.busy_until <= now {
+            self.busy_from = now + grant();
+            self.spent = self.spent.max(self.bytes_before(spec, self.busy_from));
+        } else if self.spent - self.bytes_before(spec, now.max(self.busy_from)) + bytes > self.room(spec, now)
+        {
             return None;
         }
-        self.busy_until = self.finish(spec, self.busy_until.max(now), bytes);
+        self.spent += bytes;
+        self.busy_until = self.time_of(spec, self.spent).max(self.busy_from);
         Some(self.busy_until)
     }
 
-    /// The bytes still to leave at `now`.
-    fn backlog(&self, spec: &LinkSpec, mut now: f64) -> f64 {
-        let mut bytes = 0.0;
-        while now < self.busy_until {
-            let (rate, until) = self.rate_at(spec, now);
-            bytes += (until.min(self.busy_until) - now) * rate;
-            now = until;
-        }
-        bytes
+    fn room(&self, spec: &LinkSpec, now: f64) -> f64 {
+        let rate = || match spec.trace(self.direction) {
+            Some(trace) => trace.bytes_per_second(),
+            None => self.stretch(spec, |next| next.start <= now).rate,
+        };
+        spec.queue_bytes.map_or_else(|| spec.queue.as_secs_f64() * rate(), |bytes| bytes as f64)
     }
 
-    /// When `bytes` that start to leave at `start` have all left.
-    fn finish(&self, spec: &LinkSpec, mut start: f64, mut bytes: f64) -> f64 {
-        loop {
-            let (rate, until) = self.rate_at(spec, start);
-            if start + bytes / rate <= until {
-                return start + bytes / rate;
+    /// The link's capacity from a fixed point until `time`.
+    fn bytes_before(&self, spec: &LinkSpec, time: f64) -> f64 {
+        if let Some(trace) = spec.trace(self.direction) {
+            return trace.bytes_before(time + self.offset);
+        }
+        let stretch = self.stretch(spec, |next| next.start <= time);
+        stretch.bytes_before + (time - stretch.start) * stretch.rate
+    }
+
+    /// The inverse of `bytes_before`.
+    fn time_of(&self, spec: &LinkSpec, bytes: f64) -> f64 {
+        if let Some(trace) = spec.trace(self.direction) {
+            return trace.time_of(bytes) - self.offset;
+        }
+        let stretch = self.stretch(spec, |next| next.bytes_before <= bytes);
+        stretch.start + (bytes - stretch.bytes_before) / stretch.rate
+    }
+
+    /// The last stretch that has `begun`.
+    fn stretch(&self, spec: &LinkSpec, begun: impl Fn(&Stretch) -> bool) -> Stretch {
+        let rate = spec.rates.bytes_per_second(self.direction);
+        let mut last = Stretch { start: 0.0, bytes_before: 0.0, rate };
+        for change in &spec.rate_changes {
+            let start = change.at.as_secs_f64();
+            let bytes_before = last.bytes_before + (start - last.start) * last.rate;
+            let next = Stretch { start, bytes_before, rate: change.rates.bytes_per_second(self.direction) };
+            if !begun(&next) {
+                break;
             }
-            bytes -= (until - start) * rate;
-            start = until;
+            last = next;
         }
+        last
     }
+}
 
-    /// The rate at `now` in bytes a second, and until when it holds.
-    fn rate_at(&self, spec: &LinkSpec, now: f64) -> (f64, f64) {
-        let (past, future) =
-            spec.rate_changes.split_at(spec.rate_changes.partition_point(|c| c.at.as_secs_f64() <= now));
-        let rates = past.last().map_or(spec.rates, |change| change.rates);
-        let until = future.first().map_or(f64::INFINITY, |change| change.at.as_secs_f64());
-        (rates.bytes_per_second(self.direction), until)
-    }
+/// A time of constant rate.
+struct Stretch {
+    start: f64,
+    bytes_before: f64,
+    rate: f64,
 }

@@ -1,6 +1,12 @@
 //! What a link is like: the named links and everything that can be changed about them.
 
+use std::sync::Arc;
 use std::time::Duration;
+
+use super::{Radio, Trace};
+
+/// A radio's queue is deep, and keeps every packet through a stall.
+pub(super) const RADIO_QUEUE_BYTES: u64 = 1_000_000;
 
 /// Both directions of a link. Start from a named link and change its fields.
 #[derive(Debug, Clone, PartialEq)]
@@ -21,8 +27,22 @@ pub struct LinkSpec {
     pub rates: Rates,
     /// Later rates, in time order.
     pub rate_changes: Vec<RateChange>,
-    /// Each queue holds what its direction sends in this time, at the current rate.
+    /// Replaces the rates from the phone.
+    pub up_trace: Option<Arc<Trace>>,
+    /// Replaces the rates to the phone.
+    pub down_trace: Option<Arc<Trace>>,
+    /// Each queue holds what its direction sends in this time, at the current rate or its trace's mean.
     pub queue: Duration,
+    /// What each queue holds, in place of that.
+    pub queue_bytes: Option<u64>,
+    /// A packet that finds the uplink idle waits from half of this to all of it.
+    pub grant: Duration,
+    /// Packets arrive only at multiples of this, unless it is zero.
+    pub batch: Duration,
+    /// The share of packets that the link layer sends again, from 0 to 1. Each holds up all behind it.
+    pub retry: f64,
+    /// How long that takes.
+    pub retry_delay: Duration,
     /// A token bucket in front of each queue.
     pub policer: Option<Policer>,
     /// Times when every packet is lost.
@@ -32,7 +52,7 @@ pub struct LinkSpec {
 }
 
 /// Which way a packet travels.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, clap::ValueEnum)]
 pub enum Direction {
     /// From the phone.
     Up,
@@ -97,7 +117,14 @@ impl LinkSpec {
             duplicate: 0.0,
             rates: Rates { up_kbit: 1_500, down_kbit: 8_000 },
             rate_changes: Vec::new(),
+            up_trace: None,
+            down_trace: None,
             queue: Duration::from_millis(250),
+            queue_bytes: None,
+            grant: Duration::ZERO,
+            batch: Duration::ZERO,
+            retry: 0.0,
+            retry_delay: Duration::from_millis(8),
             policer: None,
             outages: Vec::new(),
             seed: 1,
@@ -125,6 +152,21 @@ impl LinkSpec {
             rates: Rates { up_kbit: 400, down_kbit: 2_000 },
             queue: Duration::from_millis(800),
             ..Self::clean()
+        }
+    }
+
+    /// The same delay and loss, over traces that are drawn from the seed, with a queue of 1 MB.
+    #[must_use]
+    pub fn over(self, radio: Radio) -> Self {
+        let [up_trace, down_trace] =
+            [Direction::Up, Direction::Down].map(|direction| Some(radio.trace(direction, self.seed).into()));
+        Self { up_trace, down_trace, queue_bytes: Some(RADIO_QUEUE_BYTES), ..self }
+    }
+
+    pub(super) fn trace(&self, direction: Direction) -> Option<&Trace> {
+        match direction {
+            Direction::Up => self.up_trace.as_deref(),
+            Direction::Down => self.down_trace.as_deref(),
         }
     }
 }

@@ -136,3 +136,119 @@ fn impossible_links_are_refused() {
         assert!(parse(flags).is_err(), "{flags}");
     }
 }
+
+fn saved(bytes: &[u8]) -> tempfile::NamedTempFile {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    file
+}
+
+/// When packets that are all sent at the epoch come out of a link with no delay.
+fn arrivals_ms(spec: &LinkSpec, direction: Direction, id: u64, count: usize, bytes: usize) -> Vec<u128> {
+    let (epoch, spec) =
+        (Instant::now(), LinkSpec { rtt: Duration::ZERO, jitter: Duration::ZERO, ..spec.clone() });
+    let mut link = Link::new(Arc::new(spec), direction, id, epoch);
+    let arrivals = (0..count).filter_map(|_| match link.push(epoch, bytes, ()) {
+        Fate::Arrives(at) => Some((at + MS / 2 - epoch).as_millis()),
+        _ => None,
+    });
+    arrivals.collect()
+}
+
+#[test]
+fn a_trace_passes_1500_bytes_at_each_time_and_loops() {
+    let file = saved(b"100\n100\n1000\n");
+    let spec = parse(&format!("--down-trace {} --queue-kb 9", file.path().display())).unwrap().spec();
+    for id in 0..20 {
+        let times = arrivals_ms(&spec, Direction::Down, id, 50, 750);
+        assert_eq!(times.len(), 12, "the queue holds 9,000 bytes");
+        assert!((0..6).all(|n| times[n + 6] == times[n] + 1000), "{times:?}");
+        let mut batches: Vec<_> = times[..6].chunk_by(|a, b| a == b).map(<[_]>::len).collect();
+        batches.sort_unstable();
+        assert_eq!(batches, [2, 4]);
+    }
+}
+
+#[test]
+fn an_idle_trace_saves_nothing_up() {
+    let file = saved(b"10\n");
+    let (fates, _) =
+        send(&format!("--jitter-ms 0 --down-trace {}", file.path().display()), 2, 2999, 1000 * MS);
+    assert_near(fates[0].unwrap(), 75.0, 5.0);
+    assert_near(fates[1].unwrap() - fates[0].unwrap(), 1000.0, 0.01);
+}
+
+#[test]
+fn each_phone_has_its_own_place_in_the_traces_and_the_same_both_ways() {
+    let trace = Some(Arc::new("100000".parse::<Trace>().unwrap()));
+    let spec = LinkSpec { up_trace: trace.clone(), down_trace: trace, ..LinkSpec::clean() };
+    let first = |direction, id| arrivals_ms(&spec, direction, id, 1, 100);
+    assert_eq!(first(Direction::Up, 3), first(Direction::Down, 3));
+    assert_ne!(first(Direction::Up, 3), first(Direction::Up, 4));
+}
+
+#[test]
+fn a_trace_is_read_as_people_save_it_or_the_cause_is_named() {
+    let mut packer = lzma_rust2::XzWriter::new(Vec::new(), Default::default()).unwrap();
+    std::io::Write::write_all(&mut packer, b"0\r\n7\r\n7\r\n").unwrap();
+    let packed = packer.finish().unwrap();
+    for bytes in [&b"0\n7\n7"[..], b"\xef\xbb\xbf0\r\n 7 \r\n7\r\n\r\n\n", &packed] {
+        assert_eq!(Trace::read(saved(bytes).path()).unwrap().times(), [0, 7, 7]);
+    }
+    for (bytes, cause) in [
+        (&b""[..], "a time above 0"),
+        (b"0\n0\n", "a time above 0"),
+        (b"5\n\n4\n", "line 3: the time 4"),
+        (b"1\n2.5\n", "line 2: expected whole milliseconds"),
+        (b"\xff\xfe1\0", "UTF-16"),
+        (b"\x1f\x8b\x08", "gzip"),
+        (&packed[..packed.len() - 20], "cut short"),
+    ] {
+        let error = Trace::read(saved(bytes).path()).unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn only_an_idle_uplink_waits_for_a_grant() {
+    let spec = parse("--grant-ms 40 --up-kbit 8000").unwrap().spec();
+    for id in 0..20 {
+        let times = arrivals_ms(&spec, Direction::Up, id, 3, 1000);
+        assert!((21..=41).contains(&times[0]) && times[2] == times[0] + 2, "{times:?}");
+    }
+    assert_eq!(arrivals_ms(&spec, Direction::Down, 0, 1, 1000), [1]);
+}
+
+#[test]
+fn batches_arrive_together() {
+    let spec = parse("--batch-ms 3").unwrap().spec();
+    assert_eq!(arrivals_ms(&spec, Direction::Down, 0, 5, 900), [3, 3, 3, 6, 6]);
+}
+
+#[test]
+fn a_retry_holds_up_all_behind_it() {
+    let (fates, order) = send("--jitter-ms 0 --retry-percent 1 --retry-ms 20", 50_000, 100, MS);
+    let held = fates.iter().enumerate().filter(|(sent_ms, at)| at.unwrap() - *sent_ms as f64 > 60.5);
+    assert_near(held.count() as f64 / 50_000.0, 1.0 - 0.99f64.powi(20), 0.02);
+    assert!(order.is_sorted() && order.len() == 50_000);
+}
+
+#[test]
+fn generated_traces_swing_and_stall_as_their_kind_does() {
+    for (radio, mbit, swing, stalled) in [
+        (Radio::Steady, 8.8, 2.5..6.0, 0.0..0.005),
+        (Radio::Walking, 5.0, 7.0..25.0, 0.0..0.03),
+        (Radio::Subway, 5.0, 20.0..f64::MAX, 0.04..0.18),
+    ] {
+        let trace = radio.trace(Direction::Down, 5);
+        assert_near(trace.bytes_per_second() * 8e-6, mbit, 0.01);
+        let gaps = trace.times().windows(2).map(|pair| pair[1] - pair[0]);
+        let share = f64::from(gaps.filter(|&gap| gap > 300).sum::<u32>()) / f64::from(trace.period_ms());
+        assert!(stalled.contains(&share), "{radio:?} {share}");
+        let mut slots = vec![1.0; 3001];
+        trace.times().iter().for_each(|&ms| slots[ms as usize / 200] += 1.0);
+        slots.sort_by(f64::total_cmp);
+        assert!(swing.contains(&(slots[2850] / slots[150])), "{radio:?} {}", slots[2850] / slots[150]);
+        assert!(trace == radio.trace(Direction::Down, 5) && trace != radio.trace(Direction::Down, 6));
+    }
+}

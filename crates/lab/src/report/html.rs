@@ -71,7 +71,7 @@ impl Display for Page<'_> {
             title = Text(self.title),
             style = include_str!("page.css"),
         )?;
-        for (name, waits) in self.report.classes() {
+        for (name, waits) in self.report.rows() {
             let cells = [waits.p50, waits.p99, waits.p999, waits.max].map(wait_text).join("<td>");
             writeln!(f, r#"<tr><th scope="row">{name}<td>{}<td>{cells}"#, grouped(waits.count))?;
         }

@@ -1,6 +1,7 @@
 //! What a run measured: recorded as it happens, then shown as JSON, text or a web page.
 
 mod chart;
+mod floor;
 mod html;
 mod markup;
 mod recorder;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::chart::Chart;
+pub use self::floor::Floor;
 pub use self::recorder::{Ending, Recorder};
 
 /// The wait given to a request with no right answer, so that it counts as slower than any success.
@@ -48,6 +50,8 @@ pub struct Report {
     pub payment_ms: Waits,
     /// The waits of requests of class `other`.
     pub other_ms: Waits,
+    /// The waits that the link itself imposes, if the link is known.
+    pub floor: Option<Floor>,
     /// The size of request headers.
     pub header_bytes: HeaderBytes,
     /// The run in steps of [`WINDOW`], by when requests started. Steps with no request are left out.
@@ -159,6 +163,14 @@ impl Report {
         let changes = link.rate_changes.iter().map(|c| (c.at, format!("{} kbit/s down", c.rates.down_kbit)));
         let events = outages.chain(changes);
         self.markers.extend(events.map(|(at, label)| Marker { at_ms: at.as_millis() as u64, label }));
+    }
+
+    /// The rows of the table of waits: the classes, and then their floors.
+    fn rows(&self) -> impl Iterator<Item = (&str, &Waits)> {
+        let floors = self.floor.iter().flat_map(|floor| {
+            [("floor, interactive", &floor.interactive_ms), ("floor, map tiles", &floor.tile_ms)]
+        });
+        self.classes().chain(floors.filter(|(_, waits)| waits.count > 0))
     }
 
     /// The classes that had requests, with names for people.

@@ -88,3 +88,16 @@ fn a_run_with_nothing_to_plot_still_has_a_valid_page() {
         assert!(page.contains("<svg") && !page.contains("NaN") && !page.contains("inf "), "{page}");
     }
 }
+
+#[test]
+fn the_floor_is_the_round_trip_plus_the_stalls_and_ignores_loss() {
+    use crate::link::{LinkSpec, Radio};
+    use crate::workload::{Generator, Kind, Workload};
+
+    let workload = Workload::generated(Generator::new(Kind::RushHour, 20, Duration::from_secs(60), 1));
+    let city = Floor::of(&workload, &LinkSpec::city());
+    assert!((125.0..150.0).contains(&city.interactive_ms.p99) && city.interactive_ms.unanswered == 0);
+    assert!((200.0..400.0).contains(&city.tile_ms.p50), "{city:?}");
+    assert!(Floor::of(&workload, &LinkSpec::city().over(Radio::Subway)).interactive_ms.p99 > 1000.0);
+    assert!(Report { floor: Some(city), ..Report::default() }.to_string().contains("floor, interactive"));
+}

@@ -10,10 +10,10 @@ pub(super) const COUNTERS: &str = "Counters";
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Wait for the whole answer, in ms (interactive = rides and payments)")?;
-        writeln!(f, "  {:<12}{:>11}{:>11}{:>11}{:>11}", "", "requests", "median", "p99", "p99.9")?;
-        for (name, waits) in self.classes() {
+        writeln!(f, "  {:<18}{:>11}{:>11}{:>11}{:>11}", "", "requests", "median", "p99", "p99.9")?;
+        for (name, waits) in self.rows() {
             let [p50, p99, p999] = [waits.p50, waits.p99, waits.p999].map(wait_text);
-            writeln!(f, "  {name:<12}{:>11}{p50:>11}{p99:>11}{p999:>11}", grouped(waits.count))?;
+            writeln!(f, "  {name:<18}{:>11}{p50:>11}{p99:>11}{p999:>11}", grouped(waits.count))?;
         }
         for (topic, lines) in self.findings() {
             writeln!(f, "\n{topic}")?;

@@ -24,7 +24,7 @@ pub use self::tls::Tls;
 pub use self::totals::Totals;
 pub use self::trip::{Ended, Trip};
 use crate::link::LinkSpec;
-use crate::report::{Recorder, Report};
+use crate::report::{Floor, Recorder, Report};
 use crate::workload::{IdSwapper, Workload};
 
 /// What to simulate.
@@ -102,6 +102,7 @@ impl Simulation {
         });
 
         let mut report = Report {
+            floor: Some(Floor::of(&self.workload, &self.link)),
             link_bytes: totals.link_bytes,
             blocked_streams_peak: totals.blocked_streams_peak,
             decoder_bytes_peak: totals.decoder_bytes_peak,

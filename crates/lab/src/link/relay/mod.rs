@@ -1,6 +1,7 @@
-//! A UDP relay that puts a link of its own between each client address and a server.
+//! A UDP relay that puts a link of its own between each client and a server.
 
 mod alarm;
+mod phones;
 mod port;
 #[cfg(test)]
 mod tests;
@@ -17,10 +18,13 @@ use std::time::Instant;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::phones::Phones;
 use self::worker::Worker;
 use super::{LinkSpec, LinkStats};
 
 /// A running relay. Dropping it stops it.
+///
+/// Each client address has its own link, but those of one of a fleet's phones share one.
 ///
 /// The server sees each client at an address of its own. If the server is on Linux's IPv4 loopback, those are
 /// 127.x.y.z addresses on one socket, and up to 8 million clients fit. Otherwise each client takes an open file.
@@ -56,6 +60,7 @@ struct Shared {
     /// When the first packet came. Outages and rate changes count from it.
     epoch: OnceLock<Instant>,
     clients_seen: AtomicU32,
+    phones: Phones,
 }
 
 impl Relay {
@@ -66,8 +71,13 @@ impl Relay {
         spec: LinkSpec,
         threads: NonZeroUsize,
     ) -> io::Result<Self> {
-        let shared =
-            Arc::new(Shared { server, spec: spec.into(), epoch: OnceLock::new(), clients_seen: 0.into() });
+        let shared = Arc::new(Shared {
+            server,
+            spec: spec.into(),
+            epoch: OnceLock::new(),
+            clients_seen: 0.into(),
+            phones: Phones::default(),
+        });
         let stop = CancellationToken::new();
         // Binding alone first fails if another relay has the port. Shared sockets would quietly join it.
         let address = port::bind(listen, false)?.local_addr()?;

@@ -3,6 +3,7 @@ use std::net::UdpSocket;
 use std::time::Duration;
 
 use super::*;
+use crate::link::Rates;
 
 fn socket() -> UdpSocket {
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -59,4 +60,22 @@ fn a_port_in_use_by_another_relay_is_refused() {
     let first = relay(server, Duration::ZERO);
     let second = Relay::start(first.local_addr(), server, LinkSpec::clean(), NonZeroUsize::new(2).unwrap());
     assert_eq!(second.unwrap_err().kind(), io::ErrorKind::AddrInUse);
+}
+
+#[test]
+fn the_sockets_of_one_phone_share_its_queue() {
+    let server = socket();
+    let rates = Rates { up_kbit: 80, down_kbit: 80 };
+    let spec = LinkSpec { rates, queue_bytes: Some(100_000), ..LinkSpec::clean() };
+    let (listen, threads) = ("127.0.0.1:0".parse().unwrap(), NonZeroUsize::new(4).unwrap());
+    let relay = Relay::start(listen, server.local_addr().unwrap(), spec, threads).unwrap();
+    let mut hello = vec![0xc0, 0, 0, 0, 1, 1, 9, 4, 0, 0, 0, 7];
+    hello.resize(1000, 0);
+    let (sockets, start) = ([(); 8].map(|()| socket()), Instant::now());
+    sockets.iter().for_each(|socket| _ = socket.send_to(&hello, relay.local_addr()).unwrap());
+    sockets.iter().for_each(|_| _ = server.recv(&mut [0; 2000]).unwrap());
+    assert!(start.elapsed() >= Duration::from_millis(800), "each takes 100 ms of the one uplink");
+    assert_eq!(phones::sender_of(&hello), Some(7));
+    hello[8] = 0x5a;
+    assert_eq!(phones::sender_of(&hello), None, "a random ID names no phone");
 }

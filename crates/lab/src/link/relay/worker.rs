@@ -1,7 +1,6 @@
 //! One thread of the relay, with the clients that the kernel gives to its socket.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
@@ -16,9 +15,10 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use super::alarm::Alarm;
+use super::phones::{self, Channels};
 use super::port::{self, Batch, Facing, Port};
 use super::{RelayStats, Shared};
-use crate::link::{Direction, Fate, Link};
+use crate::link::{Channel, Direction, Fate};
 
 /// What an MTU of 1,500 bytes leaves for UDP over IPv4. Loopback alone would carry 64 KiB.
 const MAX_PAYLOAD: usize = 1472;
@@ -34,8 +34,9 @@ pub(super) struct Worker {
     inbox: (mpsc::Sender<Batch>, mpsc::Receiver<Batch>),
     numbers: FxHashMap<SocketAddr, u32>,
     clients: FxHashMap<u32, Client>,
-    /// An entry for every packet on a link.
-    arrivals: BinaryHeap<Reverse<(Instant, u32, Direction)>>,
+    /// The packets on the links, by when they arrive and then by how many came before.
+    arrivals: BTreeMap<(Instant, u64), (u32, Direction, Bytes)>,
+    packets: u64,
     late_micros: Histogram<u64>,
     stats: RelayStats,
 }
@@ -46,8 +47,10 @@ struct Client {
     relay_ip: Option<IpAddr>,
     /// Its own socket towards the server, unless the worker has one for all.
     back: Option<Port>,
-    /// Indexed by [`Direction`].
-    links: [Link<Bytes>; 2],
+    /// The number of the fleet's phone that it has shown itself to be.
+    phone: Option<u32>,
+    answered: bool,
+    link: Arc<Channels>,
     last_packet: Instant,
 }
 
@@ -64,7 +67,8 @@ impl Worker {
             inbox,
             numbers: FxHashMap::default(),
             clients: FxHashMap::default(),
-            arrivals: BinaryHeap::new(),
+            arrivals: BTreeMap::new(),
+            packets: 0,
             late_micros: Histogram::new(2).expect("2 digits is a valid precision"),
             stats: RelayStats::default(),
         })
@@ -75,17 +79,16 @@ impl Worker {
         let mut sweep = tokio::time::interval(FORGET_AFTER / 10);
         loop {
             self.deliver(Instant::now()).await;
-            let next = self.arrivals.peek().map(|Reverse((at, ..))| *at);
+            let next = self.arrivals.first_key_value().map(|((at, _), _)| *at);
             tokio::select! {
                 Some((facing, now, datagrams)) = self.inbox.1.recv() => {
                     datagrams.into_iter().for_each(|datagram| self.receive(facing, now, datagram));
                 }
                 () = alarm.wait(next.unwrap_or_else(Instant::now)), if next.is_some() => {}
-                _ = sweep.tick() => self.forget(|client| client.last_packet.elapsed() > FORGET_AFTER),
+                _ = sweep.tick() => self.forget_silent_clients(),
                 () = stop.cancelled() => break,
             }
         }
-        self.forget(|_| true);
         let [late_p50_ms, late_p99_ms] =
             [0.5, 0.99].map(|q| self.late_micros.value_at_quantile(q) as f64 / 1e3);
         RelayStats { late_p50_ms, late_p99_ms, ..self.stats }
@@ -107,8 +110,26 @@ impl Worker {
         let payload = datagram.payload.freeze();
         if payload.len() > MAX_PAYLOAD {
             self.stats.oversized += 1;
-        } else if let Fate::Arrives(at) = client.links[direction as usize].push(now, payload.len(), payload) {
-            self.arrivals.push(Reverse((at, number, direction)));
+            return;
+        }
+        // Later answers to a client with empty connection IDs would each be a new draw.
+        let first_answer = direction == Direction::Down && !std::mem::replace(&mut client.answered, true);
+        let (named, stats) = match direction {
+            Direction::Up => (phones::sender_of(&payload), &mut self.stats.up),
+            Direction::Down => (phones::receiver_of(&payload).filter(|_| first_answer), &mut self.stats.down),
+        };
+        if let Some(phone) = named.filter(|_| named != client.phone) {
+            client.phone = named;
+            client.link =
+                self.shared.phones.link(client.address.ip(), phone, || new_link(&self.shared, phone, now));
+        }
+        let (fate, copies) = client.link.lock()[direction as usize].send(now, payload.len());
+        stats.count(payload.len(), fate);
+        if let Fate::Arrives(at) = fate {
+            for payload in std::iter::repeat_n(payload, copies) {
+                self.packets += 1;
+                self.arrivals.insert((at, self.packets), (number, direction, payload));
+            }
         }
     }
 
@@ -117,19 +138,19 @@ impl Worker {
         if let Some(&number) = self.numbers.get(&datagram.remote) {
             return Some(number);
         }
-        let Shared { server, spec, epoch, clients_seen } = &*self.shared;
+        let Shared { server, clients_seen, .. } = &*self.shared;
         let number = clients_seen.fetch_add(1, Ordering::Relaxed) % (1 << 23);
         let back = self.back.is_none().then(|| open_back(*server, Facing::ServerFor(number), &self.inbox.0));
         let back = back.transpose().inspect_err(|error| {
             tracing::warn!(client = %datagram.remote, %error, "cannot open a socket for a new client");
         });
-        let epoch = *epoch.get_or_init(|| now);
         let client = Client {
             address: datagram.remote,
             relay_ip: datagram.local_ip,
             back: back.ok()?,
-            links: [Direction::Up, Direction::Down]
-                .map(|way| Link::new(spec.clone(), way, number.into(), epoch)),
+            phone: None,
+            answered: false,
+            link: new_link(&self.shared, number, now),
             last_packet: now,
         };
         self.stats.clients += 1;
@@ -139,31 +160,33 @@ impl Worker {
     }
 
     async fn deliver(&mut self, now: Instant) {
-        while let Some(&Reverse((at, number, direction))) =
-            self.arrivals.peek().filter(|next| next.0.0 <= now)
-        {
-            self.arrivals.pop();
-            let Some(client) = self.clients.get_mut(&number) else { continue };
-            while let Some(payload) = client.links[direction as usize].pop(at) {
-                let alias = Ipv4Addr::from_bits(FIRST_ALIAS.to_bits() + number).into();
-                let (port, from, to) = match (direction, &self.back, &client.back) {
-                    (Direction::Up, Some(back), _) => (back, Some(alias), self.shared.server),
-                    (Direction::Up, _, Some(back)) => (back, None, self.shared.server),
-                    _ => (&self.front, client.relay_ip, client.address),
-                };
-                port.send(from, to, &payload).await;
-                self.late_micros.record(at.elapsed().as_micros() as u64).expect("the histogram grows");
-            }
+        while let Some(next) = self.arrivals.first_entry().filter(|next| next.key().0 <= now) {
+            let ((at, _), (number, direction, payload)) = next.remove_entry();
+            let Some(client) = self.clients.get(&number) else { continue };
+            let alias = Ipv4Addr::from_bits(FIRST_ALIAS.to_bits() + number).into();
+            let (port, from, to) = match (direction, &self.back, &client.back) {
+                (Direction::Up, Some(back), _) => (back, Some(alias), self.shared.server),
+                (Direction::Up, _, Some(back)) => (back, None, self.shared.server),
+                _ => (&self.front, client.relay_ip, client.address),
+            };
+            port.send(from, to, &payload).await;
+            self.late_micros.record(at.elapsed().as_micros() as u64).expect("the histogram grows");
         }
     }
 
-    fn forget(&mut self, is_gone: impl Fn(&Client) -> bool) {
-        for (_, client) in self.clients.extract_if(|_, client| is_gone(client)) {
+    fn forget_silent_clients(&mut self) {
+        for (_, client) in self.clients.extract_if(|_, client| client.last_packet.elapsed() > FORGET_AFTER) {
             self.numbers.remove(&client.address);
-            self.stats.up += client.links[Direction::Up as usize].stats();
-            self.stats.down += client.links[Direction::Down as usize].stats();
         }
+        self.shared.phones.forget_unused();
     }
+}
+
+fn new_link(shared: &Shared, id: u32, now: Instant) -> Arc<Channels> {
+    let epoch = *shared.epoch.get_or_init(|| now);
+    let channels =
+        [Direction::Up, Direction::Down].map(|way| Channel::new(shared.spec.clone(), way, id.into(), epoch));
+    Arc::new(channels.into())
 }
 
 fn open_back(server: SocketAddr, facing: Facing, inbox: &mpsc::Sender<Batch>) -> io::Result<Port> {

@@ -1,0 +1,75 @@
+//! Decides what becomes of each packet in one direction of a link.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use super::bottleneck::Bottleneck;
+use super::loss::Loss;
+use super::{Direction, Fate, LinkSpec, REORDER_DELAY};
+
+/// One direction of a link, without the packets themselves.
+#[derive(Debug)]
+pub(crate) struct Channel {
+    spec: Arc<LinkSpec>,
+    direction: Direction,
+    epoch: Instant,
+    rng: Xoshiro256PlusPlus,
+    bottleneck: Bottleneck,
+    loss: Loss,
+    /// When the newest packet that was not reordered arrives. Only reordering lets a packet overtake it.
+    last_arrival: f64,
+}
+
+impl Channel {
+    /// As [`Link::new`](super::Link::new).
+    pub(crate) fn new(spec: Arc<LinkSpec>, direction: Direction, id: u64, epoch: Instant) -> Self {
+        let run = Xoshiro256PlusPlus::seed_from_u64(spec.seed).random::<u64>();
+        let periods = [&spec.up_trace, &spec.down_trace].into_iter().flatten().map(|trace| trace.period_ms());
+        let offset_ms =
+            Xoshiro256PlusPlus::seed_from_u64(!run ^ id).random_range(0..periods.max().unwrap_or(1));
+        Self {
+            rng: Xoshiro256PlusPlus::seed_from_u64(run ^ (id << 1 | direction as u64)),
+            bottleneck: Bottleneck::new(direction, f64::from(offset_ms) / 1e3),
+            loss: Loss::default(),
+            last_arrival: f64::NEG_INFINITY,
+            spec,
+            direction,
+            epoch,
+        }
+    }
+
+    /// The fate of a packet of `bytes` bytes, and how many of it arrive.
+    pub(crate) fn send(&mut self, now: Instant, bytes: usize) -> (Fate, usize) {
+        let (spec, rng) = (&*self.spec, &mut self.rng);
+        let entered = (now.saturating_duration_since(self.epoch).as_secs_f64())
+            - self.epoch.saturating_duration_since(now).as_secs_f64();
+        let needs_grant = self.direction == Direction::Up && !spec.grant.is_zero();
+        let grant = || if needs_grant { spec.grant.as_secs_f64() * rng.random_range(0.5..=1.0) } else { 0.0 };
+        let Some(left) = self.bottleneck.admit(spec, entered, bytes, grant) else {
+            return (Fate::Dropped, 0);
+        };
+        if self.loss.loses(spec, left, rng) || spec.outages.iter().any(|outage| outage.covers(left)) {
+            return (Fate::Lost, 0);
+        }
+
+        let mut due = left + (spec.rtt / 2 + spec.jitter.mul_f64(rng.random())).as_secs_f64();
+        if spec.retry > 0.0 && rng.random_bool(spec.retry) {
+            due += spec.retry_delay.as_secs_f64();
+        }
+        if !spec.batch.is_zero() {
+            due = (due / spec.batch.as_secs_f64()).ceil() * spec.batch.as_secs_f64();
+        }
+        self.last_arrival = self.last_arrival.max(due);
+        // From the epoch, so that equal times stay equal and in order.
+        let since_epoch = Duration::from_secs_f64(self.last_arrival.abs());
+        let mut arrival =
+            if self.last_arrival < 0.0 { self.epoch - since_epoch } else { self.epoch + since_epoch };
+        if rng.random_bool(spec.reorder) {
+            arrival += REORDER_DELAY;
+        }
+        (Fate::Arrives(arrival.max(now)), 1 + usize::from(rng.random_bool(spec.duplicate)))
+    }
+}
