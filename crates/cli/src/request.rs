@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail};
 use http::header::CONTENT_TYPE;
 use http::{HeaderName, HeaderValue, Method, Request, Response, Uri};
 use http_body_util::BodyExt;
-use larkwire::client::{Status, Unkeyed};
+use larkwire::client::{Keyed, Status, Unkeyed};
 use larkwire::payment::Handle;
 use larkwire::tls::ClientTls;
 use larkwire::{Body, Client, ErrorKind, Outcome, Timeouts};
@@ -59,7 +59,10 @@ pub(crate) struct Args {
     /// Ask what became of the payment in --handle, without running it
     #[arg(long, requires = "handle")]
     status: bool,
-    /// Add no idempotency key to a POST or PATCH
+    /// Send it as a payment, under a new idempotency key
+    #[arg(long, conflicts_with_all = ["handle", "no_key"])]
+    keyed: bool,
+    /// Add no idempotency key, even if the route requires one
     #[arg(long, conflicts_with = "handle")]
     no_key: bool,
     /// How long to wait for the response's head, and for a stalled body [default: 30]
@@ -135,6 +138,9 @@ impl Args {
         if self.data.is_some() {
             let form = HeaderValue::from_static("application/x-www-form-urlencoded");
             request.headers_mut().entry(CONTENT_TYPE).or_insert(form);
+        }
+        if self.keyed {
+            request.extensions_mut().insert(Keyed);
         }
         if self.no_key {
             request.extensions_mut().insert(Unkeyed);

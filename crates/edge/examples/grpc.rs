@@ -22,7 +22,7 @@ async fn main() -> Result<(), BoxError> {
     // gRPC calls are POSTs without idempotency keys, so their route must not require one.
     let routes = format!(
         r#"pool.grpc.backends = ["h2c://{}"]
-           route = [{{ path = "/", pool = "grpc", require_key = false }}]"#,
+           route = [{{ path = "/", pool = "grpc" }}]"#,
         listener.local_addr()?
     );
     tokio::spawn(

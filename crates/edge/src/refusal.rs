@@ -33,11 +33,11 @@ refusals! {
     BAD_BODY: Invalid, 400, "bad_body", "The request body broke off.";
     BAD_QUERY: Invalid, 400, "bad_query", "A larkwire-query is `stamp` or `status`, sent with OPTIONS.";
     NO_ROUTE: Invalid, 404, "no_route", "No route matches this host and path.";
-    NO_KEY: Invalid, 400, "no_key", "Add an idempotency-key header, such as a random UUID, and keep it for retries. A route with require_key = false takes requests without one, such as uploads.";
+    NO_KEY: Invalid, 400, "no_key", "This route requires an idempotency-key header, such as a random UUID. Keep it for retries.";
     BAD_KEY: Invalid, 400, "bad_key", "Send one idempotency-key of 16 to 255 bytes, such as a random UUID.";
     BAD_HANDLE: Invalid, 400, "bad_handle", "The larkwire-secret or larkwire-stamp header is malformed.";
     BAD_TOKEN: Invalid, 401, "bad_token", "A keyed request on this route needs a valid bearer token.";
-    TOO_LARGE: Invalid, 413, "too_large", "The body of a keyed request may be 256 KiB at most. Send a larger one without a key, to a route with require_key = false.";
+    TOO_LARGE: Invalid, 413, "too_large", "The body of a keyed request may be 256 KiB at most. Send a larger one without a key, to a route that requires none.";
 
     SLOW_BODY: Unavailable, 408, "slow_body", "The request body did not arrive in time. It was not processed.";
     EDGE_BUSY: Unavailable, 503, "edge_busy", "The edge is overloaded. This attempt was not processed.";
@@ -47,8 +47,8 @@ refusals! {
 
     WRONG_LEDGER: Stale, 412, "wrong_ledger", "This request began on another ledger, so its outcome cannot be checked.";
     TOO_OLD: Stale, 412, "too_old", "This request began before the oldest key on record, so its outcome cannot be checked.";
-    MISMATCH: Mismatch, 422, "mismatch", "This key was used with another method, path, query or body.";
-    TAKEN: Taken, 403, "taken", "This key is taken.";
+    MISMATCH: Mismatch, 422, "mismatch", "This key was used with another method, path, query or body. That request may have run: ask for its status before paying with a new key.";
+    TAKEN: Taken, 403, "taken", "This key is in use under other credentials. If that request was yours, it may have run.";
     RUNNING: Running, 409, "running", "An earlier attempt is still running. Ask again with the same key.";
     COMPLETED: Completed, 410, "completed", "This request ran, but its response was not kept.";
     ABSENT: Absent, 404, "absent", "No request with this key has run so far.";

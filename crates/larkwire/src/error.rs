@@ -4,6 +4,7 @@ use std::error::Error as StdError;
 use std::fmt;
 use std::sync::Arc;
 
+use http::StatusCode;
 use larkwire_proto::quic::noq;
 use larkwire_proto::{Cause, ConnectionError, Failure, SendError};
 
@@ -21,6 +22,7 @@ pub struct Error {
     kind: ErrorKind,
     cause: Arc<dyn StdError + Send + Sync>,
     handle: Option<Arc<Handle>>,
+    status: Option<StatusCode>,
 }
 
 /// What became of a request that got no complete response.
@@ -63,7 +65,7 @@ pub enum ErrorKind {
 impl Error {
     /// An error of `kind`, explained by `cause`.
     pub fn new(outcome: Outcome, kind: ErrorKind, cause: impl Into<BoxError>) -> Self {
-        Self { outcome, kind, cause: cause.into().into(), handle: None }
+        Self { outcome, kind, cause: cause.into().into(), handle: None, status: None }
     }
 
     /// Whether the request may have run.
@@ -84,6 +86,16 @@ impl Error {
     /// For a keyed request, what resumes it or asks for its status without running it twice.
     pub fn handle(&self) -> Option<&Handle> {
         self.handle.as_deref()
+    }
+
+    /// The status with which the last attempt was refused, such as 401 for a payment that needs a fresh token.
+    /// It says nothing of earlier attempts.
+    pub fn status(&self) -> Option<StatusCode> {
+        self.status
+    }
+
+    pub(crate) fn with_status(self, status: StatusCode) -> Self {
+        Self { status: Some(status), ..self }
     }
 
     /// The same error with another outcome.
@@ -108,7 +120,7 @@ impl Error {
 
     /// For a message whose head has been sent. The outcome and handle of its source are another request's.
     pub(crate) fn from_source(cause: impl Into<BoxError>) -> Self {
-        Self { outcome: Outcome::OutcomeUnknown, handle: None, ..Self::from_body(cause) }
+        Self { outcome: Outcome::OutcomeUnknown, handle: None, status: None, ..Self::from_body(cause) }
     }
 
     /// A message that HTTP/3 allows and the `http` crate cannot hold.

@@ -26,7 +26,7 @@ ledger = "ledger.db"
 workers = 1
 pool.test.backends = ["http://127.0.0.1:{test_port}"]
 pool.fast.backends = ["http://{fast}"]
-route = [{{ path = "/", pool = "test" }}, {{ path = "/bytes", pool = "fast" }}]
+route = [{{ path = "/", pool = "test", require_key = true }}, {{ path = "/bytes", pool = "fast" }}]
 """
 
 

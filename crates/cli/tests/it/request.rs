@@ -27,7 +27,7 @@ async fn any_response_exits_with_0_and_a_stored_payment_runs_once() {
     assert!(code == 0 && out.starts_with("HTTP/3 200\r\n") && out.ends_with("\r\n\r\n/bytes/12/by"), "{out}");
     let (code, out, _) = request("/bytes/12", &["-sI"]).await;
     assert!(code == 0 && out.contains(" 200\r\n") && out.ends_with("\r\n\r\n"), "{out}");
-    let (code, out, _) = request("/pay", &["-i", "-X", "POST", "--no-key"]).await;
+    let (code, out, _) = request("/pay", &["-i", "-X", "POST", "-H", "idempotency-key: short"]).await;
     assert!(code == 0 && out.contains(" 400\r\n"), "{out}");
 
     let handle = stage.file("handle");
@@ -64,5 +64,7 @@ async fn a_backend_that_dies_holding_a_payment_exits_with_4() {
         }
     });
     let (code, _, error) = request(&stage, edge.address(), "/pay", &["-d", "12.50"]).await;
+    assert!(code == 4 && error.contains("outcome unknown") && !error.contains("idempotency key"), "{error}");
+    let (code, _, error) = request(&stage, edge.address(), "/pay", &["-d", "12.50", "--keyed"]).await;
     assert!(code == 4 && error.contains("outcome unknown") && error.contains("idempotency key"), "{error}");
 }

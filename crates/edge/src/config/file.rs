@@ -6,13 +6,34 @@ use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
+use http::StatusCode;
 use http::header::{AUTHORIZATION, COOKIE};
 use larkwire_proto as proto;
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::values::{BackendUrl, ErrorStatus, Header, Host, Location, Prefix, Span, TableBytes, Target};
+use super::values::{BackendUrl, Header, Host, Location, Prefix, RefusedStatus, Span, TableBytes, Target};
 use crate::users::UserSettings;
+
+/// The statuses whose definition says that the request was not applied, and is to be sent again: later, elsewhere
+/// or with other headers (RFC 9110 section 15, RFC 6585, RFC 8470). A backend can give any other, such as 400, 409
+/// or 503, after it has acted.
+const NOT_APPLIED: [StatusCode; 14] = [
+    StatusCode::TEMPORARY_REDIRECT,
+    StatusCode::PERMANENT_REDIRECT,
+    StatusCode::UNAUTHORIZED,
+    StatusCode::PROXY_AUTHENTICATION_REQUIRED,
+    StatusCode::REQUEST_TIMEOUT,
+    StatusCode::LENGTH_REQUIRED,
+    StatusCode::EXPECTATION_FAILED,
+    StatusCode::MISDIRECTED_REQUEST,
+    StatusCode::TOO_EARLY,
+    StatusCode::UPGRADE_REQUIRED,
+    StatusCode::PRECONDITION_REQUIRED,
+    StatusCode::TOO_MANY_REQUESTS,
+    StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE,
+    StatusCode::NETWORK_AUTHENTICATION_REQUIRED,
+];
 
 #[derive(Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -134,7 +155,7 @@ pub(crate) struct RouteSettings {
     pub(crate) body_timeout: Span,
     pub(crate) stream_timeout: Span,
     pub(crate) require_key: bool,
-    pub(crate) refused_statuses: Vec<ErrorStatus>,
+    pub(crate) refused_statuses: Vec<RefusedStatus>,
     pub(crate) backend_deduplicates: bool,
     pub(crate) credential_headers: Vec<Header>,
     pub(crate) running_wait: Span,
@@ -151,8 +172,8 @@ impl Default for RouteSettings {
             head_timeout: Span::secs(25),
             body_timeout: Span::secs(30),
             stream_timeout: Span::secs(3600),
-            require_key: true,
-            refused_statuses: Vec::new(),
+            require_key: false,
+            refused_statuses: NOT_APPLIED.map(RefusedStatus).into(),
             backend_deduplicates: false,
             credential_headers: vec![Header(AUTHORIZATION), Header(COOKIE)],
             running_wait: Span::secs(5),

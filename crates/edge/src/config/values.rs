@@ -181,9 +181,9 @@ checked! {
 
 checked! {
     /// A status with which a backend can refuse a request.
-    ErrorStatus(StatusCode) from "u16", |code: u16| {
+    RefusedStatus(StatusCode) from "u16", |code: u16| {
         (StatusCode::from_u16(code).ok())
-            .filter(|status| status.is_client_error() || status.is_server_error())
-            .ok_or_else(|| format!("{code} is not an error status (400 to 599)"))
+            .filter(|status| matches!(status.as_u16(), 307 | 308 | 400..600))
+            .ok_or_else(|| format!("{code} is not an error status (400 to 599), nor 307 or 308"))
     }
 }

@@ -69,7 +69,7 @@ async fn an_idempotent_request_survives_a_connection_that_closes_under_it() {
 #[tokio::test]
 async fn a_request_that_kills_backends_is_tried_twice_and_an_unkeyed_post_once() {
     for (method, tries) in [("GET", 2), ("POST", 1)] {
-        let (site, mut backend) = Site::with_mock("require_key = false").await;
+        let (site, mut backend) = Site::with_mock("").await;
         let answer = site.send(request(method, "/", &[], ()));
         for _ in 0..tries {
             drop(backend.next().await);

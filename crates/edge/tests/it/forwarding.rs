@@ -100,7 +100,7 @@ async fn a_head_response_keeps_its_length_and_its_connection() {
 
 #[tokio::test]
 async fn a_post_without_a_body_still_declares_a_length() {
-    let (site, mut backend) = Site::with_mock("require_key = false").await;
+    let (site, mut backend) = Site::with_mock("").await;
     let _answer = site.send(request("POST", "/", &[], ()));
     assert!(backend.next().await.lines().contains(&"content-length: 0".into()));
 }

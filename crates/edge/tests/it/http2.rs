@@ -80,7 +80,7 @@ fn acceptor(folder: &Path, alpn: &[u8]) -> TlsAcceptor {
 
 #[tokio::test]
 async fn a_grpc_call_streams_both_ways_and_ends_in_trailers() {
-    let (site, mut backend) = Backend::with_site("require_key = false").await;
+    let (site, mut backend) = Backend::with_site("").await;
     let (upload, body) = channel();
     let response = site.open(request(
         "POST",
@@ -245,7 +245,7 @@ async fn short_messages_that_a_phone_leaves_unread_break_no_connection() {
 /// Backends do that to a connection with too many cancellations, for one.
 #[tokio::test]
 async fn a_backend_that_ends_a_connection_over_other_requests_leaves_no_payment_in_doubt() {
-    let (site, mut backend) = Backend::with_site("require_key = false").await;
+    let (site, mut backend) = Backend::with_site("").await;
     let (paid, paying) = (site.send(payment()), backend.next().await);
     for method in ["GET", "POST"] {
         let (_upload, body) = channel();
@@ -313,7 +313,7 @@ async fn a_body_that_stays_unread_after_its_request_has_ended_holds_up_no_other(
 
 #[tokio::test]
 async fn grpc_calls_that_have_sent_their_one_message_share_a_connection() {
-    let (site, mut backend) = Backend::with_site("require_key = false").await;
+    let (site, mut backend) = Backend::with_site("").await;
     let mut watching = Vec::new();
     for stream_id in [1, 3, 5, 7] {
         let response =
@@ -346,7 +346,7 @@ async fn a_connection_that_carried_a_large_body_ends_in_a_reset() {
 
 #[tokio::test]
 async fn a_burst_of_grpc_calls_with_one_message_shares_connections() {
-    let (site, mut backend) = Backend::with_site("require_key = false").await;
+    let (site, mut backend) = Backend::with_site("").await;
     let call = || request("POST", "/Ride/Quote", &[("content-type", "application/grpc")], "7");
     let _burst: Vec<_> = (0..40).map(|_| site.open(call())).collect();
     let mut streams = Vec::new();

@@ -7,6 +7,7 @@ mod forwarding;
 mod http1;
 mod http2;
 mod operations;
+mod ordinary_posts;
 mod payment_faults;
 mod payments;
 mod routes;

@@ -114,7 +114,7 @@ async fn a_key_used_for_another_method_path_query_or_body_gets_422() {
 
 #[tokio::test]
 async fn a_missing_short_long_or_doubled_key_gets_400() {
-    let (site, backend) = Site::with_mock("").await;
+    let (site, backend) = Site::with_mock("require_key = true").await;
     let long = "k".repeat(256);
     for keys in [&[][..], &[""], &["123456789012345"], &[&long], &[KEY, KEY]] {
         let headers: Vec<_> = keys.iter().map(|key| ("idempotency-key", *key)).collect();
@@ -130,8 +130,8 @@ async fn a_missing_short_long_or_doubled_key_gets_400() {
 }
 
 #[tokio::test]
-async fn a_route_that_opts_out_still_honours_a_key_and_a_get_ignores_one() {
-    let (site, mut backend) = Site::with_mock("require_key = false").await;
+async fn by_default_a_post_needs_no_key_but_one_is_honoured_and_a_get_ignores_one() {
+    let (site, mut backend) = Site::with_mock("").await;
     backend.always("done");
     for _ in 0..2 {
         site.ask(request("POST", "/", &[], "x")).await;
@@ -143,14 +143,33 @@ async fn a_route_that_opts_out_still_honours_a_key_and_a_get_ignores_one() {
 
 #[tokio::test]
 async fn a_listed_refusal_frees_the_key_and_an_unlisted_one_does_not() {
-    for (rules, verdict, requests) in [("refused_statuses = [401]", Some(Invalid), 2), ("", None, 1)] {
-        let (site, mut backend) = Site::with_mock(rules).await;
+    for (status, verdict, requests) in [(400, Some(Invalid), 2), (401, None, 1)] {
+        let (site, mut backend) = Site::with_mock("refused_statuses = [400]").await;
         let first = site.send(payment());
-        backend.next().await.respond("HTTP/1.1 401 \r\ncontent-length: 0\r\n\r\n").await;
-        assert_eq!(first.await.unwrap().gist(), (401, verdict));
+        backend.next().await.respond(format!("HTTP/1.1 {status} \r\ncontent-length: 0\r\n\r\n")).await;
+        assert_eq!(first.await.unwrap().gist(), (status, verdict));
         backend.always("paid");
         site.ask(payment()).await;
         assert_eq!(backend.requests(), requests);
+    }
+}
+
+#[tokio::test]
+async fn by_default_only_a_status_that_means_not_applied_frees_the_key() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let frees = [307, 308, 401, 407, 408, 411, 417, 421, 425, 426, 428, 429, 431, 511];
+    for status in [301, 302, 303, 307, 308].into_iter().chain(400..=431).chain(500..=511) {
+        let keyed = || with(payment(), &[("idempotency-key", &format!("{KEY}-{status}"))]);
+        let first = site.send(keyed());
+        backend.next().await.respond(format!("HTTP/1.1 {status} \r\ncontent-length: 0\r\n\r\n")).await;
+        assert_eq!(first.await.unwrap().gist(), (status, frees.contains(&status).then_some(Invalid)));
+        let second = site.send(keyed());
+        if frees.contains(&status) {
+            backend.next().await.respond(PAID).await;
+            assert_eq!(second.await.unwrap().gist(), (201, None), "{status}");
+        } else {
+            assert_eq!(second.await.unwrap().gist(), (status, Some(Replayed)));
+        }
     }
 }
 

@@ -41,7 +41,7 @@ async fn a_named_host_wins_whatever_its_case_port_or_final_dot() {
 
 #[tokio::test]
 async fn no_spelling_of_a_path_escapes_its_routes_rules() {
-    let site = site(&[("open", "require_key = false"), ("pay", "path = '/v2/pay'")]).await;
+    let site = site(&[("open", ""), ("pay", "path = '/v2/pay'\nrequire_key = true")]).await;
     for path in [
         "/v2/pay",
         "/x/../v2/pay",

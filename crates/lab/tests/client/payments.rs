@@ -77,7 +77,9 @@ async fn a_payment_in_doubt_never_goes_to_a_server_without_a_ledger() {
 
 #[tokio::test(start_paused = true)]
 async fn no_later_refusal_clears_the_doubt_about_a_payment() {
-    let refusals: [fn(Visit) -> Response<Body>; 5] = [
+    let refusals: [fn(Visit) -> Response<Body>; 7] = [
+        |_| verdict(Verdict::Mismatch),
+        |_| verdict(Verdict::Taken),
         |_| verdict(Verdict::Completed),
         |_| verdict(Verdict::Stale),
         |_| verdict(Verdict::Invalid),

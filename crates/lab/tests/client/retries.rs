@@ -7,7 +7,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use http::{Request, Response};
 use http_body_util::{BodyExt, Full};
-use larkwire::client::{Attempts, REPLAY_LIMIT, Unkeyed};
+use larkwire::client::{Attempts, Keyed, REPLAY_LIMIT};
 use larkwire::payment::{KEY, Verdict};
 use larkwire::server::Rejected;
 use larkwire::{Body, ErrorKind, Outcome, Timeouts};
@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use tower::ServiceExt;
 
 use crate::payments::verdict;
-use crate::world::{Visit, World, get, ok, pass, post, slowly, streamed, trickle};
+use crate::world::{Visit, World, get, ok, pass, post, slowly, streamed, trickle, unkeyed_post};
 
 fn rejected() -> Response<Body> {
     Response::builder().extension(Rejected).body(Body::empty()).unwrap()
@@ -47,8 +47,7 @@ async fn what_was_not_processed_is_sent_again_whatever_its_method() {
         1 => verdict(Verdict::Unavailable),
         _ => ok(),
     });
-    let mut request = post();
-    request.extensions_mut().insert(Unkeyed);
+    let request = unkeyed_post();
     let response = world.phone().client.send(request).await.unwrap();
     assert_eq!(response.extensions().get(), Some(&Attempts(3)));
 }
@@ -88,8 +87,7 @@ async fn once_an_attempt_is_unknown_the_request_never_ends_as_not_processed() {
 #[tokio::test(start_paused = true)]
 async fn a_post_without_a_key_is_never_repeated_once_it_may_have_run() {
     let mut world = World::new(2, slowly);
-    let mut request = post();
-    request.extensions_mut().insert(Unkeyed);
+    let request = unkeyed_post();
     let error = fetch_through_a_kill(&mut world, request, 500).await.unwrap_err();
     assert_eq!((error.outcome(), world.seen().len()), (Outcome::OutcomeUnknown, 1));
 }
@@ -184,7 +182,7 @@ async fn an_event_stream_fails_as_soon_as_its_edge_is_left_and_keeps_failing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_short_post_or_patch_is_given_a_key() {
+async fn only_a_request_that_is_marked_as_a_payment_is_given_a_key() {
     let world = World::new(1, async |_, request: Request<Body>| {
         Response::new(request.headers().contains_key(KEY).to_string().into())
     });
@@ -197,9 +195,19 @@ async fn only_a_short_post_or_patch_is_given_a_key() {
             .body(body)
             .unwrap()
     };
+    let marked = |mut request: Request<Body>| {
+        request.extensions_mut().insert(Keyed);
+        request
+    };
     for (request, is_keyed) in [
-        (request("POST", "text/plain", Body::empty()), true),
-        (request("PATCH", "text/plain", Body::new(Full::new(Bytes::from("foreign body type")))), true),
+        (marked(request("POST", "text/plain", Body::empty())), true),
+        (
+            marked(request("PATCH", "text/plain", Body::new(Full::new(Bytes::from("foreign body type"))))),
+            true,
+        ),
+        (marked(request("GET", "text/plain", Body::empty())), false),
+        (request("POST", "text/plain", Body::empty()), false),
+        (request("PATCH", "text/plain", "x".into()), false),
         (request("PUT", "text/plain", "x".into()), false),
         (request("POST", "application/grpc+proto", "x".into()), false),
         (request("POST", "text/plain", trickle(["x"], 0)), false),

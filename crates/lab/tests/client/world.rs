@@ -13,7 +13,7 @@ use http::request::Parts;
 use http::{Request, Response};
 use http_body::Frame;
 use http_body_util::StreamBody;
-use larkwire::client::Unkeyed;
+use larkwire::client::Keyed;
 use larkwire::payment::{LedgerId, Stamp};
 use larkwire::tls::{ClientTls, ServerTls};
 use larkwire::{Body, Client, Error, Server, server};
@@ -176,13 +176,13 @@ pub(crate) fn get() -> Request<Body> {
 }
 
 pub(crate) fn post() -> Request<Body> {
-    Request::post("https://api.test/payments").body("12.50".into()).unwrap()
+    let mut request = unkeyed_post();
+    request.extensions_mut().insert(Keyed);
+    request
 }
 
 pub(crate) fn unkeyed_post() -> Request<Body> {
-    let mut request = post();
-    request.extensions_mut().insert(Unkeyed);
-    request
+    Request::post("https://api.test/payments").body("12.50".into()).unwrap()
 }
 
 pub(crate) fn ok() -> Response<Body> {

@@ -1,24 +1,55 @@
 //! What a server said about its ledger, and when.
 
+use std::time::Duration;
+
+use http::HeaderMap;
 use tokio::time::Instant;
 
-use crate::payment::{self, Stamp};
+use crate::payment::{self, Slots, Stamp};
+
+/// How long keys are steered by one list of slots. Shards come back, and nothing announces that.
+const SLOTS_LIFE: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
 pub(super) struct Announcement {
     /// `None` from a server that keeps no ledger.
     pub(super) stamp: Option<Stamp>,
     pub(super) heard: Instant,
+    pub(super) is_sharded: bool,
+    /// The slots that could take a new key, and when.
+    slots: Option<(Slots, Instant)>,
 }
 
 impl Announcement {
     pub(super) fn new(stamp: Option<Stamp>) -> Self {
-        Self { stamp, heard: Instant::now() }
+        Self { stamp, heard: Instant::now(), is_sharded: false, slots: None }
     }
 
     /// Returns `None` for an edge that has yet to reach its ledger, and so must be asked.
     pub(super) fn from_settings(setting: impl Fn(u64) -> Option<u64>) -> Option<Self> {
         let stamp = Stamp::from_settings(&setting);
-        (stamp.is_some() || setting(payment::SETTING_LEDGER_ID).is_none()).then(|| Self::new(stamp))
+        let is_sharded = setting(payment::SETTING_LEDGER_SHARDS).is_some_and(|shards| shards > 1);
+        (stamp.is_some() || setting(payment::SETTING_LEDGER_ID).is_none())
+            .then(|| Self { is_sharded, ..Self::new(stamp) })
+    }
+
+    pub(super) fn renewed(self) -> Self {
+        Self { heard: Instant::now(), ..self }
+    }
+
+    /// Takes in the stamp and the slots of an answer that the edge gave itself.
+    pub(super) fn hear(&mut self, headers: &HeaderMap) {
+        if let Some(stamp) = Stamp::from_headers(headers) {
+            (self.stamp, self.heard) = (Some(stamp), Instant::now());
+        }
+        if let Some(slots) = Slots::from_headers(headers) {
+            (self.is_sharded, self.slots) = (true, Some((slots, Instant::now())));
+        }
+    }
+
+    /// The slots to draw a key from, if any are known to work.
+    pub(super) fn open_slots(&self) -> Option<Slots> {
+        let (slots, heard) = self.slots?;
+        (heard.elapsed() < SLOTS_LIFE && !slots.is_empty()).then_some(slots)
     }
 }

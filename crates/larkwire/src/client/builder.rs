@@ -138,6 +138,7 @@ impl Builder {
             timeouts: self.timeouts,
             minter,
             network_changes: Default::default(),
+            keyed_paths: Default::default(),
             stats: Default::default(),
         };
         Ok(Routes::new(context, edges, self.saved))

@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use http::header::RETRY_AFTER;
 use http::request::Parts;
-use http::{Request, Response, StatusCode};
+use http::{HeaderValue, Request, Response, StatusCode};
 use http_body::Body as _;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::announcement::Announcement;
 use super::channel::{Channel, Need};
 use super::hedge::{Answer, Hedges};
 use super::link::{Link, PING_TIME};
@@ -22,7 +21,7 @@ use super::route::{Route, Routes};
 use super::timer::after;
 use super::upload::{REPLAY_LIMIT, Upload};
 use super::wait_queue::Rank;
-use crate::payment::{self, Handle, Stamp, Verdict};
+use crate::payment::{self, Drawn, Handle, Stamp, Verdict};
 use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts};
 
 /// How long a refused request waits for another edge before it asks the first again.
@@ -33,8 +32,12 @@ pub(super) struct Call {
     head: Arc<Parts>,
     body: Upload,
     pub(super) handle: Option<Handle>,
-    /// The app has a copy of the handle, so its stamp can never change.
+    /// The app has a copy of the handle, so its key and stamp can never change.
     handle_is_shared: bool,
+    /// The key is the client's choice, and not the app's.
+    key_is_drawn: bool,
+    /// The key's shard is down. Another takes over within a request's deadline, so that is worth waiting for.
+    awaits_shard: bool,
     /// Some attempt may have run. Nothing clears this: a later "not processed" is about that attempt alone.
     may_have_run: bool,
     pub(super) timeouts: Timeouts,
@@ -55,6 +58,10 @@ impl Call {
         let (mut head, mut body) = request.into_parts();
         let prepared = head.extensions.remove::<Prepared>();
         let may_have_run = prepared.as_ref().is_some_and(Prepared::mark_sent);
+        let key_is_drawn = match &prepared {
+            Some(prepared) => prepared.key_is_drawn,
+            None => !head.headers.contains_key(payment::KEY),
+        };
         let handle = prepared.map(|prepared| prepared.handle().clone());
         let fail = |error| conclude(error, may_have_run, handle.as_ref());
 
@@ -74,14 +81,13 @@ impl Call {
         }
         call.may_have_run = may_have_run;
         call.handle_is_shared = handle.is_some();
-        call.handle = handle.or_else(|| {
-            payments::wants_handle(&call.head, &body).then(|| payments::new_handle(&call.head.headers, None))
-        });
+        call.key_is_drawn = key_is_drawn;
+        call.handle = handle.or_else(|| payments::implicit_handle(&call.head, &routes.context().keyed_paths));
         call.body = Upload::new(body);
         Ok(call)
     }
 
-    /// A call that goes where `request` would, but only to ask for a [`stamp`](Self::stamp).
+    /// A call that goes where `request` would, but only to [`prepare`](Self::prepare) it.
     pub(super) fn bodiless<B>(routes: &Routes, request: &Request<B>) -> Result<Self, Error> {
         let (mut head, ()) = Request::new(()).into_parts();
         head.uri = request.uri().clone();
@@ -99,6 +105,8 @@ impl Call {
             body: Upload::new(Body::empty()),
             handle: None,
             handle_is_shared: false,
+            key_is_drawn: false,
+            awaits_shard: false,
             may_have_run: false,
             timeouts,
             accepted,
@@ -133,6 +141,9 @@ impl Call {
         response.extensions_mut().insert(Attempts(self.attempts));
         let meter = self.measure(&response, &link);
         response.extensions_mut().insert(meter);
+        if let Some(handle) = &self.handle {
+            response.extensions_mut().insert(handle.clone());
+        }
         Ok((response, link))
     }
 
@@ -174,14 +185,14 @@ impl Call {
         self.run().await
     }
 
-    /// The stamp of the ledger that this request would meet.
-    pub(super) async fn stamp(mut self) -> Result<Option<Stamp>, Error> {
+    /// A handle for the ledger that this request would meet, with the app's `key` or a new one.
+    pub(super) async fn prepare(mut self, key: Option<HeaderValue>) -> Result<Prepared, Error> {
         loop {
             let link = self.link().await?;
-            match self.stamp_of(&link).await {
+            match self.stamp_of(&link, key.is_none()).await {
                 Ok(stamp) => {
                     self.keep_detour();
-                    return Ok(stamp);
+                    return Ok(Prepared::unsent(key, &link, stamp));
                 }
                 Err(failure) => self.recover(&link, failure).await?,
             }
@@ -262,7 +273,13 @@ impl Call {
         // Only a payment's head differs from one attempt to the next.
         let mut head = self.head.clone();
         if let Some(handle) = &self.handle {
-            handle.apply(&mut Arc::make_mut(&mut head).headers);
+            let headers = &mut Arc::make_mut(&mut head).headers;
+            handle.apply(headers);
+            headers.remove(payment::DRAWN);
+            if self.key_is_drawn && !self.may_have_run && handle.stamp().is_some() {
+                let drawn = if self.handle_is_shared { Drawn::Fixed } else { Drawn::Steerable };
+                headers.insert(payment::DRAWN, drawn.into());
+            }
         }
         self.attempts += 1;
         if self.attempts > 1 {
@@ -308,10 +325,12 @@ impl Call {
         }
     }
 
-    /// Fixes the handle's stamp while that is still safe, and after that keeps it from servers with no ledger.
+    /// Fits the handle to the ledger while that is still safe, and after that keeps it from servers with no ledger.
     async fn check_ledger(&mut self, link: &Link) -> Result<(), Failure> {
-        let stamp = self.stamp_of(link).await?;
-        if self.may_restamp() {
+        let stamp = self.stamp_of(link, false).await?;
+        if self.should_redraw(link) {
+            self.handle = Some(Handle::within(payments::open_slots(link), stamp));
+        } else if self.may_restamp() {
             self.handle = self.handle.take().map(|handle| handle.restamped(stamp));
         } else if stamp.is_none() && self.handle.as_ref().and_then(Handle::stamp).is_some() {
             let cause = format!("{} keeps no ledger, so it could run the request twice", link.target.address);
@@ -325,10 +344,24 @@ impl Call {
         !self.handle_is_shared && !self.may_have_run
     }
 
-    async fn stamp_of(&mut self, link: &Link) -> Result<Option<Stamp>, Failure> {
+    /// A new key is a new payment, so the old one must be known to nobody and must never run.
+    fn should_redraw(&self, link: &Link) -> bool {
+        let is_shut_out =
+            |handle: &Handle| payments::open_slots(link).is_some_and(|open| !open.take(handle.key()));
+        self.key_is_drawn && self.may_restamp() && self.handle.as_ref().is_some_and(is_shut_out)
+    }
+
+    async fn stamp_of(&mut self, link: &Link, with_slots: bool) -> Result<Option<Stamp>, Failure> {
+        let (uri, timeouts) = (&self.head.uri, self.remaining());
+        let ask = async {
+            match with_slots {
+                true => payments::stamp_and_slots_of(link, uri, timeouts).await,
+                false => payments::stamp_of(link, uri, timeouts).await,
+            }
+        };
         let stamp = tokio::select! {
             biased;
-            stamp = payments::stamp_of(link, &self.head.uri, self.remaining()) => stamp,
+            stamp = ask => stamp,
             () = link.abandoned() => Err(left_behind().with_outcome(Outcome::NotProcessed)),
         };
         stamp.map_err(|error| Failure::on(link, error))
@@ -342,13 +375,16 @@ impl Call {
         let retry_after =
             response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
         let retry_after = Duration::from_secs(retry_after.map_or(0, |seconds: u32| seconds.into()));
+        payments::hear(link, &response);
+        let status = response.status();
+        self.awaits_shard = response.headers().contains_key(payment::SLOTS);
         let (outcome, remedy) = match verdict {
+            Verdict::Unavailable if self.awaits_shard && self.should_redraw(link) => {
+                (NotProcessed, Remedy::Resend)
+            }
             Verdict::Unavailable => (NotProcessed, Remedy::BackOff(retry_after)),
             _ if self.head.headers.contains_key(payment::QUERY) => return Ok(response),
             Verdict::Stale => {
-                if let Some(stamp) = Stamp::from_headers(response.headers()) {
-                    *link.announcement.lock() = Some(Announcement::new(Some(stamp)));
-                }
                 // A fixed stamp may yet suit another edge, but no amount of waiting makes it suit this one.
                 let worth_trying = self.may_restamp() || self.policy.refusals == 0;
                 (NotProcessed, if worth_trying { Remedy::BackOff(Duration::ZERO) } else { Remedy::None })
@@ -358,15 +394,22 @@ impl Call {
             Verdict::Completed => (OutcomeUnknown, Remedy::None),
             Verdict::Unknown if self.handle.is_some() => (OutcomeUnknown, Remedy::None),
             // One backend may be stuck. After two the request itself is slow, and more copies only add load.
-            Verdict::Unknown
-                if response.status() == StatusCode::GATEWAY_TIMEOUT && self.policy.refusals > 0 =>
-            {
+            Verdict::Unknown if status == StatusCode::GATEWAY_TIMEOUT && self.policy.refusals > 0 => {
                 (OutcomeUnknown, Remedy::None)
             }
             Verdict::Unknown => (OutcomeUnknown, Remedy::BackOff(retry_after)),
+            // An app that knows the key can follow a redirect with it.
+            Verdict::Invalid if status.is_redirection() && (self.handle_is_shared || !self.key_is_drawn) => {
+                return Ok(response);
+            }
             // A 4xx would read as "it did not run", which holds for this attempt only.
-            Verdict::Invalid if self.may_have_run && !self.head.method.is_safe() => {
+            Verdict::Invalid | Verdict::Mismatch | Verdict::Taken
+                if self.may_have_run && !self.head.method.is_safe() =>
+            {
                 (NotProcessed, Remedy::None)
+            }
+            Verdict::Invalid if status == StatusCode::BAD_REQUEST && self.could_take_key() => {
+                return Box::pin(self.key_if_required(response)).await;
             }
             Verdict::Invalid | Verdict::Mismatch | Verdict::Taken | Verdict::Replayed | Verdict::Absent => {
                 return Ok(response);
@@ -375,11 +418,35 @@ impl Call {
         Err(Failure { error: Box::pin(edge_error(outcome, response)).await, remedy })
     }
 
+    fn could_take_key(&self) -> bool {
+        self.handle.is_none() && payments::may_draw_key(&self.head) && self.body.can_replay()
+    }
+
+    /// The edge knows which routes are for payments, and says so by refusing a request that has no key.
+    async fn key_if_required(&mut self, refusal: Response<Body>) -> Result<Response<Body>, Failure> {
+        let error = match payments::unless_key_is_required(refusal, self.deadline).await {
+            Ok(Some(refusal)) => return Ok(refusal),
+            Ok(None) => {
+                self.route.context.keyed_paths.insert(&self.head.uri);
+                self.handle = Some(Handle::new(None));
+                Error::new(
+                    Outcome::NotProcessed,
+                    ErrorKind::Rejected,
+                    "the route requires an idempotency key",
+                )
+            }
+            Err(error) => error,
+        };
+        Err(Failure { error, remedy: Remedy::Resend })
+    }
+
     /// Waits until it is time for the next attempt, or fails if there is to be none.
     async fn recover(&mut self, link: &Link, Failure { error, remedy }: Failure) -> Result<(), Error> {
         self.may_have_run |= error.outcome() == Outcome::OutcomeUnknown;
         let is_safe = if self.may_have_run { self.may_repeat() } else { self.body.can_replay() };
-        let pause = self.policy.pause_for(remedy, self.may_have_run && self.handle.is_some());
+        // Doubt about a payment is the worst result for its payer, and worth the whole deadline.
+        let is_patient = self.handle.is_some() && (self.may_have_run || self.awaits_shard);
+        let pause = self.policy.pause_for(remedy, is_patient);
         let Some(pause) = pause.filter(|pause| is_safe && Instant::now() + *pause < self.deadline) else {
             return Err(self.fail(error));
         };

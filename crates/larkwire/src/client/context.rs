@@ -6,6 +6,7 @@ use larkwire_proto::qpack::Minter;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::keyed_paths::KeyedPaths;
 use super::metrics::Stats;
 use crate::{ConnectOptions, Timeouts};
 
@@ -16,5 +17,6 @@ pub(super) struct Context {
     pub(super) timeouts: Timeouts,
     pub(super) minter: Minter,
     pub(super) network_changes: watch::Sender<()>,
+    pub(super) keyed_paths: KeyedPaths,
     pub(super) stats: Mutex<Stats>,
 }

@@ -28,6 +28,7 @@ mod happy_eyeballs;
 mod hedge;
 mod host;
 mod inquest;
+mod keyed_paths;
 mod link;
 mod metrics;
 #[cfg(feature = "opentelemetry")]
@@ -60,10 +61,10 @@ pub use self::metrics::{Attempts, Meter, Metrics, Stats};
 pub use self::otel::MintedIds;
 pub(crate) use self::overload::SHEDDING;
 use self::payments::Prepared;
-pub use self::payments::{Status, Unkeyed};
+pub use self::payments::{Keyed, Status, Unkeyed};
 use self::route::Routes;
 pub use self::upload::REPLAY_LIMIT;
-use crate::payment::Handle;
+use crate::payment::{self, Handle};
 use crate::{Body, BoxError, Connection, Error, ErrorKind, Outcome};
 
 /// Sends requests. Clones share their connection, so an app needs just one.
@@ -83,8 +84,8 @@ impl Client {
     /// Sends a request with an absolute `https` URI, and waits for the head of its response.
     ///
     /// All attempts share one deadline, the `head` of the request's [`Timeouts`](crate::Timeouts)
-    /// extension or else of the builder's. A POST or PATCH without an idempotency key is given one: see
-    /// [`Unkeyed`] for the exceptions. Dropping the future or the response's body cancels the request.
+    /// extension or else of the builder's. A POST or PATCH with no idempotency key is never repeated once it may
+    /// have run: see [`Keyed`] for when it is given one. Dropping the future or the response's body cancels the request.
     pub async fn send(&self, request: Request<impl Into<Body>>) -> Result<Response<Body>, Error> {
         let call = Call::new(&self.routes, request.map(Into::into)).await?;
         download::fetch(call).await
@@ -93,7 +94,7 @@ impl Client {
     /// Gives a payment its [`Handle`] before it is sent. Store the handle, then [`send`](Self::send) the request.
     ///
     /// The handle names the edge's ledger, so this connects if need be. A key that the request already has
-    /// is kept.
+    /// is kept. Otherwise, if the ledger is sharded, this takes a round trip to learn which shards work.
     ///
     /// It carries the stamp that the connection last heard. If that is older than the ledger's retention, the
     /// first `send` fails as [`Outcome::NotProcessed`], and the payment can be prepared anew.
@@ -101,17 +102,18 @@ impl Client {
         if let Some(prepared) = request.extensions().get::<Prepared>() {
             return Ok(prepared.handle().clone());
         }
-        let call = Call::bodiless(&self.routes, request)?;
-        let handle = payments::new_handle(request.headers(), call.stamp().await?);
-        request.extensions_mut().insert(Prepared::unsent(handle.clone()));
+        let key = request.headers().get(payment::KEY).cloned();
+        let prepared = Call::bodiless(&self.routes, request)?.prepare(key).await?;
+        let handle = prepared.handle().clone();
+        request.extensions_mut().insert(prepared);
         Ok(handle)
     }
 
     /// Sends a payment that may have been sent before. It runs now if it never has, and otherwise its first
     /// response is replayed.
     ///
-    /// The method, URI and body must be as they were. Headers, such as a token, may differ. Any failure is
-    /// [`Outcome::OutcomeUnknown`].
+    /// The method, URI and body must mean what they did. Headers, such as a token, may differ. Any failure
+    /// or refusal is [`Outcome::OutcomeUnknown`].
     pub async fn resume(
         &self,
         handle: &Handle,

@@ -3,23 +3,32 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use http::header::CONTENT_LENGTH;
 use http::request::Parts;
-use http::{HeaderMap, Method, Request, Response, StatusCode, Uri};
+use http::{HeaderValue, Method, Request, Response, StatusCode, Uri};
+use tokio::time::{Instant, timeout_at};
 
 use super::announcement::Announcement;
+use super::keyed_paths::KeyedPaths;
 use super::link::Link;
 use super::retry::edge_error;
-use super::upload::REPLAY_LIMIT;
-use crate::payment::{self, Handle, Query, Stamp, Verdict};
+use crate::payment::{self, Handle, Query, Slots, Stamp, Verdict};
 use crate::{Body, Error, Outcome, Timeouts};
 
-/// A request extension that stops the client from adding an idempotency key.
+/// The most that is read of an edge's refusal.
+const MAX_REASON_BYTES: usize = 4096;
+
+/// A request extension that makes a request a payment, under an idempotency key that the client draws.
 ///
-/// An edge reads a keyed request whole and stores its response, which suits payments but not uploads or
-/// streams. So the client also adds no key to gRPC, or to a body of unknown length or over [`REPLAY_LIMIT`].
-/// A POST without a key is never repeated once it may have run, and an edge takes it only on a route that
-/// does not require keys.
+/// An edge reads a keyed request whole, and runs it at most once however often it is sent. So the client can
+/// retry it, and recover a response that was lost. Its [`Handle`] is in the response's extensions, and in an
+/// error whose outcome is unknown.
+///
+/// A request is also a payment if it has a key or a handle from the app, or if its route requires a key.
+#[derive(Clone, Copy, Debug)]
+pub struct Keyed;
+
+/// A request extension that stops the client from drawing a key, even for a route that requires one.
 #[derive(Clone, Copy, Debug)]
 pub struct Unkeyed;
 
@@ -70,17 +79,24 @@ pub(super) fn status_query<B>(handle: &Handle, request: Request<B>) -> Request<B
 #[derive(Clone)]
 pub(super) struct Prepared {
     handle: Handle,
+    pub(super) key_is_drawn: bool,
     /// Shared with the request's clones, of which only one can be the first to be sent.
     sent: Arc<AtomicBool>,
 }
 
 impl Prepared {
-    pub(super) fn unsent(handle: Handle) -> Self {
-        Self { handle, sent: Arc::new(AtomicBool::new(false)) }
+    /// A handle for the app's `key`, or else for a new one that `link`'s ledger can take.
+    pub(super) fn unsent(key: Option<HeaderValue>, link: &Link, stamp: Option<Stamp>) -> Self {
+        let key_is_drawn = key.is_none();
+        let handle = match key {
+            Some(key) => Handle::with_key(key, stamp),
+            None => Handle::within(open_slots(link), stamp),
+        };
+        Self { handle, key_is_drawn, sent: Arc::new(AtomicBool::new(false)) }
     }
 
     pub(super) fn sent(handle: Handle) -> Self {
-        Self { handle, sent: Arc::new(AtomicBool::new(true)) }
+        Self { handle, key_is_drawn: false, sent: Arc::new(AtomicBool::new(true)) }
     }
 
     pub(super) fn handle(&self) -> &Handle {
@@ -93,35 +109,67 @@ impl Prepared {
     }
 }
 
-/// Whether a request has a key or should be given one.
-pub(super) fn wants_handle(head: &Parts, body: &Body) -> bool {
-    if head.headers.contains_key(payment::KEY) {
-        return !head.method.is_safe();
+/// The handle of a request for which the app has prepared none, if it is a payment.
+pub(super) fn implicit_handle(head: &Parts, keyed_paths: &KeyedPaths) -> Option<Handle> {
+    if head.method.is_safe() {
+        return None;
     }
-    let is_grpc =
-        head.headers.get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"));
-    matches!(head.method, Method::POST | Method::PATCH)
-        && head.extensions.get::<Unkeyed>().is_none()
-        && body.as_bytes().is_some_and(|bytes| bytes.len() <= REPLAY_LIMIT)
-        && !is_grpc
+    if let Some(key) = head.headers.get(payment::KEY) {
+        return Some(Handle::with_key(key.clone(), None));
+    }
+    let is_marked = head.extensions.get::<Keyed>().is_some() && head.extensions.get::<Unkeyed>().is_none();
+    (is_marked || may_draw_key(head) && keyed_paths.contains(&head.uri)).then(|| Handle::new(None))
 }
 
-pub(super) fn new_handle(headers: &HeaderMap, stamp: Option<Stamp>) -> Handle {
-    match headers.get(payment::KEY) {
-        Some(key) => Handle::with_key(key.clone(), stamp),
-        None => Handle::new(stamp),
+pub(super) fn may_draw_key(head: &Parts) -> bool {
+    matches!(head.method, Method::POST | Method::PATCH) && head.extensions.get::<Unkeyed>().is_none()
+}
+
+/// Reads an edge's 400, and returns it unless it asks for a key.
+pub(super) async fn unless_key_is_required(
+    refusal: Response<Body>,
+    deadline: Instant,
+) -> Result<Option<Response<Body>>, Error> {
+    let (head, body) = refusal.into_parts();
+    match timeout_at(deadline, body.bytes(MAX_REASON_BYTES)).await {
+        Ok(Ok(reason)) if reason.starts_with(b"no_key:") => Ok(None),
+        Ok(Ok(reason)) => Ok(Some(Response::from_parts(head, reason.into()))),
+        _ => Err(edge_error(Outcome::NotProcessed, Response::from_parts(head, Body::empty())).await),
     }
+}
+
+pub(super) fn open_slots(link: &Link) -> Option<Slots> {
+    link.announcement.lock().as_ref()?.open_slots()
+}
+
+/// Notes what an edge's own answer says about its ledger.
+pub(super) fn hear(link: &Link, answer: &Response<Body>) {
+    if let Some(announcement) = &mut *link.announcement.lock() {
+        announcement.hear(answer.headers());
+    }
+}
+
+/// Like [`stamp_of`], and also learns which of the ledger's shards work now.
+pub(super) async fn stamp_and_slots_of(
+    link: &Link,
+    uri: &Uri,
+    timeouts: Timeouts,
+) -> Result<Option<Stamp>, Error> {
+    if link.announcement.lock().is_some_and(|announcement| announcement.is_sharded) {
+        return Box::pin(ask(link.clone(), uri.clone(), timeouts)).await;
+    }
+    stamp_of(link, uri, timeouts).await
 }
 
 /// The stamp of the ledger behind `link`, or `None` if it has none. A failure says nothing of any payment.
 pub(super) async fn stamp_of(link: &Link, uri: &Uri, timeouts: Timeouts) -> Result<Option<Stamp>, Error> {
     let known = *link.announcement.lock();
-    let Some(Announcement { stamp, heard }) = known else {
+    let Some(known @ Announcement { stamp, heard, .. }) = known else {
         return Box::pin(ask(link.clone(), uri.clone(), timeouts)).await;
     };
     if stamp.is_some() && heard.elapsed() >= Stamp::REFRESH_AFTER {
         // An old stamp is safe, so this payment does not wait for the new one.
-        *link.announcement.lock() = Some(Announcement::new(stamp));
+        *link.announcement.lock() = Some(known.renewed());
         tokio::spawn(ask(link.clone(), uri.clone(), timeouts));
     }
     Ok(stamp)
@@ -138,5 +186,8 @@ async fn ask(link: Link, uri: Uri, timeouts: Timeouts) -> Result<Option<Stamp>, 
     }
     let stamp = Stamp::from_headers(answer.headers()).filter(|_| answer.status() == StatusCode::NO_CONTENT);
     *link.announcement.lock() = Some(Announcement::new(stamp));
+    if stamp.is_some() {
+        hear(&link, &answer);
+    }
     Ok(stamp)
 }

@@ -63,7 +63,7 @@ pub(super) struct RetryPolicy {
 
 impl RetryPolicy {
     /// Counts a failure, and returns how long to pause, or `None` to give up.
-    pub(super) fn pause_for(&mut self, remedy: Remedy, payment_in_doubt: bool) -> Option<Duration> {
+    pub(super) fn pause_for(&mut self, remedy: Remedy, is_patient: bool) -> Option<Duration> {
         let [first, longest] = REFUSAL_PAUSES;
         let at_least = match remedy {
             Remedy::None => return None,
@@ -77,8 +77,7 @@ impl RetryPolicy {
         };
         let pause = longest.min(first * 2u32.pow(self.refusals.min(8)));
         self.refusals += 1;
-        // Doubt about a payment is the worst result for its payer, and worth the whole deadline.
-        (self.refusals <= MAX_REFUSALS || payment_in_doubt).then(|| at_least + jittered(pause))
+        (self.refusals <= MAX_REFUSALS || is_patient).then(|| at_least + jittered(pause))
     }
 }
 
@@ -117,5 +116,5 @@ pub(super) async fn edge_error(outcome: Outcome, response: Response<Body>) -> Er
         Some(words) => format!("the edge answered {status}: {}", words.trim_ascii().escape_ascii()),
         None => format!("the edge answered {status}"),
     };
-    Error::new(outcome, ErrorKind::Rejected, cause)
+    Error::new(outcome, ErrorKind::Rejected, cause).with_status(status)
 }

@@ -8,7 +8,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::{HeaderMap, HeaderValue};
 use serde::{Deserialize, Serialize};
 
-use super::{KEY, ParseError, SECRET, STAMP, Stamp};
+use super::{KEY, ParseError, SECRET, STAMP, Slots, Stamp};
 
 /// Everything needed to retry a payment or ask about it, even after the app has restarted.
 ///
@@ -26,6 +26,16 @@ impl Handle {
     pub fn new(stamp: Option<Stamp>) -> Self {
         let key = HeaderValue::try_from(uuid::Uuid::new_v4().to_string()).expect("a UUID is ASCII");
         Self::with_key(key, stamp)
+    }
+
+    /// The same, with a key that hashes to one of `slots` if there are any.
+    pub(crate) fn within(slots: Option<Slots>, stamp: Option<Stamp>) -> Self {
+        loop {
+            let handle = Self::new(stamp);
+            if slots.is_none_or(|slots| slots.is_empty() || slots.take(&handle.key)) {
+                return handle;
+            }
+        }
     }
 
     /// Makes a handle for a key that the app chose, with a fresh secret.

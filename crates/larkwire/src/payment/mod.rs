@@ -8,18 +8,24 @@
 //!    Every attempt carries the same three.
 //! 3. The ledger runs a key that it does not know only if the stamp is its own and is newer than
 //!    every record it has expired. Otherwise an earlier attempt may have run and been forgotten.
+//! 4. A sharded ledger says which [`Slots`] work. While no attempt can have run and the app holds no
+//!    copy of the handle, the client may swap a key of its own for one that hashes to them.
 //!
 //! The phone's clock takes no part, so it may be wrong or jump.
 
+mod drawn;
 mod handle;
 mod query;
+mod slots;
 mod stamp;
 mod verdict;
 
 use http::HeaderName;
 
+pub use self::drawn::Drawn;
 pub use self::handle::Handle;
 pub use self::query::Query;
+pub use self::slots::Slots;
 pub use self::stamp::{LedgerId, Stamp};
 pub use self::verdict::Verdict;
 
@@ -29,12 +35,17 @@ pub const KEY: HeaderName = HeaderName::from_static("idempotency-key");
 pub const SECRET: HeaderName = HeaderName::from_static("larkwire-secret");
 /// A [`Stamp`]: on a request the handle's, and on a response the edge's current one.
 pub const STAMP: HeaderName = HeaderName::from_static("larkwire-stamp");
+/// Request header: [`Drawn`].
+pub const DRAWN: HeaderName = HeaderName::from_static("larkwire-drawn");
+/// Response header, from an edge whose ledger is sharded: the [`Slots`] that can take a new key.
+pub const SLOTS: HeaderName = HeaderName::from_static("larkwire-slots");
 /// Request header: a [`Query`].
 pub const QUERY: HeaderName = HeaderName::from_static("larkwire-query");
 /// Response header: a [`Verdict`]. The edge strips it from backends' responses.
 pub const VERDICT: HeaderName = HeaderName::from_static("larkwire-verdict");
 
-/// The shortest key or secret that an edge takes. Shorter ones would collide among many phones.
+/// The shortest secret that an edge takes, and the shortest key unless the route names its user. Shorter
+/// ones would collide among many phones.
 pub const MIN_KEY_BYTES: usize = 16;
 /// The longest key or secret that an edge takes.
 pub const MAX_KEY_BYTES: usize = 255;
@@ -44,6 +55,8 @@ pub const MAX_KEY_BYTES: usize = 255;
 pub const SETTING_LEDGER_ID: u64 = 0x1a4c_1d01;
 /// The HTTP/3 setting that holds [`Stamp::time`].
 pub const SETTING_LEDGER_TIME: u64 = 0x1a4c_1d02;
+/// The HTTP/3 setting that holds the number of the ledger's shards, if there are several.
+pub const SETTING_LEDGER_SHARDS: u64 = 0x1a4c_1d03;
 
 /// Text that is not a stored [`Handle`] or a [`Stamp`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -100,6 +113,7 @@ mod tests {
     #[test]
     fn the_settings_are_not_reserved_for_greasing() {
         // RFC 9114 section 7.2.4.1
-        assert!([SETTING_LEDGER_ID, SETTING_LEDGER_TIME].iter().all(|id| (id - 0x21) % 0x1f != 0));
+        let settings = [SETTING_LEDGER_ID, SETTING_LEDGER_TIME, SETTING_LEDGER_SHARDS];
+        assert!(settings.iter().all(|id| (id - 0x21) % 0x1f != 0));
     }
 }

@@ -11,14 +11,14 @@ pub enum Verdict {
     /// reach a backend or the ledger (503). It says nothing about earlier attempts.
     Unavailable,
     /// This attempt was not processed, and repeating it at once will not help: it has no route, lacks a key
-    /// or breaks a limit (4xx), or its backend turned it down before running it. The response says which.
+    /// or breaks a limit (4xx), or its backend redirected it or turned it down before running it. The response says which.
     Invalid,
     /// This attempt was not processed, as its stamp is another ledger's or is older than the retention
     /// (412). What became of earlier attempts cannot be known. The response has the current stamp.
     Stale,
-    /// The key was used with another method, path, query or body (422).
+    /// The key was used with another method, path, query or body (422). That request may have run.
     Mismatch,
-    /// The key belongs to another caller (403).
+    /// The key is in use, and the caller has not shown that it is theirs (403). Its request may have run.
     Taken,
     /// An earlier attempt is still running (409). Ask again after `Retry-After`.
     Running,

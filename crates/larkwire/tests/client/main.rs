@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use http::{Request, Response, Version};
 use hyper_util::rt::TokioIo;
-use larkwire::client::{Builder, Unkeyed};
+use larkwire::client::{Builder, Keyed};
 use larkwire::net::{Datagram, Network, Socket, Transmit, Udp};
 use larkwire::payment::{self, LedgerId, Stamp};
 use larkwire::tls::ServerTls;
@@ -208,8 +208,8 @@ async fn post_through_a_kill(
     let client =
         site.client_behind(&Firewall::blocking(), &[servers[0].local_addr(), servers[1].local_addr()]);
     let mut request = Request::post("https://api.test/first-hangs").body("12.50").unwrap();
-    if !is_keyed {
-        request.extensions_mut().insert(Unkeyed);
+    if is_keyed {
+        request.extensions_mut().insert(Keyed);
     }
     let kill = async {
         let first = site.arrivals.recv().await.unwrap();

@@ -70,6 +70,12 @@ impl Site {
         Self::start_in(folder, settings).await
     }
 
+    /// The whole client, with its retries.
+    pub(crate) fn client(&self) -> larkwire::Client {
+        let builder = larkwire::Client::builder().edge(self.edge.local_addr().to_string());
+        builder.server_name("localhost").tls(client_tls(self.folder.path())).build().unwrap()
+    }
+
     /// Sends in the background, so that the test can play the backend meanwhile.
     pub(crate) fn send(&self, request: Request<Body>) -> JoinHandle<Answer> {
         let response = self.phone.send(request);

@@ -1,0 +1,123 @@
+//! Which requests the client and the edge take for payments, and what the others are spared.
+
+use http::{Request, Response};
+use larkwire::client::{Attempts, Keyed, Status, Unkeyed};
+use larkwire::payment::Handle;
+use larkwire::{Body, Client, Error, Outcome};
+use tokio::task::JoinHandle;
+
+use crate::support::{Answer, Mock, PAID, Site, next_data, one_route, request, with};
+
+fn post(path: &str) -> Request<Body> {
+    request("POST", path, &[], "10 EUR")
+}
+
+fn send(client: &Client, request: Request<Body>) -> JoinHandle<Result<Response<Body>, Error>> {
+    let client = client.clone();
+    tokio::spawn(async move { client.send(request).await })
+}
+
+fn key_in(lines: Vec<String>) -> Option<String> {
+    lines.iter().find_map(|line| Some(line.strip_prefix("idempotency-key: ")?.to_owned()))
+}
+
+#[tokio::test]
+async fn an_ordinary_post_of_any_size_passes_while_the_ledger_is_down() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let lock = rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
+    lock.execute_batch("BEGIN IMMEDIATE").unwrap();
+    for size in [0, 20, 300_000] {
+        let response = send(&site.client(), post("/graphql").map(|_| vec![b'q'; size].into()));
+        let exchange = backend.next().await;
+        assert_eq!(key_in(exchange.lines()), None);
+        assert_eq!(exchange.ok("data").await.len(), size);
+        assert_eq!(Answer::read(response.await.unwrap().unwrap()).await.body, "data");
+    }
+}
+
+#[tokio::test]
+async fn a_post_whose_backend_crashes_is_not_repeated_and_leaves_nothing_in_doubt() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let response = send(&site.client(), post("/graphql"));
+    drop(backend.next().await);
+    let error = response.await.unwrap().unwrap_err();
+    assert_eq!((error.outcome(), error.handle(), backend.requests()), (Outcome::OutcomeUnknown, None, 1));
+    site.metric("larkwire_payments_left_in_doubt_total 0").await;
+}
+
+#[tokio::test]
+async fn the_answer_to_an_ordinary_post_streams() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let response = send(&site.client(), post("/search"));
+    let mut exchange = backend.next().await;
+    exchange.write("HTTP/1.1 200 \r\ntransfer-encoding: chunked\r\n\r\n3\r\n{}\n\r\n").await;
+    assert_eq!(next_data(response.await.unwrap().unwrap().body_mut()).await, "{}\n");
+}
+
+#[tokio::test]
+async fn a_route_that_requires_a_key_gets_one_from_the_client_which_remembers_that() {
+    let mut backend = Mock::start();
+    let routes = one_route(&[&backend.url], "") + "[[route]]\npath = '/rides'\nrequire_key = true";
+    let site = Site::start(&routes).await;
+    let client = site.client();
+    for (path, attempts, is_keyed) in
+        [("/rides/7/pay", 2, true), ("/rides/8/pay", 1, true), ("/login", 1, false)]
+    {
+        let response = send(&client, post(path));
+        let exchange = backend.next().await;
+        let key = key_in(exchange.lines());
+        exchange.respond(PAID).await;
+        let response = response.await.unwrap().unwrap();
+        assert_eq!(
+            (response.extensions().get(), key.is_some()),
+            (Some(&Attempts(attempts)), is_keyed),
+            "{path}"
+        );
+        let handle = response.extensions().get::<Handle>();
+        assert_eq!(handle.map(|handle| handle.key().to_str().unwrap()), key.as_deref());
+    }
+
+    let mut unkeyed = post("/rides/7/pay");
+    unkeyed.extensions_mut().insert(Unkeyed);
+    for (request, reason) in [(unkeyed, "no_key"), (post("/a/../rides"), "bad_path")] {
+        let answer = Answer::read(client.send(request).await.unwrap()).await;
+        assert!(answer.status == 400 && answer.body.starts_with(reason), "{answer:?}");
+    }
+    assert_eq!(backend.requests(), 3);
+}
+
+#[tokio::test]
+async fn a_post_marked_as_a_payment_is_keyed_on_any_route() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("paid");
+    let (client, mut payment) = (site.client(), post("/pay"));
+    payment.extensions_mut().insert(Keyed);
+    let handle = client.send(payment).await.unwrap().extensions_mut().remove::<Handle>().unwrap();
+    assert_eq!(Answer::read(client.resume(&handle, post("/pay")).await.unwrap()).await.body, "paid");
+    assert_eq!(backend.requests(), 1);
+}
+
+#[tokio::test]
+async fn a_handle_outlives_an_expired_token_and_no_refusal_of_it_reads_as_not_charged() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let (client, mut payment) = (site.client(), with(post("/pay"), &[("authorization", "Bearer old")]));
+    let handle = client.prepare(&mut payment).await.unwrap();
+    let expired = "HTTP/1.1 401 \r\ncontent-length: 0\r\n\r\n";
+    let (first, _) =
+        tokio::join!(client.send(payment), async { backend.next().await.respond(expired).await });
+    assert_eq!(first.unwrap().status(), 401);
+    let (second, _) = tokio::join!(client.resume(&handle, post("/pay")), async {
+        backend.next().await.respond(expired).await
+    });
+    assert_eq!(second.unwrap_err().status().unwrap(), 401);
+
+    backend.always("paid");
+    let fresh = with(post("/pay"), &[("authorization", "Bearer fresh")]);
+    assert_eq!(client.resume(&handle, fresh).await.unwrap().status(), 200);
+
+    let error = client.resume(&handle, post("/pay").map(|_| "11 EUR")).await.unwrap_err();
+    assert_eq!((error.outcome(), error.handle()), (Outcome::OutcomeUnknown, Some(&handle)));
+    assert_eq!(error.status().unwrap(), 422);
+    assert!(matches!(client.status(&handle, post("/pay")).await, Ok(Status::Answered(_))));
+    assert_eq!(backend.requests(), 3);
+}
