@@ -3,7 +3,7 @@
 #
 #     bench/debian13.sh DIR PACKAGE...
 #
-# Each of their programs then starts as DIR/bin/NAME, on Debian 13's own C library.
+# Each of their programs then starts as DIR/bin/NAME, on Debian 13's own C library. The folder can be moved.
 # It needs apt and Debian's archive keys (debian-archive-keyring). DEBIAN_MIRROR overrides apt's mirror.
 set -euo pipefail
 
@@ -31,8 +31,9 @@ libraries=$(echo "$dir"/root/usr/lib/*-linux-gnu)
 loader=$(echo "$libraries"/ld-linux-*)
 for package in "$@"; do
     for program in $(dpkg-deb --fsys-tarfile "$dir/apt/archives/${package}"_*.deb | tar -t | grep -E '/s?bin/.+'); do
-        printf '#!/usr/bin/env bash\nexec %q --library-path %q %q "$@"\n' \
-            "$loader" "$libraries" "$dir/root/$program" >"$dir/bin/${program##*/}"
+        # shellcheck disable=SC2016 # The script that is written expands these.
+        printf '#!/usr/bin/env bash\ndir=$(dirname "$(realpath "$0")")/..\nexec "$dir"%q --library-path "$dir"%q "$dir"%q "$@"\n' \
+            "${loader#"$dir"}" "${libraries#"$dir"}" "/root/$program" >"$dir/bin/${program##*/}"
         chmod +x "$dir/bin/${program##*/}"
     done
 done

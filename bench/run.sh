@@ -4,6 +4,9 @@
 # It needs Debian 12 or later. The peers go in bench/target/peers. quiche's build needs cmake and libclang,
 # which are installed system-wide if they are missing.
 #
+# `bench/run.sh --pack DIR` runs nothing. It copies the programs to DIR, where DIR/run takes the same flags on any
+# machine like this one, with no compiler or network.
+#
 # The baseline is built from the repository's history. Where there is none, pass --baseline PROGRAM.
 set -euo pipefail
 
@@ -52,6 +55,21 @@ add_baseline() {
     programs+=(--baseline "$dir/larkwire")
 }
 
+pack() {
+    mkdir -p "$1"
+    install --strip "$root/target/release/larkwire" "$root"/bench/target/release/{compare,quiche-peer} "$1/"
+    rm -rf "$1"/{nginx,caddy}
+    cp -a "$peers"/{nginx,caddy} "$1/"
+    cat >"$1/run" <<'END'
+#!/usr/bin/env bash
+dir=$(dirname "$(realpath "$0")")
+ulimit -n "$(ulimit -Hn)"
+exec "$dir/compare" run --larkwire "$dir/larkwire" --quiche "$dir/quiche-peer" \
+    --nginx "$dir/nginx/bin/nginx" --caddy "$dir/caddy/bin/caddy" "$@"
+END
+    chmod +x "$1/run"
+}
+
 build() {
     cargo build --release --manifest-path "$1/Cargo.toml" --target-dir "$1/target" "${@:2}"
 }
@@ -62,7 +80,13 @@ build "$root/bench" --workspace
 programs+=(--quiche "$root/bench/target/release/quiche-peer")
 add_nginx >&2
 add_caddy >&2
-[[ " $* " == *" --baseline"[\ =]* ]] || add_baseline
+if [[ ${1:-} == --pack ]]; then
+    pack "${2:?--pack needs a folder}"
+    exit
+fi
+if [[ " $* " != *" --baseline"[\ =]* && ($* != *--stacks* || $* == *baseline*) ]]; then
+    add_baseline
+fi
 
 "$peers/nginx/bin/nginx" -v
 echo "caddy version: $("$peers/caddy/bin/caddy" version)" >&2

@@ -15,10 +15,12 @@ use larkwire_lab::workload::{Generator, Kind, Workload};
 use self::quinn_peer::Tuning;
 
 #[derive(Parser)]
-#[command(about)]
+#[command(about, args_override_self = true)]
 enum Command {
     /// Runs the comparison (bench/run.sh installs what it needs, then calls this)
     Run(run::Args),
+    /// Merges the results of several runs, and writes them up
+    Report(run::report::Args),
     /// Replays a workload with the stock client: the h3 crate on quinn with BBR
     ReplayStock(replay::Args),
     /// Replays a workload with h3 on quinn, tuned and with priorities
@@ -55,6 +57,7 @@ async fn main() -> anyhow::Result<ExitCode> {
     larkwire_lab::stage::exit_with_parent();
     match Command::parse() {
         Command::Run(args) => return run::run(args).await,
+        Command::Report(args) => return run::report::run(args),
         Command::ReplayStock(args) => return quinn_peer::client::stock(args).await,
         Command::ReplayQuinn { args, tuning } => return quinn_peer::client::tuned(args, tuning).await,
         Command::ServeQuinn { args, tuning } => quinn_peer::server::run(args, tuning).await?,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::CONTENT_LENGTH;
+use http::header::{CONTENT_LENGTH, HeaderValue};
 use http::uri::Authority;
 use larkwire_lab::backend::RECEIVED;
 use larkwire_lab::history::Fingerprint;
@@ -17,6 +17,8 @@ use larkwire_lab::workload::{Class, Generator, Kind, Request, WARM_UP, Workload}
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::hedge::Hedge;
 
 /// What to replay, and against whom. The flags are those of `larkwire fleet`.
 #[derive(Clone, clap::Args)]
@@ -41,6 +43,8 @@ pub struct Args {
     /// How long after the last request starts to give up on those still open
     #[arg(long, default_value_t = 30)]
     patience_seconds: u64,
+    #[command(flatten)]
+    hedge: Hedge,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -70,10 +74,10 @@ pub trait Client: Send + Sync + 'static {
     /// One phone's connection.
     type Connection: Send + Sync + 'static;
 
-    /// Connects from a socket of its own.
-    fn connect(&self) -> impl Future<Output = anyhow::Result<Self::Connection>> + Send;
+    /// Connects from a socket of its own, with each [`connection_id`](crate::connection_id) made for `phone`.
+    fn connect(&self, phone: u32) -> impl Future<Output = anyhow::Result<Self::Connection>> + Send;
 
-    /// Sends a request, and gives the whole response.
+    /// Sends a request, and gives the whole response. Dropping the future cancels the request.
     fn send(
         &self,
         connection: &Self::Connection,
@@ -83,6 +87,8 @@ pub trait Client: Send + Sync + 'static {
 
 struct Phone<C: Client> {
     client: Arc<C>,
+    index: u32,
+    hedge: Hedge,
     authority: Authority,
     connection: OnceCell<C::Connection>,
     epoch: Instant,
@@ -103,6 +109,8 @@ pub async fn run<C: Client>(args: &Args, client: C) -> anyhow::Result<ExitCode> 
     for (index, &number) in numbers.iter().enumerate() {
         let phone = Arc::new(Phone {
             client: client.clone(),
+            index: index.try_into()?,
+            hedge: args.hedge,
             authority: args.server_name.parse()?,
             connection: OnceCell::new(),
             epoch,
@@ -160,7 +168,7 @@ impl<C: Client> Phone<C> {
     }
 
     async fn connection(&self) -> anyhow::Result<&C::Connection> {
-        self.connection.get_or_try_init(|| self.client.connect()).await
+        self.connection.get_or_try_init(|| self.client.connect(self.index)).await
     }
 
     async fn exchange(&self, request: &Request) -> anyhow::Result<Ending> {
@@ -168,9 +176,18 @@ impl<C: Client> Phone<C> {
         if request.request_bytes > 0 && request.header("content-length").is_none() {
             message.headers_mut().insert(CONTENT_LENGTH, request.request_bytes.into());
         }
+        let hedged = self.hedge.copies > 0 && request.class.is_interactive();
+        if hedged {
+            // An app that knows which requests to send again also knows which are urgent.
+            message.headers_mut().entry("priority").or_insert(HeaderValue::from_static("u=1"));
+        }
         let sent = Fingerprint::of(message.method(), message.uri(), message.headers(), message.body());
 
-        let response = self.client.send(self.connection().await?, message).await?;
+        let connection = self.connection().await?;
+        let response = match hedged {
+            true => self.hedge.first(|| self.client.send(connection, message.clone())).await?,
+            false => self.client.send(connection, message).await?,
+        };
         let wait = (self.epoch + request.at).elapsed();
         anyhow::ensure!(response.status().as_u16() < 400, "status {}", response.status());
         let mut body = request.body_check();

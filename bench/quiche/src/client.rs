@@ -5,14 +5,14 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use bytes::Bytes;
-use compare::{replay, urgency};
+use compare::{connection_id, replay, urgency};
 use http::{Request, Response};
 use quiche::h3::{Header, NameValue};
 use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::session::{Input, Outgoing, Session};
-use crate::{MAX_DATAGRAM, Tuning, connection_id};
+use crate::{MAX_DATAGRAM, Tuning};
 
 pub(crate) struct Client {
     args: replay::Args,
@@ -32,13 +32,13 @@ impl Client {
 impl replay::Client for Client {
     type Connection = mpsc::UnboundedSender<Input>;
 
-    async fn connect(&self) -> anyhow::Result<Self::Connection> {
+    async fn connect(&self, phone: u32) -> anyhow::Result<Self::Connection> {
         let (server, name) = (self.args.edge, Some(&*self.args.server_name));
         let any = if server.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
         let socket = Arc::new(UdpSocket::bind(SocketAddr::new(any, 0)).await?);
         let quic = quiche::connect(
             name,
-            &connection_id(),
+            &connection_id(phone).to_vec().into(),
             socket.local_addr()?,
             server,
             &mut self.config.lock().unwrap(),

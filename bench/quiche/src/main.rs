@@ -14,7 +14,7 @@ use compare::{IDLE_TIMEOUT, MAX_STREAMS, replay, serve};
 const MAX_DATAGRAM: usize = 1452;
 
 #[derive(Parser)]
-#[command(about)]
+#[command(about, args_override_self = true)]
 struct Command {
     #[command(subcommand)]
     role: Role,
@@ -93,8 +93,4 @@ impl Tuning {
         });
         Ok(config)
     }
-}
-
-fn connection_id() -> quiche::ConnectionId<'static> {
-    rand::random::<[u8; 8]>().to_vec().into()
 }

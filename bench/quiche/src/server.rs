@@ -11,7 +11,7 @@ use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 
 use crate::session::{Input, Message, Outgoing, Session};
-use crate::{MAX_DATAGRAM, Tuning, connection_id};
+use crate::{MAX_DATAGRAM, Tuning};
 
 pub(crate) async fn run(args: serve::Args, tuning: Tuning) -> anyhow::Result<()> {
     let mut config = tuning.config()?;
@@ -29,7 +29,8 @@ pub(crate) async fn run(args: serve::Args, tuning: Tuning) -> anyhow::Result<()>
         let session = match sessions.entry(peer) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => {
-                let quic = quiche::accept(&connection_id(), None, socket.local_addr()?, peer, &mut config)?;
+                let id = rand::random::<[u8; 8]>().to_vec().into();
+                let quic = quiche::accept(&id, None, socket.local_addr()?, peer, &mut config)?;
                 let (session, inputs) = mpsc::unbounded_channel();
                 let (responses, backend) = (session.clone(), backend.clone());
                 tokio::spawn(Session::new(quic, socket.clone(), peer, tuning)?.run(

@@ -76,6 +76,7 @@ impl Session {
                 self.h3 = Some(h3::Connection::with_transport(&mut self.quic, &h3::Config::new()?)?);
             }
             self.read(&mut on_request)?;
+            self.cancel_abandoned();
             self.write()?;
             self.transmit().await?;
 
@@ -127,6 +128,19 @@ impl Session {
         }
     }
 
+    /// Stops spending the link on requests that nobody waits for any more.
+    fn cancel_abandoned(&mut self) {
+        for (stream, _) in self.replies.extract_if(|_, reply| reply.is_closed()) {
+            self.arriving.remove(&stream);
+            self.unsent.retain(|message| message.stream != Some(stream));
+            for side in [quiche::Shutdown::Write, quiche::Shutdown::Read] {
+                let _already_closed =
+                    self.quic.stream_shutdown(stream, side, h3::WireErrorCode::RequestCancelled as u64);
+            }
+        }
+        self.unsent.retain(|message| !message.reply.as_ref().is_some_and(oneshot::Sender::is_closed));
+    }
+
     fn write(&mut self) -> h3::Result<()> {
         self.unsent.sort_by_key(|message| message.urgency);
         for mut message in std::mem::take(&mut self.unsent) {
@@ -139,6 +153,13 @@ impl Session {
                 ) => {
                     self.unsent.push(message);
                 }
+                // The request was cancelled.
+                Err(
+                    h3::Error::FrameUnexpected
+                    | h3::Error::TransportError(
+                        quiche::Error::StreamStopped(_) | quiche::Error::InvalidStreamState(_),
+                    ),
+                ) => {}
                 Err(error) => return Err(error),
             }
         }

@@ -1,12 +1,13 @@
 //! The stock client, and the tuned one.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use bytes::{BufMut, Bytes};
-use compare::{replay, urgency};
+use compare::{connection_id, replay, urgency};
 use h3::client::SendRequest;
 use http::{Request, Response};
 use quinn::crypto::rustls::QuicClientConfig;
@@ -30,6 +31,23 @@ struct Client<C> {
     args: replay::Args,
     config: quinn::ClientConfig,
     adapt: fn(quinn::Connection) -> C,
+}
+
+/// Makes one phone's connection IDs.
+struct Numbered(u32);
+
+impl quinn::ConnectionIdGenerator for Numbered {
+    fn generate_cid(&mut self) -> quinn::ConnectionId {
+        quinn::ConnectionId::new(&connection_id(self.0))
+    }
+
+    fn cid_len(&self) -> usize {
+        connection_id(self.0).len()
+    }
+
+    fn cid_lifetime(&self) -> Option<Duration> {
+        None
+    }
 }
 
 impl<C> Client<C> {
@@ -67,13 +85,16 @@ where
 {
     type Connection = SendRequest<C::OpenStreams, Bytes>;
 
-    async fn connect(&self) -> anyhow::Result<Self::Connection> {
+    async fn connect(&self, phone: u32) -> anyhow::Result<Self::Connection> {
         let any = if self.args.edge.is_ipv4() {
             Ipv4Addr::UNSPECIFIED.into()
         } else {
             Ipv6Addr::UNSPECIFIED.into()
         };
-        let endpoint = quinn::Endpoint::client(SocketAddr::new(any, 0))?;
+        let mut config = quinn::EndpointConfig::default();
+        config.cid_generator(move || Box::new(Numbered(phone)));
+        let socket = UdpSocket::bind(SocketAddr::new(any, 0))?;
+        let endpoint = quinn::Endpoint::new(config, None, socket, Arc::new(quinn::TokioRuntime))?;
         let quic =
             endpoint.connect_with(self.config.clone(), self.args.edge, &self.args.server_name)?.await?;
         let (mut driver, sender) = h3::client::new((self.adapt)(quic)).await?;

@@ -27,6 +27,8 @@ pub(super) struct RequestStream {
     send: quinn::SendStream,
     recv: quinn::RecvStream,
     unsent: Option<WriteBuf<Bytes>>,
+    /// The other end's message has arrived whole.
+    received: bool,
 }
 
 impl Connection {
@@ -45,7 +47,7 @@ impl Connection {
         self.next = None;
         let (send, recv) =
             streams.map_err(|error| ConnectionErrorIncoming::Undefined(std::sync::Arc::new(error)))?;
-        Poll::Ready(Ok(RequestStream { send, recv, unsent: None }))
+        Poll::Ready(Ok(RequestStream { send, recv, unsent: None, received: false }))
     }
 }
 
@@ -99,6 +101,15 @@ impl quic::OpenStreams<Bytes> for Connection {
     }
 }
 
+/// quinn would go on sending a cancelled request.
+impl Drop for RequestStream {
+    fn drop(&mut self) {
+        if !self.received {
+            quic::SendStream::reset(self, h3::error::Code::H3_REQUEST_CANCELLED.value());
+        }
+    }
+}
+
 impl quic::SendStream<Bytes> for RequestStream {
     fn send_data<T: Into<WriteBuf<Bytes>>>(&mut self, data: T) -> Result<(), StreamErrorIncoming> {
         // quinn sends the highest first, and the control streams are at 0.
@@ -134,6 +145,7 @@ impl quic::RecvStream for RequestStream {
     fn poll_data(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<Bytes>, StreamErrorIncoming>> {
         // The stream keeps the waker, so the future need not outlive this call.
         let chunk = ready!(pin!(self.recv.read_chunk(usize::MAX, true)).poll(cx)).map_err(other)?;
+        self.received |= chunk.is_none();
         Poll::Ready(Ok(chunk.map(|chunk| chunk.bytes)))
     }
 

@@ -1,5 +1,6 @@
 //! What the stacks are compared on.
 
+use std::fmt::{self, Display};
 use std::fs::File;
 use std::io::BufWriter;
 use std::path::Path;
@@ -7,98 +8,177 @@ use std::time::Duration;
 
 use larkwire_lab::link::{Direction, LinkSpec};
 use larkwire_lab::workload::{Class, Generator, Kind, Request, Workload};
+use serde::{Deserialize, Serialize};
 
 use super::Args;
+use super::link::{Capacity, Faults, Link};
 
 const BULK_BYTES: u64 = 20_000_000;
 /// Enough that the 99th percentile is not one phone's luck.
 const COLD_PHONES: u32 = 900;
 const COLD_GAP: Duration = Duration::from_millis(10);
+/// The links that the group `radio` has, where they exist: those calm enough for a few milliseconds to show.
+const CALM_LINKS: [&str; 2] = ["city", "steady-city"];
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Case {
-    pub(super) name: &'static str,
-    pub(super) link: &'static str,
+    pub(super) link: Link,
     pub(super) traffic: Traffic,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub(super) enum Traffic {
     Workload {
         priority: bool,
     },
+    /// The workload's interactive requests alone, without their headers: what the link itself costs them.
+    Floor,
     /// Each phone connects and asks one small question.
     ColdStart,
-    /// One phone moves [`BULK_BYTES`].
-    Bulk(Direction),
+    /// One phone fetches [`BULK_BYTES`].
+    Download,
+    /// One phone sends as many.
+    Upload,
 }
 
-pub(super) const ALL: [Case; 11] = [
-    Case { name: "city", link: "city", traffic: Traffic::Workload { priority: true } },
-    Case { name: "fading", link: "fading", traffic: Traffic::Workload { priority: true } },
-    Case { name: "rural", link: "rural", traffic: Traffic::Workload { priority: true } },
-    Case { name: "clean", link: "clean", traffic: Traffic::Workload { priority: true } },
-    Case { name: "city-no-priority", link: "city", traffic: Traffic::Workload { priority: false } },
-    Case { name: "fading-no-priority", link: "fading", traffic: Traffic::Workload { priority: false } },
-    Case { name: "rural-no-priority", link: "rural", traffic: Traffic::Workload { priority: false } },
-    Case { name: "clean-no-priority", link: "clean", traffic: Traffic::Workload { priority: false } },
-    Case { name: "cold-start", link: "city", traffic: Traffic::ColdStart },
-    Case { name: "download", link: "city", traffic: Traffic::Bulk(Direction::Down) },
-    Case { name: "upload", link: "city", traffic: Traffic::Bulk(Direction::Up) },
-];
-
 impl Case {
-    pub(super) fn named(name: &str) -> Result<Self, String> {
-        let names = ALL.map(|case| case.name).join(", ");
-        ALL.into_iter().find(|case| case.name == name).ok_or(format!("the cases are {names}"))
+    /// The cases with these names or in these groups, and the floors that they are measured against.
+    pub(super) fn select(names: &[String], links: &[Link]) -> anyhow::Result<Vec<Self>> {
+        let all = Self::all(links);
+        let is = |case: &Self, name: &str| case.to_string() == name || case.group() == Some(name);
+        if let Some(name) = names.iter().find(|name| !all.iter().any(|case| is(case, name))) {
+            let links: Vec<_> = links.iter().map(|link| &*link.name).collect();
+            anyhow::bail!("there is no case {name}: see --help. The links are {}", links.join(", "));
+        }
+        let named = |case: &&Self| match names {
+            [] => case.group().is_some(),
+            _ => names.iter().any(|name| is(case, name)),
+        };
+        let chosen: Vec<_> = all.iter().filter(named).collect();
+        let needed = |case: &&Self| chosen.iter().any(|it| it == case || it.floor().as_ref() == Some(case));
+        Ok(all.iter().filter(needed).cloned().collect())
     }
 
+    fn all(links: &[Link]) -> Vec<Self> {
+        let mut cases = Vec::new();
+        for link in links {
+            for faults in [Faults::Usual, Faults::NoLoss, Faults::RadioDelays] {
+                let workloads = [true, false].map(|priority| Traffic::Workload { priority });
+                let floor = (faults != Faults::Usual).then_some(Traffic::Floor);
+                let traffic = workloads.into_iter().chain(floor);
+                cases.extend(traffic.map(|traffic| Self { link: link.with(faults), traffic }));
+            }
+        }
+        let city = links.iter().find(|link| link.name == "city").expect("it is one of the lab's");
+        let others = [Traffic::ColdStart, Traffic::Download, Traffic::Upload];
+        cases.extend(others.map(|traffic| Self { link: city.clone(), traffic }));
+        cases
+    }
+
+    /// A case in no group runs only if it is named, or is another's floor.
+    fn group(&self) -> Option<&'static str> {
+        match (self.traffic, self.link.capacity, self.link.faults) {
+            (Traffic::Floor, ..) => None,
+            (Traffic::ColdStart | Traffic::Download | Traffic::Upload, ..) => Some("transfers"),
+            (.., Faults::RadioDelays) => CALM_LINKS.contains(&&*self.link.name).then_some("radio"),
+            (_, Capacity::Constant, faults) => (faults == Faults::Usual).then_some("constant"),
+            (_, Capacity::Recorded, _) => Some("recorded"),
+            (_, Capacity::Generated, _) => Some("generated"),
+        }
+    }
+
+    /// The case whose interactive p99 is this one's floor.
+    pub(super) fn floor(&self) -> Option<Self> {
+        let faults = if self.link.faults == Faults::Usual { Faults::NoLoss } else { self.link.faults };
+        let floor = Self { link: self.link.with(faults), traffic: Traffic::Floor };
+        matches!(self.traffic, Traffic::Workload { .. }).then_some(floor)
+    }
+}
+
+impl Display for Case {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let link = &self.link.name;
+        let faults = match (self.link.faults, self.traffic) {
+            (Faults::Usual, _) | (Faults::NoLoss, Traffic::Floor) => "",
+            (Faults::NoLoss, _) => "-no-loss",
+            (Faults::RadioDelays, _) => "-radio",
+        };
+        match self.traffic {
+            Traffic::Workload { priority: true } => write!(f, "{link}{faults}"),
+            Traffic::Workload { priority: false } => write!(f, "{link}{faults}-no-priority"),
+            Traffic::Floor => write!(f, "{link}{faults}-floor"),
+            Traffic::ColdStart => f.write_str("cold-start"),
+            Traffic::Download => f.write_str("download"),
+            Traffic::Upload => f.write_str("upload"),
+        }
+    }
+}
+
+impl Traffic {
     /// Writes the file that every stack replays for this seed.
     pub(super) fn write_workload(self, args: &Args, seed: u64, path: &Path) -> anyhow::Result<()> {
         let duration = Duration::from_secs(args.seconds);
         let rush_hour =
             |phones, duration| Workload::generated(Generator::new(Kind::RushHour, phones, duration, seed));
+        let workload = || match &args.workload {
+            Some(file) => {
+                Workload::read(file).map(|all| all.first_phones(args.phones as usize).until(duration))
+            }
+            None => Ok(rush_hour(args.phones, duration)),
+        };
         let riders = rush_hour(COLD_PHONES, Duration::MAX);
         let first_ride = |phone| riders.requests(phone).find(|request| request.class == Class::Ride);
+        let transfer = |method, request_bytes, response_bytes| {
+            let (path, at, class) = (format!("/bytes/{response_bytes}").into(), Duration::ZERO, Class::Other);
+            first_ride(0).map(|ride| Request {
+                method,
+                path,
+                at,
+                class,
+                request_bytes,
+                response_bytes,
+                ..ride
+            })
+        };
         let out = BufWriter::new(File::create(path)?);
-        match self.traffic {
-            Traffic::Workload { priority } => {
-                let workload = match &args.workload {
-                    Some(file) => Workload::read(file)?.first_phones(args.phones as usize).until(duration),
-                    None => rush_hour(args.phones, duration),
-                };
-                if priority { workload } else { workload.without_priority() }.write(out)?;
+        match self {
+            Self::Workload { priority: true } => workload()?.write(out)?,
+            Self::Workload { priority: false } => workload()?.without_priority().write(out)?,
+            Self::Floor => {
+                let workload = workload()?;
+                let all = workload.phones().into_iter().flat_map(|phone| workload.requests(phone));
+                let mut small: Vec<_> = all.filter(|request| request.class.is_interactive()).collect();
+                for request in &mut small {
+                    request.headers.retain(|(name, _)| name == "idempotency-key");
+                }
+                small.sort_by_key(|request| request.at);
+                Request::write_all(small, out)?;
             }
-            Traffic::ColdStart => {
+            Self::ColdStart => {
                 let rides = (0..COLD_PHONES).filter_map(first_ride);
                 Request::write_all(rides.map(|ride| Request { at: COLD_GAP * ride.phone, ..ride }), out)?;
             }
-            Traffic::Bulk(direction) => {
-                let (method, request_bytes, response_bytes) = match direction {
-                    Direction::Down => (http::Method::GET, 0, BULK_BYTES),
-                    Direction::Up => (http::Method::PUT, BULK_BYTES, 10),
-                };
-                let (path, at, class) =
-                    (format!("/bytes/{response_bytes}").into(), Duration::ZERO, Class::Other);
-                let transfer =
-                    |ride| Request { method, path, at, class, request_bytes, response_bytes, ..ride };
-                Request::write_all(first_ride(0).map(transfer), out)?;
-            }
+            Self::Download => Request::write_all(transfer(http::Method::GET, 0, BULK_BYTES), out)?,
+            Self::Upload => Request::write_all(transfer(http::Method::PUT, BULK_BYTES, 10), out)?,
         }
         Ok(())
     }
 
     /// How long a peer's client waits for open requests after the last one has started.
     pub(super) fn patience(self) -> Duration {
-        match self.traffic {
-            Traffic::Bulk(direction) => fastest_transfer(direction).mul_f64(1.5) + Duration::from_secs(30),
-            _ => Duration::from_secs(30),
-        }
+        self.fastest_transfer().unwrap_or_default().mul_f64(1.5) + Duration::from_secs(30)
     }
-}
 
-/// The time that a bulk transfer would take if every byte that `city` delivers were a byte of the body.
-pub(super) fn fastest_transfer(direction: Direction) -> Duration {
-    let city = LinkSpec::city();
-    Duration::from_secs_f64(BULK_BYTES as f64 / (city.rates.bytes_per_second(direction) * (1.0 - city.loss)))
+    /// The time that a bulk transfer would take if every byte that `city` delivers were a byte of the body.
+    pub(super) fn fastest_transfer(self) -> Option<Duration> {
+        let direction = match self {
+            Self::Download => Direction::Down,
+            Self::Upload => Direction::Up,
+            _ => return None,
+        };
+        let city = LinkSpec::city();
+        let rate = city.rates.bytes_per_second(direction) * (1.0 - city.loss);
+        Some(Duration::from_secs_f64(BULK_BYTES as f64 / rate))
+    }
 }

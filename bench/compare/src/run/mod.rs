@@ -1,37 +1,48 @@
 //! Runs every stack on every case, several at a time, and writes up the results.
 
 mod case;
+mod link;
+pub(crate) mod report;
 mod stack;
-mod summary;
 mod trial;
 
-use std::fs;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use futures_util::StreamExt;
 use larkwire_lab::report::wait_text;
 
 use self::case::Case;
+use self::link::{Capacity, Link};
+use self::report::Results;
 use self::stack::Stack;
-use self::summary::Summary;
 use self::trial::Trial;
 
-/// A run is four processes that together keep about half a core busy. Idle cores keep their timers accurate.
-const CORES_PER_JOB: f64 = 1.5;
+/// A run is four processes that keep about half a core busy for every 100 phones. Idle cores keep their timers
+/// accurate.
+const CORES_PER_PHONE: f64 = 0.015;
+const LEAST_CORES_PER_JOB: f64 = 0.5;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// city, fading, rural, clean, each of those with -no-priority, cold-start, download, upload [default: all]
-    #[arg(long, value_delimiter = ',', value_parser = Case::named)]
-    cases: Vec<Case>,
-    /// larkwire, larkwire-standard, baseline, stock-client, quinn, quiche, quiche-wide-down, quiche-wide,
-    /// nginx, caddy [default: all]
+    /// Cases, or the groups constant, recorded, generated, radio and transfers [default: all groups]
+    ///
+    /// A case is cold-start, download, upload, or a link's name. -no-loss or -radio may follow the name, and then
+    /// -no-priority. Each link's floor is measured too.
+    #[arg(long, value_delimiter = ',')]
+    cases: Vec<String>,
+    /// A folder of recorded links in Mahimahi's format: NAME.up and NAME.down, plain or with .xz
+    #[arg(long, value_name = "FOLDER")]
+    traces: Option<PathBuf>,
+    /// The stacks that bench/README.md lists, the names of --build, or the groups peers and hedged [default: all]
     ///
     /// Flags may follow after colons, as in larkwire:mint-ids or quinn:client.round-robin=false.
     #[arg(long, value_delimiter = ',')]
-    stacks: Vec<Stack>,
+    stacks: Vec<String>,
+    /// Another build of larkwire, as one more stack; may be repeated
+    #[arg(long, value_name = "NAME=PROGRAM", value_parser = build)]
+    build: Vec<(String, PathBuf)>,
     /// The workload file [default: the built-in rush hour, from each run's seed]
     #[arg(long)]
     workload: Option<PathBuf>,
@@ -47,9 +58,15 @@ pub(crate) struct Args {
     /// Runs of each stack on each case
     #[arg(long, default_value = "3")]
     repeats: NonZeroUsize,
-    /// Runs at a time [default: two for every three cores]
+    /// Runs at a time [default: one for every 1.5 cores with 100 phones, and more with fewer]
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
+    /// Make only this machine's share of the runs, counting from 0. The command `report` merges the shares
+    #[arg(long, value_name = "INDEX/COUNT", value_parser = shard, requires = "seed")]
+    shard: Option<(usize, usize)>,
+    /// Say how many runs there would be, and stop
+    #[arg(long)]
+    dry_run: bool,
     /// Where results.md, results.json and the plots go
     #[arg(long, default_value = "out/bench")]
     out: PathBuf,
@@ -72,74 +89,86 @@ pub(crate) struct Args {
 
 /// Fails if a run could not be made, or if any stack gave a wrong answer.
 pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let cases = if args.cases.is_empty() { &case::ALL[..] } else { &args.cases };
-    let stacks = if args.stacks.is_empty() { Stack::all().collect() } else { args.stacks.clone() };
-    let (stacks, missing): (Vec<_>, Vec<_>) =
-        stacks.into_iter().partition(|stack| stack.program(&args).is_some());
-    let mut notes: Vec<_> =
-        missing.iter().map(|s| format!("{} is left out: its program was not given.", s.name)).collect();
-    let first_seed = u64::from(args.seed.unwrap_or_else(|| rand::random_range(0..1_000_000)));
-    let seeds = first_seed..first_seed + args.repeats.get() as u64;
-    fs::create_dir_all(&args.out)?;
-
+    let links = Link::all(args.traces.as_deref())?;
+    let cases = Case::select(&args.cases, &links)?;
+    let stacks = Stack::select(&args)?;
     let scratch = tempfile::tempdir()?;
-    let mut trials = Vec::new();
-    for (&case, seed) in cases.iter().flat_map(|case| seeds.clone().map(move |seed| (case, seed))) {
-        let workload = scratch.path().join(format!("{}-{seed}.jsonl", case.name));
-        case.write_workload(&args, seed, &workload)?;
-        trials.extend(stacks.iter().map(|stack| Trial { case, stack, seed, workload: workload.clone() }));
-    }
-    // The longest go first, so that none is left running alone at the end.
-    trials.sort_by_key(|trial| std::cmp::Reverse(trial.case.patience()));
+    let trials = plan(&args, &cases, &stacks);
     let cores = std::thread::available_parallelism()?.get();
-    let jobs = args.jobs.map_or((cores as f64 / CORES_PER_JOB).ceil() as usize, NonZeroUsize::get);
-    eprintln!("{} runs of about a minute, {jobs} at a time. {}", trials.len(), notes.join(" "));
+    let cores_per_job = (f64::from(args.phones) * CORES_PER_PHONE).max(LEAST_CORES_PER_JOB);
+    let jobs = args.jobs.map_or((cores as f64 / cores_per_job).ceil() as usize, NonZeroUsize::get);
+    eprintln!("{} runs of about a minute, {jobs} at a time.", trials.len());
+    if args.dry_run {
+        return Ok(ExitCode::SUCCESS);
+    }
+    std::fs::create_dir_all(&args.out)?;
+    prepare(&args, &links, &trials, scratch.path())?;
 
-    let runs = trials
-        .iter()
-        .enumerate()
-        .map(async |(index, trial)| (trial, trial.run(&args, &scratch.path().join(index.to_string())).await));
+    let mut results = Results::new(format!(
+        "{} phones for {} s, {jobs} runs at a time on {cores} cores.",
+        args.phones, args.seconds
+    ));
+    let runs = trials.iter().map(async |trial| (trial, trial.run(&args, scratch.path()).await));
     let mut runs = futures_util::stream::iter(runs).buffer_unordered(jobs);
-    let mut outcomes = Vec::new();
-    while let Some((Trial { case, stack, seed, .. }, result)) = tokio::select! {
+    while let Some((Trial { case, stack, seed }, result)) = tokio::select! {
         next = runs.next() => next,
         _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
     } {
-        let name = format!("{} on {}, seed {seed}", stack.name, case.name);
+        let name = format!("{} on {case}, seed {seed}", stack.name);
         match result {
             Ok(outcome) => {
                 let waits = [&outcome.report.interactive_ms, &outcome.report.other_ms];
                 let p99 = waits.iter().find(|waits| waits.count > 0).map_or(0.0, |waits| waits.p99);
-                eprintln!("{:>4}/{} {name}: p99 {} ms", outcomes.len() + 1, trials.len(), wait_text(p99));
-                outcomes.push(outcome);
+                eprintln!("{:>4}/{} {name}: p99 {} ms", results.runs.len() + 1, trials.len(), wait_text(p99));
+                results.runs.push(outcome);
             }
             Err(error) => {
                 eprintln!("{name} did not run: {error:#}");
-                notes.push(format!("{name} did not run: {error:#}"));
+                results.errors.push(format!("{name} did not run: {error:#}"));
             }
         }
     }
+    results.save(&args.out)?;
+    if args.shard.is_none() {
+        results.write_up(&args.out)?;
+    }
+    Ok(results.exit_code())
+}
 
-    let mut text = format!(
-        "{} phones for {} s, seeds {} to {}, {jobs} runs at a time on {cores} cores. \
-         Each figure is the median run's, with the worst run's in brackets.\n",
-        args.phones,
-        args.seconds,
-        seeds.start,
-        seeds.end - 1,
-    );
-    text.extend(notes.iter().map(|note| format!("\n{note}\n")));
-    for &case in cases {
-        let summary = Summary::new(case, &stacks, &outcomes);
-        text += &summary.to_string();
-        for (name, chart) in summary.charts() {
-            fs::write(args.out.join(format!("{}-{name}.svg", case.name)), chart.to_string())?;
+/// This machine's runs. The longest go first, so that none is left running alone at the end.
+fn plan<'a>(args: &Args, cases: &'a [Case], stacks: &'a [Stack]) -> Vec<Trial<'a>> {
+    let first_seed = u64::from(args.seed.unwrap_or_else(|| rand::random_range(0..1_000_000)));
+    let mut trials = Vec::new();
+    for seed in first_seed..first_seed + args.repeats.get() as u64 {
+        for case in cases {
+            let fit = stacks.iter().filter(|stack| stack.runs_on(case));
+            trials.extend(fit.map(|stack| Trial { case, stack, seed }));
         }
     }
-    print!("{text}");
-    fs::write(args.out.join("results.md"), text)?;
-    fs::write(args.out.join("results.json"), serde_json::to_string(&outcomes)?)?;
-    eprintln!("The table and the plots are in {}", args.out.display());
-    let sound = outcomes.len() == trials.len() && outcomes.iter().all(|outcome| outcome.report.wrong == 0);
-    Ok(ExitCode::from(u8::from(!sound)))
+    trials.sort_by_key(|trial| std::cmp::Reverse(trial.case.traffic.patience()));
+    let (index, count) = args.shard.unwrap_or((0, 1));
+    // Each deal starts one machine further on, or a count that the stacks divide would give a stack its own machines.
+    let mine = trials.into_iter().enumerate().filter(|(at, _)| (at + at / count) % count == index);
+    mine.map(|(_, trial)| trial).collect()
+}
+
+/// Writes the traces and workloads that the trials read.
+fn prepare(args: &Args, links: &[Link], trials: &[Trial], scratch: &Path) -> anyhow::Result<()> {
+    if let Some(traces) = &args.traces {
+        let mut recorded = links.iter().filter(|link| link.capacity == Capacity::Recorded);
+        recorded.try_for_each(|link| link.unpack(traces, scratch))?;
+    }
+    for trial in trials.iter().filter(|trial| !trial.workload(scratch).exists()) {
+        trial.case.traffic.write_workload(args, trial.seed, &trial.workload(scratch))?;
+    }
+    Ok(())
+}
+
+fn build(text: &str) -> Result<(String, PathBuf), &'static str> {
+    text.split_once('=').map(|(name, program)| (name.into(), program.into())).ok_or("expected NAME=PROGRAM")
+}
+
+fn shard(text: &str) -> Result<(usize, usize), &'static str> {
+    let numbers = text.split_once('/').and_then(|(index, count)| index.parse().ok().zip(count.parse().ok()));
+    numbers.filter(|(index, count)| index < count).ok_or("expected INDEX/COUNT, from 0/4 to 3/4 for example")
 }

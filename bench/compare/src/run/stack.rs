@@ -2,47 +2,65 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::str::FromStr;
 
+use anyhow::Context;
 use larkwire_lab::stage::Stage;
+use serde::{Deserialize, Serialize};
 use tokio::process::Command;
 
 use super::Args;
-use super::case::Case;
+use super::case::{Case, Traffic};
 
 /// No one setting of quiche is best at everything: a wide, unpaced window speeds up tiles and slows the rest.
-const WIDE_DOWN: [&str; 3] =
-    ["server.pacing=false", "server.initial-window-packets=100", "server.min-window-packets=100"];
-const WIDE_UP: [&str; 3] =
-    ["client.pacing=false", "client.initial-window-packets=30", "client.min-window-packets=30"];
+const WIDE_DOWN: &[&str] =
+    &["server.pacing=false", "server.initial-window-packets=100", "server.min-window-packets=100"];
+const WIDE_UP: &[&str] =
+    &["client.pacing=false", "client.initial-window-packets=30", "client.min-window-packets=30"];
 
 /// Each stack's name, and the flags that it stands for.
-const ALL: [(&str, Kind, &[[&str; 3]]); 10] = [
-    ("larkwire", Kind::Larkwire, &[]),
-    ("larkwire-standard", Kind::LarkwireStandard, &[]),
-    ("baseline", Kind::Baseline, &[]),
-    ("stock-client", Kind::StockClient, &[]),
-    ("quinn", Kind::Quinn, &[]),
-    ("quiche", Kind::Quiche, &[]),
-    ("quiche-wide-down", Kind::Quiche, &[WIDE_DOWN]),
-    ("quiche-wide", Kind::Quiche, &[WIDE_DOWN, WIDE_UP]),
-    ("nginx", Kind::Nginx, &[]),
-    ("caddy", Kind::Caddy, &[]),
+const ALL: [(&str, Kind, Role, &[&[&str]]); 12] = [
+    ("larkwire", Kind::Larkwire, Role::Build, &[]),
+    ("larkwire-standard", Kind::Larkwire, Role::Reference, &[&["client.standard"]]),
+    ("baseline", Kind::Baseline, Role::Reference, &[]),
+    ("stock-client", Kind::StockClient, Role::Reference, &[]),
+    ("quinn", Kind::Quinn, Role::Peer, &[]),
+    ("quiche", Kind::Quiche, Role::Peer, &[]),
+    ("quiche-wide-down", Kind::Quiche, Role::Peer, &[WIDE_DOWN]),
+    ("quiche-wide", Kind::Quiche, Role::Peer, &[WIDE_DOWN, WIDE_UP]),
+    ("nginx", Kind::Nginx, Role::Peer, &[]),
+    ("caddy", Kind::Caddy, Role::Peer, &[]),
+    ("quinn-hedged", Kind::Quinn, Role::Hedged, &[&["client.copies=3"]]),
+    ("quiche-hedged", Kind::Quiche, Role::Hedged, &[&["client.copies=3"]]),
 ];
 
 /// A client and a server, with any flags that change them. One that starts with `client.` or `server.` is for
 /// that end alone.
-#[derive(Clone, PartialEq)]
+#[derive(Clone)]
 pub(super) struct Stack {
     pub(super) name: String,
-    pub(super) kind: Kind,
+    pub(super) role: Role,
+    kind: Kind,
+    program: PathBuf,
     flags: Vec<String>,
 }
 
+/// What a stack's figures are for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Role {
+    /// A build of Larkwire, which is held to the targets.
+    Build,
+    /// A part of Larkwire, to show what the rest adds.
+    Reference,
+    /// Both of its ends are other people's.
+    Peer,
+    /// A peer whose app sends each small request several times.
+    Hedged,
+}
+
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Kind {
+enum Kind {
     Larkwire,
-    LarkwireStandard,
     Baseline,
     /// The stock client against Larkwire's edge.
     StockClient,
@@ -52,56 +70,73 @@ pub(super) enum Kind {
     Caddy,
 }
 
-impl FromStr for Stack {
-    type Err = String;
+impl Stack {
+    /// The stacks that `args` asks for.
+    pub(super) fn select(args: &Args) -> anyhow::Result<Vec<Self>> {
+        let all = Self::available(args)?;
+        if args.stacks.is_empty() {
+            return Ok(all);
+        }
+        let mut chosen: Vec<Self> = Vec::new();
+        for name in &args.stacks {
+            let in_role = |role| all.iter().filter(|stack| stack.role == role).cloned().collect();
+            let stacks = match &**name {
+                "peers" => in_role(Role::Peer),
+                "hedged" => in_role(Role::Hedged),
+                _ => vec![Self::with_flags(name, &all)?],
+            };
+            chosen.retain(|earlier| stacks.iter().all(|stack| stack.name != earlier.name));
+            chosen.extend(stacks);
+        }
+        Ok(chosen)
+    }
 
-    fn from_str(name: &str) -> Result<Self, String> {
+    fn available(args: &Args) -> anyhow::Result<Vec<Self>> {
+        let mut stacks = Vec::new();
+        for (name, kind, role, flags) in ALL {
+            let program = match kind {
+                Kind::Larkwire | Kind::StockClient => Some(args.larkwire.clone()),
+                Kind::Baseline => args.baseline.clone(),
+                Kind::Quinn => Some(std::env::current_exe()?),
+                Kind::Quiche => args.quiche.clone(),
+                Kind::Nginx => args.nginx.clone(),
+                Kind::Caddy => args.caddy.clone(),
+            };
+            let flags = flags.concat().into_iter().map(String::from).collect();
+            stacks.extend(program.map(|program| Self { name: name.into(), role, kind, program, flags }));
+        }
+        for (name, program) in args.build.iter().cloned() {
+            anyhow::ensure!(
+                stacks.iter().all(|stack| stack.name != name),
+                "a stack is already called {name}"
+            );
+            stacks.push(Self { name, role: Role::Build, kind: Kind::Larkwire, program, flags: Vec::new() });
+        }
+        Ok(stacks)
+    }
+
+    /// The stack called `NAME:FLAG:FLAG`.
+    fn with_flags(name: &str, all: &[Self]) -> anyhow::Result<Self> {
         let mut parts = name.split(':');
         let base = parts.next().unwrap_or_default();
-        let Some(mut stack) = Self::all().find(|stack| stack.name == base) else {
-            return Err(format!("the stacks are {}", ALL.map(|(name, ..)| name).join(", ")));
-        };
+        let mut stack = all.iter().find(|stack| stack.name == base).cloned().with_context(|| {
+            let names: Vec<_> = all.iter().map(|stack| &*stack.name).collect();
+            format!("there is no stack {base}. Those whose programs were given are {}", names.join(", "))
+        })?;
         stack.name = name.into();
         stack.flags.extend(parts.map(String::from));
         Ok(stack)
     }
-}
 
-impl Stack {
-    pub(super) fn all() -> impl Iterator<Item = Self> {
-        ALL.into_iter().map(|(name, kind, flags)| Self {
-            name: name.into(),
-            kind,
-            flags: flags.as_flattened().iter().map(|&flag| flag.into()).collect(),
-        })
+    /// A floor is the better of Larkwire's and a bare QUIC stream's, so it needs no other stacks.
+    pub(super) fn runs_on(&self, case: &Case) -> bool {
+        case.traffic != Traffic::Floor || self.role == Role::Build || self.name == "quinn"
     }
 
-    /// Whether both of its ends are other people's.
-    pub(super) fn is_peer(&self) -> bool {
-        matches!(self.kind, Kind::Quinn | Kind::Quiche | Kind::Nginx | Kind::Caddy)
-    }
-
-    /// The program that it needs, if that was given.
-    pub(super) fn program(&self, args: &Args) -> Option<PathBuf> {
-        match self.kind {
-            Kind::Larkwire | Kind::LarkwireStandard | Kind::StockClient => Some(args.larkwire.clone()),
-            Kind::Baseline => args.baseline.clone(),
-            Kind::Quinn => std::env::current_exe().ok(),
-            Kind::Quiche => args.quiche.clone(),
-            Kind::Nginx => args.nginx.clone(),
-            Kind::Caddy => args.caddy.clone(),
-        }
-    }
-
-    pub(super) fn server(
-        &self,
-        program: PathBuf,
-        stage: &Stage,
-        backend: SocketAddr,
-    ) -> anyhow::Result<Command> {
-        let (ours, backend) = (std::env::current_exe()?, backend.to_string());
+    pub(super) fn server(&self, stage: &Stage, backend: SocketAddr) -> anyhow::Result<Command> {
+        let (ours, program, backend) = (std::env::current_exe()?, &self.program, backend.to_string());
         let mut command =
-            Command::new(if matches!(self.kind, Kind::Nginx | Kind::Caddy) { &ours } else { &program });
+            Command::new(if matches!(self.kind, Kind::Nginx | Kind::Caddy) { &ours } else { program });
         match self.kind {
             Kind::Quinn => {
                 command.args(["serve-quinn", "--backend", &backend]).args(self.flags_for("server"))
@@ -109,7 +144,7 @@ impl Stack {
             Kind::Quiche => command.args(["serve", "--backend", &backend]).args(self.flags_for("server")),
             Kind::Nginx => command.args(["serve-nginx", "--backend", &backend, "--program"]).arg(program),
             Kind::Caddy => command.args(["serve-caddy", "--backend", &backend, "--program"]).arg(program),
-            Kind::Larkwire | Kind::LarkwireStandard | Kind::Baseline | Kind::StockClient => command
+            Kind::Larkwire | Kind::Baseline | Kind::StockClient => command
                 .args(["edge", "--workers", "2", "--backend", &format!("http://{backend}"), "--ledger"])
                 .arg(stage.file("ledger.sqlite")),
         };
@@ -129,11 +164,11 @@ impl Stack {
     }
 
     /// The client's command, without the flags that all clients share.
-    pub(super) fn client(&self, program: PathBuf, case: Case) -> anyhow::Result<Command> {
-        let patience = format!("--patience-seconds={}", case.patience().as_secs());
+    pub(super) fn client(&self, traffic: Traffic) -> anyhow::Result<Command> {
+        let patience = format!("--patience-seconds={}", traffic.patience().as_secs());
+        let program = self.program.clone();
         let (program, args): (_, &[&str]) = match self.kind {
             Kind::Larkwire | Kind::Baseline => (program, &["fleet"]),
-            Kind::LarkwireStandard => (program, &["fleet", "--standard"]),
             Kind::Quinn => (program, &["replay-quinn", &patience]),
             Kind::Quiche => (program, &["replay", &patience]),
             Kind::StockClient | Kind::Nginx | Kind::Caddy => {

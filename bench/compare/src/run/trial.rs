@@ -4,52 +4,58 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Context;
 use larkwire_lab::link::RelayStats;
 use larkwire_lab::report::{LinkBytes, Report};
 use larkwire_lab::stage::{Process, Stage};
 use larkwire_lab::workload::SERVER_NAME;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::Args;
 use super::case::{Case, Traffic};
-use super::stack::Stack;
+use super::stack::{Role, Stack};
 
+#[derive(Clone, Copy)]
 pub(super) struct Trial<'a> {
-    pub(super) case: Case,
+    pub(super) case: &'a Case,
     pub(super) stack: &'a Stack,
     pub(super) seed: u64,
-    pub(super) workload: PathBuf,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct Outcome {
-    pub(super) case: &'static str,
+    pub(super) case: Case,
     pub(super) stack: String,
+    pub(super) role: Role,
     pub(super) seed: u64,
     pub(super) report: Report,
     pub(super) link: RelayStats,
 }
 
 impl Trial<'_> {
-    /// Runs it, with its logs in `folder`.
-    pub(super) async fn run(&self, args: &Args, folder: &Path) -> anyhow::Result<Outcome> {
-        let program = self.stack.program(args).context("its program was not given")?;
-        let stage = Stage::new(args.larkwire.clone(), folder.into(), SERVER_NAME)?;
+    /// The file in `scratch` that it replays.
+    pub(super) fn workload(&self, scratch: &Path) -> PathBuf {
+        scratch.join(format!("{:?} {}.jsonl", self.case.traffic, self.seed))
+    }
+
+    /// Runs it on the workload and traces in `scratch`.
+    pub(super) async fn run(&self, args: &Args, scratch: &Path) -> anyhow::Result<Outcome> {
+        let (Self { case, stack, seed }, workload) = (*self, self.workload(scratch));
+        let folder = tempfile::tempdir_in(scratch)?;
+        let stage = Stage::new(args.larkwire.clone(), folder.path().into(), SERVER_NAME)?;
         let mut backend =
             stage.command(["backend", "--listen", "127.0.0.1:0", "--threads", "2", "--workload"]);
-        let backend = stage.serve("backend", backend.arg(&self.workload)).await?;
-        let mut server = self.stack.server(program.clone(), &stage, backend.address())?;
+        let backend = stage.serve("backend", backend.arg(&workload)).await?;
+        let mut server = stack.server(&stage, backend.address())?;
         let mut server = stage.serve("server", &mut server).await?;
-        let mut link =
-            stage.command(["link", "--listen", "127.0.0.1:0", "--workers", "1", "--link", self.case.link]);
-        link.arg(format!("--to={}", server.address())).arg(format!("--seed={}", self.seed));
+        let mut link = stage.command(["link", "--listen", "127.0.0.1:0", "--workers", "1"]);
+        link.args(case.link.flags(scratch));
+        link.arg(format!("--to={}", server.address())).arg(format!("--seed={seed}"));
         let mut link = stage.serve("link", &mut link).await?;
 
-        let mut client = self.stack.client(program, self.case)?;
+        let mut client = stack.client(case.traffic)?;
         client.arg(format!("--edge={}", link.address())).args(["--json", "--server-name", SERVER_NAME]);
-        client.arg("--ca").arg(stage.certificate()).arg("--workload").arg(&self.workload);
-        client.args((self.case.traffic == Traffic::ColdStart).then_some("--cold"));
+        client.arg("--ca").arg(stage.certificate()).arg("--workload").arg(&workload);
+        client.args((case.traffic == Traffic::ColdStart).then_some("--cold"));
         let (json, log) = (stage.file("report.json"), stage.file("client.log"));
         // Its exit code says only what the report says better.
         Process::start(client.stdout(File::create(&json)?).stderr(File::create(&log)?))?.wait().await?;
@@ -62,6 +68,6 @@ impl Trial<'_> {
         let _ = tokio::time::timeout(Duration::from_secs(1), server.terminate()).await;
         let link: RelayStats = serde_json::from_str(&link.rest_of_output().await?)?;
         report.link_bytes = LinkBytes { up: link.up.bytes, down: link.down.bytes };
-        Ok(Outcome { case: self.case.name, stack: self.stack.name.clone(), seed: self.seed, report, link })
+        Ok(Outcome { case: case.clone(), stack: stack.name.clone(), role: stack.role, seed, report, link })
     }
 }

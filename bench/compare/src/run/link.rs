@@ -1,0 +1,115 @@
+//! The links that stacks are compared on.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+const CONSTANT: [&str; 4] = ["city", "fading", "rural", "clean"];
+const GENERATED: [&str; 0] = [];
+
+/// A radio's queue is deep enough to keep every packet of a stall.
+const QUEUE: &str = "--queue-kb=1000";
+const RADIO_DELAYS: [&str; 4] = ["--grant-ms=20", "--batch-ms=10", "--retry-percent=10", "--retry-ms=8"];
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Link {
+    pub(super) name: String,
+    pub(super) capacity: Capacity,
+    pub(super) faults: Faults,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Capacity {
+    /// One of the lab's named links.
+    Constant,
+    /// A pair of traces.
+    Recorded,
+    /// Drawn from the run's seed by the lab's generator.
+    Generated,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Faults {
+    /// A constant link's own, and otherwise those of `city`.
+    Usual,
+    NoLoss,
+    /// No loss, but grants, batches and link-layer retries.
+    RadioDelays,
+}
+
+impl Link {
+    /// The lab's links, and one for each `NAME.down` or `NAME.down.xz` in `traces`.
+    pub(super) fn all(traces: Option<&Path>) -> anyhow::Result<Vec<Self>> {
+        let link = |name: &str, capacity| Self { name: name.into(), capacity, faults: Faults::Usual };
+        let mut links = Vec::from(CONSTANT.map(|name| link(name, Capacity::Constant)));
+        links.extend(GENERATED.map(|name| link(&format!("generated-{name}"), Capacity::Generated)));
+        for name in traces.map(trace_names).transpose()?.unwrap_or_default() {
+            anyhow::ensure!(
+                links.iter().all(|link| link.name != name),
+                "the trace {name} needs another name"
+            );
+            links.push(link(&name, Capacity::Recorded));
+        }
+        Ok(links)
+    }
+
+    pub(super) fn with(&self, faults: Faults) -> Self {
+        Self { faults, ..self.clone() }
+    }
+
+    /// Puts a recorded link's traces in `scratch`, unpacked.
+    pub(super) fn unpack(&self, traces: &Path, scratch: &Path) -> anyhow::Result<()> {
+        for direction in ["up", "down"] {
+            let (plain, copy) = (self.trace(traces, direction), self.trace(scratch, direction));
+            if plain.exists() {
+                fs::copy(plain, copy)?;
+            } else {
+                let packed = self.trace(traces, &format!("{direction}.xz"));
+                let xz = Command::new("xz").arg("-dc").arg(&packed).stdout(File::create(copy)?).status();
+                anyhow::ensure!(xz.context("cannot run xz")?.success(), "cannot unpack {}", packed.display());
+            }
+        }
+        Ok(())
+    }
+
+    /// The flags of `larkwire link`.
+    pub(super) fn flags(&self, scratch: &Path) -> Vec<String> {
+        let trace = |direction| format!("--{direction}-trace={}", self.trace(scratch, direction).display());
+        let mut flags = match self.capacity {
+            Capacity::Constant => vec![format!("--link={}", self.name)],
+            Capacity::Recorded => vec!["--link=city".into(), trace("up"), trace("down"), QUEUE.into()],
+            Capacity::Generated => {
+                let kind = self.name.trim_start_matches("generated-");
+                vec!["--link=city".into(), format!("--radio={kind}"), QUEUE.into()]
+            }
+        };
+        if self.faults != Faults::Usual {
+            flags.push("--loss-percent=0".into());
+        }
+        if self.faults == Faults::RadioDelays {
+            flags.extend(RADIO_DELAYS.map(String::from));
+        }
+        flags
+    }
+
+    fn trace(&self, folder: &Path, ending: &str) -> PathBuf {
+        folder.join(format!("{}.{ending}", self.name))
+    }
+}
+
+fn trace_names(folder: &Path) -> anyhow::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(folder).with_context(|| format!("cannot read {}", folder.display()))? {
+        let file = entry?.file_name().to_string_lossy().into_owned();
+        names.extend(file.trim_end_matches(".xz").strip_suffix(".down").map(String::from));
+    }
+    anyhow::ensure!(!names.is_empty(), "{} has no NAME.down or NAME.down.xz", folder.display());
+    names.sort();
+    names.dedup();
+    Ok(names)
+}
