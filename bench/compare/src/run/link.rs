@@ -1,14 +1,13 @@
 //! The links that stacks are compared on.
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 const CONSTANT: [&str; 4] = ["city", "fading", "rural", "clean"];
-const GENERATED: [&str; 0] = [];
+const GENERATED: [&str; 6] = ["steady", "walking", "driving", "highway", "subway", "weak"];
 
 /// A radio's queue is deep enough to keep every packet of a stall.
 const QUEUE: &str = "--queue-kb=1000";
@@ -62,24 +61,9 @@ impl Link {
         Self { faults, ..self.clone() }
     }
 
-    /// Puts a recorded link's traces in `scratch`, unpacked.
-    pub(super) fn unpack(&self, traces: &Path, scratch: &Path) -> anyhow::Result<()> {
-        for direction in ["up", "down"] {
-            let (plain, copy) = (self.trace(traces, direction), self.trace(scratch, direction));
-            if plain.exists() {
-                fs::copy(plain, copy)?;
-            } else {
-                let packed = self.trace(traces, &format!("{direction}.xz"));
-                let xz = Command::new("xz").arg("-dc").arg(&packed).stdout(File::create(copy)?).status();
-                anyhow::ensure!(xz.context("cannot run xz")?.success(), "cannot unpack {}", packed.display());
-            }
-        }
-        Ok(())
-    }
-
     /// The flags of `larkwire link`.
-    pub(super) fn flags(&self, scratch: &Path) -> Vec<String> {
-        let trace = |direction| format!("--{direction}-trace={}", self.trace(scratch, direction).display());
+    pub(super) fn flags(&self, traces: &Path) -> Vec<String> {
+        let trace = |direction| format!("--{direction}-trace={}", self.trace(traces, direction).display());
         let mut flags = match self.capacity {
             Capacity::Constant => vec![format!("--link={}", self.name)],
             Capacity::Recorded => vec!["--link=city".into(), trace("up"), trace("down"), QUEUE.into()],
@@ -97,8 +81,9 @@ impl Link {
         flags
     }
 
-    fn trace(&self, folder: &Path, ending: &str) -> PathBuf {
-        folder.join(format!("{}.{ending}", self.name))
+    fn trace(&self, folder: &Path, direction: &str) -> PathBuf {
+        let plain = folder.join(format!("{}.{direction}", self.name));
+        if plain.exists() { plain } else { plain.with_added_extension("xz") }
     }
 }
 

@@ -7,14 +7,14 @@ mod stack;
 mod trial;
 
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use futures_util::StreamExt;
 use larkwire_lab::report::wait_text;
 
 use self::case::Case;
-use self::link::{Capacity, Link};
+use self::link::Link;
 use self::report::Results;
 use self::stack::Stack;
 use self::trial::Trial;
@@ -102,7 +102,9 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     std::fs::create_dir_all(&args.out)?;
-    prepare(&args, &links, &trials, scratch.path())?;
+    for trial in trials.iter().filter(|trial| !trial.workload(scratch.path()).exists()) {
+        trial.case.traffic.write_workload(&args, trial.seed, &trial.workload(scratch.path()))?;
+    }
 
     let mut results = Results::new(format!(
         "{} phones for {} s, {jobs} runs at a time on {cores} cores.",
@@ -150,18 +152,6 @@ fn plan<'a>(args: &Args, cases: &'a [Case], stacks: &'a [Stack]) -> Vec<Trial<'a
     // Each deal starts one machine further on, or a count that the stacks divide would give a stack its own machines.
     let mine = trials.into_iter().enumerate().filter(|(at, _)| (at + at / count) % count == index);
     mine.map(|(_, trial)| trial).collect()
-}
-
-/// Writes the traces and workloads that the trials read.
-fn prepare(args: &Args, links: &[Link], trials: &[Trial], scratch: &Path) -> anyhow::Result<()> {
-    if let Some(traces) = &args.traces {
-        let mut recorded = links.iter().filter(|link| link.capacity == Capacity::Recorded);
-        recorded.try_for_each(|link| link.unpack(traces, scratch))?;
-    }
-    for trial in trials.iter().filter(|trial| !trial.workload(scratch).exists()) {
-        trial.case.traffic.write_workload(args, trial.seed, &trial.workload(scratch))?;
-    }
-    Ok(())
 }
 
 fn build(text: &str) -> Result<(String, PathBuf), &'static str> {

@@ -110,7 +110,9 @@ impl Stack {
                 stacks.iter().all(|stack| stack.name != name),
                 "a stack is already called {name}"
             );
-            stacks.push(Self { name, role: Role::Build, kind: Kind::Larkwire, program, flags: Vec::new() });
+            // Older fleets number phones within each thread, and the link would take two of them for one.
+            let flags = vec!["client.threads=1".into()];
+            stacks.push(Self { name, role: Role::Build, kind: Kind::Larkwire, program, flags });
         }
         Ok(stacks)
     }

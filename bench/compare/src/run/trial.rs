@@ -37,7 +37,7 @@ impl Trial<'_> {
         scratch.join(format!("{:?} {}.jsonl", self.case.traffic, self.seed))
     }
 
-    /// Runs it on the workload and traces in `scratch`.
+    /// Runs it on its workload in `scratch`.
     pub(super) async fn run(&self, args: &Args, scratch: &Path) -> anyhow::Result<Outcome> {
         let (Self { case, stack, seed }, workload) = (*self, self.workload(scratch));
         let folder = tempfile::tempdir_in(scratch)?;
@@ -48,7 +48,7 @@ impl Trial<'_> {
         let mut server = stack.server(&stage, backend.address())?;
         let mut server = stage.serve("server", &mut server).await?;
         let mut link = stage.command(["link", "--listen", "127.0.0.1:0", "--workers", "1"]);
-        link.args(case.link.flags(scratch));
+        link.args(case.link.flags(args.traces.as_deref().unwrap_or(scratch)));
         link.arg(format!("--to={}", server.address())).arg(format!("--seed={seed}"));
         let mut link = stage.serve("link", &mut link).await?;
 
