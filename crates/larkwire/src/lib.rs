@@ -9,6 +9,7 @@ pub mod tls;
 
 mod body;
 mod connection;
+mod deadline;
 mod driver;
 mod error;
 mod message;

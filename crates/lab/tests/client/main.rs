@@ -8,5 +8,6 @@ mod network;
 mod order;
 mod payments;
 mod retries;
+mod suspension;
 mod suspicion;
 mod world;

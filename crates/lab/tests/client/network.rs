@@ -45,9 +45,12 @@ impl Internet {
             let port = hosts.edges.get(&address);
             let is_up = port.is_some_and(|port| port.inbox.same_channel(&inbox) && port.backlog.is_none());
             if let Some((radio, inbox)) = hosts.mappings.get(&to).filter(|_| is_up).cloned() {
-                let bytes = payload.len();
-                radio.carry(Direction::Down, bytes, move || {
-                    _ = inbox.send(Datagram::new(address, payload.clone()))
+                let (bytes, phone) = (payload.len(), radio.clone());
+                let read: Delivery =
+                    Arc::new(move || _ = inbox.send(Datagram::new(address, payload.clone())));
+                radio.carry(Direction::Down, bytes, move || match &mut phone.0.state.lock().unread {
+                    Some(unread) => unread.push(read.clone()),
+                    None => read(),
                 });
             }
             Ok(())
@@ -99,6 +102,8 @@ struct RadioState {
     /// Sockets opened on an earlier network no longer send.
     network: u32,
     packets_sent: u64,
+    /// While the app is suspended, what its kernel has queued for it.
+    unread: Option<Vec<Delivery>>,
 }
 
 impl Radio {
@@ -116,6 +121,14 @@ impl Radio {
 
     pub(crate) fn set_in_tunnel(&self, in_tunnel: bool) {
         self.0.state.lock().in_tunnel = in_tunnel;
+    }
+
+    pub(crate) fn suspend_sockets(&self) {
+        self.0.state.lock().unread = Some(Vec::new());
+    }
+
+    pub(crate) fn resume_sockets(&self) {
+        self.0.state.lock().unread.take().unwrap().iter().for_each(|read| read());
     }
 
     /// Nothing reaches the phone until it sends again, and then it has another address.

@@ -18,9 +18,9 @@ use super::overload;
 use super::payments::{self, Prepared};
 use super::retry::{Failure, Remedy, RetryPolicy, edge_error, left_behind};
 use super::route::{Route, Routes};
-use super::timer::after;
 use super::upload::{REPLAY_LIMIT, Upload};
 use super::wait_queue::Rank;
+use crate::deadline::{Deadline, after};
 use crate::payment::{self, Drawn, Handle, Stamp, Verdict};
 use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts};
 
@@ -493,8 +493,8 @@ pub(super) fn conclude(error: Error, may_have_run: bool, handle: Option<&Handle>
 /// Reads a short body of known length into memory, so that it is treated alike whatever its type.
 async fn read_ahead(body: Body, deadline: Instant) -> Result<Body, Error> {
     let late =
-        |_| Error::new(Outcome::NotProcessed, ErrorKind::Timeout, "the request's body was not ready in time");
-    let collected = timeout_at(deadline, body.collect()).await.map_err(late)?;
+        || Error::new(Outcome::NotProcessed, ErrorKind::Timeout, "the request's body was not ready in time");
+    let collected = Deadline::at(deadline).bound(body.collect()).await.ok_or_else(late)?;
     let collected = collected.map_err(|error| error.with_outcome(Outcome::NotProcessed))?;
     Ok(if collected.trailers().is_some() { Body::new(collected) } else { collected.to_bytes().into() })
 }

@@ -13,6 +13,7 @@ use super::edges::Edges;
 use super::link::Link;
 use super::supervisor::{self, LISTEN_INTERVAL, Shared};
 use super::wait_queue::Rank;
+use crate::deadline::SUSPENSION;
 use crate::{Error, ErrorKind, Outcome};
 
 /// The requests' side of a supervisor. Dropping it stops the supervisor.
@@ -61,16 +62,21 @@ impl Channel {
         let Shared { context, state, queue, activity } = &*self.shared;
         let hopeless_races = state.lock().hopeless_races;
         let asked = Instant::now();
+        let mut listening_since = need.rank.since;
         loop {
             let now = Instant::now();
             let (place, look_again) = {
                 let mut state = state.lock();
                 let link = state.link.as_ref().filter(|link| link.takes_requests());
+                // Sent past its deadline, a request could only end in doubt.
+                if link.is_some() && now >= need.deadline {
+                    return Err(too_late());
+                }
                 if let Some(link) = link.filter(|link| !(need.answering && link.is_silent())) {
                     activity.notify_one();
                     return Ok(link.clone());
                 }
-                let dark_since = state.dark_since.unwrap_or(asked).max(need.rank.since);
+                let dark_since = state.dark_since.unwrap_or(asked).max(listening_since);
                 let give_up = need.deadline.min(dark_since + context.quic.protocol.silence_limit);
                 if now >= give_up || state.hopeless_races != hopeless_races {
                     return Err(state.last_error.clone().unwrap_or_else(no_answer));
@@ -82,6 +88,9 @@ impl Channel {
             };
             activity.notify_one();
             _ = Box::pin(timeout_at(look_again, place.called())).await;
+            if look_again.elapsed() >= SUSPENSION {
+                listening_since = Instant::now();
+            }
         }
     }
 }
@@ -94,6 +103,14 @@ impl Drop for Channel {
             self.shared.see_out(link);
         }
     }
+}
+
+fn too_late() -> Error {
+    Error::new(
+        Outcome::NotProcessed,
+        ErrorKind::Timeout,
+        "the deadline passed before the request could be sent",
+    )
 }
 
 fn no_answer() -> Error {

@@ -15,7 +15,7 @@ use futures_util::future::BoxFuture;
 use http::Response;
 use http::header::CONTENT_TYPE;
 use http_body::{Body as _, Frame, SizeHint};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 use tokio_util::sync::ReusableBoxFuture;
 
 use super::call::{Call, conclude};
@@ -26,7 +26,7 @@ use super::metrics::Meter;
 use super::retry::left_behind;
 use super::route::Route;
 use super::sources::{Identity, Read, Sources, changed};
-use super::timer::after;
+use crate::deadline::{Deadline, after};
 use crate::payment::{Handle, Verdict};
 use crate::{Body, Error, ErrorKind, Outcome};
 
@@ -146,7 +146,7 @@ impl Download {
             refetched = refetched => Ok(Event::Refetched(refetched)),
             suspicion = suspicion => suspicion,
             // A link limits its own stalls, but the app's wait goes on through a second fetch and the skipped bytes.
-            () = async { Box::pin(sleep_until(stalled_at)).await }, if *has_refetched => Err(stalled()),
+            () = async { Box::pin(Deadline::at(stalled_at)).await }, if *has_refetched => Err(stalled()),
         }
     }
 

@@ -142,7 +142,7 @@ impl Client {
                 "this client has no edge to connect to",
             )
         })?;
-        let deadline = timer::after(Instant::now(), self.routes.context().timeouts.head);
+        let deadline = crate::deadline::after(Instant::now(), self.routes.context().timeouts.head);
         route.main().link(channel::Need::answering_by(deadline)).await.map(drop)
     }
 

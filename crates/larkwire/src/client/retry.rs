@@ -5,10 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use http::Response;
-use tokio::time::timeout;
 
 use super::link::Link;
 use super::timer::jittered;
+use crate::deadline::Deadline;
 use crate::{Body, Error, ErrorKind, Outcome};
 
 /// How many connections may fail under one request. It could be the request that brings them down.
@@ -111,7 +111,7 @@ pub(super) fn left_behind() -> Error {
 /// An error in the words of the edge that sent `response`.
 pub(super) async fn edge_error(outcome: Outcome, response: Response<Body>) -> Error {
     let (status, (wait, limit)) = (response.status(), EXPLANATION);
-    let words = timeout(wait, response.into_body().bytes(limit)).await.ok().and_then(Result::ok);
+    let words = Deadline::after(wait).bound(response.into_body().bytes(limit)).await.and_then(Result::ok);
     let cause = match words.filter(|words| !words.is_empty()) {
         Some(words) => format!("the edge answered {status}: {}", words.trim_ascii().escape_ascii()),
         None => format!("the edge answered {status}"),

@@ -4,11 +4,6 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
 
-/// The time `wait` after `time`, where a wait too long to add is as good as for ever.
-pub(super) fn after(time: Instant, wait: Duration) -> Instant {
-    time + wait.min(Duration::from_secs(u32::MAX.into()))
-}
-
 /// Spreads a wait by a quarter either way, so that phones which failed together do not return together.
 pub(super) fn jittered(wait: Duration) -> Duration {
     wait.mul_f64(rand::random_range(0.75..1.25))

@@ -16,6 +16,7 @@ use larkwire_proto::{Stats, Timeouts};
 
 pub use self::options::ConnectOptions;
 use self::task::Link;
+use crate::deadline::Deadline;
 use crate::driver::{self, Phase, State};
 use crate::{Body, Error, ErrorKind, Outcome};
 
@@ -39,8 +40,8 @@ impl Connection {
             Phase::Open | Phase::GoingAway => Some(Ok(())),
             Phase::Closed(error) => Some(Err(Error::from(error.clone()))),
         });
-        let timed_out = |_| Err(larkwire_proto::ConnectionError::HandshakeTimeout.into());
-        match tokio::time::timeout(options.handshake_timeout, handshake).await.unwrap_or_else(timed_out) {
+        let timed_out = || Err(larkwire_proto::ConnectionError::HandshakeTimeout.into());
+        match Deadline::after(options.handshake_timeout).bound(handshake).await.unwrap_or_else(timed_out) {
             Ok(()) => Ok(connection),
             Err(error) => {
                 let kind = match error.kind() {

@@ -1,6 +1,9 @@
 //! The client on real sockets: names, address families and the TCP fallback. Its behaviour in time is tested
 //! on emulated links, in `crates/lab/tests/client`.
 
+#[cfg(unix)]
+mod suspension;
+
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;

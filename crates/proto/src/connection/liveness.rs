@@ -8,9 +8,13 @@ use crate::config::Timeouts;
 use crate::error::{Cause, ConnectionError, Failure};
 use crate::quic::StreamId;
 
-/// A ping timer that fires this late means that the process was suspended. The silence was then our own,
-/// so the peer gets this long again to answer.
-const SUSPENSION: Duration = Duration::from_secs(2);
+/// A timer that is this late tells of a suspended process, and not of a busy one.
+const SUSPENSION: Duration = Duration::from_secs(1);
+/// How long a process that has woken has to read its socket, before any timer runs.
+const WAKING: Duration = Duration::from_millis(20);
+/// A limit that is found to have passed is put off by as long as it was missed, up to this. The answer may have
+/// arrived meanwhile, or be about to come again if the socket's buffer could not hold it.
+const GRACE: Duration = Duration::from_secs(2);
 
 /// Short enough to keep a NAT mapping alive.
 const RESTING_PING_INTERVAL: Duration = Duration::from_secs(10);
@@ -28,15 +32,32 @@ pub(super) struct Liveness {
     last_progress: Instant,
     /// No request's deadline is earlier. One timer serves them all, since few ever expire.
     next_sweep: Option<Instant>,
+    /// No timer runs before this.
+    waking_until: Option<Instant>,
+    /// No limit ends anything before this.
+    grace_until: Option<Instant>,
 }
 
 impl Liveness {
     pub(super) fn new(now: Instant) -> Self {
-        Self { started: now, listening_since: now, last_contact: now, last_progress: now, next_sweep: None }
+        Self {
+            started: now,
+            listening_since: now,
+            last_contact: now,
+            last_progress: now,
+            next_sweep: None,
+            waking_until: None,
+            grace_until: None,
+        }
     }
 
     pub(super) fn heard(&mut self, now: Instant) {
         self.last_contact = now;
+    }
+
+    /// When a timer that is due at `due` may run.
+    pub(super) fn once_awake(&self, due: Instant) -> Instant {
+        self.waking_until.map_or(due, |until| until.max(due))
     }
 
     pub(super) fn last_contact(&self) -> Instant {
@@ -114,40 +135,45 @@ impl Connection {
         self.requests.insert(id, Box::new(request));
     }
 
-    pub(super) fn liveness_due(&self) -> Option<Instant> {
-        if self.requests.is_empty() {
-            return self.handshake_deadline();
+    /// Whether timers must wait, since the process has just woken and has yet to read what came meanwhile.
+    pub(super) fn is_waking(&mut self, now: Instant) -> bool {
+        if self.poll_timeout().is_some_and(|due| now.saturating_duration_since(due) >= SUSPENSION) {
+            // The silence was our own.
+            self.liveness.listening_since = now;
+            self.liveness.waking_until = Some(now + WAKING);
         }
-        earliest([
-            self.handshake_deadline(),
-            self.ping_due(),
-            self.silence_deadline(),
-            self.liveness.next_sweep,
-        ])
+        self.liveness.waking_until.take_if(|until| *until <= now);
+        self.liveness.waking_until.is_some()
+    }
+
+    pub(super) fn liveness_due(&self) -> Option<Instant> {
+        earliest([self.limit_due(), self.ping_due()])
     }
 
     pub(super) fn check_liveness(&mut self, now: Instant) {
         let passed = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
-        if passed(self.handshake_deadline()) {
-            return self.terminate(now, ConnectionError::HandshakeTimeout);
-        }
-        if self.requests.is_empty() {
-            return;
-        }
-        if let Some(due) = self.ping_due().filter(|&due| due <= now) {
-            if now - due > SUSPENSION {
-                let since = (now + SUSPENSION).checked_sub(self.config.silence_limit).unwrap_or(now);
-                self.liveness.listening_since = self.liveness.listening_since.max(since);
-            }
+        if passed(self.ping_due()) {
             self.quic.ping();
             self.liveness.last_contact = now;
         }
-        if passed(self.silence_deadline()) {
-            return self.terminate(now, ConnectionError::Silent);
-        }
-        if passed(self.liveness.next_sweep) {
+        let Some(late) = self.limit_due().and_then(|due| now.checked_duration_since(due)) else { return };
+        let had_grace = self.liveness.grace_until.take().is_some_and(|until| now < until + SUSPENSION);
+        if !late.is_zero() && !had_grace {
+            self.liveness.grace_until = Some(now + late.min(GRACE));
+        } else if passed(self.handshake_deadline()) {
+            self.terminate(now, ConnectionError::HandshakeTimeout);
+        } else if passed(self.silence_deadline()) {
+            self.terminate(now, ConnectionError::Silent);
+        } else {
             self.sweep(now);
         }
+    }
+
+    fn limit_due(&self) -> Option<Instant> {
+        let of_requests = [self.silence_deadline(), self.liveness.next_sweep];
+        let of_requests = earliest(of_requests).filter(|_| !self.requests.is_empty());
+        earliest([self.handshake_deadline(), of_requests])
+            .map(|due| due.max(self.liveness.grace_until.unwrap_or(due)))
     }
 
     fn sweep(&mut self, now: Instant) {
@@ -177,6 +203,9 @@ impl Connection {
     }
 
     fn ping_due(&self) -> Option<Instant> {
+        if self.requests.is_empty() {
+            return None;
+        }
         let Liveness { last_contact, last_progress, .. } = self.liveness;
         // Only a long poll or an event stream stays quiet past the usual deadline. It must not keep the
         // radio awake, so it is checked less often.

@@ -203,6 +203,9 @@ impl Connection {
 
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Instant) {
+        if self.is_waking(now) {
+            return;
+        }
         self.quic.handle_timeout(now);
         self.advance(now);
         if self.closed.is_none() {
@@ -218,7 +221,7 @@ impl Connection {
             None => earliest([self.liveness_due(), self.shutdown_due(), self.feedback_due()]),
             Some(_) => None,
         };
-        earliest([ours, self.quic.poll_timeout()])
+        earliest([ours, self.quic.poll_timeout()]).map(|due| self.liveness.once_awake(due))
     }
 
     /// Writes up to `max_datagrams` datagrams to `buf`, which must be empty.

@@ -12,9 +12,10 @@ use hyper::body::Incoming;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::Instant;
 
 use super::errors::from_hyper;
+use crate::deadline::Deadline;
 use crate::{Body, Error, ErrorKind, Outcome};
 
 /// How long HTTP/2 may be quiet, with requests open, before it is pinged.
@@ -114,7 +115,7 @@ impl AsyncWrite for Watched {
 pub(super) struct WatchedBody {
     body: Incoming,
     stall_limit: Duration,
-    stalled: Option<Pin<Box<Sleep>>>,
+    stalled: Option<Pin<Box<Deadline>>>,
     _open: OpenRequest,
 }
 
@@ -138,7 +139,7 @@ impl http_body::Body for WatchedBody {
             return Poll::Ready(next.map(|frame| frame.map_err(failure)));
         }
         let limit = self.stall_limit;
-        ready!(self.stalled.get_or_insert_with(|| Box::pin(sleep(limit))).as_mut().poll(cx));
+        ready!(self.stalled.get_or_insert_with(|| Box::pin(Deadline::after(limit))).as_mut().poll(cx));
         let cause = format!("the response's body made no progress for {limit:?}");
         Poll::Ready(Some(Err(Error::new(Outcome::OutcomeUnknown, ErrorKind::Timeout, cause))))
     }

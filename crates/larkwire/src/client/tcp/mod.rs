@@ -13,18 +13,18 @@ use http::{HeaderValue, Request, Response, Uri};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::client::conn::{http1, http2};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::sync::CancellationToken;
 
 use self::errors::{from_unsent, unsent};
 use self::liveness::{Liveness, PING_AFTER, Watched, WatchedBody};
-use super::timer::after;
+use crate::deadline::{Deadline, Deadlines, after};
 use crate::{Body, Error, ErrorKind, Outcome, Timeouts};
 
 pub(super) const ALPN: &[&[u8]] = &[b"h2", b"http/1.1"];
@@ -74,7 +74,7 @@ impl Tcp {
         let going_away = CancellationToken::new();
         let version = if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
             let (sender, connection) = http2::Builder::new(TokioExecutor::new())
-                .timer(TokioTimer::new())
+                .timer(Deadlines)
                 .keep_alive_interval(PING_AFTER)
                 .keep_alive_timeout(silence_limit.saturating_sub(PING_AFTER).max(PING_AFTER))
                 .handshake(TokioIo::new(stream))
@@ -107,12 +107,12 @@ impl Tcp {
         let mut response = pin!(self.exchange(request));
         loop {
             let since = *advanced.lock();
-            match timeout_at(after(since, timeouts.head), &mut response).await {
-                Ok(response) => {
+            match Deadline::at(after(since, timeouts.head)).bound(&mut response).await {
+                Some(response) => {
                     return Ok(response?.map(|body| WatchedBody::wrap(body, timeouts.body_stall, open)));
                 }
-                Err(_) if *advanced.lock() > since => {}
-                Err(_) => {
+                None if *advanced.lock() > since => {}
+                None => {
                     let cause = "no response came before the deadline";
                     return Err(Error::new(Outcome::OutcomeUnknown, ErrorKind::Timeout, cause));
                 }
@@ -190,7 +190,8 @@ impl Dialer {
             socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
             self.tls.connect(self.name.clone(), Watched::new(stream, self.liveness.clone())).await
         };
-        timeout(self.limit, dial).await.unwrap_or_else(|late| Err(late.into())).map_err(|error| {
+        let dialled = Deadline::after(self.limit).bound(dial).await;
+        dialled.unwrap_or_else(|| Err(std::io::ErrorKind::TimedOut.into())).map_err(|error| {
             let is_tls = error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>());
             let kind = if is_tls { ErrorKind::Tls } else { ErrorKind::Connect };
             unsent(kind, format!("cannot connect to {} over TCP: {error}", self.address))
