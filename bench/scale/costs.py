@@ -1,4 +1,4 @@
-"""What a request and a phone cost an edge, beside what they cost nginx at the same time on other cores."""
+"""What a request and a phone cost an edge, beside what they cost its peers at the same time on other cores."""
 
 import itertools
 import json
@@ -50,7 +50,7 @@ def cpu(rig: Rig, args: Namespace) -> None:
 
     def cell(traffic: str, client: str, link: str) -> str:
         micros, failed = zip(*(costs[Trial(traffic, client, link, proxy)] for proxy in args.proxies), strict=True)
-        ratio = f"={micros[0] / micros[1]:.2f}" if len(micros) > 1 else ""
+        ratio = f"={micros[0] / min(micros[1:]):.2f}" if len(micros) > 1 else ""
         failures = f" ({'/'.join(map(str, failed))} failed)" if any(failed) else ""
         return "/".join(f"{each:.0f}" for each in micros) + ratio + failures
 

@@ -6,6 +6,7 @@ import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import time
 import urllib.request
@@ -41,7 +42,7 @@ class Sample:
 
 @dataclass
 class Server:
-    """A running backend, relay, edge or nginx."""
+    """A running backend, relay, edge or peer."""
 
     pid: int
     address: str
@@ -61,9 +62,7 @@ class Server:
 
     def dropped_packets(self) -> int:
         """How many packets found one of its UDP sockets full."""
-        port = f":{int(self.address.rpartition(':')[2]):04X}"
-        sockets = (line.split() for line in Path("/proc/net/udp").read_text().splitlines())
-        return sum(int(columns[-1]) for columns in sockets if columns[1].endswith(port))
+        return sum(int(columns[-1]) for columns in udp_sockets(self.address))
 
 
 class Phones:
@@ -99,8 +98,9 @@ class Phones:
 class Rig:
     """The programs, the CPUs, and a scratch folder with a certificate."""
 
-    def __init__(self, larkwire: Path, compare: Path, nginx: Path, scratch: Path, perf: Path | None) -> None:
-        self.larkwire, self.compare, self.nginx, self.scratch, self.perf = larkwire, compare, nginx, scratch, perf
+    def __init__(self, larkwire: Path, compare: Path, peers: Path, scratch: Path, perf: Path | None) -> None:
+        self.larkwire, self.compare, self.scratch, self.perf = larkwire, compare, scratch, perf
+        self.nginx, self.haproxy = (peers / name / "bin" / name for name in ("nginx", "haproxy"))
         self.cpus = Cpus.ours()
         self.cert, self.key = scratch / "cert.pem", scratch / "key.pem"
         self.numbers = itertools.count(1)
@@ -111,7 +111,7 @@ class Rig:
 
     @contextlib.contextmanager
     def site(self, kind: str, workers: int, cpus: Cpus, pinned: bool = True) -> Iterator["Site"]:
-        """Runs `edge` or `nginx`, with a core for each worker if it is pinned. All that the site starts ends here."""
+        """Runs `edge`, `nginx` or `haproxy`, with a core for each worker if pinned. All that it starts ends here."""
         with contextlib.ExitStack() as running:
             yield Site(self, running, kind, workers, *(cpus.set_aside(workers) if pinned else (cpus, cpus)))
 
@@ -137,11 +137,30 @@ class Site:
         if kind == "edge":
             flags += ["--backend", f"http://{self.backend.address}", "--ledger", rig.new_file("db")]
             self.proxy = self.serve(own, rig.larkwire, "edge", *flags)
+        elif kind == "haproxy":
+            self.proxy = self.haproxy(own, workers)
         else:
             flags += ["--program", rig.nginx, "--backend", self.backend.address]
             self.proxy = self.serve(own, rig.compare, "serve-nginx", *flags)
         if rig.perf and kind == "edge":
             self.profile(rig.perf)
+
+    def haproxy(self, cpus: Cpus, workers: int) -> Server:
+        # It cannot listen on port 0 and say which port it got.
+        with socket.socket(type=socket.SOCK_DGRAM) as probe:
+            probe.bind(("127.0.0.1", 0))
+            address = f"127.0.0.1:{probe.getsockname()[1]}"
+        pem, config = self.rig.new_file("pem"), self.rig.new_file("cfg")
+        pem.write_text(self.rig.cert.read_text() + self.rig.key.read_text())
+        values = {"WORKERS": workers, "LISTEN": address, "PEM": pem, "BACKEND": self.backend.address}
+        template = Path(__file__).with_name("haproxy.cfg").read_text()
+        config.write_text(re.sub(r"@([A-Z]+)@", lambda name: str(values[name[1]]), template))
+        process = self.start(cpus, [self.rig.haproxy, "-q", "-db", "-f", config], subprocess.DEVNULL)
+        while not udp_sockets(address):
+            if process.poll() is not None:
+                raise RuntimeError("HAProxy did not start")
+            time.sleep(0.05)
+        return Server(process.pid, address, address)
 
     def fleet(self, *flags: object) -> Phones:
         return self.phones([self.rig.larkwire, "fleet"], self.proxy, flags)
@@ -181,6 +200,13 @@ class Site:
         # An edge would drain, and a fleet wait for its requests. nginx needs to stop its workers.
         self.running.callback(process.kill if command[0] == self.rig.larkwire else process.terminate)
         return process
+
+
+def udp_sockets(address: str) -> list[list[str]]:
+    """The kernel's rows for the sockets on an address's port."""
+    port = f":{int(address.rpartition(':')[2]):04X}"
+    rows = (line.split() for line in Path("/proc/net/udp").read_text().splitlines())
+    return [columns for columns in rows if columns[1].endswith(port)]
 
 
 def link_flags(link: str) -> list[str]:

@@ -28,7 +28,7 @@ def main() -> None:
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
     parser.add_argument("--larkwire", type=Path, default=root / "target/release/larkwire")
     parser.add_argument("--compare", type=Path, default=root / "bench/target/release/compare")
-    parser.add_argument("--nginx", type=Path, default=root / "bench/target/peers/nginx/bin/nginx")
+    parser.add_argument("--peers", type=Path, default=root / "bench/target/peers")
     parser.add_argument("--perf", type=Path, help="profile the edge into this file (for a single trial)")
     for flag in ("--phones", "--seconds", "--workers", "--threads"):
         parser.add_argument(flag, type=int, help="in place of the scenario's own")
@@ -37,14 +37,14 @@ def main() -> None:
     for flag, choices in {
         "--requests": list(TRAFFIC),
         "--clients": ["larkwire", "stock"],
-        "--proxies": ["edge", "nginx"],
+        "--proxies": ["edge", "nginx", "haproxy"],
         "--crowds": ["few", "most", "busy", "many"],
     }.items():
         parser.add_argument(flag, nargs="+", choices=choices, default=choices)
     parser.add_argument("--links", nargs="+", help="presets, or none for bare loopback")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
-        programs = args.larkwire.absolute(), args.compare.absolute(), args.nginx.absolute()
+        programs = args.larkwire.absolute(), args.compare.absolute(), args.peers.absolute()
         rig = Rig(*programs, Path(scratch), args.perf)
         for name in args.scenarios:
             SCENARIOS[name](rig, args)
