@@ -25,7 +25,7 @@ use crate::buffer::{Buffer, SMALL_BODY_BYTES};
 use crate::head::Head;
 use crate::headers;
 use crate::metrics::Metrics;
-use crate::payments::{Budget, Payments, Proof};
+use crate::payments::{self, Payments, Proof};
 use crate::refusal::Refusal;
 use crate::routes::{Route, Routes};
 
@@ -51,7 +51,6 @@ struct Worker {
     live: Arc<Mutex<Live>>,
     payments: Arc<Payments>,
     metrics: Arc<Metrics>,
-    budget: Rc<Budget>,
 }
 
 /// One request, as it is counted and logged.
@@ -71,7 +70,7 @@ enum Job {
 
 impl Proxy {
     pub(crate) fn new(live: Arc<Mutex<Live>>, payments: Arc<Payments>, metrics: Arc<Metrics>) -> Self {
-        Self(Rc::new(Worker { live, payments, metrics, budget: Rc::default() }))
+        Self(Rc::new(Worker { live, payments, metrics }))
     }
 }
 
@@ -105,7 +104,7 @@ impl tower_service::Service<Request<Body>> for Proxy {
                 Box::pin(async move { visit.end(visit.worker.payments.status(&attempt).await) })
             }
             Ok((Job::Pay(attempt, head), route)) => {
-                Box::pin(async move { visit.end(visit.worker.pay(attempt, head, body, &peer, route).await) })
+                Box::pin(async move { visit.end(visit.worker.pay(attempt, head, body, route).await) })
             }
             Ok((Job::Forward(head), route)) => {
                 let is_stream = headers::is_stream(&parts.headers);
@@ -146,8 +145,8 @@ impl Visit {
 }
 
 impl Worker {
-    async fn pay(&self, attempt: Attempt, head: Head, body: Body, peer: &Peer, route: Arc<Route>) -> Answer {
-        let read = timeout(*route.rules.body_timeout, self.budget.read(body, peer.addr, &head));
+    async fn pay(&self, attempt: Attempt, head: Head, body: Body, route: Arc<Route>) -> Answer {
+        let read = timeout(*route.rules.body_timeout, payments::read_body(body, &head));
         let (body, charge) = read.await.map_err(|_| Refusal::SLOW_BODY)??;
         let payments = self.payments.clone();
         let task = self.payments.tasks.spawn_local(async move {

@@ -103,7 +103,7 @@ pub(crate) struct Http3Settings {
 
 impl Http3Settings {
     pub(crate) fn connection_memory(&self) -> usize {
-        self.connection_memory.unwrap_or(ByteSize::mib(1)).as_u64().min(u32::MAX.into()) as usize
+        self.connection_memory.unwrap_or(ByteSize::mib(128)).as_u64().min(u32::MAX.into()) as usize
     }
 
     pub(crate) fn protocol(&self) -> proto::Config {

@@ -10,8 +10,8 @@ impl Snapshot {
             ("connections", "HTTP/3 connections", stats.connections),
             ("tcp_connections", "HTTP/2 and HTTP/1.1 connections", stats.tcp_connections),
             ("memory_budget_bytes", "What connections and requests may take", stats.memory_budget),
-            ("memory_reserved_bytes", "Budget promised to connections", stats.memory_reserved),
-            ("memory_lent_bytes", "Budget lent to requests and unacknowledged responses", stats.memory_lent),
+            ("memory_reserved_bytes", "Budget that connections hold by being open", stats.memory_reserved),
+            ("memory_lent_bytes", "Budget that requests and buffers hold", stats.memory_lent),
             ("blocked_streams", "Streams waiting for table inserts", stats.blocked_streams),
             (
                 "blocked_streams_peak",
@@ -36,6 +36,7 @@ impl Snapshot {
             ("handshakes", "Handshakes completed", stats.handshakes),
             ("handshake_retries", "Handshakes told to prove their address", stats.retries),
             ("refused_connections", "Connections turned away", stats.refused_connections),
+            ("evicted_connections", "Connections closed for their memory", stats.evicted_connections),
             ("shed_bulk", "Background requests turned away", stats.shed_bulk),
             ("shed_interactive", "Interactive requests turned away", stats.shed_interactive),
             ("connection_panics", "Connections that a bug ended", stats.panics),

@@ -1,6 +1,6 @@
 //! Runs a keyed request at most once: claim the key, forward, store the response, and only then answer.
 
-mod budget;
+mod body;
 mod stored;
 
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::TaskTracker;
 
-pub(crate) use self::budget::Budget;
+pub(crate) use self::body::read_body;
 use crate::backend::Delivery;
 use crate::buffer::Buffer;
 use crate::config::host_name;

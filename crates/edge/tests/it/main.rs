@@ -1,11 +1,11 @@
 //! The edge on real sockets, between a real HTTP/3 connection and scripted backends.
 
-mod allowance;
 mod backends;
 mod config;
 mod forwarding;
 mod http1;
 mod http2;
+mod one_phone;
 mod operations;
 mod ordinary_posts;
 mod payment_faults;

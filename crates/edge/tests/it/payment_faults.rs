@@ -138,7 +138,10 @@ async fn a_payment_never_takes_a_connection_that_could_be_stale() {
 
 #[tokio::test]
 async fn one_phone_cannot_fill_the_edge_with_keyed_bodies() {
-    let (site, mut backend) = Site::with_mock("").await;
+    let mut backend = Mock::start();
+    let site =
+        Site::start(&format!("[http3]\nconnection_memory = '2MiB'\n{}", one_route(&[&backend.url], "")))
+            .await;
     let large =
         |n: u8| with(payment(), &[("idempotency-key", &format!("{n:020}"))]).map(|_| vec![n; 200_000].into());
     let _held = [(site.send(large(0)), backend.next().await), (site.send(large(1)), backend.next().await)];

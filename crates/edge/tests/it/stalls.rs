@@ -105,7 +105,7 @@ async fn rides_pass(stall: Stall) {
     // An outage bunches rides, so that they look like a burst.
     let bunched = join_all((0..24).map(|_| site.send(request("PUT", "/api/v1/rides/7", &[], "here"))));
     assert!(soon("bunched rides", bunched).await.into_iter().all(|ride| ride.unwrap().body.len() == 400));
-    assert!((8..200).contains(&asked.load(SeqCst)), "{asked:?} responses were stalled");
+    assert!(asked.load(SeqCst) >= 200, "{asked:?} responses were stalled");
 
     // Nothing was turned away or cut off to make room.
     assert!(site.admin("/metrics").await.contains("larkwire_shed_bulk_total 0"));

@@ -28,7 +28,7 @@ struct Scene {
 }
 
 #[tokio::test]
-async fn no_connection_makes_the_edge_hold_more_than_a_mebibyte() {
+async fn no_connection_makes_the_edge_hold_more_than_its_limit() {
     let peaks = [
         ("stalled responses", measure(stalled_responses).await),
         ("long heads", measure(long_heads).await),
@@ -36,7 +36,7 @@ async fn no_connection_makes_the_edge_hold_more_than_a_mebibyte() {
     ];
     println!("{peaks:?}");
     // The lower limit shows that the meter sees the edge.
-    assert!(peaks.iter().all(|(_, peak)| (128 * KIB..=1024 * KIB).contains(peak)), "{peaks:?}");
+    assert!(peaks.iter().all(|(_, peak)| (128 * KIB..=2048 * KIB).contains(peak)), "{peaks:?}");
 }
 
 /// The phone reads none of 380 responses until its ride has been answered, and then gets them all.
@@ -47,7 +47,7 @@ async fn stalled_responses(scene: &mut Scene, phone: &Connection) {
     ride(phone).await;
     let read = async |tile_sent: Pending| {
         let mut sent = tile_sent.await.unwrap();
-        // A slow machine sheds some.
+        // Those past the limit are rejected.
         while sent.as_ref().is_err_and(|error| error.outcome() == Outcome::NotProcessed) {
             sent = phone.send(tile(0, "GET", "", ())).await;
         }
@@ -74,7 +74,10 @@ async fn measure(play: impl AsyncFnOnce(&mut Scene, &Connection)) -> usize {
     let (tiles, mut rides) = (Mock::start(), Mock::start());
     let more =
         format!("[pool.rides]\nbackends = ['{}']\n[[route]]\npath = '/ride'\npool = 'rides'", rides.url);
-    let settings = format!("{}{more}", one_route(&[&tiles.url], "pool = 'main'\nhead_timeout = '1h'"));
+    let settings = format!(
+        "[http3]\nconnection_memory = '2MiB'\n{}{more}",
+        one_route(&[&tiles.url], "pool = 'main'\nhead_timeout = '1h'")
+    );
     let mut scene = Scene { site: Site::start(&settings).await, tiles };
     // Another phone brings the worker's own buffers to their size.
     let text = "w".repeat(1024 * KIB).leak();

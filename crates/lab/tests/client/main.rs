@@ -1,10 +1,10 @@
 //! The real client against real servers, over emulated links, in virtual time.
 
-mod backlog;
 mod city;
 mod failover;
 mod metrics;
 mod network;
+mod one_phone;
 mod order;
 mod payments;
 mod retries;

@@ -117,14 +117,6 @@ impl Session {
         result.unwrap_or_else(|panic| panic::resume_unwind(panic))
     }
 
-    /// Has the driver come again for a change made during its visit, when it holds the lock.
-    #[cfg(feature = "server")]
-    pub(crate) fn revisit(&self, state: &mut State) {
-        if state.enqueue() {
-            self.bell.ring(self.handle);
-        }
-    }
-
     pub(crate) fn wake_driver(&self) {
         self.update(|_, _| ());
     }

@@ -6,16 +6,12 @@ use std::time::{Duration, Instant};
 use http::{HeaderValue, Response};
 
 use super::Stats;
-use super::budget::{Account, Budget, Loan};
+use super::memory::{Account, Budget, Hold};
 use super::request_queue::{Lane, Part, RequestQueue};
 use super::stats::Tally;
 use crate::client::SHEDDING;
 use crate::driver;
 
-/// What a running request is taken to cost in its task and in the service's buffers.
-const REQUEST_BYTES: usize = 32 * 1024;
-/// And for each of its fields, which can be a single byte on the wire.
-const FIELD_BYTES: usize = 256;
 /// A map that is flung about cancels whole screens of tiles, so the allowance is wide: this many at once...
 const CANCEL_BURST: u32 = 1000;
 /// ...and then one in each of these.
@@ -36,7 +32,7 @@ pub(super) struct Share {
 
 /// What one connection has had of a [`Share`].
 pub(super) struct Standing {
-    account: Arc<Account>,
+    pub(super) account: Arc<Account>,
     /// When the connection will have paid off its cancellations.
     cancels_paid_at: Instant,
     /// Until when its bulk requests belong to one burst.
@@ -45,8 +41,8 @@ pub(super) struct Standing {
 }
 
 impl Share {
-    pub(super) fn new(memory: usize) -> Self {
-        Self { budget: Arc::new(Budget::new(memory)), queue: RequestQueue::new(), tally: Tally::default() }
+    pub(super) fn new(budget: Budget) -> Self {
+        Self { budget: Arc::new(budget), queue: RequestQueue::new(), tally: Tally::default() }
     }
 
     /// Finds the time for a request that has been [admitted](Standing::admit).
@@ -76,8 +72,8 @@ impl Share {
         self.tally.add_to(stats);
         stats.lag = stats.lag.max(self.queue.lag());
         stats.memory_budget += self.budget.limit() as u64;
-        stats.memory_reserved += self.budget.reserved() as u64;
-        stats.memory_lent += self.budget.lent() as u64;
+        stats.memory_reserved += self.budget.fixed() as u64;
+        stats.memory_lent += self.budget.used().saturating_sub(self.budget.fixed()) as u64;
     }
 
     pub(super) fn count_shed(&self, interactive: bool) {
@@ -93,22 +89,21 @@ impl Standing {
         Self { account, cancels_paid_at: now, burst_ends: now, burst_is_let_in: true }
     }
 
-    /// Finds the memory for a request, which holds the loan until it ends.
+    /// Finds `bytes` of memory for a request, which holds them until it ends.
     pub(super) fn admit(
         &mut self,
         share: &Share,
         now: Instant,
-        fields: usize,
+        bytes: usize,
         interactive: bool,
-    ) -> Option<(Loan, Lane)> {
+    ) -> Option<(Hold, Lane)> {
         // Stream limits do not bound the work of a peer that resets each request as soon as it has begun.
         if self.cancels_paid_at > now + CANCEL_BURST * CANCEL_INTERVAL {
             share.tally.count(|stats| stats.shed_resetting += 1);
             return None;
         }
         let lane = if interactive { Some(Lane::Interactive) } else { self.find_room(share, now) };
-        let bytes = REQUEST_BYTES + fields * FIELD_BYTES;
-        let admitted = lane.and_then(|lane| Some((self.account.borrow(bytes, interactive)?, lane)));
+        let admitted = lane.and_then(|lane| Some((self.account.reserve(bytes, interactive)?, lane)));
         if admitted.is_none() {
             share.count_shed(interactive);
         }

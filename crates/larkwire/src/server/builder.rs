@@ -20,10 +20,11 @@ use super::admission::Share;
 use super::batching::Batching;
 use super::cid::EdgeIds;
 use super::heads::Mapped;
+use super::memory::{self, Budget};
 use super::sockets::{self, Sockets};
 use super::steering::Steering;
 use super::worker::{Parts, Worker};
-use super::{Common, Server, Settings, budget, tcp};
+use super::{Common, Server, Settings, tcp};
 use crate::net::{Socket, UdpSocket};
 use crate::tls::ServerTls;
 use crate::{Body, BoxError};
@@ -40,7 +41,7 @@ pub struct Builder {
     workers: NonZeroUsize,
     tcp: bool,
     memory_budget: Option<usize>,
-    connection_memory: Option<usize>,
+    connection_memory: usize,
     mapped: Mapped,
     edge_id: Option<u16>,
 }
@@ -63,7 +64,7 @@ impl Builder {
             workers,
             tcp: true,
             memory_budget: None,
-            connection_memory: None,
+            connection_memory: memory::DEFAULT_CONNECTION_LIMIT,
             mapped: |_| true,
             edge_id: None,
         }
@@ -90,23 +91,22 @@ impl Builder {
         self
     }
 
-    /// The most memory that clients may be promised or use. Past it, new connections and requests are refused.
+    /// The most memory that all clients together may use. It is charged as they use it.
     ///
-    /// The default is three quarters of the machine's or the container's memory. Most of what is promised is
-    /// never used: see [`Stats::memory_reserved`](super::Stats::memory_reserved).
+    /// As it fills, windows shrink, and then new connections and requests are refused. Silent connections are
+    /// closed to make room, and so are the largest if their peers use credit that it no longer covers.
+    /// The default is three quarters of the machine's or the container's memory.
     pub fn memory_budget(self, bytes: usize) -> Self {
         Self { memory_budget: Some(bytes), ..self }
     }
 
-    /// The most memory for one HTTP/3 connection, with all of its requests. By default only the transport's part
-    /// is limited, to [`Config::memory_bound`], which is also the least that this can be.
+    /// The most memory for one connection, with all of its requests: 128 MiB by default, and at least 2 MiB.
     ///
-    /// Requests wait while their connection has no room, interactive ones ahead, and are rejected as not
-    /// processed if too many do or for too long. The service must hold no more for a request than one copy of
-    /// its head, a future of 1 KiB, and a body of up to 4 KiB or a packet of a longer one, except through its
-    /// [`Allowance`](super::Allowance).
+    /// Half is for bulk requests, a quarter for interactive ones, and the rest for buffers. A request
+    /// that does not fit is rejected as not processed. Each is charged for its head, 4 KiB, and 4 KiB of a body.
+    /// A service counts what else it holds through its [`Allowance`](super::Allowance).
     pub fn connection_memory(self, bytes: usize) -> Self {
-        Self { connection_memory: Some(bytes), ..self }
+        Self { connection_memory: bytes, ..self }
     }
 
     /// Leaves a field out of an HTTP/3 request's `HeaderMap` unless `wanted` is true of its name.
@@ -165,14 +165,13 @@ impl Builder {
         let common = Arc::new(Common {
             addr,
             settings: Mutex::new(settings.clone()),
-            connection_memory: self.connection_memory,
             mapped: self.mapped,
             draining: CancellationToken::new(),
             closing: CancellationToken::new(),
             stopping: CancellationToken::new(),
             serving: TaskTracker::new(),
         });
-        let budget = self.memory_budget.unwrap_or_else(budget::default_bytes) / self.workers;
+        let budget = self.memory_budget.unwrap_or_else(memory::default_budget) / self.workers;
         let (siblings, strays): (Vec<_>, Vec<_>) =
             (0..self.workers.get()).map(|_| mpsc::channel(STRAY_PACKETS)).unzip();
         let siblings: Arc<[_]> = siblings.into();
@@ -185,7 +184,7 @@ impl Builder {
                 endpoint: Endpoint::new(options, Some(settings.quic_tls.clone()))
                     .map_err(io::Error::other)?,
                 common: common.clone(),
-                share: Arc::new(Share::new(budget)),
+                share: Arc::new(Share::new(Budget::new(budget, self.connection_memory))),
                 steering,
                 siblings: siblings.clone(),
                 strays,

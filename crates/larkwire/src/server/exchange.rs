@@ -11,12 +11,10 @@ use larkwire_proto::{StreamId, Timeouts};
 use tower_service::Service;
 
 use super::admission::Share;
-use super::allowance::Charge;
-use super::backlog::RESPONDING_BYTES;
-use super::budget::Loan;
 use super::heads::Mapped;
+use super::memory::Hold;
 use super::request_queue::Lane;
-use super::{Peer, Rejected, heads};
+use super::{Allowance, Peer, Rejected, heads};
 use crate::driver::{Head, Receiver, Sender, Session};
 use crate::{Body, BoxError};
 
@@ -34,9 +32,8 @@ pub(super) struct Exchange {
     /// Absent if the request has no body.
     pub(super) receiver: Option<Receiver>,
     pub(super) sender: Sender,
-    pub(super) loan: Loan,
+    pub(super) hold: Hold,
     pub(super) lane: Lane,
-    pub(super) charge: Option<Charge>,
     pub(super) mapped: Mapped,
     pub(super) share: Arc<Share>,
 }
@@ -72,7 +69,6 @@ impl Exchange {
         B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
     {
         async move {
-            let _loan = &self.loan;
             match unless_stopped(&self.sender, pin!(self.share.take_turn(self.lane))).await {
                 Some(true) => {}
                 Some(false) => return self.sender.reject(),
@@ -89,12 +85,20 @@ impl Exchange {
                 .map(|response| self.share.warn_if_shedding(response))
                 .and_then(|response| send_head(&mut self.sender, response, is_head));
             let Some(body) = body else { return };
-            if let Some(charge) = &mut self.charge {
-                charge.respond(RESPONDING_BYTES);
-            }
             let mut body = pin!(body);
-            poll_fn(|cx| self.sender.poll_body(cx, body.as_mut())).await;
+            poll_fn(|cx| {
+                self.settle();
+                let sent = self.sender.poll_body(cx, body.as_mut());
+                self.settle();
+                sent
+            })
+            .await;
         }
+    }
+
+    /// Many responses can be written between two visits to their connections, and each must see what the others took.
+    fn settle(&self) {
+        self.hold.account().settle(&mut self.sender.session().0.lock().h3);
     }
 
     fn request(&mut self) -> Result<Request<Body>, http::Error> {
@@ -103,9 +107,7 @@ impl Exchange {
         let extensions = request.extensions_mut();
         extensions.insert(self.peer);
         extensions.insert(Interim { session: Arc::downgrade(session), id });
-        if let Some(charge) = &self.charge {
-            extensions.insert(charge.allowance(Arc::downgrade(session), id));
-        }
+        extensions.insert(Allowance::new(&self.hold, Some((Arc::downgrade(session), id))));
         let length = request.headers().get(header::CONTENT_LENGTH);
         let body = self.receiver.take().map(|receiver| receiver.into_body(length));
         Ok(request.map(|()| body.unwrap_or_default()))

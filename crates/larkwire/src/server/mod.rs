@@ -20,17 +20,15 @@
 
 mod admission;
 mod allowance;
-mod backlog;
 mod batching;
-mod budget;
 mod builder;
 mod cid;
 mod exchange;
 mod handshake_queue;
 mod heads;
+mod memory;
 mod phone;
 mod request_queue;
-mod reserve;
 mod sockets;
 mod stats;
 mod steering;
@@ -49,11 +47,11 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use self::admission::Share;
-pub use self::allowance::{Allowance, Hold};
-use self::budget::Offers;
+pub use self::allowance::Allowance;
 pub use self::builder::{Builder, Listener};
 pub use self::exchange::Interim;
 use self::heads::Mapped;
+pub use self::memory::Hold;
 pub use self::stats::Stats;
 use crate::tls::{self, ServerTls};
 
@@ -95,7 +93,6 @@ pub struct Rejected;
 struct Common {
     addr: SocketAddr,
     settings: Mutex<Settings>,
-    connection_memory: Option<usize>,
     mapped: Mapped,
     draining: CancellationToken,
     /// Cancelled when a drain runs out of time.
@@ -110,7 +107,7 @@ struct Common {
 struct Settings {
     quic_tls: Arc<rustls::ServerConfig>,
     tcp_tls: Arc<rustls::ServerConfig>,
-    offers: Offers,
+    protocol: Arc<Config>,
 }
 
 impl Server {
@@ -129,13 +126,13 @@ impl Server {
     /// Resets and connection IDs keep the keys that the server started with.
     pub fn set_tls(&self, tls: ServerTls) {
         let mut settings = self.common.settings.lock();
-        *settings = Settings::new(&tls, Config::clone(settings.offers.full()));
+        *settings = Settings::new(&tls, Config::clone(&settings.protocol));
     }
 
     /// Changes the further SETTINGS that new connections are sent.
     pub fn set_extra_settings(&self, extra_settings: Vec<(u64, u64)>) {
         let mut settings = self.common.settings.lock();
-        settings.offers = Offers::new(Config { extra_settings, ..Config::clone(settings.offers.full()) });
+        settings.protocol = Arc::new(Config { extra_settings, ..Config::clone(&settings.protocol) });
     }
 
     /// Totals over all workers. It visits every connection, on the caller's thread.
@@ -190,7 +187,7 @@ impl Settings {
         Self {
             quic_tls: tls.config(&[tls::H3]),
             tcp_tls: tls.config(&[b"h2", b"http/1.1"]),
-            offers: Offers::new(protocol),
+            protocol: Arc::new(protocol),
         }
     }
 }

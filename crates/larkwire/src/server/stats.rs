@@ -25,6 +25,8 @@ pub struct Stats {
     pub retries: u64,
     /// Attempts to connect that were refused or dropped, for want of memory or time or during a drain.
     pub refused_connections: u64,
+    /// Connections closed for their memory: silent ones, or the largest when the budget was about to break.
+    pub evicted_connections: u64,
     /// Requests handed to the service.
     pub requests: u64,
     /// Requests that were not interactive, turned away for want of time or memory.
@@ -42,9 +44,9 @@ pub struct Stats {
 
     /// The memory budget.
     pub memory_budget: u64,
-    /// The part of it that connections were promised. Only hostile peers come near to using it.
+    /// The part of it that connections hold just by being open.
     pub memory_reserved: u64,
-    /// The part of it lent to running requests and to the send buffers of busy connections.
+    /// The part of it that running requests, unread data and unacknowledged data hold.
     pub memory_lent: u64,
 
     /// Response headers before and after compression.
@@ -143,7 +145,7 @@ impl Stats {
         macro_rules! sum {
             ($($field:ident)*) => { $(self.$field += other.$field;)* };
         }
-        sum!(tcp_connections handshakes retries refused_connections requests stray_packets panics);
+        sum!(tcp_connections handshakes retries refused_connections evicted_connections requests stray_packets panics);
         sum!(shed_bulk shed_interactive shed_resetting header_bytes refused_inserts literal_fallbacks);
         sum!(received_header_bytes sent_bytes received_bytes repair_bytes sent_packets lost_packets);
         self.blocked_streams_peak = self.blocked_streams_peak.max(other.blocked_streams_peak);

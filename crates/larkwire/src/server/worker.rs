@@ -18,6 +18,7 @@ use super::admission::Share;
 use super::batching::Batching;
 use super::exchange::Exchange;
 use super::handshake_queue::{Decision, HandshakeQueue};
+use super::memory::{self, Holder, Level};
 use super::phone::Phone;
 use super::steering::Steering;
 use crate::driver::{self, Driver, Notice, Phase};
@@ -28,6 +29,9 @@ const HANDSHAKE_SLICE: Duration = Duration::from_millis(1);
 /// A strained worker runs a connection's timers no more often. An acknowledgement then waits for the response, and
 /// a pacer sends fewer and longer bursts. It is less than a client allows before it suspects the edge.
 const STRAINED_TIMER_GAP: Duration = Duration::from_millis(80);
+/// What a connection that has been busy keeps while it is idle, as a counting allocator sees it.
+const CONNECTION_BYTES: usize = 128 * 1024;
+const SWEEP_GAP: Duration = Duration::from_millis(500);
 
 /// What a worker is built from.
 pub(super) struct Parts {
@@ -61,6 +65,8 @@ pub(super) struct Worker {
     phones: FxHashMap<usize, Phone>,
     datagrams: Vec<Datagram>,
     admitted: Vec<Exchange>,
+    /// When silent connections may next be looked for.
+    next_sweep: Instant,
 }
 
 impl Worker {
@@ -83,6 +89,7 @@ impl Worker {
             phones: FxHashMap::default(),
             datagrams: Vec::new(),
             admitted: Vec::new(),
+            next_sweep: driver::now(),
         }
     }
 
@@ -150,10 +157,7 @@ impl Worker {
                 Notice::Refused => share.count_shed(false),
                 Notice::Failed => phone.standing.on_cancel(now),
                 Notice::Advanced => {
-                    if phone.resume(share, state, now, admitted) {
-                        session.revisit(state);
-                    }
-                    phone.settle(state);
+                    phone.standing.account.settle(&mut state.h3);
                     // A late acknowledgement is then the worker's own doing, and copies would make it later.
                     state.h3.quic_mut().pause_repair(strained);
                     batching.iter_mut().for_each(|batching| batching.on_visit(now, session.handle));
@@ -166,6 +170,27 @@ impl Worker {
                 }
             }
         });
+        self.make_room(now, Level::Breach, 0);
+    }
+
+    /// Closes connections if `wanted` more bytes would pass `level`. Only a breach closes any that are not silent.
+    fn make_room(&mut self, now: Instant, level: Level, wanted: usize) {
+        let (budget, is_breach) = (&self.share.budget, matches!(level, Level::Breach));
+        if budget.excess(level, wanted) <= budget.leaving() || !is_breach && now < self.next_sweep {
+            return;
+        }
+        self.next_sweep = now + SWEEP_GAP;
+        let holders = self.phones.values().filter(|it| !it.standing.account.is_evicted()).map(|phone| {
+            let silent_for = now.saturating_duration_since(phone.session.lock().h3.silent_since());
+            Holder { bytes: phone.standing.account.bytes(), silent_for, connection: phone }
+        });
+        // Each search visits every connection, so it frees enough for a while.
+        let bytes = budget.excess(level, wanted + budget.limit() / 16).saturating_sub(budget.leaving());
+        for phone in memory::choose_victims(holders.collect(), bytes, is_breach) {
+            phone.standing.account.evict();
+            phone.session.update(|state, now| state.h3.close(now));
+            self.share.tally.count(|stats| stats.evicted_connections += 1);
+        }
     }
 
     fn receive(&mut self, cx: &mut Context<'_>) {
@@ -230,10 +255,12 @@ impl Worker {
     }
 
     fn accept(&mut self, cx: &mut Context<'_>, now: Instant, incoming: Incoming) {
+        self.make_room(now, Level::Connections, CONNECTION_BYTES + self.share.budget.limit() / 32);
+        let account = if self.draining { None } else { self.share.budget.open(CONNECTION_BYTES) };
         let Driver { endpoint, outbox, .. } = &mut self.driver;
         let settings = self.common.settings.lock().clone();
-        let offer = if self.draining { None } else { settings.offers.make(&self.share.budget) };
-        let Some((config, account)) = offer else {
+        let config = settings.protocol;
+        let Some(account) = account else {
             let refusal = endpoint.refuse(incoming, outbox.buffer());
             outbox.send(cx, refusal);
             return self.share.tally.count(|stats| stats.refused_connections += 1);
@@ -249,7 +276,7 @@ impl Worker {
                 let session =
                     self.driver.insert(handle, larkwire_proto::Connection::new(quic, config.clone(), now));
                 self.share.tally.register(&session);
-                self.phones.insert(handle.0, Phone::new(session, account, &config, &self.common, now));
+                self.phones.insert(handle.0, Phone::new(session, account, self.common.mapped, now));
                 self.handshakes.handshaking += 1;
             }
             Err(error) => {

@@ -60,7 +60,7 @@ async fn connections_are_refused_before_the_budget_is_broken_and_admitted_again_
 #[tokio::test(start_paused = true)]
 async fn behind_a_slow_backend_one_phones_tiles_are_shed_before_its_rides_or_another_phones() {
     let (service, mut requests) = by_hand();
-    let site = Site::with(service, |builder| builder.memory_budget(16 * MIB));
+    let site = Site::with(service, |builder| builder.memory_budget(6 * MIB));
     let (greedy, modest) = (site.connect().await, site.connect().await);
     let tiles: Vec<_> = (0..400).map(|_| tokio::spawn(greedy.send(with_urgency(5)))).collect();
     sleep(SECOND).await;
@@ -68,7 +68,7 @@ async fn behind_a_slow_backend_one_phones_tiles_are_shed_before_its_rides_or_ano
     sleep(SECOND).await;
     let stats = site.server.stats();
     assert!(
-        stats.shed_bulk > 200 && stats.shed_interactive == 0 && stats.memory_lent < 8 * MIB as u64,
+        stats.shed_bulk > 200 && stats.shed_interactive == 0 && stats.memory_lent < 3 * MIB as u64,
         "{stats:?}"
     );
     assert_eq!(stats.requests + stats.shed_bulk, 402);
@@ -97,9 +97,9 @@ async fn a_reader_that_stops_holds_back_its_source_and_is_cut_off_in_time() {
 async fn phones_that_acknowledge_nothing_stay_within_the_budget() {
     let (service, poured) = firehose();
     let site = Site::with(service, |builder| builder.memory_budget(16 * MIB));
-    let phones = join_all((0..60).map(|_| site.try_connect())).await;
+    let phones = join_all((0..600).map(|_| site.try_connect())).await;
     let phones: Vec<_> = phones.into_iter().flatten().collect();
-    assert!((16..60).contains(&phones.len()), "the budget is full");
+    assert!((16..600).contains(&phones.len()), "the budget is full");
     let _responses: Vec<_> = phones.iter().map(|phone| tokio::spawn(phone.send(with_urgency(5)))).collect();
     sleep(DELAY / 2).await;
     site.wire.set_cut(true);
@@ -174,4 +174,33 @@ async fn a_worker_that_cannot_keep_up_sheds_bulk_requests_as_not_processed() {
         tokio::time::timeout(120 * SECOND, futures_util::future::select_all(until_shed)).await.unwrap().0;
     assert_eq!((shed.outcome(), shed.kind()), (Outcome::NotProcessed, ErrorKind::Rejected));
     assert!(server.stats().shed_bulk > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn phones_that_vanish_keep_no_new_one_out() {
+    let site = Site::with(echo(), |builder| builder.memory_budget(768 * MIB));
+    let gone = join_all((0..2000).map(|_| site.connect())).await;
+    join_all(gone.iter().map(async |phone| fetch(phone, post("once")).await.unwrap())).await;
+    site.wire.set_cut(true);
+    drop(gone);
+    sleep(SECOND).await;
+    site.wire.set_cut(false);
+    assert_eq!(site.server.stats().connections, 2000);
+    assert_eq!(fetch(&site.connect().await, post("served")).await.unwrap(), "served");
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_a_full_budget_silent_connections_make_way_and_live_ones_stay() {
+    let site = Site::with(echo(), |builder| builder.memory_budget(16 * MIB));
+    let (live, mut silent) = (site.connect().await, Vec::new());
+    while let Ok(phone) = site.try_connect().await {
+        site.wire.unplug(site.wire.newest_phone());
+        silent.push(phone);
+    }
+    sleep(20 * SECOND).await;
+    fetch(&live, post("still here")).await.unwrap();
+    for phone in [site.connect().await, live] {
+        assert_eq!(fetch(&phone, post("served")).await.unwrap(), "served");
+    }
+    assert!((1..silent.len() as u64 / 4).contains(&site.server.stats().evicted_connections));
 }

@@ -1,5 +1,7 @@
 //! The bounds on a connection's memory, summed from its parts.
 
+use std::time::Instant;
+
 use super::Connection;
 use super::our_streams::MAX_QUEUED_INSTRUCTIONS;
 use super::receive::held_overshoot;
@@ -10,11 +12,28 @@ use crate::quic;
 const CONNECTION_STATE_BYTES: usize = 96 * 1024;
 
 impl Connection {
-    /// Whether `bytes` fit in the memory that the peer may fill with stream data, and has not. Any packet can
-    /// change that.
-    pub fn has_spare_receive_bytes(&mut self, bytes: usize) -> bool {
-        let limit = self.config.quic.receive_bytes().checked_sub(self.held + bytes);
-        limit.is_some_and(|limit| self.quic.is_unread_within(limit))
+    /// What it holds now beyond an idle connection's state: open streams, header blocks that wait, and data that
+    /// is unread, unsent or unacknowledged.
+    pub fn buffered_bytes(&mut self) -> usize {
+        self.requests.len() * quic::STREAM_STATE_BYTES
+            + self.held
+            + self.queued
+            + self.quic.unacked_bytes()
+            + self.quic.unread_bytes()
+    }
+
+    /// Keeps the send buffer and the receive window within these, as well as within the configuration.
+    /// What is already written, or already granted to the peer, stays.
+    pub fn set_memory_limits(&mut self, send: usize, receive: usize) {
+        let within = |limit: usize, configured: u32| limit.min(configured as usize) as u32;
+        self.quic.set_send_buffer(within(send, self.config.quic.send_buffer));
+        self.quic.set_receive_limit(within(receive, self.config.quic.connection_window));
+    }
+
+    /// Since when the peer has sent nothing, or acknowledged nothing that it should have.
+    pub fn silent_since(&self) -> Instant {
+        let contact = self.liveness.last_contact();
+        self.quic.unanswered_since().map_or(contact, |since| since.min(contact))
     }
 }
 

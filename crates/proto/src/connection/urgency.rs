@@ -2,13 +2,9 @@
 
 use std::time::Instant;
 
-use rustc_hash::FxHashSet;
-
-use super::request::Phase;
 use super::{Connection, Event};
 use crate::message::Head;
 use crate::priority::{Burst, Family, Priority};
-use crate::quic::StreamId;
 
 /// Rides that an outage has bunched look like a burst, so this many siblings may use the kept streams.
 const BUNCH: usize = 16;
@@ -37,19 +33,6 @@ impl Connection {
             _ => burst.includes(now, family) || is_crowd(),
         };
         Urgency { interactive: !is_bulk, family: Some(family), burst }
-    }
-
-    /// Of the requests that are `waiting`, the place of the first that has no priority and no sibling whose response
-    /// has begun. It may be a ride that came bunched with others, and no part of what has stalled. Server only.
-    pub fn first_unlike_responding(&self, mut waiting: impl Iterator<Item = StreamId>) -> Option<usize> {
-        let begun = self.requests.values().filter(|request| request.outbound.phase != Phase::Head);
-        let responding: FxHashSet<_> = begun.filter_map(|request| request.family).collect();
-        waiting.position(|id| {
-            self.requests
-                .get(&id)
-                .and_then(|request| request.family)
-                .is_some_and(|it| !responding.contains(&it))
-        })
     }
 
     /// Whether a request must wait, so that the last streams are left for interactive ones.

@@ -12,7 +12,7 @@ use noq_proto::{
 
 use super::migration::{Migration, is_detour};
 use super::opening::Opening;
-use super::stream_limit::{StreamLimit, UnopenedStreams};
+use super::stream_limit::StreamLimit;
 use super::tap::Tap;
 use super::{Class, Config, Piece};
 
@@ -277,14 +277,18 @@ impl Quic {
         self.stream_limit.set_send_buffer(bytes, &self.tap);
     }
 
-    /// Has the send buffer go without `bytes` of its memory, which the application uses for this connection.
-    pub fn set_aside(&mut self, bytes: usize) {
-        self.stream_limit.set_aside(bytes, &self.tap);
+    /// Changes [`Config::connection_window`]. Credit that the peer has stays.
+    pub fn set_receive_limit(&mut self, bytes: u32) {
+        if bytes != self.connection_window {
+            let held = self.connection_window - self.receive_window;
+            self.connection_window = bytes;
+            self.set_held(held as usize);
+        }
     }
 
-    /// The memory that adds to the send buffer for now.
-    pub fn unopened_streams(&self) -> UnopenedStreams {
-        self.stream_limit.unopened()
+    /// The memory that unread stream data takes.
+    pub fn unread_bytes(&mut self) -> usize {
+        self.tap.lock().intake.bytes(&mut self.inner)
     }
 
     /// Counts `bytes` that the application has read, but still holds, against the connection's window.

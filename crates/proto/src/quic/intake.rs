@@ -50,6 +50,12 @@ impl Intake {
         crate::cache::prefetch_ends(&self.held);
     }
 
+    /// What it takes up now.
+    pub(super) fn bytes(&mut self, noq: &mut Connection) -> usize {
+        self.is_within(0, noq);
+        self.bytes
+    }
+
     /// Whether it takes up no more than `bytes` now.
     pub(super) fn is_within(&mut self, bytes: usize, noq: &mut Connection) -> bool {
         if self.bytes > bytes {

@@ -33,6 +33,6 @@ pub use self::class::Class;
 pub use self::config::Config;
 pub use self::connection::{Quic, Stats};
 pub use self::endpoint::{CidGeneratorFactory, DialError, Endpoint, EndpointOptions, TlsError};
-pub use self::stream_limit::{LEAST_SEND_BUFFER, STREAM_STATE_BYTES, UnopenedStreams};
+pub use self::stream_limit::{LEAST_SEND_BUFFER, STREAM_STATE_BYTES};
 pub use self::wire::frame::Piece;
 pub(crate) use self::wire::frame::put_varint;

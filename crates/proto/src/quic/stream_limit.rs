@@ -2,7 +2,6 @@
 //!
 //! Few phones come near the limit, while a download on a lossy link wants all the send buffer that it can
 //! get. So the memory of the streams that the peer may not yet open is lent to the send buffer.
-//! What the application sets aside comes out of that loan first, and then out of the buffer itself.
 
 use noq_proto::{Connection, Dir};
 
@@ -11,19 +10,9 @@ use super::tap::Tap;
 
 /// QUIC's state and HTTP/3's for one open request, less its data, as a counting allocator sees it.
 pub const STREAM_STATE_BYTES: usize = 704;
-const MARGIN: u32 = 128;
 const LEAST_STEP: u32 = 16;
 /// However much is set aside, this much of the send buffer stays.
 pub const LEAST_SEND_BUFFER: u32 = 16 * 1024;
-
-/// The memory of streams that the peer cannot open yet.
-#[derive(Debug, Clone, Copy)]
-pub struct UnopenedStreams {
-    /// Of all those beyond its limit.
-    pub forbidden_bytes: usize,
-    /// Of those for which it has shown no need. The limit rises once the difference is free.
-    pub unneeded_bytes: usize,
-}
 
 #[derive(Debug)]
 pub(super) struct StreamLimit {
@@ -31,7 +20,7 @@ pub(super) struct StreamLimit {
     wanted: u32,
     most: u32,
     send_buffer: u64,
-    aside: u64,
+    configured: u64,
 }
 
 impl StreamLimit {
@@ -42,7 +31,7 @@ impl StreamLimit {
             wanted: first,
             most: config.bidi_streams,
             send_buffer: config.send_buffer.into(),
-            aside: 0,
+            configured: config.send_buffer.into(),
         }
     }
 
@@ -51,18 +40,8 @@ impl StreamLimit {
         u64::from(self.most - self.wanted) * STREAM_STATE_BYTES as u64
     }
 
-    pub(super) fn unopened(&self) -> UnopenedStreams {
-        let forbidden_bytes = (self.most - self.current) as usize * STREAM_STATE_BYTES;
-        UnopenedStreams { forbidden_bytes, unneeded_bytes: self.loan() as usize }
-    }
-
     pub(super) fn set_send_buffer(&mut self, bytes: u32, tap: &Tap) {
-        self.send_buffer = bytes.into();
-        self.fit(tap);
-    }
-
-    pub(super) fn set_aside(&mut self, bytes: usize, tap: &Tap) {
-        if std::mem::replace(&mut self.aside, bytes as u64) != bytes as u64 {
+        if std::mem::replace(&mut self.send_buffer, bytes.into()) != bytes.into() {
             self.fit(tap);
         }
     }
@@ -70,10 +49,7 @@ impl StreamLimit {
     /// The peer has `open` streams here. As many again are on their way, or their credit is.
     pub(super) fn on_open(&mut self, open: u64) {
         if 5 * open / 2 > self.wanted.into() {
-            // Where requests share the buffer's memory, a margin for those on their way is all that it affords.
-            let enough =
-                if self.aside == 0 { self.most } else { (open as u32 + MARGIN).next_multiple_of(32) };
-            self.wanted = (self.wanted + self.wanted / 3).min(enough).clamp(self.wanted, self.most);
+            self.wanted = (self.wanted + self.wanted / 3).clamp(self.wanted, self.most);
         }
     }
 
@@ -104,14 +80,15 @@ impl StreamLimit {
     }
 
     fn affordable(&self, tap: &Tap) -> u32 {
-        let used = self.aside + tap.lock().schedule.held() + u64::from(LEAST_SEND_BUFFER);
+        let used = tap.lock().schedule.held() + u64::from(LEAST_SEND_BUFFER);
         let owed = used.saturating_sub(self.send_buffer).div_ceil(STREAM_STATE_BYTES as u64);
         (u64::from(self.most).saturating_sub(owed) as u32).min(self.wanted)
     }
 
     /// Sizes the send buffer, and says whether it and what is set aside leave the wanted streams their memory.
     fn fit(&self, tap: &Tap) -> bool {
-        let left = (self.send_buffer + self.loan()).saturating_sub(self.aside);
+        // A buffer that has been cut for want of memory borrows nothing.
+        let left = self.send_buffer + if self.send_buffer < self.configured { 0 } else { self.loan() };
         let least = self.send_buffer.min(LEAST_SEND_BUFFER.into());
         let schedule = &mut tap.lock().schedule;
         schedule.set_send_buffer(left.max(least));

@@ -31,8 +31,8 @@ use tower_service::Service;
 use self::lingering::Lingering;
 use self::running::{Running, Watchdog};
 use super::admission::{Share, Standing};
-use super::budget::Account;
-use super::{Common, Peer, Protocol, heads};
+use super::memory::Account;
+use super::{Allowance, Common, Peer, Protocol, heads};
 use crate::payment::{self, Verdict};
 use crate::{Body, BoxError, driver};
 
@@ -40,6 +40,12 @@ use crate::{Body, BoxError, driver};
 const CONNECTION_BYTES: usize = 192 * 1024;
 /// What hyper may buffer of one message.
 const BUFFER_BYTES: usize = 32 * 1024;
+/// hyper does not say how much of a window is unread, so all of it is charged.
+const WINDOW_BYTES: u32 = 128 * 1024;
+const STREAM_WINDOW_BYTES: u32 = 96 * 1024;
+/// What a running request is taken to hold in hyper and in the service, and for each of its fields.
+const REQUEST_BYTES: usize = 48 * 1024;
+const FIELD_BYTES: usize = 256;
 const STREAMS: u32 = 256;
 const STALLED: &str = "the client stopped reading a response";
 
@@ -93,8 +99,7 @@ where
     }
 
     async fn connection(self: Rc<Self>, stream: TcpStream, addr: SocketAddr) {
-        let window = self.common.settings.lock().offers.full().quic.connection_window;
-        let Some(account) = self.share.budget.open(CONNECTION_BYTES + window as usize) else {
+        let Some(account) = self.share.budget.open(CONNECTION_BYTES + WINDOW_BYTES as usize) else {
             return self.share.tally.count(|stats| stats.refused_connections += 1);
         };
         self.share.tally.count(|stats| stats.tcp_connections += 1);
@@ -112,7 +117,7 @@ where
         account: Arc<Account>,
     ) -> Result<(), BoxError> {
         let settings = self.common.settings.lock().clone();
-        let config = settings.offers.full();
+        let config = &settings.protocol;
         stream.set_nodelay(true)?;
         // A client that stops reading, or has gone, holds its responses no longer than it would over QUIC.
         #[cfg(any(target_os = "linux", target_os = "android"))]
@@ -131,8 +136,8 @@ where
             // would end the connection at 20. `Standing` is what limits a client that only cancels.
             .max_pending_accept_reset_streams(STREAMS as usize)
             .max_header_list_size(config.headers.section_bytes.try_into()?)
-            .initial_connection_window_size(config.quic.connection_window)
-            .initial_stream_window_size(config.quic.stream_window)
+            .initial_connection_window_size(WINDOW_BYTES)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .max_send_buf_size(BUFFER_BYTES);
         let (builder, protocol) = match stream.get_ref().1.alpn_protocol() {
             Some(b"h2") => (builder.http2_only(), Protocol::Http2),
@@ -179,13 +184,14 @@ where
         let admitted = client.standing.borrow_mut().admit(
             &self.share,
             driver::now(),
-            request.headers().len(),
+            REQUEST_BYTES + request.headers().len() * FIELD_BYTES,
             interactive,
         );
-        let mut response = if let Some((loan, lane)) = admitted
+        let mut response = if let Some((hold, lane)) = admitted
             && self.share.take_turn(lane).await
         {
             request.extensions_mut().insert(client.peer);
+            request.extensions_mut().insert(Allowance::new(&hold, None));
             heads::join_cookies(request.headers_mut())?;
             let mut unanswered = Unanswered(Some(&client));
             let response = call(self.service.clone(), unread::discard_rest(request)).await;
@@ -193,7 +199,7 @@ where
             let response = response?;
             let limit = response.extensions().get::<Timeouts>().unwrap_or(&client.timeouts).body_stall;
             let watchdog = Watchdog::start(limit, client.stalled.clone());
-            response.map(|body| Either::Left(Running { body, watchdog, held: (loan, presence) }))
+            response.map(|body| Either::Left(Running { body, watchdog, held: (hold, presence) }))
         } else {
             Response::builder()
                 .status(StatusCode::SERVICE_UNAVAILABLE)

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::server::budget::Loan;
+use crate::server::memory::Hold;
 
 pin_project_lite::pin_project! {
     /// A response body, whose request counts as running until it is dropped.
@@ -20,7 +20,7 @@ pin_project_lite::pin_project! {
         #[pin]
         pub(super) body: B,
         pub(super) watchdog: Watchdog,
-        pub(super) held: (Loan, watch::Receiver<()>),
+        pub(super) held: (Hold, watch::Receiver<()>),
     }
 }
 

@@ -1,8 +1,7 @@
-//! What the limit on a connection's memory must not cost. `tests/memory` measures the limit itself.
+//! What one phone can have open at once. `tests/memory` measures the limits on it.
 
 use futures_util::future::join_all;
 use http_body::Frame;
-use larkwire::Outcome;
 
 use crate::support::{KEY, PAID, Site, channel, eventually, get, payment, request, soon, tile};
 
@@ -20,24 +19,18 @@ async fn a_screen_of_tiles_waits_for_the_backend_only_once() {
 }
 
 #[tokio::test]
-async fn a_payment_passes_tiles_that_wait_and_those_keep_their_headers() {
+async fn three_hundred_tiles_and_a_payment_are_at_the_backend_at_once() {
     let (site, mut backend) = Site::with_mock("head_timeout = '1h'").await;
-    let answers: Vec<_> = (0..150).map(|n| site.send(tile(n, "GET", &format!("n{n}"), ()))).collect();
-    let mut held = vec![backend.next().await];
-    let paid = site.send(payment());
-    loop {
-        let exchange = backend.next().await;
-        if exchange.head.starts_with(b"POST") {
-            exchange.respond(PAID).await;
-            break;
-        }
-        held.push(exchange);
+    let answers: Vec<_> = (0..300).map(|n| site.send(tile(n, "GET", &format!("n{n}"), ()))).collect();
+    let mut held = Vec::new();
+    while held.len() < 300 {
+        held.push(backend.next().await);
     }
+    let paid = site.send(payment());
+    backend.next().await.respond(PAID).await;
     assert_eq!(paid.await.unwrap().body, "paid");
-    assert!(backend.requests() < 120, "{} requests ran at once", backend.requests());
 
-    for _ in 0..150 {
-        let exchange = if let Some(exchange) = held.pop() { exchange } else { backend.next().await };
+    for exchange in held {
         let lines = exchange.lines();
         assert_eq!(lines.len(), 24);
         exchange.ok(&lines[3]).await;
@@ -45,6 +38,19 @@ async fn a_payment_passes_tiles_that_wait_and_those_keep_their_headers() {
     for (n, answer) in answers.into_iter().enumerate() {
         assert_eq!(answer.await.unwrap().body, format!("x-padding: n{n}"));
     }
+}
+
+#[tokio::test]
+async fn eight_large_payments_are_at_the_backend_at_once() {
+    let (site, mut backend) = Site::with_mock("head_timeout = '1h'").await;
+    let pay = |n| request("POST", "/pay", &[("idempotency-key", &format!("{KEY}{n}"))], vec![b'p'; 200_000]);
+    let answers: Vec<_> = (0..8).map(|n| site.send(pay(n))).collect();
+    let mut held = Vec::new();
+    while held.len() < 8 {
+        held.push(backend.next().await);
+    }
+    assert!(join_all(held.into_iter().map(|it| it.respond(PAID))).await.iter().all(|it| it.len() == 200_000));
+    assert!(join_all(answers).await.into_iter().all(|answer| answer.unwrap().body == "paid"));
 }
 
 #[tokio::test]
@@ -59,7 +65,7 @@ async fn the_largest_payment_fits_after_the_phone_has_been_given_all_of_its_stre
 }
 
 #[tokio::test]
-async fn uploads_that_wait_never_take_the_window_from_those_that_run() {
+async fn many_uploads_that_send_in_any_order_are_all_served() {
     let (site, mut backend) = Site::with_mock("head_timeout = '1h'").await;
     backend.always("");
     let (senders, responses): (Vec<_>, Vec<_>) = (0..170)
@@ -71,15 +77,12 @@ async fn uploads_that_wait_never_take_the_window_from_those_that_run() {
             )
         })
         .unzip();
-    // The last ones write first. They are waiting, and would fill the window many times over.
     for sender in senders.into_iter().rev() {
-        // One that has been rejected already takes no body.
-        sender.send(Frame::data(vec![b'u'; 20_000].into())).ok();
+        sender.send(Frame::data(vec![b'u'; 20_000].into())).unwrap();
         tokio::task::yield_now().await;
     }
     let ends = soon("the end of every upload", join_all(responses)).await;
-    let errors: Vec<_> = ends.into_iter().filter_map(|end| end.unwrap().err()).collect();
-    assert!(errors.len() < 110 && errors.iter().all(|error| error.outcome() == Outcome::NotProcessed));
+    assert!(ends.into_iter().all(|end| end.unwrap().unwrap().status() == 200));
 }
 
 #[tokio::test]

@@ -1,0 +1,298 @@
+//! A worker's memory: one account, charged as it is used.
+//!
+//! Nothing is set aside in advance. A connection's *share* is a fixed fraction of what is still free, as with the
+//! dynamic thresholds of a switch's shared buffer. One connection alone can so have plenty, a crowd of greedy
+//! ones settles at equal shares, and some is always left for a newcomer. A share has fixed parts, so that none
+//! can starve another: half for bulk requests, a quarter for interactive ones, and an eighth for each direction's buffers.
+//!
+//! Credit cannot be taken back, so peers can still use more than is free. The worker then closes connections:
+//! see [`choose_victims`].
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use larkwire_proto::Connection;
+
+const KIB: usize = 1024;
+pub(super) const DEFAULT_CONNECTION_LIMIT: usize = 128 * KIB * KIB;
+/// A quarter of this holds the largest body that the edge reads whole.
+const LEAST_CONNECTION_LIMIT: usize = 2 * KIB * KIB;
+/// However short memory is, a connection keeps this much of each part but the bulk one.
+const LEAST_SEND_BUFFER: usize = 16 * KIB;
+const LEAST_RECEIVE_WINDOW: usize = 64 * KIB;
+const LEAST_INTERACTIVE: usize = 64 * KIB;
+/// A connection with an open request is pinged twice in this time, so one that is silent has no use for us.
+const SILENT: Duration = Duration::from_secs(10);
+
+/// One worker's memory. Only that worker changes it, unless a service moves a [`Hold`] to another thread.
+#[derive(Debug)]
+pub(super) struct Budget {
+    limit: usize,
+    connection_limit: usize,
+    used: AtomicUsize,
+    /// The part of `used` that connections hold just by being open.
+    fixed: AtomicUsize,
+    /// The part of `used` that is held by connections that have been closed for it, and have yet to drain.
+    leaving: AtomicUsize,
+}
+
+/// How full a [`Budget`] may get, in sixteenths.
+#[derive(Clone, Copy)]
+pub(super) enum Level {
+    /// Past this, a new connection needs a silent one to make way.
+    Connections = 12,
+    /// Shares reach their least here, and no request starts.
+    Requests = 14,
+    /// Past this, connections are closed. The rest covers what one of them can add before that is noticed.
+    Breach = 15,
+}
+
+/// What one connection holds of a [`Budget`].
+#[derive(Debug)]
+pub(super) struct Account {
+    budget: Arc<Budget>,
+    fixed: usize,
+    /// What the transport held when it was last looked at.
+    buffers: AtomicUsize,
+    /// Its part of [`Budget::leaving`].
+    leaving: AtomicUsize,
+    /// The [`Hold`]s of bulk requests, and of interactive ones.
+    requests: [AtomicUsize; 2],
+}
+
+/// Memory that counts against a connection until this is dropped.
+#[derive(Debug)]
+pub struct Hold {
+    account: Arc<Account>,
+    bytes: usize,
+    interactive: bool,
+}
+
+/// A connection, as [`choose_victims`] sees it.
+pub(super) struct Holder<T> {
+    pub(super) connection: T,
+    pub(super) bytes: usize,
+    pub(super) silent_for: Duration,
+}
+
+impl Budget {
+    pub(super) fn new(limit: usize, connection_limit: usize) -> Self {
+        let connection_limit = connection_limit.max(LEAST_CONNECTION_LIMIT);
+        Self { limit, connection_limit, used: 0.into(), fixed: 0.into(), leaving: 0.into() }
+    }
+
+    /// Opens the account of a connection whose own state takes `fixed` bytes, if there is room.
+    pub(super) fn open(self: &Arc<Self>, fixed: usize) -> Option<Arc<Account>> {
+        (self.excess(Level::Connections, fixed) <= self.leaving()).then(|| {
+            self.used.fetch_add(fixed, Relaxed);
+            self.fixed.fetch_add(fixed, Relaxed);
+            Arc::new(Account {
+                budget: self.clone(),
+                fixed,
+                buffers: 0.into(),
+                leaving: 0.into(),
+                requests: Default::default(),
+            })
+        })
+    }
+
+    pub(super) fn limit(&self) -> usize {
+        self.limit
+    }
+
+    pub(super) fn used(&self) -> usize {
+        self.used.load(Relaxed)
+    }
+
+    pub(super) fn fixed(&self) -> usize {
+        self.fixed.load(Relaxed)
+    }
+
+    pub(super) fn leaving(&self) -> usize {
+        self.leaving.load(Relaxed)
+    }
+
+    /// By how much `more` bytes would take it past `level`.
+    pub(super) fn excess(&self, level: Level, more: usize) -> usize {
+        self.used().saturating_add(more).saturating_sub(self.at(level))
+    }
+
+    fn at(&self, level: Level) -> usize {
+        self.limit / 16 * level as usize
+    }
+}
+
+impl Account {
+    /// Charges `bytes` for a request, if they fit in its part of the connection's share.
+    pub(super) fn reserve(self: &Arc<Self>, bytes: usize, interactive: bool) -> Option<Hold> {
+        let part = if interactive { LEAST_INTERACTIVE.max(self.share() / 4) } else { self.share() / 2 };
+        let held = self.requests[usize::from(interactive)].load(Relaxed);
+        (held.saturating_add(bytes) <= part && self.budget.excess(Level::Requests, bytes) == 0)
+            .then(|| self.count(bytes, interactive))
+    }
+
+    /// Charges `bytes` that a request holds already, with or without room.
+    pub(super) fn count(self: &Arc<Self>, bytes: usize, interactive: bool) -> Hold {
+        self.requests[usize::from(interactive)].fetch_add(bytes, Relaxed);
+        self.budget.used.fetch_add(bytes, Relaxed);
+        Hold { account: self.clone(), bytes, interactive }
+    }
+
+    /// Charges what the transport holds now, and fits its limits to the share.
+    pub(super) fn settle(&self, h3: &mut Connection) {
+        self.set_buffers(h3.buffered_bytes());
+        let part = self.share() / 8;
+        h3.set_memory_limits(part.max(LEAST_SEND_BUFFER), part.max(LEAST_RECEIVE_WINDOW));
+    }
+
+    /// All that the connection holds.
+    pub(super) fn bytes(&self) -> usize {
+        self.fixed
+            + self.buffers.load(Relaxed)
+            + self.requests.iter().map(|it| it.load(Relaxed)).sum::<usize>()
+    }
+
+    /// The connection is being closed for its memory.
+    pub(super) fn evict(&self) {
+        self.leaving.store(self.bytes(), Relaxed);
+        self.budget.leaving.fetch_add(self.bytes(), Relaxed);
+    }
+
+    pub(super) fn is_evicted(&self) -> bool {
+        self.leaving.load(Relaxed) > 0
+    }
+
+    fn set_buffers(&self, bytes: usize) {
+        let change = bytes.wrapping_sub(self.buffers.load(Relaxed));
+        if change != 0 {
+            self.buffers.store(bytes, Relaxed);
+            self.budget.used.fetch_add(change, Relaxed);
+        }
+    }
+
+    /// The most that it may hold now.
+    fn share(&self) -> usize {
+        let free = self.budget.at(Level::Requests).saturating_sub(self.budget.used());
+        (free / 4).min(self.budget.connection_limit.saturating_sub(self.fixed))
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        self.budget.used.fetch_sub(self.fixed + *self.buffers.get_mut(), Relaxed);
+        self.budget.fixed.fetch_sub(self.fixed, Relaxed);
+        self.budget.leaving.fetch_sub(*self.leaving.get_mut(), Relaxed);
+    }
+}
+
+impl Hold {
+    pub(super) fn account(&self) -> &Arc<Account> {
+        &self.account
+    }
+
+    pub(super) fn is_interactive(&self) -> bool {
+        self.interactive
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.account.requests[usize::from(self.interactive)].fetch_sub(self.bytes, Relaxed);
+        self.account.budget.used.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// The connections to close in order to free `bytes`: the silent ones, longest first, and then, only if `live_too`,
+/// the largest.
+pub(super) fn choose_victims<T>(mut holders: Vec<Holder<T>>, bytes: usize, live_too: bool) -> Vec<T> {
+    holders.retain(|holder| live_too || holder.silent_for >= SILENT);
+    holders
+        .sort_unstable_by_key(|it| Reverse(((it.silent_for >= SILENT).then_some(it.silent_for), it.bytes)));
+    let mut freed = 0;
+    let is_needed = |holder: &Holder<T>| {
+        let before = freed;
+        freed += holder.bytes;
+        before < bytes
+    };
+    holders.into_iter().take_while(is_needed).map(|holder| holder.connection).collect()
+}
+
+/// Three quarters of the memory of the machine or the container, or 4 GiB where that cannot be read.
+pub(super) fn default_budget() -> usize {
+    let read = |path: &str| std::fs::read_to_string(path).ok();
+    let machine = read("/proc/meminfo").and_then(|text| {
+        let kib = text.strip_prefix("MemTotal:")?.split_whitespace().next()?;
+        kib.parse::<usize>().ok()?.checked_mul(KIB)
+    });
+    let group =
+        read("/proc/self/cgroup").and_then(|text| Some(text.lines().last()?.strip_prefix("0::")?.to_owned()));
+    let limits = std::path::Path::new(group.as_deref().unwrap_or("/")).ancestors().filter_map(|group| {
+        read(&format!("/sys/fs/cgroup{}/memory.max", group.display()))?.trim().parse::<usize>().ok()
+    });
+    limits.chain(machine).min().map_or(u32::MAX as usize, |bytes| bytes / 4 * 3)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+    const REQUEST_BYTES: usize = 8 * KIB;
+
+    fn budget(limit: usize) -> Arc<Budget> {
+        Arc::new(Budget::new(limit, DEFAULT_CONNECTION_LIMIT))
+    }
+
+    fn reserve_all(account: &Arc<Account>, interactive: bool) -> Vec<Hold> {
+        std::iter::from_fn(|| account.reserve(REQUEST_BYTES, interactive)).collect()
+    }
+
+    #[test]
+    fn one_connection_cannot_take_the_budget() {
+        let budget = budget(64 * MIB);
+        let (greedy, modest) = (budget.open(MIB).unwrap(), budget.open(MIB).unwrap());
+        let holds = (reserve_all(&greedy, false), reserve_all(&greedy, true));
+        assert!(greedy.bytes() < 16 * MIB);
+        assert!(reserve_all(&modest, true).len() >= holds.1.len() * 3 / 4);
+        drop((holds, greedy, modest));
+        assert_eq!((budget.used(), budget.fixed()), (0, 0));
+    }
+
+    #[test]
+    fn a_connection_keeps_to_its_own_limit_in_a_large_budget() {
+        let account = Arc::new(Budget::new(1 << 30, 2 * MIB)).open(64 * KIB).unwrap();
+        let _holds = (reserve_all(&account, false), reserve_all(&account, true));
+        account.set_buffers(account.share() / 4);
+        assert!((2 * MIB - 64 * KIB..=2 * MIB).contains(&account.bytes()), "{}", account.bytes());
+    }
+
+    #[test]
+    fn a_crowd_stays_in_the_budget_and_leaves_room_for_interactive_requests() {
+        let budget = budget(64 * MIB);
+        let crowd: Vec<_> = (0..200).map(|_| budget.open(128 * KIB).unwrap()).collect();
+        let _bulk: Vec<_> = crowd.iter().map(|account| reserve_all(account, false)).collect();
+        assert!(crowd[199].reserve(REQUEST_BYTES, false).is_none());
+        assert!(crowd[199].reserve(REQUEST_BYTES, true).is_some());
+        let _interactive: Vec<_> = crowd.iter().map(|account| reserve_all(account, true)).collect();
+        assert_eq!(budget.excess(Level::Requests, 0), 0);
+    }
+
+    #[test]
+    fn silent_connections_go_first_then_the_largest_and_no_more_than_needed() {
+        let holders = || {
+            [("small", 10, 0), ("large", 500, 1), ("silent", 10, 20), ("medium", 90, 9), ("gone", 10, 99)]
+                .map(|(connection, bytes, s)| Holder {
+                    connection,
+                    bytes,
+                    silent_for: Duration::from_secs(s),
+                })
+                .into()
+        };
+        assert_eq!(choose_victims(holders(), 5, true), ["gone"]);
+        assert_eq!(choose_victims(holders(), 521, true), ["gone", "silent", "large", "medium"]);
+        assert_eq!(choose_victims(holders(), 521, false), ["gone", "silent"]);
+    }
+}
