@@ -19,8 +19,9 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [failover](failover.md) | How does a phone tell a tunnel from a dead edge? |
 | [workers](workers.md) | How do packets reach a worker, and requests the state machine? |
 | [edge-cpu](edge-cpu.md) | What does a packet cost the edge? |
-| [proxy-cost](proxy-cost.md) | What does a request cost it, and how is a connection held to 1 MiB? |
+| [proxy-cost](proxy-cost.md) | What does a request cost it? |
 | [stalled-transfers](stalled-transfers.md) | How do rides pass transfers that have stalled? |
+| [memory-account](memory-account.md) | How is the budget kept with nothing reserved? |
 | [edge-memory](edge-memory.md) | What does a phone keep resident, and which code makes parity? |
 | [many-phones](many-phones.md) | How do 7,500 phones and their edge fit on one machine? |
 | [overload](overload.md) | What does an edge do past its capacity? |

@@ -63,6 +63,18 @@ def storm(rig: Rig, args: Namespace) -> None:
     row(waits(newcomers, "interactive"), lost(newcomers), "/".join(p99s[1:3]))
 
 
+def cold(rig: Rig, args: Namespace) -> None:
+    """7,500 phones on `city` connect to 4 workers, most within a second, and each sends about 15 requests."""
+    row("proxy", "requests", "failed", "interactive p50/99", "tile", "drops")
+    for proxy in args.proxies:
+        with rig.site(proxy, args.workers or 4, rig.cpus) as site:
+            threads = args.threads or len(site.rest) - 4
+            flags = ["--cold", "--threads", threads, "--sockets", SOCKETS_A_THREAD * threads]
+            report = site.fleet(*CITY, "--phones", args.phones or 7500, "--seconds", args.seconds or 2, *flags).report()
+            drops = site.proxy.dropped_packets()
+        row(proxy, report["requests"], lost(report), waits(report, "interactive"), waits(report, "tile"), drops)
+
+
 def churn(rig: Rig, args: Namespace) -> None:
     """Resident size while 100 new phones come every 10 s and stay for 40. One group in four is killed."""
     row("minutes", "resident MiB: median, highest", "requests", "failed")

@@ -10,12 +10,12 @@ from collections.abc import Callable
 from pathlib import Path
 
 from costs import TRAFFIC, cpu, memory
-from crowds import churn, crowd, storm
+from crowds import churn, cold, crowd, storm
 from peaks import overload, scaling
 from rig import Rig
 
 SCENARIOS: dict[str, Callable[[Rig, argparse.Namespace], None]] = {
-    scenario.__name__: scenario for scenario in (cpu, memory, crowd, scaling, overload, storm, churn)
+    scenario.__name__: scenario for scenario in (cpu, memory, crowd, scaling, overload, storm, cold, churn)
 }
 
 
