@@ -52,7 +52,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = args.load()?;
     if args.check {
-        println!("the configuration is valid");
+        process::print("the configuration is valid\n")?;
         return Ok(ExitCode::SUCCESS);
     }
     raise_open_file_limit();
@@ -64,7 +64,7 @@ async fn serve(args: &Args, config: Config) -> anyhow::Result<ExitCode> {
     let mut stop = pin!(stop_signal()?);
     let mut hangup = signal(SignalKind::hangup())?;
     let edge = Edge::start(config).await?;
-    println!("listening on {} admin {}", edge.local_addr(), edge.admin_addr());
+    process::announce(format_args!("{} admin {}", edge.local_addr(), edge.admin_addr()));
     loop {
         tokio::select! {
             () = &mut stop => break,

@@ -154,7 +154,7 @@ async fn gather(location: &str, listen: SocketAddr) -> anyhow::Result<()> {
     process::raise_open_file_limit();
     let stop = process::stop_signal()?;
     let gatherer = Gatherer::bind(location, listen).await?;
-    println!("listening on {}", gatherer.address());
+    crate::process::announce(gatherer.address());
     tokio::select! {
         () = gatherer.run() => {}
         () = stop => {}

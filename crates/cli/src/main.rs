@@ -9,6 +9,7 @@ mod faults;
 mod fleet;
 mod ledger;
 mod link;
+mod logging;
 mod process;
 mod qpack;
 mod request;
@@ -26,7 +27,7 @@ use clap::{Parser, Subcommand};
 #[command(name = "larkwire", version)]
 struct Cli {
     #[command(flatten)]
-    logging: process::Logging,
+    logging: logging::Logging,
     #[command(subcommand)]
     command: Command,
 }
@@ -78,8 +79,6 @@ fn main() -> ExitCode {
         Command::Faults(args) => faults::run(args),
         Command::Qpack(args) => qpack::run(args),
     };
-    result.unwrap_or_else(|error| {
-        eprintln!("larkwire: {error:#}");
-        ExitCode::FAILURE
-    })
+    logging::finish(result.as_ref().err());
+    result.unwrap_or(ExitCode::FAILURE)
 }

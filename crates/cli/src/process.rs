@@ -1,52 +1,16 @@
-//! What the commands need from the process that they run in: logs, output, limits, a runtime and signals.
+//! What the commands need from the process that they run in: output, limits, a runtime and signals.
 
 use std::fmt::Display;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, Write};
 
 use anyhow::Context;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing::level_filters::LevelFilter;
-use tracing_subscriber::EnvFilter;
 
 /// The table of open files gets room for this many at the start. Each takes 8 bytes.
 const RESERVED_FILES: usize = 1 << 16;
-
-/// How logs are written. They go to standard error, and `RUST_LOG` picks the level.
-#[derive(clap::Args)]
-pub(crate) struct Logging {
-    /// The form of log lines on standard error (RUST_LOG sets the level)
-    #[arg(
-        long,
-        global = true,
-        value_enum,
-        default_value_t,
-        env = "LARKWIRE_LOG_FORMAT",
-        display_order = 900
-    )]
-    log_format: LogFormat,
-}
-
-#[derive(Clone, Copy, Default, clap::ValueEnum)]
-enum LogFormat {
-    #[default]
-    Text,
-    Json,
-}
-
-impl Logging {
-    /// Makes this the logger of the whole process.
-    pub(crate) fn install(&self) {
-        let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
-        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-        match self.log_format {
-            LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
-            LogFormat::Json => logger.json().init(),
-        }
-    }
-}
 
 /// Prints a result. A reader that has left, as `head` does, is no error and does not change the exit code.
 pub(crate) fn print(text: impl Display) -> anyhow::Result<()> {
@@ -54,6 +18,12 @@ pub(crate) fn print(text: impl Display) -> anyhow::Result<()> {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         written => written.context("cannot write to standard output"),
     }
+}
+
+/// Says where a server listens. It serves whether or not anybody takes the line.
+pub(crate) fn announce(place: impl Display) {
+    let line = format!("listening on {place}\n");
+    std::thread::spawn(|| drop(print(line)));
 }
 
 /// Raises the soft limit on open files to the hard limit. A refusal is logged, since small loads fit anyway.

@@ -16,6 +16,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use crate::backend::Health;
+use crate::log::Log;
 use crate::metrics::Snapshot;
 use crate::running::Running;
 
@@ -69,6 +70,7 @@ async fn metrics(edge: &Running) -> String {
             count as f64,
         );
     }
+    snapshot.counter("larkwire_log_lines_dropped_total", "Lines that the log did not take", Log::dropped());
     snapshot.add_transport(&edge.server.stats());
     read_workers(edge, &snapshot);
     edge.metrics.render(&snapshot)

@@ -21,6 +21,7 @@ mod config;
 mod edge;
 mod head;
 mod headers;
+mod log;
 mod metrics;
 mod payments;
 mod proxy;
@@ -31,3 +32,4 @@ mod users;
 
 pub use config::{BackendUrl, Config, ConfigError, Flags};
 pub use edge::{Edge, StartError};
+pub use log::Log;

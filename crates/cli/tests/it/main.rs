@@ -6,6 +6,7 @@ mod edge;
 mod faults;
 mod fleet;
 mod ledger;
+mod logging;
 mod qpack;
 mod request;
 mod usage;

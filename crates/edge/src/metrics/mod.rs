@@ -128,7 +128,7 @@ impl Snapshot {
         add(&self.0, Gauge::new(name, help)).set(value);
     }
 
-    fn counter(&self, name: &str, help: &str, value: u64) {
+    pub(crate) fn counter(&self, name: &str, help: &str, value: u64) {
         add(&self.0, IntCounter::new(name, help)).inc_by(value);
     }
 
