@@ -10,6 +10,7 @@ use rustls::pki_types::ServerName;
 use super::context::Context;
 use super::edges::SavedState;
 use super::host::Host;
+use super::proxy::{Proxy, ProxyRefused};
 use super::route::Routes;
 use super::tcp;
 use crate::net::Network;
@@ -26,6 +27,8 @@ pub struct Builder {
     edges: Vec<String>,
     server_name: Option<String>,
     trust: Trust,
+    pins: Vec<String>,
+    bypass_proxy: bool,
     network: Option<Arc<dyn Network>>,
     protocol: Option<Arc<Config>>,
     standard: bool,
@@ -67,6 +70,21 @@ impl Builder {
     /// Uses ready-made TLS settings, which many clients can share. This replaces [`root_pem`](Self::root_pem).
     pub fn tls(mut self, tls: ClientTls) -> Self {
         self.trust = Trust::Custom(tls);
+        self
+    }
+
+    /// Adds a pin, written `sha256/BASE64`. With any, a server must match one: see [`ClientTls::with_pins`].
+    pub fn pin(mut self, pin: impl ToString) -> Self {
+        self.pins.push(pin.to_string());
+        self
+    }
+
+    /// Connects directly even where `HTTPS_PROXY` or `ALL_PROXY` names a proxy.
+    ///
+    /// The client cannot use a proxy, and whoever set one may rely on it. So by default it refuses to dial a
+    /// host that `NO_PROXY` does not exempt.
+    pub fn bypass_proxy(mut self, bypass: bool) -> Self {
+        self.bypass_proxy = bypass;
         self
     }
 
@@ -113,12 +131,20 @@ impl Builder {
         if let Some(name) = self.server_name.as_deref().filter(|name| ServerName::try_from(*name).is_err()) {
             return Err(BuildError::ServerName(name.to_owned()));
         }
-        let tls = match self.trust {
+        let mut tls = match self.trust {
             Trust::Platform => ClientTls::platform()?,
             Trust::Pem(pem) => ClientTls::from_pem(&pem)?,
             Trust::Custom(tls) => tls,
         };
+        if !self.pins.is_empty() {
+            tls = tls.with_pins(self.pins.iter().map(|pin| pin.parse()).collect::<Result<Vec<_>, _>>()?)?;
+        }
         let tcp = self.tcp_fallback.unwrap_or(self.network.is_none()).then(|| tls.config(tcp::ALPN));
+        let opens_sockets = self.network.is_none() || tcp.is_some();
+        let proxy = Proxy::from_env().filter(|_| opens_sockets && !self.bypass_proxy);
+        if let Some(proxy) = &proxy {
+            edges.iter().try_for_each(|edge| proxy.check(edge))?;
+        }
 
         let mut quic = ConnectOptions::new(tls);
         quic.handshake_timeout = DIAL_LIFETIME;
@@ -135,6 +161,7 @@ impl Builder {
             quic,
             tcp,
             server_name: self.server_name,
+            proxy,
             timeouts: self.timeouts,
             minter,
             network_changes: Default::default(),
@@ -155,7 +182,10 @@ pub enum BuildError {
     /// The server name is malformed.
     #[error("the server name {0:?} is neither a DNS name nor an IP address")]
     ServerName(String),
-    /// The trusted certificates cannot be loaded.
+    /// An edge is to be reached through a proxy.
+    #[error(transparent)]
+    Proxy(#[from] ProxyRefused),
+    /// The trusted certificates or the pins cannot be loaded.
     #[error(transparent)]
     Tls(#[from] tls::Error),
 }

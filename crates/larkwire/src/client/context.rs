@@ -8,12 +8,14 @@ use tokio::sync::watch;
 
 use super::keyed_paths::KeyedPaths;
 use super::metrics::Stats;
+use super::proxy::Proxy;
 use crate::{ConnectOptions, Timeouts};
 
 pub(super) struct Context {
     pub(super) quic: ConnectOptions,
     pub(super) tcp: Option<Arc<rustls::ClientConfig>>,
     pub(super) server_name: Option<String>,
+    pub(super) proxy: Option<Proxy>,
     pub(super) timeouts: Timeouts,
     pub(super) minter: Minter,
     pub(super) network_changes: watch::Sender<()>,

@@ -57,6 +57,11 @@ impl Routes {
             return Ok(route.clone());
         }
         let host = Host::from_authority(authority).ok_or_else(invalid)?;
+        if let Some(proxy) = &self.context.proxy {
+            proxy
+                .check(&host)
+                .map_err(|cause| Error::new(Outcome::NotProcessed, ErrorKind::Connect, cause))?;
+        }
         let mut direct = self.direct.lock();
         let route = match direct.iter().position(|(known, _)| *known == host) {
             Some(index) => direct.remove(index).1,

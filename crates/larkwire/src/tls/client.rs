@@ -7,17 +7,21 @@ use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::{ClientConfig, KeyLogFile, RootCertStore};
 
 use super::verifier::Verifier;
-use super::{Error, certificates, provider, read};
+use super::{Error, Pin, certificates, provider, read};
 
 /// A client's trust roots and resumption tickets. Clones share the tickets.
 #[derive(Clone, Debug)]
-pub struct ClientTls(Arc<ClientConfig>);
+pub struct ClientTls {
+    config: Arc<ClientConfig>,
+    /// The verifier inside `config`, unless the app brought its own.
+    verifier: Option<Arc<Verifier>>,
+}
 
 impl ClientTls {
     /// Trusts what the operating system trusts.
     pub fn platform() -> Result<Self, Error> {
         let standard = Arc::new(rustls_platform_verifier::Verifier::new(provider())?);
-        Self::trusting(Verifier { standard, roots: Vec::new() })
+        Self::trusting(Verifier { standard, roots: Vec::new(), pins: Vec::new() })
     }
 
     /// Trusts only the certificates in `roots`, and those that they have signed.
@@ -28,14 +32,16 @@ impl ClientTls {
         }
         // With no revocation lists, the only way to fail is to have no roots.
         let standard = WebPkiServerVerifier::builder_with_provider(store.into(), provider()).build();
-        Self::trusting(Verifier { standard: standard.map_err(|_| Error::Missing("certificate"))?, roots })
+        let standard = standard.map_err(|_| Error::Missing("certificate"))?;
+        Self::trusting(Verifier { standard, roots, pins: Vec::new() })
     }
 
     fn trusting(verifier: Verifier) -> Result<Self, Error> {
         let builder =
             ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
-        let builder = builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier));
-        Ok(Self::from_rustls(builder.with_no_client_auth()))
+        let verifier = Arc::new(verifier);
+        let builder = builder.dangerous().with_custom_certificate_verifier(verifier.clone());
+        Ok(Self { verifier: Some(verifier), ..Self::from_rustls(builder.with_no_client_auth()) })
     }
 
     /// Trusts only the certificates in a PEM file.
@@ -43,30 +49,43 @@ impl ClientTls {
         Self::from_pem(&read(roots.as_ref())?)
     }
 
-    /// Uses a configuration of your own, for pinning or client certificates. Early data is turned off.
+    /// Uses a configuration of your own, as for client certificates. Early data is turned off.
     pub fn from_rustls(mut config: ClientConfig) -> Self {
         config.enable_early_data = false;
-        Self(Arc::new(config))
+        Self { config: Arc::new(config), verifier: None }
+    }
+
+    /// Accepts a server only if it is trusted and one of `pins` is its key, or has signed a path to it.
+    ///
+    /// A pinned authority must be one that the server sends, or one given to [`from_pem`](Self::from_pem).
+    pub fn with_pins(self, pins: impl IntoIterator<Item = Pin>) -> Result<Self, Error> {
+        let mut verifier = Verifier::clone(self.verifier.as_ref().ok_or(Error::OwnVerifier)?);
+        verifier.pins.extend(pins);
+        let verifier = Arc::new(verifier);
+        // A resumed handshake shows no certificate, so no ticket from before the pins may be used.
+        let mut config = Arc::unwrap_or_clone(self.fresh_sessions().config);
+        config.dangerous().set_certificate_verifier(verifier.clone());
+        Ok(Self { config: Arc::new(config), verifier: Some(verifier) })
     }
 
     /// Writes every connection's secrets to the file that `SSLKEYLOGFILE` names, if it is set.
     #[must_use]
     pub fn with_key_log(mut self) -> Self {
-        Arc::make_mut(&mut self.0).key_log = Arc::new(KeyLogFile::new());
+        Arc::make_mut(&mut self.config).key_log = Arc::new(KeyLogFile::new());
         self
     }
 
     /// The same trust with no tickets, as another phone would have.
     #[must_use]
     pub fn fresh_sessions(&self) -> Self {
-        let mut config = ClientConfig::clone(&self.0);
+        let mut config = ClientConfig::clone(&self.config);
         config.resumption = Resumption::in_memory_sessions(32);
-        Self(Arc::new(config))
+        Self { config: Arc::new(config), verifier: self.verifier.clone() }
     }
 
     /// The rustls configuration, offering the protocols in `alpn`.
     pub fn config(&self, alpn: &[&[u8]]) -> Arc<ClientConfig> {
-        let mut config = ClientConfig::clone(&self.0);
+        let mut config = ClientConfig::clone(&self.config);
         config.alpn_protocols = alpn.iter().map(|name| name.to_vec()).collect();
         Arc::new(config)
     }

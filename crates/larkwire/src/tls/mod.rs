@@ -1,10 +1,12 @@
 //! Certificates, trust roots and resumption.
 
 mod client;
+mod pins;
 #[cfg(feature = "server")]
 mod secret;
 #[cfg(feature = "server")]
 mod server;
+mod signatures;
 #[cfg(feature = "server")]
 mod tickets;
 mod verifier;
@@ -20,6 +22,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::{self, PemObject};
 
 pub use self::client::ClientTls;
+pub use self::pins::Pin;
 #[cfg(feature = "server")]
 pub(crate) use self::secret::Secret;
 #[cfg(feature = "server")]
@@ -49,6 +52,12 @@ pub enum Error {
     /// The private key belongs to another certificate.
     #[error("the private key does not match the first certificate of the chain")]
     KeyMismatch,
+    /// A pin is malformed.
+    #[error("the pin {0:?} is not \"sha256/\" and the base64 of a public key's SHA-256 hash")]
+    Pin(String),
+    /// Pins were given for settings that bring their own verifier.
+    #[error("pins cannot be added to a rustls configuration: check them in its verifier")]
+    OwnVerifier,
     /// rustls refused a certificate or a key.
     #[error(transparent)]
     Rustls(#[from] rustls::Error),
@@ -64,6 +73,7 @@ pub fn provider() -> Arc<CryptoProvider> {
     // P-384 takes eleven million instructions, and a rustls server that has it insists on it, even at the
     // cost of a round trip.
     provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    provider.signature_verification_algorithms = *signatures::ALGORITHMS;
     Arc::new(provider)
 }
 

@@ -1,4 +1,4 @@
-//! Two adjustments to how a server's certificate is judged, both for certificates that sign themselves.
+//! How a server's certificate is judged: by its trust roots, and then by its pins.
 
 use std::sync::Arc;
 
@@ -8,16 +8,19 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{CertificateError, DigitallySignedStruct, Error, SignatureScheme};
 
+use super::pins::{self, Pin};
+
 /// Defers to `standard`, but lets a server present one of `roots` itself, as curl does. `openssl req -x509`
 /// marks what it makes as an authority, and webpki refuses an authority as a server's certificate.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Verifier {
     pub(super) standard: Arc<dyn ServerCertVerifier>,
     pub(super) roots: Vec<CertificateDer<'static>>,
+    pub(super) pins: Vec<Pin>,
 }
 
-impl ServerCertVerifier for Verifier {
-    fn verify_server_cert(
+impl Verifier {
+    fn check_trust(
         &self,
         certificate: &CertificateDer<'_>,
         chain: &[CertificateDer<'_>],
@@ -46,6 +49,21 @@ impl ServerCertVerifier for Verifier {
             }
             problem => Err(problem.into()),
         }
+    }
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        chain: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let verified = self.check_trust(certificate, chain, name, ocsp, now)?;
+        pins::check(&self.pins, certificate, chain, &self.roots, now)?;
+        Ok(verified)
     }
 
     fn verify_tls12_signature(

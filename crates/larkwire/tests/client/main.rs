@@ -1,8 +1,10 @@
 //! The client on real sockets: names, address families and the TCP fallback. Its behaviour in time is tested
 //! on emulated links, in `crates/lab/tests/client`.
 
+mod proxy;
 #[cfg(unix)]
 mod suspension;
+mod trust;
 
 use std::convert::Infallible;
 use std::io;
