@@ -16,7 +16,6 @@ use http_body::Body as _;
 use larkwire::Body;
 use larkwire::payment::{KEY, QUERY, Query, STAMP, Verdict};
 use larkwire::server::{Interim, Peer};
-use larkwire_ledger::Attempt;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -25,7 +24,7 @@ use crate::buffer::{Buffer, SMALL_BODY_BYTES};
 use crate::head::Head;
 use crate::headers;
 use crate::metrics::Metrics;
-use crate::payments::{self, Payments, Proof};
+use crate::payments::{self, Keyed, Payments, Proof};
 use crate::refusal::Refusal;
 use crate::routes::{Route, Routes};
 
@@ -63,8 +62,8 @@ struct Visit {
 
 /// What a valid request asks for.
 enum Job {
-    Status(Attempt),
-    Pay(Attempt, Head),
+    Status(Box<Keyed>),
+    Pay(Box<Keyed>, Head),
     Forward(Head),
 }
 
@@ -100,11 +99,11 @@ impl tower_service::Service<Request<Body>> for Proxy {
         }
         match route.and_then(|route| Ok((prepare(&parts, &body, &peer, &route)?, route))) {
             Err(refusal) => Box::pin(ready(visit.end(Err(refusal)))),
-            Ok((Job::Status(attempt), _)) => {
-                Box::pin(async move { visit.end(visit.worker.payments.status(&attempt).await) })
+            Ok((Job::Status(keyed), _)) => {
+                Box::pin(async move { visit.end(visit.worker.payments.status(&keyed).await) })
             }
-            Ok((Job::Pay(attempt, head), route)) => {
-                Box::pin(async move { visit.end(visit.worker.pay(attempt, head, body, route).await) })
+            Ok((Job::Pay(keyed, head), route)) => {
+                Box::pin(async move { visit.end(visit.worker.pay(keyed, head, body, route).await) })
             }
             Ok((Job::Forward(head), route)) => {
                 let is_stream = headers::is_stream(&parts.headers);
@@ -145,15 +144,10 @@ impl Visit {
 }
 
 impl Worker {
-    async fn pay(&self, attempt: Attempt, head: Head, body: Body, route: Arc<Route>) -> Answer {
+    async fn pay(&self, keyed: Box<Keyed>, head: Head, body: Body, route: Arc<Route>) -> Answer {
         let read = timeout(*route.rules.body_timeout, payments::read_body(body, &head));
         let (body, charge) = read.await.map_err(|_| Refusal::SLOW_BODY)??;
-        let payments = self.payments.clone();
-        let task = self.payments.tasks.spawn_local(async move {
-            let _charge = charge;
-            payments.run(attempt, head, body, &route).await
-        });
-        task.await.unwrap_or(Err(Refusal::IN_DOUBT))
+        self.payments.clone().pay((keyed, head, body), route, charge).await
     }
 
     fn stamp(&self) -> Answer {
@@ -191,9 +185,9 @@ fn prepare(parts: &Parts, body: &Body, peer: &Peer, route: &Route) -> Result<Job
         invite_body(parts);
     }
     let head = Head::forward(parts, parts.uri.authority().ok_or(Refusal::BAD_HOST)?, peer);
-    Ok(match proof.map(|proof| proof.into_attempt(&head, route)).transpose()? {
-        Some(attempt) if is_query => Job::Status(attempt),
-        Some(attempt) => Job::Pay(attempt, head),
+    Ok(match proof.map(|proof| proof.into_keyed(&head, route)).transpose()? {
+        Some(keyed) if is_query => Job::Status(keyed),
+        Some(keyed) => Job::Pay(keyed, head),
         None => Job::Forward(head),
     })
 }

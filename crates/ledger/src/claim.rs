@@ -3,13 +3,15 @@
 use std::fmt;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 
+use crate::claimant::Claimant;
 use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
-use crate::record::{self, SettledRecord, Stored};
+use crate::record::{self, ClaimRecord, Record, SettledRecord, Stored};
 use crate::seal::{Lock, RecordKey};
 use crate::store::{KeyOp, Op, Outcome, Row, Token};
-use crate::{Error, Response};
+use crate::{Caller, Error, Key, Payment, Response, clock};
 
 /// A durable claim on a key. Its holder may forward the request once.
 ///
@@ -20,13 +22,8 @@ use crate::{Error, Response};
 /// ledger is back.
 #[must_use = "dropping a claim leaves its key in doubt"]
 pub struct Claim {
-    pub(crate) driver: Driver,
-    pub(crate) id: KeyId,
-    pub(crate) token: Token,
-    pub(crate) lock: Lock,
-    pub(crate) key: RecordKey,
-    pub(crate) reclaimed: bool,
-    pub(crate) on_drop: Option<KeyOp>,
+    /// One for each spelling of the key that is on record. Most keys have one.
+    pub(crate) holds: Vec<Hold>,
 }
 
 impl Claim {
@@ -34,25 +31,19 @@ impl Claim {
     ///
     /// A response over the size limit still settles the key, as [`Status::Unstored`](crate::Status::Unstored).
     pub async fn complete(self, response: &Response) -> Result<(), Error> {
-        if response.size() > self.driver.options.max_response_bytes || self.lock.is_anonymous() {
-            return self.complete_unstored(response.status).await;
-        }
-        let data = self.key.seal(self.token, record::encode(response)).into();
-        let stored = Stored::Sealed { token: self.token, data };
-        self.settle(response.status, stored).await
+        self.end_each(|hold| hold.settle(response.status, Some(response))).await
     }
 
     /// Records that the request ran and got `status`, without its response.
     pub async fn complete_unstored(self, status: u16) -> Result<(), Error> {
-        self.settle(status, Stored::Nothing).await
+        self.end_each(|hold| hold.settle(status, None)).await
     }
 
     /// Frees the key. Call it only if this attempt provably did not run.
     ///
     /// A claim that was taken over goes back into doubt instead, since an earlier attempt may have run.
     pub async fn release(self) -> Result<(), Error> {
-        let op = self.undo();
-        self.finish(op).await.map(drop)
+        self.end_each(Hold::release).await
     }
 
     /// Puts the key in doubt, as dropping the claim does.
@@ -60,20 +51,102 @@ impl Claim {
 
     /// Whether this claim took over from one in doubt, which may have run.
     pub fn is_reclaimed(&self) -> bool {
-        self.reclaimed
+        self.holds.iter().any(|hold| hold.reclaimed)
     }
 
-    pub(crate) fn undo(&self) -> KeyOp {
-        if self.reclaimed {
-            KeyOp::Abandon { token: self.token }
-        } else {
-            KeyOp::Release { token: self.token }
+    async fn end_each<F>(self, end: impl FnMut(Hold) -> F) -> Result<(), Error>
+    where
+        F: Future<Output = Result<(), Error>>,
+    {
+        join_all(self.holds.into_iter().map(end)).await.into_iter().collect()
+    }
+}
+
+impl fmt::Debug for Claim {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Claim").field("reclaimed", &self.is_reclaimed()).finish_non_exhaustive()
+    }
+}
+
+/// What it takes to take over a claim in doubt.
+pub(crate) struct StaleClaim {
+    pub(crate) token: Token,
+    pub(crate) lock: Lock,
+    pub(crate) key: RecordKey,
+}
+
+/// A claim on one address. Until it is [granted](Self::grant), dropping it takes it back.
+pub(crate) struct Hold {
+    driver: Driver,
+    id: KeyId,
+    token: Token,
+    lock: Lock,
+    key: RecordKey,
+    reclaimed: bool,
+    on_drop: Option<KeyOp>,
+}
+
+impl Hold {
+    /// A hold on `id`, and the write that would make it real.
+    pub(crate) fn draft(
+        driver: &Driver,
+        (id, name): (KeyId, &Key),
+        caller: &Caller,
+        payment: &Payment,
+        stale: Option<StaleClaim>,
+    ) -> (Self, KeyOp) {
+        let token = Token::random();
+        let previous = stale.as_ref().map(|stale| stale.token);
+        let (lock, key) =
+            stale.map_or_else(|| Lock::new(id, caller, payment), |stale| (stale.lock, stale.key));
+        let reclaimed = previous.is_some();
+        let record = ClaimRecord {
+            lock: lock.clone(),
+            key: name.clone(),
+            summary: payment.summary.clone(),
+            claimant: Claimant::this_process(),
+            claimed_at: clock::unix_time().as_secs(),
+            reclaimed,
+        }
+        .into_bytes();
+        let op = match previous {
+            None => KeyOp::Claim { token, record },
+            Some(previous) => KeyOp::Reclaim { previous, token, record },
+        };
+        let mut hold = Self { driver: driver.clone(), id, token, lock, key, reclaimed, on_drop: None };
+        hold.on_drop = Some(hold.undo());
+        (hold, op)
+    }
+
+    /// Keeps the hold only if its write took effect.
+    pub(crate) fn if_written(mut self, outcome: &Outcome) -> Option<Self> {
+        match outcome {
+            Outcome::Applied => Some(self),
+            // An earlier try committed, and its answer was lost.
+            Outcome::Found(Some(Row::Claim(row))) if row.token == self.token => Some(self),
+            _ => {
+                self.on_drop = None;
+                None
+            }
         }
     }
 
-    async fn settle(self, status: u16, response: Stored) -> Result<(), Error> {
-        let record =
-            Bytes::from(record::encode(&SettledRecord { lock: self.lock.clone(), status, response }));
+    /// From now on the request may leave, so dropping the hold puts its key in doubt.
+    pub(crate) fn grant(mut self) -> Self {
+        self.on_drop = Some(KeyOp::Abandon { token: self.token });
+        self
+    }
+
+    pub(crate) async fn settle(self, status: u16, response: Option<&Response>) -> Result<(), Error> {
+        let fits = |response: &&Response| response.size() <= self.driver.options.max_response_bytes;
+        let response = match response.filter(fits).filter(|_| !self.lock.is_anonymous()) {
+            Some(response) => {
+                let data = Bytes::from(self.key.seal(self.token, record::encode(response)));
+                Stored::Sealed { token: self.token, data }
+            }
+            None => Stored::Nothing,
+        };
+        let record = SettledRecord { lock: self.lock.clone(), status, response }.into_bytes();
         let op = KeyOp::Settle { token: self.token, record: record.clone() };
         match self.finish(op).await? {
             Outcome::Applied => Ok(()),
@@ -83,22 +156,29 @@ impl Claim {
         }
     }
 
+    async fn release(self) -> Result<(), Error> {
+        let op = self.undo();
+        self.finish(op).await.map(drop)
+    }
+
+    fn undo(&self) -> KeyOp {
+        if self.reclaimed {
+            KeyOp::Abandon { token: self.token }
+        } else {
+            KeyOp::Release { token: self.token }
+        }
+    }
+
     async fn finish(mut self, op: KeyOp) -> Result<Outcome, Error> {
         self.on_drop = None;
         Ok(self.driver.submit(Op::Key(self.id, op), IfLate::Persist).await?.1)
     }
 }
 
-impl Drop for Claim {
+impl Drop for Hold {
     fn drop(&mut self) {
         if let Some(op) = self.on_drop.take() {
             self.driver.send(Op::Key(self.id, op));
         }
-    }
-}
-
-impl fmt::Debug for Claim {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Claim").field("reclaimed", &self.reclaimed).finish_non_exhaustive()
     }
 }

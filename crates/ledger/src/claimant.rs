@@ -11,7 +11,7 @@ use nix::unistd::{Pid, gethostname};
 use serde::{Deserialize, Serialize};
 
 /// The process that made a claim.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Claimant {
     /// Its machine's host name.
     pub machine: String,
@@ -33,7 +33,7 @@ pub enum Presence {
 }
 
 /// Process IDs are reused, and mean something only within one boot and one namespace.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Origin {
     boot: String,
     /// The time namespace counts too, since it shifts the start times that a reader sees.

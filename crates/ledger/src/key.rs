@@ -5,10 +5,13 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::Payment;
 use crate::hash::hash;
 
 /// An idempotency key within its scope: a host and, on routes that name one, a verified user.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// A key in quotes, as a structured field's string (RFC 9651 section 3.3.3), is the same key as the bare one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Key {
     host: String,
     user: Option<Bytes>,
@@ -16,17 +19,19 @@ pub struct Key {
 }
 
 impl Key {
-    /// The shortest key. Shorter ones would collide among many phones.
+    /// The shortest key that belongs to no user. Shorter ones would collide among many phones.
     pub const MIN_BYTES: usize = 16;
     /// The longest key, host or user.
     pub const MAX_BYTES: usize = 255;
 
     /// Scopes `key`. Only the host ignores letter case.
     pub fn new(host: &str, user: Option<&[u8]>, key: &[u8]) -> Result<Self, KeyError> {
-        if key.len() < Self::MIN_BYTES {
+        let bare = unquote(key);
+        if key.len() < Self::MIN_BYTES && user.is_none() || bare.is_empty() {
             return Err(KeyError::TooShort);
         }
-        if key.len() > Self::MAX_BYTES {
+        // Each byte may be escaped.
+        if bare.len() > Self::MAX_BYTES || key.len() > 2 * (Self::MAX_BYTES + 1) {
             return Err(KeyError::TooLong);
         }
         if host.len().max(user.map_or(0, <[u8]>::len)) > Self::MAX_BYTES {
@@ -57,12 +62,57 @@ impl Key {
         id.0[8..].copy_from_slice(&hash("scoped key", scope)[..8]);
         id
     }
+
+    /// The key without its quotes.
+    pub fn bare(&self) -> Self {
+        Self { text: unquote(&self.text).into(), ..self.clone() }
+    }
+
+    /// The bare key, and then the others under which 0.1.0, which took a key as it came, may have put it.
+    pub(crate) fn spellings(&self) -> impl Iterator<Item = Self> {
+        spellings(&self.text).into_iter().map(|text| Self { text: text.into(), ..self.clone() })
+    }
+
+    /// Where the ledger notes that `payment` was redirected under this key. It is in the key's own slot.
+    pub(crate) fn redirect_id(&self, payment: &Payment) -> KeyId {
+        let mut id = self.bare().id();
+        let scoped = hash("redirect", [&id.0[..], &payment.meaning]);
+        id.0[7] ^= 1;
+        id.0[8..].copy_from_slice(&scoped[..8]);
+        id
+    }
+}
+
+pub(crate) fn spellings(text: &[u8]) -> Vec<Vec<u8>> {
+    let bare = unquote(text);
+    let escaped = bare.iter().flat_map(|byte| b"\\".iter().filter(|_| b"\"\\".contains(byte)).chain([byte]));
+    let quoted = b"\"".iter().chain(escaped).chain(b"\"").copied().collect();
+    let mut spellings = vec![bare, quoted];
+    if !spellings.iter().any(|spelling| spelling == text) {
+        spellings.push(text.into());
+    }
+    spellings
+}
+
+/// Takes off quotes, with any parameters after them, for as long as there are any.
+pub(crate) fn unquote(text: &[u8]) -> Vec<u8> {
+    let once = |text: &[u8]| {
+        let (mut bytes, mut bare) = (text.strip_prefix(b"\"")?.iter(), Vec::new());
+        loop {
+            match bytes.next()? {
+                b'"' => return matches!(bytes.next(), None | Some(b';')).then_some(bare),
+                b'\\' => bare.push(*bytes.next().filter(|byte| b"\"\\".contains(byte))?),
+                &byte => bare.push(byte),
+            }
+        }
+    };
+    std::iter::successors(Some(text.to_vec()), |text| once(text)).last().unwrap_or_default()
 }
 
 /// A key that the ledger does not take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum KeyError {
-    /// It is under [`Key::MIN_BYTES`].
+    /// It is empty, or belongs to no user and is under [`Key::MIN_BYTES`].
     #[error("the idempotency key is under {} bytes; use a random UUID", Key::MIN_BYTES)]
     TooShort,
     /// It is over [`Key::MAX_BYTES`].
@@ -86,6 +136,14 @@ impl KeyId {
         let (mut first, mut last) = Self::ALL.into_inner();
         first.0[..8].copy_from_slice(&prefix[..8]);
         last.0[..8].copy_from_slice(&prefix[..8]);
+        first..=last
+    }
+
+    /// The same, with the addresses of its [redirects](Key::redirect_id) and perhaps of other keys.
+    pub(crate) fn near(text: &[u8]) -> RangeInclusive<Self> {
+        let (mut first, mut last) = Self::in_any_scope(text).into_inner();
+        first.0[7] &= !1;
+        last.0[7] |= 1;
         first..=last
     }
 }

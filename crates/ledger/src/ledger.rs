@@ -1,17 +1,18 @@
-//! What an attempt may do, given its key's record. These rules are the same on every store.
+//! Claims keys, and says what became of them.
 
 use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::claimant::{Claimant, Presence};
-use crate::clock::{self, View};
+use futures_util::future::{join, try_join_all};
+
+use crate::claim::Hold;
+use crate::clock::View;
 use crate::driver::{Driver, IfLate};
+use crate::finding::Finding;
 use crate::key::KeyId;
-use crate::record::{self, ClaimRecord, SettledRecord, Stored};
-use crate::seal::{Lock, RecordKey};
-use crate::store::{ClaimRow, IfMissing, KeyOp, Op, Outcome, Row, Session, Token};
-use crate::{Attempt, Claim, Error, Options, Payment, Response, Stamp};
+use crate::store::{IfMissing, KeyOp, Op, Outcome, Row, Session};
+use crate::{Attempt, Claim, Error, Key, Options, Payment, Response, Stamp, Status};
 
 /// A process's handle on the ledger. Clones share one connection, and work from any Tokio runtime.
 #[derive(Clone)]
@@ -37,30 +38,13 @@ pub enum Decision {
     Refused(Status),
 }
 
-/// What one caller may know about a key.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Status {
-    /// No attempt has run so far.
-    Absent,
-    /// A live edge holds the claim.
-    Running,
-    /// The claim's edge gave up, died or fell silent. The payment may have run, or may yet.
-    InDoubt,
-    /// It ran, with this response.
-    Completed(Response),
-    /// It ran, but its response was not kept.
-    Unstored {
-        /// That response's HTTP status.
-        status: u16,
-    },
-    /// The key was used for another method, path, query or body.
-    Mismatch,
-    /// The key is in use, and this caller has not shown that it is theirs.
-    Taken,
-    /// The key is not here, but the stamp is another ledger's, which may have run it.
-    WrongLedger,
-    /// The key is not here, but the stamp is so old that it may have run and expired.
-    TooOld,
+/// A row that may hold an attempt's key.
+struct Address<'a> {
+    driver: &'a Driver,
+    key: Key,
+    id: KeyId,
+    /// Whether a new claim is written here. The others are only read.
+    takes_claim: bool,
 }
 
 impl Ledger {
@@ -102,44 +86,74 @@ impl Ledger {
         reclaim: Reclaim,
     ) -> Result<Decision, Error> {
         self.driver.check()?;
+        let addresses = self.addresses(attempt);
         // A stamp that looks stale most likely is, and a claim that is written for nothing would be left in
         // doubt by a crash.
-        let mut known = match self.driver.view().map(|view| judge_absence(&view, attempt)) {
-            Some(Status::Absent) => Finding::Status(Status::Absent),
-            _ => self.find(attempt, Some(payment)).await?,
+        let mut findings = match self.driver.view().map(|view| judge_absence(&view, attempt)) {
+            Some(Status::Absent) => addresses.iter().map(|_| Finding::ABSENT).collect(),
+            _ => find(&addresses, attempt, Some(payment)).await?,
         };
         loop {
-            let stale = match known {
-                Finding::Status(Status::Absent) => None,
-                Finding::InDoubt(stale) if reclaim == Reclaim::InDoubt => Some(stale),
-                finding => return Ok(Decision::Refused(finding.into_status())),
-            };
-            let (mut claim, op) = self.draft(attempt, payment, stale);
-            let (view, outcome) = self.driver.submit(Op::Key(claim.id, op), IfLate::Drop).await?;
-            match outcome {
-                Outcome::Applied => {}
-                // An earlier try committed, and its answer was lost.
-                Outcome::Found(Some(Row::Claim(row))) if row.token == claim.token => {}
-                other => {
-                    claim.on_drop = None;
-                    known = judge(&view, attempt, Some(payment), other.into_row())?;
-                    continue;
-                }
+            let expected = Finding::verdict(&findings);
+            if !(expected == Status::Absent || expected == Status::InDoubt && reclaim == Reclaim::InDoubt) {
+                return Ok(Decision::Refused(expected));
             }
-            // The view is from the claim's own transaction, so this check cannot be out of date.
-            let absence = judge_absence(&view, attempt);
-            if !claim.reclaimed && absence != Status::Absent {
-                return Ok(Decision::Refused(absence));
+            let visits =
+                addresses.iter().zip(findings).map(|(address, known)| address.hold(attempt, payment, known));
+            let visits = try_join_all(visits).await?;
+            // What the visits found is from the claim's own transaction, so it cannot be out of date.
+            let is_doubt = expected == Status::InDoubt;
+            let is_clear = visits.iter().all(|visit| match visit.finding {
+                Finding::Status(Status::Absent) => !visit.was_outrun,
+                Finding::Status(Status::Completed(_) | Status::Unstored { .. } | Status::Running)
+                | Finding::InDoubt(_) => false,
+                // It bars a new payment, but not one that has its own record.
+                Finding::Status(_) => is_doubt && !visit.was_outrun,
+            });
+            if is_clear {
+                let holds = visits.into_iter().filter_map(|visit| visit.hold).map(Hold::grant).collect();
+                return Ok(Decision::Claimed(Claim { holds }));
             }
-            claim.on_drop = Some(KeyOp::Abandon { token: claim.token });
-            return Ok(Decision::Claimed(claim));
+            findings = visits.into_iter().map(|visit| visit.finding).collect();
+            if is_doubt {
+                // The doubts that were just taken over and put back are not among those findings.
+                findings = find(&addresses, attempt, Some(payment)).await?;
+            }
         }
     }
 
     /// Says what became of a payment, without claiming its key.
     pub async fn status(&self, attempt: &Attempt) -> Result<Status, Error> {
         self.driver.check()?;
-        Ok(self.find(attempt, None).await?.into_status())
+        Ok(Finding::verdict(&find(&self.addresses(attempt), attempt, None).await?))
+    }
+
+    /// Keeps a redirect that `payment` got. The request that follows it uses up the key, and a retry of this one
+    /// has to be sent the same way to find the response.
+    pub async fn note_redirect(
+        &self,
+        attempt: &Attempt,
+        payment: &Payment,
+        redirect: &Response,
+    ) -> Result<(), Error> {
+        let Address { driver, key, id, .. } = self.redirect_address(attempt, payment);
+        let (hold, claim) = Hold::draft(driver, (id, &key), &attempt.caller, payment, None);
+        let claim = driver.submit(Op::Key(id, claim), IfLate::Drop);
+        match join(claim, hold.settle(redirect.status, Some(redirect))).await.1 {
+            // It was noted before.
+            Err(Error::Superseded) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// The redirect that this caller got for `payment`, if any.
+    pub async fn redirect(&self, attempt: &Attempt, payment: &Payment) -> Result<Option<Response>, Error> {
+        match Finding::verdict(
+            &find(&[self.redirect_address(attempt, payment)], attempt, Some(payment)).await?,
+        ) {
+            Status::Completed(redirect) => Ok(Some(redirect)),
+            _ => Ok(None),
+        }
     }
 
     /// The number of claims in doubt in the whole ledger. It reads every unsettled claim, so ask at most
@@ -157,36 +171,81 @@ impl Ledger {
         self.driver.submit(Op::Key(*KeyId::ALL.start(), KeyOp::Read), IfLate::Drop).await.map(drop)
     }
 
-    async fn find(&self, attempt: &Attempt, payment: Option<&Payment>) -> Result<Finding, Error> {
-        let (view, outcome) =
-            self.driver.submit(Op::Key(attempt.key.id(), KeyOp::Read), IfLate::Drop).await?;
-        judge(&view, attempt, payment, outcome.into_row())
+    /// Every attempt claims the bare key. One in quotes also claims the key as it came, where a 0.1.0 edge looks.
+    fn addresses(&self, attempt: &Attempt) -> Vec<Address<'_>> {
+        let address = |(index, key): (usize, Key)| Address {
+            driver: &self.driver,
+            id: key.id(),
+            takes_claim: index == 0 || key == attempt.key,
+            key,
+        };
+        let mut addresses: Vec<_> = attempt.key.spellings().enumerate().map(address).collect();
+        // If 0.1.0 ran two spellings as two payments, each keeps its own response.
+        addresses.sort_by_key(|address| address.key != attempt.key);
+        addresses
     }
 
-    /// A claim that takes itself back when dropped, and the write that would make it real.
-    fn draft(&self, attempt: &Attempt, payment: &Payment, stale: Option<StaleClaim>) -> (Claim, KeyOp) {
-        let (id, token) = (attempt.key.id(), Token::random());
-        let previous = stale.as_ref().map(|stale| stale.token);
-        let (lock, key) =
-            stale.map_or_else(|| Lock::new(id, &attempt.caller, payment), |stale| (stale.lock, stale.key));
-        let reclaimed = previous.is_some();
-        let record = record::encode(&ClaimRecord {
-            lock: lock.clone(),
-            key: attempt.key.clone(),
-            summary: payment.summary.clone(),
-            claimant: Claimant::this_process(),
-            claimed_at: clock::unix_time().as_secs(),
-            reclaimed,
-        })
-        .into();
-        let op = match previous {
-            None => KeyOp::Claim { token, record },
-            Some(previous) => KeyOp::Reclaim { previous, token, record },
-        };
-        let mut claim = Claim { driver: self.driver.clone(), id, token, lock, key, reclaimed, on_drop: None };
-        claim.on_drop = Some(claim.undo());
-        (claim, op)
+    fn redirect_address(&self, attempt: &Attempt, payment: &Payment) -> Address<'_> {
+        let id = attempt.key.redirect_id(payment);
+        Address { driver: &self.driver, key: attempt.key.clone(), id, takes_claim: true }
     }
+}
+
+/// What came of one step towards a claim.
+struct Visit {
+    hold: Option<Hold>,
+    /// What the address holds apart from that.
+    finding: Finding,
+    /// Another attempt changed the row first.
+    was_outrun: bool,
+}
+
+impl Address<'_> {
+    /// Claims the address or takes it over, if what is `known` of it calls for that, and otherwise reads it.
+    async fn hold(&self, attempt: &Attempt, payment: &Payment, known: Finding) -> Result<Visit, Error> {
+        let stale = match known {
+            Finding::InDoubt(stale) => Some(stale),
+            Finding::Status(Status::Mismatch | Status::Taken) => {
+                return self.read(attempt, Some(payment)).await;
+            }
+            Finding::Status(_) if self.takes_claim => None,
+            Finding::Status(_) => return self.read(attempt, Some(payment)).await,
+        };
+        let (hold, op) = Hold::draft(self.driver, (self.id, &self.key), &attempt.caller, payment, stale);
+        let (view, outcome) = self.driver.submit(Op::Key(self.id, op), IfLate::Drop).await?;
+        let hold = hold.if_written(&outcome);
+        let row = outcome.into_row().filter(|_| hold.is_none());
+        let finding = self.judge(&view, row, attempt, Some(payment))?;
+        Ok(Visit { was_outrun: hold.is_none(), hold, finding })
+    }
+
+    async fn read(&self, attempt: &Attempt, payment: Option<&Payment>) -> Result<Visit, Error> {
+        let (view, outcome) = self.driver.submit(Op::Key(self.id, KeyOp::Read), IfLate::Drop).await?;
+        let finding = self.judge(&view, outcome.into_row(), attempt, payment)?;
+        Ok(Visit { hold: None, finding, was_outrun: false })
+    }
+
+    fn judge(
+        &self,
+        view: &View,
+        row: Option<Row>,
+        attempt: &Attempt,
+        payment: Option<&Payment>,
+    ) -> Result<Finding, Error> {
+        match row {
+            Some(row) => Finding::of_row((view, self.id, row), &attempt.caller, payment),
+            None => Ok(Finding::Status(judge_absence(view, attempt))),
+        }
+    }
+}
+
+async fn find(
+    addresses: &[Address<'_>],
+    attempt: &Attempt,
+    payment: Option<&Payment>,
+) -> Result<Vec<Finding>, Error> {
+    let visits = try_join_all(addresses.iter().map(|address| address.read(attempt, payment))).await?;
+    Ok(visits.into_iter().map(|visit| visit.finding).collect())
 }
 
 impl fmt::Debug for Ledger {
@@ -201,60 +260,6 @@ pub fn default_path() -> Option<PathBuf> {
     Some(state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("larkwire/ledger.db"))
 }
 
-enum Finding {
-    Status(Status),
-    InDoubt(StaleClaim),
-}
-
-/// What it takes to take over a claim in doubt.
-struct StaleClaim {
-    token: Token,
-    lock: Lock,
-    key: RecordKey,
-}
-
-impl Finding {
-    fn into_status(self) -> Status {
-        match self {
-            Self::Status(status) => status,
-            Self::InDoubt(_) => Status::InDoubt,
-        }
-    }
-}
-
-fn judge(
-    view: &View,
-    attempt: &Attempt,
-    payment: Option<&Payment>,
-    row: Option<Row>,
-) -> Result<Finding, Error> {
-    // The caller is checked first, or a stranger could test guesses at the request.
-    let admit = |lock: &Lock| match lock.open(attempt.key.id(), &attempt.caller) {
-        None => Err(Status::Taken),
-        Some(key) if payment.is_some_and(|payment| !lock.is_for(&key, payment)) => Err(Status::Mismatch),
-        Some(key) => Ok(key),
-    };
-    let status = match row {
-        None => judge_absence(view, attempt),
-        Some(Row::Claim(row)) => {
-            let ClaimRecord { lock, claimant, .. } = record::decode(&row.record)?;
-            match admit(&lock) {
-                Ok(_) if is_running(view, &row, &claimant) => Status::Running,
-                Ok(key) => return Ok(Finding::InDoubt(StaleClaim { token: row.token, lock, key })),
-                Err(refusal) => refusal,
-            }
-        }
-        Some(Row::Settled(bytes)) => {
-            let settled: SettledRecord = record::decode(&bytes)?;
-            match admit(&settled.lock) {
-                Ok(key) => replay(settled, &key)?,
-                Err(refusal) => refusal,
-            }
-        }
-    };
-    Ok(Finding::Status(status))
-}
-
 /// A missing key is new only if this ledger would still remember every attempt since the stamp.
 fn judge_absence(view: &View, attempt: &Attempt) -> Status {
     match attempt.stamp {
@@ -262,20 +267,4 @@ fn judge_absence(view: &View, attempt: &Attempt) -> Status {
         Some(stamp) if view.may_have_expired(stamp) => Status::TooOld,
         _ => Status::Absent,
     }
-}
-
-/// This decides only whether a retry should wait. Safety never rests on it.
-pub(crate) fn is_running(view: &View, row: &ClaimRow, claimant: &Claimant) -> bool {
-    !row.abandoned && !view.is_silent(row.last_heard) && claimant.presence() != Presence::Gone
-}
-
-fn replay(settled: SettledRecord, key: &RecordKey) -> Result<Status, Error> {
-    Ok(match settled.response {
-        _ if settled.lock.is_anonymous() => Status::Taken,
-        Stored::Nothing | Stored::ByOperator(None) => Status::Unstored { status: settled.status },
-        Stored::ByOperator(Some(response)) => Status::Completed(response),
-        Stored::Sealed { token, data } => {
-            Status::Completed(record::decode(key.unseal(token, &mut Vec::from(data)).ok_or(Error::Damaged)?)?)
-        }
-    })
 }

@@ -1,13 +1,14 @@
 //! Finding and settling payments in doubt, and changing a restored ledger's identity.
 
+use std::collections::{HashMap, hash_map};
 use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime};
 
 pub use crate::claimant::{Claimant, Presence};
 use crate::clock::{self, View};
-use crate::key::KeyId;
-use crate::ledger::is_running;
-use crate::record::{self, ClaimRecord, SettledRecord, Stored};
+use crate::finding::is_running;
+use crate::key::{self, KeyId};
+use crate::record::{ClaimRecord, Record, SettledRecord, Stored};
 use crate::seal::Lock;
 use crate::store::{IfMissing, KeyOp, Op, Outcome, Row, Session, Table, Token};
 use crate::{Error, Key, Response, Stamp};
@@ -38,7 +39,7 @@ pub enum Entry {
 /// A claim with no outcome on record.
 #[derive(Debug)]
 pub struct Unsettled {
-    /// The key and its scope.
+    /// The key, without quotes, and its scope.
     pub key: Key,
     /// The request's method and path.
     pub request: String,
@@ -50,12 +51,19 @@ pub struct Unsettled {
     pub state: State,
     /// Whether it took over from an earlier claim in doubt.
     pub reclaimed: bool,
+    /// One for each spelling of the key that was claimed.
+    rows: Vec<HeldRow>,
+}
+
+#[derive(Debug)]
+struct HeldRow {
+    id: KeyId,
     token: Token,
     lock: Lock,
 }
 
 /// Why a claim has no outcome. All but the first are in doubt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum State {
     /// Its edge is at work on it.
     Running,
@@ -136,38 +144,50 @@ impl Operator {
 
     /// The record of `key`.
     pub async fn get(&mut self, key: &Key) -> Result<Option<Entry>, Error> {
-        Ok(self.read(&[key.id()]).await?.pop())
+        let ids: Vec<_> = key.spellings().map(|key| key.id()).collect();
+        Ok(self.read(&ids).await?.into_iter().min_by_key(|entry| matches!(entry, Entry::Settled { .. })))
     }
 
-    /// The records of the key with this text, under any host and user.
+    /// The records of the key with this text, bare or in quotes, under any host and user.
     pub async fn find(&mut self, text: &[u8]) -> Result<Vec<Entry>, Error> {
         // Keys move from claims to settled, so in this order none slips between the two scans.
-        let mut ids = self.scan(Table::Claims, KeyId::in_any_scope(text)).await?;
-        ids.extend(self.scan(Table::Settled, KeyId::in_any_scope(text)).await?);
-        ids.sort();
-        ids.dedup();
-        self.read(&ids).await
+        let mut entries = Vec::new();
+        for text in key::spellings(text) {
+            let mut ids = self.scan(Table::Claims, KeyId::near(&text)).await?;
+            ids.extend(self.scan(Table::Settled, KeyId::in_any_scope(&text)).await?);
+            ids.sort();
+            ids.dedup();
+            let mut found = self.read(&ids).await?;
+            // A settled key does not say whose it is, so its other spelling is known by looking alike.
+            found.retain(|entry| !entries.iter().any(|known| entry.is_settled_like(known)));
+            entries.extend(found);
+        }
+        Ok(merge_spellings(entries))
     }
 
     /// Settles a claim in doubt. Whatever its edge reports later is ignored.
     pub async fn resolve(&mut self, claim: &Unsettled, resolution: Resolution) -> Result<(), ResolveError> {
-        let settle = |status, response| {
-            let settled =
-                SettledRecord { lock: claim.lock.clone(), status, response: Stored::ByOperator(response) };
-            KeyOp::Settle { token: claim.token, record: record::encode(&settled).into() }
-        };
-        let op = match resolution {
+        let outcome = match resolution {
             _ if claim.state == State::Running => return Err(ResolveError::Running),
-            Resolution::Ran(response) => settle(response.status, Some(response)),
-            Resolution::RanUnstored(status) => settle(status, None),
+            Resolution::Ran(response) => Some((response.status, Some(response))),
+            Resolution::RanUnstored(status) => Some((status, None)),
             Resolution::DidNotRun { destroyed_machine } => {
                 claim.prove_unsendable(destroyed_machine.as_deref())?;
-                KeyOp::Release { token: claim.token }
+                None
             }
         };
-        match self.session.commit(&[Op::Key(claim.key.id(), op)]).await?.1[..] {
-            [Outcome::Applied] => Ok(()),
-            _ => Err(Error::Superseded.into()),
+        let op = |&HeldRow { id, token, ref lock }| match outcome.clone() {
+            Some((status, response)) => {
+                let settled =
+                    SettledRecord { lock: lock.clone(), status, response: Stored::ByOperator(response) };
+                Op::Key(id, KeyOp::Settle { token, record: settled.into_bytes() })
+            }
+            None => Op::Key(id, KeyOp::Release { token }),
+        };
+        let (_, outcomes) = self.session.commit(&claim.rows.iter().map(op).collect::<Vec<_>>()).await?;
+        match outcomes.iter().all(|outcome| matches!(outcome, Outcome::Applied)) {
+            true => Ok(()),
+            false => Err(Error::Superseded.into()),
         }
     }
 
@@ -195,18 +215,18 @@ impl Operator {
         for page in ids.chunks(PAGE) {
             let reads: Vec<Op> = page.iter().map(|&id| Op::Key(id, KeyOp::Read)).collect();
             let (view, outcomes) = self.session.commit(&reads).await?;
-            for row in outcomes.into_iter().filter_map(Outcome::into_row) {
-                entries.push(self.entry(view, row)?);
+            for (&id, outcome) in page.iter().zip(outcomes) {
+                entries.extend(outcome.into_row().map(|row| self.entry(view, id, row)).transpose()?);
             }
         }
-        Ok(entries)
+        Ok(merge_spellings(entries))
     }
 
-    fn entry(&self, mut view: View, row: Row) -> Result<Entry, Error> {
+    fn entry(&self, mut view: View, id: KeyId, row: Row) -> Result<Entry, Error> {
         let row = match row {
             Row::Claim(row) => row,
             Row::Settled(bytes) => {
-                let SettledRecord { status, response, .. } = record::decode(&bytes)?;
+                let SettledRecord { status, response, .. } = Record::from_bytes(&bytes)?;
                 let replayable = matches!(response, Stored::Sealed { .. } | Stored::ByOperator(Some(_)));
                 return Ok(Entry::Settled {
                     status,
@@ -218,7 +238,7 @@ impl Operator {
         // With no edge left to tick it, the ledger's clock stands still, and nobody would fall silent.
         view.clock.now += (view.wall - view.clock.ticked_at).abs();
         let ClaimRecord { lock, key, summary, claimant, claimed_at, reclaimed } =
-            record::decode(&row.record)?;
+            Record::from_bytes(&row.record)?;
         let rebooted = self.session.is_local() && claimant.ran_before_reboot();
         let state = if row.abandoned {
             State::Abandoned
@@ -231,20 +251,51 @@ impl Operator {
         };
         let claimed_at = SystemTime::UNIX_EPOCH + Duration::from_secs(claimed_at);
         let claim = Unsettled {
-            key,
+            key: key.bare(),
             request: summary,
             claimed_at,
             claimant,
             state,
             reclaimed,
-            token: row.token,
-            lock,
+            rows: vec![HeldRow { id, token: row.token, lock }],
         };
         Ok(Entry::Unsettled(Box::new(claim)))
     }
 }
 
+/// Makes one entry of the rows that one process holds for a key.
+fn merge_spellings(entries: Vec<Entry>) -> Vec<Entry> {
+    let (mut merged, mut places) = (Vec::new(), HashMap::new());
+    for entry in entries {
+        let Entry::Unsettled(claim) = entry else {
+            merged.push(entry);
+            continue;
+        };
+        match places.entry((claim.key.clone(), claim.claimant.clone(), claim.state)) {
+            hash_map::Entry::Vacant(place) => {
+                place.insert(merged.len());
+                merged.push(Entry::Unsettled(claim));
+            }
+            hash_map::Entry::Occupied(place) => {
+                if let Entry::Unsettled(first) = &mut merged[*place.get()] {
+                    first.reclaimed |= claim.reclaimed;
+                    first.rows.extend(claim.rows);
+                }
+            }
+        }
+    }
+    merged
+}
+
 impl Entry {
+    fn is_settled_like(&self, other: &Self) -> bool {
+        let gist = |entry: &Self| match *entry {
+            Self::Settled { status, replayable, by_operator } => Some((status, replayable, by_operator)),
+            Self::Unsettled(_) => None,
+        };
+        gist(self).is_some() && gist(self) == gist(other)
+    }
+
     /// The claim, unless the key is settled.
     pub fn into_unsettled(self) -> Option<Unsettled> {
         match self {

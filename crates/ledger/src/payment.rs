@@ -8,6 +8,8 @@ use crate::hash::hash;
 #[derive(Clone)]
 pub struct Payment {
     pub(crate) digest: [u8; 32],
+    /// The same for every way of writing the request.
+    pub(crate) meaning: [u8; 32],
     /// The method and path, for operators. The query is left out, as it may hold credentials.
     pub(crate) summary: String,
 }
@@ -18,10 +20,18 @@ impl Payment {
     /// Hashes a whole request.
     pub fn new(method: &str, path_and_query: &str, body: &[u8]) -> Self {
         let path = path_and_query.chars().take_while(|&c| c != '?');
+        let digest = hash("payment", [method.as_bytes(), path_and_query.as_bytes(), body]);
         Self {
-            digest: hash("payment", [method.as_bytes(), path_and_query.as_bytes(), body]),
+            digest,
+            meaning: digest,
             summary: method.chars().chain([' ']).chain(path).take(Self::SUMMARY_CHARS).collect(),
         }
+    }
+
+    /// Makes this the same payment as any other whose request has this canonical form.
+    #[must_use]
+    pub fn meaning<'a>(self, canonical: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        Self { meaning: hash("meaning", canonical), ..self }
     }
 }
 

@@ -1,7 +1,8 @@
 //! The records that the stores keep as opaque bytes.
 //!
 //! They are in postcard's wire format, which has no field names. Any change to these types, or to a
-//! type inside them, needs a new [`FORMAT`](crate::store::FORMAT).
+//! type inside them, needs a new [`FORMAT`](crate::store::FORMAT). Readers ignore bytes that follow a record,
+//! and a lock's [`meaning`](Lock::meaning) is kept there.
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -41,6 +42,35 @@ pub(crate) enum Stored {
     Sealed { token: Token, data: Bytes },
     /// An operator has no caller's proof to seal a response with.
     ByOperator(Option<Response>),
+}
+
+/// The value of a key's row.
+pub(crate) trait Record: Serialize + DeserializeOwned {
+    fn lock(&mut self) -> &mut Lock;
+
+    fn into_bytes(mut self) -> Bytes {
+        let mut bytes = encode(&self);
+        bytes.extend(self.lock().meaning.iter().flatten());
+        bytes.into()
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, Error> {
+        let (mut record, rest) = postcard::take_from_bytes::<Self>(bytes).map_err(|_| Error::Damaged)?;
+        record.lock().meaning = rest.first_chunk().copied();
+        Ok(record)
+    }
+}
+
+impl Record for ClaimRecord {
+    fn lock(&mut self) -> &mut Lock {
+        &mut self.lock
+    }
+}
+
+impl Record for SettledRecord {
+    fn lock(&mut self) -> &mut Lock {
+        &mut self.lock
+    }
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {

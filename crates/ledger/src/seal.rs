@@ -18,10 +18,12 @@ use crate::store::Token;
 #[derive(Clone)]
 pub struct Caller {
     proofs: Vec<[u8; 32]>,
+    /// Opens only the locks of 0.1.0, which took a request's headers whole.
+    whole_headers: Option<[u8; 32]>,
 }
 
 impl Caller {
-    /// Hashes the route's credential headers, as names and values in a fixed order, and the retry secret.
+    /// Hashes the caller's credentials, as names and values in a fixed order, and the retry secret.
     ///
     /// Empty values prove nothing. A caller with no proof at all can claim a key, but nobody is ever
     /// given its response again.
@@ -29,15 +31,33 @@ impl Caller {
         credentials: impl IntoIterator<Item = (&'a str, &'a [u8])>,
         retry_secret: Option<&[u8]>,
     ) -> Self {
-        let credentials: Vec<&[u8]> = credentials
-            .into_iter()
-            .filter(|(_, value)| !value.is_empty())
-            .flat_map(|(name, value)| [name.as_bytes(), value])
-            .collect();
-        let credentials = (!credentials.is_empty()).then(|| hash("credentials", credentials));
         let secret = retry_secret.filter(|secret| !secret.is_empty()).map(|secret| hash("secret", [secret]));
-        Self { proofs: credentials.into_iter().chain(secret).collect() }
+        Self { proofs: proof_of(credentials).into_iter().chain(secret).collect(), whole_headers: None }
     }
+
+    /// Adds the headers by which 0.1.0 knew this caller, so that its records still open. If they hold all of
+    /// the caller's credentials, they also open a new record, so that a 0.1.0 edge can replay it.
+    #[must_use]
+    pub fn with_whole_headers<'a>(
+        mut self,
+        headers: impl IntoIterator<Item = (&'a str, &'a [u8])>,
+        hold_all_credentials: bool,
+    ) -> Self {
+        match proof_of(headers).filter(|proof| !self.proofs.contains(proof)) {
+            Some(proof) if hold_all_credentials => self.proofs.push(proof),
+            proof => self.whole_headers = proof,
+        }
+        self
+    }
+}
+
+fn proof_of<'a>(credentials: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Option<[u8; 32]> {
+    let parts: Vec<&[u8]> = credentials
+        .into_iter()
+        .filter(|(_, value)| !value.is_empty())
+        .flat_map(|(name, value)| [name.as_bytes(), value])
+        .collect();
+    (!parts.is_empty()).then(|| hash("credentials", parts))
 }
 
 impl fmt::Debug for Caller {
@@ -53,6 +73,9 @@ pub(crate) struct Lock {
     /// Recognises the right key. It also salts the masks, so none repeats when a key is claimed anew.
     check: [u8; 16],
     fingerprint: [u8; 16],
+    /// The fingerprint of the request's canonical form. A lock that 0.1.0 wrote has none.
+    #[serde(skip)]
+    pub(crate) meaning: Option<[u8; 16]>,
 }
 
 impl Lock {
@@ -60,7 +83,9 @@ impl Lock {
         let key = if caller.proofs.is_empty() { RecordKey::PUBLIC } else { RecordKey(rand::random()) };
         let check = key.derive("check", &id.0);
         let masked_keys = caller.proofs.iter().map(|proof| mask(key.0, proof, &check)).collect();
-        (Self { masked_keys, check, fingerprint: key.derive("fingerprint", &payment.digest) }, key)
+        let [fingerprint, meaning] =
+            [payment.digest, payment.meaning].map(|it| key.derive("fingerprint", &it));
+        (Self { masked_keys, check, fingerprint, meaning: Some(meaning) }, key)
     }
 
     /// Returns `None` to a stranger.
@@ -70,7 +95,9 @@ impl Lock {
         }
         let unmask =
             |proof| self.masked_keys.iter().map(move |&key| RecordKey(mask(key, proof, &self.check)));
-        caller.proofs.iter().flat_map(unmask).find(|key| key.derive("check", &id.0) == self.check)
+        let proofs =
+            caller.proofs.iter().chain(caller.whole_headers.iter().filter(|_| self.meaning.is_none()));
+        proofs.flat_map(unmask).find(|key| key.derive("check", &id.0) == self.check)
     }
 
     /// Whether the first caller gave no proof. Anyone may follow such a record, but it keeps no response.
@@ -80,6 +107,7 @@ impl Lock {
 
     pub(crate) fn is_for(&self, key: &RecordKey, payment: &Payment) -> bool {
         key.derive("fingerprint", &payment.digest) == self.fingerprint
+            || Some(key.derive("fingerprint", &payment.meaning)) == self.meaning
     }
 }
 

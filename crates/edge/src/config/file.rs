@@ -7,7 +7,6 @@ use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use http::StatusCode;
-use http::header::{AUTHORIZATION, COOKIE};
 use larkwire_proto as proto;
 use serde::Deserialize;
 use toml::Spanned;
@@ -157,7 +156,8 @@ pub(crate) struct RouteSettings {
     pub(crate) require_key: bool,
     pub(crate) refused_statuses: Vec<RefusedStatus>,
     pub(crate) backend_deduplicates: bool,
-    pub(crate) credential_headers: Vec<Header>,
+    pub(crate) credential_headers: Option<Vec<Header>>,
+    pub(crate) credential_cookies: Option<Vec<String>>,
     pub(crate) running_wait: Span,
     pub(crate) user: Option<UserSettings>,
 }
@@ -175,7 +175,8 @@ impl Default for RouteSettings {
             require_key: false,
             refused_statuses: NOT_APPLIED.map(RefusedStatus).into(),
             backend_deduplicates: false,
-            credential_headers: vec![Header(AUTHORIZATION), Header(COOKIE)],
+            credential_headers: None,
+            credential_cookies: None,
             running_wait: Span::secs(5),
             user: None,
         }

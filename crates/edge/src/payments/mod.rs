@@ -1,21 +1,26 @@
 //! Runs a keyed request at most once: claim the key, forward, store the response, and only then answer.
 
 mod body;
+mod canonical;
+mod coding;
+mod credentials;
 mod stored;
+mod streaming;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::uri::PathAndQuery;
+use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, Response};
 use larkwire::Body;
 use larkwire::payment::{self, LedgerId, Stamp, Verdict};
-use larkwire_ledger::{Attempt, Caller, Claim, Decision, Error, Key, Ledger, Payment, Reclaim, Status};
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout_at};
+use larkwire_ledger::{Attempt, Claim, Decision, Error, Key, Ledger, Payment, Reclaim, Status};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{Instant, sleep};
 use tokio_util::task::TaskTracker;
 
 pub(crate) use self::body::read_body;
+use self::streaming::Reply;
 use crate::backend::Delivery;
 use crate::buffer::Buffer;
 use crate::config::host_name;
@@ -31,6 +36,7 @@ pub(crate) const MAX_STORED_BYTES: usize = 64 * 1024;
 const MAX_CLAIMING: usize = 8192;
 
 type Answer = Result<Response<Body>, Refusal>;
+type Buffered = Result<Response<Buffer>, Refusal>;
 
 pub(crate) struct Payments {
     pub(crate) ledger: Ledger,
@@ -38,6 +44,13 @@ pub(crate) struct Payments {
     pub(crate) tasks: TaskTracker,
     claiming: Semaphore,
     metrics: Arc<Metrics>,
+}
+
+/// A payment or a question about one.
+pub(crate) struct Keyed {
+    attempt: Attempt,
+    /// The headers that say how its body is written, and how a replay may be.
+    formats: HeaderMap,
 }
 
 /// The parts of a phone's handle that cleaning takes out of the request.
@@ -59,22 +72,28 @@ impl Proof {
     }
 
     /// Says which payment a cleaned request is, and who asks.
-    pub(crate) fn into_attempt(self, head: &Head, route: &Route) -> Result<Attempt, Refusal> {
+    pub(crate) fn into_keyed(self, head: &Head, route: &Route) -> Result<Box<Keyed>, Refusal> {
         let headers = head.header_map();
         let text = headers::only(&headers, payment::KEY).ok_or(Refusal::BAD_KEY)?;
         let host = host_name(head.uri.authority().ok_or(Refusal::BAD_HOST)?);
         let user = route.users.as_ref().map(|users| users.verify(&headers).ok_or(Refusal::BAD_TOKEN));
         let key = Key::new(host, user.transpose()?.as_deref().map(str::as_bytes), text.as_bytes());
-        let credentials = route.rules.credential_headers.iter().flat_map(|name| {
-            headers.get_all(&**name).into_iter().map(|value| (name.as_str(), value.as_bytes()))
-        });
-        Ok(Attempt {
+        let attempt = Attempt {
             key: key.map_err(|_| Refusal::BAD_KEY)?,
-            caller: Caller::new(credentials, self.secret.as_ref().map(HeaderValue::as_bytes)),
+            caller: credentials::caller(
+                &headers,
+                &route.rules,
+                self.secret.as_ref().map(HeaderValue::as_bytes),
+            ),
             stamp: self
                 .stamp
                 .map(|stamp| larkwire_ledger::Stamp { ledger: stamp.ledger.get(), time: stamp.time }),
-        })
+        };
+        let formats = headers
+            .iter()
+            .filter(|(name, _)| [ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE].contains(name));
+        let formats = formats.map(|(name, value)| (name.clone(), value.clone())).collect();
+        Ok(Box::new(Keyed { attempt, formats }))
     }
 }
 
@@ -90,22 +109,46 @@ impl Payments {
     }
 
     /// Says what became of a payment, without running it.
-    pub(crate) async fn status(&self, attempt: &Attempt) -> Answer {
+    pub(crate) async fn status(&self, keyed: &Keyed) -> Answer {
         let _place = self.claiming.try_acquire().map_err(|_| Refusal::EDGE_BUSY)?;
-        answer(self.ledger.status(attempt).await.map_err(|error| ledger_failed(&error))?)
+        let status = self.ledger.status(&keyed.attempt).await.map_err(|error| ledger_failed(&error))?;
+        Ok(answer(status, keyed)?.map(Body::from))
     }
 
-    /// Runs a whole request unless its key has been used. This future must not be dropped.
-    pub(crate) async fn run(&self, attempt: Attempt, head: Head, body: Buffer, route: &Route) -> Answer {
-        let target = head.uri.path_and_query().map_or("/", PathAndQuery::as_str);
-        let payment = Payment::new(head.method.as_str(), target, &body.data);
-        let claim = match self.claim(&attempt, &payment, route).await? {
+    /// Runs a whole request unless its key has been used. `charge` is dropped once the body has been.
+    pub(crate) async fn pay(
+        self: Arc<Self>,
+        (keyed, head, body): (Box<Keyed>, Head, Buffer),
+        route: Arc<Route>,
+        charge: impl Sized + 'static,
+    ) -> Answer {
+        let (client, answer) = oneshot::channel();
+        self.tasks.clone().spawn_local(async move {
+            let (mut reply, _charge) = (Reply::Waiting(client), charge);
+            let answer = self.run(&keyed, head, body, &route, &mut reply).await;
+            reply.finish(answer);
+        });
+        answer.await.unwrap_or(Err(Refusal::IN_DOUBT))
+    }
+
+    async fn run(
+        &self,
+        keyed: &Keyed,
+        head: Head,
+        body: Buffer,
+        route: &Route,
+        reply: &mut Reply,
+    ) -> Buffered {
+        let attempt = &keyed.attempt;
+        let payment = canonical::payment(&head.method, &head.uri, &keyed.formats, &body.data);
+        let claim = match self.claim(attempt, &payment, route).await? {
             Decision::Claimed(claim) => claim,
-            Decision::Refused(status) => return answer(status),
+            Decision::Refused(Status::Mismatch) => return self.redirect_again(keyed, &payment).await,
+            Decision::Refused(status) => return answer(status, keyed),
         };
 
         let step = self.metrics.at_step(Step::Backend);
-        let forwarded = forward(&head, body, route).await;
+        let forwarded = forward(&head, body, route, reply).await;
         drop(step);
 
         let _step = self.metrics.at_step(Step::Store);
@@ -116,7 +159,10 @@ impl Payments {
                     let verdict = if claim.is_reclaimed() { Verdict::Unknown } else { Verdict::Invalid };
                     refused.headers_mut().insert(payment::VERDICT, verdict.into());
                 }
-                // If this fails the ledger keeps trying. Either way this attempt did not run.
+                // If these fail the ledger keeps trying. Either way this attempt did not run.
+                if let Some(redirect) = answer.as_ref().ok().and_then(stored::from_redirect) {
+                    let _ = self.ledger.note_redirect(attempt, &payment, &redirect).await;
+                }
                 let _ = claim.release().await;
                 return answer;
             }
@@ -135,6 +181,16 @@ impl Payments {
             }
         }
         answer
+    }
+
+    /// A retry starts at the first URL, though the key was used at the one that it was redirected to.
+    async fn redirect_again(&self, keyed: &Keyed, payment: &Payment) -> Buffered {
+        let redirect =
+            self.ledger.redirect(&keyed.attempt, payment).await.map_err(|error| ledger_failed(&error))?;
+        let mut redirect =
+            redirect.and_then(|it| stored::replay(it, &keyed.formats)).ok_or(Refusal::MISMATCH)?;
+        redirect.headers_mut().insert(payment::VERDICT, Verdict::Invalid.into());
+        Ok(redirect)
     }
 
     /// Claims the key. While an earlier attempt is running, it waits for that one's result.
@@ -157,41 +213,31 @@ impl Payments {
 
 /// What is known of one trip to the backend.
 enum Forwarded {
-    NotRun(Answer),
+    NotRun(Buffered),
     Ran(Response<Buffer>),
     Unknown(Refusal),
 }
 
-async fn forward(head: &Head, body: Buffer, route: &Route) -> Forwarded {
+async fn forward(head: &Head, body: Buffer, route: &Route, reply: &mut Reply) -> Forwarded {
     let response = match route.pool.send(head, body.into(), Delivery::Keyed, &route.rules).await {
         Ok(response) => response,
         Err(refusal) if refusal.verdict == Verdict::Unavailable => return Forwarded::NotRun(Err(refusal)),
         Err(refusal) => return Forwarded::Unknown(refusal),
     };
     if route.rules.refused_statuses.iter().any(|status| **status == response.status()) {
-        return Forwarded::NotRun(Ok(response));
+        return Forwarded::NotRun(Ok(response.map(Buffer::new)));
     }
-    let mut response = response.map(Buffer::new);
-    if headers::is_event_stream(response.headers()) {
-        return Forwarded::Ran(response);
-    }
-    // A head alone proves nothing, since a backend may send it before it commits.
-    let deadline = Instant::now() + *route.rules.body_timeout;
-    match timeout_at(deadline, response.body_mut().fill(MAX_STORED_BYTES)).await {
-        Ok(Ok(())) => Forwarded::Ran(response),
-        _ if Instant::now() < deadline => Forwarded::Unknown(Refusal::BACKEND_FAILED),
-        _ => Forwarded::Unknown(Refusal::BACKEND_TIMEOUT),
-    }
+    reply.collect(response, *route.rules.body_timeout).await.map_or_else(Forwarded::Unknown, Forwarded::Ran)
 }
 
 /// A phone gets a response only after the ledger has it, so that every later answer agrees.
-async fn store(claim: Claim, response: Response<Buffer>) -> Answer {
+async fn store(claim: Claim, response: Response<Buffer>) -> Buffered {
     let committed = match response.body().is_whole() {
         true => claim.complete(&stored::from_response(&response)).await,
         false => claim.complete_unstored(response.status().as_u16()).await,
     };
     match committed {
-        Ok(()) => Ok(response.map(Body::from)),
+        Ok(()) => Ok(response),
         // The ledger keeps trying, so a retry will be answered once it is back.
         Err(Error::Unavailable(_) | Error::Unusable(_)) => Err(Refusal::NOT_STORED),
         Err(Error::Superseded | Error::Damaged) => Err(Refusal::IN_DOUBT),
@@ -199,9 +245,11 @@ async fn store(claim: Claim, response: Response<Buffer>) -> Answer {
 }
 
 /// The answer for a key that this request will not run.
-fn answer(status: Status) -> Answer {
+fn answer(status: Status, keyed: &Keyed) -> Buffered {
     Err(match status {
-        Status::Completed(response) => return stored::replay(response).ok_or(Refusal::COMPLETED),
+        Status::Completed(response) => {
+            return stored::replay(response, &keyed.formats).ok_or(Refusal::COMPLETED);
+        }
         Status::Unstored { .. } => Refusal::COMPLETED,
         Status::Absent => Refusal::ABSENT,
         Status::Running => Refusal::RUNNING,

@@ -41,6 +41,25 @@ async fn a_key_belongs_to_its_verified_user_across_tokens() {
 }
 
 #[tokio::test]
+async fn a_short_key_passes_where_it_belongs_to_a_user() {
+    let issuer = KeyPair::generate_for(&PKCS_ED25519).unwrap();
+    let (site, backend) = site(&issuer).await;
+    let [ann, bob] = ["ann", "bob"].map(|user| token(&issuer, &claims(user)));
+    for (token, key, gist) in [
+        (&ann, "order-1042", (200, None)),
+        (&bob, "order-1042", (200, None)),
+        (&ann, "\"order-1042\"", (200, Some(Replayed))),
+        (&ann, "7", (200, None)),
+        (&ann, "", (400, Some(Invalid))),
+        (&ann, "\"\"", (400, Some(Invalid))),
+    ] {
+        let request = with(payment(), &[("authorization", token), ("idempotency-key", key)]);
+        assert_eq!(site.ask(request).await.gist(), gist, "{key}");
+    }
+    assert_eq!(backend.requests(), 3);
+}
+
+#[tokio::test]
 async fn a_token_that_does_not_verify_names_no_user() {
     let [issuer, stranger] = [(); 2].map(|()| KeyPair::generate_for(&PKCS_ED25519).unwrap());
     let (site, backend) = site(&issuer).await;

@@ -212,7 +212,9 @@ async fn a_stamp_from_another_ledger_runs_nothing(location: &str) {
 #[test]
 fn keys_have_limits_of_size() {
     let check = |host, user, key| Key::new(&"h".repeat(host), Some(&vec![0; user]), &vec![0; key]).err();
-    assert_eq!([check(255, 255, 255), check(0, 0, 16)], [None, None]);
-    assert_eq!([check(1, 1, 15), check(1, 1, 256)], [Some(KeyError::TooShort), Some(KeyError::TooLong)]);
+    assert_eq!([check(255, 255, 255), check(0, 0, 1)], [None, None]);
+    assert_eq!([check(1, 1, 0), check(1, 1, 256)], [Some(KeyError::TooShort), Some(KeyError::TooLong)]);
+    let without_user = [15, 16].map(|key| Key::new("h", None, &vec![0; key]).err());
+    assert_eq!(without_user, [Some(KeyError::TooShort), None]);
     assert_eq!([check(256, 1, 16), check(1, 256, 16)], [Some(KeyError::ScopeTooLong); 2]);
 }

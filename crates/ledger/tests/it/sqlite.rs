@@ -83,7 +83,8 @@ async fn a_damaged_record_is_an_error_and_its_key_stays_taken() {
     pay(&ledger, &attempt("a")).await;
     let db = Connection::open(&path).unwrap();
     let mut record: Vec<u8> = db.query_row("SELECT record FROM settled", [], |row| row.get(0)).unwrap();
-    *record.last_mut().unwrap() ^= 1;
+    // The last byte of the sealed response. A fingerprint follows it.
+    *record.iter_mut().nth_back(16).unwrap() ^= 1;
     for damaged in [&record[..], &record[..20]] {
         db.execute("UPDATE settled SET record = ?", [damaged]).unwrap();
         assert_eq!(

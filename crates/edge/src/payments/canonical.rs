@@ -1,0 +1,178 @@
+//! One form for all the ways in which libraries write the same request.
+//!
+//! An app that builds its request again gets members in another order, other spaces and escapes, or a new multipart
+//! boundary. Only differences that carry no meaning are taken out. The backend always gets the request as it came.
+
+use std::fmt;
+
+use http::header::CONTENT_TYPE;
+use http::uri::PathAndQuery;
+use http::{HeaderMap, Method, Uri};
+use larkwire_ledger::Payment;
+use percent_encoding::percent_decode;
+use serde::de::{Deserializer, MapAccess, Visitor};
+use serde_json::value::RawValue;
+
+use super::coding;
+
+/// Each level of JSON is read once more, so deeper values count as they are written.
+const MAX_DEPTH: usize = 24;
+/// How much larger a compressed body may become, and how large, before it counts as it is written.
+const MAX_INFLATION: (usize, usize) = (32, 1 << 20);
+
+pub(super) fn payment(method: &Method, uri: &Uri, headers: &HeaderMap, body: &[u8]) -> Payment {
+    let method = method.as_str();
+    let codings = coding::applied(headers);
+    // The other codings let a few bytes ask for a window of megabytes.
+    let inflated = (matches!(&codings[..], [coding] if coding == b"gzip" || coding == b"deflate"))
+        .then(|| coding::decode(&codings, body, MAX_INFLATION.1.min(MAX_INFLATION.0 * body.len())))
+        .flatten();
+    let content = inflated.as_deref().unwrap_or(body);
+    let kind = headers.get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok()).unwrap_or_default();
+    let (form, canonical) = canonical_content(kind, content);
+    let (path, query) = (path(uri.path()), fields(uri.query().unwrap_or_default().as_bytes()));
+    let meaning =
+        [method.as_bytes(), &path, &query, form.as_bytes(), canonical.as_deref().unwrap_or(content)];
+    Payment::new(method, uri.path_and_query().map_or("/", PathAndQuery::as_str), body).meaning(meaning)
+}
+
+/// The name of the body's format, and the body in its canonical form if that format has one.
+fn canonical_content(kind: &str, content: &[u8]) -> (&'static str, Option<Vec<u8>>) {
+    let (essence, parameters) = kind.split_once(';').unwrap_or((kind, ""));
+    let is = |name| essence.trim().eq_ignore_ascii_case(name);
+    // Whatever its type: curl and its like label every body as a form.
+    if let Some(json) = json(content) {
+        ("json", Some(json))
+    } else if is("application/x-www-form-urlencoded") {
+        ("form", Some(fields(content)))
+    } else if let Some(parts) = is("multipart/form-data").then(|| multipart(parameters, content)).flatten() {
+        ("multipart", Some(parts))
+    } else {
+        ("bytes", None)
+    }
+}
+
+/// An escaped slash is not a slash, so segments are decoded one by one.
+fn path(path: &str) -> Vec<u8> {
+    join(path.split('/').map(|segment| percent_decode(segment.as_bytes()).collect()))
+}
+
+/// A query or a form. The values of one name keep their order.
+fn fields(text: &[u8]) -> Vec<u8> {
+    let decode = |text: &[u8]| -> Vec<u8> {
+        let spaced: Vec<u8> = text.iter().map(|&byte| if byte == b'+' { b' ' } else { byte }).collect();
+        percent_decode(&spaced).collect()
+    };
+    let fields = text.split(|&byte| byte == b'&').filter(|field| !field.is_empty());
+    in_order_of_names(fields.map(|field| {
+        let halves: Vec<_> = field.splitn(2, |&byte| byte == b'=').map(decode).collect();
+        (halves[0].clone(), join(halves))
+    }))
+}
+
+/// Fields such as `item[][id]` and `item[][price]` build one list by their order, so they count as one name.
+fn in_order_of_names(fields: impl Iterator<Item = (Vec<u8>, Vec<u8>)>) -> Vec<u8> {
+    let mut fields: Vec<_> = fields.collect();
+    for (name, _) in &mut fields {
+        name.truncate(name.windows(2).position(|pair| pair == b"[]").unwrap_or(name.len()));
+    }
+    fields.sort_by(|a, b| a.0.cmp(&b.0));
+    join(fields.into_iter().map(|(_, field)| field))
+}
+
+/// RFC 7578.
+fn multipart(parameters: &str, content: &[u8]) -> Option<Vec<u8>> {
+    let boundary = parameter(parameters, "boundary").filter(|boundary| !boundary.is_empty())?;
+    let (delimiter, content) = (format!("\r\n--{boundary}"), [b"\r\n", content].concat());
+    let starts: Vec<_> = memchr::memmem::find_iter(&content, &delimiter).collect();
+    content[starts.last()? + delimiter.len()..].starts_with(b"--").then_some(())?;
+    let part = |bounds: &[usize]| {
+        let part = content[bounds[0] + delimiter.len()..bounds[1]].strip_prefix(b"\r\n")?;
+        let mut lines = [httparse::EMPTY_HEADER; 8];
+        let httparse::Status::Complete((length, lines)) = httparse::parse_headers(part, &mut lines).ok()?
+        else {
+            return None;
+        };
+        let disposition = lines.iter().find(|line| line.name.eq_ignore_ascii_case("content-disposition"))?;
+        let name = parameter(str::from_utf8(disposition.value).ok()?, "name")?;
+        let lines = lines.iter().filter(|line| !line.name.eq_ignore_ascii_case("content-length"));
+        let lines = lines.map(|line| (line.name.to_ascii_lowercase().into_bytes(), line.value.to_vec()));
+        let head = in_order_of_names(lines.map(|(name, value)| (name.clone(), join([name, value]))));
+        let value = json(&part[length..]).unwrap_or_else(|| part[length..].into());
+        Some((name.into(), join([head, value])))
+    };
+    Some(in_order_of_names(starts.windows(2).map(part).collect::<Option<Vec<_>>>()?.into_iter()))
+}
+
+fn parameter<'a>(parameters: &'a str, name: &str) -> Option<&'a str> {
+    let mut pairs = parameters.split(';').filter_map(|parameter| parameter.split_once('='));
+    pairs.find(|pair| pair.0.trim().eq_ignore_ascii_case(name)).map(|pair| pair.1.trim().trim_matches('"'))
+}
+
+/// An object or an array.
+fn json(content: &[u8]) -> Option<Vec<u8>> {
+    let content = content.strip_prefix("\u{feff}".as_bytes()).unwrap_or(content);
+    matches!(content.trim_ascii_start(), [b'{' | b'[', ..]).then_some(())?;
+    json_value(serde_json::from_slice(content).ok()?, 0).ok()
+}
+
+fn json_value(value: &RawValue, depth: usize) -> serde_json::Result<Vec<u8>> {
+    let text = value.get();
+    let (kind, content) = match text.as_bytes()[0] {
+        _ if depth == MAX_DEPTH => (b'?', text.into()),
+        b'{' => {
+            let mut members = serde_json::Deserializer::from_str(text).deserialize_map(Members)?;
+            members.sort_by(|a, b| a.0.cmp(&b.0));
+            let member = |(name, value): (String, _)| Ok(join([name.into(), json_value(value, depth + 1)?]));
+            (b'{', join(members.into_iter().map(member).collect::<serde_json::Result<Vec<_>>>()?))
+        }
+        b'[' => {
+            let items = serde_json::from_str::<Vec<&RawValue>>(text)?.into_iter();
+            (b'[', join(items.map(|item| json_value(item, depth + 1)).collect::<Result<Vec<_>, _>>()?))
+        }
+        b'"' => (b'"', serde_json::from_str::<String>(text)?.into()),
+        b'-' | b'0'..=b'9' => (b'0', number(text).unwrap_or_else(|| text.into()).into()),
+        _ => (b'?', text.into()),
+    };
+    Ok([&[kind], &content[..]].concat())
+}
+
+/// Every digit counts, as a float would make two large amounts one.
+fn number(text: &str) -> Option<String> {
+    let (digits, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (sign, digits) = digits.split_at(usize::from(digits.starts_with('-')));
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let digits = [whole, fraction].concat();
+    let significant = digits.trim_end_matches('0');
+    let exponent = i64::from(exponent.parse::<i32>().ok()?) + (digits.len() - significant.len()) as i64
+        - fraction.len() as i64;
+    Some(match significant.trim_start_matches('0') {
+        "" => "0".into(),
+        significant => format!("{sign}{significant}e{exponent}"),
+    })
+}
+
+/// Reads an object with all of its members. Parsers differ in which of two with one name they keep.
+struct Members;
+
+impl<'de> Visitor<'de> for Members {
+    type Value = Vec<(String, &'de RawValue)>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<Self::Value, M::Error> {
+        std::iter::from_fn(|| map.next_entry().transpose()).collect()
+    }
+}
+
+/// Each part goes in with its length, so no two lists give the same bytes.
+fn join(parts: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
+    let mut joined = Vec::new();
+    for part in parts {
+        joined.extend((part.len() as u32).to_be_bytes());
+        joined.extend(part);
+    }
+    joined
+}

@@ -1,0 +1,101 @@
+//! An edge on a ledger that 0.1.0 wrote, and the rows that it leaves for 0.1.0 edges beside it.
+
+use larkwire::payment::Verdict::{Replayed, Taken, Unknown};
+use larkwire_ledger::operator::{Entry, Operator, Resolution};
+use tempfile::TempDir;
+
+use crate::support::{Mock, Site, folder, one_route, payment, request, with};
+
+/// A folder whose `ledger.db` is that ledger.
+pub(crate) fn format_1() -> TempDir {
+    let folder = folder();
+    let ledger = rusqlite::Connection::open(folder.path().join("ledger.db")).unwrap();
+    ledger.execute_batch(include_str!("format-1.sql")).unwrap();
+    folder
+}
+
+async fn upgraded(rules: &str) -> (Site, Mock, Operator) {
+    let (folder, mut backend) = (format_1(), Mock::start());
+    backend.always("paid again");
+    let operator = Operator::open(folder.path().join("ledger.db").to_str().unwrap()).await.unwrap();
+    (Site::start_in(folder, &one_route(&[&backend.url], rules)).await, backend, operator)
+}
+
+fn both_spellings(key: &str) -> [String; 2] {
+    [key.into(), format!("\"{key}\"")]
+}
+
+fn crash(key: &str) -> http::Request<larkwire::Body> {
+    request("POST", "/crash", &[("idempotency-key", key), ("authorization", "Bearer ann")], "10 EUR")
+}
+
+#[tokio::test]
+async fn a_key_that_was_stored_in_either_spelling_is_found_by_both() {
+    let (site, backend, mut operator) = upgraded("").await;
+    for key in ["settled-in-quotes", "settled-with-none"].into_iter().flat_map(both_spellings) {
+        let replay = site.ask(with(payment(), &[("idempotency-key", &key)])).await;
+        assert_eq!((replay.gist(), &*replay.body), ((201, Some(Replayed)), "paid"), "{key}");
+        let mut entries = async || operator.find(key.as_bytes()).await.unwrap();
+        crate::support::eventually(&key, async || {
+            matches!(entries().await[..], [Entry::Settled { status: 201, .. }])
+        })
+        .await;
+    }
+    for key in both_spellings("doubted-in-quotes") {
+        assert_eq!(site.ask(crash(&key)).await.verdict, Some(Unknown));
+    }
+    assert_eq!(backend.requests(), 0);
+}
+
+#[tokio::test]
+async fn a_doubt_in_quotes_is_taken_over_once_by_the_bare_key() {
+    let (site, backend, mut operator) = upgraded("backend_deduplicates = true").await;
+    let [bare, quoted] = both_spellings("doubted-in-quotes");
+    assert_eq!(site.ask(crash(&bare)).await.gist(), (200, None));
+    assert_eq!((site.ask(crash(&quoted)).await.verdict, backend.requests()), (Some(Replayed), 1));
+    assert!(operator.list().await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn a_new_key_in_quotes_is_also_where_an_old_edge_looks_and_is_settled_as_one() {
+    let (site, mut backend) = Site::with_mock("running_wait = '1h'").await;
+    let [bare, quoted] = both_spellings("doubted-in-quotes");
+    let first = site.send(crash(&quoted));
+    drop(backend.next().await);
+    first.await.unwrap();
+    assert_eq!(site.ask(crash(&bare)).await.verdict, Some(Unknown));
+
+    let claims = |folder: &TempDir| -> Vec<Vec<u8>> {
+        let ledger = rusqlite::Connection::open(folder.path().join("ledger.db")).unwrap();
+        let mut ids = ledger.prepare("SELECT id FROM claims").unwrap();
+        ids.query_map([], |row| row.get(0)).unwrap().map(Result::unwrap).collect()
+    };
+    assert!(claims(&site.folder).contains(&claims(&format_1())[0]));
+
+    let mut operator = Operator::open(site.folder.path().join("ledger.db").to_str().unwrap()).await.unwrap();
+    let [claim] = operator.list().await.unwrap().try_into().unwrap();
+    assert_eq!(claim.key.text(), bare.as_bytes());
+    operator.resolve(&claim, Resolution::DidNotRun { destroyed_machine: None }).await.unwrap();
+    assert!(claims(&site.folder).is_empty());
+}
+
+#[tokio::test]
+async fn an_old_record_opens_to_its_caller_and_not_to_a_shared_cookie() {
+    let (site, backend, _) = upgraded("").await;
+    let language = [("idempotency-key", "known-by-language"), ("cookie", "lang=en")];
+    for (key, secret, verdict) in
+        [("bob", "the-secret-of-bob", Taken), ("ann", "the-secret-of-ann", Replayed)]
+    {
+        let caller = [("x-api-key", key), ("larkwire-secret", secret)];
+        assert_eq!(
+            site.ask(with(request("POST", "/pay", &language, "10 EUR"), &caller)).await.verdict,
+            Some(verdict)
+        );
+    }
+    let all_three =
+        [("idempotency-key", "known-by-all-three"), ("cookie", "lb=1; lang=en"), ("x-api-key", "ann")];
+    assert_eq!(
+        (site.ask(with(payment(), &all_three)).await.verdict, backend.requests()),
+        (Some(Replayed), 0)
+    );
+}
