@@ -51,6 +51,9 @@ pub(crate) struct Args {
     /// At the end, send every payment again from its handle, so that the history shows whether it is replayed
     #[arg(long, requires = "history")]
     audit: bool,
+    /// Let the client draw each payment's key, so that it can steer it to a shard that works
+    #[arg(long)]
+    client_keys: bool,
     /// How many threads run the phones [default: one for every 150, up to half of the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -99,6 +102,7 @@ impl Args {
             mint_ids,
             warm_up: if cold { Duration::ZERO } else { warm_up },
             audit: self.audit,
+            client_keys: self.client_keys,
             history: history.transpose()?.map(Arc::new),
             threads,
             sockets: files.min(self.sockets),

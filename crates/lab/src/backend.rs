@@ -84,17 +84,15 @@ impl Backend {
                 fingerprinter.body(piece);
             }
         }
-        let fingerprint = fingerprinter.finish();
+        let executed = Executed::new(&head, &fingerprinter);
 
         let mut response = Response::builder()
             .header(CONTENT_TYPE, HeaderValue::from_static("text/plain"))
-            .header(RECEIVED, fingerprint.to_string());
-        let mut executed = Executed { fingerprint, key: history::key_of(&head.headers), execution: None };
+            .header(RECEIVED, executed.fingerprint.to_string());
         let pause = (executed.key.is_some() && !self.payment_time.is_zero()).then_some(self.payment_time / 2);
         OptionFuture::from(pause.map(sleep)).await;
-        if let Some(key) = &executed.key {
+        if let Some((key, execution)) = executed.key.as_ref().zip(executed.execution.as_ref()) {
             *self.executions.lock().entry(key.clone()).or_default() += 1;
-            let execution = executed.execution.insert(format!("{:016x}", rand::random::<u64>()));
             response = response.header(EXECUTION, execution.as_str());
         }
         if let Some(history) = &self.history {

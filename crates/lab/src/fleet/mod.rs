@@ -59,6 +59,8 @@ pub struct Options {
     pub warm_up: Duration,
     /// At the end, send every payment again from its handle.
     pub audit: bool,
+    /// Drop the workload's idempotency keys, so that each payment gets one from its client, which can steer it.
+    pub client_keys: bool,
     /// Where to record every call. Start it with [`history_role`].
     pub history: Option<Arc<history::Writer>>,
     /// How many threads run the phones.
@@ -146,6 +148,7 @@ impl Options {
             mint_ids: false,
             warm_up: WARM_UP,
             audit: false,
+            client_keys: false,
             history: None,
             threads: 1,
             sockets: 512,

@@ -4,17 +4,18 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use http::HeaderValue;
 use http::uri::Authority;
-use http::{HeaderValue, Method};
 use http_body_util::BodyExt;
-use larkwire::client::Client;
+use larkwire::client::{Client, Keyed};
 use larkwire::payment::{self, Handle, Verdict};
 use larkwire::{Body, Error, Field, HeaderBytes, HeaderList};
 
 use crate::backend::{EXECUTION, RECEIVED};
-use crate::history::{self, Ended, Event, Fingerprint, Outcome, Purpose, Response, Writer, millis};
+use crate::history::{self, Drawn, Ended, Event, Fingerprint, Outcome, Purpose, Response, Writer, millis};
 use crate::report::Ending;
-use crate::workload::Request;
+use crate::workload::{Class, Request};
 
 /// A client, and the name under which a history knows it.
 #[derive(Clone, Debug)]
@@ -51,7 +52,7 @@ pub struct Finished {
     pub verdict: Option<Verdict>,
     /// What the request's headers cost, if it was answered.
     pub header_bytes: Option<HeaderBytes>,
-    /// The handle that [`Handling::Take`] took.
+    /// The handle that [`Handling::Take`] took, or else the one that the call ended with.
     pub handle: Option<Handle>,
 }
 
@@ -70,6 +71,16 @@ impl Phone {
         let fingerprint = Fingerprint::of(message.method(), message.uri(), message.headers(), body);
         let purpose = if let Handling::Again(_, purpose) = handling { purpose } else { Purpose::First };
         let key = history::key_of(message.headers());
+        // A request with no key may get one from the client, which the backend's fingerprint then covers.
+        let may_get_key = key.is_none() && !request.method.is_safe();
+        let with_key =
+            |handle: &Handle| may_get_key.then(|| under(handle, &request.to_http(self.authority.clone())));
+        let (fingerprint, key) = match handling {
+            Handling::Again(handle, _) if let Some(drawn) = with_key(handle) => {
+                (drawn.fingerprint, Some(drawn.key))
+            }
+            _ => (fingerprint, key),
+        };
         let entry = self.history.as_ref().map(|log| (log, log.sent(self.number, fingerprint, key, purpose)));
 
         let mut finished = Finished {
@@ -80,6 +91,7 @@ impl Phone {
             handle: None,
         };
         let mut watch = Stopwatch { last: Instant::now(), head: None, stall: Duration::ZERO };
+        let mut used = None;
         let exchange = async {
             if matches!(handling, Handling::Take) {
                 finished.handle = Some(self.client.prepare(&mut message).await?);
@@ -90,21 +102,33 @@ impl Phone {
                 Handling::Again(handle, _) => self.client.resume(handle, message).await?,
                 Handling::None | Handling::Take => self.client.send(message).await?,
             };
+            used = response.extensions().get::<Handle>().cloned();
             finished.read(request, response, &mut watch).await
         };
         finished.outcome = match exchange.await {
             Ok(response) => Outcome::Response(response),
             Err(error) => {
                 watch.lap();
+                used = error.handle().cloned();
                 match error.outcome() {
                     larkwire::Outcome::NotProcessed => Outcome::NotProcessed(error.to_string()),
                     larkwire::Outcome::OutcomeUnknown => Outcome::Unknown(error.to_string()),
                 }
             }
         };
+        finished.handle = finished.handle.or(used);
+        let drawn =
+            finished.handle.as_ref().filter(|_| !matches!(handling, Handling::Again(..))).and_then(with_key);
+        finished.fingerprint = drawn.as_ref().map_or(fingerprint, |drawn| drawn.fingerprint);
         if let Some((log, id)) = entry {
             let (head_ms, stall_ms) = (millis(watch.head.unwrap_or_default()), millis(watch.stall));
-            log.record(&Event::Ended(Ended { id, head_ms, stall_ms, outcome: finished.outcome.clone() }));
+            log.record(&Event::Ended(Ended {
+                id,
+                head_ms,
+                stall_ms,
+                outcome: finished.outcome.clone(),
+                drawn,
+            }));
         }
         finished
     }
@@ -116,6 +140,9 @@ impl Phone {
 
     fn message(&self, request: &Request) -> http::Request<Body> {
         let mut message = request.to_http(self.authority.clone()).map(Body::from);
+        if needs_drawn_key(request) {
+            message.extensions_mut().insert(Keyed);
+        }
         // A map keeps the order of the list unless a name repeats.
         if message.headers().keys_len() < request.headers.len() {
             let fields = request.headers.iter().map(|(name, value)| Field::new(name.clone(), value.clone()));
@@ -125,14 +152,18 @@ impl Phone {
     }
 }
 
-/// Gives a POST or PATCH the key that the client would otherwise add unseen, so that the fingerprint covers it.
-pub(super) fn add_missing_key(request: &mut Request) {
-    if [Method::POST, Method::PATCH].contains(&request.method)
-        && request.header(payment::KEY.as_str()).is_none()
-    {
-        request
-            .headers
-            .push((payment::KEY.as_str().to_owned().into(), uuid::Uuid::new_v4().to_string().into()));
+/// Whether the app takes `request` for a payment and leaves its key to the client.
+pub(super) fn needs_drawn_key(request: &Request) -> bool {
+    request.class == Class::Payment && request.header(payment::KEY.as_str()).is_none()
+}
+
+/// The request as it leaves the client under `handle`.
+fn under(handle: &Handle, request: &http::Request<Bytes>) -> Drawn {
+    let mut headers = request.headers().clone();
+    headers.insert(payment::KEY, handle.key().clone());
+    Drawn {
+        key: history::key_of(&headers).unwrap_or_default(),
+        fingerprint: Fingerprint::of(request.method(), request.uri(), &headers, request.body()),
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::time::{sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::phone::add_missing_key;
+use super::phone::needs_drawn_key;
 use super::{Finished, Handling, Observation, Options, Phone, Progress, Tower};
 use crate::history::Purpose;
 use crate::report::{Ending, LinkBytes, Payments, Recorder, Report};
@@ -143,7 +143,9 @@ impl Shift {
         let timetable = async {
             for mut request in timetable {
                 sleep_until((self.epoch + request.at).into()).await;
-                add_missing_key(&mut request);
+                if self.options.client_keys && request.class == Class::Payment {
+                    request.headers.retain(|(name, _)| name != payment::KEY.as_str());
+                }
                 requests.spawn(self.clone().send(rider.clone(), request));
             }
         };
@@ -152,12 +154,16 @@ impl Shift {
 
     async fn send(self: Arc<Self>, rider: Arc<Rider>, request: Request) {
         let due = self.epoch + request.at;
-        let key = request.header(payment::KEY.as_str());
+        // The tally needs a name for each payment, and the client's key is not known yet.
+        let stand_in = needs_drawn_key(&request).then(|| Bytes::from(uuid::Uuid::new_v4().to_string()));
+        let key = request.header(payment::KEY.as_str()).or(stand_in.as_ref());
         self.tally.lock().start(&request, key, due);
         let mut open =
             Open { tally: &self.tally, class: request.class, at: request.at, ending: Ending::Unfinished };
 
-        let handling = if self.options.audit && key.is_some() { Handling::Take } else { Handling::None };
+        // A handle that is taken first cannot be steered, so the audit of a client's key starts from the last one.
+        let takes_handle = self.options.audit && key.is_some() && stand_in.is_none();
+        let handling = if takes_handle { Handling::Take } else { Handling::None };
         let first_edge = self.options.observer.as_ref().and_then(|_| rider.phone.edge());
         let finished = rider.phone.call(&request, handling).await;
         open.ending = finished.ending(due.elapsed());
@@ -173,7 +179,8 @@ impl Shift {
         }
         let purpose = if finished.is_confirmed() { Purpose::Audit } else { Purpose::Resume };
         // Without a stamp nothing deduplicates the payment, and sending it again would run it again.
-        if let Some(handle) = finished.handle.filter(|handle| handle.stamp().is_some()) {
+        if let Some(handle) = finished.handle.filter(|handle| self.options.audit && handle.stamp().is_some())
+        {
             rider.receipts.lock().push((request, handle, purpose));
         }
     }

@@ -14,8 +14,8 @@ use anyhow::{Context, bail, ensure};
 use rustc_hash::FxHashMap;
 
 use super::{
-    Ended, Event, Executed, Findings, Fingerprint, Outcome, Purpose, Response, Role, Rule, Sent, VERSION,
-    Violation,
+    Drawn, Ended, Event, Executed, Findings, Fingerprint, Outcome, Purpose, Response, Role, Rule, Sent,
+    VERSION, Violation,
 };
 
 /// How late a deadline may fire. It allows for a busy process, not for the network.
@@ -46,17 +46,23 @@ pub struct Checker {
     /// Successes that did not say what the backend received, which only another backend may do.
     unattested: Vec<Place>,
     keys: BTreeMap<String, Key>,
+    /// Executions that HTTP lets nobody repeat, and whose key if any is not the app's, by what the app sent.
+    unrepeatable: FxHashMap<Fingerprint, Vec<(Place, Option<String>)>>,
 }
 
 /// What is known about the requests with one fingerprint. A workload may hold the same request many times.
 #[derive(Default)]
 struct Fate {
     executed: bool,
-    may_have_run: bool,
+    /// How many calls it is known from, and how many of those may have run.
+    calls: u32,
+    may_have_run: u32,
 }
 
 #[derive(Default)]
 struct Key {
+    /// Whether an app chose it, and not its client.
+    is_the_apps: bool,
     calls: Vec<Call>,
     executions: Vec<(Place, Executed)>,
 }
@@ -105,7 +111,9 @@ impl Checker {
                 (Some(Role::Phones { head_limit_ms, stall_limit_ms }), Event::Ended(ended)) => {
                     self.check_deadlines(&place, &ended, head_limit_ms, stall_limit_ms);
                     match open.remove(&ended.id) {
-                        Some((_, sent)) => self.add_call(Call { place, sent, outcome: ended.outcome }),
+                        Some((_, sent)) => {
+                            self.add_call(Call { place, sent, outcome: ended.outcome }, ended.drawn)
+                        }
                         None => self.violate(Rule::EndsOnce, &place, "ends a request that is not open"),
                     }
                 }
@@ -118,16 +126,17 @@ impl Checker {
         ensure!(role.is_some(), "{name} is empty");
         for (place, sent) in open.into_values() {
             self.violate(Rule::EndsOnce, &place, "the request never ended");
-            self.add_call(Call { place, sent, outcome: Outcome::Cancelled });
+            self.add_call(Call { place, sent, outcome: Outcome::Cancelled }, None);
         }
         Ok(())
     }
 
     /// Judges everything that was read.
     pub fn finish(mut self) -> Findings {
+        self.check_unrepeatable();
         for (place, fingerprint) in std::mem::take(&mut self.not_processed) {
             let fate = &self.requests[&fingerprint];
-            if fate.executed && !fate.may_have_run {
+            if fate.executed && fate.may_have_run == 0 {
                 self.violate(Rule::NotProcessed, &place, "a backend executed this request");
             }
         }
@@ -174,19 +183,54 @@ impl Checker {
         }
     }
 
-    fn add_call(&mut self, call: Call) {
-        let Call { place, sent, outcome } = &call;
-        let fate = self.requests.entry(sent.fingerprint).or_default();
-        match outcome {
-            Outcome::NotProcessed(_) => self.not_processed.push((place.clone(), sent.fingerprint)),
-            Outcome::Unknown(_) | Outcome::Cancelled => fate.may_have_run = true,
-            Outcome::Response(response) => {
-                fate.may_have_run = true;
-                self.check_exact(place, sent, response);
+    fn add_call(&mut self, mut call: Call, drawn: Option<Drawn>) {
+        let is_the_apps = call.sent.key.is_some() && call.sent.purpose == Purpose::First;
+        self.add_fate(&call);
+        if let Some(Drawn { key, fingerprint }) = drawn {
+            call.sent = Sent { key: Some(key), fingerprint, ..call.sent };
+            self.requests.entry(fingerprint).or_default().may_have_run += u32::from(call.may_have_run());
+        }
+        if let Outcome::Response(response) = &call.outcome {
+            self.check_exact(&call.place, &call.sent, response);
+        }
+        if let Some(key) = call.sent.key.clone() {
+            let key = self.keys.entry(key).or_default();
+            key.is_the_apps |= is_the_apps;
+            key.calls.push(call);
+        }
+    }
+
+    fn add_fate(&mut self, call: &Call) {
+        let fate = self.requests.entry(call.sent.fingerprint).or_default();
+        fate.calls += 1;
+        fate.may_have_run += u32::from(call.may_have_run());
+        if !call.may_have_run() {
+            self.not_processed.push((call.place.clone(), call.sent.fingerprint));
+        }
+    }
+
+    /// A key cannot show that a call ran twice if each run had a key of its own, as after steering, or had none, as
+    /// after a hedge or a replay of early data. So runs are also counted against the calls that could cause them.
+    fn check_unrepeatable(&mut self) {
+        for (name, key) in self.keys.iter().filter(|(_, key)| !key.is_the_apps) {
+            let Some((place, Executed { keyless: Some(sent), .. })) = key.executions.first() else {
+                continue;
+            };
+            // The first call may have been denied, and the key have run when its handle was resumed.
+            let first = key.calls.iter().find(|call| call.sent.purpose == Purpose::First);
+            if first.is_none_or(Call::may_have_run) {
+                self.unrepeatable.entry(*sent).or_default().push((place.clone(), Some(name.clone())));
             }
         }
-        if let Some(key) = sent.key.clone() {
-            self.keys.entry(key).or_default().calls.push(call);
+        for (sent, runs) in std::mem::take(&mut self.unrepeatable) {
+            let Some(fate) = self.requests.get_mut(&sent).filter(|fate| fate.calls > 0) else { continue };
+            fate.executed = true;
+            for (place, key) in runs.iter().skip(fate.may_have_run.max(1) as usize) {
+                self.findings.payments.executed_twice += u64::from(key.is_some());
+                let (first, first_key) = &runs[0];
+                let under = first_key.as_ref().map_or("with no key".into(), |key| format!("under key {key}"));
+                self.violate(Rule::AtMostOnce, place, format_args!("its call also ran {under} at {first}"));
+            }
         }
     }
 
@@ -210,6 +254,8 @@ impl Checker {
         self.requests.entry(executed.fingerprint).or_default().executed = true;
         if let Some(key) = executed.key.clone() {
             self.keys.entry(key).or_default().executions.push((place, executed));
+        } else if executed.unrepeatable {
+            self.unrepeatable.entry(executed.fingerprint).or_default().push((place, None));
         }
     }
 
@@ -320,6 +366,10 @@ impl Key {
 }
 
 impl Call {
+    fn may_have_run(&self) -> bool {
+        !matches!(self.outcome, Outcome::NotProcessed(_))
+    }
+
     /// The response, if it tells the caller that the payment ran.
     fn confirmation(&self) -> Option<&Response> {
         match &self.outcome {

@@ -29,7 +29,7 @@ pub struct Payments {
     pub confirmed: u64,
     /// Those that a backend executed.
     pub executed: u64,
-    /// Those that a backend executed more than once.
+    /// Those that a backend executed more than once, or for a call that had run under another key.
     pub executed_twice: u64,
     /// Confirmed ones that an audit asked for again and got.
     pub replayed_in_audit: u64,
@@ -45,7 +45,7 @@ pub enum Rule {
     EndsOnce,
     /// Every header list and body was exact.
     Exact,
-    /// No key was executed twice.
+    /// No key was executed twice, and no call to POST or PATCH under two keys or under none.
     AtMostOnce,
     /// All responses for a key agree.
     Agreement,
@@ -85,7 +85,7 @@ impl Rule {
         match self {
             Self::EndsOnce => "every request ended exactly once, within its deadline",
             Self::Exact => "every header list and body was exact",
-            Self::AtMostOnce => "no key was executed twice",
+            Self::AtMostOnce => "no key, and no call to POST or PATCH, was executed twice",
             Self::Agreement => "all responses for a key agree",
             Self::ConfirmedRan => "every confirmed payment was executed",
             Self::Replayable => "every confirmed payment could be replayed",

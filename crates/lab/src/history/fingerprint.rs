@@ -7,6 +7,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::header::COOKIE;
 use http::{HeaderMap, HeaderName, Method, Uri};
+use larkwire::payment::KEY;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
@@ -20,7 +21,11 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 pub struct Fingerprint(u64);
 
 /// Works out a [`Fingerprint`] as the body arrives.
-pub struct Fingerprinter(Xxh3Default);
+pub struct Fingerprinter {
+    whole: Xxh3Default,
+    /// For a request with an idempotency key: the same without it.
+    keyless: Option<Box<Xxh3Default>>,
+}
 
 /// The text is not a [`Fingerprint`].
 #[derive(Debug, thiserror::Error)]
@@ -43,19 +48,29 @@ impl Fingerprinter {
         let request_line = chain(chain(0, method.as_str().as_bytes()), target.as_bytes());
         let names = headers.keys().filter(|name| is_end_to_end(name));
         let head = names.fold(request_line, |sum, name| sum.wrapping_add(digest_values(name, headers)));
-        let mut hasher = Xxh3Default::new();
-        hasher.update(&head.to_le_bytes());
-        Self(hasher)
+        let start = |head: u64| {
+            let mut hasher = Xxh3Default::new();
+            hasher.update(&head.to_le_bytes());
+            hasher
+        };
+        let keyless = headers.contains_key(KEY).then(|| head.wrapping_sub(digest_values(&KEY, headers)));
+        Self { whole: start(head), keyless: keyless.map(start).map(Box::new) }
     }
 
     /// Adds the next piece of the body.
     pub fn body(&mut self, piece: &[u8]) {
-        self.0.update(piece);
+        self.whole.update(piece);
+        self.keyless.iter_mut().for_each(|keyless| keyless.update(piece));
     }
 
     /// The fingerprint of everything added.
     pub fn finish(&self) -> Fingerprint {
-        Fingerprint(self.0.digest())
+        Fingerprint(self.whole.digest())
+    }
+
+    /// The fingerprint that a keyed request would have with no key, as it has when the app hands it to the client.
+    pub fn keyless(&self) -> Option<Fingerprint> {
+        self.keyless.as_ref().map(|keyless| Fingerprint(keyless.digest()))
     }
 }
 

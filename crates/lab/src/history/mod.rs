@@ -71,7 +71,7 @@ pub struct Sent {
     pub phone: u32,
     /// What was sent.
     pub fingerprint: Fingerprint,
-    /// The idempotency key.
+    /// The idempotency key, unless that is left to the client.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<String>,
     /// How the call relates to earlier ones with the key.
@@ -103,6 +103,18 @@ pub struct Ended {
     pub stall_ms: u64,
     /// How it ended.
     pub outcome: Outcome,
+    /// The key that the client drew for it, the last if there were several.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drawn: Option<Drawn>,
+}
+
+/// A key that the client added to a call.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Drawn {
+    /// The key.
+    pub key: String,
+    /// What was sent, the key included.
+    pub fingerprint: Fingerprint,
 }
 
 /// How a call ended.
@@ -148,6 +160,26 @@ pub struct Executed {
     /// A random name for this execution of the key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub execution: Option<String>,
+    /// What the app sent if the client added the key: see [`Fingerprinter::keyless`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keyless: Option<Fingerprint>,
+    /// Whether its method is one that HTTP lets nobody repeat, such as POST.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unrepeatable: bool,
+}
+
+impl Executed {
+    /// An execution of the request that `fingerprinter` has read whole.
+    pub fn new(head: &http::request::Parts, fingerprinter: &Fingerprinter) -> Self {
+        let key = key_of(&head.headers);
+        Self {
+            fingerprint: fingerprinter.finish(),
+            execution: key.as_ref().map(|_| format!("{:016x}", rand::random::<u64>())),
+            key,
+            keyless: fingerprinter.keyless(),
+            unrepeatable: !head.method.is_idempotent(),
+        }
+    }
 }
 
 /// Writes one history, from any number of threads.

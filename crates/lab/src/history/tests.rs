@@ -37,7 +37,8 @@ fn answer(request: u64, execution: Option<&str>) -> Outcome {
 
 fn executed(request: u64, execution: Option<&str>) -> Event {
     let key = execution.map(|_| "k".into());
-    Event::Executed(Executed { fingerprint: fingerprint(request), key, execution: execution.map(Into::into) })
+    let (fingerprint, execution) = (fingerprint(request), execution.map(Into::into));
+    Event::Executed(Executed { fingerprint, key, execution, keyless: None, unrepeatable: false })
 }
 
 impl Story {
@@ -64,7 +65,7 @@ impl Story {
                 key,
                 purpose,
             }));
-            phones.push(Event::Ended(Ended { id, head_ms: 30_000, stall_ms: 10_000, outcome }));
+            phones.push(Event::Ended(Ended { id, head_ms: 30_000, stall_ms: 10_000, outcome, drawn: None }));
         }
         let begin = Event::Begin { version: VERSION, writer: Role::Backend };
         Self { phones, backend: vec![begin, executed(TILE, None), executed(PAYMENT, Some("run"))] }

@@ -1,6 +1,7 @@
 //! The real client against real servers, over emulated links, in virtual time.
 
 mod city;
+mod double_runs;
 mod failover;
 mod metrics;
 mod network;
@@ -8,6 +9,7 @@ mod one_phone;
 mod order;
 mod payments;
 mod retries;
+mod steering;
 mod suspension;
 mod suspicion;
 mod world;
