@@ -52,6 +52,7 @@ struct Message {
 /// The reader is private to a module of this name.
 #[path = "../../crates/edge/src/backend/http1"]
 mod backend {
+    #[allow(dead_code, reason = "tunnels are not fuzzed")]
     mod response;
 
     use crate::Message;

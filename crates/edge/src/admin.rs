@@ -86,11 +86,11 @@ fn read_workers(edge: &Running, snapshot: &Snapshot) {
         routes.iter().for_each(|route| route.meter.flush());
         let mut seen = BTreeSet::new();
         for pool in routes.iter().map(|route| &route.pool).filter(|pool| seen.insert(&pool.name)) {
-            for lane in pool.lanes() {
-                let labels = [&pool.name, &lane.backend.name];
-                up.with_label_values(&labels).set((lane.backend.health() == Health::Up).into());
-                waiting.with_label_values(&labels).add(lane.waiting() as i64);
-                open.with_label_values(&labels).add(lane.open() as i64);
+            for upstream in pool.upstreams() {
+                let labels = [&pool.name, &upstream.backend.name];
+                up.with_label_values(&labels).set((upstream.backend.health() == Health::Up).into());
+                waiting.with_label_values(&labels).add(upstream.waiting() as i64);
+                open.with_label_values(&labels).add(upstream.open() as i64);
             }
         }
     }

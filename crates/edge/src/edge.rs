@@ -16,7 +16,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use crate::admin;
-use crate::backend::{self, Lane, Pool};
+use crate::backend::{self, Pool, Upstream};
 use crate::config::Config;
 use crate::head::Head;
 use crate::metrics::Metrics;
@@ -144,13 +144,12 @@ fn bind(config: &Config, workers: usize, stamp: Option<Stamp>) -> io::Result<Lis
 /// Gives each worker its own routes and connections, over backends that all of them share.
 fn install_routes(config: &Config, workers: &[Arc<Mutex<Live>>], metrics: &Metrics) {
     let backends = config.pools.iter().map(|(name, pool)| {
-        let start = |url| backend::start(url, pool, metrics.backend_failures(name, url), workers.len());
-        (name.as_str(), pool.settings.backends.iter().map(start).collect())
+        (name.as_str(), backend::start(pool, |url| metrics.backend(name, url), workers.len()))
     });
     let backends: BTreeMap<&str, Vec<_>> = backends.collect();
     for (index, worker) in workers.iter().enumerate() {
-        let pool = |name, members: &[Vec<Arc<Lane>>]| {
-            Arc::new(Pool::new(name, members.iter().map(|lanes| lanes[index].clone()).collect()))
+        let pool = |name, members: &[Vec<Arc<Upstream>>]| {
+            Arc::new(Pool::new(name, members.iter().map(|upstreams| upstreams[index].clone()).collect()))
         };
         let pools = backends.iter().map(|(&name, members)| (name, pool(name, members))).collect();
         let live =

@@ -6,9 +6,9 @@ use std::io::Write;
 use std::net::IpAddr;
 
 use http::request::Parts;
-use http::uri::Authority;
-use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri};
-use larkwire::server::{Allowance, Interim, Peer, Protocol};
+use http::uri::{Authority, PathAndQuery};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, Uri};
+use larkwire::server::{Allowance, Interim, Peer, Protocol, RawTarget, Upgrade};
 use larkwire::{HeaderList, Sensitivity};
 
 use crate::headers::{self, Removed};
@@ -20,6 +20,10 @@ pub(crate) struct Head {
     pub(crate) method: Method,
     /// Absolute.
     pub(crate) uri: Uri,
+    /// The path and query as they came, where `uri` has had to escape them.
+    raw_target: Option<Box<RawTarget>>,
+    /// Present if the client asks for a WebSocket.
+    pub(crate) upgrade: Option<Upgrade>,
     /// The length that the phone declared. Framing is left out of the lines, as each connection adds its own.
     pub(crate) length: Option<u64>,
     pub(crate) takes_trailers: bool,
@@ -82,6 +86,9 @@ impl Head {
         Self {
             length: headers::content_length(&request.headers).filter(|_| !removed.has(b"content-length")),
             takes_trailers,
+            raw_target: request.extensions.get().cloned().map(Box::new),
+            upgrade: (request.extensions.get().cloned())
+                .filter(|_| request.method == Method::GET && headers::is_websocket(&request.headers)),
             interim: request.extensions.get().cloned(),
             allowance: request.extensions.get().cloned(),
             lines,
@@ -92,7 +99,31 @@ impl Head {
     /// A request of the edge's own, with no fields.
     pub(crate) fn bare(method: Method, uri: Uri) -> Self {
         let lines = Lines::default();
-        Self { method, uri, length: None, takes_trailers: false, interim: None, allowance: None, lines }
+        Self {
+            method,
+            uri,
+            raw_target: None,
+            upgrade: None,
+            length: None,
+            takes_trailers: false,
+            interim: None,
+            allowance: None,
+            lines,
+        }
+    }
+
+    /// The path and query, byte for byte.
+    pub(crate) fn target(&self) -> &[u8] {
+        let escaped = || self.uri.path_and_query().map_or("/", PathAndQuery::as_str).as_bytes();
+        self.raw_target.as_ref().map_or_else(escaped, |raw| &raw.0)
+    }
+
+    /// Gives the client a backend's 1xx response, if its protocol can carry one.
+    pub(crate) fn pass_on_interim(&self, mut response: Response<()>) {
+        if let Some(interim) = &self.interim {
+            headers::clean_response(&mut response);
+            interim.send(response);
+        }
     }
 
     /// The fields as HTTP/1.1 has them, less `host` and framing.

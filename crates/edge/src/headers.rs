@@ -5,7 +5,7 @@
 
 use std::time::SystemTime;
 
-use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, DATE, TE, TRANSFER_ENCODING};
+use http::header::{ACCEPT, CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, DATE, TE, TRANSFER_ENCODING, UPGRADE};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 
 /// The fields of one message that stop at the edge.
@@ -86,6 +86,17 @@ pub(crate) fn takes_trailers(headers: &HeaderMap) -> bool {
 /// Whether the body is a series of messages, which must pass at once and may pause for long.
 pub(crate) fn is_stream(headers: &HeaderMap) -> bool {
     is_event_stream(headers) || type_starts_with(headers, b"application/grpc")
+}
+
+/// Whether a request is answered with such a series.
+pub(crate) fn asks_for_stream(headers: &HeaderMap) -> bool {
+    is_stream(headers) || list(headers, ACCEPT).any(|kind| kind.eq_ignore_ascii_case(b"text/event-stream"))
+}
+
+/// Whether a request asks to switch to WebSocket (RFC 6455 section 4.1). No other protocol is let through, since
+/// one such as `h2c` would carry requests past the routes.
+pub(crate) fn is_websocket(headers: &HeaderMap) -> bool {
+    only(headers, UPGRADE).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"websocket"))
 }
 
 pub(crate) fn is_event_stream(headers: &HeaderMap) -> bool {

@@ -24,6 +24,7 @@ mod headers;
 mod log;
 mod metrics;
 mod payments;
+mod progress;
 mod proxy;
 mod refusal;
 mod routes;

@@ -25,6 +25,7 @@ use crate::head::Head;
 use crate::headers;
 use crate::metrics::Metrics;
 use crate::payments::{self, Keyed, Payments, Proof};
+use crate::progress::Progress;
 use crate::refusal::Refusal;
 use crate::routes::{Route, Routes};
 
@@ -145,8 +146,9 @@ impl Visit {
 
 impl Worker {
     async fn pay(&self, keyed: Box<Keyed>, head: Head, body: Body, route: Arc<Route>) -> Answer {
-        let read = timeout(*route.rules.body_timeout, payments::read_body(body, &head));
-        let (body, charge) = read.await.map_err(|_| Refusal::SLOW_BODY)??;
+        let (body, progress) = Progress::watch(body);
+        let read = progress.timeout(*route.rules.body_timeout, payments::read_body(body, &head));
+        let (body, charge) = read.await.ok_or(Refusal::SLOW_BODY)??;
         self.payments.clone().pay((keyed, head, body), route, charge).await
     }
 

@@ -30,6 +30,7 @@ refusals! {
     BAD_HOST: Invalid, 400, "bad_host", "Name exactly one host.";
     BAD_PATH: Invalid, 400, "bad_path", "The path has a dot segment, or spells a route's prefix in another way.";
     BAD_METHOD: Invalid, 501, "bad_method", "The edge opens no tunnels.";
+    BAD_UPGRADE: Invalid, 501, "bad_upgrade", "A WebSocket needs a backend that speaks HTTP/1.1.";
     BAD_BODY: Invalid, 400, "bad_body", "The request body broke off.";
     BAD_QUERY: Invalid, 400, "bad_query", "A larkwire-query is `stamp` or `status`, sent with OPTIONS.";
     NO_ROUTE: Invalid, 404, "no_route", "No route matches this host and path.";

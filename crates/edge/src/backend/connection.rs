@@ -1,23 +1,22 @@
 //! One connection to a backend, in either protocol.
 
 use std::io;
-use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::Response;
 use http::uri::Scheme;
-use http_body::{Body as _, Frame};
-use hyper::body::Incoming;
+use http_body::Frame;
 use larkwire::server::Allowance;
 use larkwire::{Body, BoxError};
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
+use super::expect::Expect;
 use super::http1::Http1;
-use super::http2::{Http2, WINDOW_BYTES};
+use super::http2::{Http2, Stream, WINDOW_BYTES};
 use super::transport::{Io, SendError};
 use crate::config::{BackendUrl, PoolConfig};
 use crate::head::Head;
@@ -32,7 +31,7 @@ pub(super) struct Dialer {
 /// The right to send one request, and then the source of its response's body.
 pub(super) enum Connection {
     Http1(Box<Http1>),
-    Http2(Http2, Option<Box<Incoming>>),
+    Http2(Http2, Option<Box<Stream>>),
 }
 
 impl Dialer {
@@ -74,14 +73,37 @@ impl Dialer {
 
 impl Connection {
     /// Sends a request, once, and waits for the response's head.
-    pub(super) async fn send(&mut self, head: &Head, body: Body) -> Result<Response<()>, SendError> {
+    pub(super) async fn send(
+        &mut self,
+        head: &Head,
+        body: Body,
+        expect: Expect,
+    ) -> Result<Response<()>, SendError> {
         match self {
-            Self::Http1(connection) => connection.send(head, body).await,
-            Self::Http2(connection, incoming) => {
-                // Boxed, or every request would carry the room for hyper's future.
-                let response = Box::pin(connection.send(head, body)).await?;
-                Ok(response.map(|body| *incoming = Some(Box::new(body))))
+            Self::Http1(connection) => connection.send(head, body, expect).await,
+            Self::Http2(connection, stream) => {
+                // Boxed, or every request would carry the room for it.
+                let (response, started) = Box::pin(connection.send(head, body)).await?;
+                *stream = Some(Box::new(started));
+                Ok(response)
             }
+        }
+    }
+
+    /// Whether some of the request has yet to be sent.
+    pub(super) fn is_uploading(&self) -> bool {
+        match self {
+            Self::Http1(connection) => connection.is_uploading(),
+            Self::Http2(_, stream) => stream.as_ref().is_some_and(|stream| stream.is_uploading()),
+        }
+    }
+
+    /// Sends the rest of the request, or as much as the backend takes before it declines more.
+    pub(super) async fn upload(&mut self) -> Result<(), BoxError> {
+        match self {
+            Self::Http1(connection) => connection.upload().await,
+            Self::Http2(_, Some(stream)) => stream.upload().await,
+            Self::Http2(_, None) => Ok(()),
         }
     }
 
@@ -94,11 +116,7 @@ impl Connection {
         match self {
             Self::Http1(connection) => connection.poll_frame(cx, allowance),
             Self::Http2(_, None) => Poll::Ready(Ok(None)),
-            Self::Http2(_, Some(body)) => {
-                let frame = ready!(Pin::new(&mut **body).poll_frame(cx)).transpose()?;
-                // A chunk is kept until the phone acknowledges it, and would keep hyper's read buffer with it.
-                Poll::Ready(Ok(frame.map(|frame| frame.map_data(|chunk| Bytes::copy_from_slice(&chunk)))))
-            }
+            Self::Http2(_, Some(stream)) => stream.poll_frame(cx),
         }
     }
 
@@ -106,7 +124,7 @@ impl Connection {
     pub(super) fn remaining(&self) -> Option<u64> {
         match self {
             Self::Http1(connection) => connection.remaining(),
-            Self::Http2(_, body) => body.as_ref()?.size_hint().exact(),
+            Self::Http2(_, stream) => stream.as_ref()?.remaining(),
         }
     }
 
@@ -114,7 +132,7 @@ impl Connection {
     pub(super) fn has_ended(&self) -> bool {
         match self {
             Self::Http1(connection) => connection.remaining() == Some(0),
-            Self::Http2(_, body) => body.as_ref().is_none_or(|body| body.is_end_stream()),
+            Self::Http2(_, stream) => stream.as_ref().is_none_or(|stream| stream.has_ended()),
         }
     }
 

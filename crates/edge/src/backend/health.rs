@@ -1,23 +1,26 @@
 //! Takes a dead backend out of its pool, and brings it back.
 //!
-//! A failed request may be that request's own fault, and a silent second may be a long poll. So these only
-//! make a backend suspect, and a probe decides. A failed connection takes it out at once.
+//! A failed request may be that request's own fault, and silence may be a long poll. So these only make a backend
+//! suspect, and a probe decides. A failed connection takes it out at once.
 
 use std::fmt::Display;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::time::Duration;
 
 use http::Method;
 use larkwire::Body;
-use prometheus::IntCounter;
 use tokio::time::timeout;
 
-use super::connection::Dialer;
+use super::connection::{Connection, Dialer};
+use super::descriptors;
+use super::expect::{Endpoint, Endpoints, Expect};
 use super::transport::SendError;
 use crate::config::{BackendUrl, PoolConfig, PoolSettings};
 use crate::head::Head;
+use crate::metrics::BackendMeter;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -25,15 +28,26 @@ pub(crate) struct Backend {
     pub(crate) name: String,
     pub(super) dialer: Dialer,
     pub(super) settings: PoolSettings,
+    pub(super) endpoints: Endpoints,
+    pub(super) meter: BackendMeter,
+    /// By its probes and connections alone.
     health: AtomicU8,
+    ejected: AtomicBool,
+    /// Which requests may take the one trial that an ejected backend is due.
+    trial: AtomicU8,
     suspect: AtomicBool,
-    failures: IntCounter,
 }
+
+const NO_TRIAL: u8 = 0;
+const SAFE_TRIAL: u8 = 1;
+const ANY_TRIAL: u8 = 2;
 
 /// Ordered from the first choice to the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
     Up,
+    /// It is alive, but much worse than its peers.
+    Ejected,
     /// It takes connections, but failed its probe.
     Failing,
     /// It takes no connections.
@@ -41,65 +55,125 @@ pub(crate) enum Health {
 }
 
 impl Backend {
-    pub(super) fn new(url: &BackendUrl, pool: &PoolConfig, failures: IntCounter) -> Self {
+    pub(super) fn new(url: &BackendUrl, pool: &PoolConfig, meter: BackendMeter) -> Self {
         Self {
             name: url.to_string(),
             dialer: Dialer::new(url, pool),
             settings: pool.settings.clone(),
             health: AtomicU8::new(Health::Up as u8),
             suspect: AtomicBool::new(false),
-            failures,
+            endpoints: Endpoints::default(),
+            meter,
+            ejected: AtomicBool::new(false),
+            trial: AtomicU8::new(NO_TRIAL),
         }
     }
 
     pub(crate) fn health(&self) -> Health {
-        [Health::Up, Health::Failing, Health::Unreachable][usize::from(self.health.load(Relaxed))]
+        self.liveness().max(if self.ejected.load(Relaxed) { Health::Ejected } else { Health::Up })
+    }
+
+    /// What a request is for, if this backend is one that may be sent `expect: 100-continue`.
+    pub(super) fn endpoint(&self, head: &Head) -> Option<Endpoint> {
+        (self.settings.expect_continue && !self.dialer.url.http2)
+            .then(|| self.endpoints.endpoint(&head.method, &head.uri))
+    }
+
+    pub(super) fn set_ejected(&self, cause: Option<&str>) {
+        // Every worker reads this for every request, so it is written only when it changes.
+        if self.ejected.load(Relaxed) != cause.is_some() {
+            self.ejected.store(cause.is_some(), Relaxed);
+            match cause {
+                Some(cause) => tracing::warn!(backend = self.name, cause, "a backend was ejected"),
+                None => tracing::info!(backend = self.name, "a backend is no longer ejected"),
+            }
+        }
+    }
+
+    /// Lets one safe request through to an ejected backend.
+    pub(super) fn offer_trial(&self) {
+        self.trial.store(SAFE_TRIAL, Relaxed);
+    }
+
+    /// Lets any request take a trial that is still on offer.
+    pub(super) fn open_trial(&self) {
+        let _ = self.trial.compare_exchange(SAFE_TRIAL, ANY_TRIAL, Relaxed, Relaxed);
+    }
+
+    pub(super) fn withdraw_trial(&self) {
+        self.take_trial(true);
+    }
+
+    pub(super) fn take_trial(&self, is_safe: bool) -> bool {
+        let least = if is_safe { SAFE_TRIAL } else { ANY_TRIAL };
+        self.trial.load(Relaxed) >= least && self.trial.swap(NO_TRIAL, Relaxed) >= least
     }
 
     pub(super) fn mark_unreachable(&self, error: &io::Error) {
-        self.failures.inc();
+        self.meter.failures.inc();
         self.set_health(Health::Unreachable, error);
     }
 
-    /// Logs one failure for each probe, so that a failing backend cannot flood the log.
+    /// Logs one failure a second, so that a failing backend cannot flood the log.
     pub(super) fn suspect(&self, error: &dyn Display) {
-        self.failures.inc();
+        self.meter.failures.inc();
         if !self.suspect.swap(true, Relaxed) {
             tracing::warn!(backend = self.name, %error, "a request to a backend failed");
         }
     }
 
-    /// Judges the backend by the last second, in which it was `heard` from, or `silent` while requests waited.
-    pub(super) async fn check(&self, heard: bool, silent: bool) {
-        let suspect = self.suspect.swap(false, Relaxed) || silent;
-        let has_path = self.settings.health_path.is_some();
-        if heard && !has_path && self.health() != Health::Unreachable {
+    /// It has answered a request, which is as good as a probe unless it has a health path.
+    pub(super) fn on_heard(&self) {
+        if self.settings.health_path.is_none() && self.liveness() == Health::Failing {
             self.set_health(Health::Up, &"it answered a request");
-        } else if has_path || suspect || self.health() != Health::Up {
-            match self.probe().await {
-                Ok(()) => self.set_health(Health::Up, &"it passed a probe"),
-                Err((health, cause)) => self.set_health(health, &cause),
-            }
         }
     }
 
+    /// Whether to probe it now, when it has just been `heard` from, or been `silent` while requests waited.
+    pub(super) fn wants_probe(&self, heard: bool, silent: bool) -> bool {
+        let is_suspect = self.suspect.load(Relaxed) && !heard;
+        self.settings.health_path.is_some() || silent || is_suspect || self.liveness() != Health::Up
+    }
+
+    /// Lets the next failure be logged.
+    pub(super) fn clear_suspicion(&self) {
+        if self.suspect.load(Relaxed) {
+            self.suspect.store(false, Relaxed);
+        }
+    }
+
+    pub(super) async fn probe(self: Arc<Self>) {
+        self.clear_suspicion();
+        let outcome = match self.dialer.dial().await {
+            Ok(connection) => self.ask(connection).await.map_err(|cause| (Health::Failing, cause)),
+            Err(error) if descriptors::is_shortage(&error) => return,
+            Err(error) => Err((Health::Unreachable, error.to_string())),
+        };
+        match outcome {
+            Ok(()) => self.set_health(Health::Up, &"it passed a probe"),
+            Err((health, cause)) => self.set_health(health, &cause),
+        }
+    }
+
+    fn liveness(&self) -> Health {
+        [Health::Up, Health::Ejected, Health::Failing, Health::Unreachable]
+            [usize::from(self.health.load(Relaxed))]
+    }
+
     /// A health path must answer 2xx. Without one, any answer to `OPTIONS /` shows life.
-    async fn probe(&self) -> Result<(), (Health, String)> {
-        let mut connection =
-            self.dialer.dial().await.map_err(|error| (Health::Unreachable, error.to_string()))?;
+    async fn ask(&self, mut connection: Connection) -> Result<(), String> {
         let path = self.settings.health_path.as_ref();
         let host = self.settings.server_name.as_ref().map_or(self.dialer.url.authority.as_str(), |name| name);
         let method = if path.is_some() { Method::GET } else { Method::OPTIONS };
         let uri = format!("https://{host}{}", path.map_or("/", |path| path.as_str()));
         let head = Head::bare(method, uri.parse().expect("the host and the path were checked"));
-        let cause = match timeout(PROBE_TIMEOUT, connection.send(&head, Body::empty())).await {
+        Err(match timeout(PROBE_TIMEOUT, connection.send(&head, Body::empty(), Expect::No)).await {
             Ok(Ok(response)) if path.is_none() || response.status().is_success() => return Ok(()),
             Ok(Ok(response)) => format!("its health path answered {}", response.status()),
             Ok(Err(SendError::Failed(error))) => format!("its probe failed: {error}"),
-            Ok(Err(SendError::NotProcessed(_))) => "it turned its probe down".into(),
+            Ok(Err(_)) => "it turned its probe down".into(),
             Err(_) => "its probe got no answer".into(),
-        };
-        Err((Health::Failing, cause))
+        })
     }
 
     fn set_health(&self, health: Health, cause: &dyn Display) {

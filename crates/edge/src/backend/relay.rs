@@ -1,97 +1,167 @@
 //! A response body on its way from a backend, read only as fast as the phone takes it.
+//!
+//! A backend may answer before it has read the request. The rest of the request then still goes to it, and a client
+//! that is uploading sees a success end only once it has.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::Response;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use http::header::{CONNECTION, UPGRADE};
+use http::{HeaderValue, Response, StatusCode};
 use http_body::{Body as HttpBody, Frame, SizeHint};
 use larkwire::server::{Allowance, Hold};
 use larkwire::{Body, BoxError, Timeouts};
 use tokio::time::{Sleep, sleep};
 
 use super::connection::Connection;
-use super::lane::Slot;
+use super::transport::LATE_UPLOAD;
+use super::upstream::Slot;
 use crate::config::RouteSettings;
+use crate::head::Head;
 use crate::headers::{self, Removed};
+use crate::progress::Progress;
 
 type Polled = Poll<Option<Result<Frame<Bytes>, BoxError>>>;
-/// `None` once the body has ended.
-type Source = Option<(Connection, Slot)>;
-
-/// Cleans a backend's response. Its body holds the connection and the slot until it ends.
-pub(super) fn response(
-    mut response: Response<()>,
-    connection: Connection,
-    mut slot: Slot,
-    allowance: Option<&Allowance>,
-    rules: &RouteSettings,
-) -> Response<Body> {
-    slot.answered();
-    let mut removed = headers::clean_response(&mut response);
-    // Before a payment's response is stored, so that each replay is the same.
-    headers::date(response.headers_mut());
-    let mut source = Some((connection, slot));
-    // Most bodies arrive with their head. Those free the connection now, whatever the phone does.
-    let early =
-        match poll_backend(&mut source, &mut removed, &mut Context::from_waker(Waker::noop()), allowance) {
-            Poll::Ready(None) => return response.map(Body::from),
-            Poll::Ready(Some(Ok(frame))) if frame.is_data() && source.is_none() => {
-                return response.map(|()| frame.into_data().unwrap_or_default().into());
-            }
-            Poll::Ready(early) => early,
-            Poll::Pending => None,
-        };
-
-    let is_stream = headers::is_stream(response.headers());
-    let stall_limit = if is_stream { *rules.stream_timeout } else { *rules.body_timeout };
-    response.extensions_mut().insert(Timeouts { head: *rules.head_timeout, body_stall: stall_limit });
-    // A series of messages lasts long and seldom fills a buffer, so counting one would only crowd others out.
-    let read_ahead =
-        source.as_ref().filter(|_| !is_stream).map_or(0, |(connection, _)| connection.read_ahead());
-    let _read_ahead = allowance.map(|allowance| allowance.count(read_ahead));
-    let relay = Relay {
-        early,
-        source,
-        removed,
-        allowance: allowance.cloned(),
-        _read_ahead,
-        stall_limit,
-        stall: None,
-    };
-    response.map(|()| Body::new(relay))
-}
+/// Ends once the backend has the rest of a request, or has declined it. Dropping it does not stop the upload.
+type LateUpload = BoxFuture<'static, Result<(), BoxError>>;
 
 struct Relay {
     /// What was read together with the head.
     early: Option<Result<Frame<Bytes>, BoxError>>,
-    source: Source,
+    /// `None` once the body has ended.
+    source: Option<(Connection, Slot)>,
     removed: Removed,
     allowance: Option<Allowance>,
     _read_ahead: Option<Hold>,
     stall_limit: Duration,
     /// Runs while the backend is the one being waited for.
     stall: Option<Pin<Box<Sleep>>>,
+    progress: Progress,
+    rest: Rest,
+    late_upload: Option<LateUpload>,
 }
 
-fn poll_backend(
-    source: &mut Source,
-    removed: &mut Removed,
-    cx: &mut Context<'_>,
-    allowance: Option<&Allowance>,
-) -> Polled {
-    let Some((connection, _)) = source else { return Poll::Ready(None) };
-    let mut frame = ready!(connection.poll_frame(cx, allowance))?;
-    if let Some(trailers) = frame.as_mut().and_then(Frame::trailers_mut) {
-        removed.clean_trailers(trailers);
+/// What becomes of the rest of a request when its response has ended.
+#[derive(Clone, Copy, PartialEq)]
+enum Rest {
+    /// The backend has refused the request (RFC 9112 section 9.5).
+    Dropped,
+    /// It is in memory, or is a series of messages that the client may keep open.
+    Sent,
+    /// The client might leave, and take it along.
+    Awaited,
+}
+
+/// Cleans a backend's response. Its body holds the connection and the slot until it ends.
+///
+/// A response that can have no body must wait for the upload that comes with it.
+pub(super) fn response(
+    mut response: Response<()>,
+    connection: Connection,
+    slot: Slot,
+    request: &Head,
+    progress: Progress,
+    rules: &RouteSettings,
+) -> (Response<Body>, Option<LateUpload>) {
+    let (status, removed) = (response.status(), headers::clean_response(&mut response));
+    // Before a payment's response is stored, so that each replay is the same.
+    headers::date(response.headers_mut());
+    let is_tunnel = status == StatusCode::SWITCHING_PROTOCOLS;
+    if is_tunnel {
+        let fields = [(CONNECTION, "upgrade"), (UPGRADE, "websocket")];
+        response.headers_mut().extend(fields.map(|(name, value)| (name, HeaderValue::from_static(value))));
     }
-    if let Some((connection, slot)) =
-        source.take_if(|(connection, _)| frame.is_none() || connection.has_ended())
-    {
-        slot.finish(connection);
+    let is_stream = is_tunnel || headers::is_stream(response.headers());
+    let rest = match status.as_u16() {
+        200..=299 | 302 | 303 if progress.is_streamed() && !headers::is_stream(&request.header_map()) => {
+            Rest::Awaited
+        }
+        200..=299 | 302 | 303 => Rest::Sent,
+        _ => Rest::Dropped,
+    };
+    let mut relay = Relay {
+        early: None,
+        source: Some((connection, slot)),
+        removed,
+        allowance: request.allowance.clone(),
+        _read_ahead: None,
+        stall_limit: if is_stream { *rules.stream_timeout } else { *rules.body_timeout },
+        stall: None,
+        progress,
+        rest,
+        late_upload: None,
+    };
+    // Most bodies arrive with their head. Those free the connection now, whatever the phone does.
+    let early = relay.poll_backend(&mut Context::from_waker(Waker::noop()));
+    let late_upload = relay.late_upload.take_if(|_| status == StatusCode::NO_CONTENT);
+    let is_whole = relay.is_end_stream();
+    relay.early = match early {
+        Poll::Ready(None) if is_whole => return (response.map(Body::from), late_upload),
+        Poll::Ready(Some(Ok(frame))) if is_whole && frame.is_data() => {
+            return (response.map(|()| frame.into_data().unwrap_or_default().into()), late_upload);
+        }
+        Poll::Ready(early) => early,
+        Poll::Pending => None,
+    };
+
+    response.extensions_mut().insert(Timeouts { head: rules.head_timeout(), body_stall: relay.stall_limit });
+    // A series of messages lasts long and seldom fills a buffer, so counting one would only crowd others out.
+    let read_ahead =
+        relay.source.as_ref().filter(|_| !is_stream).map_or(0, |(connection, _)| connection.read_ahead());
+    relay._read_ahead = request.allowance.as_ref().map(|allowance| allowance.count(read_ahead));
+    (response.map(|()| Body::new(relay)), late_upload)
+}
+
+impl Relay {
+    fn poll_backend(&mut self, cx: &mut Context<'_>) -> Polled {
+        let Some((connection, _)) = &mut self.source else { return Poll::Ready(None) };
+        let mut frame = ready!(connection.poll_frame(cx, self.allowance.as_ref()))?;
+        if let Some(trailers) = frame.as_mut().and_then(Frame::trailers_mut) {
+            self.removed.clean_trailers(trailers);
+        }
+        if let Some((connection, slot)) =
+            self.source.take_if(|(connection, _)| frame.is_none() || connection.has_ended())
+        {
+            if self.rest == Rest::Dropped || !connection.is_uploading() {
+                slot.finish(connection);
+            } else {
+                let limit = self.stall_limit.min(LATE_UPLOAD);
+                let task = tokio::spawn(finish_upload(connection, slot, self.progress.clone(), limit));
+                self.late_upload = (self.rest == Rest::Awaited).then(|| async { task.await? }.boxed());
+            }
+        }
+        Poll::Ready(frame.map(Ok))
     }
-    Poll::Ready(frame.map(Ok))
+
+    /// The same, within the time limit. An upload that moves is progress too.
+    fn poll_in_time(&mut self, cx: &mut Context<'_>) -> Polled {
+        if let Poll::Ready(frame) = self.poll_backend(cx) {
+            self.stall = None;
+            return Poll::Ready(frame);
+        }
+        loop {
+            ready!(self.stall.get_or_insert_with(|| Box::pin(sleep(self.stall_limit))).as_mut().poll(cx));
+            if !self.progress.take_moved() {
+                return Poll::Ready(Some(Err("the backend stalled in mid-body".into())));
+            }
+            self.stall = None;
+        }
+    }
+}
+
+async fn finish_upload(
+    mut connection: Connection,
+    slot: Slot,
+    progress: Progress,
+    limit: Duration,
+) -> Result<(), BoxError> {
+    progress.timeout(limit, connection.upload()).await.ok_or("the upload stalled after its response")??;
+    slot.finish(connection);
+    Ok(())
 }
 
 impl HttpBody for Relay {
@@ -100,21 +170,21 @@ impl HttpBody for Relay {
 
     fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Polled {
         let this = self.get_mut();
-        if let Some(early) = this.early.take() {
-            return Poll::Ready(Some(early));
+        if this.early.is_none() {
+            this.early = ready!(this.poll_in_time(cx));
         }
-        if let Poll::Ready(frame) =
-            poll_backend(&mut this.source, &mut this.removed, cx, this.allowance.as_ref())
-        {
-            this.stall = None;
-            return Poll::Ready(frame);
+        // Trailers end a response too.
+        let is_end = this.early.as_ref().is_none_or(|frame| frame.as_ref().is_ok_and(Frame::is_trailers));
+        if let Some(upload) = this.late_upload.as_mut().filter(|_| is_end) {
+            let outcome = ready!(upload.poll_unpin(cx));
+            this.late_upload = None;
+            outcome?;
         }
-        ready!(this.stall.get_or_insert_with(|| Box::pin(sleep(this.stall_limit))).as_mut().poll(cx));
-        Poll::Ready(Some(Err("the backend stalled in mid-body".into())))
+        Poll::Ready(this.early.take())
     }
 
     fn is_end_stream(&self) -> bool {
-        self.early.is_none() && self.source.is_none()
+        self.early.is_none() && self.source.is_none() && self.late_upload.is_none()
     }
 
     fn size_hint(&self) -> SizeHint {

@@ -1,10 +1,4 @@
-//! A request body on its way to a backend, over one or more tries.
-
-use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::time::Duration;
+//! A request body on its way to a backend, over one or more attempts.
 
 use bytes::Bytes;
 use http_body_util::BodyExt;
@@ -12,38 +6,11 @@ use larkwire::Body;
 
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::headers;
+use crate::progress::Progress;
 
 pub(super) enum Upload {
     Memory(Bytes),
     Stream(Option<Body>, Progress),
-}
-
-/// How far a streamed body has come.
-#[derive(Clone, Default)]
-pub(super) struct Progress(Option<Arc<Gauge>>);
-
-#[derive(Default)]
-struct Gauge {
-    /// Since the last look.
-    moved: AtomicBool,
-    bytes: AtomicUsize,
-    ended: AtomicBool,
-}
-
-/// Lives in the body, which a connection drops once it has sent all of it.
-struct Reporter(Arc<Gauge>);
-
-impl Reporter {
-    fn report(&self, bytes: usize) {
-        self.0.moved.store(true, Relaxed);
-        self.0.bytes.fetch_add(bytes, Relaxed);
-    }
-}
-
-impl Drop for Reporter {
-    fn drop(&mut self) {
-        self.0.ended.store(true, Relaxed);
-    }
 }
 
 impl Upload {
@@ -51,68 +18,54 @@ impl Upload {
         if let Some(bytes) = body.as_bytes() {
             return Self::Memory(bytes.clone());
         }
-        let reporter = Reporter(Arc::default());
-        let progress = Progress(Some(reporter.0.clone()));
-        let body = body.map_frame(move |mut frame| {
-            reporter.report(frame.data_ref().map_or(0, Bytes::len));
+        let (body, progress) = Progress::watch(Body::new(body.map_frame(|mut frame| {
             if let Some(trailers) = frame.trailers_mut() {
                 headers::clean_request_trailers(trailers);
             }
             frame
-        });
-        Self::Stream(Some(Body::new(body)), progress)
+        })));
+        Self::Stream(Some(body), progress)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        matches!(self, Self::Memory(bytes) if bytes.is_empty())
+    }
+
+    pub(super) fn progress(&self) -> Progress {
+        match self {
+            Self::Memory(_) => Progress::default(),
+            Self::Stream(_, progress) => progress.clone(),
+        }
     }
 
     /// Its progress, unless it is known to be small.
     pub(super) fn if_large(&self) -> Option<Progress> {
+        (!matches!(self, Self::Memory(bytes) if bytes.len() <= SMALL_BODY_BYTES)).then(|| self.progress())
+    }
+
+    /// The same body for an attempt beside this one, if it is in memory.
+    pub(super) fn copy(&self) -> Option<Self> {
         match self {
-            Self::Memory(bytes) => (bytes.len() > SMALL_BODY_BYTES).then(Progress::default),
-            Self::Stream(_, progress) => Some(progress.clone()),
+            Self::Memory(bytes) => Some(Self::Memory(bytes.clone())),
+            Self::Stream(..) => None,
         }
     }
 
-    /// The body for the first try, or for one that [`Self::rewind`] allowed.
-    pub(super) fn next(&mut self) -> (Body, Progress) {
+    /// The body for the first attempt, or for one that [`Self::rewind`] allowed.
+    pub(super) fn next(&mut self) -> Body {
         match self {
-            Self::Memory(bytes) => (bytes.clone().into(), Progress::default()),
-            Self::Stream(body, progress) => (body.take().expect("a stream is tried once"), progress.clone()),
+            Self::Memory(bytes) => bytes.clone().into(),
+            Self::Stream(body, _) => body.take().expect("a stream is tried once"),
         }
     }
 
-    /// Returns whether there can be another try. A stream must have come back `unread`.
+    /// Returns whether there can be another attempt. A stream must have come back `unread`.
     pub(super) fn rewind(&mut self, unread: Option<Body>) -> bool {
         match self {
             Self::Memory(_) => true,
             Self::Stream(body, _) => {
                 *body = unread;
                 body.is_some()
-            }
-        }
-    }
-}
-
-impl Progress {
-    pub(super) fn ended_small(&self) -> bool {
-        self.0.as_ref().is_some_and(|it| it.ended.load(Relaxed)) && !self.is_large()
-    }
-
-    /// Only of one from [`Upload::if_large`], where a body in memory is always large.
-    pub(super) fn is_large(&self) -> bool {
-        self.0.as_ref().is_none_or(|it| it.bytes.load(Relaxed) > SMALL_BODY_BYTES)
-    }
-
-    /// Gives up on `future` after a whole `limit` in which the body did not move.
-    pub(super) async fn timeout<F: Future>(
-        &self,
-        limit: Duration,
-        mut future: Pin<&mut F>,
-    ) -> Option<F::Output> {
-        loop {
-            if let Ok(output) = tokio::time::timeout(limit, &mut future).await {
-                return Some(output);
-            }
-            if !self.0.as_ref().is_some_and(|it| it.moved.swap(false, Relaxed)) {
-                return None;
             }
         }
     }

@@ -1,40 +1,139 @@
-//! Looks at a backend's lanes once a second, to close spare connections and to judge its health.
+//! Looks at a pool ten times a second, to judge its backends and to close spare connections.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use prometheus::IntCounter;
+use tokio::task::JoinHandle;
 
-use super::health::Backend;
-use super::lane::Lane;
+use super::descriptors;
+use super::health::{Backend, Health};
+use super::outlier::{Cause, Outliers, Sample, Standing};
+use super::upstream::Upstream;
 use crate::config::{BackendUrl, PoolConfig};
+use crate::metrics::BackendMeter;
 
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const SWEEP_EVERY_LOOKS: u64 = 10;
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// A backend that answers nothing for this long while requests wait is probed, if another could take them.
+const SILENCE: Duration = Duration::from_millis(90);
+/// If it then keeps the probe waiting this long, requests go elsewhere until it answers.
+const SLOW_PROBE: Duration = Duration::from_millis(190);
+/// A trial is offered to requests that can be sent again for this long, and then to any.
+const TRIAL_OFFER: Duration = Duration::from_millis(300);
+/// How long a trial's result is waited for. Its client may have cancelled it.
+const TRIAL_LIMIT: Duration = Duration::from_secs(2);
 
-/// Makes a lane to the backend for each worker, and watches it for as long as one of them is in use.
-pub(crate) fn start(
-    url: &BackendUrl,
-    pool: &PoolConfig,
-    failures: IntCounter,
-    workers: usize,
-) -> Vec<Arc<Lane>> {
-    let backend = Arc::new(Backend::new(url, pool, failures));
-    let lanes: Vec<_> = (0..workers).map(|_| Arc::new(Lane::new(backend.clone()))).collect();
-    tokio::spawn(watch(backend, lanes.iter().map(Arc::downgrade).collect()));
-    lanes
+struct Watched {
+    backend: Arc<Backend>,
+    upstreams: Vec<Weak<Upstream>>,
+    /// Since when it has owed an answer and given none.
+    silent_since: Option<Instant>,
+    /// The latest, and when it began.
+    probe: Option<(JoinHandle<()>, Instant)>,
+    trial_since: Option<Instant>,
 }
 
-async fn watch(backend: Arc<Backend>, lanes: Vec<Weak<Lane>>) {
-    let mut was_waiting = false;
-    while lanes.iter().any(|lane| lane.strong_count() > 0) {
-        let (mut waiting, mut heard) = (false, false);
-        for lane in lanes.iter().filter_map(Weak::upgrade) {
-            lane.sweep();
-            waiting |= lane.waiting() > 0;
-            heard |= lane.take_heard();
+/// Makes each of a pool's backends an upstream for each worker, and watches them while one is in use.
+pub(crate) fn start(
+    pool: &PoolConfig,
+    meter: impl Fn(&BackendUrl) -> BackendMeter,
+    workers: usize,
+) -> Vec<Vec<Arc<Upstream>>> {
+    let member = |url| {
+        let backend = Arc::new(Backend::new(url, pool, meter(url)));
+        let upstreams: Vec<_> = (0..workers).map(|_| Arc::new(Upstream::new(backend.clone()))).collect();
+        upstreams.iter().for_each(descriptors::register);
+        let weak = upstreams.iter().map(Arc::downgrade).collect();
+        (Watched { backend, upstreams: weak, silent_since: None, probe: None, trial_since: None }, upstreams)
+    };
+    let (watched, upstreams) = pool.settings.backends.iter().map(member).unzip();
+    tokio::spawn(watch(watched));
+    upstreams
+}
+
+async fn watch(mut pool: Vec<Watched>) {
+    let mut outliers = Outliers::new(pool.len());
+    for look in 0.. {
+        if pool.iter().flat_map(|it| &it.upstreams).all(|upstream| upstream.strong_count() == 0) {
+            return;
         }
-        backend.check(heard, was_waiting && waiting && !heard).await;
-        was_waiting = waiting;
+        if descriptors::are_scarce() {
+            descriptors::close_idle();
+        }
+        let now = Instant::now();
+        for index in 0..pool.len() {
+            let has_peer =
+                pool.iter().enumerate().any(|(at, it)| at != index && it.backend.health() == Health::Up);
+            let watched = &mut pool[index];
+            let sample = watched.look(now, has_peer, look % SWEEP_EVERY_LOOKS == 0);
+            let is_alive = watched.backend.health() <= Health::Ejected;
+            let standing = outliers.judge(now, index, sample, is_alive);
+            watched.apply(now, standing, has_peer, &sample);
+        }
         tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+impl Watched {
+    /// Gathers what the workers have seen, and starts a probe if one is due.
+    fn look(&mut self, now: Instant, has_peer: bool, sweep: bool) -> Sample {
+        let (mut sample, mut heard, mut waiting) = (Sample::default(), false, false);
+        for upstream in self.upstreams.iter().filter_map(Weak::upgrade) {
+            if sweep {
+                upstream.sweep();
+            }
+            let record = upstream.take_record();
+            sample += record.sample;
+            heard |= record.heard;
+            waiting |= upstream.waiting() > 0;
+        }
+        let owes = waiting || !sample.is_empty() || self.is_probing() && self.silent_since.is_some();
+        self.silent_since = (owes && !heard).then(|| self.silent_since.unwrap_or(now));
+        if heard {
+            self.backend.on_heard();
+        }
+        let limit = if has_peer { SILENCE } else { PROBE_EVERY };
+        let is_silent = self.silent_since.is_some_and(|since| now - since >= limit);
+        let may_probe = !self.is_probing() && self.probe.as_ref().is_none_or(|it| now - it.1 >= PROBE_EVERY);
+        if may_probe && self.backend.wants_probe(heard, is_silent) {
+            self.probe = Some((tokio::spawn(self.backend.clone().probe()), now));
+        }
+        if sweep && heard {
+            self.backend.clear_suspicion();
+        }
+        sample
+    }
+
+    fn apply(&mut self, now: Instant, standing: Standing, has_peer: bool, sample: &Sample) {
+        let probed_at = self.probe.as_ref().map(|probe| probe.1).filter(|_| self.is_probing());
+        let is_frozen = probed_at.zip(self.silent_since).is_some_and(|(a, b)| now - a.max(b) >= SLOW_PROBE);
+        self.backend.set_ejected(match standing {
+            Standing::In => (is_frozen && has_peer).then_some("it has stopped answering"),
+            Standing::Out(cause) | Standing::Trial(cause) => Some(match cause {
+                Cause::Errors => "it fails far more requests than its peers",
+                Cause::Latency => "it is far slower than its peers",
+            }),
+        });
+        let is_due = matches!(standing, Standing::Trial(_));
+        match self.trial_since {
+            _ if !is_due => {
+                self.trial_since = None;
+                self.backend.withdraw_trial();
+            }
+            Some(since) if sample.is_empty() && now - since < TRIAL_LIMIT => {
+                if now - since >= TRIAL_OFFER {
+                    self.backend.open_trial();
+                }
+            }
+            _ => {
+                self.trial_since = Some(now);
+                self.backend.offer_trial();
+            }
+        }
+    }
+
+    fn is_probing(&self) -> bool {
+        self.probe.as_ref().is_some_and(|(task, _)| !task.is_finished())
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use http::StatusCode;
@@ -125,6 +126,7 @@ pub(crate) struct PoolSettings {
     pub(crate) health_path: Option<Target>,
     pub(crate) connect_timeout: Span,
     pub(crate) idle_timeout: Span,
+    pub(crate) expect_continue: bool,
     pub(crate) max_waiting: NonZeroUsize,
     pub(crate) max_open: NonZeroUsize,
 }
@@ -138,6 +140,7 @@ impl Default for PoolSettings {
             health_path: None,
             connect_timeout: Span::secs(2),
             idle_timeout: Span::secs(30),
+            expect_continue: true,
             max_waiting: const { NonZeroUsize::new(1024).unwrap() },
             max_open: const { NonZeroUsize::new(16_384).unwrap() },
         }
@@ -150,9 +153,10 @@ pub(crate) struct RouteSettings {
     pub(crate) host: Option<Host>,
     pub(crate) path: Prefix,
     pub(crate) pool: Option<Spanned<String>>,
-    pub(crate) head_timeout: Span,
+    head_timeout: Option<Span>,
     pub(crate) body_timeout: Span,
     pub(crate) stream_timeout: Span,
+    pub(crate) hedge: bool,
     pub(crate) require_key: bool,
     pub(crate) refused_statuses: Vec<RefusedStatus>,
     pub(crate) backend_deduplicates: bool,
@@ -162,16 +166,28 @@ pub(crate) struct RouteSettings {
     pub(crate) user: Option<UserSettings>,
 }
 
+impl RouteSettings {
+    /// The default is under the client's, so that the edge's verdict arrives before the client gives up.
+    pub(crate) fn head_timeout(&self) -> Duration {
+        self.head_timeout.as_deref().copied().unwrap_or(Duration::from_secs(60))
+    }
+
+    /// A series of messages often has no head until its first message.
+    pub(crate) fn stream_head_timeout(&self) -> Duration {
+        **self.head_timeout.as_ref().unwrap_or(&self.stream_timeout)
+    }
+}
+
 impl Default for RouteSettings {
     fn default() -> Self {
         Self {
             host: None,
             path: Prefix(String::new()),
             pool: None,
-            // Under the client's 30 s, so that the edge's verdict arrives before the phone gives up.
-            head_timeout: Span::secs(25),
-            body_timeout: Span::secs(30),
+            head_timeout: None,
+            body_timeout: Span::secs(60),
             stream_timeout: Span::secs(3600),
+            hedge: true,
             require_key: false,
             refused_statuses: NOT_APPLIED.map(RefusedStatus).into(),
             backend_deduplicates: false,

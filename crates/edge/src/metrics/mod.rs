@@ -22,9 +22,16 @@ pub(crate) struct Metrics {
     waits: HistogramVec,
     refusals: IntCounterVec,
     backend_failures: IntCounterVec,
+    backend_hedges: IntCounterVec,
     payments_at_step: IntGaugeVec,
     pub(crate) payments_executed: IntCounter,
     pub(crate) payments_left_in_doubt: IntCounter,
+}
+
+/// One backend's counters.
+pub(crate) struct BackendMeter {
+    pub(crate) failures: IntCounter,
+    pub(crate) hedges: IntCounter,
 }
 
 /// Where a keyed request is waiting.
@@ -64,6 +71,11 @@ impl Metrics {
                 "Failed tries",
                 &["pool", "backend"],
             ),
+            backend_hedges: counters(
+                "larkwire_backend_hedges_total",
+                "Requests that were late or failed at this backend, and were sent to another too",
+                &["pool", "backend"],
+            ),
             payments_at_step: add(&registry, IntGaugeVec::new(steps, &["step"])),
             payments_executed: counter("larkwire_payments_executed_total", "Keys run and settled"),
             payments_left_in_doubt: counter(
@@ -88,8 +100,9 @@ impl Metrics {
         RouteMeter::new(&classes, &self.waits.with_label_values(&[name]))
     }
 
-    pub(crate) fn backend_failures(&self, pool: &str, url: &BackendUrl) -> IntCounter {
-        self.backend_failures.with_label_values(&[pool, &url.to_string()])
+    pub(crate) fn backend(&self, pool: &str, url: &BackendUrl) -> BackendMeter {
+        let counter = |counters: &IntCounterVec| counters.with_label_values(&[pool, &url.to_string()]);
+        BackendMeter { failures: counter(&self.backend_failures), hedges: counter(&self.backend_hedges) }
     }
 
     pub(crate) fn refused(&self, refusal: Refusal) {

@@ -21,7 +21,7 @@ use crate::support::{
 type Stream = (Request<RecvStream>, SendResponse<Bytes>);
 
 /// Hands every stream but a probe's to the test. A request for `/fatal` ends its connection.
-struct Backend {
+pub(crate) struct Backend {
     url: String,
     streams: mpsc::UnboundedReceiver<Stream>,
 }
@@ -41,12 +41,12 @@ impl Backend {
         Self { url, streams }
     }
 
-    async fn with_site(rules: &str) -> (Site, Self) {
+    pub(crate) async fn with_site(rules: &str) -> (Site, Self) {
         let backend = Self::start(None, 100).await;
         (Site::start(&one_route(&[&backend.url], rules)).await, backend)
     }
 
-    async fn next(&mut self) -> Stream {
+    pub(crate) async fn next(&mut self) -> Stream {
         soon("a stream at the backend", self.streams.recv()).await.unwrap()
     }
 }

@@ -2,7 +2,10 @@
 
 mod backends;
 mod config;
+mod early_responses;
 mod forwarding;
+mod hedging;
+mod held_bodies;
 mod http1;
 mod http2;
 mod one_phone;

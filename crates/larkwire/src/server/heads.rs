@@ -4,6 +4,7 @@ use http::header::{self, HeaderMap, HeaderValue};
 use http::uri::{Authority, PathAndQuery, Scheme, Uri};
 use http::{Method, Request, Version, response};
 
+use super::target::{self, RawTarget};
 use crate::message::{fields, header_map_of};
 use crate::{Field, HeaderList};
 
@@ -17,8 +18,13 @@ pub(super) fn request(fields: Vec<Field>, mapped: Mapped) -> Result<Request<()>,
     let mut uri = http::uri::Parts::default();
     uri.scheme = value(":scheme").map(Scheme::try_from).transpose()?;
     uri.authority = value(":authority").or_else(|| value("host")).map(Authority::try_from).transpose()?;
-    uri.path_and_query = value(":path").map(PathAndQuery::try_from).transpose()?;
-    let mut request = Request::new(());
+    let (mut request, mut path) = (Request::new(()), value(":path"));
+    let escaped = path.and_then(target::escape);
+    if let Some((raw, escaped)) = path.zip(escaped.as_ref()) {
+        request.extensions_mut().insert(RawTarget(raw.to_vec().into()));
+        path = Some(escaped.as_bytes());
+    }
+    uri.path_and_query = path.map(PathAndQuery::try_from).transpose()?;
     *request.method_mut() = Method::from_bytes(value(":method").unwrap_or_default())?;
     *request.uri_mut() = Uri::from_parts(uri)?;
     *request.version_mut() = Version::HTTP_3;

@@ -26,13 +26,16 @@ mod cid;
 mod exchange;
 mod handshake_queue;
 mod heads;
+mod http2_body;
 mod memory;
 mod phone;
 mod request_queue;
 mod sockets;
 mod stats;
 mod steering;
+mod target;
 mod tcp;
+mod upgrade;
 mod worker;
 
 use std::net::SocketAddr;
@@ -51,8 +54,11 @@ pub use self::allowance::Allowance;
 pub use self::builder::{Builder, Listener};
 pub use self::exchange::Interim;
 use self::heads::Mapped;
+pub use self::http2_body::send_http2_body;
 pub use self::memory::Hold;
 pub use self::stats::Stats;
+pub use self::target::RawTarget;
+pub use self::upgrade::Upgrade;
 use crate::tls::{self, ServerTls};
 
 /// A running server. Dropping it closes every connection at once; [`drain`](Self::drain) first to be gentle.

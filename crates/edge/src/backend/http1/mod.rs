@@ -10,6 +10,7 @@ use std::future::poll_fn;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Method, Response, StatusCode};
@@ -17,11 +18,15 @@ use http_body::Frame;
 use larkwire::server::Allowance;
 use larkwire::{Body, BoxError};
 use tokio::io::{AsyncRead, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Sleep, sleep};
 
 use self::request::{WriteError, Writer};
 pub(super) use self::response::MAX_HEAD_BYTES;
 use self::response::Reader;
+use super::expect::Expect;
 use super::transport::{Io, SendError};
+use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;
 
@@ -31,6 +36,8 @@ const LEAST_READ_BYTES: usize = 512;
 const MOST_READ_BYTES: usize = 16 * 1024;
 /// Where the phone's room is not known.
 const BLIND_READ_BYTES: usize = 8 * 1024;
+/// How long a body waits for `100 Continue`. It has to outlast the queue of a backend that is restarting.
+const INVITATION_LIMIT: Duration = Duration::from_secs(5);
 
 pub(super) struct Http1 {
     io: Io,
@@ -39,30 +46,93 @@ pub(super) struct Http1 {
     writer: Option<Box<Writer>>,
     /// Whether it must carry no further request.
     last: bool,
+    invitation: Invitation,
+    /// Whether the latest request's body is more than the kernel sends at once.
+    is_large: bool,
+    /// Whether closing delivers what has been written. Otherwise it resets.
+    is_gentle: bool,
+}
+
+/// What has come of the latest request's `expect: 100-continue`.
+#[derive(Default)]
+enum Invitation {
+    #[default]
+    Unasked,
+    /// The body did not wait.
+    Asked,
+    /// The body waits, until the timer at most, and nothing has been received.
+    Awaited(Pin<Box<Sleep>>),
+    /// It waited, and no answer came.
+    Overdue,
+    Given,
 }
 
 impl Http1 {
     pub(super) fn new(io: Io) -> Self {
-        Self { io, reader: Reader::default(), writer: None, last: false }
+        Self {
+            io,
+            reader: Reader::default(),
+            writer: None,
+            last: false,
+            invitation: Invitation::Unasked,
+            is_large: false,
+            is_gentle: false,
+        }
     }
 
-    /// Sends a request and waits for the final head. From the first attempt to write, the request may have run.
-    pub(super) async fn send(&mut self, head: &Head, body: Body) -> Result<Response<()>, SendError> {
+    /// Sends a request and waits for the final head. From the first attempt to write, the request may have run,
+    /// unless its body is held back.
+    pub(super) async fn send(
+        &mut self,
+        head: &Head,
+        body: Body,
+        expect: Expect,
+    ) -> Result<Response<()>, SendError> {
         let mut unsent = Some(body);
         poll_fn(|cx| {
             if let Some(body) = unsent.take() {
                 if !self.is_quiet(cx) {
                     return Poll::Ready(Err(SendError::NotProcessed(Some(body))));
                 }
-                self.reader.expect(head.method == Method::HEAD);
-                let mut writer = Writer::new(head, body);
-                if self.write(cx, &mut writer).map_err(SendError::Failed)?.is_pending() {
-                    self.writer = Some(Box::new(writer));
-                }
+                self.start(cx, head, body, expect).map_err(SendError::Failed)?;
             }
-            self.poll_head(cx, head).map_err(SendError::Failed)
+            self.poll_head(cx, head).map_err(|error| match self.invitation {
+                Invitation::Awaited(_) => {
+                    SendError::NotProcessed(self.writer.take().and_then(|it| it.into_body()))
+                }
+                _ => SendError::Failed(error),
+            })
         })
         .await
+    }
+
+    /// Whether the latest request was told to continue.
+    pub(super) fn has_continued(&self) -> bool {
+        matches!(self.invitation, Invitation::Given)
+    }
+
+    pub(super) fn waited_in_vain(&self) -> bool {
+        matches!(self.invitation, Invitation::Overdue)
+    }
+
+    pub(super) fn is_uploading(&self) -> bool {
+        self.writer.is_some()
+    }
+
+    /// Writes the rest of a request whose response has ended.
+    pub(super) async fn upload(&mut self) -> Result<(), BoxError> {
+        self.last = true;
+        poll_fn(|cx| {
+            self.write_on(cx)?;
+            if self.is_uploading() { Poll::Pending } else { Poll::Ready(Ok(())) }
+        })
+        .await
+    }
+
+    /// Notes that a response has ended. A large body may still be in the kernel, which a reset would discard, so
+    /// the connection closes gently until the backend shows that it has moved on.
+    pub(super) fn finish(&mut self) {
+        self.set_gentle(self.is_large && !self.is_uploading());
     }
 
     /// The next part of the response's body.
@@ -72,6 +142,10 @@ impl Http1 {
         allowance: Option<&Allowance>,
     ) -> Poll<Result<Option<Frame<Bytes>>, BoxError>> {
         self.write_on(cx)?;
+        if self.reader.is_tunnel() && !self.is_uploading() {
+            // The client has closed its side.
+            return Poll::Ready(Ok(None));
+        }
         loop {
             let frame = self.reader.frame()?;
             if frame.is_some() || self.remaining() == Some(0) {
@@ -90,7 +164,7 @@ impl Http1 {
         matches!(self.io, Io::Right(_))
     }
 
-    /// Makes the next request the last. `connection: close` would do that too, but would let the backend end
+    /// Makes this request the last. `connection: close` would do that too, but would let the backend end
     /// its body with a close, as a crash does.
     pub(super) fn use_once(&mut self) {
         self.last = true;
@@ -107,23 +181,81 @@ impl Http1 {
         Pin::new(&mut self.io).poll_read(cx, &mut ReadBuf::new(&mut [0])).is_pending()
     }
 
+    fn start(
+        &mut self,
+        cx: &mut Context<'_>,
+        head: &Head,
+        body: Body,
+        expect: Expect,
+    ) -> Result<(), BoxError> {
+        self.reader.expect(head.method == Method::HEAD);
+        self.invitation = match expect {
+            Expect::No => Invitation::Unasked,
+            Expect::Ask => Invitation::Asked,
+            Expect::Hold => Invitation::Awaited(Box::pin(sleep(INVITATION_LIMIT))),
+        };
+        self.is_large = body.as_bytes().is_none_or(|bytes| bytes.len() > SMALL_BODY_BYTES);
+        let mut writer = Writer::new(head, body, expect);
+        if self.write(cx, &mut writer)?.is_pending() {
+            self.writer = Some(Box::new(writer));
+        }
+        Ok(())
+    }
+
     fn poll_head(&mut self, cx: &mut Context<'_>, request: &Head) -> Poll<Result<Response<()>, BoxError>> {
-        self.write_on(cx)?;
         loop {
-            ready!(self.poll_read(cx, request.allowance.as_ref()))?;
-            while let Some(mut response) = self.reader.head()? {
-                if response.status() == StatusCode::SWITCHING_PROTOCOLS {
-                    return Poll::Ready(Err("the backend switched protocols unasked".into()));
-                }
-                if !response.status().is_informational() {
-                    return Poll::Ready(Ok(response));
-                }
-                if let Some(interim) = &request.interim {
-                    headers::clean_response(&mut response);
-                    interim.send(response);
+            self.write_on(cx)?;
+            if self.poll_read(cx, request.allowance.as_ref())?.is_pending() {
+                let Invitation::Awaited(timer) = &mut self.invitation else { return Poll::Pending };
+                ready!(timer.as_mut().poll(cx));
+                self.stop_waiting(Invitation::Overdue);
+                self.set_gentle(false);
+                continue;
+            }
+            // Whatever has come, the backend has read the head, and may read the body even after it has answered.
+            self.stop_waiting(Invitation::Asked);
+            self.set_gentle(false);
+            while let Some(response) = self.reader.head()? {
+                match response.status() {
+                    StatusCode::CONTINUE if !matches!(self.invitation, Invitation::Unasked) => {
+                        self.invitation = Invitation::Given;
+                    }
+                    StatusCode::SWITCHING_PROTOCOLS => {
+                        let upgrade =
+                            request.upgrade.as_ref().filter(|_| headers::is_websocket(response.headers()));
+                        let incoming = upgrade.ok_or("the backend switched protocols unasked")?.incoming();
+                        self.reader.open_tunnel();
+                        (self.writer, self.is_large) = (Some(Box::new(Writer::tunnel(incoming))), true);
+                        return Poll::Ready(Ok(response));
+                    }
+                    status if status.is_informational() => request.pass_on_interim(response),
+                    _ => {
+                        // Backends differ in whether they go on to read a body that they did not invite.
+                        self.last |= !matches!(self.invitation, Invitation::Unasked | Invitation::Given);
+                        return Poll::Ready(Ok(response));
+                    }
                 }
             }
         }
+    }
+
+    fn stop_waiting(&mut self, outcome: Invitation) {
+        if let Invitation::Awaited(_) = self.invitation {
+            self.invitation = outcome;
+            self.writer.iter_mut().for_each(|writer| writer.release_body());
+        }
+    }
+
+    fn set_gentle(&mut self, is_gentle: bool) {
+        if std::mem::replace(&mut self.is_gentle, is_gentle) == is_gentle {
+            return;
+        }
+        let tcp: &TcpStream = match &self.io {
+            Io::Left(tcp) => tcp,
+            Io::Right(tls) => tls.get_ref().0,
+        };
+        // It fails only on a socket that has already ended.
+        let _ = socket2::SockRef::from(tcp).set_linger((!is_gentle).then_some(Duration::ZERO));
     }
 
     fn poll_read(

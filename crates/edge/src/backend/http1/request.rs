@@ -6,12 +6,13 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, COOKIE, TE, TRAILER};
-use http::uri::{Authority, PathAndQuery};
+use http::uri::Authority;
 use http::{HeaderMap, HeaderName, Method};
 use http_body::{Body as _, Frame};
 use larkwire::{Body, BoxError};
 use tokio::io::AsyncWrite;
 
+use crate::backend::expect::Expect;
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 
@@ -20,6 +21,7 @@ const NO_TRAILERS: [HeaderName; 6] = [AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYP
 
 /// What a connection's allowance lets a streamed upload hold.
 const PACKET_BYTES: usize = 1200;
+const TUNNEL_BYTES: usize = 16 * 1024;
 
 /// What is left to write of a request.
 pub(super) struct Writer {
@@ -30,6 +32,8 @@ pub(super) struct Writer {
     /// `None` once the end of the request is in `out`.
     body: Option<Body>,
     framing: Framing,
+    /// Whether the body waits for `100 Continue`.
+    is_held: bool,
     /// How much is gathered for one write, and so held while the backend does not read.
     step: usize,
 }
@@ -45,23 +49,31 @@ enum Framing {
     /// So many bytes are still owed.
     Length(u64),
     Chunked,
+    /// After a switch of protocols.
+    Raw,
 }
 
 impl Writer {
-    pub(super) fn new(head: &Head, body: Body) -> Self {
-        let target = head.uri.path_and_query().map_or("/", PathAndQuery::as_str);
+    pub(super) fn new(head: &Head, body: Body, expect: Expect) -> Self {
+        let target = head.target();
         let host = head.uri.authority().map_or("", Authority::as_str);
         let whole = body.as_bytes().map(Bytes::len);
         let room = target.len() + host.len() + head.text().len() + whole.unwrap_or(0).min(SMALL_BODY_BYTES);
         let mut out = Vec::with_capacity(room + 96);
         // RFC 9112 section 3.2.1
-        let space: &[u8] = if target.starts_with('/') { b" " } else { b" /" };
+        let space: &[u8] = if target.starts_with(b"/") { b" " } else { b" /" };
         let mut put = |parts: &[&[u8]]| parts.iter().for_each(|part| out.extend_from_slice(part));
-        put(&[head.method.as_str().as_bytes(), space, target.as_bytes(), b" HTTP/1.1\r\n", head.text()]);
+        put(&[head.method.as_str().as_bytes(), space, target, b" HTTP/1.1\r\n", head.text()]);
         put(&[b"host: ", host.as_bytes(), b"\r\n"]);
         if head.takes_trailers {
             // RFC 9110 section 10.1.4
             put(&[b"connection: te\r\n"]);
+        }
+        if head.upgrade.is_some() {
+            put(&[b"connection: upgrade\r\nupgrade: websocket\r\n"]);
+        }
+        if expect != Expect::No {
+            put(&[b"expect: 100-continue\r\n"]);
         }
         // RFC 9110 section 8.6
         let states_zero =
@@ -76,7 +88,23 @@ impl Writer {
         }
         let framing = length.map_or(Framing::Chunked, Framing::Length);
         let step = if whole.is_none() && head.allowance.is_some() { PACKET_BYTES } else { SMALL_BODY_BYTES };
-        Self { step, out, data: Bytes::new(), body: (whole != Some(0)).then_some(body), framing }
+        let body = (whole != Some(0)).then_some(body);
+        Self { step, out, data: Bytes::new(), body, framing, is_held: expect == Expect::Hold }
+    }
+
+    /// Passes on what a client sends after a switch of protocols.
+    pub(super) fn tunnel(body: Body) -> Self {
+        let (out, data) = Default::default();
+        Self { step: TUNNEL_BYTES, out, data, body: Some(body), framing: Framing::Raw, is_held: false }
+    }
+
+    pub(super) fn release_body(&mut self) {
+        self.is_held = false;
+    }
+
+    /// Gives back a body that has been held all along.
+    pub(super) fn into_body(self) -> Option<Body> {
+        self.body.filter(|_| self.is_held)
     }
 
     /// Ready once the whole request has been written.
@@ -101,7 +129,7 @@ impl Writer {
 
     /// Frames what the body has ready, until there is enough for one write.
     fn gather(&mut self, cx: &mut Context<'_>) -> Result<(), BoxError> {
-        while let Some(body) = &mut self.body
+        while let Some(body) = self.body.as_mut().filter(|_| !self.is_held)
             && let room @ 1.. = self.step.saturating_sub(self.out.len())
         {
             if !self.data.is_empty() {
@@ -131,6 +159,7 @@ impl Writer {
                 *owed = owed.checked_sub(data.len() as u64).ok_or("the body is longer than declared")?;
                 self.out.extend_from_slice(data);
             }
+            Framing::Raw => self.out.extend_from_slice(data),
             Framing::Chunked => {
                 write!(self.out, "{:x}\r\n", data.len())?;
                 self.out.extend_from_slice(data);
@@ -142,7 +171,7 @@ impl Writer {
 
     fn put_end(&mut self, trailers: HeaderMap) -> Result<(), BoxError> {
         match &self.framing {
-            Framing::Length(0) => {}
+            Framing::Length(0) | Framing::Raw => {}
             Framing::Length(_) => return Err("the body is shorter than declared".into()),
             Framing::Chunked => {
                 self.out.extend_from_slice(b"0\r\n");

@@ -12,8 +12,8 @@ use larkwire::BoxError;
 use crate::headers;
 
 /// The longest head, and the longest trailers.
-pub(in crate::backend) const MAX_HEAD_BYTES: usize = 32 * 1024;
-const MAX_FIELDS: usize = 100;
+pub(in crate::backend) const MAX_HEAD_BYTES: usize = 64 * 1024;
+const MAX_FIELDS: usize = 1000;
 /// A chunk's size with its extensions.
 const MAX_CHUNK_LINE_BYTES: usize = 1024;
 
@@ -38,6 +38,8 @@ enum Part {
     /// So many more bytes of a body with a length.
     Body(u64),
     BodyUntilClose,
+    /// After a switch of protocols.
+    Tunnel,
     ChunkSize,
     Chunk(u64),
     ChunkEnd,
@@ -50,10 +52,19 @@ impl Reader {
         self.next = Part::Head { bodiless };
     }
 
+    /// The head just read has switched protocols, so all that follows is passed on as it is.
+    pub(super) fn open_tunnel(&mut self) {
+        (self.next, self.last) = (Part::Tunnel, true);
+    }
+
+    pub(super) fn is_tunnel(&self) -> bool {
+        self.next == Part::Tunnel
+    }
+
     /// Takes in what the socket gave, which is nothing at its end.
     pub(super) fn receive(&mut self, bytes: &[u8]) -> Result<(), BoxError> {
         match (bytes, self.next) {
-            ([], Part::BodyUntilClose) => self.next = Part::Nothing,
+            ([], Part::BodyUntilClose | Part::Tunnel) => self.next = Part::Nothing,
             ([], _) => return Err("the backend closed the connection before the end of its response".into()),
             _ => self.unread = [&self.unread, bytes].concat().into(),
         }
@@ -85,7 +96,7 @@ impl Reader {
     pub(super) fn frame(&mut self) -> Result<Option<Frame<Bytes>>, BoxError> {
         let data = match self.next {
             Part::Nothing | Part::Head { .. } => return Ok(None),
-            Part::BodyUntilClose => mem::take(&mut self.unread),
+            Part::BodyUntilClose | Part::Tunnel => mem::take(&mut self.unread),
             Part::Body(left) => self.take(left, Part::Body, Part::Nothing),
             Part::ChunkSize | Part::Chunk(_) | Part::ChunkEnd | Part::Trailers => match self.join_chunks()? {
                 data if data.is_empty() && self.next == Part::Trailers => return self.trailers(),

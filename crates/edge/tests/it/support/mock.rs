@@ -69,12 +69,16 @@ impl Mock {
 
     /// Answers every request from now on with `text`.
     pub(crate) fn always(&mut self, text: &'static str) {
-        let mut exchanges = std::mem::replace(&mut self.exchanges, mpsc::unbounded_channel().1);
+        let mut exchanges = self.take_exchanges();
         tokio::spawn(async move {
             while let Some(exchange) = exchanges.recv().await {
                 exchange.ok(text).await;
             }
         });
+    }
+
+    pub(crate) fn take_exchanges(&mut self) -> mpsc::UnboundedReceiver<Exchange> {
+        std::mem::replace(&mut self.exchanges, mpsc::unbounded_channel().1)
     }
 
     /// How many requests have come, probes aside.
@@ -126,6 +130,12 @@ impl Exchange {
 
     pub(crate) async fn ok(self, text: &str) -> Vec<u8> {
         self.respond(format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{text}", text.len())).await
+    }
+
+    /// Closes the backend's side, and returns all that the edge sends until it closes its own.
+    pub(crate) async fn shut_down(mut self) -> Vec<u8> {
+        self.stream.shutdown().await.unwrap();
+        self.rest().await
     }
 
     /// Waits until the edge closes the connection.

@@ -23,7 +23,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsConnector;
 
-pub(crate) use self::mock::{Mock, Vacancy};
+pub(crate) use self::mock::{Exchange, Mock, Vacancy};
 
 pub(crate) const KEY: &str = "5b0e7c1e-52a4-4c57-9d39-6f0a1d8e2b11";
 pub(crate) const PAID: &str = "HTTP/1.1 201 Created\r\nx-receipt: 7\r\ncontent-length: 4\r\n\r\npaid";

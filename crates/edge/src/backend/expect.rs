@@ -1,0 +1,89 @@
+//! Learns which of a backend's endpoints ask for a request's body before they act.
+//!
+//! For those the edge holds a body back until `100 Continue`. A connection that ends before then has run nothing,
+//! so it can be a used one, and a restart leaves nothing in doubt. A body held back from any other endpoint would
+//! prove nothing, since a handler may act on the head alone.
+
+use std::hash::{BuildHasher, Hash, Hasher, RandomState};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use http::{Method, StatusCode, Uri};
+
+/// How one request uses `expect: 100-continue` (RFC 9110 section 10.1.1).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Expect {
+    #[default]
+    No,
+    /// It is sent, and the body follows at once. That costs no wait if the backend ignores it.
+    Ask,
+    /// The body waits for the answer.
+    Hold,
+}
+
+/// What is known of one backend. An endpoint that loses its place to another is learnt again.
+pub(super) struct Endpoints {
+    /// A hash of each, whose lowest bit says whether it asks.
+    known: Box<[AtomicU64]>,
+    hasher: RandomState,
+    refuses: AtomicBool,
+}
+
+/// A method, a host and a path, less the path's identifiers.
+#[derive(Clone, Copy)]
+pub(super) struct Endpoint(u64);
+
+impl Default for Endpoints {
+    fn default() -> Self {
+        let known = (0..4096).map(|_| AtomicU64::new(0)).collect();
+        Self { known, hasher: RandomState::new(), refuses: false.into() }
+    }
+}
+
+impl Endpoints {
+    pub(super) fn endpoint(&self, method: &Method, uri: &Uri) -> Endpoint {
+        let mut hasher = self.hasher.build_hasher();
+        (method, uri.host()).hash(&mut hasher);
+        for segment in uri.path().split('/') {
+            (!is_identifier(segment)).then_some(segment).hash(&mut hasher);
+        }
+        Endpoint(hasher.finish() & !1)
+    }
+
+    pub(super) fn expect(&self, endpoint: Endpoint) -> Expect {
+        match self.place(endpoint).load(Relaxed) ^ endpoint.0 {
+            _ if self.refuses.load(Relaxed) => Expect::No,
+            0 => Expect::No,
+            1 => Expect::Hold,
+            _ => Expect::Ask,
+        }
+    }
+
+    /// A request with the expectation got this final response, perhaps after it was told to continue.
+    pub(super) fn learn(&self, endpoint: Endpoint, status: StatusCode, continued: bool) {
+        if continued {
+            if self.expect(endpoint) == Expect::Ask {
+                self.place(endpoint).store(endpoint.0 | 1, Relaxed);
+            }
+        } else if status == StatusCode::EXPECTATION_FAILED {
+            self.refuses.store(true, Relaxed);
+        } else if status.as_u16() < 400 {
+            self.forget(endpoint);
+        }
+    }
+
+    /// Stops sending the expectation to an endpoint that has not answered it.
+    pub(super) fn forget(&self, endpoint: Endpoint) {
+        self.place(endpoint).store(endpoint.0, Relaxed);
+    }
+
+    fn place(&self, endpoint: Endpoint) -> &AtomicU64 {
+        &self.known[(endpoint.0 >> 1) as usize % self.known.len()]
+    }
+}
+
+/// A number, or a long word with several digits, such as a UUID. `v2` and `refund-v2` are not.
+fn is_identifier(segment: &str) -> bool {
+    let digits = segment.bytes().filter(u8::is_ascii_digit).count();
+    digits > 0 && digits == segment.len() || digits >= 3 && segment.len() >= 6
+}

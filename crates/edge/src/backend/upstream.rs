@@ -1,0 +1,289 @@
+//! One worker's connections to one backend, and the bound on its work there.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Waker};
+use std::time::{Duration, Instant};
+use std::{io, mem};
+
+use http::StatusCode;
+use parking_lot::Mutex;
+
+use super::connection::Connection;
+use super::descriptors::{self, Idle};
+use super::health::Backend;
+use super::http1::Http1;
+use super::http2::Http2;
+use super::outlier::Sample;
+use crate::progress::Progress;
+
+/// How long a request waits for a file descriptor.
+const SHORTAGE_LIMIT: Duration = Duration::from_secs(1);
+
+/// Only its worker touches an upstream, apart from the watcher's looks, so its locks are free.
+#[repr(align(128))]
+pub(crate) struct Upstream {
+    pub(crate) backend: Arc<Backend>,
+    /// Requests that have no response head yet.
+    waiting: AtomicUsize,
+    /// Those, and responses that are still being relayed.
+    open: AtomicUsize,
+    record: Mutex<Record>,
+    /// The most recently used is last, so that the spare ones grow old and are closed.
+    idle: Mutex<Vec<(Box<Http1>, Instant)>>,
+    /// HTTP/2 connections, for each kind of [`PoolKey`].
+    shared: Mutex<[Vec<Shared>; 4]>,
+    /// Held while opening an HTTP/2 connection, so that a burst opens one.
+    dialing: tokio::sync::Mutex<()>,
+}
+
+/// What has happened since the watcher's last look.
+#[derive(Default)]
+pub(super) struct Record {
+    pub(super) sample: Sample,
+    /// Whether any response head has come.
+    pub(super) heard: bool,
+}
+
+/// Decides which requests one may share an HTTP/2 connection with.
+pub(super) struct PoolKey {
+    pub(super) keyed: bool,
+    /// A body that may be large. Left unread by the backend, it would use up the window of the whole connection.
+    pub(super) upload: Option<Progress>,
+}
+
+struct Shared {
+    connection: Http2,
+    last_upload: Option<Progress>,
+    used: Instant,
+}
+
+/// One request's place in an upstream, given up on drop.
+pub(super) struct Slot {
+    upstream: Arc<Upstream>,
+    waiting: bool,
+    started: Instant,
+    is_trial: bool,
+}
+
+impl PoolKey {
+    fn kind(&self) -> usize {
+        usize::from(self.keyed) * 2 + usize::from(self.upload.is_some())
+    }
+}
+
+impl Shared {
+    /// A backend may keep a large body unread even after its request has been answered or cancelled.
+    fn has_window(&self) -> bool {
+        self.last_upload.as_ref().is_none_or(Progress::ended_small)
+    }
+
+    fn has_room(&self) -> bool {
+        self.has_window() && self.connection.has_room() && !self.connection.is_closed()
+    }
+}
+
+impl Upstream {
+    pub(super) fn new(backend: Arc<Backend>) -> Self {
+        Self {
+            backend,
+            waiting: AtomicUsize::new(0),
+            open: AtomicUsize::new(0),
+            record: Mutex::default(),
+            idle: Mutex::default(),
+            shared: Mutex::default(),
+            dialing: tokio::sync::Mutex::default(),
+        }
+    }
+
+    pub(crate) fn waiting(&self) -> usize {
+        self.waiting.load(Relaxed)
+    }
+
+    pub(crate) fn open(&self) -> usize {
+        self.open.load(Relaxed)
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.is_filled_to(4)
+    }
+
+    /// The last quarter of an upstream is kept for requests that cannot wait.
+    pub(super) fn admit(self: &Arc<Self>, can_wait: impl FnOnce() -> bool) -> Option<Slot> {
+        if self.is_filled_to(3) && (self.is_full() || can_wait()) {
+            return None;
+        }
+        self.waiting.fetch_add(1, Relaxed);
+        self.open.fetch_add(1, Relaxed);
+        Some(Slot { upstream: self.clone(), waiting: true, started: Instant::now(), is_trial: false })
+    }
+
+    pub(super) fn take_record(&self) -> Record {
+        mem::take(&mut self.record.lock())
+    }
+
+    /// Closes connections that have been idle too long, or that the backend has closed.
+    pub(super) fn sweep(&self) {
+        let limit = *self.backend.settings.idle_timeout;
+        self.idle.lock().retain_mut(|(connection, used)| {
+            used.elapsed() < limit && connection.is_quiet(&mut Context::from_waker(Waker::noop()))
+        });
+        self.retain_shared(|it| {
+            !it.connection.is_closed()
+                && (it.connection.streams() > 0 || it.has_window() && it.used.elapsed() < limit)
+        });
+    }
+
+    fn retain_shared(&self, keep: impl Fn(&Shared) -> bool) {
+        self.shared.lock().iter_mut().for_each(|connections| connections.retain(&keep));
+    }
+
+    fn is_filled_to(&self, quarters: usize) -> bool {
+        let limits = &self.backend.settings;
+        self.waiting() * 4 / quarters >= limits.max_waiting.get()
+            || self.open() * 4 / quarters >= limits.max_open.get()
+    }
+
+    fn share(&self, key: &PoolKey) -> Option<Connection> {
+        let mut shared = self.shared.lock();
+        let Shared { connection, last_upload, used } =
+            shared[key.kind()].iter_mut().find(|it| it.has_room())?;
+        (*last_upload, *used) = (key.upload.clone(), Instant::now());
+        Some(Connection::Http2(connection.clone(), None))
+    }
+
+    async fn dial(&self, key: &PoolKey) -> io::Result<Connection> {
+        let dialer = &self.backend.dialer;
+        let _dialing = match dialer.url.http2 && key.upload.is_none() {
+            true => Some(tokio::time::timeout(dialer.timeout, self.dialing.lock()).await?),
+            false => None,
+        };
+        if let Some(opened_meanwhile) = self.share(key) {
+            return Ok(opened_meanwhile);
+        }
+        let started = Instant::now();
+        let connection = loop {
+            match dialer.dial().await {
+                Err(error) if descriptors::is_shortage(&error) && started.elapsed() < SHORTAGE_LIMIT => {
+                    descriptors::close_idle();
+                    // An HTTP/2 connection closes in its own task, and others' requests end in their own time.
+                    tokio::time::sleep(started.elapsed()).await;
+                }
+                dialled => break dialled?,
+            }
+        };
+        if let Connection::Http2(connection, _) = &connection {
+            let (connection, last_upload) = (connection.clone(), key.upload.clone());
+            self.shared.lock()[key.kind()].push(Shared { connection, last_upload, used: Instant::now() });
+        }
+        Ok(connection)
+    }
+}
+
+impl Idle for Upstream {
+    fn close_idle(&self) {
+        self.idle.lock().clear();
+        self.retain_shared(|it| it.connection.streams() > 0);
+    }
+}
+
+impl Slot {
+    pub(super) fn into_trial(mut self) -> Self {
+        self.is_trial = true;
+        self
+    }
+
+    /// Whether the request is to find out how an ejected backend is doing.
+    pub(super) fn is_trial(&self) -> bool {
+        self.is_trial
+    }
+
+    pub(super) fn started(&self) -> Instant {
+        self.started
+    }
+
+    pub(super) fn backend(&self) -> &Arc<Backend> {
+        &self.upstream.backend
+    }
+
+    /// `fresh` rules out a used HTTP/1.1 connection. HTTP/2 says which requests it never processed.
+    pub(super) async fn connect(&self, fresh: bool, key: &PoolKey) -> io::Result<Connection> {
+        let pooled = match (self.upstream.backend.dialer.url.http2, fresh) {
+            (true, _) => self.upstream.share(key),
+            (false, false) => {
+                self.upstream.idle.lock().pop().map(|(connection, _)| Connection::Http1(connection))
+            }
+            (false, true) => None,
+        };
+        match pooled {
+            Some(connection) => Ok(connection),
+            // Boxed, or every request would carry the room for a TLS handshake.
+            None => Box::pin(self.upstream.dial(key)).await,
+        }
+    }
+
+    /// Sends no more requests on a connection that has failed one. Those under way carry on.
+    pub(super) fn retire(&self, connection: Option<Connection>) {
+        if let Some(Connection::Http2(failed, _)) = &connection {
+            self.upstream.retain_shared(|other| !other.connection.is_same(failed));
+        }
+    }
+
+    /// Returns how long the answer took.
+    pub(super) fn answered(&mut self, status: StatusCode) -> Duration {
+        self.waiting = false;
+        self.upstream.waiting.fetch_sub(1, Relaxed);
+        let (waited, mut record) = (self.started.elapsed(), self.upstream.record.lock());
+        record.heard = true;
+        match status.as_u16() {
+            500 | 502..=504 => record.sample.add_error(),
+            _ => record.sample.add_wait(waited),
+        }
+        waited
+    }
+
+    /// Another backend has answered first. Returns the wait, which is the least that this one would have taken.
+    pub(super) fn overtaken(&self) -> Duration {
+        let (waited, mut record) = (self.started.elapsed(), self.upstream.record.lock());
+        if self.is_trial {
+            record.sample.add_error()
+        } else {
+            record.sample.add_wait(waited)
+        }
+        waited
+    }
+
+    pub(super) fn failed(&self, error: &dyn Display) {
+        self.upstream.record.lock().sample.add_error();
+        self.upstream.backend.suspect(error);
+    }
+
+    /// Keeps a connection whose request and response have ended, if it can take another request.
+    pub(super) fn finish(self, connection: Connection) {
+        match connection {
+            Connection::Http1(mut connection) => {
+                connection.finish();
+                if connection.is_reusable() {
+                    self.upstream.idle.lock().push((connection, Instant::now()));
+                }
+            }
+            Connection::Http2(connection, _) => self.upstream.retain_shared(|it| {
+                let is_spent = it.connection.is_same(&connection)
+                    && it.last_upload.as_ref().is_some_and(Progress::is_large);
+                if is_spent {
+                    connection.linger();
+                }
+                !is_spent
+            }),
+        }
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.upstream.waiting.fetch_sub(self.waiting.into(), Relaxed);
+        self.upstream.open.fetch_sub(1, Relaxed);
+    }
+}

@@ -1,0 +1,105 @@
+//! A backend that answers before it has read the request.
+
+use std::time::Duration;
+
+use http::Response;
+use http_body::Frame;
+use tokio::time::sleep;
+
+use crate::http2::Backend;
+use crate::support::{Answer, KEY, Site, channel, request, soon};
+
+const LATER: Duration = Duration::from_millis(300);
+
+/// The client leaves as soon as its response has ended, as a command does.
+async fn upload_and_leave(site: &Site, length: usize, key: Option<&str>) -> u16 {
+    let headers = Vec::from_iter(key.map(|key| ("idempotency-key", key)));
+    let status = site.ask(request("PUT", "/", &headers, vec![b'u'; length])).await.status;
+    site.phone.close();
+    status
+}
+
+#[tokio::test]
+async fn an_http2_backend_gets_all_of_a_body_that_it_reads_after_answering() {
+    for (length, key, status) in
+        [(200_000, None, 200), (200_000, Some(KEY), 200), (50_000, None, 200), (3_000_000, None, 204)]
+    {
+        let (site, mut backend) = Backend::with_site("").await;
+        let serve = async {
+            let (mut request, mut respond) = backend.next().await;
+            respond.send_response(Response::builder().status(status).body(()).unwrap(), true).unwrap();
+            sleep(LATER).await;
+            let (body, mut read) = (request.body_mut(), 0);
+            while let Some(data) = soon("the body", body.data()).await {
+                let length = data.unwrap().len();
+                body.flow_control().release_capacity(length).unwrap();
+                read += length;
+            }
+            read
+        };
+        assert_eq!(tokio::join!(upload_and_leave(&site, length, key), serve), (status, length));
+    }
+}
+
+#[tokio::test]
+async fn an_http1_backend_gets_all_of_a_body_that_it_reads_after_answering() {
+    for (length, key) in [(200_000, None), (200_000, Some(KEY)), (12_000_000, None)] {
+        for (status, rest) in [
+            (200, "content-length: 2\r\n\r\nok"),
+            (201, "connection: close\r\ncontent-length: 0\r\n\r\n"),
+            (204, "\r\n"),
+        ] {
+            let (site, mut backend) = Site::with_mock("").await;
+            let serve = async {
+                let mut exchange = backend.next().await;
+                exchange.write(format!("HTTP/1.1 {status} \r\n{rest}")).await;
+                sleep(LATER).await;
+                exchange.body().await.len()
+            };
+            assert_eq!(tokio::join!(upload_and_leave(&site, length, key), serve), (status, length));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_success_whose_upload_is_never_delivered_ends_in_an_error() {
+    let (site, mut backend) = Backend::with_site("body_timeout = '200ms'").await;
+    let response = site.open(request("PUT", "/", &[], vec![b'u'; 200_000]));
+    let (_unread, mut respond) = backend.next().await;
+    respond.send_response(Response::new(()), true).unwrap();
+    assert!(async { response.await.unwrap()?.into_body().bytes(10).await }.await.is_err());
+}
+
+#[tokio::test]
+async fn a_backend_that_refuses_or_declines_the_rest_holds_up_no_response() {
+    let (site, mut backend) = Backend::with_site("body_timeout = '1h'").await;
+    let answer = site.send(request("PUT", "/", &[], vec![b'u'; 3_000_000]));
+    let (declined, mut respond) = backend.next().await;
+    respond.send_response(Response::new(()), true).unwrap();
+    drop((declined, respond));
+    assert_eq!(answer.await.unwrap().status, 200);
+
+    let (site, mut backend) = Site::with_mock("body_timeout = '1h'").await;
+    let (_upload, body) = channel();
+    let (answer, mut exchange) = (site.send(request("PUT", "/", &[], body)), backend.next().await);
+    exchange.write("HTTP/1.1 413 \r\ncontent-length: 0\r\n\r\n").await;
+    assert_eq!(answer.await.unwrap().status, 413);
+    assert!(exchange.was_reset().await);
+}
+
+#[tokio::test]
+async fn an_upload_that_moves_keeps_its_silent_response_alive() {
+    let (site, mut backend) = Site::with_mock("body_timeout = '2s'").await;
+    let (upload, body) = channel();
+    let (response, mut exchange) = (site.open(request("PUT", "/", &[], body)), backend.next().await);
+    exchange.write("HTTP/1.1 200 \r\ncontent-length: 2\r\n\r\n").await;
+    let response = response.await.unwrap().unwrap();
+    for _ in 0..30 {
+        upload.send(Frame::data("more".into())).unwrap();
+        sleep(Duration::from_millis(100)).await;
+    }
+    drop(upload);
+    exchange.read_until("\r\n0\r\n\r\n").await;
+    exchange.write("ok").await;
+    assert_eq!(Answer::read(response).await.body, "ok");
+}

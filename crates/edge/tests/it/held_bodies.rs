@@ -1,0 +1,102 @@
+//! `expect: 100-continue`, as proof that a payment has not run.
+
+use http::Request;
+use larkwire::Body;
+use larkwire::payment::Verdict::Unknown;
+
+use crate::support::{Exchange, Mock, PAID, Site, request};
+
+const CONTINUE: &str = "HTTP/1.1 100 Continue\r\n\r\n";
+
+fn pay(path: &str, n: u32) -> Request<Body> {
+    request("POST", path, &[("idempotency-key", &format!("the-key-of-payment-{n}"))], "10 EUR")
+}
+
+fn expects(exchange: &Exchange) -> bool {
+    exchange.lines().iter().any(|line| line == "expect: 100-continue")
+}
+
+async fn invite_and_pay(mut exchange: Exchange) {
+    assert!(expects(&exchange));
+    exchange.write(CONTINUE).await;
+    assert_eq!(exchange.respond(PAID).await, b"10 EUR");
+}
+
+/// An edge that has seen `/rides/N/pay` ask for its body.
+async fn taught(rules: &str) -> (Site, Mock) {
+    let (site, mut backend) = Site::with_mock(rules).await;
+    let answer = site.send(pay("/rides/1/pay", 0));
+    invite_and_pay(backend.next().await).await;
+    assert_eq!(answer.await.unwrap().gist(), (201, None));
+    (site, backend)
+}
+
+#[tokio::test]
+async fn a_payment_reuses_a_connection_and_survives_its_close_without_having_sent_its_body() {
+    let (site, mut backend) = taught("").await;
+    let answer = site.send(pay("/rides/2/pay", 1));
+    let closing = backend.next().await;
+    assert!(closing.reused);
+    assert_eq!(closing.shut_down().await, b"");
+    invite_and_pay(backend.next().await).await;
+    assert_eq!(answer.await.unwrap().gist(), (201, None));
+}
+
+#[tokio::test]
+async fn once_the_backend_has_said_anything_a_close_leaves_doubt() {
+    for said in [CONTINUE, "H"] {
+        let (site, mut backend) = taught("").await;
+        let answer = site.send(pay("/rides/2/pay", 1));
+        backend.next().await.write(said).await;
+        assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), 2));
+    }
+}
+
+/// Its handler may act on the head alone.
+#[tokio::test]
+async fn a_close_proves_nothing_at_an_endpoint_that_was_never_seen_to_ask() {
+    let (site, mut backend) = taught("").await;
+    let answer = site.send(pay("/rides/2/refund", 1));
+    assert!(!backend.next().await.reused);
+    assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), 2));
+}
+
+#[tokio::test]
+async fn an_endpoint_that_succeeds_without_asking_gets_its_body_and_is_not_trusted_again() {
+    let (site, mut backend) = taught("").await;
+    let (answer, mut exchange) = (site.send(pay("/rides/2/pay", 1)), backend.next().await);
+    exchange.write(PAID).await;
+    assert_eq!(exchange.body().await, b"10 EUR");
+    assert_eq!(answer.await.unwrap().gist(), (201, None));
+
+    let (answer, exchange) = (site.send(pay("/rides/3/pay", 2)), backend.next().await);
+    assert!(!exchange.reused && !expects(&exchange));
+    drop(exchange);
+    assert_eq!(answer.await.unwrap().gist(), (502, Some(Unknown)));
+}
+
+#[tokio::test]
+async fn a_backend_that_stops_asking_gets_the_body_anyway_and_a_close_then_leaves_doubt() {
+    let (site, mut backend) = taught("").await;
+    let answer = site.send(pay("/rides/2/pay", 1));
+    assert_eq!(backend.next().await.body().await, b"10 EUR");
+    assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), 2));
+}
+
+#[tokio::test]
+async fn a_backend_that_refuses_the_expectation_gets_the_request_without_it() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let answer = site.send(pay("/pay", 0));
+    backend.next().await.respond("HTTP/1.1 417 \r\ncontent-length: 0\r\n\r\n").await;
+    let again = backend.next().await;
+    assert!(!expects(&again));
+    again.respond(PAID).await;
+    assert_eq!(answer.await.unwrap().gist(), (201, None));
+}
+
+#[tokio::test]
+async fn a_pool_can_turn_it_off() {
+    let (site, mut backend) = Site::with_mock("pool.expect_continue = false").await;
+    let _answer = site.send(pay("/pay", 0));
+    assert!(!expects(&backend.next().await));
+}

@@ -1,0 +1,25 @@
+//! A switch of protocols on an HTTP/1.1 connection, as for a WebSocket (RFC 9110 section 7.8).
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::Body;
+
+/// An extension of each HTTP/1.1 request that asks for an upgrade.
+///
+/// To accept, answer 101. That response's body is then sent as it is, and the connection closes when it ends.
+#[derive(Clone, Debug)]
+pub struct Upgrade(Arc<Mutex<Body>>);
+
+impl Upgrade {
+    #[expect(dead_code)]
+    pub(super) fn new(incoming: Body) -> Self {
+        Self(Arc::new(Mutex::new(incoming)))
+    }
+
+    /// All that the client sends after the switch. Later calls get an empty body.
+    pub fn incoming(&self) -> Body {
+        std::mem::take(&mut self.0.lock())
+    }
+}
