@@ -1,0 +1,82 @@
+//! The limits of one connection.
+
+use std::time::Duration;
+
+use crate::stream::{CONTROL_BUFFER_BYTES, assembler_bytes};
+
+const KIB: u32 = 1024;
+const MIB: u32 = 1024 * KIB;
+
+/// The limits of one connection. Start from [`Config::client`] or [`Config::server`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Config {
+    /// How many bidirectional streams the peer may have open at once. They cost nothing until it opens them.
+    pub bidi_streams: u32,
+    /// How many unidirectional streams the peer may have open at once.
+    pub uni_streams: u32,
+    /// How many unread bytes the peer may send on one stream, at first. It grows in step with the connection's.
+    pub stream_window: u32,
+    /// How much credit the peer has for all streams together, at first. It grows while the path and the reader
+    /// are fast enough to use it up.
+    pub connection_window: u32,
+    /// The most that unread bytes and that credit come to together, if more than `connection_window`.
+    pub receive_limit: u32,
+    /// The most written bytes that are kept until the peer acknowledges them. Only a fast path takes over 1 MiB.
+    pub send_buffer: u32,
+    /// How many bytes may be in flight before the link has been measured.
+    pub initial_window: u32,
+    /// How long a silent connection stays open. The lower of the two ends' values holds.
+    pub idle_timeout: Duration,
+    /// Whether to send copies of urgent data before it is known to be lost.
+    pub repair: bool,
+    /// A folder in which to write a qlog file for each connection.
+    #[cfg(feature = "qlog")]
+    pub qlog_dir: Option<std::path::PathBuf>,
+}
+
+impl Config {
+    /// The defaults for a phone, which has few connections and can afford wide windows.
+    pub fn client() -> Self {
+        Self {
+            bidi_streams: 0,
+            stream_window: 2 * MIB,
+            connection_window: 4 * MIB,
+            receive_limit: 32 * MIB,
+            send_buffer: 16 * MIB,
+            initial_window: 24 * 1200,
+            ..Self::server()
+        }
+    }
+
+    /// The defaults for a server. One that accounts for its memory raises each connection's limits as far as it
+    /// can afford, with [`Quic::set_receive_limit`](crate::Quic::set_receive_limit) and
+    /// [`Quic::set_send_buffer`](crate::Quic::set_send_buffer).
+    pub fn server() -> Self {
+        Self {
+            // A finished stream's credit takes two round trips to return, so this keeps about 220 in flight.
+            bidi_streams: 512,
+            uni_streams: 8,
+            stream_window: 96 * KIB,
+            connection_window: 128 * KIB,
+            receive_limit: 0,
+            send_buffer: 480 * KIB,
+            // Enough for the first flight to measure the link. It is paced.
+            initial_window: 64 * 1200,
+            idle_timeout: Duration::from_secs(300),
+            repair: true,
+            #[cfg(feature = "qlog")]
+            qlog_dir: None,
+        }
+    }
+
+    /// The most memory that unread stream data takes up, however the peer cuts it into fragments.
+    pub fn receive_bytes(&self) -> usize {
+        assembler_bytes(self.connection_window.max(self.receive_limit) as usize)
+    }
+
+    /// The most memory that stream data takes up, in both directions together.
+    pub fn buffer_bytes(&self) -> usize {
+        self.receive_bytes() + self.send_buffer as usize + CONTROL_BUFFER_BYTES as usize
+    }
+}

@@ -1,0 +1,76 @@
+//! The limit on the sending rate after loss or an ECN mark has shown congestion without a queue.
+
+use crate::time::Time;
+
+use super::rate::seconds;
+
+/// Steps from backing off to being back at the level. A step is a busy round trip, or three seconds.
+const STEPS_TO_LEVEL: f64 = 12.0;
+
+/// Starts below the rate that was being delivered, lingers just under it, and then climbs ever faster, in the
+/// shape of Cubic's curve (RFC 9438).
+#[derive(Debug)]
+pub(super) struct Ceiling {
+    /// What arrived while the link was dropping, in bytes a second. Zero until measured.
+    delivered: f64,
+    /// What had to be sent for that, given the radio's loss.
+    level: f64,
+    /// The rate that met the loss.
+    failed: f64,
+    /// How many ceilings in a row met as much loss, though each was below what had been delivered.
+    pub(super) strikes: u8,
+    since: Time,
+    rounds: u32,
+    steps: f64,
+}
+
+impl Ceiling {
+    pub(super) fn new(now: Time, rate: f64, lost_share: f64, strikes: u8) -> Self {
+        Self {
+            delivered: 0.0,
+            level: rate * (1.0 - lost_share.min(0.5)),
+            failed: rate,
+            strikes,
+            since: now,
+            rounds: 0,
+            steps: 0.0,
+        }
+    }
+
+    pub(super) fn measure(&mut self, delivered: f64, radio_loss: f64) {
+        self.delivered = delivered;
+        // If more arrived than was thought to have been sent, that estimate was wrong.
+        self.level = (delivered / (1.0 - radio_loss.min(0.1))).min(self.failed.max(delivered));
+    }
+
+    pub(super) fn on_round(&mut self, now: Time, busy: bool) {
+        self.rounds += u32::from(busy);
+        self.steps = f64::from(self.rounds) + seconds(self.since, now) / 3.0;
+    }
+
+    pub(super) fn rate(&self) -> f64 {
+        self.level * (0.96 + 0.12 * (self.steps / STEPS_TO_LEVEL - 1.0).powi(3))
+    }
+
+    /// Whether the rate is below what the link has delivered, so that any loss is the radio's.
+    pub(super) fn is_gentle(&self) -> bool {
+        self.rate() < 0.94 * self.delivered
+    }
+
+    /// Whether the rate has climbed so far that the congestion must be gone.
+    pub(super) fn is_outgrown(&self) -> bool {
+        self.steps > 3.5 * STEPS_TO_LEVEL
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_was_delivered_outweighs_a_low_estimate() {
+        let mut ceiling = Ceiling::new(Time::START, 1_400.0, 0.2, 0);
+        ceiling.measure(800_000.0, 0.08);
+        assert!((600_000.0..800_000.0).contains(&ceiling.rate()), "{ceiling:?}");
+    }
+}

@@ -1,0 +1,145 @@
+//! Acts on the fates of 1-RTT packets: their acknowledgements, and their losses (RFC 9002 sections 5 and 6).
+
+use super::Quic;
+use crate::error::TransportError;
+use crate::frame::{Ack, Content, Control, Pending, Role, Timestamps};
+use crate::mtu::BASE_MTU;
+use crate::packet::SpaceId;
+use crate::recovery::Status;
+use crate::space::CryptoStream;
+use crate::stream::Streams;
+use crate::time::{Span, Time};
+
+impl Quic {
+    pub(super) fn on_ack(
+        &mut self,
+        now: Time,
+        ack: &Ack<'_>,
+        timestamps: Timestamps<'_>,
+    ) -> Result<(), TransportError> {
+        let is_newest = Some(ack.largest) > self.space.sent.largest_acked();
+        let mut arrivals = timestamps.arrivals(ack.largest).peekable();
+        let (mut newest, mut largest_sent_at, mut is_progress, mut marked) = (None, None, false, 0);
+        self.space.sent.on_ack(ack, |packet, frames| {
+            largest_sent_at = (packet.number == ack.largest).then_some(packet.sent.at);
+            marked += u64::from(packet.is_marked);
+            if packet.status == Status::Passive {
+                return;
+            }
+            is_progress = true;
+            newest =
+                Some((packet.number, packet.sent)).filter(|_| packet.status == Status::InFlight).or(newest);
+            while arrivals.next_if(|(number, _)| *number < packet.number).is_some() {}
+            let arrived = arrivals.next_if(|(number, _)| *number == packet.number).map(|(_, at)| at);
+            self.controller.on_acked(&packet.sent, arrived);
+            if packet.is_mtu_probe {
+                self.mtu.on_probe_acked(now, packet.sent.size);
+            }
+            self.mtu.on_acked(packet.number, packet.sent.size);
+            for frame in frames {
+                self.repair.on_acked(frame);
+                match frame.content {
+                    Content::Stream(range) => self.streams.on_acked(range),
+                    Content::StreamControl(control) => self.streams.on_control_acked(control),
+                    Content::Crypto { offset, len } => self.space.crypto.on_acked(offset, len),
+                    Content::Control(Control::RetireConnectionId(sequence)) => {
+                        self.peer_ids.on_retirement_acked(sequence)
+                    }
+                    Content::Control(Control::NewToken) => self.token = None,
+                    Content::Control(_) | Content::Ping => {}
+                }
+            }
+        })?;
+        self.space.received.on_ack(ack);
+        // Nothing else is an answer: a peer that has gone deaf still sends probes and data.
+        self.timers.on_answer();
+        // RFC 9001 section 4.1.2.
+        self.confirm();
+        if !is_progress && !is_newest {
+            return Ok(());
+        }
+        let delay = self.ack_delay(ack);
+        if let Some(sent_at) = largest_sent_at.filter(|_| is_progress) {
+            self.rtt.update(now - sent_at, delay.min(self.peer.max_ack_delay));
+        }
+        self.timers.on_progress();
+        if is_newest
+            && self.ecn.on_ack(marked, ack.ecn()) > 0
+            && let Some((_, sent)) = newest
+        {
+            self.controller.on_congestion_mark(now, sent.at);
+        }
+        // Frames are sent again after three later packets, which is quick. The controller waits longer, or
+        // reordering would pass for congestion.
+        self.detect_losses(newest.map(|(_, sent)| sent.at - self.controller.rtt() / 6));
+        if let Some((number, sent)) = newest {
+            self.written_off = 0;
+            // A delay well past the peer's own limit is not to be trusted either way.
+            let delay =
+                Some(delay).filter(|delay| number == ack.largest && *delay <= 2 * self.peer.max_ack_delay);
+            let delay = delay.filter(|delay| !self.waited_on_uplink(sent.at, *delay));
+            self.controller.on_ack_frame(now, &sent, delay);
+            self.streams.on_congestion_window(self.controller.window());
+            self.qlog.metrics(now, &self.rtt, self.controller.window(), self.space.sent.bytes_in_flight());
+        }
+        Ok(())
+    }
+
+    /// The time that an ACK frame's delay field stands for (RFC 9000 section 19.3).
+    pub(super) fn ack_delay(&self, ack: &Ack<'_>) -> Span {
+        Span::from_micros(ack.delay) * (1 << self.peer.ack_delay_exponent)
+    }
+
+    /// Has the frames of lost packets sent again. The controller hears of those that left by `overtaken_until`.
+    pub(super) fn detect_losses(&mut self, overtaken_until: Option<Time>) {
+        let mut long_lost = None;
+        self.space.sent.detect_losses(self.now, self.rtt.loss_delay(), |packet, frames| {
+            self.qlog.packet_lost(self.now, SpaceId::Data, packet.number);
+            if packet.is_mtu_probe {
+                // RFC 9000 section 14.4: its loss is no sign of congestion.
+                self.mtu.on_probe_lost(self.now);
+                return Status::Settled;
+            }
+            self.stats.lost_packets += 1;
+            long_lost = Some(packet.number).filter(|_| packet.sent.size > BASE_MTU).or(long_lost);
+            for frame in frames.filter(|frame| frame.role != Role::Copy) {
+                resend(frame.content, &mut self.streams, &mut self.control, &mut self.space.crypto);
+            }
+            Status::Suspect
+        });
+        long_lost.into_iter().for_each(|number| self.mtu.on_long_lost(self.now, number));
+        self.space.sent.trim(overtaken_until, |packet| {
+            self.repair.on_lost(packet);
+            self.controller.on_lost(self.now, &packet.sent);
+        });
+    }
+
+    /// Has the frames of the oldest `count` packets sent again, though they may yet arrive (RFC 9002 section 6.2.4).
+    pub(super) fn resend_oldest(&mut self, count: usize) {
+        self.space.sent.resend_oldest(count, |content| {
+            resend(content, &mut self.streams, &mut self.control, &mut self.space.crypto);
+        });
+    }
+
+    /// Whether an acknowledgement that the client held for `delay` says nothing of the downlink's queue.
+    fn waited_on_uplink(&mut self, sent_at: Time, delay: Span) -> bool {
+        self.has_third_party_client()
+            && self.uplink.on_ack(self.now, sent_at + self.controller.base_rtt() + delay)
+    }
+}
+
+/// RFC 9000 section 13.3.
+fn resend(
+    content: Content,
+    streams: &mut Streams,
+    control: &mut Pending<Control>,
+    crypto: &mut CryptoStream,
+) {
+    match content {
+        Content::Stream(range) => streams.on_lost(range),
+        Content::StreamControl(frame) => streams.on_control_lost(frame),
+        Content::Control(frame) => control.push(frame),
+        Content::Crypto { .. } => crypto.rewind(),
+        Content::Ping => {}
+    }
+}

@@ -1,0 +1,285 @@
+//! Drives TLS, and takes up the keys and parameters that it yields (RFC 9001 section 4, RFC 9000 section 7).
+
+use bytes::Bytes;
+use rustls::AlertDescription;
+use rustls::quic::{KeyChange, Keys, Suite};
+
+use super::{Peer, Quic};
+use crate::ack::MIN_ACK_DELAY;
+use crate::cid::{ACTIVE_IDS, ConnectionId, LocalId, ResetToken};
+use crate::config::Config;
+use crate::ecn::EcnCodepoint;
+use crate::error::{TransportError, TransportErrorCode as Code, ensure};
+use crate::frame::Control;
+use crate::keys::{OneRttKeys, initial_keys};
+use crate::mtu::MtuDiscovery;
+use crate::packet::SpaceId;
+use crate::path::FourTuple;
+use crate::space::Space;
+use crate::stream::TooFragmented;
+use crate::stream_id::Side;
+use crate::time::{Span, Time};
+use crate::transport_parameters::TransportParameters;
+
+/// How far ahead of what TLS has read a CRYPTO frame may reach (RFC 9000 section 7.5).
+const CRYPTO_BUFFER_BYTES: u64 = 16 * 1024;
+/// Milliseconds before each early resend of a hello. The first leaves time for most links to answer.
+const HELLO_GAPS: &[u16] = &[170, 40, 80, 160, 320];
+/// The client's Finished is a few dozen bytes, and every request waits behind it.
+const FINISHED_GAPS: &[u16] = &[4, 12, 32, 120, 40, 80, 160];
+
+/// What the endpoint decides of a new connection.
+pub(crate) struct Setup {
+    pub(crate) side: Side,
+    pub(crate) path: FourTuple,
+    /// A token has proved the client's address.
+    pub(crate) is_validated: bool,
+    pub(crate) seed: [u8; 32],
+    pub(crate) initial_suite: Suite,
+    pub(crate) local_id: LocalId,
+    pub(crate) reset_token: ResetToken,
+    /// The destination of the client's very first packet, and the source of the Retry that answered it.
+    pub(crate) original_destination: ConnectionId,
+    pub(crate) retry_source: Option<ConnectionId>,
+    /// What a client's Initial packets carry.
+    pub(crate) token: Bytes,
+}
+
+/// What a connection keeps until its handshake is confirmed.
+pub(super) struct Handshake {
+    pub(super) setup: Setup,
+    /// Initial and Handshake, while they have keys.
+    pub(super) levels: [Option<Level>; 2],
+    /// The space whose messages TLS is to read, and to write.
+    reading: SpaceId,
+    writing: SpaceId,
+    /// The source ID of the peer's first genuine packet.
+    pub(super) peer_source: Option<ConnectionId>,
+    pub(super) has_peer_answered: bool,
+    /// A client knows that the server has validated its address (RFC 9002 section 6.2.2.1).
+    pub(super) is_validated_by_peer: bool,
+    /// Packets that came before their keys, each with its arrival.
+    pub(super) early: Vec<(Time, Option<EcnCodepoint>, Vec<u8>)>,
+    /// When the last ack-eliciting packet left, or the last timeout fired.
+    pub(super) sent_at: Time,
+    /// What is left of repair's timetable for the present flight, and whether it has just called for a resend.
+    pub(super) gaps: &'static [u16],
+    pub(super) is_repairing: bool,
+    /// The most that the handshake's packets may have in flight (RFC 9002 section 7.2).
+    pub(super) window: u64,
+}
+
+pub(super) struct Level {
+    pub(super) keys: Keys,
+    pub(super) space: Space,
+    /// An ack-eliciting packet must leave, even with no data.
+    pub(super) probes: bool,
+}
+
+impl Setup {
+    pub(crate) fn transport_parameters(&self, config: &Config) -> Vec<u8> {
+        let is_server = self.side.is_server();
+        let parameters = TransportParameters {
+            max_idle_timeout: Span::from(config.idle_timeout).as_micros() / 1000,
+            initial_max_data: config.connection_window.into(),
+            initial_max_stream_data_bidi_local: config.stream_window.into(),
+            initial_max_stream_data_bidi_remote: config.stream_window.into(),
+            initial_max_stream_data_uni: config.stream_window.into(),
+            initial_max_streams_bidi: config.bidi_streams.into(),
+            initial_max_streams_uni: config.uni_streams.into(),
+            active_connection_id_limit: ACTIVE_IDS,
+            timestamps: config.repair.into(),
+            min_ack_delay: Some(MIN_ACK_DELAY.as_micros()),
+            initial_source_id: Some(self.local_id.into()),
+            original_destination_id: is_server.then_some(self.original_destination),
+            retry_source_id: self.retry_source,
+            reset_token: is_server.then_some(self.reset_token),
+            ..TransportParameters::default()
+        };
+        parameters.encode()
+    }
+
+    /// RFC 9001 section 5.2.
+    pub(super) fn initial_keys(&self) -> Keys {
+        initial_keys(self.initial_suite, &self.retry_source.unwrap_or(self.original_destination), self.side)
+    }
+}
+
+impl Level {
+    fn new(id: SpaceId, keys: Keys) -> Option<Self> {
+        Some(Self { keys, space: Space::new(id), probes: false })
+    }
+}
+
+impl Handshake {
+    pub(super) fn level(&mut self, id: SpaceId) -> Option<&mut Level> {
+        self.levels.get_mut(id as usize)?.as_mut()
+    }
+
+    /// Whether the keys for a space are still to come.
+    pub(super) fn awaits(&self, id: SpaceId) -> bool {
+        id > self.reading
+    }
+}
+
+impl Quic {
+    pub(super) fn start_handshake(&mut self, config: &Config, setup: Setup) {
+        self.local_ids.issue(setup.local_id, setup.reset_token);
+        self.peer_ids.current = setup.original_destination;
+        self.handshake = Some(Box::new(Handshake {
+            levels: [Level::new(SpaceId::Initial, setup.initial_keys()), None],
+            setup,
+            reading: SpaceId::Initial,
+            writing: SpaceId::Initial,
+            peer_source: None,
+            has_peer_answered: false,
+            is_validated_by_peer: self.side.is_server(),
+            early: Vec::new(),
+            sent_at: self.now,
+            gaps: if config.repair { HELLO_GAPS } else { &[] },
+            is_repairing: false,
+            window: config.initial_window.into(),
+        }));
+        self.write_tls().expect("no keys come before the peer is heard");
+    }
+
+    pub(super) fn space_mut(&mut self, id: SpaceId) -> Option<&mut Space> {
+        match id {
+            SpaceId::Data => Some(&mut self.space),
+            _ => Some(&mut self.handshake.as_mut()?.level(id)?.space),
+        }
+    }
+
+    pub(super) fn on_crypto(
+        &mut self,
+        id: SpaceId,
+        offset: u64,
+        data: &[u8],
+    ) -> Result<Result<(), TooFragmented>, TransportError> {
+        let is_current = id == self.handshake.as_ref().map_or(SpaceId::Data, |handshake| handshake.reading);
+        let Some(assembler) = self.space_mut(id).map(|space| space.crypto.assembler()) else {
+            return Ok(Ok(()));
+        };
+        let ahead = (offset + data.len() as u64).saturating_sub(assembler.read_offset());
+        // RFC 9001 section 4.1.3.
+        ensure(is_current || ahead == 0, Code::PROTOCOL_VIOLATION, "TLS data came under keys that are past")?;
+        ensure(
+            ahead <= CRYPTO_BUFFER_BYTES,
+            Code::CRYPTO_BUFFER_EXCEEDED,
+            "TLS data is too far out of order",
+        )?;
+        let taken = assembler.insert(offset, data);
+        let (messages, has_gaps) = (assembler.take(assembler.peek().len()), assembler.has_gaps());
+        if !messages.is_empty() {
+            self.read_tls(id, &messages)?;
+            let has_moved_on = self.handshake.as_ref().is_some_and(|handshake| handshake.reading != id);
+            ensure(
+                !(has_moved_on && has_gaps),
+                Code::PROTOCOL_VIOLATION,
+                "TLS data is left under keys that are past",
+            )?;
+        }
+        Ok(taken)
+    }
+
+    /// RFC 9001 sections 4.1.2 and 4.9.2.
+    pub(super) fn confirm(&mut self) {
+        if self.handshake.take().is_none() {
+            return;
+        }
+        self.timers.on_progress();
+        self.has_endpoint_news = true;
+        if self.side.is_server() {
+            self.tls = None;
+            self.control.push(Control::HandshakeDone);
+        }
+        if self.peer.takes_ack_frequency {
+            self.control.push(Control::AckFrequency);
+        }
+    }
+
+    fn read_tls(&mut self, id: SpaceId, messages: &[u8]) -> Result<(), TransportError> {
+        let Some(tls) = self.tls.as_mut().filter(|_| self.side.is_client() || !self.established) else {
+            // RFC 9001 sections 4.4 and 6.
+            return Err(Code::tls_alert(AlertDescription::UnexpectedMessage)
+                .because("TLS data follows the handshake"));
+        };
+        let space = match id {
+            SpaceId::Initial => rustls::quic::Space::Initial,
+            SpaceId::Handshake => rustls::quic::Space::Handshake,
+            SpaceId::Data => rustls::quic::Space::ApplicationData,
+        };
+        if let Err(error) = tls.read_hs_in_space(messages, space) {
+            let alert = tls.alert().unwrap_or(AlertDescription::HandshakeFailure);
+            return Err(Code::tls_alert(alert).because(error.to_string()));
+        }
+        let has_finished = !tls.is_handshaking();
+        self.write_tls()?;
+        if let Some(handshake) = self.handshake.as_mut().filter(|_| has_finished && !self.established) {
+            (self.established, self.announces_connected, handshake.reading) = (true, true, SpaceId::Data);
+            handshake.gaps = if self.repair.is_enabled() { FINISHED_GAPS } else { &[] };
+        }
+        Ok(())
+    }
+
+    /// Queues what TLS has to say, each message under the keys of its time.
+    fn write_tls(&mut self) -> Result<(), TransportError> {
+        loop {
+            let mut messages = Vec::new();
+            let change = self.tls.as_mut().and_then(|tls| tls.write_hs(&mut messages));
+            let writing = self.handshake.as_ref().map_or(SpaceId::Data, |handshake| handshake.writing);
+            self.space_mut(writing)
+                .into_iter()
+                .zip([messages])
+                .for_each(|(space, it)| space.crypto.write(it));
+            let Some((change, handshake)) = change.zip(self.handshake.as_mut()) else { return Ok(()) };
+            match change {
+                KeyChange::Handshake { keys } => {
+                    handshake.levels[SpaceId::Handshake as usize] = Level::new(SpaceId::Handshake, keys);
+                    (handshake.reading, handshake.writing) = (SpaceId::Handshake, SpaceId::Handshake);
+                }
+                KeyChange::OneRtt { keys, next } => {
+                    handshake.writing = SpaceId::Data;
+                    self.take_peer_parameters()?;
+                    self.keys = Some(OneRttKeys::new(keys, next));
+                }
+            }
+        }
+    }
+
+    fn take_peer_parameters(&mut self) -> Result<(), TransportError> {
+        // RFC 9001 section 8.2.
+        let encoded = self.tls.as_ref().and_then(|tls| tls.quic_transport_parameters());
+        let missing =
+            || Code::tls_alert(AlertDescription::MissingExtension).because("no transport parameters");
+        let peer = TransportParameters::decode(self.side.peer(), encoded.ok_or_else(missing)?)?;
+        // RFC 9000 section 7.3.
+        let is_authentic = self.handshake.as_ref().is_some_and(|handshake| {
+            let Setup { original_destination, retry_source, .. } = handshake.setup;
+            peer.initial_source_id == handshake.peer_source
+                && (self.side.is_server()
+                    || (peer.original_destination_id, peer.retry_source_id)
+                        == (Some(original_destination), retry_source))
+        });
+        ensure(
+            is_authentic,
+            Code::TRANSPORT_PARAMETER_ERROR,
+            "the connection IDs differ from those in the packets",
+        )?;
+
+        self.peer = Peer {
+            max_ack_delay: Span::from_millis(peer.max_ack_delay),
+            ack_delay_exponent: peer.ack_delay_exponent as u8,
+            takes_ack_frequency: peer.min_ack_delay.is_some(),
+        };
+        self.timers.limit_idle_timeout(Span::from_millis(peer.max_idle_timeout));
+        self.mtu = MtuDiscovery::new(peer.max_udp_payload_size.try_into().unwrap_or(u16::MAX));
+        self.streams.on_peer_parameters(&peer);
+        self.local_ids.supply(peer.active_connection_id_limit);
+        (self.peer_ids.reset_token, self.has_endpoint_news) = (peer.reset_token, true);
+        if peer.timestamps == 1 && self.repair.is_enabled() {
+            self.space.received.send_timestamps();
+        }
+        peer.preferred_id.map_or(Ok(()), |id| self.peer_ids.add(id, 0))
+    }
+}

@@ -1,0 +1,255 @@
+//! Follows a client to a new address, and validates paths (RFC 9000 sections 8.2 and 9).
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use super::Quic;
+use super::receive::Datagram;
+use super::transmit::ShortDraft;
+use crate::cid::{ConnectionId, LocalId};
+use crate::frame::{self, Control};
+use crate::mtu::BASE_MTU;
+use crate::path::{AMPLIFICATION_FACTOR, FourTuple, Path, Transmit};
+use crate::recovery::RttEstimator;
+use crate::time::Time;
+
+/// How many frames may wait for other paths' turn. The oldest makes way, and its sender asks again.
+const MAX_QUEUED: usize = 4;
+/// How many probe timeouts a validation lasts. A challenge leaves at each (RFC 9000 section 8.2.4).
+const CHALLENGES: u64 = 6;
+
+/// Exists only while there is something to do.
+#[derive(Debug, Default)]
+pub(super) struct Migration {
+    validation: Option<Validation>,
+    queued: VecDeque<PathFrame>,
+    /// The address that has had the peer's next ID, in an answer to its probe.
+    probed: Option<FourTuple>,
+}
+
+/// Of the current path.
+#[derive(Debug)]
+struct Validation {
+    /// The data of each challenge so far, and whether its datagram was long enough to prove the MTU.
+    challenges: Vec<([u8; 8], bool)>,
+    next_at: Time,
+    deadline: Time,
+    /// The last path that was validated.
+    fallback: FourTuple,
+}
+
+/// A PATH_RESPONSE, or the PATH_CHALLENGE for a path that was left.
+#[derive(Debug)]
+struct PathFrame {
+    kind: u64,
+    data: [u8; 8],
+    to: FourTuple,
+    /// What to use if `to` is not the current path by then: the peer's ID, and the most that may be sent.
+    off_path: Option<(ConnectionId, usize)>,
+}
+
+impl Migration {
+    fn push(&mut self, frame: PathFrame) {
+        self.queued.drain(..self.queued.len().saturating_sub(MAX_QUEUED - 1));
+        self.queued.push_back(frame);
+    }
+}
+
+impl Quic {
+    /// Tells a client that its own address has changed (RFC 9000 section 9.2).
+    pub fn network_changed(&mut self, now: Instant) {
+        self.advance(now);
+        if self.is_confirmed() {
+            self.rotate_peer_id();
+            self.mtu.on_new_path();
+            self.forget_path();
+        }
+    }
+
+    /// Takes in the peer's newest packet that does more than probe.
+    #[inline]
+    pub(super) fn follow_peer(&mut self, datagram: Datagram, addressed_as: LocalId) {
+        let has_new_id = std::mem::replace(&mut self.addressed_as, addressed_as) != addressed_as;
+        if !datagram.from.has_same_remote(&self.path.addresses) {
+            self.migrate(datagram, has_new_id);
+        } else if self.side.is_server() {
+            self.path.addresses.local_ip = datagram.from.local_ip;
+        }
+    }
+
+    /// RFC 9000 section 9.3.
+    #[cold]
+    fn migrate(&mut self, Datagram { from, len, .. }: Datagram, has_new_id: bool) {
+        let (old, deadline) =
+            (std::mem::replace(&mut self.path, Path::new(from, false)), self.new_deadline());
+        self.path.on_received(len);
+        let migration = self.migration.get_or_insert_default();
+        let unfinished = migration.validation.take().filter(|_| !old.is_validated());
+        let fallback = unfinished.map_or(old.addresses, |validation| validation.fallback);
+        if from.has_same_remote(&fallback) {
+            self.path.validate();
+        } else {
+            migration.validation =
+                Some(Validation { challenges: Vec::new(), next_at: self.now, deadline, fallback });
+        }
+        if old.is_validated() {
+            // RFC 9000 section 9.3.3: if the packet was a stranger's copy, the answer brings us back.
+            let (data, off_path) =
+                (self.random.draw().to_be_bytes(), Some((self.peer_ids.current, BASE_MTU.into())));
+            migration.push(PathFrame { kind: frame::PATH_CHALLENGE, data, to: old.addresses, off_path });
+        }
+        // RFC 9000 section 9.5. Only a peer that has kept our ID, as after a NAT's rebinding, may see its own kept.
+        if migration.probed.take().is_some_and(|probed| !probed.has_same_remote(&from)) {
+            self.rotate_peer_id();
+        }
+        if has_new_id {
+            self.rotate_peer_id();
+        }
+        if from.remote.ip() != old.addresses.remote.ip() {
+            self.mtu.on_new_path();
+        }
+    }
+
+    /// RFC 9000 section 8.2.2.
+    pub(super) fn on_path_challenge(&mut self, datagram: Datagram, addressed_as: LocalId, data: [u8; 8]) {
+        let (to, mut id) = (datagram.from, Some(self.peer_ids.current));
+        if !to.has_same_remote(&self.path.addresses)
+            && addressed_as != self.addressed_as
+            && !self.peer_ids.current.is_empty()
+        {
+            // RFC 9000 section 9.5: no ID goes to two addresses.
+            if self
+                .migration
+                .get_or_insert_default()
+                .probed
+                .replace(to)
+                .is_some_and(|last| !last.has_same_remote(&to))
+            {
+                self.peer_ids.discard_next();
+                self.on_peer_ids_changed();
+            }
+            id = self.peer_ids.next();
+        }
+        let migration = self.migration.get_or_insert_default();
+        // The answers to one datagram share its part of the amplification limit.
+        let limit = AMPLIFICATION_FACTOR as usize * datagram.len;
+        let is_first = !migration.queued.iter().any(|queued| queued.to.has_same_remote(&to));
+        let off_path = id.filter(|_| is_first).map(|id| (id, limit.min(BASE_MTU.into())));
+        migration.push(PathFrame { kind: frame::PATH_RESPONSE, data, to, off_path });
+    }
+
+    /// RFC 9000 section 8.2.3.
+    pub(super) fn on_path_response(&mut self, data: [u8; 8]) {
+        let deadline = self.new_deadline();
+        let Some(migration) = &mut self.migration else { return };
+        let Some(validation) = &mut migration.validation else { return };
+        let Some(&(_, was_padded)) = validation.challenges.iter().find(|(sent, _)| *sent == data) else {
+            return;
+        };
+        let (fallback, is_news) = (validation.fallback, !self.path.is_validated());
+        if was_padded {
+            migration.validation = None;
+        } else if is_news {
+            // The address is proven, and a longer challenge must now prove the MTU.
+            (validation.next_at, validation.deadline) = (self.now, deadline);
+        }
+        self.path.validate();
+        // RFC 9000 section 9.4: a new port alone is most likely the same link.
+        if is_news && fallback.remote.ip() != self.path.addresses.remote.ip() {
+            self.forget_path();
+        }
+    }
+
+    pub(super) fn challenge_due(&self) -> Option<Time> {
+        Some(self.migration.as_ref()?.validation.as_ref()?.next_at)
+    }
+
+    pub(super) fn validation_deadline(&self) -> Option<Time> {
+        Some(self.migration.as_ref()?.validation.as_ref()?.deadline)
+    }
+
+    /// Goes back to the last good path (RFC 9000 section 9.3.2). If the client really has moved, its next packet
+    /// starts the validation again.
+    pub(super) fn on_validation_failed(&mut self) {
+        let validation = self.migration.as_mut().and_then(|migration| migration.validation.take());
+        if let Some(validation) = validation.filter(|_| !self.path.is_validated()) {
+            self.path = Path::new(validation.fallback, true);
+            self.rotate_peer_id();
+        }
+    }
+
+    /// Writes a datagram with a PATH_RESPONSE or a PATH_CHALLENGE, if one is due. No window holds these back.
+    pub(super) fn transmit_path_frame(&mut self, out: &mut Vec<u8>) -> Option<Transmit> {
+        while let Some(queued) = self.migration.as_mut()?.queued.pop_front() {
+            if let Some(transmit) = self.send_path_frame(&queued, out) {
+                return Some(transmit);
+            }
+        }
+        if self.challenge_due().is_none_or(|due| due > self.now) {
+            self.migration.take_if(|migration| migration.validation.is_none() && migration.probed.is_none());
+            return None;
+        }
+        let (data, next_at) = (self.random.draw().to_be_bytes(), self.now + self.probe_timeout());
+        let challenge =
+            PathFrame { kind: frame::PATH_CHALLENGE, data, to: self.path.addresses, off_path: None };
+        let transmit = self.send_path_frame(&challenge, out)?;
+        let validation = self.migration.as_mut()?.validation.as_mut()?;
+        validation.challenges.drain(..validation.challenges.len().saturating_sub(2 * CHALLENGES as usize));
+        validation.challenges.push((data, transmit.size >= usize::from(BASE_MTU)));
+        validation.next_at = next_at;
+        Some(transmit)
+    }
+
+    /// Queues the retirements that are due, and has the endpoint look for the new reset token.
+    pub(super) fn on_peer_ids_changed(&mut self) {
+        for &sequence in self.peer_ids.take_retirements() {
+            self.control.push(Control::RetireConnectionId(sequence));
+        }
+        self.has_endpoint_news = true;
+    }
+
+    fn send_path_frame(&mut self, frame: &PathFrame, out: &mut Vec<u8>) -> Option<Transmit> {
+        let (id, limit) = match frame.to.has_same_remote(&self.path.addresses) {
+            true => (self.peer_ids.current, self.path.allow(BASE_MTU.into())),
+            false => frame.off_path?,
+        };
+        // With an ACK frame, a full window cannot hold the peer's response back.
+        let mut frames = Vec::from([frame.kind as u8]);
+        frames.extend(frame.data);
+        let acknowledges = frame.off_path.is_none();
+        let has_ack =
+            acknowledges && self.space.received.write(self.now, limit.saturating_sub(64), &mut frames);
+        let mut packet = self.build_short(Some(&id), limit, out)?;
+        if !packet.fits(frames.len()) {
+            packet.abandon();
+            return None;
+        }
+        packet.put_unreliable(&frames);
+        // RFC 9000 sections 8.2.1 and 8.2.2.
+        if limit >= usize::from(BASE_MTU) {
+            packet.pad();
+        }
+        let draft = packet.finish();
+        self.send_short(ShortDraft::passive(draft, has_ack), None, out);
+        Some(frame.to.transmit(draft.size))
+    }
+
+    fn rotate_peer_id(&mut self) {
+        self.peer_ids.rotate();
+        self.on_peer_ids_changed();
+    }
+
+    /// RFC 9000 section 9.4. What is in flight took the old path, and the answer to a PING will show its fate.
+    fn forget_path(&mut self) {
+        self.controller.on_new_path(self.now);
+        self.repair.on_new_path();
+        self.ecn.on_new_path();
+        self.rtt = RttEstimator::default();
+        (self.written_off, self.timers.pings) = (self.space.sent.bytes_in_flight(), true);
+    }
+
+    /// RFC 9000 section 8.2.4.
+    fn new_deadline(&self) -> Time {
+        self.now + CHALLENGES * self.probe_timeout().max(RttEstimator::default().probe_timeout())
+    }
+}

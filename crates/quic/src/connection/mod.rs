@@ -1,0 +1,267 @@
+//! One QUIC connection: its state, and what the application asks of it.
+//!
+//! The sibling files add one duty each to [`Quic`].
+
+mod acknowledged;
+mod close;
+mod handshake;
+mod handshake_packets;
+mod migration;
+mod receive;
+mod stats;
+mod streams;
+mod timers;
+mod transmit;
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+
+use self::close::State;
+use self::handshake::Handshake;
+pub(crate) use self::handshake::Setup;
+use self::migration::Migration;
+pub use self::stats::{FrameCounts, Memory, Stats};
+use self::timers::Timers;
+use crate::cid::{LocalId, LocalIds, PeerIds, ResetToken};
+use crate::config::Config;
+use crate::congestion::Controller;
+use crate::ecn::EcnSender;
+use crate::error::ConnectionError;
+use crate::frame::{Control, Pending, StreamRange};
+use crate::keys::OneRttKeys;
+use crate::mtu::{BASE_MTU, MtuDiscovery};
+use crate::packet::SpaceId;
+use crate::path::Path;
+use crate::qlog::Qlog;
+use crate::random::Random;
+use crate::recovery::RttEstimator;
+use crate::repair::{Decoder, Repair};
+use crate::space::Space;
+use crate::stream::{StreamEvent, Streams};
+use crate::stream_id::Side;
+use crate::third_party::{Prompter, Uplink};
+use crate::time::{Clock, Span, Time};
+
+/// One QUIC connection: datagrams and time go in through `handle_*`, and work comes out through `poll_*`.
+///
+/// After any call that changes it, call [`Endpoint::update`](crate::Endpoint::update), then
+/// [`poll_transmit`](Self::poll_transmit) until it returns `None`, and then [`poll_timeout`](Self::poll_timeout).
+pub struct Quic {
+    side: Side,
+    state: State,
+    clock: Clock,
+    /// The latest time that the caller has given.
+    now: Time,
+    /// TLS has finished.
+    established: bool,
+    /// No event has told of that yet.
+    announces_connected: bool,
+    /// Until the handshake is confirmed (RFC 9001 section 4.1.2).
+    handshake: Option<Box<Handshake>>,
+    /// A server drops it with the handshake. A client keeps it for session tickets.
+    tls: Option<Box<rustls::quic::Connection>>,
+    keys: Option<OneRttKeys>,
+    /// The space of 1-RTT packets.
+    space: Space,
+    /// The packet number that will be left out next.
+    skip_at: u64,
+    streams: Streams,
+    control: Pending<Control>,
+    peer: Peer,
+    timers: Timers,
+    path: Path,
+    migration: Option<Box<Migration>>,
+    rtt: RttEstimator,
+    controller: Controller,
+    /// Room in the window that packets give up until the next acknowledgement, as they have left the link.
+    written_off: u64,
+    mtu: MtuDiscovery,
+    ecn: EcnSender,
+    repair: Repair,
+    /// Present on a client that has offered to use parity.
+    decoder: Option<Box<Decoder>>,
+    prompter: Prompter,
+    uplink: Uplink,
+    stats: Stats,
+    peer_ids: PeerIds,
+    /// The ID by which the peer last addressed us.
+    addressed_as: LocalId,
+    pub(crate) local_ids: LocalIds,
+    /// Our IDs, the peer's reset token or an address token need the endpoint's attention.
+    pub(crate) has_endpoint_news: bool,
+    /// A server's NEW_TOKEN until it is acknowledged, or a client's until the endpoint takes it.
+    pub(crate) token: Option<Bytes>,
+    /// Why the connection ended, until an event has said so.
+    error: Option<Box<ConnectionError>>,
+    random: Random,
+    /// The stream ranges sent since this was last emptied, if someone wants them.
+    sent_log: Option<Vec<StreamRange>>,
+    qlog: Qlog,
+}
+
+/// What is kept of the peer's transport parameters.
+struct Peer {
+    max_ack_delay: Span,
+    ack_delay_exponent: u8,
+    takes_ack_frequency: bool,
+}
+
+/// Something that the application should act on.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Event {
+    /// The handshake has finished.
+    Connected,
+    /// Something happened to a stream.
+    Stream(StreamEvent),
+    /// The connection has ended, other than by [`Quic::close`]. What had arrived can still be read.
+    ConnectionLost {
+        /// Why.
+        reason: ConnectionError,
+    },
+}
+
+impl Quic {
+    pub(crate) fn new(now: Instant, config: &Config, setup: Setup, tls: rustls::quic::Connection) -> Self {
+        let (side, mut random) = (setup.side, Random(setup.seed));
+        let mut quic = Self {
+            side,
+            state: State::Open,
+            clock: Clock(now),
+            now: Time::START,
+            established: false,
+            announces_connected: false,
+            tls: Some(Box::new(tls)),
+            keys: None,
+            space: Space::new(SpaceId::Data),
+            skip_at: 16 + random.draw() % 48,
+            streams: Streams::new(side, config),
+            control: Pending::default(),
+            peer: Peer { max_ack_delay: Span::ZERO, ack_delay_exponent: 3, takes_ack_frequency: false },
+            timers: Timers::new(config.idle_timeout.into()),
+            path: Path::new(setup.path, side.is_client() || setup.is_validated),
+            migration: None,
+            rtt: RttEstimator::default(),
+            controller: Controller::new(Time::START, config.initial_window.into()),
+            written_off: 0,
+            mtu: MtuDiscovery::new(BASE_MTU),
+            ecn: EcnSender::default(),
+            repair: Repair::new(config.repair),
+            decoder: (config.repair && side.is_client()).then(Box::default),
+            prompter: Prompter::default(),
+            uplink: Uplink::default(),
+            stats: Stats::default(),
+            peer_ids: PeerIds::default(),
+            addressed_as: setup.local_id,
+            local_ids: LocalIds::default(),
+            has_endpoint_news: false,
+            token: None,
+            error: None,
+            random,
+            sent_log: None,
+            qlog: Qlog::new(config, side, &setup.original_destination),
+            handshake: None,
+        };
+        quic.start_handshake(config, setup);
+        quic
+    }
+
+    /// The next event for the application.
+    #[inline]
+    pub fn poll(&mut self) -> Option<Event> {
+        if std::mem::take(&mut self.announces_connected) {
+            return Some(Event::Connected);
+        }
+        match self.streams.poll() {
+            Some(event) => Some(Event::Stream(event)),
+            None => self.error.take().map(|reason| Event::ConnectionLost { reason: *reason }),
+        }
+    }
+
+    /// Which end this is.
+    pub fn side(&self) -> Side {
+        self.side
+    }
+
+    /// Whether the handshake is under way.
+    pub fn is_handshaking(&self) -> bool {
+        !self.established && !self.is_closed()
+    }
+
+    /// Whether the peer has used keys that it can have only from our part of the handshake.
+    pub fn has_peer_answered(&self) -> bool {
+        self.handshake.as_ref().is_none_or(|handshake| handshake.has_peer_answered)
+    }
+
+    /// The peer's current address.
+    pub fn remote_address(&self) -> SocketAddr {
+        self.path.addresses.remote
+    }
+
+    /// The smoothed round-trip time.
+    pub fn rtt(&self) -> Duration {
+        self.controller.rtt().into()
+    }
+
+    /// The shortest round trip seen on this path.
+    pub fn min_rtt(&self) -> Duration {
+        self.rtt.min().into()
+    }
+
+    /// Whether this end can use PARITY frames, which it must then tell its peer.
+    pub fn takes_parity(&self) -> bool {
+        self.decoder.is_some()
+    }
+
+    /// Lets repair send PARITY frames, as the peer has said that it takes them.
+    pub fn allow_parity(&mut self) {
+        self.repair.sends_parity = true;
+    }
+
+    /// Stops or resumes copies and parity. Lost packets are retransmitted either way.
+    pub fn pause_repair(&mut self, paused: bool) {
+        self.repair.paused = paused;
+    }
+
+    /// Changes the 1-RTT keys as soon as RFC 9001 section 6.1 allows. Keys that wear out change by themselves.
+    pub fn update_keys(&mut self) {
+        self.keys.iter_mut().for_each(OneRttKeys::request_update);
+    }
+
+    /// Starts or stops keeping a record for [`Quic::take_sent`].
+    pub fn record_sent(&mut self, on: bool) {
+        self.sent_log = on.then(Vec::new);
+    }
+
+    /// The parts of streams that were sent since the last call, copies included.
+    pub fn take_sent(&mut self) -> Vec<StreamRange> {
+        self.sent_log.as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
+    /// Announces an ID that the endpoint has made for this connection.
+    pub(crate) fn issue_id(&mut self, id: LocalId, reset_token: ResetToken) {
+        self.control.push(Control::NewConnectionId(self.local_ids.issue(id, reset_token)));
+    }
+
+    /// Gives the client a token for its next connection (RFC 9000 section 8.1.3).
+    pub(crate) fn issue_token(&mut self, token: Bytes) {
+        self.token = Some(token);
+        self.control.push(Control::NewToken);
+    }
+
+    pub(crate) fn peer_reset_token(&self) -> Option<ResetToken> {
+        self.peer_ids.reset_token
+    }
+
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.handshake.is_none()
+    }
+
+    /// Takes in the caller's time, which never runs backwards here.
+    #[inline]
+    fn advance(&mut self, now: Instant) -> Time {
+        self.now = self.now.max(self.clock.time(now));
+        self.now
+    }
+}

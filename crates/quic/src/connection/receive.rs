@@ -1,0 +1,296 @@
+//! Takes in a datagram: decrypts each packet in place, drops duplicates, and reads its frames once.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+
+use super::Quic;
+use crate::ack::Arrival;
+use crate::cid::{ConnectionId, LocalId, ResetToken};
+use crate::ecn::EcnCodepoint;
+use crate::error::{ConnectionError, TransportError, TransportErrorCode as Code, ensure};
+use crate::frame::{Frame, Frames, Timestamps};
+use crate::mtu::BASE_MTU;
+use crate::packet::{Header, Kind, MIN_RESET_BYTES, SpaceId};
+use crate::path::FourTuple;
+use crate::stream_id::Dir;
+use crate::third_party::Heard;
+use crate::time::Time;
+
+/// A longer token would crowd the hello out of its packet.
+const MAX_TOKEN_BYTES: usize = 512;
+
+/// What the packets of one datagram share.
+#[derive(Clone, Copy)]
+pub(super) struct Datagram {
+    pub(super) from: FourTuple,
+    pub(super) ecn: Option<EcnCodepoint>,
+    pub(super) arrived: Time,
+    pub(super) len: usize,
+}
+
+/// What a 1-RTT packet's frames come to.
+#[derive(Default)]
+struct Contents<'a> {
+    heard: Heard,
+    /// Some of its data could not be kept, so it must not be acknowledged (RFC 9000 section 13.1).
+    is_refused: bool,
+    /// For the ACK frame that follows them.
+    timestamps: Timestamps<'a>,
+}
+
+impl Quic {
+    /// Takes in a datagram that [`Endpoint::handle`](crate::Endpoint::handle) has routed here, and overwrites it.
+    /// Returns whether it held a packet that was genuine and new.
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        from: FourTuple,
+        ecn: Option<EcnCodepoint>,
+        bytes: &mut [u8],
+    ) -> bool {
+        let datagram = Datagram { from, ecn, arrived: self.advance(now), len: bytes.len() };
+        if from.has_same_remote(&self.path.addresses) {
+            self.path.on_received(bytes.len());
+        } else if self.side.is_client() || !self.is_confirmed() {
+            // RFC 9000 section 9: only a client moves, and not during the handshake.
+            return false;
+        }
+        self.stats.received_bytes += bytes.len() as u64;
+        let tail = bytes.last_chunk().copied().filter(|_| bytes.len() >= MIN_RESET_BYTES).map(ResetToken);
+        let result = if self.is_closed() {
+            Ok(self.on_datagram_while_closed())
+        } else {
+            self.on_packets(datagram, bytes)
+        };
+        match result {
+            Ok(true) => self.timers.on_received(self.now),
+            // RFC 9000 section 10.3.1.
+            Ok(false) if tail.is_some() && tail == self.peer_ids.reset_token => {
+                self.drain(ConnectionError::Reset)
+            }
+            Ok(false) => {}
+            Err(error) => {
+                self.fail(error);
+                return true;
+            }
+        }
+        result == Ok(true)
+    }
+
+    fn on_packets(&mut self, datagram: Datagram, mut rest: &mut [u8]) -> Result<bool, TransportError> {
+        if self.is_confirmed()
+            && let Some(Header { kind: Kind::Short, number_at, .. }) = Header::parse(rest)
+        {
+            return self.on_short_packet(datagram, number_at, rest);
+        }
+        let (mut is_heard, mut first_destination) = (false, None);
+        while let Some(header) = Header::parse(rest).filter(|_| !self.is_closed()) {
+            // RFC 9000 section 12.2.
+            let destination = ConnectionId::new(header.destination);
+            let is_ours = *first_destination.get_or_insert(destination) == destination;
+            let len = header.len;
+            let packet = rest.split_off_mut(..len).expect("a header's packet lies within its datagram");
+            is_heard |= is_ours && self.on_packet(datagram, packet)?;
+            self.on_new_keys()?;
+        }
+        Ok(is_heard)
+    }
+
+    fn on_packet(&mut self, datagram: Datagram, packet: &mut [u8]) -> Result<bool, TransportError> {
+        let Some(header) = Header::parse(packet) else { return Ok(false) };
+        let Some(id) = header.space() else { return Ok(self.on_unprotected(&header, packet)) };
+        let (source, number_at) = (ConnectionId::new(header.source).unwrap_or_default(), header.number_at);
+        match header.kind {
+            // RFC 9000 sections 14.1 and 17.2.2.
+            Kind::Initial { .. } if self.side.is_server() && datagram.len < usize::from(BASE_MTU) => {
+                Ok(false)
+            }
+            Kind::Initial { token } if self.side.is_client() && !token.is_empty() => Ok(false),
+            _ if self.handshake.as_ref().is_some_and(|handshake| handshake.awaits(id)) => {
+                self.keep_early(datagram, id, number_at, packet);
+                Ok(false)
+            }
+            Kind::Short => self.on_short_packet(datagram, number_at, packet),
+            _ => self.on_long_packet(datagram, id, (source, number_at), packet),
+        }
+    }
+
+    /// Takes in the packets that were waiting for keys which have come, and ends a server's handshake.
+    fn on_new_keys(&mut self) -> Result<(), TransportError> {
+        while let Some(handshake) = self.handshake.as_mut().filter(|_| self.state.is_open()) {
+            let space_of = |packet: &[u8]| Header::parse(packet)?.space();
+            let early = std::mem::take(&mut handshake.early);
+            let is_ready =
+                |(.., packet): &(_, _, Vec<u8>)| space_of(packet).is_some_and(|id| !handshake.awaits(id));
+            let (ready, waiting): (Vec<_>, _) = early.into_iter().partition(is_ready);
+            handshake.early = waiting;
+            if self.established && self.side.is_server() {
+                self.confirm();
+            }
+            if ready.is_empty() {
+                break;
+            }
+            for (arrived, ecn, mut packet) in ready {
+                let datagram = Datagram { from: self.path.addresses, ecn, arrived, len: packet.len() };
+                if !self.is_closed() {
+                    self.on_packet(datagram, &mut packet)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the packet was genuine and new.
+    fn on_short_packet(
+        &mut self,
+        datagram: Datagram,
+        number_at: usize,
+        packet: &mut [u8],
+    ) -> Result<bool, TransportError> {
+        let (Some(keys), Some(&addressed_as)) = (&mut self.keys, packet[1..].first_chunk()) else {
+            return Ok(false);
+        };
+        let (size, numbers) = (packet.len(), (self.space.received.expected(), self.space.sent.next_number()));
+        // RFC 9001 section 6.5.
+        let keep = || 3 * (self.rtt.probe_timeout() + self.peer.max_ack_delay);
+        let Some(opened) = keys.open(self.now, packet, number_at, numbers, keep)? else { return Ok(false) };
+        // RFC 9000 section 12.3.
+        if self.space.received.is_duplicate(opened.number) {
+            return Ok(false);
+        }
+        opened.check()?;
+        self.qlog.packet_received(self.now, SpaceId::Data, opened.number, size, opened.payload);
+
+        let mut contents = Contents::default();
+        for frame in Frames::new(opened.payload) {
+            self.on_frame(datagram, addressed_as, frame?, &mut contents)?;
+            if self.is_closed() {
+                return Ok(true);
+            }
+        }
+        if let Some(sources) =
+            self.decoder.as_mut().and_then(|decoder| decoder.on_packet(self.now, opened.number))
+        {
+            self.on_rebuilt(&sources)?;
+        }
+        if !contents.is_refused {
+            let arrival = self.space.received.insert(
+                datagram.arrived,
+                opened.number,
+                contents.heard.eliciting,
+                datagram.ecn,
+            );
+            // RFC 9000 section 9.3.
+            if contents.heard.non_probing && arrival.skipped.is_some() {
+                self.follow_peer(datagram, addressed_as);
+            }
+            self.repair.on_heard(arrival);
+            self.help_third_party(arrival, opened.payload.len(), contents.heard);
+            self.on_peer_heard();
+        }
+        Ok(true)
+    }
+
+    #[inline]
+    fn on_frame<'a>(
+        &mut self,
+        datagram: Datagram,
+        addressed_as: LocalId,
+        frame: Frame<'a>,
+        contents: &mut Contents<'a>,
+    ) -> Result<(), TransportError> {
+        let (now, is_client) = (self.now, self.side.is_client());
+        contents.heard.eliciting |= frame.is_ack_eliciting();
+        contents.heard.non_probing |= !frame.is_probing();
+        match frame {
+            Frame::Stream(range, data) => {
+                contents.heard.asks |= range.stream.dir() == Dir::Bi;
+                contents.is_refused |= self.streams.on_stream(now, range, data)?.is_err();
+                if let Some(decoder) = self.decoder.as_mut().filter(|_| self.repair.has_lost()) {
+                    decoder.on_stream(range, data);
+                }
+            }
+            Frame::Ack(ack) => {
+                self.on_ack(datagram.arrived, &ack, std::mem::take(&mut contents.timestamps))?
+            }
+            Frame::Timestamps(timestamps) if self.repair.is_enabled() => contents.timestamps = timestamps,
+            Frame::Ping => self.decoder.iter_mut().for_each(|decoder| decoder.on_ping()),
+            Frame::Parity(body) if let Some(decoder) = &mut self.decoder => decoder.on_parity(body),
+            Frame::Timestamps(_) | Frame::Parity(_) => {
+                return Err(Code::FRAME_ENCODING_ERROR.because("a frame is of a type that was not agreed"));
+            }
+            Frame::Padding | Frame::DataBlocked | Frame::StreamsBlocked => {}
+            Frame::ResetStream { id, code, final_size } => {
+                self.streams.on_reset(now, id, code, final_size)?
+            }
+            Frame::StopSending { id, code } => self.streams.on_stop_sending(now, id, code)?,
+            Frame::MaxData(limit) => self.streams.on_max_data(limit),
+            Frame::MaxStreamData(id, limit) => self.streams.on_max_stream_data(now, id, limit)?,
+            Frame::MaxStreams(dir, limit) => self.streams.on_max_streams(dir, limit),
+            Frame::StreamDataBlocked(id) => self.streams.on_stream_data_blocked(now, id)?,
+            Frame::Crypto { offset, data } => {
+                contents.is_refused |= self.on_crypto(SpaceId::Data, offset, data)?.is_err()
+            }
+            Frame::NewToken(token) => {
+                // RFC 9000 section 19.7.
+                ensure(is_client, Code::PROTOCOL_VIOLATION, "a client sent NEW_TOKEN")?;
+                self.token = (token.len() <= MAX_TOKEN_BYTES).then(|| Bytes::copy_from_slice(token));
+                self.has_endpoint_news = true;
+            }
+            Frame::HandshakeDone => {
+                // RFC 9000 section 19.20.
+                ensure(is_client, Code::PROTOCOL_VIOLATION, "a client sent HANDSHAKE_DONE")?;
+                self.confirm();
+            }
+            Frame::NewConnectionId { issued, retire_prior_to } => {
+                self.peer_ids.add(issued, retire_prior_to)?;
+                self.on_peer_ids_changed();
+            }
+            Frame::RetireConnectionId(sequence) => {
+                self.local_ids.retire(sequence)?;
+                self.has_endpoint_news = true;
+            }
+            Frame::PathChallenge(data) => self.on_path_challenge(datagram, addressed_as, data),
+            Frame::PathResponse(data) => self.on_path_response(data),
+            Frame::ConnectionClose { .. } | Frame::ApplicationClose { .. } => _ = self.on_peer_close(frame),
+            Frame::ImmediateAck => self.space.received.acknowledge_at_once(now),
+            Frame::AckFrequency(frequency) => self.space.received.on_ack_frequency(frequency)?,
+        }
+        Ok(())
+    }
+
+    /// Takes in the packets that parity has rebuilt. They are not acknowledged, so the sender still sees its losses.
+    fn on_rebuilt(&mut self, sources: &[Vec<u8>]) -> Result<(), TransportError> {
+        for frame in sources.iter().flat_map(|source| Frames::new(source)) {
+            if let Ok(Frame::Stream(range, data)) = frame {
+                _ = self.streams.on_stream(self.now, range, data)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Our own client says that it takes parity, unless it is set to be standard.
+    pub(super) fn has_third_party_client(&self) -> bool {
+        self.side.is_server() && !self.repair.sends_parity
+    }
+
+    fn help_third_party(&mut self, arrival: Arrival, payload_bytes: usize, heard: Heard) {
+        if !self.has_third_party_client() {
+            return self.prompter.rest();
+        }
+        self.uplink.on_packet(self.now, payload_bytes);
+        let rtt = self.controller.base_rtt();
+        if self.space.sent.oldest().is_some_and(|oldest| self.uplink.is_holding_up(self.now, oldest.at + rtt))
+        {
+            // What is in flight has most likely arrived, so up to a window more may follow at the same pace.
+            self.written_off = self.written_off.max(self.controller.window());
+        }
+        let at_once = self.prompter.on_packet(self.now, arrival, heard, rtt);
+        if !self.repair.is_needed() {
+            self.prompter.rest();
+        } else if at_once {
+            self.space.received.acknowledge_at_once(self.now);
+        }
+    }
+}

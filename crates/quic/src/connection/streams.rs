@@ -1,0 +1,106 @@
+//! The application's calls on streams (RFC 9000 section 2.4).
+
+use bytes::Bytes;
+
+use super::Quic;
+use crate::coding::VarInt;
+use crate::scheduler::Class;
+use crate::stream::{ReadError, WriteError};
+use crate::stream_id::{Dir, StreamId};
+
+impl Quic {
+    /// Opens a stream, unless the peer's limit is reached.
+    /// [`StreamEvent::Available`](crate::StreamEvent::Available) then follows.
+    pub fn open(&mut self, dir: Dir) -> Option<StreamId> {
+        if self.is_closed() {
+            return None;
+        }
+        self.timers.on_request();
+        self.streams.open(self.now, dir)
+    }
+
+    /// How many more bidirectional streams the peer allows now, and how many it did at first.
+    pub fn bidi_streams_left(&self) -> (u64, u64) {
+        self.streams.bidi_streams_left()
+    }
+
+    /// The next stream that the peer has opened.
+    pub fn accept(&mut self, dir: Dir) -> Option<StreamId> {
+        self.streams.accept(dir)
+    }
+
+    /// Takes up to `max` bytes from a stream, in order, or gives `None` once it has ended.
+    pub fn read(&mut self, id: StreamId, max: usize) -> Result<Option<Bytes>, ReadError> {
+        self.streams.read(id, max)
+    }
+
+    /// As [`Quic::read`], but lends all that has arrived in order, and leaves it unread until [`Quic::consume`].
+    #[inline]
+    pub fn peek(&mut self, id: StreamId) -> Result<Option<&[u8]>, ReadError> {
+        self.streams.peek(id)
+    }
+
+    /// Drops the first `len` bytes that [`Quic::peek`] showed.
+    #[inline]
+    pub fn consume(&mut self, id: StreamId, len: usize) {
+        self.streams.consume(id, len);
+    }
+
+    /// The code with which the peer has reset a stream, if it has. The stream is then forgotten.
+    pub fn received_reset(&mut self, id: StreamId) -> Option<VarInt> {
+        self.streams.received_reset(id)
+    }
+
+    /// Abandons the receiving half of a stream, if it is still open.
+    pub fn stop(&mut self, id: StreamId, code: VarInt) {
+        self.streams.stop(id, code);
+    }
+
+    /// Says what a stream carries. Call it before the first write, and again when that changes. A stream
+    /// that has closed is ignored.
+    pub fn classify(&mut self, id: StreamId, class: Class) {
+        self.streams.classify(id, class);
+    }
+
+    /// How many bytes [`Quic::write`] would take now on a stream. The peer's credit covers them.
+    pub fn credit(&self, id: StreamId) -> usize {
+        self.streams.room(id) as usize
+    }
+
+    /// Takes as much of `chunks` as fits, without copying it, and leaves the rest there.
+    /// [`StreamEvent::Writable`](crate::StreamEvent::Writable) follows when more fits.
+    pub fn write(&mut self, id: StreamId, chunks: &mut &mut [Bytes]) -> Result<usize, WriteError> {
+        if self.is_closed() { Err(WriteError::ClosedStream) } else { self.streams.write(id, chunks) }
+    }
+
+    /// Ends a stream after the bytes written so far.
+    pub fn finish(&mut self, id: StreamId) -> Result<(), WriteError> {
+        self.streams.finish(id)
+    }
+
+    /// Abandons the sending half of a stream, if it is still open.
+    pub fn reset(&mut self, id: StreamId, code: VarInt) {
+        self.streams.reset(id, code);
+    }
+
+    /// How many streams have a sending half whose end or reset the peer has not acknowledged.
+    pub fn sending_streams(&self) -> usize {
+        self.streams.sending()
+    }
+
+    /// Changes [`Config::send_buffer`](crate::Config::send_buffer). What is written already stays.
+    pub fn set_send_buffer(&mut self, bytes: usize) {
+        self.streams.set_send_buffer(bytes as u64);
+    }
+
+    /// Changes [`Config::receive_limit`](crate::Config::receive_limit), to below the first window too. Credit that
+    /// the peer has already stays.
+    pub fn set_receive_limit(&mut self, bytes: usize) {
+        self.streams.change_window(|window| window.set_limit(bytes.min(u32::MAX as usize) as u64));
+    }
+
+    /// Counts `bytes` that the application has read, but still holds, as unread.
+    pub fn set_held(&mut self, bytes: usize) {
+        self.streams.change_window(|window| window.set_held(bytes as u64));
+    }
+}

@@ -1,0 +1,239 @@
+//! The idle timeout, the probe timeout, and the quicker probes of a lossy link.
+
+use std::time::{Duration, Instant};
+
+use super::Quic;
+use crate::error::ConnectionError;
+use crate::time::{Span, Time, earliest};
+
+/// How often a client that hears nothing probes, so that it notices soon when an outage ends.
+const PROBE_INTERVAL: Span = Span::from_millis(250);
+/// After this much silence, probing is left to the probe timeout.
+const PROBE_FOR: Span = Span::from_secs(60);
+/// How many quick probes follow an overdue acknowledgement.
+const NUDGES: u8 = 4;
+/// How many follow a new request on a silent link. They must outnumber any likely run of losses.
+const NUDGES_FOR_REQUEST: u8 = 14;
+/// So many probe timeouts in a row send data again. After that the link has most likely stalled with all of it in
+/// its queue, and a bare PING does as well.
+const TIMEOUTS_WITH_DATA: u8 = 2;
+/// The probe timeout backs off to this, or to a quarter of the silence.
+const LONGEST_PROBE_TIMEOUT: Span = Span::from_secs(2);
+
+#[derive(Debug)]
+pub(super) struct Timers {
+    /// When there is next something to send, short of news from the peer or the application.
+    pub(super) wake_at: Option<Time>,
+    /// When the pacer lets go of the data that waits.
+    pub(super) data_at: Option<Time>,
+    /// When a genuine packet last came.
+    heard_at: Time,
+    /// That, or the first ack-eliciting packet sent since (RFC 9000 section 10.1).
+    idle_since: Time,
+    has_sent_since_heard: bool,
+    /// Zero for none.
+    idle_timeout: Span,
+    /// When the first ack-eliciting packet left, since the peer's last ACK frame.
+    unanswered_since: Option<Time>,
+    /// Probe timeouts in a row.
+    timeouts: u8,
+    /// Packets that may leave whatever the window (RFC 9002 section 7.5).
+    pub(super) probes: u8,
+    /// A PING must leave.
+    pub(super) pings: bool,
+    /// Quick probes that are left, until the peer is heard again.
+    nudges: u8,
+}
+
+impl Timers {
+    pub(super) fn new(idle_timeout: Span) -> Self {
+        Self {
+            wake_at: None,
+            data_at: None,
+            heard_at: Time::START,
+            idle_since: Time::START,
+            has_sent_since_heard: false,
+            idle_timeout,
+            unanswered_since: None,
+            timeouts: 0,
+            probes: 0,
+            pings: false,
+            nudges: NUDGES,
+        }
+    }
+
+    /// The lower of the two ends' limits holds.
+    pub(super) fn limit_idle_timeout(&mut self, peers: Span) {
+        let limits = [self.idle_timeout, peers].into_iter().filter(|limit| *limit > Span::ZERO);
+        self.idle_timeout = limits.min().unwrap_or_default();
+    }
+
+    pub(super) fn on_received(&mut self, now: Time) {
+        (self.heard_at, self.idle_since, self.has_sent_since_heard, self.nudges) = (now, now, false, NUDGES);
+    }
+
+    pub(super) fn on_eliciting_sent(&mut self, now: Time) {
+        self.unanswered_since.get_or_insert(now);
+        if !std::mem::replace(&mut self.has_sent_since_heard, true) {
+            self.idle_since = now;
+        }
+    }
+
+    /// The peer has shown that it hears us.
+    pub(super) fn on_answer(&mut self) {
+        self.unanswered_since = None;
+    }
+
+    /// RFC 9002 section 6.2.1.
+    pub(super) fn on_progress(&mut self) {
+        self.timeouts = 0;
+    }
+
+    pub(super) fn back_off(&mut self) {
+        self.timeouts = self.timeouts.saturating_add(1);
+    }
+
+    /// If the link has been silent, a new request would like to know at once whether it is back.
+    pub(super) fn on_request(&mut self) {
+        self.nudges = NUDGES_FOR_REQUEST;
+    }
+
+    /// `timeout`, doubled for each in a row, but not past `longest`.
+    pub(super) fn backed_off(&self, timeout: Span, longest: Span) -> Span {
+        (timeout * (1 << self.timeouts.min(32))).min(longest.max(timeout))
+    }
+}
+
+impl Quic {
+    /// When [`Quic::handle_timeout`] and [`Quic::poll_transmit`] are next due.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let due = if self.is_closed() {
+            self.state.ends_at()
+        } else {
+            let ours = earliest(self.timers.wake_at, self.idle_deadline());
+            earliest(
+                earliest(ours, self.loss_timeout()),
+                earliest(self.handshake_timeout(), self.validation_deadline()),
+            )
+        };
+        due.map(|due| self.clock.instant(due))
+    }
+
+    /// Runs the timers that are due.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        let now = self.advance(now);
+        let is_due = |deadline: Option<Time>| deadline.is_some_and(|deadline| deadline <= now);
+        if self.is_closed() {
+            return self.state.on_time(now);
+        }
+        if is_due(self.idle_deadline()) {
+            return self.abort(ConnectionError::TimedOut);
+        }
+        if is_due(self.validation_deadline()) {
+            self.on_validation_failed();
+        }
+        if is_due(self.handshake_timeout()) {
+            self.on_handshake_timeout();
+        }
+        if is_due(self.space.sent.loss_at()) {
+            self.detect_losses(None);
+        } else if is_due(self.loss_timeout()) {
+            self.on_probe_timeout();
+        }
+    }
+
+    /// Asks the peer for an acknowledgement at once, even if the window is full.
+    pub fn ping(&mut self) {
+        self.timers.pings = true;
+    }
+
+    /// When the first packet that asks for an answer was sent, since the peer's last ACK frame.
+    pub fn unanswered_since(&self) -> Option<Instant> {
+        self.timers.unanswered_since.map(|since| self.clock.instant(since))
+    }
+
+    /// When a genuine packet last came.
+    pub fn heard_at(&self) -> Instant {
+        self.clock.instant(self.timers.heard_at)
+    }
+
+    /// How long the connection may be silent: the lower of the two ends' limits (RFC 9000 section 10.1).
+    pub fn idle_timeout(&self) -> Duration {
+        if self.timers.idle_timeout == Span::ZERO { Duration::MAX } else { self.timers.idle_timeout.into() }
+    }
+
+    /// RFC 9002 section 6.2.1.
+    pub(super) fn probe_timeout(&self) -> Span {
+        self.rtt.probe_timeout() + self.peer.max_ack_delay
+    }
+
+    /// How long an acknowledgement may take before it is overdue.
+    pub(super) fn ack_timeout(&self) -> Span {
+        self.controller.slow_rtt() + self.peer.max_ack_delay
+    }
+
+    /// A 1-RTT packet has come. If that ends an outage, one acknowledged packet will show that the rest were lost.
+    /// Meanwhile there is room for a few answers.
+    #[inline]
+    pub(super) fn on_peer_heard(&mut self) {
+        let silence = self.now - self.timers.heard_at;
+        if silence > 2 * self.peer.max_ack_delay
+            && let Some(oldest) = self.space.sent.oldest()
+            && silence.min(self.now - oldest.at) > 2 * self.ack_timeout()
+        {
+            self.timers.pings = true;
+            self.written_off = self.space.sent.bytes_in_flight().saturating_sub(self.controller.window());
+        }
+    }
+
+    /// Has a PING sent if the peer has been silent for too long.
+    pub(super) fn poll_quick_probe(&mut self) {
+        if self.quick_probe_at().is_some_and(|at| at <= self.now) {
+            (self.timers.pings, self.timers.nudges) = (true, self.timers.nudges.saturating_sub(1));
+        }
+    }
+
+    /// When to send a PING, if the peer stays silent.
+    pub(super) fn quick_probe_at(&self) -> Option<Time> {
+        let sent_at = self.space.sent.timed_from.filter(|_| self.is_confirmed())?;
+        // If the last few acknowledgements were lost, no more will come unless something asks for one.
+        if self.space.sent.bytes_in_flight() > 4 * u64::from(self.mtu.current())
+            && self.timers.nudges > 0
+            && self.repair.is_needed()
+            && let Some(oldest) = self.space.sent.oldest()
+        {
+            let gap = (self.controller.rtt() / 4).max(self.peer.max_ack_delay);
+            return Some((sent_at.max(self.timers.heard_at) + gap).max(oldest.at + self.ack_timeout()));
+        }
+        let since = self.timers.unanswered_since.filter(|_| self.side.is_client())?;
+        Some(sent_at + PROBE_INTERVAL.max(self.controller.rtt() * 3 / 2)).filter(|at| *at < since + PROBE_FOR)
+    }
+
+    /// RFC 9000 section 10.1.
+    fn idle_deadline(&self) -> Option<Time> {
+        let limit = Some(self.timers.idle_timeout).filter(|limit| *limit > Span::ZERO)?;
+        Some(self.timers.idle_since + limit.max(3 * self.probe_timeout()))
+    }
+
+    /// When a 1-RTT packet next counts as lost, or else the probe timeout (RFC 9002 section 6.2.1).
+    fn loss_timeout(&self) -> Option<Time> {
+        let sent = &self.space.sent;
+        sent.loss_at().or_else(|| {
+            let from = sent.timed_from.filter(|_| !sent.is_idle() && self.is_confirmed())?;
+            let longest = LONGEST_PROBE_TIMEOUT.max((from - self.timers.heard_at) / 4);
+            Some(from + self.timers.backed_off(self.probe_timeout(), longest))
+        })
+    }
+
+    /// RFC 9002 section 6.2.4.
+    fn on_probe_timeout(&mut self) {
+        self.timers.back_off();
+        (self.timers.pings, self.space.sent.timed_from) = (true, Some(self.now));
+        if self.timers.timeouts <= TIMEOUTS_WITH_DATA {
+            self.timers.probes = 2;
+            self.resend_oldest(2);
+        } else {
+            self.ecn.on_silence();
+        }
+    }
+}

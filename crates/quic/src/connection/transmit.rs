@@ -1,0 +1,416 @@
+//! Decides what leaves and when, and builds each 1-RTT packet from what is most urgent at that moment.
+
+use std::num::NonZeroUsize;
+use std::time::Instant;
+
+use super::Quic;
+use crate::cid::LocalIds;
+use crate::coding::put_varints;
+use crate::congestion::{Room, Sent};
+use crate::ecn::EcnCodepoint;
+use crate::frame::{self, Content, Control, Role};
+use crate::mtu::BASE_MTU;
+use crate::packet::SpaceId;
+use crate::packet_builder::{Draft, HeaderFields, PacketBuilder};
+use crate::path::Transmit;
+use crate::recovery::{SentPacket, Status};
+use crate::repair::Conditions;
+use crate::scheduler::Care;
+use crate::time::{Span, earliest};
+
+/// A packet with less room left than this is padded if more follow, so that they can share a system call.
+const NEARLY_FULL_BYTES: usize = 64;
+/// A client sends little, so it looks for room for longer packets only once it has sent this much.
+const CLIENT_MTU_SEARCH_AFTER: u64 = 128 * 1024;
+/// However short they are, no more packets are remembered than this, and one for so many unacknowledged bytes.
+const FEW_PACKETS: usize = 1024;
+const BYTES_PER_PACKET: u64 = 256;
+/// What we ask of the peer's acknowledgements, since reading them is much of an edge's work: one for every eighth
+/// packet, and one for a gap as soon as it counts as a loss.
+const ACK_THRESHOLD: u64 = 7;
+const REORDERING_THRESHOLD: u64 = 3;
+/// A NEW_CONNECTION_ID frame or our NEW_TOKEN, at the longest.
+const MAX_CONTROL_BYTES: usize = 80;
+
+/// A 1-RTT packet that is written, and not yet protected.
+#[derive(Clone, Copy)]
+pub(super) struct ShortDraft {
+    pub(super) draft: Draft,
+    pub(super) has_ack: bool,
+    /// It counts as in flight, and the probe timeout waits for it.
+    pub(super) is_awaited: bool,
+    pub(super) is_mtu_probe: bool,
+    /// It is the only one to leave now, and has room to spare.
+    pub(super) is_alone: bool,
+}
+
+impl ShortDraft {
+    pub(super) fn passive(draft: Draft, has_ack: bool) -> Self {
+        Self { draft, has_ack, is_awaited: false, is_mtu_probe: false, is_alone: false }
+    }
+}
+
+impl Quic {
+    /// Appends up to `max_datagrams` datagrams to `out`.
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        max_datagrams: NonZeroUsize,
+        out: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        self.advance(now);
+        let transmit = self.next_transmit(max_datagrams.get(), out);
+        match transmit {
+            Some(Transmit { size, destination, .. }) => {
+                self.stats.sent_bytes += size as u64;
+                if destination == self.path.addresses.remote {
+                    self.path.on_sent(size);
+                }
+            }
+            None if self.is_closed() => {}
+            None => self.on_drained(),
+        }
+        transmit
+    }
+
+    fn next_transmit(&mut self, max_datagrams: usize, out: &mut Vec<u8>) -> Option<Transmit> {
+        if let Some(keys) = self.keys.as_mut().filter(|_| self.handshake.is_none() && self.state.is_open())
+            && let Err(error) = keys.prepare(self.space.sent.next_number(), self.space.sent.largest_acked())
+        {
+            self.fail(error);
+        }
+        if self.is_closed() {
+            return self.transmit_close(out);
+        }
+        if self.handshake.is_some() {
+            let transmit = self.transmit_handshake(out);
+            if transmit.is_some() || self.is_flight_pending() {
+                return transmit;
+            }
+        } else if let Some(transmit) =
+            self.migration.is_some().then(|| self.transmit_path_frame(out)).flatten()
+        {
+            return Some(transmit);
+        }
+        let mut room = self.room();
+        let (start, mtu) = (out.len(), usize::from(self.mtu.current()));
+        let ecn = self.ecn.codepoint().filter(|_| self.is_confirmed());
+        let mut count = 0;
+        while count < max_datagrams {
+            // A probe is short enough to show an MTU black hole for what it is.
+            let limit = if self.timers.probes > 0 { BASE_MTU.into() } else { mtu };
+            let limit = limit.min(self.path.allow(out.len() - start + limit) - (out.len() - start));
+            let packet = self.draft_short(limit, room, count + 1 < max_datagrams, out);
+            let Some(mut packet) = packet.or_else(|| (count == 0).then(|| self.draft_mtu_probe(out))?) else {
+                break;
+            };
+            packet.is_alone &= count == 0;
+            self.send_short(packet, ecn, out);
+            let size = packet.draft.size;
+            room = Room {
+                bulk: room.bulk.saturating_sub(size as u64),
+                urgent: room.urgent.saturating_sub(size as u64),
+            };
+            count += 1;
+            if size != mtu {
+                break;
+            }
+        }
+        let segment_size = (count > 1).then_some(mtu);
+        (count > 0).then(|| Transmit { ecn, segment_size, ..self.path.addresses.transmit(out.len() - start) })
+    }
+
+    /// How much may leave now. Also readies what waits for such room: probes, lingering streams and parity.
+    pub(super) fn room(&mut self) -> Room {
+        let now = self.now;
+        if let Some(due) = self.timers.data_at.take_if(|due| *due <= now) {
+            self.controller.on_woken(now, due);
+        }
+        self.poll_quick_probe();
+        let has_company = self.timers.pings || self.are_copies_due();
+        let has_lingered = self.streams.linger_until().is_some_and(|until| until <= now);
+        let has_work = has_company || has_lingered || self.has_control() || self.streams.has_waiting();
+        let is_ring_full =
+            self.space.sent.len() >= FEW_PACKETS + (self.streams.held() / BYTES_PER_PACKET) as usize;
+        let room = match (has_work || self.repair.has_tail()) && !is_ring_full {
+            true => self.controller.room(now, self.in_flight(), self.mtu.current()),
+            false => Room { bulk: 0, urgent: 0 },
+        };
+        self.streams
+            .release_lingering(now, |it| has_company || it.has_urgent() || it.has_waiting() && room.bulk > 0);
+        if self.repair.has_tail() && room.bulk > 0 && !self.streams.has_waiting() {
+            let (controller, streams, ack_timeout) = (&self.controller, &self.streams, self.ack_timeout());
+            let link =
+                Conditions { now, controller, streams, mtu: self.mtu.current(), ack_timeout, alone: false };
+            self.repair.cover_tail(&self.space.sent, link);
+        }
+        room
+    }
+
+    /// Writes a packet of at most `limit` bytes, if anything is due that `room` allows.
+    pub(super) fn draft_short(
+        &mut self,
+        limit: usize,
+        room: Room,
+        may_pad: bool,
+        out: &mut Vec<u8>,
+    ) -> Option<ShortDraft> {
+        let (now, mtu, is_probe) = (self.now, u64::from(self.mtu.current()), self.timers.probes > 0);
+        let (urgent, bulk) = (is_probe || room.urgent >= mtu, is_probe || room.bulk >= mtu);
+        let (ack_at, pings, prompts) =
+            (self.space.received.due(), self.timers.pings, self.prompter.is_due(now));
+        let (is_ack_due, has_control) = (ack_at.is_some_and(|at| at <= now), self.has_control());
+        let has_urgent = urgent && self.streams.has_urgent();
+        // Copies go first, but never take the last of the room from what they would copy.
+        let has_copies = urgent && self.are_copies_due() && (room.urgent >= 2 * mtu || !has_urgent);
+        let has_bulk = bulk && (self.streams.has_waiting() || self.repair.has_parity());
+        if !(is_ack_due || pings || prompts || urgent && has_control || has_urgent || has_copies || has_bulk)
+        {
+            return None;
+        }
+
+        let header = HeaderFields::Short {
+            destination: &self.peer_ids.current,
+            key_phase: self.keys.as_ref()?.phase(),
+        };
+        let (numbers, record) = self.space.sent.next_packet();
+        let mut packet = PacketBuilder::new(out, record, header, numbers, limit)?;
+        let has_ack = ack_at.is_some() && self.space.received.write(now, packet.room() - 1, packet.out);
+        if pings {
+            packet.put_unreliable(&[if self.peer.takes_ack_frequency {
+                frame::IMMEDIATE_ACK
+            } else {
+                frame::PING
+            } as u8]);
+        }
+        if urgent && has_control {
+            while !self.control.is_empty()
+                && packet.fits(MAX_CONTROL_BYTES)
+                && let Some(control) = self.control.pop()
+            {
+                put_control(
+                    control,
+                    &self.local_ids,
+                    self.token.as_deref(),
+                    self.peer.max_ack_delay,
+                    &mut packet,
+                );
+            }
+            self.streams.put_controls(now, self.rtt.smoothed(), &mut packet);
+            if self.space.crypto.is_due() {
+                self.space.crypto.fill(&mut packet);
+            }
+        }
+        let had_its_own = packet.is_eliciting();
+        let mut repair_bytes = 0;
+        if has_copies {
+            repair_bytes +=
+                self.repair.put_copies(now, self.controller.rate(), &mut self.streams, &mut packet);
+        }
+        let room_for_data = packet.room();
+        if urgent {
+            self.streams.fill(&mut packet, bulk);
+        }
+        let (is_awaited, is_more_waiting) =
+            (had_its_own || packet.room() < room_for_data, self.streams.has_waiting());
+        if bulk && !is_more_waiting {
+            repair_bytes += self.repair.put_parity(&mut packet);
+        }
+        // Were a prompt counted as in flight, the connection would never be idle.
+        let is_prompt = prompts && !packet.is_eliciting() && packet.fits(1);
+        if is_prompt {
+            packet.put_ping();
+        }
+        // An acknowledgement that is not due leaves only with something, or to make room for it.
+        if !(packet.is_eliciting() || has_ack && (is_ack_due || packet.overflowed)) {
+            packet.abandon();
+            return None;
+        }
+        let is_nearly_full = packet.room() < NEARLY_FULL_BYTES;
+        if is_nearly_full && may_pad && (is_more_waiting || self.repair.has_parity()) {
+            packet.pad();
+        }
+        let draft = packet.finish();
+        self.stats.repair_bytes +=
+            if draft.eliciting && !is_awaited { draft.size } else { repair_bytes } as u64;
+        (self.timers.pings, self.timers.probes) = (false, self.timers.probes.saturating_sub(1));
+        let is_alone = !is_nearly_full && !is_more_waiting;
+        Some(ShortDraft {
+            is_awaited: draft.eliciting && !is_prompt,
+            is_alone,
+            ..ShortDraft::passive(draft, has_ack)
+        })
+    }
+
+    /// Protects a packet, and records that it has left.
+    pub(super) fn send_short(&mut self, packet: ShortDraft, ecn: Option<EcnCodepoint>, out: &mut [u8]) {
+        let (ShortDraft { draft, .. }, now, Some(keys)) = (packet, self.now, &self.keys) else { return };
+        self.qlog.packet_sent(now, SpaceId::Data, draft.number, draft.size, draft.payload(out));
+        draft.seal(keys.local(), out);
+        self.stats.sent_packets += 1;
+        if packet.has_ack {
+            self.space.received.on_sent(draft.number);
+            self.stats.sent_frames.acks += 1;
+        }
+        if ecn.is_some() {
+            self.ecn.on_marked();
+        }
+        if draft.eliciting {
+            self.prompter.on_sent(now, || self.controller.base_rtt());
+        }
+        if packet.is_awaited {
+            self.timers.on_eliciting_sent(now);
+            self.space.sent.timed_from = Some(now);
+        }
+        let (sent, status) =
+            match packet.is_awaited && (packet.is_mtu_probe || self.space.sent.would_keep(&draft)) {
+                true => (
+                    self.controller.on_sent(now, draft.size as u16, self.space.sent.bytes_in_flight()),
+                    Status::InFlight,
+                ),
+                false => (Sent::uncounted(now, draft.size as u16), Status::Passive),
+            };
+        let mut record = SentPacket::new(&draft, sent, status);
+        (record.is_marked, record.is_mtu_probe) = (ecn.is_some(), packet.is_mtu_probe);
+        self.space.sent.push(record);
+        if draft.recorded > 0 {
+            self.on_frames_sent(&packet);
+        }
+        if self.space.sent.next_number() == self.skip_at {
+            self.space.sent.skip_number();
+            // Each is about twice as far as the last, so that a receiver can tell them from losses.
+            let from = (self.skip_at + 2).next_power_of_two().max(64);
+            self.skip_at = from + 1 + self.random.draw() % (from - 2);
+        }
+    }
+
+    fn on_frames_sent(&mut self, packet: &ShortDraft) {
+        let frames = self.space.sent.newest_frames(&packet.draft);
+        for frame in frames.clone() {
+            if let Content::Stream(range) = frame.content {
+                self.stats.sent_frames.stream += 1;
+                self.sent_log.iter_mut().for_each(|log| log.push(range));
+            }
+        }
+        let (controller, streams, ack_timeout) = (&self.controller, &self.streams, self.ack_timeout());
+        let (now, mtu, alone) = (self.now, self.mtu.current(), packet.is_alone);
+        self.repair.on_sent(frames, Conditions { now, controller, streams, mtu, ack_timeout, alone });
+    }
+
+    /// A padded PING, when nothing else may leave (RFC 9000 section 14.4).
+    fn draft_mtu_probe(&mut self, out: &mut Vec<u8>) -> Option<ShortDraft> {
+        let is_worthwhile = self.side.is_server() || self.stats.sent_bytes > CLIENT_MTU_SEARCH_AFTER;
+        let has_room = self.in_flight() + u64::from(BASE_MTU) < self.controller.window();
+        let size = (is_worthwhile && has_room && self.is_confirmed() && self.path.is_validated())
+            .then(|| self.mtu.poll_probe(self.now))??;
+        let mut packet = self.build_short(None, size.into(), out)?;
+        packet.put_ping();
+        packet.pad();
+        Some(ShortDraft {
+            is_awaited: true,
+            is_mtu_probe: true,
+            ..ShortDraft::passive(packet.finish(), false)
+        })
+    }
+
+    /// Starts a 1-RTT packet of at most `room` bytes, for the peer's current ID unless another is given.
+    pub(super) fn build_short<'a>(
+        &'a mut self,
+        destination: Option<&[u8]>,
+        room: usize,
+        out: &'a mut Vec<u8>,
+    ) -> Option<PacketBuilder<'a>> {
+        let destination = destination.unwrap_or(&self.peer_ids.current);
+        let header = HeaderFields::Short { destination, key_phase: self.keys.as_ref()?.phase() };
+        let (numbers, record) = self.space.sent.next_packet();
+        PacketBuilder::new(out, record, header, numbers, room)
+    }
+
+    /// Nothing more can be sent for now. Works out when that changes. What is due and still could not leave waits
+    /// for the peer, and not for a timer.
+    fn on_drained(&mut self) {
+        let (now, in_flight, is_waiting) = (self.now, self.in_flight(), self.streams.has_waiting());
+        self.timers.probes = 0;
+        if !is_waiting && !self.repair.has_parity() {
+            self.on_dry();
+        }
+        let is_urgent = self.has_control() || self.streams.has_urgent();
+        let wants_room = is_urgent || is_waiting || self.repair.has_tail();
+        self.timers.data_at = wants_room
+            .then(|| self.controller.next_send(in_flight, is_urgent))
+            .flatten()
+            .filter(|at| *at > now);
+        let copies_at = self.repair.copies_due().and_then(|due| match due > now {
+            true => Some(due),
+            false => self.controller.next_send(in_flight, true),
+        });
+        let times = [
+            self.timers.data_at,
+            copies_at,
+            self.space.received.due(),
+            self.streams.linger_until(),
+            self.quick_probe_at(),
+            self.prompter.ping_at(),
+            self.challenge_due(),
+        ];
+        self.timers.wake_at = times.into_iter().map(|at| at.filter(|at| *at > now)).fold(None, earliest);
+    }
+
+    fn on_dry(&mut self) {
+        self.controller.on_dry();
+        if self.space.sent.is_idle() {
+            self.controller.on_idle();
+            self.repair.on_idle();
+            self.space.sent.shrink();
+            self.streams.shrink();
+        }
+    }
+
+    fn has_control(&self) -> bool {
+        self.streams.has_control() || !self.control.is_empty() || self.space.crypto.is_due()
+    }
+
+    /// Until a server's handshake is over, what it may send is better spent on the handshake.
+    fn are_copies_due(&self) -> bool {
+        self.established && self.repair.copies_due().is_some_and(|due| due <= self.now)
+    }
+
+    fn in_flight(&self) -> u64 {
+        self.space.sent.bytes_in_flight().saturating_sub(self.written_off)
+    }
+}
+
+/// Writes a frame of at most [`MAX_CONTROL_BYTES`], unless it has nothing to say any more.
+fn put_control(
+    control: Control,
+    ids: &LocalIds,
+    token: Option<&[u8]>,
+    ack_delay: Span,
+    packet: &mut PacketBuilder<'_>,
+) {
+    let out = &mut *packet.out;
+    match control {
+        Control::HandshakeDone => put_varints(&[frame::HANDSHAKE_DONE], out),
+        Control::RetireConnectionId(sequence) => put_varints(&[frame::RETIRE_CONNECTION_ID, sequence], out),
+        Control::AckFrequency => {
+            put_varints(
+                &[frame::ACK_FREQUENCY, 0, ACK_THRESHOLD, ack_delay.as_micros(), REORDERING_THRESHOLD],
+                out,
+            );
+        }
+        Control::NewToken => {
+            let Some(token) = token else { return };
+            put_varints(&[frame::NEW_TOKEN, token.len() as u64], out);
+            out.extend_from_slice(token);
+        }
+        Control::NewConnectionId(sequence) => {
+            let Some(issued) = ids.get(sequence) else { return };
+            put_varints(&[frame::NEW_CONNECTION_ID, sequence, 0, issued.id.len() as u64], out);
+            out.extend_from_slice(&issued.id);
+            out.extend_from_slice(&issued.reset_token.0);
+        }
+    }
+    // A client recovers no 1-RTT packet by a timeout until it has HANDSHAKE_DONE (RFC 9002 section 6.2.1).
+    let care = if control == Control::HandshakeDone { Care::Urgent } else { Care::Bulk };
+    packet.record(Content::Control(control), Role::First(care));
+}

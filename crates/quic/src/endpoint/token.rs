@@ -1,0 +1,150 @@
+//! Tokens that prove a client's address: those of Retry packets, and of NEW_TOKEN frames (RFC 9000 section 8.1).
+
+use std::collections::{HashSet, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use ring::{aead, hkdf};
+
+use crate::cid::ConnectionId;
+use crate::coding::Reader;
+
+const RETRY_LIFETIME: Duration = Duration::from_secs(15);
+const NEW_TOKEN_LIFETIME: Duration = Duration::from_secs(6 * 3600);
+/// Clocks of servers that share a key may differ by this much.
+const CLOCK_SKEW: Duration = Duration::from_secs(60);
+/// How many used tokens each of the log's two generations holds.
+const LOG_TOKENS: usize = 32 * 1024;
+/// How many servers' tokens a client keeps.
+const CACHED_TOKENS: usize = 64;
+
+/// What a token that we made says.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Token {
+    /// Random, and so its name.
+    pub(super) nonce: u128,
+    /// Since 1970.
+    pub(super) issued: Duration,
+    pub(super) ip: IpAddr,
+    pub(super) retry: Option<RetryState>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct RetryState {
+    pub(super) port: u16,
+    pub(super) original_destination: ConnectionId,
+    pub(super) source: ConnectionId,
+}
+
+impl Token {
+    /// Whether it proves `address` now, in an Initial packet for `destination` (RFC 9000 section 8.1.4).
+    pub(super) fn proves(&self, now: Duration, address: SocketAddr, destination: ConnectionId) -> bool {
+        let lifetime = if self.retry.is_some() { RETRY_LIFETIME } else { NEW_TOKEN_LIFETIME };
+        self.ip == address.ip().to_canonical()
+            && self.retry.is_none_or(|retry| (retry.port, retry.source) == (address.port(), destination))
+            && self.issued <= now + CLOCK_SKEW
+            && now <= self.issued + lifetime
+    }
+}
+
+/// Seals tokens under a secret that servers can share.
+pub(super) struct TokenKey(hkdf::Prk);
+
+impl TokenKey {
+    pub(super) fn new(secret: &[u8]) -> Self {
+        Self(hkdf::Salt::new(hkdf::HKDF_SHA256, b"larkwire address token 2").extract(secret))
+    }
+
+    pub(super) fn seal(&self, token: &Token) -> Vec<u8> {
+        let mut body = (token.issued.as_millis() as u64).to_be_bytes().to_vec();
+        let mut put = |field: &[u8]| body.extend([&[field.len() as u8], field].concat());
+        match token.ip.to_canonical() {
+            IpAddr::V4(ip) => put(&ip.octets()),
+            IpAddr::V6(ip) => put(&ip.octets()),
+        }
+        if let Some(retry) = token.retry {
+            [&retry.port.to_be_bytes()[..], &retry.original_destination, &retry.source]
+                .into_iter()
+                .for_each(put);
+        }
+        let (key, nonce) = self.for_token(token.nonce);
+        key.seal_in_place_append_tag(nonce, aead::Aad::empty(), &mut body).expect("a token is short");
+        [&token.nonce.to_be_bytes()[..], &body].concat()
+    }
+
+    /// Fails for a token that is not ours, which counts as none (RFC 9000 section 8.1.3).
+    pub(super) fn open(&self, sealed: &[u8]) -> Option<Token> {
+        let (nonce, body) = sealed.split_first_chunk().filter(|(_, body)| body.len() <= 128)?;
+        let (nonce, mut body) = (u128::from_be_bytes(*nonce), body.to_vec());
+        let (key, aead_nonce) = self.for_token(nonce);
+        let mut rest = Reader(key.open_in_place(aead_nonce, aead::Aad::empty(), &mut body).ok()?);
+        let (issued, ip) = (Duration::from_millis(u64::from_be_bytes(rest.array()?)), rest.short_counted()?);
+        let ip =
+            <[u8; 4]>::try_from(ip).map(IpAddr::from).or(<[u8; 16]>::try_from(ip).map(IpAddr::from)).ok()?;
+        let retry = match rest.short_counted() {
+            None => None,
+            Some(port) => Some(RetryState {
+                port: u16::from_be_bytes(port.try_into().ok()?),
+                original_destination: ConnectionId::new(rest.short_counted()?)?,
+                source: ConnectionId::new(rest.short_counted()?)?,
+            }),
+        };
+        Some(Token { nonce, issued, ip, retry })
+    }
+
+    /// Each token has a key of its own, so the AEAD's nonce can be constant.
+    fn for_token(&self, nonce: u128) -> (aead::LessSafeKey, aead::Nonce) {
+        let info = [&nonce.to_be_bytes()[..]];
+        let key = self.0.expand(&info, &aead::AES_256_GCM).expect("a key is short enough for HKDF");
+        (aead::LessSafeKey::new(key.into()), aead::Nonce::assume_unique_for_key([0; aead::NONCE_LEN]))
+    }
+}
+
+/// The tokens that have been used, in bounded memory. Those as old as any that it has forgotten count as used.
+#[derive(Default)]
+pub(super) struct TokenLog {
+    /// The newer first, each with the latest issue among its tokens.
+    generations: [(HashSet<u64>, Duration); 2],
+    forgotten: Option<Duration>,
+}
+
+impl TokenLog {
+    pub(super) fn is_used(&self, token: &Token) -> bool {
+        Some(token.issued) <= self.forgotten
+            || self.generations.iter().any(|(used, _)| used.contains(&(token.nonce as u64)))
+    }
+
+    pub(super) fn insert(&mut self, token: &Token) {
+        if self.generations[0].0.len() == LOG_TOKENS {
+            self.generations.swap(0, 1);
+            let (dropped, latest) = std::mem::take(&mut self.generations[0]);
+            self.forgotten = self.forgotten.max(Some(latest).filter(|_| !dropped.is_empty()));
+        }
+        let (used, latest) = &mut self.generations[0];
+        used.insert(token.nonce as u64);
+        *latest = token.issued.max(*latest);
+    }
+}
+
+/// The tokens that servers have given a client, by server name. Clones share them.
+#[derive(Debug, Clone, Default)]
+pub struct TokenCache(Arc<Mutex<VecDeque<(String, Bytes)>>>);
+
+impl TokenCache {
+    pub(super) fn insert(&self, server_name: &str, token: Bytes) {
+        let mut tokens = self.0.lock();
+        tokens.retain(|(name, _)| name != server_name);
+        tokens.truncate(CACHED_TOKENS - 1);
+        tokens.push_front((server_name.to_owned(), token));
+    }
+
+    /// A token is used once, or it would link two connections (RFC 9000 section 8.1.3).
+    pub(super) fn take(&self, server_name: &str) -> Option<Bytes> {
+        let mut tokens = self.0.lock();
+        let at = tokens.iter().position(|(name, _)| name == server_name)?;
+        Some(tokens.remove(at)?.1)
+    }
+}

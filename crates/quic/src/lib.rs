@@ -1,0 +1,54 @@
+//! QUIC version 1 (RFC 9000, 9001 and 9002) for lossy links, with scheduling, congestion control and repair.
+//!
+//! Nothing here touches a socket or reads a clock. `handle_*` methods take events in, `poll_*` methods hand
+//! work out, and time is an argument, so the same code runs on real sockets and in the simulator.
+//!
+//! An [`Endpoint`] routes each datagram to its connection, a [`Quic`].
+
+#![forbid(unsafe_code)]
+
+mod ack;
+mod cid;
+mod coding;
+mod config;
+mod congestion;
+mod connection;
+mod ecn;
+mod endpoint;
+mod error;
+mod flow_control;
+mod frame;
+mod keys;
+mod mtu;
+mod packet;
+mod packet_builder;
+mod path;
+#[cfg_attr(not(feature = "qlog"), path = "qlog_off.rs")]
+mod qlog;
+mod random;
+mod range_set;
+mod recovery;
+mod repair;
+mod scheduler;
+mod space;
+mod stream;
+mod stream_id;
+mod third_party;
+mod time;
+mod transport_parameters;
+
+pub use cid::{ConnectionIdGenerator, LocalId};
+pub use coding::{Reader, VarInt, put_varint};
+pub use config::Config;
+pub use connection::{Event, FrameCounts, Memory, Quic, Stats};
+pub use ecn::EcnCodepoint;
+pub use endpoint::{
+    AcceptError, ConnectionHandle, DatagramEvent, DialError, Endpoint, EndpointOptions, Incoming, TlsError,
+    TokenCache,
+};
+pub use error::{ApplicationClose, ConnectionClose, ConnectionError, TransportError, TransportErrorCode};
+pub use frame::StreamRange;
+pub use path::{FourTuple, Transmit};
+pub use scheduler::Class;
+pub use stream::{ReadError, STREAM_STATE_BYTES, StreamEvent, WriteError};
+pub use stream_id::{Dir, Side, StreamId};

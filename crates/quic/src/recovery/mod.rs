@@ -1,0 +1,7 @@
+//! Loss detection (RFC 9002).
+
+mod rtt;
+mod sent_packets;
+
+pub(crate) use self::rtt::RttEstimator;
+pub(crate) use self::sent_packets::{SentPacket, SentPackets, Status};

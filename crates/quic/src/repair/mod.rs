@@ -1,0 +1,266 @@
+//! Gets urgent data through a lossy link without waiting for a retransmission.
+//!
+//! [`plan`] says how many [`copies`] a frame gets, and [`parity`] protects the end of a burst of bulk data.
+
+mod budget;
+mod copies;
+mod fades;
+mod parity;
+mod plan;
+
+use std::collections::vec_deque;
+
+use self::budget::Budget;
+use self::copies::{Copies, Plan};
+pub(crate) use self::parity::Decoder;
+use self::parity::{MAX_BLOCK_PACKETS, protect};
+use self::plan::{Losses, Radio, Traffic, Volley};
+use crate::ack::Arrival;
+use crate::congestion::Controller;
+use crate::frame::{Content, Role, SentFrame};
+use crate::packet_builder::PacketBuilder;
+use crate::recovery::{SentPacket, SentPackets};
+use crate::scheduler::Care;
+use crate::stream::Streams;
+use crate::time::{Span, Time};
+
+/// The round trips that a burst must have lasted for its end to get parity or, at a peer that takes none,
+/// copies of retransmissions. Shorter bursts are on time even with a loss.
+const PARITY_AFTER: f64 = 2.5;
+const PARITY_AMONG_LONG_RUNS_AFTER: f64 = 4.0;
+const COPIES_AFTER: f64 = 3.5;
+/// PING frames after a burst: enough for the packet threshold of three, with one lost.
+const TRAILING_PINGS: u8 = 4;
+/// The most that a 1-RTT header and its tag take, with the peer's connection ID at its longest.
+const PACKET_OVERHEAD: usize = 1 + 20 + 4 + 16;
+
+/// The sending side of repair.
+#[derive(Debug)]
+pub(crate) struct Repair {
+    enabled: bool,
+    /// The application has no time for repair just now.
+    pub(crate) paused: bool,
+    /// The peer can use parity.
+    pub(crate) sends_parity: bool,
+    /// Bulk data has been sent since the sender last ran dry.
+    tail_exposed: bool,
+    copies: Copies,
+    /// PARITY frames that wait for their turn, the first at the end.
+    parity: Vec<Vec<u8>>,
+    /// When bulk data began to flow, if some is still in flight.
+    burst_since: Option<Time>,
+    /// Bytes of bulk data sent for the first time since the last parity.
+    uncovered: u64,
+    budget: Budget,
+    radio: Radio,
+}
+
+/// What repair's choices depend on.
+#[derive(Clone, Copy)]
+pub(crate) struct Conditions<'a> {
+    pub(crate) now: Time,
+    pub(crate) controller: &'a Controller,
+    pub(crate) streams: &'a Streams,
+    pub(crate) mtu: u16,
+    /// How long an acknowledgement may take before it is overdue.
+    pub(crate) ack_timeout: Span,
+    /// The packet at hand is the only one to leave now, and has room to spare.
+    pub(crate) alone: bool,
+}
+
+impl Repair {
+    pub(crate) fn new(enabled: bool) -> Self {
+        Self {
+            enabled,
+            paused: false,
+            sends_parity: false,
+            tail_exposed: false,
+            copies: Copies::default(),
+            parity: Vec::new(),
+            burst_since: None,
+            uncovered: 0,
+            budget: Budget::default(),
+            radio: Radio::default(),
+        }
+    }
+
+    pub(crate) fn is_enabled(&self) -> bool {
+        self.enabled
+    }
+
+    /// Whether it is on, and the link has shown itself to be lossy.
+    pub(crate) fn is_needed(&self) -> bool {
+        self.enabled && !self.paused && self.radio.has_lost()
+    }
+
+    pub(crate) fn has_lost(&self) -> bool {
+        self.radio.has_lost()
+    }
+
+    pub(crate) fn copies_due(&self) -> Option<Time> {
+        self.copies.due()
+    }
+
+    /// Whether it has a use for room that no data wants.
+    pub(crate) fn has_tail(&self) -> bool {
+        self.tail_exposed || !self.parity.is_empty()
+    }
+
+    pub(crate) fn has_parity(&self) -> bool {
+        !self.parity.is_empty()
+    }
+
+    pub(crate) fn on_heard(&mut self, arrival: Arrival) {
+        self.radio.on_heard(arrival);
+    }
+
+    pub(crate) fn on_lost(&mut self, packet: &SentPacket) {
+        self.radio.fades.on_lost(packet.number, packet.sent.followed);
+    }
+
+    #[inline]
+    pub(crate) fn on_acked(&mut self, frame: &SentFrame) {
+        if frame.role != Role::First(Care::Bulk) {
+            self.copies.on_acked(frame.content);
+        }
+    }
+
+    pub(crate) fn on_new_path(&mut self) {
+        self.radio = Radio::default();
+    }
+
+    /// Everything is acknowledged, and nothing waits.
+    pub(crate) fn on_idle(&mut self) {
+        (self.burst_since, self.uncovered, self.parity) = (None, 0, Vec::new());
+    }
+
+    /// Takes in the frames of a packet that has just left, and plans their copies.
+    #[inline]
+    pub(crate) fn on_sent(&mut self, frames: vec_deque::Iter<'_, SentFrame>, link: Conditions<'_>) {
+        if !self.enabled {
+            return;
+        }
+        for &SentFrame { content, role } in frames {
+            let care = match (role, content) {
+                (Role::First(Care::Bulk), Content::Stream(range)) => {
+                    self.uncovered += u64::from(range.len);
+                    self.on_bulk(link.now);
+                    continue;
+                }
+                (Role::Retransmission(Care::Bulk), _) => {
+                    self.on_bulk(link.now);
+                    if self.sends_parity || link.streams.is_busy() || !self.burst_is_older(COPIES_AFTER, link)
+                    {
+                        continue;
+                    }
+                    Care::Bulk
+                }
+                (Role::Copy | Role::First(Care::Bulk), _) => continue,
+                (Role::Retransmission(_), _) if self.copies.covers(content) => continue,
+                (Role::First(care) | Role::Retransmission(care), _) => care,
+            };
+            if !self.paused {
+                let volley = self.volley(care, copies::frame_len(content), link);
+                self.copies.watch(link.now, content, Plan { care, volley, ack_timeout: link.ack_timeout });
+            }
+        }
+    }
+
+    /// Writes the copies that are due, and returns their length.
+    pub(crate) fn put_copies(
+        &mut self,
+        now: Time,
+        rate: f64,
+        streams: &mut Streams,
+        packet: &mut PacketBuilder<'_>,
+    ) -> usize {
+        let (before, link_is_free) = (packet.room(), !streams.has_waiting());
+        self.budget.refill(now, rate);
+        self.copies.put(now, streams, packet, |care, len| {
+            (care != Care::Bulk || link_is_free) && self.budget.spend(len, care == Care::Urgent)
+        });
+        if packet.room() < before {
+            // It marks the frames before it as copies, which parity does not cover.
+            packet.put_ping();
+        }
+        before - packet.room()
+    }
+
+    /// Writes the next PARITY frame, and returns its length.
+    pub(crate) fn put_parity(&mut self, packet: &mut PacketBuilder<'_>) -> usize {
+        // One that was made for a wider path is dropped.
+        let frame = self.parity.pop_if(|frame| packet.fits(frame.len()) || packet.is_empty());
+        let Some(frame) = frame.filter(|frame| frame.len() <= packet.room()) else { return 0 };
+        packet.put_unreliable(&frame);
+        frame.len()
+    }
+
+    /// No data waits, and the link has room. Protects the end of the burst that has just left, if one has.
+    pub(crate) fn cover_tail(&mut self, sent: &SentPackets, link: Conditions<'_>) {
+        if !std::mem::take(&mut self.tail_exposed) || self.paused {
+            return;
+        }
+        let losses = self.losses(link);
+        let after = if losses.has_long_runs() { PARITY_AMONG_LONG_RUNS_AFTER } else { PARITY_AFTER };
+        if self.sends_parity && self.burst_is_older(after, link) && !link.controller.is_congested() {
+            self.encode_parity(sent, losses, link);
+        }
+        let mut volley = self.volley(Care::Modest, 0, link);
+        if self.parity.is_empty() && volley.copies > 0 {
+            // The loss of the last packets then shows as a gap after one round trip, and not as a timeout after three.
+            volley.copies = TRAILING_PINGS;
+            self.copies.on_acked(Content::Ping);
+            self.copies.watch(
+                link.now,
+                Content::Ping,
+                Plan { care: Care::Bulk, volley, ack_timeout: Span::from_secs(1) },
+            );
+        }
+    }
+
+    /// Computes parity over the newest packets in flight, if most of them have had none.
+    fn encode_parity(&mut self, sent: &SentPackets, losses: Losses, link: Conditions<'_>) {
+        if losses.among(MAX_BLOCK_PACKETS) < 2 || self.uncovered < sent.bytes_in_flight() / 2 {
+            return;
+        }
+        let source = |packet: &SentPacket| {
+            let mut ranges = sent.frames_of(packet).filter_map(|frame| match frame.content {
+                Content::Stream(range) if frame.role != Role::Copy => Some(range),
+                _ => None,
+            });
+            let mut frames = Vec::with_capacity(link.mtu.into());
+            let is_whole = ranges.all(|range| link.streams.put_again(range, &mut frames));
+            (is_whole && !frames.is_empty()).then_some((packet.number, frames))
+        };
+        let recent =
+            sent.in_flight().filter(|packet| sent.next_number() - packet.number <= MAX_BLOCK_PACKETS as u64);
+        let sources: Vec<_> = recent.filter_map(source).collect();
+        let room = usize::from(link.mtu) - PACKET_OVERHEAD;
+        self.parity = protect(&sources, losses.among(sources.len()).min(sources.len() / 3), room);
+        self.parity.reverse();
+        self.uncovered = 0;
+    }
+
+    fn on_bulk(&mut self, now: Time) {
+        self.burst_since.get_or_insert(now);
+        self.tail_exposed = true;
+    }
+
+    fn burst_is_older(&self, round_trips: f64, link: Conditions<'_>) -> bool {
+        self.burst_since.is_some_and(|since| link.now - since > link.controller.rtt().mul_f64(round_trips))
+    }
+
+    fn volley(&self, care: Care, len: usize, link: Conditions<'_>) -> Volley {
+        let packet_rate =
+            if link.streams.is_busy() { link.controller.rate() / f64::from(link.mtu) } else { 0.0 };
+        self.losses(link).volley(
+            care,
+            len,
+            Traffic { alone: link.alone, packet_rate, rtt: link.controller.base_rtt() },
+        )
+    }
+
+    fn losses(&self, link: Conditions<'_>) -> Losses {
+        self.radio.losses(link.controller.radio_loss())
+    }
+}

@@ -1,0 +1,12 @@
+//! The rules by which streams take turns on the link.
+
+mod class;
+mod deficit;
+mod queue;
+mod waves;
+
+pub use self::class::Class;
+pub(crate) use self::class::{Care, Lane, Rank};
+pub(crate) use self::deficit::Deficit;
+pub(crate) use self::queue::{Place, Queue, Turn};
+pub(crate) use self::waves::{Seat, Waves};

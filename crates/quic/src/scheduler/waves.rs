@@ -1,0 +1,61 @@
+//! Groups streams that were opened together, such as the tiles of one map view.
+
+use crate::time::{Span, Time};
+
+/// A pause this long between two streams ends a wave.
+const GAP: Span = Span::from_millis(50);
+/// The most streams in a wave, which bounds how many can pass a long message.
+const MAX_STREAMS: u8 = 128;
+/// How many streams lead a wave, and the longest message that may go with them.
+const VANGUARD_STREAMS: u8 = 8;
+const VANGUARD_MESSAGE_BYTES: u64 = 16 * 1024;
+/// A wave is well under way once it has a message for this seat.
+const UNDER_WAY_STREAMS: u8 = 3 * VANGUARD_STREAMS;
+
+/// Numbers the waves, in the order in which they began.
+#[derive(Debug, Default)]
+pub(crate) struct Waves {
+    current: u64,
+    streams: u8,
+    joined_at: Option<Time>,
+    /// The wave's first stream carries bulk data. If not, it may be a straggler whose packet was lost.
+    begins_with_bulk: bool,
+    /// The highest seat that has had a bulk message.
+    furthest: u8,
+}
+
+/// A stream's wave, and how many were opened before it in that wave.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Seat {
+    pub(crate) wave: u64,
+    number: u8,
+}
+
+impl Waves {
+    /// Seats a stream that is opened now.
+    pub(crate) fn join(&mut self, now: Time) -> Seat {
+        if self.joined_at.is_some_and(|at| now - at > GAP) || self.streams == MAX_STREAMS {
+            *self = Self { current: self.current + 1, ..Self::default() };
+        }
+        self.joined_at = Some(now);
+        self.streams += 1;
+        Seat { wave: self.current, number: self.streams - 1 }
+    }
+
+    /// Takes in a bulk message of `size` bytes. Returns whether it leads its wave, unsorted.
+    ///
+    /// The vanguard keeps the link busy until the wave is whole. Sorting any sooner would make a race of it:
+    /// a message that is a packet short as shorter ones arrive waits for them all, so a stranger's loss could
+    /// cost it 100 ms. A leader that comes when the wave is well under way, since it waited for a lost packet, is
+    /// sorted like the rest. Otherwise those that have taken its place would now wait for it.
+    pub(crate) fn on_bulk(&mut self, seat: Seat, size: u64) -> bool {
+        if seat.wave == self.current {
+            self.begins_with_bulk |= seat.number == 0;
+            self.furthest = self.furthest.max(seat.number);
+            if self.furthest >= UNDER_WAY_STREAMS {
+                return false;
+            }
+        }
+        seat.number < VANGUARD_STREAMS + u8::from(!self.begins_with_bulk) && size <= VANGUARD_MESSAGE_BYTES
+    }
+}

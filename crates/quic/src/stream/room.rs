@@ -1,0 +1,229 @@
+//! How much of the send buffer and of the peer's credit each writer may take, and which to wake.
+
+use super::Streams;
+use super::send::SendStream;
+use crate::scheduler::{Deficit, Lane, Rank};
+use crate::stream_id::StreamId;
+
+/// What control streams may hold together, beside the send buffer.
+pub(crate) const CONTROL_BUFFER_BYTES: u64 = 32 * 1024;
+/// The send buffer of a path that is not fast. It holds a burst of responses whole, so that they can be sorted.
+const USUAL_BUFFER_BYTES: u64 = 1024 * 1024;
+/// The most that one stream may have waiting on such a path, so that a download cannot keep others out of the buffer.
+const USUAL_QUEUE_BYTES: u64 = 128 * 1024;
+
+#[derive(Debug, Default)]
+pub(super) struct Writers {
+    /// Streams that have room again and have yet to be told, the first at the end.
+    woken: Vec<StreamId>,
+    /// Streams whose writer waits for room.
+    blocked: Vec<StreamId>,
+    /// Not all of those may be bulk, so some may have room while bulk data has none.
+    urgent_blocked: bool,
+    room_grew: bool,
+    deficit: Deficit,
+    buffer_limit: u64,
+    congestion_window: u64,
+    /// Bytes held, by [`Lane`].
+    held: [u64; 3],
+    /// Bytes that count against `max_data`.
+    written: u64,
+    max_data: u64,
+    /// The part of the connection's credit that bulk data leaves alone.
+    credit_reserve: u64,
+}
+
+impl Writers {
+    pub(super) fn new(buffer_limit: u64) -> Self {
+        Self { buffer_limit, ..Self::default() }
+    }
+
+    pub(super) fn on_initial_max_data(&mut self, limit: u64) {
+        // Receivers renew credit once half of it is used at the latest, so this cannot hold renewal back.
+        (self.max_data, self.credit_reserve) = (limit, (limit / 8).min(32 * 1024));
+    }
+
+    /// Some writer may have gained room.
+    pub(super) fn on_room(&mut self) {
+        self.room_grew = true;
+    }
+
+    pub(super) fn block(&mut self, id: StreamId) {
+        self.blocked.push(id);
+    }
+
+    pub(super) fn on_write(&mut self, rank: Rank, bytes: u64) {
+        self.held[rank.lane as usize] += bytes;
+        self.written += bytes;
+        if rank.lane == Lane::Bulk {
+            self.deficit.on_write(rank.level, bytes);
+        }
+    }
+
+    pub(super) fn on_released(&mut self, lane: Lane, bytes: u64) {
+        self.held[lane as usize] -= bytes;
+        self.on_room();
+    }
+
+    pub(super) fn on_rerank(&mut self, from: Lane, to: Lane, held: u64) {
+        self.urgent_blocked |= to != Lane::Bulk;
+        self.held[from as usize] -= held;
+        self.held[to as usize] += held;
+    }
+
+    /// What was never sent takes none of the peer's credit.
+    pub(super) fn on_abandoned(&mut self, id: StreamId, stream: &SendStream) {
+        self.on_released(stream.rank.lane, stream.buffer.held());
+        self.written -= stream.buffer.queued();
+        self.blocked.retain(|blocked| *blocked != id);
+        self.woken.retain(|woken| *woken != id);
+    }
+
+    /// The connection's limit, if a writer waits and all of it is used.
+    pub(super) fn blocked_at(&self) -> Option<u64> {
+        (self.written == self.max_data && !self.blocked.is_empty()).then_some(self.max_data)
+    }
+
+    /// Room for what is in flight, for what a loss holds back for a round trip, and for the queue.
+    fn buffer(&self) -> u64 {
+        USUAL_BUFFER_BYTES.max(3 * self.congestion_window).min(self.buffer_limit)
+    }
+
+    fn stream_queue(&self) -> u64 {
+        USUAL_QUEUE_BYTES.max(self.congestion_window / 4)
+    }
+
+    fn buffer_room(&self, stream: &SendStream) -> u64 {
+        let (buffer, own) =
+            (self.buffer(), |limit: u64| limit.saturating_sub(self.held[stream.rank.lane as usize]));
+        match stream.rank.lane {
+            // A part for each, so that a peer which starves one control stream does not stop the others.
+            Lane::Control => own(CONTROL_BUFFER_BYTES)
+                .min((CONTROL_BUFFER_BYTES * 3 / 8).saturating_sub(stream.buffer.held())),
+            Lane::Express => {
+                own(buffer - buffer / 4).min(self.shared_room()).max(own(self.express_reserve()))
+            }
+            Lane::Bulk => self
+                .bulk_room()
+                .saturating_sub(self.deficit.of(stream.rank.level).min(buffer / 4))
+                .min(self.stream_queue().saturating_sub(stream.buffer.queued())),
+        }
+    }
+
+    fn bulk_room(&self) -> u64 {
+        let own = (self.buffer() - self.express_reserve()).saturating_sub(self.held[Lane::Bulk as usize]);
+        own.min(self.shared_room())
+    }
+
+    /// Express and bulk data share the send buffer, but neither can take the last of it from the other.
+    fn shared_room(&self) -> u64 {
+        self.buffer().saturating_sub(self.held[Lane::Express as usize] + self.held[Lane::Bulk as usize])
+    }
+
+    /// Express data has this much even while bulk data overfills a buffer that has just shrunk.
+    fn express_reserve(&self) -> u64 {
+        self.buffer() / 32
+    }
+
+    fn credit(&self, stream: &SendStream) -> u64 {
+        let quarters = u64::from(stream.rank.quarters_to_leave);
+        let mut reserve = self.credit_reserve * quarters / 4;
+        if quarters == 4 && stream.rank.lane == Lane::Bulk {
+            reserve += self.deficit.of(stream.rank.level).min(self.credit_reserve);
+        }
+        self.max_data.saturating_sub(self.written + reserve).min(stream.limit - stream.buffer.written())
+    }
+}
+
+impl Streams {
+    pub(crate) fn set_send_buffer(&mut self, bytes: u64) {
+        self.writers.room_grew |= bytes > self.writers.buffer_limit;
+        self.writers.buffer_limit = bytes;
+    }
+
+    /// The buffer grows with the path.
+    pub(crate) fn on_congestion_window(&mut self, bytes: u64) {
+        self.writers.congestion_window = bytes;
+    }
+
+    pub(crate) fn on_max_data(&mut self, limit: u64) {
+        self.writers.max_data = self.writers.max_data.max(limit);
+        self.writers.on_room();
+    }
+
+    /// Bytes kept until the peer acknowledges them.
+    pub(crate) fn held(&self) -> u64 {
+        self.writers.held.iter().sum()
+    }
+
+    /// How many bytes a write would take.
+    pub(crate) fn room(&self, id: StreamId) -> u64 {
+        let stream = self.table.send(id).filter(|stream| !self.is_early(id, stream));
+        stream.map_or(0, |stream| self.writers.buffer_room(stream).min(self.writers.credit(stream)))
+    }
+
+    /// The blocked stream that is first in line, of those that have room again.
+    #[inline]
+    pub(super) fn poll_writable(&mut self) -> Option<StreamId> {
+        let writers = &self.writers;
+        if writers.woken.is_empty() && writers.room_grew && !writers.blocked.is_empty() {
+            // Waking a writer for a few bytes of buffer would only cut its data into crumbs.
+            let crumbs = writers.buffer().min(writers.stream_queue()) / 8;
+            if writers.urgent_blocked || writers.bulk_room() > crumbs {
+                self.wake(crumbs);
+            }
+        }
+        let id = self.writers.woken.pop()?;
+        self.table.send_mut(id).into_iter().for_each(|stream| stream.is_blocked = false);
+        Some(id)
+    }
+
+    /// Moves the blocked streams that have room to `woken`.
+    fn wake(&mut self, crumbs: u64) {
+        let Self { writers, table, .. } = self;
+        let blocked = std::mem::take(&mut writers.blocked);
+        let streams = || blocked.iter().filter_map(|id| Some((*id, table.send(*id)?)));
+        let wanting =
+            streams().filter(|(_, it)| it.rank.lane == Lane::Bulk && it.buffer.written() < it.limit);
+        writers.deficit.set_blocked(wanting.map(|(_, stream)| stream.rank.level));
+        (writers.room_grew, writers.urgent_blocked) = (false, false);
+        let mut writable = Vec::new();
+        for (id, stream) in streams() {
+            let (bulk, written) = (stream.rank.lane == Lane::Bulk, stream.buffer.written());
+            writers.urgent_blocked |= !bulk;
+            if writers.buffer_room(stream) > if bulk { crumbs } else { 0 } && writers.credit(stream) > 0 {
+                // Writers take turns as streams do, or the first would have all of the peer's credit.
+                writable.push((
+                    stream.rank.level,
+                    written / stream.turn_bytes(),
+                    written == 0,
+                    stream.first_place(),
+                    id,
+                ));
+            } else {
+                writers.blocked.push(id);
+            }
+        }
+        writable.sort_unstable();
+        let is_early = |id| self.table.send(id).is_some_and(|stream| self.is_early(id, stream));
+        let timely = writable.iter().take_while(|(.., id)| !is_early(*id)).count();
+        let ids = writable.iter().map(|(.., id)| *id);
+        self.writers.woken = ids.clone().take(timely).rev().collect();
+        self.writers.blocked.extend(ids.skip(timely));
+    }
+
+    /// Whether a message must stay out of a crowded buffer, as its turn is far off. Otherwise the first to
+    /// come would take the room of those that are to go first.
+    fn is_early(&self, id: StreamId, stream: &SendStream) -> bool {
+        let buffer = self.writers.buffer();
+        if stream.rank.lane != Lane::Bulk || stream.buffer.written() > 0 || self.held() <= buffer - buffer / 4
+        {
+            return false;
+        }
+        let mut bytes = 0;
+        self.schedule.queue.ahead_of(id, stream.rank.level, stream.first_place()).any(|other| {
+            bytes += self.table.send(other).map_or(0, |other| other.buffer.queued());
+            bytes >= self.writers.stream_queue()
+        })
+    }
+}

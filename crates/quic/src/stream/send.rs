@@ -1,0 +1,214 @@
+//! The sending half of a stream (RFC 9000 section 3.1).
+//!
+//! A write is taken only within the peer's credit, so whatever is queued can be sent.
+
+use bytes::Bytes;
+
+use super::{Half, SendBuffer, StreamEvent, Streams};
+use crate::coding::VarInt;
+use crate::error::TransportError;
+use crate::frame::{StreamControl, StreamRange};
+use crate::scheduler::{Class, Lane, Place, Rank, Seat, Turn};
+use crate::stream_id::StreamId;
+use crate::time::Time;
+
+/// The most that a stream sends before others of its level have a turn.
+const TURN_BYTES: u64 = 64 * 1024;
+const INCREMENTAL_TURN_BYTES: u64 = 16 * 1024;
+
+/// Why a stream took nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum WriteError {
+    /// There is no room. [`StreamEvent::Writable`] follows when there is.
+    #[error("the stream has no room")]
+    Blocked,
+    /// The stream is finished, reset or stopped.
+    #[error("the stream has ended")]
+    ClosedStream,
+}
+
+#[derive(Debug)]
+pub(super) struct SendStream {
+    pub(super) buffer: SendBuffer,
+    pub(super) rank: Rank,
+    /// Its place in line, while it has something that was never sent.
+    pub(super) turn: Option<Turn>,
+    pub(super) class: Class,
+    seat: Seat,
+    /// It goes before the rest of its wave, whatever their lengths.
+    vanguard: bool,
+    /// Its writer waits for room.
+    pub(super) is_blocked: bool,
+    /// The length of the first write that was offered, which is a message's head.
+    head: u64,
+    /// The peer's flow control limit.
+    pub(super) limit: u64,
+    pub(super) reset_code: Option<VarInt>,
+}
+
+impl SendStream {
+    pub(super) fn new(limit: u64, seat: Seat) -> Self {
+        Self {
+            buffer: SendBuffer::default(),
+            rank: Class::DEFAULT.rank(0, 0, 0),
+            turn: None,
+            class: Class::DEFAULT,
+            seat,
+            vanguard: false,
+            is_blocked: false,
+            head: 0,
+            limit,
+            reset_code: None,
+        }
+    }
+
+    /// What it may send in one turn.
+    pub(super) fn turn_bytes(&self) -> u64 {
+        match self.class {
+            Class::Message { incremental: true, .. } => INCREMENTAL_TURN_BYTES,
+            _ => TURN_BYTES,
+        }
+    }
+
+    /// Its place in line until it has had a turn.
+    pub(super) fn first_place(&self) -> Place {
+        let size = if let Class::Message { size, .. } = self.class { size } else { None };
+        let length = size.unwrap_or(self.buffer.queued()).min(self.turn_bytes());
+        Place { wave: self.seat.wave, order: if self.vanguard { 0 } else { length } }
+    }
+
+    fn is_writable(&self) -> bool {
+        !self.buffer.is_finished() && self.reset_code.is_none()
+    }
+
+    /// Moves up to `room` bytes from the front of `chunks` to the buffer.
+    fn take(&mut self, chunks: &mut &mut [Bytes], room: u64) -> u64 {
+        let mut left = room;
+        while let Some(chunk) = chunks.first_mut() {
+            if chunk.len() as u64 > left {
+                self.buffer.push(chunk.split_to(left as usize));
+                return room;
+            }
+            left -= chunk.len() as u64;
+            self.buffer.push(std::mem::take(chunk));
+            *chunks = &mut std::mem::take(chunks)[1..];
+        }
+        room - left
+    }
+}
+
+impl Streams {
+    pub(crate) fn classify(&mut self, id: StreamId, class: Class) {
+        let Some(stream) = self.table.send_mut(id).filter(|stream| stream.class != class) else { return };
+        stream.class = class;
+        if let Class::Message { size: Some(size), .. } = class
+            && stream.buffer.written() == 0
+            && class.rank(0, 0, 0).lane == Lane::Bulk
+        {
+            stream.vanguard = self.schedule.waves.on_bulk(stream.seat, size);
+        }
+        self.rerank(id, 0);
+        self.enqueue(id);
+        self.writers.on_room();
+    }
+
+    pub(crate) fn write(&mut self, id: StreamId, chunks: &mut &mut [Bytes]) -> Result<usize, WriteError> {
+        let offered = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+        self.rerank(id, offered);
+        let room = self.room(id);
+        let stream =
+            self.table.send_mut(id).filter(|stream| stream.is_writable()).ok_or(WriteError::ClosedStream)?;
+        let taken = stream.take(chunks, room);
+        self.writers.on_write(stream.rank, taken);
+        if taken < offered && !std::mem::replace(&mut stream.is_blocked, true) {
+            self.writers.block(id);
+        }
+        if taken > 0 && matches!(stream.class, Class::Feedback { .. }) {
+            self.schedule.linger(id);
+        }
+        self.enqueue(id);
+        if taken == 0 && offered > 0 { Err(WriteError::Blocked) } else { Ok(taken as usize) }
+    }
+
+    pub(crate) fn finish(&mut self, id: StreamId) -> Result<(), WriteError> {
+        self.table
+            .send_mut(id)
+            .filter(|stream| stream.is_writable())
+            .ok_or(WriteError::ClosedStream)?
+            .buffer
+            .finish();
+        self.enqueue(id);
+        Ok(())
+    }
+
+    /// Returns whether the stream was still sending.
+    pub(crate) fn reset(&mut self, id: StreamId, code: VarInt) -> bool {
+        let Some(stream) = self.table.send_mut(id).filter(|stream| stream.reset_code.is_none()) else {
+            return false;
+        };
+        if let Some(turn) = stream.turn.take() {
+            self.schedule.queue.remove(id, turn);
+        }
+        self.writers.on_abandoned(id, stream);
+        stream.buffer.abandon();
+        stream.reset_code = Some(code);
+        self.control.push(StreamControl::ResetStream(id));
+        true
+    }
+
+    /// RFC 9000 section 3.5.
+    pub(crate) fn on_stop_sending(
+        &mut self,
+        now: Time,
+        id: StreamId,
+        code: VarInt,
+    ) -> Result<(), TransportError> {
+        self.admit(now, id, Half::Sending)?;
+        if self.reset(id, code) {
+            self.events.push_back(StreamEvent::Stopped { id, error_code: code });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_max_stream_data(
+        &mut self,
+        now: Time,
+        id: StreamId,
+        limit: u64,
+    ) -> Result<(), TransportError> {
+        self.admit(now, id, Half::Sending)?;
+        if let Some(stream) = self.table.send_mut(id) {
+            stream.limit = stream.limit.max(limit);
+            self.writers.on_room();
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn on_acked(&mut self, range: StreamRange) {
+        let Some(stream) = self.table.send_mut(range.stream).filter(|it| it.reset_code.is_none()) else {
+            return;
+        };
+        let held = stream.buffer.held();
+        stream.buffer.on_acked(range.span());
+        self.writers.on_released(stream.rank.lane, held - stream.buffer.held());
+        if stream.buffer.is_complete() {
+            self.close(range.stream, Half::Sending);
+        }
+    }
+
+    /// Ranks a stream as it would be with `more` bytes. One that changes level loses its place.
+    fn rerank(&mut self, id: StreamId, more: u64) {
+        let Some(stream) = self.table.send_mut(id) else { return };
+        if stream.head == 0 {
+            stream.head = more;
+        }
+        let held = stream.buffer.held();
+        let rank = stream.class.rank(stream.buffer.written() + more, stream.head, held + more);
+        let old = std::mem::replace(&mut stream.rank, rank);
+        self.writers.on_rerank(old.lane, rank.lane, held);
+        if let Some(turn) = stream.turn.take_if(|_| old.level != rank.level) {
+            self.schedule.queue.remove(id, turn);
+        }
+    }
+}
