@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use http::StatusCode;
-use larkwire_proto::quic::noq;
+use larkwire_proto::quic;
 use larkwire_proto::{Cause, ConnectionError, Failure, SendError};
 
 use crate::payment::Handle;
@@ -166,19 +166,17 @@ impl From<SendError> for Error {
 
 impl ErrorKind {
     fn of(error: &ConnectionError) -> Self {
-        use noq::ConnectionError::{ConnectionClosed, TimedOut, TransportError};
-        // RFC 9001 section 4.8
-        let is_tls_alert = |code: noq::TransportErrorCode| (0x100..0x200).contains(&u64::from(code));
+        use quic::ConnectionError::{ConnectionClosed, TimedOut, TransportError};
         match error {
             ConnectionError::HandshakeTimeout => Self::Connect,
             ConnectionError::Silent | ConnectionError::Transport(TimedOut) => Self::Silent,
             ConnectionError::Violation { .. } => Self::Protocol,
-            ConnectionError::Transport(TransportError(error)) if is_tls_alert(error.code) => Self::Tls,
-            ConnectionError::Transport(ConnectionClosed(close)) if is_tls_alert(close.error_code) => {
+            ConnectionError::Transport(TransportError(error)) if error.code.is_tls_alert() => Self::Tls,
+            ConnectionError::Transport(ConnectionClosed(close)) if close.error_code.is_tls_alert() => {
                 Self::Tls
             }
             ConnectionError::Transport(ConnectionClosed(close))
-                if close.error_code == noq::TransportErrorCode::CONNECTION_REFUSED =>
+                if close.error_code == quic::TransportErrorCode::CONNECTION_REFUSED =>
             {
                 Self::Rejected
             }

@@ -3,12 +3,9 @@
 //! A busy worker finds a connection's state gone from the cache at each visit. One after another, its lines take
 //! about 170 ns each. Asked for together they take about 6, so it pays to ask for too many.
 
-use std::collections::VecDeque;
 use std::ptr;
 
 const LINE_BYTES: usize = 64;
-/// The most that is fetched at one end of a list.
-const END_BYTES: usize = 256;
 /// As `branches` numbers the caches.
 const NEAREST_CACHE: i32 = 0;
 
@@ -20,19 +17,4 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     for offset in (0..bytes).step_by(LINE_BYTES) {
         branches::prefetch_read_data::<_, NEAREST_CACHE>(start.wrapping_add(offset));
     }
-}
-
-/// The same for both ends of a list.
-pub(crate) fn prefetch_ends<T>(list: &[T]) {
-    if !list.is_empty() {
-        let items = END_BYTES.div_ceil(size_of::<T>()).min(list.len());
-        prefetch(&list[..items]);
-        prefetch(&list[list.len() - items..]);
-    }
-}
-
-pub(crate) fn prefetch_queue<T>(queue: &VecDeque<T>) {
-    let (front, back) = queue.as_slices();
-    prefetch_ends(front);
-    prefetch_ends(back);
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use thiserror::Error;
 
 use crate::message::Malformed;
-use crate::quic::{VarInt, noq};
+use crate::quic::{self, VarInt};
 
 /// Why a request ended without a whole response.
 #[derive(Debug, Clone, PartialEq, Eq, Error)]
@@ -92,7 +92,7 @@ pub enum ConnectionError {
     Silent,
     /// QUIC or TLS failed.
     #[error(transparent)]
-    Transport(noq::ConnectionError),
+    Transport(quic::ConnectionError),
 }
 
 impl ConnectionError {
@@ -101,10 +101,10 @@ impl ConnectionError {
     }
 }
 
-impl From<noq::ConnectionError> for ConnectionError {
-    fn from(error: noq::ConnectionError) -> Self {
+impl From<quic::ConnectionError> for ConnectionError {
+    fn from(error: quic::ConnectionError) -> Self {
         match error {
-            noq::ConnectionError::ApplicationClosed(close) => Self::ClosedByPeer {
+            quic::ConnectionError::ApplicationClosed(close) => Self::ClosedByPeer {
                 code: close.error_code.into(),
                 reason: String::from_utf8_lossy(&close.reason).into_owned(),
             },

@@ -5,8 +5,7 @@ use std::mem;
 use bytes::{BufMut, Bytes};
 
 use crate::error::{Code, ConnectionError};
-use crate::quic::noq::coding::Decodable;
-use crate::quic::{Quic, StreamId, VarInt, noq, put_varint};
+use crate::quic::{Quic, ReadError, Reader, StreamId, put_varint};
 
 pub(crate) const DATA: u64 = 0x00;
 pub(crate) const HEADERS: u64 = 0x01;
@@ -37,9 +36,11 @@ pub(crate) fn put_header(out: &mut impl BufMut, kind: u64, length: usize) {
 
 /// Takes one integer off the front of a frame's payload.
 pub(crate) fn take_varint(payload: &mut &[u8]) -> Result<u64, ConnectionError> {
-    VarInt::decode(payload)
-        .map(VarInt::into_inner)
-        .map_err(|_| ConnectionError::violation(Code::FRAME_ERROR, "a frame ends inside one of its fields"))
+    let mut rest = Reader(payload);
+    let value = rest.varint();
+    *payload = rest.0;
+    value
+        .ok_or_else(|| ConnectionError::violation(Code::FRAME_ERROR, "a frame ends inside one of its fields"))
 }
 
 /// Why a read gave nothing.
@@ -68,8 +69,8 @@ impl Source for Incoming<'_> {
         match self.0.read(self.1, max) {
             Ok(Some(bytes)) => Ok(bytes),
             Ok(None) => Err(Halt::Finished),
-            Err(noq::ReadError::Blocked) => Err(Halt::Pending),
-            Err(noq::ReadError::Reset(code)) => Err(Halt::Reset(code.into())),
+            Err(ReadError::Blocked) => Err(Halt::Pending),
+            Err(ReadError::Reset(code)) => Err(Halt::Reset(code.into())),
         }
     }
 }

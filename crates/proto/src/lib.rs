@@ -1,4 +1,4 @@
-//! HTTP/3, repair and congestion control as a state machine.
+//! HTTP/3 as a state machine.
 //!
 //! Nothing here touches a socket or reads a clock. `handle_*` methods take events in, `poll_*` methods hand
 //! work out, and time is an argument, so the same code runs on real sockets and in the simulator.
@@ -12,7 +12,6 @@ mod error;
 mod frame;
 mod message;
 mod priority;
-pub mod quic;
 mod settings;
 
 pub use cache::prefetch;
@@ -20,6 +19,7 @@ pub use config::{Config, Timeouts};
 pub use connection::{Connection, Event, HeaderBytes, Recv, Sent, Stats};
 pub use error::{Cause, Code, ConnectionError, Failure, SendError};
 pub use larkwire_qpack::{self as qpack, Field, Sensitivity};
+pub use larkwire_quic as quic;
 pub use message::Malformed;
 pub use priority::Priority;
 pub use quic::StreamId;

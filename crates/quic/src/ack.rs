@@ -17,8 +17,6 @@ const LONGEST_ACK_DELAY: Span = Span::from_millis(1 << 14);
 const WORDS: u64 = 16;
 /// So that their count takes one byte, and a frame under 200.
 const MAX_RANGES: u8 = 32;
-/// How many arrivals are timed between two ACK frames.
-const MAX_TIMED: usize = 8;
 
 /// One packet number space's.
 #[derive(Debug)]
@@ -38,8 +36,8 @@ pub(crate) struct ReceivedPackets {
     raiser: Option<(u64, u64)>,
     policy: Policy,
     ecn: EcnCounts,
-    /// Present if the peer wants to know when its packets arrive.
-    timed: Option<Timed>,
+    /// The peer wants to know when its packets arrive.
+    sends_timestamps: bool,
     /// Bit `n % 64` of word `n / 64 % WORDS` stands for packet `n`.
     window: [u64; WORDS as usize],
 }
@@ -50,13 +48,6 @@ struct Policy {
     threshold: u64,
     max_delay: Span,
     reordering: u64,
-}
-
-/// The numbers and ticks of the latest arrivals, all in rising order.
-#[derive(Debug, Default)]
-struct Timed {
-    count: usize,
-    arrivals: [(u64, u64); MAX_TIMED],
 }
 
 /// A packet that has been processed.
@@ -80,13 +71,13 @@ impl ReceivedPackets {
             raiser: None,
             policy: Policy { next_sequence: 0, threshold: 1, max_delay, reordering: 1 },
             ecn: EcnCounts::default(),
-            timed: None,
+            sends_timestamps: false,
             window: [0; WORDS as usize],
         }
     }
 
     pub(crate) fn send_timestamps(&mut self) {
-        self.timed = Some(Timed::default());
+        self.sends_timestamps = true;
     }
 
     /// The number that is most likely to come next.
@@ -125,9 +116,6 @@ impl ReceivedPackets {
                 || self.is_out_of_order(number);
             let due = if at_once { now } else { now + self.policy.max_delay };
             self.due = Some(self.due.map_or(due, |old| old.min(due)));
-            if let Some(timed) = self.timed.as_mut().filter(|_| skipped.is_some()) {
-                timed.push(number, (now - Time::START).as_micros() / TIMESTAMP_MICROS);
-            }
         }
         Arrival { number, skipped }
     }
@@ -156,7 +144,10 @@ impl ReceivedPackets {
     pub(crate) fn write(&self, now: Time, room: usize, out: &mut Vec<u8>) -> bool {
         let Some(largest) = self.next.checked_sub(1) else { return false };
         let start = out.len();
-        self.timed.iter().for_each(|timed| timed.write(largest, out));
+        if self.sends_timestamps {
+            put_varint(frame::TIMESTAMP, out);
+            put_varint((self.largest_at - Time::START).as_micros() / TIMESTAMP_MICROS, out);
+        }
         let has_ecn = self.ecn != EcnCounts::default();
         out.push(if has_ecn { frame::ACK_ECN } else { frame::ACK } as u8);
         put_varint(largest, out);
@@ -188,7 +179,6 @@ impl ReceivedPackets {
     pub(crate) fn on_sent(&mut self, number: u64) {
         (self.due, self.waiting, self.reported) = (None, 0, self.next);
         self.raiser.get_or_insert((number, self.next));
-        self.timed.iter_mut().for_each(|timed| timed.count = 0);
     }
 
     /// Takes in the peer's ACK frame.
@@ -231,38 +221,5 @@ impl ReceivedPackets {
     /// The lowest number in the window.
     fn oldest(&self) -> u64 {
         self.next.div_ceil(64).saturating_sub(WORDS) * 64
-    }
-}
-
-impl Timed {
-    fn push(&mut self, number: u64, ticks: u64) {
-        // The first and the last say the most, so a long run loses its middle.
-        self.count = (self.count + 1).min(MAX_TIMED);
-        // A packet that waited for its keys may have arrived before the last.
-        self.arrivals[self.count - 1] = (number, ticks.max(self.arrivals[self.count.max(2) - 2].1));
-    }
-
-    fn write(&self, largest: u64, out: &mut Vec<u8>) {
-        let Some((&(mut number, mut ticks), rest)) = self.arrivals[..self.count].split_first() else {
-            return;
-        };
-        let start = out.len();
-        put_varint(frame::TIMESTAMPS, out);
-        out.push(0);
-        let body = out.len();
-        put_varint(largest - number, out);
-        put_varint(ticks, out);
-        for &(next, next_ticks) in rest {
-            let passed = next - number - 1;
-            put_varint((next_ticks - ticks) << 1 | u64::from(passed > 0), out);
-            if passed > 0 {
-                put_varint(passed, out);
-            }
-            (number, ticks) = (next, next_ticks);
-        }
-        match out.len() - body {
-            len @ ..0x40 => out[body - 1] = len as u8,
-            _ => out.truncate(start),
-        }
     }
 }

@@ -127,7 +127,7 @@ fn frame(frame: Frame<'_>) -> Value {
             ("ack_frequency", json!({"ack_eliciting_threshold": frequency.threshold}))
         }
         Frame::Parity(body) => ("parity", json!({"length": body.len()})),
-        Frame::Timestamps(_) => ("timestamps", json!({})),
+        Frame::Timestamp(at) => ("timestamp", json!({"time": millis(at)})),
     };
     fields["frame_type"] = name.into();
     fields

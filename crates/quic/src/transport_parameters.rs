@@ -75,7 +75,7 @@ parameters! {
     /// In milliseconds.
     max_ack_delay = 0x0b, 25;
     active_connection_id_limit = 0x0e, 2;
-    /// Larkwire's own. With 1 the sender asks for TIMESTAMPS frames.
+    /// Larkwire's own. With 1 the sender asks for TIMESTAMP frames.
     timestamps = 0x4c57_0010, 0;
 }
 

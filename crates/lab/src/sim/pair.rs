@@ -6,9 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::BytesMut;
-use larkwire_proto::quic::{
-    ConnectionEvent, ConnectionHandle, DatagramEvent, Endpoint, FourTuple, Quic, Transmit,
-};
+use larkwire_proto::quic::{ConnectionHandle, DatagramEvent, Endpoint, FourTuple, Quic, Transmit};
 use larkwire_proto::{Config, Connection};
 
 use super::site::{self, Site, TLS};
@@ -26,8 +24,8 @@ pub trait Node {
     fn start(quic: Quic, config: &Arc<Config>, now: Instant) -> Self;
     /// The QUIC connection.
     fn transport(&mut self) -> &mut Quic;
-    /// As [`Connection::handle_event`].
-    fn on_event(&mut self, now: Instant, event: ConnectionEvent);
+    /// As [`Connection::handle_datagram`].
+    fn on_datagram(&mut self, now: Instant, from: FourTuple, datagram: &mut [u8]);
     /// As [`Connection::handle_timeout`].
     fn on_timeout(&mut self, now: Instant);
     /// As [`Connection::poll_timeout`].
@@ -164,11 +162,7 @@ impl<N: Node> End<N> {
         let Some((handle, node)) = self.node.as_mut().filter(|_| std::mem::take(&mut self.touched)) else {
             return;
         };
-        while let Some(event) = node.transport().poll_endpoint_events() {
-            if let Some(answer) = self.site.0.borrow_mut().handle_event(*handle, event) {
-                node.on_event(now, answer);
-            }
-        }
+        self.site.0.borrow_mut().update(now, *handle, node.transport());
         let mut buf = Vec::new();
         // A socket takes a batch of segments at once, but a saboteur must see them one by one.
         let batch = if saboteur.is_some() { NonZeroUsize::MIN } else { BATCH };
@@ -179,6 +173,11 @@ impl<N: Node> End<N> {
             }
             buf.clear();
         }
+        if node.transport().is_drained() {
+            self.site.0.borrow_mut().remove(*handle);
+            // The handle may now go to another connection.
+            handle.0 = usize::MAX;
+        }
     }
 
     fn receive(
@@ -188,14 +187,15 @@ impl<N: Node> End<N> {
         datagram: Option<BytesMut>,
         back: &mut Link<Option<BytesMut>>,
     ) {
-        let Some(datagram) = datagram else { return };
+        let Some(mut datagram) = datagram else { return };
         let endpoint: &mut Endpoint = &mut self.site.0.borrow_mut();
         let mut buf = Vec::new();
         self.touched = true;
-        let response = match endpoint.handle(now, FourTuple::from_remote(from), None, datagram, &mut buf) {
-            Some(DatagramEvent::ConnectionEvent(to, event)) => {
+        let from = FourTuple::from_remote(from);
+        let response = match endpoint.handle(now, from, None, &datagram, &mut buf) {
+            Some(DatagramEvent::Connection(to)) => {
                 if let Some((_, node)) = self.node.as_mut().filter(|(handle, _)| *handle == to) {
-                    node.on_event(now, event);
+                    node.on_datagram(now, from, &mut datagram);
                 }
                 None
             }
@@ -220,8 +220,8 @@ impl<N: Node> End<N> {
 /// Both kinds of node have the same driving methods, under the same names.
 macro_rules! driving_methods {
     () => {
-        fn on_event(&mut self, now: Instant, event: ConnectionEvent) {
-            self.handle_event(now, event);
+        fn on_datagram(&mut self, now: Instant, from: FourTuple, datagram: &mut [u8]) {
+            self.handle_datagram(now, from, None, datagram);
         }
 
         fn on_timeout(&mut self, now: Instant) {

@@ -231,12 +231,12 @@ impl Trip {
 
     fn count_connection(&mut self) {
         let totals = &mut self.totals;
-        if let Some(client) = self.pair.client().map(Connection::stats) {
+        if let Some(client) = self.pair.client().as_deref().map(Connection::stats) {
             totals.count("refused_inserts", client.encoder.refused_inserts);
             totals.count("literal_fallbacks", client.encoder.literal_fallbacks);
             totals.count("repair_bytes_up", client.quic.repair_bytes);
         }
-        if let Some(server) = self.pair.server().map(Connection::stats) {
+        if let Some(server) = self.pair.server().as_deref().map(Connection::stats) {
             totals.count("response_header_bytes", server.header_bytes.encoded);
             totals.count("repair_bytes_down", server.quic.repair_bytes);
             totals.blocked_streams_peak = totals.blocked_streams_peak.max(server.blocked_streams_peak as u64);

@@ -84,8 +84,7 @@ fn hoarding_peers_stay_within_the_bound(phones: u32) {
                 let (site, config, mut largest) = (Site::new(1), edge_config(limit), 0);
                 for phone in 0..phones {
                     // Small shares fill the most streams, and large ones the most bytes in each.
-                    let mut connection =
-                        hoarded(&site, phone, &config, [400, 2500, 30_000][phone as usize % 3]);
+                    let connection = hoarded(&site, phone, &config, [400, 2500, 30_000][phone as usize % 3]);
                     let stats = connection.stats();
                     assert!(stats.blocked_streams_peak <= limit && stats.blocked_streams >= limit.min(1));
                     assert!(stats.decoder_bytes_peak <= config.decoder_memory_bound());

@@ -143,7 +143,7 @@ fn ask(pair: &mut Pair<Quic, Connection>, extra: &[(&str, &str)]) -> StreamId {
 /// A client whose window has been offered responses that come in small pieces, and are never read.
 fn left_unread(extra: &[(&str, &str)], responses: usize, pieces: usize) -> Pair<Quic, Connection> {
     let mut client = Config::client();
-    client.quic.connection_window = 256 * 1024;
+    (client.quic.connection_window, client.quic.receive_limit) = (256 * 1024, 0);
     let mut pair = connect_with(LinkSpec::clean(), client, Config::server());
     for _ in 0..responses {
         let (id, now) = (ask(&mut pair, extra), pair.now);

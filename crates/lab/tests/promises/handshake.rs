@@ -5,13 +5,12 @@ use std::time::Instant;
 
 use larkwire_lab::link::{Direction, LinkSpec};
 use larkwire_lab::sim::{Pair, Site};
-use larkwire_proto::quic::noq::FrameStats;
-use larkwire_proto::quic::{Dir, Quic};
+use larkwire_proto::quic::{Dir, FrameCounts, Quic};
 use larkwire_proto::{Config, ConnectionError, Event};
 
 use crate::harness::*;
 
-type Frames = fn(FrameStats) -> u64;
+type Frames = fn(FrameCounts) -> u64;
 
 const NOTHING: Frames = |_| 0;
 const ACKS: Frames = |sent| sent.acks;
@@ -24,12 +23,12 @@ fn with_finished_lost(passes: Frames) -> Pair<Quic> {
     let link = Arc::new(LinkSpec { rtt: SECOND, ..LinkSpec::clean() });
     let (client, server) = (Config::client().standard(), Config::server().standard());
     let mut pair: Pair<Quic> = Pair::new(&Site::new(1), &link, 0, client, server, Instant::now());
-    let mut before = FrameStats::default();
+    let mut before = FrameCounts::default();
     pair.saboteur = Some(Box::new(move |direction, quic| {
         direction == Direction::Up && {
-            let sent = quic.inner_mut().stats().frame_tx;
+            let sent = quic.stats().sent_frames;
             let before = std::mem::replace(&mut before, sent);
-            !quic.inner().is_handshaking() && (sent.crypto > before.crypto || passes(sent) == passes(before))
+            !quic.is_handshaking() && (sent.crypto > before.crypto || passes(sent) == passes(before))
         }
     }));
     pair.dial();
@@ -49,7 +48,7 @@ fn a_client_that_has_answered_may_take_long_over_its_finished() {
     for passes in [ACKS, REQUESTS] {
         let mut pair = with_finished_lost(passes);
         run(&mut pair, 15 * SECOND);
-        assert!(!has_given_up(&mut pair) && pair.server().unwrap().quic().inner().is_handshaking());
+        assert!(!has_given_up(&mut pair) && pair.server().unwrap().quic().is_handshaking());
 
         pair.saboteur = None;
         run(&mut pair, 30 * SECOND);

@@ -6,8 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use larkwire_lab::link::LinkSpec;
 use larkwire_lab::sim::{Node, Pair, Site};
-use larkwire_proto::quic::noq::coding::Encodable;
-use larkwire_proto::quic::{self, Dir, Quic, ReadError, VarInt};
+use larkwire_proto::quic::{self, Dir, Quic, ReadError};
 use larkwire_proto::{Code, Config, Connection, Event, Failure, Field, Recv, StreamId, Timeouts, qpack};
 
 pub(crate) const DATA: u64 = 0;
@@ -86,7 +85,7 @@ pub(crate) fn drain(now: Instant, connection: Option<&mut Connection>, id: Strea
 
 pub(crate) fn varints(values: &[u64]) -> Vec<u8> {
     let mut bytes = Vec::new();
-    values.iter().for_each(|&value| VarInt::from_u64(value).unwrap().encode(&mut bytes));
+    values.iter().for_each(|&value| quic::put_varint(value, &mut bytes));
     bytes
 }
 

@@ -70,7 +70,7 @@ fn run(simulation: &Simulation, lose: Option<(Direction, usize)>) -> Run {
     trip.pair.saboteur = Some(Box::new(move |direction, quic| {
         let (seen, carried) = (&mut *seen.borrow_mut(), quic.take_sent());
         quic.record_sent(true);
-        if quic.inner().is_handshaking() {
+        if quic.is_handshaking() {
             return false;
         }
         let count = seen.sent.entry(direction).or_default();

@@ -5,8 +5,7 @@ use std::time::Duration;
 use larkwire_lab::link::{LinkSpec, Rates};
 use larkwire_lab::sim::Pair;
 use larkwire_lab::workload::{Generator, Kind, Workload};
-use larkwire_proto::quic::noq::coding::Decodable;
-use larkwire_proto::quic::{self, Class, Dir, Quic, Side, StreamEvent, VarInt};
+use larkwire_proto::quic::{self, Class, Dir, Quic, Side, StreamEvent};
 use larkwire_proto::{Config, Connection, Field, StreamId, Timeouts, qpack};
 use rustc_hash::FxHashMap;
 
@@ -38,8 +37,9 @@ impl Server {
         for id in readable {
             let bytes = self.partial.entry(id).or_default();
             bytes.extend(quic.take(id).unwrap());
-            let mut block = bytes.get(1..).unwrap_or_default();
-            if VarInt::decode(&mut block).is_ok_and(|length| length.into_inner() == block.len() as u64) {
+            let mut rest = quic::Reader(bytes.get(1..).unwrap_or_default());
+            if rest.varint().is_some_and(|length| length == rest.0.len() as u64) {
+                let block = rest.0;
                 let section = self.decoder.begin(qpack::StreamId(id.into()), block).unwrap().unwrap();
                 self.blocked.push((id, section, block.to_vec()));
                 self.partial.remove(&id);

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use larkwire_lab::link::{Direction, LinkSpec};
 use larkwire_lab::sim::Simulation;
 use larkwire_lab::workload::{Generator, Kind, Workload};
-use larkwire_proto::quic::Piece;
+use larkwire_proto::quic::StreamRange;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -32,7 +32,7 @@ fn wary() -> Net {
 
 /// Lets `choose` decide the fate of each datagram with stream data, given how many such went before in its
 /// direction. Returns the pieces that each direction has carried.
-fn meddle(net: &mut Net, choose: fn(usize) -> Meddle) -> Rc<RefCell<[Vec<Piece>; 2]>> {
+fn meddle(net: &mut Net, choose: fn(usize) -> Meddle) -> Rc<RefCell<[Vec<StreamRange>; 2]>> {
     net.client().record_sent(true);
     net.server().record_sent(true);
     let carried = Rc::new(RefCell::new([Vec::new(), Vec::new()]));
@@ -92,7 +92,7 @@ fn no_copy_follows_a_reset_and_those_under_way_run_nothing() {
     net.run(secs(5));
     assert!(copies > 1 && carried.borrow()[0].len() == copies);
     assert_eq!(net.flows[0].exchanges[ride].runs, 0);
-    assert_eq!(net.client().unacked_bytes(), 0);
+    assert_eq!(net.client().memory().unacked, 0);
     net.meddler = None;
     net.time(Ask::RIDE);
 }

@@ -1,4 +1,4 @@
-//! One end of a connection: Larkwire's QUIC layer, or noq as it comes.
+//! One end of a connection: Larkwire's QUIC, or noq as it comes.
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -7,11 +7,12 @@ use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
 use larkwire_lab::sim::Tls;
-use larkwire_proto::quic::noq::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use larkwire_proto::quic::{
-    Class, Config, ConnectionHandle, DatagramEvent, Dir, Endpoint, EndpointOptions, Event, FourTuple, Quic,
-    ReadError, StreamId, noq,
+    Class, Config, ConnectionError, ConnectionHandle, DatagramEvent, Dir, Endpoint, EndpointOptions, Event,
+    FourTuple, Quic, ReadError, StreamEvent, StreamId, VarInt,
 };
+use noq_proto as noq;
+use noq_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 
 const NAME: &str = "edge.example";
 
@@ -27,7 +28,11 @@ pub(crate) enum Stack {
 
 pub(crate) enum End {
     Larkwire(Config, Box<Endpoint>, Option<(ConnectionHandle, Box<Quic>)>),
-    Stock(Box<noq::Endpoint>, Arc<noq::TransportConfig>, Option<(ConnectionHandle, Box<noq::Connection>)>),
+    Stock(
+        Box<noq::Endpoint>,
+        Arc<noq::TransportConfig>,
+        Option<(noq::ConnectionHandle, Box<noq::Connection>)>,
+    ),
 }
 
 /// Evaluates `$body` on the connection of either kind, if there is one.
@@ -88,20 +93,17 @@ impl End {
         if let Self::Larkwire(_, _, Some((_, quic))) = self { Some(quic) } else { None }
     }
 
-    pub(crate) fn noq(&mut self) -> Option<&mut noq::Connection> {
-        match self {
-            Self::Larkwire(_, _, live) => live.as_mut().map(|(_, quic)| quic.inner_mut()),
-            Self::Stock(_, _, live) => live.as_mut().map(|(_, connection)| &mut **connection),
-        }
+    fn noq(&mut self) -> Option<&mut noq::Connection> {
+        if let Self::Stock(_, _, Some((_, connection))) = self { Some(connection) } else { None }
     }
 
-    pub(crate) fn receive(&mut self, now: Instant, from: SocketAddr, datagram: BytesMut) {
+    pub(crate) fn receive(&mut self, now: Instant, from: SocketAddr, mut datagram: BytesMut) {
         let (path, buf) = (FourTuple::from_remote(from), &mut Vec::new());
         match self {
             Self::Larkwire(config, endpoint, live) => {
-                match (endpoint.handle(now, path, None, datagram, buf), live) {
-                    (Some(DatagramEvent::ConnectionEvent(_, event)), Some((_, quic))) => {
-                        quic.handle_event(now, event)
+                match (endpoint.handle(now, path, None, &datagram, buf), live) {
+                    (Some(DatagramEvent::Connection(_)), Some((_, quic))) => {
+                        quic.handle_datagram(now, path, None, &mut datagram);
                     }
                     (Some(DatagramEvent::NewConnection(incoming)), live @ None) => {
                         *live = endpoint
@@ -113,32 +115,27 @@ impl End {
                     _ => {}
                 }
             }
-            Self::Stock(endpoint, _, live) => match (endpoint.handle(now, path, None, datagram, buf), live) {
-                (Some(DatagramEvent::ConnectionEvent(_, event)), Some((_, connection))) => {
-                    connection.handle_event(event)
+            Self::Stock(endpoint, _, live) => {
+                match (endpoint.handle(now, noq::FourTuple::from_remote(from), None, datagram, buf), live) {
+                    (Some(noq::DatagramEvent::ConnectionEvent(_, event)), Some((_, connection))) => {
+                        connection.handle_event(event)
+                    }
+                    (Some(noq::DatagramEvent::NewConnection(incoming)), live) => {
+                        *live = endpoint
+                            .accept(incoming, now, buf, None)
+                            .ok()
+                            .map(|(handle, new)| (handle, new.into()));
+                    }
+                    _ => {}
                 }
-                (Some(DatagramEvent::NewConnection(incoming)), live) => {
-                    *live = endpoint
-                        .accept(incoming, now, buf, None)
-                        .ok()
-                        .map(|(handle, new)| (handle, new.into()));
-                }
-                _ => {}
-            },
+            }
         }
     }
 
     /// The next few datagrams, in a batch as a socket with segmentation offload would take them.
     pub(crate) fn transmit(&mut self, now: Instant) -> Option<(SocketAddr, Vec<BytesMut>)> {
         match self {
-            Self::Larkwire(_, endpoint, Some((handle, quic))) => {
-                while let Some(event) = quic.poll_endpoint_events() {
-                    endpoint
-                        .handle_event(*handle, event)
-                        .into_iter()
-                        .for_each(|answer| quic.handle_event(now, answer));
-                }
-            }
+            Self::Larkwire(_, endpoint, Some((handle, quic))) => endpoint.update(now, *handle, quic),
             Self::Stock(endpoint, _, Some((handle, connection))) => {
                 while let Some(event) = connection.poll_endpoint_events() {
                     endpoint
@@ -149,11 +146,11 @@ impl End {
             }
             _ => {}
         }
-        let mut buf = Vec::new();
-        let transmit =
-            either!(self, end => end.poll_transmit(now, NonZeroUsize::new(16).unwrap(), &mut buf))??;
-        let datagrams = buf[..transmit.size].chunks(transmit.segment_size.unwrap_or(transmit.size));
-        Some((transmit.destination, datagrams.map(BytesMut::from).collect()))
+        let (mut buf, batch) = (Vec::new(), NonZeroUsize::new(16).unwrap());
+        let (to, size, segment_size) = either!(self, end => {
+            end.poll_transmit(now, batch, &mut buf).map(|it| (it.destination, it.size, it.segment_size))
+        })??;
+        Some((to, buf[..size].chunks(segment_size.unwrap_or(size)).map(BytesMut::from).collect()))
     }
 
     pub(crate) fn timeout(&mut self) -> Option<Instant> {
@@ -165,20 +162,40 @@ impl End {
     }
 
     pub(crate) fn poll(&mut self) -> Option<Event> {
-        either!(self, end => end.poll())?
+        if let Some(quic) = self.quic() {
+            return quic.poll();
+        }
+        let connection = self.noq()?;
+        std::iter::from_fn(|| connection.poll()).find_map(|event| {
+            Some(Event::Stream(match event {
+                noq::Event::Connected => return Some(Event::Connected),
+                noq::Event::ConnectionLost { reason } => {
+                    assert!(matches!(reason, noq::ConnectionError::TimedOut), "{reason}");
+                    return Some(Event::ConnectionLost { reason: ConnectionError::TimedOut });
+                }
+                noq::Event::Stream(noq::StreamEvent::Opened { .. }) => StreamEvent::Opened { dir: Dir::Bi },
+                noq::Event::Stream(noq::StreamEvent::Readable { id }) => {
+                    StreamEvent::Readable { id: ours(id) }
+                }
+                noq::Event::Stream(noq::StreamEvent::Writable { id }) => {
+                    StreamEvent::Writable { id: ours(id) }
+                }
+                _ => return None,
+            }))
+        })
     }
 
     pub(crate) fn open(&mut self) -> Option<StreamId> {
         match self.quic() {
             Some(quic) => quic.open(Dir::Bi),
-            None => self.noq()?.streams().open(Dir::Bi),
+            None => self.noq()?.streams().open(noq::Dir::Bi).map(ours),
         }
     }
 
     pub(crate) fn accept(&mut self) -> Option<StreamId> {
         match self.quic() {
             Some(quic) => quic.accept(Dir::Bi),
-            None => self.noq()?.streams().accept(Dir::Bi),
+            None => self.noq()?.streams().accept(noq::Dir::Bi).map(ours),
         }
     }
 
@@ -192,34 +209,40 @@ impl End {
     pub(crate) fn write(&mut self, id: StreamId, bytes: Bytes) -> Option<usize> {
         match self.quic() {
             Some(quic) => quic.write(id, &mut &mut [bytes][..]).ok(),
-            None => self.noq()?.send_stream(id).write_chunks(&mut &mut [bytes][..]).ok(),
+            None => self.noq()?.send_stream(theirs(id)).write_chunks(&mut &mut [bytes][..]).ok(),
         }
     }
 
     pub(crate) fn finish(&mut self, id: StreamId) {
-        let _ = match self.quic() {
-            Some(quic) => quic.finish(id),
-            None => self.noq().unwrap().send_stream(id).finish(),
-        };
+        match self.quic() {
+            Some(quic) => _ = quic.finish(id),
+            None => _ = self.noq().unwrap().send_stream(theirs(id)).finish(),
+        }
     }
 
     /// Passes on what has arrived. Returns `Ok` at the stream's end, and else why it stopped.
     pub(crate) fn read(&mut self, id: StreamId, mut take: impl FnMut(&[u8])) -> Result<(), ReadError> {
         if let Some(quic) = self.quic() {
-            // Reading a stream that is already forgotten would report its end again.
-            quic.inner_mut().recv_stream(id).is_ordered().map_err(|_| ReadError::Blocked)?;
             while let Some(bytes) = quic.read(id, usize::MAX)? {
                 take(&bytes);
             }
             return Ok(());
         }
-        let mut stream = self.noq().unwrap().recv_stream(id);
+        let mut stream = self.noq().unwrap().recv_stream(theirs(id));
         let mut chunks = stream.read(true).map_err(|_| ReadError::Blocked)?;
-        while let Some(chunk) = chunks.next(usize::MAX)? {
+        while let Some(chunk) = chunks.next(usize::MAX).map_err(|_| ReadError::Blocked)? {
             take(&chunk.bytes);
         }
         Ok(())
     }
+}
+
+fn ours(id: noq::StreamId) -> StreamId {
+    VarInt::from_u64(id.into()).unwrap().into()
+}
+
+fn theirs(id: StreamId) -> noq::StreamId {
+    noq::VarInt::from_u64(id.into()).unwrap().into()
 }
 
 static TLS: LazyLock<Tls> = LazyLock::new(|| {

@@ -141,7 +141,7 @@ fn everything_arrives(mut disturb: impl FnMut(&mut Net, u16)) {
         let unanswered =
             net.flows[0].exchanges.iter().filter(|exchange| exchange.runs != 1 || exchange.wait.is_none());
         assert_eq!(unanswered.count(), 0, "seed {seed}: {:?}", net.flows[0].error);
-        assert_eq!((net.client().unacked_bytes(), net.server().unacked_bytes()), (0, 0));
+        assert_eq!((net.client().memory().unacked, net.server().memory().unacked), (0, 0));
         assert!(net.client().stats().repair_bytes > 0 && net.server().stats().repair_bytes > 0);
     }
 }
@@ -149,7 +149,7 @@ fn everything_arrives(mut disturb: impl FnMut(&mut Net, u16)) {
 #[test]
 fn repair_carries_on_through_key_updates() {
     everything_arrives(|net, round| {
-        if round % 2 == 0 { net.client() } else { net.server() }.inner_mut().force_key_update();
+        if round % 2 == 0 { net.client() } else { net.server() }.update_keys();
     });
 }
 

@@ -45,7 +45,7 @@ fn moved() -> (Net, BytesMut) {
 fn arrive(net: &mut Net, datagram: &BytesMut) -> Fate {
     let End::Larkwire(_, endpoint, _) = &mut net.flows[0].server else { unreachable!() };
     let path = FourTuple::from_remote(address(2, 50_000));
-    match endpoint.handle(net.now, path, None, datagram.clone(), &mut Vec::new()) {
+    match endpoint.handle(net.now, path, None, datagram, &mut Vec::new()) {
         Some(DatagramEvent::Response(_)) => Fate::Reset,
         Some(_) => Fate::Delivered,
         None => Fate::Ignored,
@@ -68,6 +68,6 @@ fn the_ids_of_a_connection_that_is_gone_are_reset_at_once() {
     let (mut net, straggler) = moved();
     let End::Larkwire(_, endpoint, live) = &mut net.flows[0].server else { unreachable!() };
     let (handle, _) = live.take().unwrap();
-    endpoint.handle_event(handle, larkwire_proto::quic::EndpointEvent::drained());
+    endpoint.remove(handle);
     assert_eq!(arrive(&mut net, &straggler), Fate::Reset);
 }

@@ -55,7 +55,7 @@ fn rides_never_run_out_of_credit_behind_responses_that_are_not_read() {
 #[test]
 fn a_response_that_is_not_read_holds_up_nobody() {
     let mut client = Config::client();
-    (client.stream_window, client.connection_window) = (100_000, 400_000);
+    (client.stream_window, client.connection_window, client.receive_limit) = (100_000, 400_000, 0);
     let mut net = Net::new(LinkSpec::clean());
     net.add(Stack::Larkwire(client), Stack::Larkwire(Config::server()));
     // Together they want more than the connection's credit.
@@ -108,8 +108,7 @@ fn the_send_buffer_holds_against_a_peer_that_stops_acknowledging() {
     net.run(ms(300));
     net.meddler = Some(Box::new(|_, _, _| crate::net::Meddle::Drop));
     net.run(secs(5));
-    let lent = (Config::server().bidi_streams as usize - 176) * larkwire_proto::quic::STREAM_STATE_BYTES;
-    assert!(net.server().unacked_bytes() <= Config::server().send_buffer as usize + lent);
+    assert!(net.server().memory().unacked <= Config::server().send_buffer as usize);
 }
 
 #[test]

@@ -107,7 +107,7 @@ fn a_new_address_gets_acknowledgements_before_it_is_validated() {
         }));
     let ride = net.ask(0, Ask::RIDE);
     net.run(ms(200));
-    assert_eq!((net.client().unacked_bytes(), net.flows[0].exchanges[ride].wait), (0, None));
+    assert_eq!((net.client().memory().unacked, net.flows[0].exchanges[ride].wait), (0, None));
     net.meddler = None;
     assert!(net.finish(ride) < secs(5));
 }

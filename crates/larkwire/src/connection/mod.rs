@@ -111,7 +111,7 @@ impl Connection {
 
     /// The smoothed round-trip time.
     pub fn rtt(&self) -> Duration {
-        self.0.session.lock().h3.quic_mut().stats().rtt
+        self.0.session.lock().h3.quic().rtt()
     }
 
     /// The value that the server's SETTINGS gave `id`.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
-use larkwire_proto::quic::{ConnectionId, ConnectionIdGenerator, Endpoint, EndpointOptions};
+use larkwire_proto::quic::{ConnectionIdGenerator, Endpoint, EndpointOptions, LocalId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -76,10 +76,9 @@ fn dial(
     options: &ConnectOptions,
 ) -> Result<(Driver, Arc<Session>), BoxError> {
     let socket = options.network.open(remote)?;
-    let mut endpoint = EndpointOptions::default();
-    if let Some(tag) = socket.tag() {
-        endpoint.cid_generator = Some(Arc::new(move || Box::new(TaggedIds(tag))));
-    }
+    let cid_generator = socket.tag().map(|tag| Box::new(TaggedIds(tag)) as _);
+    let token_cache = Some(options.tls.tokens.clone());
+    let endpoint = EndpointOptions { cid_generator, token_cache, ..EndpointOptions::default() };
     let mut endpoint = Endpoint::new(endpoint, None)?;
     let now = driver::now();
     let (handle, quic) =
@@ -165,15 +164,7 @@ impl Drop for Announcer {
 struct TaggedIds(u32);
 
 impl ConnectionIdGenerator for TaggedIds {
-    fn generate_cid(&mut self) -> ConnectionId {
-        ConnectionId::new([self.0.to_be_bytes(), rand::random()].as_flattened())
-    }
-
-    fn cid_len(&self) -> usize {
-        8
-    }
-
-    fn cid_lifetime(&self) -> Option<std::time::Duration> {
-        None
+    fn generate(&mut self) -> LocalId {
+        (u64::from(self.0) << 32 | u64::from(rand::random::<u32>())).to_be_bytes()
     }
 }

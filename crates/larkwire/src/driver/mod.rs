@@ -21,10 +21,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use larkwire_proto::quic::{
-    ConnectionEvent, ConnectionHandle, DatagramEvent, EcnCodepoint, Endpoint, EndpointEvent, FourTuple,
-    Incoming,
-};
+use larkwire_proto::quic::{ConnectionHandle, DatagramEvent, Endpoint, Incoming};
 use tokio::time::Sleep;
 
 use self::bell::Bell;
@@ -76,7 +73,7 @@ struct Entry {
     session: Arc<Session>,
     timer: Option<Instant>,
     /// The packets that have arrived since the last visit.
-    inbox: Vec<ConnectionEvent>,
+    inbox: Vec<Datagram>,
     in_line: bool,
 }
 
@@ -135,14 +132,18 @@ impl Driver {
         now: Instant,
         datagram: Datagram,
     ) -> Option<Incoming> {
-        let path = FourTuple::new(datagram.remote, datagram.local_ip);
-        let ecn = datagram.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8));
-        match self.endpoint.handle(now, path, ecn, datagram.payload, self.outbox.buffer())? {
+        match self.endpoint.handle(
+            now,
+            datagram.path(),
+            datagram.codepoint(),
+            &datagram.payload,
+            self.outbox.buffer(),
+        )? {
             DatagramEvent::NewConnection(incoming) => return Some(incoming),
             DatagramEvent::Response(transmit) => self.outbox.send(cx, transmit),
-            DatagramEvent::ConnectionEvent(handle, event) => {
+            DatagramEvent::Connection(handle) => {
                 let entry = self.entries.get_mut(handle.0)?.as_mut()?;
-                entry.inbox.push(event);
+                entry.inbox.push(datagram);
                 entry.line_up(handle, &mut self.ready);
             }
         }
@@ -192,9 +193,8 @@ impl Driver {
         state.dequeue();
         let mut notify = |state: &mut State, notice| notify(&session, state, notice);
         let visit = |state: &mut State| {
-            for packet in inbox {
-                state.h3.handle_event(now, packet);
-                // noq keeps the state of as many streams as were ever unread at once.
+            for mut datagram in inbox {
+                state.h3.handle_datagram(now, datagram.path(), datagram.codepoint(), &mut datagram.payload);
                 while let Some(notice) = state.dispatch() {
                     notify(state, notice);
                 }
@@ -210,13 +210,13 @@ impl Driver {
             Some(Ok(Visit::Lives { timer })) => (false, timer),
             Some(Ok(Visit::Drained)) => (true, None),
             Some(Err(_)) | None => {
-                // The peer's next packet will be answered with a stateless reset.
-                self.endpoint.handle_event(handle, EndpointEvent::drained());
                 notify(&mut state, Notice::Status);
                 (true, None)
             }
         };
         if gone {
+            // The peer's next packet, if there is one, will be answered with a stateless reset.
+            self.endpoint.remove(handle);
             notify(&mut state, Notice::Gone);
         }
         drop(state);
@@ -241,21 +241,15 @@ impl Driver {
         while let Some(notice) = state.dispatch() {
             notify(state, notice);
         }
+        self.endpoint.update(now, handle, state.h3.quic_mut());
         let mut again = self.transmit(cx, now, handle, state);
         // Sending can raise events of its own, and acting on those can leave more to send.
         while let Some(notice) = state.dispatch() {
             notify(state, notice);
             again = true;
         }
-        while let Some(event) = state.h3.poll_endpoint_events() {
-            let drained = event.is_drained();
-            if let Some(answer) = self.endpoint.handle_event(handle, event) {
-                state.h3.handle_event(now, answer);
-                again = true;
-            }
-            if drained {
-                return Visit::Drained;
-            }
+        if state.h3.quic().is_drained() {
+            return Visit::Drained;
         }
         notify(state, Notice::Advanced);
         self.unfinished.extend(again.then_some(handle));

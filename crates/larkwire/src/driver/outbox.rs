@@ -87,8 +87,7 @@ impl Outbox {
     }
 }
 
-/// Makes `next` one more segment of the transmit before it, if it can be. Repair sends equal packets in a row,
-/// which noq cannot batch.
+/// Makes `next` one more segment of the transmit before it, if it can be. Repair sends equal packets in a row.
 fn join(last: &mut quic::Transmit, next: &quic::Transmit, max_segments: usize) -> bool {
     let segment = last.segment_size.unwrap_or(last.size);
     let fits = (last.destination, last.ecn, last.src_ip) == (next.destination, next.ecn, next.src_ip)

@@ -99,10 +99,7 @@ impl Session {
 
     /// Starts to bring the connection back into the processor's cache, after a wait.
     pub(super) fn prefetch(&self) {
-        let state = self.lock();
-        if !state.wrecked {
-            state.h3.quic().prefetch(self);
-        }
+        larkwire_proto::prefetch(self);
     }
 
     /// Changes the state machine, and has the driver send what comes of it.

@@ -9,6 +9,7 @@ use std::num::NonZeroUsize;
 use std::task::{Context, Poll};
 
 use bytes::BytesMut;
+use larkwire_proto::quic;
 pub use noq_udp::{EcnCodepoint, Transmit};
 
 pub use self::udp::{Udp, UdpSocket};
@@ -58,6 +59,14 @@ impl Datagram {
     /// An unmarked datagram from `remote`.
     pub fn new(remote: SocketAddr, payload: BytesMut) -> Self {
         Self { remote, local_ip: None, ecn: None, payload }
+    }
+
+    pub(crate) fn path(&self) -> quic::FourTuple {
+        quic::FourTuple::new(self.remote, self.local_ip)
+    }
+
+    pub(crate) fn codepoint(&self) -> Option<quic::EcnCodepoint> {
+        quic::EcnCodepoint::from_bits(self.ecn? as u8)
     }
 }
 

@@ -176,9 +176,10 @@ impl Builder {
             (0..self.workers.get()).map(|_| mpsc::channel(STRAY_PACKETS)).unzip();
         let siblings: Arc<[_]> = siblings.into();
         let part = |(index, strays)| {
-            let ids = move || Box::new(EdgeIds::new(&id_key, edge, steering, index)) as _;
+            let cid_generator = Some(Box::new(EdgeIds::new(&id_key, edge, steering, index)) as _);
+            let epoch = Some((crate::driver::now(), std::time::SystemTime::now()));
             let options =
-                EndpointOptions { reset_key, token_key, cid_generator: Some(Arc::new(ids)), seed: None };
+                EndpointOptions { reset_key, token_key, epoch, cid_generator, ..EndpointOptions::default() };
             Ok(Parts {
                 index,
                 endpoint: Endpoint::new(options, Some(settings.quic_tls.clone()))

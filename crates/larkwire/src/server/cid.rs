@@ -5,10 +5,7 @@
 //! nonce of 5 and four-pass encryption. It has no field for the worker. Instead a worker counts through nonces
 //! until the encrypted ID happens to [steer](super::steering) to itself.
 
-use std::time::Duration;
-
-use larkwire_proto::quic::noq::InvalidCid;
-use larkwire_proto::quic::{ConnectionId, ConnectionIdGenerator};
+use larkwire_proto::quic::{ConnectionIdGenerator, LocalId};
 use ring::aead::quic::{AES_128, HeaderProtectionKey};
 
 use super::steering::Steering;
@@ -34,30 +31,20 @@ impl EdgeIds {
 }
 
 impl ConnectionIdGenerator for EdgeIds {
-    fn generate_cid(&mut self) -> ConnectionId {
+    fn generate(&mut self) -> LocalId {
         loop {
             self.nonce = self.nonce.wrapping_add(1) % (1 << NONCE_BITS);
             let mut id = self.cipher.encrypt(u64::from(self.edge) << NONCE_BITS | self.nonce).to_be_bytes();
             id[0] = FIRST_OCTET;
             if self.steering.worker_of_id(&id) == self.worker {
-                return ConnectionId::new(&id);
+                return id;
             }
         }
     }
 
-    /// Only this edge's own IDs earn a stateless reset.
-    fn validate(&self, id: ConnectionId) -> Result<(), InvalidCid> {
-        let id = <[u8; 8]>::try_from(&*id).ok().filter(|id| id[0] == FIRST_OCTET).ok_or(InvalidCid)?;
-        let edge = self.cipher.decrypt(u64::from_be_bytes(id)) >> NONCE_BITS;
-        (edge == u64::from(self.edge)).then_some(()).ok_or(InvalidCid)
-    }
-
-    fn cid_len(&self) -> usize {
-        8
-    }
-
-    fn cid_lifetime(&self) -> Option<Duration> {
-        None
+    fn is_ours(&self, id: LocalId) -> bool {
+        id[0] == FIRST_OCTET
+            && self.cipher.decrypt(u64::from_be_bytes(id)) >> NONCE_BITS == u64::from(self.edge)
     }
 }
 
@@ -118,18 +105,17 @@ mod tests {
         let (restarted, neighbour) =
             (EdgeIds::new(&[1; 16], 17, steering, 0), EdgeIds::new(&[1; 16], 18, steering, 4));
         for _ in 0..1000 {
-            let id = ours.generate_cid();
-            assert_eq!(steering.worker_of(&[&[0x40], &*id].concat()), 4);
-            assert!(restarted.validate(id).is_ok());
-            assert!(neighbour.validate(id).is_err());
+            let id = ours.generate();
+            assert_eq!(steering.worker_of(&[&[0x40][..], &id[..]].concat()), 4);
+            assert!(restarted.is_ours(id));
+            assert!(!neighbour.is_ours(id));
         }
     }
 
     #[test]
     fn no_bit_of_an_id_gives_away_its_edge_or_worker() {
         let mut ids = EdgeIds::new(&[1; 16], 17, Steering::new(8), 3);
-        let ids: Vec<_> =
-            (0..4000).map(|_| u64::from_be_bytes((*ids.generate_cid()).try_into().unwrap())).collect();
+        let ids: Vec<_> = (0..4000).map(|_| u64::from_be_bytes(ids.generate())).collect();
         for bit in 0..56 {
             let ones = ids.iter().filter(|&id| id >> bit & 1 == 1).count();
             assert!((1700..2300).contains(&ones), "bit {bit} is set in {ones} of 4000");

@@ -40,7 +40,7 @@ impl Phone {
         head: Head,
     ) -> Option<Exchange> {
         let admitted = self.standing.admit(share, now, cost(&head), head.interactive);
-        let (Some((hold, lane)), Some(addr)) = (admitted, state.h3.quic().remote_address()) else {
+        let Some((hold, lane)) = admitted else {
             if let Some(until) = self.standing.refuses_bulk_until() {
                 state.h3.refuse_bulk_until(until);
             }
@@ -48,7 +48,7 @@ impl Phone {
             return None;
         };
         Some(Exchange {
-            peer: Peer::new(addr, Protocol::Http3),
+            peer: Peer::new(state.h3.quic().remote_address(), Protocol::Http3),
             receiver: (!head.end).then(|| Receiver::new(&self.session, state, id)),
             sender: Sender::new(&self.session, state, id),
             head,

@@ -146,8 +146,8 @@ impl Worker {
         driver.advance(cx, now, |session, state, notice| {
             let Some(phone) = phones.get_mut(&session.handle.0) else { return };
             let closed = matches!(state.phase, Phase::Closed(_));
-            if phone.handshaking && (closed || !state.h3.quic().inner().is_handshaking()) {
-                let failed = state.h3.quic().inner().is_closed() || closed;
+            if phone.handshaking && (closed || !state.h3.quic().is_handshaking()) {
+                let failed = state.h3.quic().is_closed() || closed;
                 phone.handshaking = false;
                 handshakes.handshaking -= 1;
                 share.tally.count(|stats| stats.handshakes += u64::from(!failed));
@@ -240,13 +240,12 @@ impl Worker {
                     self.share.tally.count(|stats| stats.panics += 1);
                 }
             }
-            Decision::Retry(incoming) => match endpoint.retry(incoming, outbox.buffer()) {
-                Ok(retry) => {
+            Decision::Retry(incoming) => {
+                if let Some(retry) = endpoint.retry(incoming, now, outbox.buffer()) {
                     outbox.send(cx, retry);
                     self.share.tally.count(|stats| stats.retries += 1);
                 }
-                Err(error) => endpoint.ignore(error.into_incoming()),
-            },
+            }
             Decision::Ignore(incoming) => {
                 endpoint.ignore(incoming);
                 self.share.tally.count(|stats| stats.refused_connections += 1);
@@ -262,7 +261,7 @@ impl Worker {
         let config = settings.protocol;
         let Some(account) = account else {
             let refusal = endpoint.refuse(incoming, outbox.buffer());
-            outbox.send(cx, refusal);
+            refusal.into_iter().for_each(|refusal| outbox.send(cx, refusal));
             return self.share.tally.count(|stats| stats.refused_connections += 1);
         };
         if !Arc::ptr_eq(&self.tls, &settings.quic_tls) {
@@ -280,7 +279,7 @@ impl Worker {
                 self.handshakes.handshaking += 1;
             }
             Err(error) => {
-                tracing::debug!(cause = %error.cause, "a handshake failed");
+                tracing::debug!(cause = ?error.cause, "a handshake failed");
                 error.response.into_iter().for_each(|response| outbox.send(cx, response));
             }
         }

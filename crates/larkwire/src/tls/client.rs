@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use larkwire_proto::quic::TokenCache;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::{ClientConfig, KeyLogFile, RootCertStore};
 
@@ -15,6 +16,8 @@ pub struct ClientTls {
     config: Arc<ClientConfig>,
     /// The verifier inside `config`, unless the app brought its own.
     verifier: Option<Arc<Verifier>>,
+    /// They prove our address to servers that have seen it before.
+    pub(crate) tokens: TokenCache,
 }
 
 impl ClientTls {
@@ -52,7 +55,7 @@ impl ClientTls {
     /// Uses a configuration of your own, as for client certificates. Early data is turned off.
     pub fn from_rustls(mut config: ClientConfig) -> Self {
         config.enable_early_data = false;
-        Self { config: Arc::new(config), verifier: None }
+        Self { config: Arc::new(config), verifier: None, tokens: TokenCache::default() }
     }
 
     /// Accepts a server only if it is trusted and one of `pins` is its key, or has signed a path to it.
@@ -65,7 +68,7 @@ impl ClientTls {
         // A resumed handshake shows no certificate, so no ticket from before the pins may be used.
         let mut config = Arc::unwrap_or_clone(self.fresh_sessions().config);
         config.dangerous().set_certificate_verifier(verifier.clone());
-        Ok(Self { config: Arc::new(config), verifier: Some(verifier) })
+        Ok(Self { config: Arc::new(config), verifier: Some(verifier), ..self })
     }
 
     /// Writes every connection's secrets to the file that `SSLKEYLOGFILE` names, if it is set.
@@ -80,7 +83,7 @@ impl ClientTls {
     pub fn fresh_sessions(&self) -> Self {
         let mut config = ClientConfig::clone(&self.config);
         config.resumption = Resumption::in_memory_sessions(32);
-        Self { config: Arc::new(config), verifier: self.verifier.clone() }
+        Self { config: Arc::new(config), verifier: self.verifier.clone(), tokens: TokenCache::default() }
     }
 
     /// The rustls configuration, offering the protocols in `alpn`.

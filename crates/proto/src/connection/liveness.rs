@@ -189,7 +189,7 @@ impl Connection {
 
     /// A client also waits for SETTINGS. A server can serve without them.
     fn handshake_deadline(&self) -> Option<Instant> {
-        let done = self.connected || (self.is_server() && !self.quic.inner().is_handshaking());
+        let done = self.connected || (self.is_server() && !self.quic.is_handshaking());
         if done {
             return None;
         }

@@ -4,7 +4,6 @@ use std::time::Instant;
 
 use super::Connection;
 use super::our_streams::MAX_QUEUED_INSTRUCTIONS;
-use super::receive::held_overshoot;
 use crate::config::Config;
 use crate::quic;
 
@@ -14,20 +13,17 @@ const CONNECTION_STATE_BYTES: usize = 96 * 1024;
 impl Connection {
     /// What it holds now beyond an idle connection's state: open streams, header blocks that wait, and data that
     /// is unread, unsent or unacknowledged.
-    pub fn buffered_bytes(&mut self) -> usize {
-        self.requests.len() * quic::STREAM_STATE_BYTES
-            + self.held
-            + self.queued
-            + self.quic.unacked_bytes()
-            + self.quic.unread_bytes()
+    pub fn buffered_bytes(&self) -> usize {
+        let quic = self.quic.memory();
+        quic.streams * quic::STREAM_STATE_BYTES + self.held + self.queued + quic.unacked + quic.unread
     }
 
     /// Keeps the send buffer and the receive window within these, as well as within the configuration.
     /// What is already written, or already granted to the peer, stays.
     pub fn set_memory_limits(&mut self, send: usize, receive: usize) {
-        let within = |limit: usize, configured: u32| limit.min(configured as usize) as u32;
-        self.quic.set_send_buffer(within(send, self.config.quic.send_buffer));
-        self.quic.set_receive_limit(within(receive, self.config.quic.connection_window));
+        let quic = &self.config.quic;
+        self.quic.set_send_buffer(send.min(quic.send_buffer as usize));
+        self.quic.set_receive_limit(receive.min(quic.connection_window.max(quic.receive_limit) as usize));
     }
 
     /// Since when the peer has sent nothing, or acknowledged nothing that it should have.
@@ -46,7 +42,6 @@ impl Config {
             + quic::STREAM_STATE_BYTES * self.quic.bidi_streams as usize
             + self.headers.memory_bound()
             + self.quic.receive_bytes()
-            + held_overshoot(self.headers.section_bytes)
             + MAX_QUEUED_INSTRUCTIONS
     }
 

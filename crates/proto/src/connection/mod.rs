@@ -33,15 +33,14 @@ use self::shutdown::Shutdown;
 use crate::config::Config;
 use crate::error::{ConnectionError, Failure};
 use crate::priority::{Burst, Priority};
-use crate::quic::{self, ConnectionEvent, Dir, EndpointEvent, Quic, StreamEvent, StreamId, Transmit, VarInt};
+use crate::quic::{self, Dir, EcnCodepoint, FourTuple, Quic, StreamEvent, StreamId, Transmit, VarInt};
 use crate::settings::Settings;
 use crate::{Field, qpack};
 
 /// One end of an HTTP/3 connection.
 ///
-/// After any call that changes it, drain [`poll`](Self::poll), [`poll_transmit`](Self::poll_transmit) and
-/// [`poll_endpoint_events`](Self::poll_endpoint_events), then set a timer by
-/// [`poll_timeout`](Self::poll_timeout).
+/// After any call that changes it, call [`quic::Endpoint::update`], drain [`poll`](Self::poll) and
+/// [`poll_transmit`](Self::poll_transmit), and then set a timer by [`poll_timeout`](Self::poll_timeout).
 pub struct Connection {
     quic: Quic,
     config: Arc<Config>,
@@ -65,8 +64,6 @@ pub struct Connection {
     withheld: bool,
     /// Bytes of header blocks that have left QUIC's buffers but cannot be decoded yet.
     held: usize,
-    /// The part of `held` by which the connection's window has been shrunk.
-    charged: usize,
     /// Bytes of our messages that wait for flow control.
     queued: usize,
     liveness: Liveness,
@@ -175,7 +172,6 @@ impl Connection {
             burst: Burst::default(),
             withheld: false,
             held: 0,
-            charged: 0,
             queued: 0,
             liveness: Liveness::new(now),
             shutdown: Shutdown::Open,
@@ -194,10 +190,17 @@ impl Connection {
         connection
     }
 
-    /// Takes in an event from the [`quic::Endpoint`].
-    pub fn handle_event(&mut self, now: Instant, event: ConnectionEvent) {
-        self.quic.handle_event(now, event);
-        self.liveness.heard(now);
+    /// Takes in a datagram that the [`quic::Endpoint`] has routed here, and overwrites it.
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        from: FourTuple,
+        ecn: Option<EcnCodepoint>,
+        bytes: &mut [u8],
+    ) {
+        if self.quic.handle_datagram(now, from, ecn, bytes) {
+            self.liveness.heard(now);
+        }
         self.advance(now);
     }
 
@@ -224,7 +227,7 @@ impl Connection {
         earliest([ours, self.quic.poll_timeout()]).map(|due| self.liveness.once_awake(due))
     }
 
-    /// Writes up to `max_datagrams` datagrams to `buf`, which must be empty.
+    /// Appends up to `max_datagrams` datagrams to `buf`.
     pub fn poll_transmit(
         &mut self,
         now: Instant,
@@ -233,11 +236,6 @@ impl Connection {
     ) -> Option<Transmit> {
         self.send_feedback(now);
         self.quic.poll_transmit(now, max_datagrams, buf)
-    }
-
-    /// The next event for [`quic::Endpoint::handle_event`].
-    pub fn poll_endpoint_events(&mut self) -> Option<EndpointEvent> {
-        self.quic.poll_endpoint_events()
     }
 
     /// The next event for the application.
@@ -267,7 +265,7 @@ impl Connection {
     }
 
     /// What the connection has done so far.
-    pub fn stats(&mut self) -> Stats {
+    pub fn stats(&self) -> Stats {
         Stats {
             quic: self.quic.stats(),
             encoder: self.encoder.stats(),
@@ -313,7 +311,7 @@ impl Connection {
         // (RFC 9204 section 2.1.3).
         self.ours.flush(&mut self.quic)?;
         self.resume_sending(now, writable);
-        if !self.connected && self.peer_settings.is_some() && !self.quic.inner().is_handshaking() {
+        if !self.connected && self.peer_settings.is_some() && !self.quic.is_handshaking() {
             self.connected = true;
             self.events.push_back(Event::Connected);
         }

@@ -134,7 +134,7 @@ impl Connection {
         if !feedback.batch.is_empty()
             && (inserts > feedback.inserts || feedback.next.is_none_or(|next| next <= now))
         {
-            let gap = (self.quic.stats().rtt / BATCHES_PER_ROUND_TRIP).min(LONGEST_BATCH);
+            let gap = (self.quic.rtt() / BATCHES_PER_ROUND_TRIP).min(LONGEST_BATCH);
             if let Some(id) = self.ours.decoder.id {
                 let pressing = std::mem::take(&mut feedback.cancelled) || inserts > feedback.inserts;
                 self.quic.classify(id, Class::Feedback { pressing });

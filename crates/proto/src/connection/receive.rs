@@ -18,16 +18,6 @@ use crate::priority::Priority;
 use crate::quic::{Dir, StreamId};
 use crate::{Field, qpack};
 
-/// Held bytes shrink the connection's window by at least this much at a time, so that the usual few cost no
-/// MAX_DATA.
-const HELD_STEP: usize = 4096;
-
-/// How far held blocks can pass the window that they are charged to: a block is charged just after it has
-/// been read.
-pub(super) fn held_overshoot(section_bytes: usize) -> usize {
-    section_bytes + HELD_STEP
-}
-
 /// The next part of a message, after its head.
 #[derive(Debug)]
 pub enum Recv {
@@ -154,14 +144,8 @@ impl Connection {
     }
 
     /// Charges blocks that we hold to the connection's window, as if they were still unread.
-    ///
-    /// QUIC grants credit as soon as the window grows, but takes it back only out of later reads. So the
-    /// charge rises only by bytes read since it last changed, or a peer could pump the window up.
     pub(super) fn set_held(&mut self, held: usize) {
-        if held < self.charged || held >= self.charged + HELD_STEP {
-            self.charged = held;
-            self.quic.set_held(held);
-        }
+        self.quic.set_held(held);
         self.held = held;
         self.note_decoder_peaks();
     }
@@ -291,7 +275,7 @@ impl Connection {
         if self.decoder.is_ready(&section) {
             return Ok((section, block));
         }
-        // A copy, so that a block of a few bytes does not keep its whole packet in memory.
+        // A copy, so that a block of a few bytes does not keep its stream's buffer in memory.
         inbound.blocked = Some(Box::new((section, Bytes::copy_from_slice(&block))));
         Err(Halt::Pending.into())
     }

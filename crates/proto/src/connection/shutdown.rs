@@ -90,7 +90,7 @@ impl Connection {
         }
         if let Shutdown::Draining { first_refused, .. } = self.shutdown {
             // Closing would discard responses, or uploads that were answered early, that are still on their way.
-            let unacknowledged = self.quic.inner_mut().streams().send_streams() > self.ours.open_streams();
+            let unacknowledged = self.quic.sending_streams() > self.ours.open_streams();
             let silence = self.quic.unanswered_since().map(|since| now.saturating_duration_since(since));
             if unacknowledged && silence.is_none_or(|silence| silence < self.config.silence_limit) {
                 self.shutdown = Shutdown::Draining { first_refused, linger: now + SHORTEST_STEP };
@@ -143,6 +143,6 @@ impl Connection {
     }
 
     fn step(&mut self) -> Duration {
-        (self.quic.stats().rtt * STEP_ROUND_TRIPS).clamp(SHORTEST_STEP, LONGEST_STEP)
+        (self.quic.rtt() * STEP_ROUND_TRIPS).clamp(SHORTEST_STEP, LONGEST_STEP)
     }
 }

@@ -48,7 +48,7 @@ impl Connection {
 
     /// Whether any bulk request may open a stream. Responses that the app leaves unread could hold them all.
     ///
-    /// What is kept is more than the eighth of its limit that a server on noq or quinn may hold back. No server
+    /// What is kept is more than the eighth of its limit that a server on quinn may hold back. No server
     /// waits in vain for it to be used, since it shrinks to nothing as requests end.
     fn has_bulk_stream(&self) -> bool {
         let (left, first_limit) = self.quic.bidi_streams_left();

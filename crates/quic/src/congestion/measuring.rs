@@ -26,9 +26,8 @@ impl Round {
 }
 
 impl Controller {
-    /// Takes in each newly acknowledged packet. [`Controller::on_ack_frame`] follows. `_arrived` is
-    /// when it arrived by the peer's clock, if a TIMESTAMPS frame says.
-    pub(crate) fn on_acked(&mut self, sent: &Sent, _arrived: Option<Span>) {
+    /// Takes in each newly acknowledged packet. [`Controller::on_ack_frame`] follows.
+    pub(crate) fn on_acked(&mut self, sent: &Sent) {
         self.acked_bytes += u64::from(sent.size);
         if sent.at >= self.started_at {
             self.loss.on_acked(&self.review(sent));
@@ -40,7 +39,13 @@ impl Controller {
 
     /// Takes in the newest packet that an ACK frame acknowledged. `delay` is how long the peer held the
     /// acknowledgement, if the frame says so of this packet.
-    pub(crate) fn on_ack_frame(&mut self, now: Time, newest: &Sent, delay: Option<Span>) {
+    pub(crate) fn on_ack_frame(
+        &mut self,
+        now: Time,
+        newest: &Sent,
+        delay: Option<Span>,
+        _arrived: Option<Span>,
+    ) {
         let silence = seconds(std::mem::replace(&mut self.acked_at, now), now);
         if silence > (4.0 * self.rtt.smoothed()).max(1.0) && self.rtt.has_sample() {
             // An outage: the link that returns may be another (compare RFC 9002 section 7.6).

@@ -132,8 +132,8 @@ mod tests {
                 let at = start + Span::from_secs(second);
                 let sent = controller.on_sent(at, 1200, 0);
                 let rtt = Span::from_millis(if second == 0 { 100 } else { 100 + queue_ms });
-                controller.on_acked(&Sent { alone: false, ..sent }, None);
-                controller.on_ack_frame(at + rtt, &Sent { alone: false, ..sent }, Some(Span::ZERO));
+                controller.on_acked(&Sent { alone: false, ..sent });
+                controller.on_ack_frame(at + rtt, &Sent { alone: false, ..sent }, Some(Span::ZERO), None);
             }
             assert_eq!(controller.rate, None);
         }

@@ -2,7 +2,7 @@
 
 use super::Quic;
 use crate::error::TransportError;
-use crate::frame::{Ack, Content, Control, Pending, Role, Timestamps};
+use crate::frame::{Ack, Content, Control, Pending, Role};
 use crate::mtu::BASE_MTU;
 use crate::packet::SpaceId;
 use crate::recovery::Status;
@@ -15,10 +15,9 @@ impl Quic {
         &mut self,
         now: Time,
         ack: &Ack<'_>,
-        timestamps: Timestamps<'_>,
+        timestamp: Option<Span>,
     ) -> Result<(), TransportError> {
         let is_newest = Some(ack.largest) > self.space.sent.largest_acked();
-        let mut arrivals = timestamps.arrivals(ack.largest).peekable();
         let (mut newest, mut largest_sent_at, mut is_progress, mut marked) = (None, None, false, 0);
         self.space.sent.on_ack(ack, |packet, frames| {
             largest_sent_at = (packet.number == ack.largest).then_some(packet.sent.at);
@@ -29,9 +28,7 @@ impl Quic {
             is_progress = true;
             newest =
                 Some((packet.number, packet.sent)).filter(|_| packet.status == Status::InFlight).or(newest);
-            while arrivals.next_if(|(number, _)| *number < packet.number).is_some() {}
-            let arrived = arrivals.next_if(|(number, _)| *number == packet.number).map(|(_, at)| at);
-            self.controller.on_acked(&packet.sent, arrived);
+            self.controller.on_acked(&packet.sent);
             if packet.is_mtu_probe {
                 self.mtu.on_probe_acked(now, packet.sent.size);
             }
@@ -78,7 +75,7 @@ impl Quic {
             let delay =
                 Some(delay).filter(|delay| number == ack.largest && *delay <= 2 * self.peer.max_ack_delay);
             let delay = delay.filter(|delay| !self.waited_on_uplink(sent.at, *delay));
-            self.controller.on_ack_frame(now, &sent, delay);
+            self.controller.on_ack_frame(now, &sent, delay, timestamp.filter(|_| number == ack.largest));
             self.streams.on_congestion_window(self.controller.window());
             self.qlog.metrics(now, &self.rtt, self.controller.window(), self.space.sent.bytes_in_flight());
         }

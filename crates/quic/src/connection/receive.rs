@@ -9,13 +9,13 @@ use crate::ack::Arrival;
 use crate::cid::{ConnectionId, LocalId, ResetToken};
 use crate::ecn::EcnCodepoint;
 use crate::error::{ConnectionError, TransportError, TransportErrorCode as Code, ensure};
-use crate::frame::{Frame, Frames, Timestamps};
+use crate::frame::{Frame, Frames};
 use crate::mtu::BASE_MTU;
 use crate::packet::{Header, Kind, MIN_RESET_BYTES, SpaceId};
 use crate::path::FourTuple;
 use crate::stream_id::Dir;
 use crate::third_party::Heard;
-use crate::time::Time;
+use crate::time::{Span, Time};
 
 /// A longer token would crowd the hello out of its packet.
 const MAX_TOKEN_BYTES: usize = 512;
@@ -31,12 +31,12 @@ pub(super) struct Datagram {
 
 /// What a 1-RTT packet's frames come to.
 #[derive(Default)]
-struct Contents<'a> {
+struct Contents {
     heard: Heard,
     /// Some of its data could not be kept, so it must not be acknowledged (RFC 9000 section 13.1).
     is_refused: bool,
-    /// For the ACK frame that follows them.
-    timestamps: Timestamps<'a>,
+    /// For the ACK frame that follows it.
+    timestamp: Option<Span>,
 }
 
 impl Quic {
@@ -193,12 +193,12 @@ impl Quic {
     }
 
     #[inline]
-    fn on_frame<'a>(
+    fn on_frame(
         &mut self,
         datagram: Datagram,
         addressed_as: LocalId,
-        frame: Frame<'a>,
-        contents: &mut Contents<'a>,
+        frame: Frame<'_>,
+        contents: &mut Contents,
     ) -> Result<(), TransportError> {
         let (now, is_client) = (self.now, self.side.is_client());
         contents.heard.eliciting |= frame.is_ack_eliciting();
@@ -211,13 +211,11 @@ impl Quic {
                     decoder.on_stream(range, data);
                 }
             }
-            Frame::Ack(ack) => {
-                self.on_ack(datagram.arrived, &ack, std::mem::take(&mut contents.timestamps))?
-            }
-            Frame::Timestamps(timestamps) if self.repair.is_enabled() => contents.timestamps = timestamps,
+            Frame::Ack(ack) => self.on_ack(datagram.arrived, &ack, contents.timestamp.take())?,
+            Frame::Timestamp(at) if self.repair.is_enabled() => contents.timestamp = Some(at),
             Frame::Ping => self.decoder.iter_mut().for_each(|decoder| decoder.on_ping()),
             Frame::Parity(body) if let Some(decoder) = &mut self.decoder => decoder.on_parity(body),
-            Frame::Timestamps(_) | Frame::Parity(_) => {
+            Frame::Timestamp(_) | Frame::Parity(_) => {
                 return Err(Code::FRAME_ENCODING_ERROR.because("a frame is of a type that was not agreed"));
             }
             Frame::Padding | Frame::DataBlocked | Frame::StreamsBlocked => {}

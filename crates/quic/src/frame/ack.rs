@@ -1,13 +1,9 @@
-//! The ACK frame (RFC 9000 section 19.3), and the TIMESTAMPS frame that may go before it.
+//! The ACK frame (RFC 9000 section 19.3).
 
 use std::ops::RangeInclusive;
 
 use crate::coding::Reader;
 use crate::ecn::EcnCounts;
-use crate::time::Span;
-
-/// The unit of a timestamp. Gaps of up to 4 ms take one byte.
-pub(crate) const TIMESTAMP_MICROS: u64 = 128;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Ack<'a> {
@@ -54,29 +50,5 @@ impl<'a> Ack<'a> {
     pub(crate) fn ecn(&self) -> Option<EcnCounts> {
         let mut rest = Reader(self.ecn);
         Some(EcnCounts { ect0: rest.varint()?, ect1: rest.varint()?, ce: rest.varint()? })
-    }
-}
-
-/// When some of the packets that the next ACK frame acknowledges arrived.
-#[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Timestamps<'a>(pub(super) &'a [u8]);
-
-impl<'a> Timestamps<'a> {
-    /// Packet numbers in rising order, each with its time on the peer's clock. They end at the first that is malformed.
-    pub(crate) fn arrivals(self, largest_acked: u64) -> impl Iterator<Item = (u64, Span)> + use<'a> {
-        let (mut rest, mut last) = (Reader(self.0), None);
-        std::iter::from_fn(move || {
-            let (number, ticks) = match last {
-                None => (largest_acked.checked_sub(rest.varint()?)?, rest.varint()?),
-                Some((number, ticks)) => {
-                    // The low bit says that numbers were passed over, and how many follows.
-                    let step = rest.varint()?;
-                    let passed = if step & 1 == 1 { rest.varint()? } else { 0 };
-                    (u64::checked_add(number, 1 + passed)?, u64::checked_add(ticks, step >> 1)?)
-                }
-            };
-            last = Some((number, ticks));
-            Some((number, Span::from_micros(TIMESTAMP_MICROS) * ticks))
-        })
     }
 }

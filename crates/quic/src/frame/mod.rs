@@ -4,13 +4,14 @@ mod ack;
 mod sent;
 mod stream;
 
-pub(crate) use self::ack::{Ack, TIMESTAMP_MICROS, Timestamps};
+pub(crate) use self::ack::Ack;
 pub(crate) use self::sent::{Content, Control, Pending, Role, SentFrame, StreamControl};
 pub use self::stream::StreamRange;
 use crate::cid::{ConnectionId, IssuedId, ResetToken};
 use crate::coding::{Reader, VarInt};
 use crate::error::{TransportError, TransportErrorCode as Code};
 use crate::stream_id::{Dir, StreamId};
+use crate::time::Span;
 
 pub(crate) const PADDING: u64 = 0x00;
 pub(crate) const PING: u64 = 0x01;
@@ -39,7 +40,9 @@ pub(crate) const IMMEDIATE_ACK: u64 = 0x1f;
 pub(crate) const ACK_FREQUENCY: u64 = 0xaf;
 /// These two are Larkwire's own, and go only to a peer that has asked for them (docs/protocol.md).
 pub(crate) const PARITY: u64 = 0x2c57;
-pub(crate) const TIMESTAMPS: u64 = 0x2c58;
+pub(crate) const TIMESTAMP: u64 = 0x2c58;
+/// The unit of a TIMESTAMP frame.
+pub(crate) const TIMESTAMP_MICROS: u64 = 128;
 
 /// RFC 9000 section 4.6.
 pub(crate) const MAX_STREAM_COUNT: u64 = 1 << 60;
@@ -90,7 +93,8 @@ pub(crate) enum Frame<'a> {
     ImmediateAck,
     AckFrequency(AckFrequency),
     Parity(&'a [u8]),
-    Timestamps(Timestamps<'a>),
+    /// When the largest packet of the next ACK frame arrived, by the peer's clock.
+    Timestamp(Span),
 }
 
 /// How seldom the peer may acknowledge.
@@ -174,7 +178,7 @@ impl<'a> Frames<'a> {
                 reordering: rest.varint()?,
             }),
             PARITY => Frame::Parity(rest.counted()?),
-            TIMESTAMPS => Frame::Timestamps(Timestamps(rest.counted()?)),
+            TIMESTAMP => Frame::Timestamp(Span::from_micros(TIMESTAMP_MICROS) * rest.varint()?),
             _ => return None,
         })
     }
@@ -203,7 +207,7 @@ impl Frame<'_> {
             self,
             Self::Padding
                 | Self::Ack(_)
-                | Self::Timestamps(_)
+                | Self::Timestamp(_)
                 | Self::ConnectionClose { .. }
                 | Self::ApplicationClose { .. }
         )

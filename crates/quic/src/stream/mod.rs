@@ -143,15 +143,14 @@ impl Streams {
             self.newly_opened[dir as usize] = false;
             return Some(StreamEvent::Opened { dir });
         }
-        let Some(event) = self.events.pop_front() else {
-            return self.poll_writable().map(|id| StreamEvent::Writable { id });
-        };
-        if let StreamEvent::Readable { id } = event
-            && let Some(stream) = self.table.recv_mut(id)
-        {
-            stream.has_event = false;
+        while let Some(event) = self.events.pop_front() {
+            let StreamEvent::Readable { id } = event else { return Some(event) };
+            if let Some(stream) = self.table.recv_mut(id) {
+                stream.has_event = false;
+                return Some(event);
+            }
         }
-        Some(event)
+        self.poll_writable().map(|id| StreamEvent::Writable { id })
     }
 
     pub(crate) fn open(&mut self, now: Time, dir: Dir) -> Option<StreamId> {
