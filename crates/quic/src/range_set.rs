@@ -11,6 +11,19 @@ impl RangeSet {
         self.0.len()
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn first(&self) -> Option<Range<u64>> {
+        self.0.first().cloned()
+    }
+
+    pub(crate) fn remove_below(&mut self, end: u64) {
+        self.0.drain(..self.0.partition_point(|range| range.end <= end));
+        self.0.iter_mut().take(1).for_each(|range| range.start = range.start.max(end));
+    }
+
     pub(crate) fn insert(&mut self, range: Range<u64>) {
         let touching = self.touching(&range);
         let at = touching.start;

@@ -105,7 +105,8 @@ fn a_new_address_gets_acknowledgements_before_it_is_validated() {
             true => Meddle::Drop,
             false => Meddle::Pass,
         }));
-    let ride = net.ask(0, Ask::RIDE);
+    // The response is more than the amplification limit lets through.
+    let ride = net.ask(0, Ask { down: 5_000, ..Ask::RIDE });
     net.run(ms(200));
     assert_eq!((net.client().memory().unacked, net.flows[0].exchanges[ride].wait), (0, None));
     net.meddler = None;

@@ -35,6 +35,11 @@ pub(crate) struct Place {
     pub(crate) order: u64,
 }
 
+impl Place {
+    /// Before all new data, as waves count from 1.
+    pub(crate) const RETRANSMISSION: Self = Self { wave: 0, order: 0 };
+}
+
 /// A place in the queue.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Turn {
@@ -49,6 +54,13 @@ pub(crate) struct Next {
     pub(crate) id: StreamId,
     /// It goes ahead of more urgent streams, for its level's share.
     pub(crate) owed: bool,
+    pub(crate) is_retransmission: bool,
+}
+
+impl Next {
+    fn new(&(_, place, id): &Entry, owed: bool) -> Self {
+        Self { id, owed, is_retransmission: place == Place::RETRANSMISSION }
+    }
 }
 
 impl Queue {
@@ -76,23 +88,22 @@ impl Queue {
         self.waiting.remove(self.position((turn.level, turn.place, id)));
     }
 
-    /// The streams of `level` that would go before one at `place`, the first of them first.
+    /// The streams of `level` whose new data would go before one at `place`, the first of them first.
     pub(crate) fn ahead_of(&self, id: StreamId, level: u8, place: Place) -> impl Iterator<Item = StreamId> {
-        self.waiting
-            .range(self.position(start_of(level))..self.position((level, place, id)))
-            .map(|(.., id)| *id)
+        let first = self.position((level, Place { wave: 1, order: 0 }, StreamId(0)));
+        self.waiting.range(first..self.position((level, place, id))).map(|(.., id)| *id)
     }
 
     /// The stream to serve. Lower levels take their share in portions of `portion` bytes.
     pub(crate) fn next(&self, portion: u64) -> Option<Next> {
-        let &(level, _, id) = self.waiting.front()?;
+        let first @ &(level, ..) = self.waiting.front()?;
         if self.overtaken >= URGENT_SHARE * portion && level > 0 {
             let heads = std::iter::successors(self.first_below(level), |head| self.first_below(head.0));
-            if let Some(&(_, _, id)) = heads.min_by_key(|head| head.1) {
-                return Some(Next { id, owed: true });
+            if let Some(head) = heads.min_by_key(|head| head.1) {
+                return Some(Next::new(head, true));
             }
         }
-        Some(Next { id, owed: false })
+        Some(Next::new(first, false))
     }
 
     pub(crate) fn on_served(&mut self, level: u8, bytes: u64, owed: bool) {

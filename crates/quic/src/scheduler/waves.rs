@@ -34,7 +34,7 @@ pub(crate) struct Seat {
 impl Waves {
     /// Seats a stream that is opened now.
     pub(crate) fn join(&mut self, now: Time) -> Seat {
-        if self.joined_at.is_some_and(|at| now - at > GAP) || self.streams == MAX_STREAMS {
+        if self.joined_at.is_none_or(|at| now - at > GAP) || self.streams == MAX_STREAMS {
             *self = Self { current: self.current + 1, ..Self::default() };
         }
         self.joined_at = Some(now);

@@ -45,7 +45,7 @@ impl Assembler {
     }
 
     pub(crate) fn has_gaps(&self) -> bool {
-        self.ahead.len() > 0
+        !self.ahead.is_empty()
     }
 
     /// The caller bounds how far `offset` is ahead of what has been read.

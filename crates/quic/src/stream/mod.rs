@@ -209,7 +209,7 @@ impl Streams {
     /// Gives back the room that a burst took.
     pub(crate) fn shrink(&mut self) {
         self.table.shrink();
-        self.schedule.shrink();
+        self.schedule.queue.shrink();
         self.events.shrink_to(8);
     }
 

@@ -8,7 +8,8 @@ use super::{Half, SendBuffer, StreamEvent, Streams};
 use crate::coding::VarInt;
 use crate::error::TransportError;
 use crate::frame::{StreamControl, StreamRange};
-use crate::scheduler::{Class, Lane, Place, Rank, Seat, Turn};
+use crate::range_set::RangeSet;
+use crate::scheduler::{Class, Lane, Place, Queue, Rank, Seat, Turn};
 use crate::stream_id::StreamId;
 use crate::time::Time;
 
@@ -33,6 +34,9 @@ pub(super) struct SendStream {
     pub(super) rank: Rank,
     /// Its place in line, while it has something that was never sent.
     pub(super) turn: Option<Turn>,
+    /// What must be sent again, and its place in line for that.
+    pub(super) lost: RangeSet,
+    pub(super) retransmission: Option<Turn>,
     pub(super) class: Class,
     seat: Seat,
     /// It goes before the rest of its wave, whatever their lengths.
@@ -52,6 +56,8 @@ impl SendStream {
             buffer: SendBuffer::default(),
             rank: Class::DEFAULT.rank(0, 0, 0),
             turn: None,
+            lost: RangeSet::default(),
+            retransmission: None,
             class: Class::DEFAULT,
             seat,
             vanguard: false,
@@ -75,6 +81,19 @@ impl SendStream {
         let size = if let Class::Message { size, .. } = self.class { size } else { None };
         let length = size.unwrap_or(self.buffer.queued()).min(self.turn_bytes());
         Place { wave: self.seat.wave, order: if self.vanguard { 0 } else { length } }
+    }
+
+    /// Whether the peer lacks any of `range`, and is to get it.
+    pub(super) fn lacks(&self, range: StreamRange) -> bool {
+        self.reset_code.is_none() && self.buffer.unacked_in(range.span()).is_some()
+    }
+
+    fn leave(&mut self, id: StreamId, queue: &mut Queue) {
+        self.turn
+            .take()
+            .into_iter()
+            .chain(self.retransmission.take())
+            .for_each(|turn| queue.remove(id, turn));
     }
 
     fn is_writable(&self) -> bool {
@@ -113,11 +132,11 @@ impl Streams {
     }
 
     pub(crate) fn write(&mut self, id: StreamId, chunks: &mut &mut [Bytes]) -> Result<usize, WriteError> {
+        self.table.send(id).filter(|stream| stream.is_writable()).ok_or(WriteError::ClosedStream)?;
         let offered = chunks.iter().map(|chunk| chunk.len() as u64).sum();
         self.rerank(id, offered);
         let room = self.room(id);
-        let stream =
-            self.table.send_mut(id).filter(|stream| stream.is_writable()).ok_or(WriteError::ClosedStream)?;
+        let stream = self.table.send_mut(id).ok_or(WriteError::ClosedStream)?;
         let taken = stream.take(chunks, room);
         self.writers.on_write(stream.rank, taken);
         if taken < offered && !std::mem::replace(&mut stream.is_blocked, true) {
@@ -146,9 +165,8 @@ impl Streams {
         let Some(stream) = self.table.send_mut(id).filter(|stream| stream.reset_code.is_none()) else {
             return false;
         };
-        if let Some(turn) = stream.turn.take() {
-            self.schedule.queue.remove(id, turn);
-        }
+        stream.leave(id, &mut self.schedule.queue);
+        stream.lost = RangeSet::default();
         self.writers.on_abandoned(id, stream);
         stream.buffer.abandon();
         stream.reset_code = Some(code);
@@ -193,6 +211,7 @@ impl Streams {
         stream.buffer.on_acked(range.span());
         self.writers.on_released(stream.rank.lane, held - stream.buffer.held());
         if stream.buffer.is_complete() {
+            stream.leave(range.stream, &mut self.schedule.queue);
             self.close(range.stream, Half::Sending);
         }
     }
@@ -207,8 +226,8 @@ impl Streams {
         let rank = stream.class.rank(stream.buffer.written() + more, stream.head, held + more);
         let old = std::mem::replace(&mut stream.rank, rank);
         self.writers.on_rerank(old.lane, rank.lane, held);
-        if let Some(turn) = stream.turn.take_if(|_| old.level != rank.level) {
-            self.schedule.queue.remove(id, turn);
+        if old.level != rank.level {
+            stream.leave(id, &mut self.schedule.queue);
         }
     }
 }

@@ -1,13 +1,12 @@
 //! Chooses the stream data for a packet at the moment that it leaves, the most urgent first.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::Streams;
 use super::send::SendStream;
 use crate::frame::{Content, Role, StreamControl, StreamRange};
 use crate::packet_builder::PacketBuilder;
-use crate::scheduler::{Care, Class, Lane, Queue, Waves};
+use crate::scheduler::{Care, Class, Lane, Place, Queue, Waves};
 use crate::stream_id::StreamId;
 use crate::time::{Span, Time};
 
@@ -25,8 +24,6 @@ const COPY_MARGIN: usize = 6;
 #[derive(Debug, Default)]
 pub(super) struct Schedule {
     pub(super) queue: Queue,
-    /// What must be sent again: urgent, and bulk. Each goes before new data of its kind.
-    lost: [VecDeque<StreamRange>; 2],
     /// [`Class::Feedback`] streams with data, and when they stop waiting.
     lingering: Vec<StreamId>,
     linger_until: Option<Time>,
@@ -39,22 +36,17 @@ impl Schedule {
             self.lingering.push(id);
         }
     }
-
-    pub(super) fn shrink(&mut self) {
-        self.queue.shrink();
-        self.lost.iter_mut().for_each(|lost| lost.shrink_to(0));
-    }
 }
 
 impl Streams {
     pub(crate) fn has_waiting(&self) -> bool {
-        !self.schedule.queue.is_empty() || self.schedule.lost.iter().any(|lost| !lost.is_empty())
+        !self.schedule.queue.is_empty()
     }
 
     /// Whether what is first in line may pass the pacer.
     pub(crate) fn has_urgent(&self) -> bool {
         let first = self.schedule.queue.next(u64::MAX / 4).and_then(|next| self.table.send(next.id));
-        !self.schedule.lost[0].is_empty() || first.is_some_and(|stream| stream.rank.lane != Lane::Bulk)
+        first.is_some_and(|stream| stream.rank.lane != Lane::Bulk)
     }
 
     /// Whether more waits than will have left by the time a first copy is due.
@@ -87,21 +79,32 @@ impl Streams {
     /// Fills a packet. Without `bulk`, only with what may pass the pacer.
     #[inline]
     pub(crate) fn fill(&mut self, packet: &mut PacketBuilder<'_>, bulk: bool) {
-        if self.put_lost(packet, 0) && self.put_new(packet, false) && bulk && self.put_lost(packet, 1) {
-            self.put_new(packet, true);
+        while let Some(next) = self.schedule.queue.next(packet.capacity() as u64) {
+            let stream = self.table.send(next.id).expect("a stream leaves the queue before the table");
+            if !bulk && !next.owed && stream.rank.lane == Lane::Bulk {
+                return;
+            }
+            let level = stream.rank.level;
+            let sent = if next.is_retransmission {
+                self.put_lost(next.id, packet)
+            } else {
+                self.put_new(next.id, packet)
+            };
+            let Some(bytes) = sent else { return };
+            self.schedule.queue.on_served(level, bytes.into(), next.owed);
         }
     }
 
     pub(crate) fn on_lost(&mut self, range: StreamRange) {
-        if let Some(stream) = self.unacked(range) {
-            let bulk = stream.rank.lane == Lane::Bulk;
-            self.schedule.lost[usize::from(bulk)].push_back(range);
+        if let Some(stream) = self.table.send_mut(range.stream).filter(|stream| stream.lacks(range)) {
+            stream.lost.insert(range.span());
+            self.enqueue(range.stream);
         }
     }
 
     /// Whether any of `range` is still to be delivered. Nothing is, once its stream is reset (RFC 9000 section 3.3).
     pub(crate) fn is_unacked(&self, range: StreamRange) -> bool {
-        self.unacked(range).is_some()
+        self.table.send(range.stream).is_some_and(|stream| stream.lacks(range))
     }
 
     /// Appends the STREAM frame of a range that was sent before, if its bytes are still held.
@@ -115,73 +118,60 @@ impl Streams {
         true
     }
 
+    /// Gives a stream the places in line that it should have.
     pub(super) fn enqueue(&mut self, id: StreamId) {
-        let is_due = |stream: &&mut SendStream| stream.turn.is_none() && !stream.buffer.unsent().is_empty();
-        let stream = self.table.send_mut(id).filter(is_due);
-        let Some(stream) = stream.filter(|_| !self.schedule.lingering.contains(&id)) else { return };
-        let bytes = stream.turn_bytes();
-        let place = (stream.buffer.sent < bytes).then(|| stream.first_place());
-        stream.turn = Some(self.schedule.queue.push(id, stream.rank.level, place, bytes));
-    }
-
-    fn unacked(&self, range: StreamRange) -> Option<&SendStream> {
-        let stream = self.table.send(range.stream).filter(|stream| stream.reset_code.is_none());
-        stream.filter(|stream| stream.buffer.unacked_in(range.span()).is_some())
-    }
-
-    /// Returns false if the packet is full.
-    #[inline]
-    fn put_lost(&mut self, packet: &mut PacketBuilder<'_>, list: usize) -> bool {
-        while let Some(&range) = self.schedule.lost[list].front() {
-            let stream = self.unacked(range);
-            let mut end = range.span().end;
-            if let Some((stream, span)) =
-                stream.and_then(|it| Some((it, it.buffer.unacked_in(range.span())?)))
-            {
-                let Some(sent) = put_frame(packet, range.stream, stream, span, Role::Retransmission) else {
-                    return false;
-                };
-                end = sent.span().end;
-            }
-            if end < range.span().end {
-                self.schedule.lost[list][0] =
-                    StreamRange { offset: end, len: (range.end() - end) as u16, ..range };
-            } else {
-                self.schedule.lost[list].pop_front();
-            }
+        let (Some(stream), queue) = (self.table.send_mut(id), &mut self.schedule.queue) else { return };
+        if stream.retransmission.is_none() && !stream.lost.is_empty() {
+            stream.retransmission = Some(queue.push(id, stream.rank.level, Some(Place::RETRANSMISSION), 0));
         }
-        true
+        if stream.turn.is_none()
+            && !stream.buffer.unsent().is_empty()
+            && !self.schedule.lingering.contains(&id)
+        {
+            let bytes = stream.turn_bytes();
+            let place = (stream.buffer.sent < bytes).then(|| stream.first_place());
+            stream.turn = Some(queue.push(id, stream.rank.level, place, bytes));
+        }
     }
 
-    /// Returns false if the packet is full.
-    #[inline]
-    fn put_new(&mut self, packet: &mut PacketBuilder<'_>, bulk: bool) -> bool {
-        while let Some(next) = self.schedule.queue.next(packet.capacity() as u64) {
-            let stream = self.table.send_mut(next.id).expect("a stream leaves the queue before the table");
-            if !bulk && !next.owed && stream.rank.lane == Lane::Bulk {
-                break;
-            }
-            let mut turn = stream.turn.expect("queued streams have a turn");
-            let mut span = stream.buffer.unsent();
-            span.end = span.end.min(span.start + turn.bytes.max(packet.room() as u64));
-            let Some(sent) = put_frame(packet, next.id, stream, span, Role::First) else { return false };
-            stream.buffer.sent = sent.span().end;
-            turn.bytes = turn.bytes.saturating_sub(sent.len.into());
-            self.schedule.queue.on_served(stream.rank.level, sent.len.into(), next.owed);
-            self.writers.on_room();
-            let is_sent = stream.buffer.unsent().is_empty();
-            stream.turn = Some(turn).filter(|turn| turn.bytes > 0 && !is_sent);
-            if is_sent && stream.is_blocked {
-                // RFC 9000 section 4.1. Each is sent only if its limit is the cause.
-                self.control.push(StreamControl::StreamDataBlocked(next.id));
-                self.control.push(StreamControl::DataBlocked);
-            }
-            if stream.turn.is_none() {
-                self.schedule.queue.remove(next.id, turn);
-                self.enqueue(next.id);
-            }
+    /// Returns the bytes of data written, or `None` if the packet is full.
+    fn put_lost(&mut self, id: StreamId, packet: &mut PacketBuilder<'_>) -> Option<u16> {
+        let stream = self.table.send_mut(id)?;
+        let (mut lost, mut bytes) = (stream.lost.first()?, 0);
+        // A copy may have arrived meanwhile.
+        if let Some(span) = stream.buffer.unacked_in(lost.clone()) {
+            let sent = put_frame(packet, id, stream, span, Role::Retransmission)?;
+            (lost.end, bytes) = (sent.span().end, sent.len);
         }
-        true
+        stream.lost.remove_below(lost.end);
+        if let Some(turn) = stream.retransmission.take_if(|_| stream.lost.is_empty()) {
+            self.schedule.queue.remove(id, turn);
+        }
+        Some(bytes)
+    }
+
+    /// Returns the bytes of data written, or `None` if the packet is full.
+    #[inline]
+    fn put_new(&mut self, id: StreamId, packet: &mut PacketBuilder<'_>) -> Option<u16> {
+        let stream = self.table.send_mut(id)?;
+        let (mut turn, mut span) = (stream.turn?, stream.buffer.unsent());
+        span.end = span.end.min(span.start + turn.bytes.max(packet.room() as u64));
+        let sent = put_frame(packet, id, stream, span, Role::First)?;
+        stream.buffer.sent = sent.span().end;
+        turn.bytes = turn.bytes.saturating_sub(sent.len.into());
+        self.writers.on_room();
+        let is_sent = stream.buffer.unsent().is_empty();
+        stream.turn = Some(turn).filter(|turn| turn.bytes > 0 && !is_sent);
+        if is_sent && stream.is_blocked {
+            // RFC 9000 section 4.1. Each is sent only if its limit is the cause.
+            self.control.push(StreamControl::StreamDataBlocked(id));
+            self.control.push(StreamControl::DataBlocked);
+        }
+        if stream.turn.is_none() {
+            self.schedule.queue.remove(id, turn);
+            self.enqueue(id);
+        }
+        Some(sent.len)
     }
 }
 
