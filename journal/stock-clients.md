@@ -65,6 +65,29 @@ Before [the other savings](repair.md#fewer-packets-for-a-small-request) the firs
 The price is a third more packets on lossy links, so the edge's CPU for stock clients rises there. We chose the wait. An overloaded edge stops it
 with the rest of repair. What remains is a ride behind a burst in the client's own queue (about 430 ms with no loss) that is then lost once.
 
+## A budget for the help
+
+The beat ran for 4 s after every request, so a browser with one request a second got it all the time: 4,482 packets in 100 s, against 533 with no help.
+The aim became at most twice the packets. Each request now earns two PING frames, and what is saved is spread over about 2 s. A rush hour earns the
+full beat from its tiles. noq as the client on `city`, 60 seeds of 200 rides (8 with tiles), as p99 in ms and packets a request both ways:
+
+| PINGs a request, early copies of a lone response | A ride a second | One every 300 ms | With 40 tiles every 4 s |
+| --- | --- | --- | --- |
+| 0, 0 | 825, 4.4 | 919, 4.2 | over 1,000, 7.7 |
+| 0, 2 | 834, 7.4 | 829, 7.0 | over 1,000, 8.0 |
+| 0, all | 812, 10.5 | 803, 10.0 | 1,000, 8.2 |
+| 1, 2 | 818, 8.8 | 665, 8.4 | 697, 9.6 |
+| **2, 0** | 806, 8.1 | 654, 7.6 | 667, 10.4 |
+| 2, 2 | 807, 10.7 | 592, 10.2 | 599, 10.6 |
+| 9, all (about as before) | 681, 26.5 | 495, 19.5 | 664, 11.0 |
+
+We had taken the copies for the cheap half of the help. They cost as much as the PINGs and buy less, since the tail is the uplink's. So a lone
+response gets none while PINGs are being spent, and two when only the downlink loses. The number of acknowledgements after a gap (1 to 3) and the
+spreading time (1 to 4 s) changed nothing beyond the noise. The second acknowledgement of each data packet went too, as it needed a PING of its own.
+
+The price is in the first two columns: 125 to 160 ms of p99 for a quiet third-party client. In the test where runs of three take a request and both its
+probes, p99 is now 452 ms (one timeout and two round trips), against 394 with the full beat and 804 with no help.
+
 ## A stall after NAT rebinding
 
 ngtcp2's client stalled for good in 9 of 30 rebindings. Its window was full, because our acknowledgements had gone to the old port, and it

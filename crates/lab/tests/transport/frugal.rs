@@ -79,6 +79,8 @@ fn a_stock_clients_answers_set_the_beat_of_its_pings() {
     net.add(Stack::Stock, Stack::Larkwire(Config::server()));
     let (mut woken, mut timers) = (0, 0);
     for _ in 0..200 {
+        // Only a busy client earns a steady beat.
+        (0..20).for_each(|_| _ = net.ask(0, Ask::RIDE));
         net.time(Ask::RIDE);
         net.run(ms(500));
         for _ in 0..1000 {

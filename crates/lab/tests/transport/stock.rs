@@ -23,7 +23,7 @@ fn packets(net: &Net) -> [u64; 2] {
 }
 
 #[test]
-fn a_lost_request_is_sent_again_before_its_timeout() {
+fn a_lost_request_is_sent_again_before_its_second_timeout() {
     let p99 = |repair| {
         let mut net = stock_phone(LinkSpec::clean(), repair);
         let mut count = 0u32;
@@ -40,7 +40,8 @@ fn a_lost_request_is_sent_again_before_its_timeout() {
     };
     let (with, without) = (p99(true), p99(false));
     println!("p99 of a stock client's lone requests: {with:.0?} with help, {without:.0?} without");
-    assert!(with < ms(450) && without > ms(600));
+    // One probe timeout and two round trips, where a second timeout would take it past 600 ms.
+    assert!(with < ms(470) && without > ms(600));
 }
 
 #[test]
@@ -49,12 +50,33 @@ fn pings_stop_soon_after_the_last_request() {
     for _ in 0..100 {
         net.time(RIDE);
     }
+    // Only a busy client earns a steady beat.
+    (0..60)
+        .map(|_| net.ask(0, Ask::RIDE))
+        .collect::<Vec<_>>()
+        .into_iter()
+        .for_each(|ride| _ = net.finish(ride));
     let [_, answered] = packets(&net);
     net.run(secs(10));
     let quiet = packets(&net);
     assert!((40..150).contains(&(quiet[1] - answered)), "{answered} and then {quiet:?}");
     net.run(secs(15));
     assert_eq!(packets(&net), quiet);
+}
+
+#[test]
+fn help_adds_under_five_packets_to_a_request_that_comes_each_second() {
+    for link in [LinkSpec::city(), LinkSpec::fading(), LinkSpec::clean()] {
+        let [with, without] = [true, false].map(|repair| {
+            let mut net = stock_phone(link.clone(), repair);
+            for _ in 0..1000 {
+                net.ask(0, RIDE);
+                net.run(secs(1));
+            }
+            packets(&net).iter().sum::<u64>()
+        });
+        assert!(with < without + 5000, "{with} against {without}");
+    }
 }
 
 #[test]

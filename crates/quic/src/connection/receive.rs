@@ -13,8 +13,6 @@ use crate::frame::{Frame, Frames};
 use crate::mtu::BASE_MTU;
 use crate::packet::{Header, Kind, MIN_RESET_BYTES, SpaceId};
 use crate::path::FourTuple;
-use crate::stream_id::Dir;
-use crate::third_party::Heard;
 use crate::time::{Span, Time};
 
 /// A longer token would crowd the hello out of its packet.
@@ -32,7 +30,9 @@ pub(super) struct Datagram {
 /// What a 1-RTT packet's frames come to.
 #[derive(Default)]
 struct Contents {
-    heard: Heard,
+    eliciting: bool,
+    /// It does more than probe a path.
+    non_probing: bool,
     /// Some of its data could not be kept, so it must not be acknowledged (RFC 9000 section 13.1).
     is_refused: bool,
     /// For the ACK frame that follows it.
@@ -175,18 +175,14 @@ impl Quic {
             self.on_rebuilt(&sources)?;
         }
         if !contents.is_refused {
-            let arrival = self.space.received.insert(
-                datagram.arrived,
-                opened.number,
-                contents.heard.eliciting,
-                datagram.ecn,
-            );
+            let arrival =
+                self.space.received.insert(datagram.arrived, opened.number, contents.eliciting, datagram.ecn);
             // RFC 9000 section 9.3.
-            if contents.heard.non_probing && arrival.skipped.is_some() {
+            if contents.non_probing && arrival.skipped.is_some() {
                 self.follow_peer(datagram, addressed_as);
             }
             self.repair.on_heard(arrival);
-            self.help_third_party(arrival, opened.payload.len(), contents.heard);
+            self.help_third_party(arrival, opened.payload.len(), contents.eliciting);
             self.on_peer_heard();
         }
         Ok(true)
@@ -201,11 +197,10 @@ impl Quic {
         contents: &mut Contents,
     ) -> Result<(), TransportError> {
         let (now, is_client) = (self.now, self.side.is_client());
-        contents.heard.eliciting |= frame.is_ack_eliciting();
-        contents.heard.non_probing |= !frame.is_probing();
+        contents.eliciting |= frame.is_ack_eliciting();
+        contents.non_probing |= !frame.is_probing();
         match frame {
             Frame::Stream(range, data) => {
-                contents.heard.asks |= range.stream.dir() == Dir::Bi;
                 contents.is_refused |= self.streams.on_stream(now, range, data)?.is_err();
                 if let Some(decoder) = self.decoder.as_mut().filter(|_| self.repair.has_lost()) {
                     decoder.on_stream(range, data);
@@ -273,7 +268,7 @@ impl Quic {
         self.side.is_server() && !self.repair.sends_parity
     }
 
-    fn help_third_party(&mut self, arrival: Arrival, payload_bytes: usize, heard: Heard) {
+    fn help_third_party(&mut self, arrival: Arrival, payload_bytes: usize, eliciting: bool) {
         if !self.has_third_party_client() {
             return self.prompter.rest();
         }
@@ -284,7 +279,8 @@ impl Quic {
             // What is in flight has most likely arrived, so up to a window more may follow at the same pace.
             self.written_off = self.written_off.max(self.controller.window());
         }
-        let at_once = self.prompter.on_packet(self.now, arrival, heard, rtt);
+        let at_once =
+            self.prompter.on_packet(self.now, arrival, eliciting, self.streams.opened_by_peer(), rtt);
         if !self.repair.is_needed() {
             self.prompter.rest();
         } else if at_once {

@@ -140,8 +140,15 @@ impl Quic {
             .release_lingering(now, |it| has_company || it.has_urgent() || it.has_waiting() && room.bulk > 0);
         if self.repair.has_tail() && room.bulk > 0 && !self.streams.has_waiting() {
             let (controller, streams, ack_timeout) = (&self.controller, &self.streams, self.ack_timeout());
-            let link =
-                Conditions { now, controller, streams, mtu: self.mtu.current(), ack_timeout, alone: false };
+            let link = Conditions {
+                now,
+                controller,
+                streams,
+                mtu: self.mtu.current(),
+                ack_timeout,
+                alone: false,
+                max_copies: u8::MAX,
+            };
             self.repair.cover_tail(&self.space.sent, link);
         }
         room
@@ -176,12 +183,9 @@ impl Quic {
         let (numbers, record) = self.space.sent.next_packet();
         let mut packet = PacketBuilder::new(out, record, header, numbers, limit)?;
         let has_ack = ack_at.is_some() && self.space.received.write(now, packet.room() - 1, packet.out);
+        let ping = [if self.peer.takes_ack_frequency { frame::IMMEDIATE_ACK } else { frame::PING } as u8];
         if pings {
-            packet.put_unreliable(&[if self.peer.takes_ack_frequency {
-                frame::IMMEDIATE_ACK
-            } else {
-                frame::PING
-            } as u8]);
+            packet.put_unreliable(&ping);
         }
         if urgent && has_control {
             while !self.control.is_empty()
@@ -219,7 +223,7 @@ impl Quic {
         // Were a prompt counted as in flight, the connection would never be idle.
         let is_prompt = prompts && !packet.is_eliciting() && packet.fits(1);
         if is_prompt {
-            packet.put_ping();
+            packet.put_unreliable(&ping);
         }
         // An acknowledgement that is not due leaves only with something, or to make room for it.
         if !(packet.is_eliciting() || has_ack && (is_ack_due || packet.overflowed)) {
@@ -256,7 +260,7 @@ impl Quic {
             self.ecn.on_marked();
         }
         if draft.eliciting {
-            self.prompter.on_sent(now, || self.controller.base_rtt());
+            self.prompter.on_sent(now, !packet.is_awaited, || self.controller.base_rtt());
         }
         if packet.is_awaited {
             self.timers.on_eliciting_sent(now);
@@ -294,7 +298,10 @@ impl Quic {
         }
         let (controller, streams, ack_timeout) = (&self.controller, &self.streams, self.ack_timeout());
         let (now, mtu, alone) = (self.now, self.mtu.current(), packet.is_alone);
-        self.repair.on_sent(frames, Conditions { now, controller, streams, mtu, ack_timeout, alone });
+        let is_rationed = alone && self.has_third_party_client() && self.is_confirmed();
+        let max_copies = if is_rationed { self.prompter.copies_allowed() } else { u8::MAX };
+        self.repair
+            .on_sent(frames, Conditions { now, controller, streams, mtu, ack_timeout, alone, max_copies });
     }
 
     /// A padded PING, when nothing else may leave (RFC 9000 section 14.4).

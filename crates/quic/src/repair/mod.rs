@@ -66,6 +66,8 @@ pub(crate) struct Conditions<'a> {
     pub(crate) ack_timeout: Span,
     /// The packet at hand is the only one to leave now, and has room to spare.
     pub(crate) alone: bool,
+    /// The most early copies that its frames may have.
+    pub(crate) max_copies: u8,
 }
 
 impl Repair {
@@ -160,7 +162,8 @@ impl Repair {
                 (Role::First(care) | Role::Retransmission(care), _) => care,
             };
             if !self.paused {
-                let volley = self.volley(care, copies::frame_len(content), link);
+                let mut volley = self.volley(care, copies::frame_len(content), link);
+                volley.copies = volley.copies.min(link.max_copies);
                 self.copies.watch(link.now, content, Plan { care, volley, ack_timeout: link.ack_timeout });
             }
         }

@@ -189,6 +189,11 @@ impl Streams {
         }
     }
 
+    /// How many bidirectional streams the peer has ever opened.
+    pub(crate) fn opened_by_peer(&self) -> u64 {
+        self.theirs[Dir::Bi as usize].opened
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.table.len()
     }
