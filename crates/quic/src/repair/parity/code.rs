@@ -15,7 +15,22 @@ pub(super) struct Points {
 }
 
 /// What each shard at hand counts for at one other point.
+///
+/// For each bit of the weights, from the highest down, and for each group of shards: those whose weight has it.
 pub(super) struct Weights(Vec<u8>);
+
+/// The shards at hand, as the sums of every subset of each group of four (the method of four Russians).
+///
+/// A weighted sum then takes two XORs for each shard, into registers, and the compiler vectorises those on any
+/// processor. The table serves all the points that are wanted.
+#[derive(Default)]
+pub(super) struct Subsets(Vec<[Sum; 1 << GROUP]>);
+
+const GROUP: usize = 4;
+
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Sum(Shard);
 
 impl Points {
     /// The points must all differ.
@@ -28,34 +43,40 @@ impl Points {
     pub(super) fn weights_at(&self, target: u8) -> Weights {
         let all = self.spreads.iter().map(|(point, _)| log(target ^ point)).sum::<usize>() + 2 * ORDER;
         let weight = |&(point, spread): &(u8, usize)| POWERS[(all - log(target ^ point) - spread) % ORDER];
-        Weights(self.spreads.iter().map(weight).collect())
+        let weights: Vec<_> = self.spreads.iter().map(weight).collect();
+        let groups: Vec<_> = weights
+            .chunks(GROUP)
+            .map(|it| it.iter().rev().fold(0, |all, &one| all << 8 | u32::from(one)))
+            .collect();
+        // The product gathers the lowest bit of each byte in the top four.
+        let subset =
+            |group: u32, bit: u32| ((group >> bit & 0x0101_0101).wrapping_mul(0x1020_4080) >> 28) as u8;
+        let mut subsets = Vec::with_capacity(8 * groups.len());
+        (0..8).rev().for_each(|bit| subsets.extend(groups.iter().map(|group| subset(*group, bit))));
+        Weights(subsets)
     }
 }
 
-impl Weights {
-    /// The shard at the target, from those at the points, in their order.
-    ///
-    /// Shards are first summed by each half of their weight, and only the 30 sums are multiplied. That
-    /// leaves two XORs for each shard, which the compiler vectorises on any processor.
-    pub(super) fn apply(&self, shards: &[Shard]) -> Shard {
-        let (mut high, mut low) = ([[0; SHARD_BYTES]; 16], [[0; SHARD_BYTES]; 16]);
-        for (weight, shard) in self.0.iter().zip(shards) {
-            add(&mut high[usize::from(weight >> 4)], shard);
-            add(&mut low[usize::from(weight & 15)], shard);
-        }
-        // Horner's rule, from the highest bit of the weights down.
-        let mut total = [0; SHARD_BYTES];
-        for sums in [&mut high, &mut low] {
-            for bit in [8, 4, 2, 1] {
-                total.iter_mut().for_each(|byte| *byte = double(*byte));
-                let (without, with) = sums.split_at_mut(bit);
-                for (rest, sum) in without.iter_mut().zip(with) {
-                    add(&mut total, sum);
-                    add(rest, sum);
-                }
+impl Subsets {
+    /// Takes in the `count` shards at hand, in the order of their points.
+    pub(super) fn load(&mut self, count: usize, mut shard: impl FnMut(usize) -> Shard) {
+        self.0.resize(count.div_ceil(GROUP), [Sum([0; SHARD_BYTES]); 1 << GROUP]);
+        for (group, sums) in self.0.iter_mut().enumerate() {
+            for member in 0..GROUP.min(count - GROUP * group) {
+                let shard = shard(GROUP * group + member);
+                let (without, with) = sums.split_at_mut(1 << member);
+                with.iter_mut().zip(without).for_each(|(with, without)| with.0 = add(without.0, &shard));
             }
         }
-        total
+    }
+
+    /// The shard at the point that `weights` are for, by Horner's rule.
+    pub(super) fn weigh(&self, weights: &Weights) -> Shard {
+        weights.0.chunks_exact(self.0.len()).fold([0; SHARD_BYTES], |total, subsets| {
+            let sums =
+                self.0.iter().zip(subsets).map(|(sums, subset)| &sums[usize::from(subset % (1 << GROUP))].0);
+            sums.fold(total.map(double), add)
+        })
     }
 }
 
@@ -90,8 +111,10 @@ const fn double(element: u8) -> u8 {
     (element << 1) ^ if element >= 0x80 { 0x1d } else { 0 }
 }
 
-fn add(sum: &mut Shard, shard: &Shard) {
+#[inline]
+fn add(mut sum: Shard, shard: &Shard) -> Shard {
     sum.iter_mut().zip(shard).for_each(|(sum, byte)| *sum ^= byte);
+    sum
 }
 
 #[cfg(test)]
@@ -121,7 +144,9 @@ mod tests {
         ) {
             let (known, target) = (&points[..coefficients.len()], points[255]);
             let shards: Vec<_> = known.iter().map(|&point| evaluate(&coefficients, point)).collect();
-            let found = Points::new(known).weights_at(target).apply(&shards);
+            let mut subsets = Subsets::default();
+            subsets.load(shards.len(), |at| shards[at]);
+            let found = subsets.weigh(&Points::new(known).weights_at(target));
             prop_assert_eq!(found, evaluate(&coefficients, target));
         }
     }

@@ -10,7 +10,7 @@ mod code;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use self::code::{Points, SHARD_BYTES, Shard};
+use self::code::{Points, SHARD_BYTES, Shard, Subsets};
 use crate::coding::{Reader, put_varint};
 use crate::frame::{PARITY, StreamRange};
 use crate::time::{Span, Time};
@@ -35,12 +35,11 @@ pub(crate) fn protect(sources: &[(u64, Vec<u8>)], losses: usize, room: usize) ->
     let rows: Vec<_> =
         (0..count).step_by(block.width).map(|index| points.weights_at(block.parity_point(index))).collect();
 
-    let (mut parity, mut known) = (vec![[0; SHARD_BYTES]; count], Vec::new());
+    let (mut parity, mut known) = (vec![[0; SHARD_BYTES]; count], Subsets::default());
     for column in 0..block.width {
-        known.clear();
-        known.extend(sources.iter().map(|(_, frames)| shard(frames, column)));
+        known.load(sources.len(), |at| shard(&sources[at].1, column));
         for (shard, weights) in parity.iter_mut().skip(column).step_by(block.width).zip(&rows) {
-            *shard = weights.apply(&known);
+            *shard = known.weigh(weights);
         }
     }
     parity.chunks(per_frame).enumerate().map(|(n, shards)| block.frame(n * per_frame, shards)).collect()
@@ -106,12 +105,21 @@ impl Decoder {
 
     fn rebuild(&mut self) -> Option<Vec<Vec<u8>>> {
         let (block, parity) = self.block.as_ref().zip(self.parity.as_ref())?;
+        let mut kept = [None; MAX_BLOCK_PACKETS];
+        for (number, frames) in &self.kept {
+            let point =
+                number.checked_sub(block.first).and_then(|point| kept.get_mut(usize::try_from(point).ok()?));
+            point.into_iter().for_each(|slot| *slot = Some(&frames[..]));
+        }
         let (mut present, mut missing) = (Vec::new(), Vec::new());
         for point in block.points() {
-            match self.kept.iter().find(|(number, _)| *number == block.first + u64::from(point)) {
-                Some((_, frames)) => present.push((point, &frames[..])),
+            match kept[usize::from(point)] {
+                Some(frames) => present.push((point, frames)),
                 None => missing.push(point),
             }
+        }
+        if parity.len() < missing.len() * block.width {
+            return None;
         }
         let sources = block.mend(&present, &missing, parity)?;
         self.parity = None;
@@ -181,21 +189,24 @@ impl Block {
         if columns.iter().any(|stand_ins| stand_ins.len() < missing.len()) {
             return None;
         }
-        let mut sources = vec![Vec::new(); missing.len()];
+        let mut sources: Vec<_> =
+            missing.iter().map(|_| Vec::with_capacity(self.width * SHARD_BYTES)).collect();
         // Neighbouring columns mostly have the same rows, and so share their weights.
-        let (mut weighed, mut weights) = (Vec::new(), Vec::new());
+        let (mut weighed, mut weights, mut known) = (Vec::new(), Vec::new(), Subsets::default());
         for (column, stand_ins) in columns.iter().enumerate().filter(|_| !missing.is_empty()) {
-            let (points, known): (Vec<_>, Vec<_>) = (present.iter())
-                .map(|&(point, frames)| (point, shard(frames, column)))
-                .chain(stand_ins[..missing.len()].iter().map(|&(point, shard)| (point, *shard)))
-                .unzip();
-            if points != weighed {
-                let basis = Points::new(&points);
+            let rows = stand_ins[..missing.len()].iter().map(|(point, _)| *point);
+            if !rows.clone().eq(weighed.iter().copied()) {
+                weighed = rows.clone().collect();
+                let basis =
+                    Points::new(&present.iter().map(|(point, _)| *point).chain(rows).collect::<Vec<_>>());
                 weights = missing.iter().map(|&point| basis.weights_at(point)).collect();
-                weighed = points;
             }
+            known.load(present.len() + missing.len(), |at| match present.get(at) {
+                Some((_, frames)) => shard(frames, column),
+                None => *stand_ins[at - present.len()].1,
+            });
             for (source, weights) in sources.iter_mut().zip(&weights) {
-                source.extend_from_slice(&weights.apply(&known));
+                source.extend_from_slice(&known.weigh(weights));
             }
         }
         Some(sources)
