@@ -63,7 +63,7 @@ class Database:
     def standbys(self) -> list[str]:
         """The state of each standby. It ends the benchmark unless one is synchronous."""
         states = self.sql("SELECT sync_state FROM pg_stat_replication WHERE state = 'streaming'").split()
-        if "sync" not in states:
+        if "quorum" not in states:
             raise SystemExit("the primary has no synchronous standby")
         return states
 

@@ -1,4 +1,6 @@
-"""Runs three PostgreSQL nodes under Patroni and etcd, for tests, and injects faults into them.
+"""Runs a sharded ledger on three nodes, for tests, and injects faults into them.
+
+Each shard is a Patroni cluster with a member on every node, and each node leads one shard.
 
 Patroni's and etcd's ports take no password, so use other machines only on a network that you trust.
 """
@@ -11,21 +13,23 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import edges
-from nodes import POSTGRES, USER, Cluster, ClusterError, Node, Settings, postgres_programs, retry
+from nodes import HERE, USER, Cluster, ClusterError, Member, Node, Settings, Shard, retry
 from processes import Service, stat
 
-HERE = Path(__file__).resolve().parent
 START_SECONDS = 180
-# Patroni 4 renamed the role.
-PRIMARY = ("master", "primary")
+# What bin/larkwire-guard writes once a standby's word counts.
+CAUGHT_UP = """
+    SELECT pg_read_file('larkwire.caught-up', 0, 64, true) = extract(epoch FROM pg_postmaster_start_time())::text
+"""
 
 FAULTS: dict[str, tuple[str, Callable[[Node], object]]] = {
-    "kill": ("SIGKILL the node's Patroni and PostgreSQL", lambda node: node.patroni.kill()),
-    "pause": ("SIGSTOP them", lambda node: node.patroni.pause()),
-    "resume": ("SIGCONT them", lambda node: node.patroni.resume()),
+    "kill": ("SIGKILL the node's Patronis and PostgreSQL servers", lambda node: node.patronis().kill()),
+    "pause": ("SIGSTOP them", lambda node: node.patronis().pause()),
+    "resume": ("SIGCONT them", lambda node: node.patronis().resume()),
     "cut": ("cut the node off from edges, replicas and etcd", lambda node: node.cut_mark.touch()),
     "heal": ("end the cut", lambda node: node.cut_mark.unlink(missing_ok=True)),
     "wipe": ("empty a killed node's disk", Node.wipe),
@@ -50,21 +54,25 @@ def parser() -> argparse.ArgumentParser:
     verbs = top.add_subparsers(dest="verb", required=True, metavar="VERB")
 
     start = verbs.add_parser("up", help="start the cluster, wait until it is healthy and print its URL")
+    start.add_argument("--shards", type=int, choices=range(1, 13), default=1, metavar="N", help="default: 1")
     start.add_argument("--edges", type=int, default=0, help="also start this many edges and a demo backend")
     start.add_argument("--larkwire", type=Path, default=HERE / "../../../target/release/larkwire", help="its path")
     start.add_argument("--hosts", help="three machines' IP addresses, with commas; run `up` on each at once")
     start.add_argument("--node", type=int, choices=range(3), help="which of --hosts this machine is")
     start.add_argument("--direct", action="store_true", help="no relay on loopback: faster, but no `cut`")
-    start.add_argument("--disk-mb", type=int, help="keep each node on a tmpfs of this size (needs root)")
+    start.add_argument("--disk-mb", type=int, help="keep each node on a tmpfs of this size a shard (needs root)")
     start.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a PostgreSQL setting")
     start.add_argument("--owner", type=int, metavar="PID", help="stop the cluster when this process exits")
     down_verb = verbs.add_parser("down", help="kill all that `up` started here")
     down_verb.add_argument("--after", type=int, metavar="PID", help="first wait for this process to exit")
 
-    verbs.add_parser("url", help="print the URL for --ledger")
-    verbs.add_parser("primary", help="print the primary's number")
-    verbs.add_parser("synchronous", help="print the synchronous standby's number")
-    healthy = verbs.add_parser("healthy", help="succeed if two standbys stream and one can be promoted")
+    for name, description in (
+        ("url", "print the value for --ledger: every shard's URL, or one's"),
+        ("primary", "print the number of the node that leads a shard, by default the first"),
+        ("synchronous", "print the number of a standby that its commits can wait for"),
+    ):
+        verbs.add_parser(name, help=description).add_argument("--shard", type=int)
+    healthy = verbs.add_parser("healthy", help="succeed if any one node could be lost, and primaries are spread")
     healthy.add_argument("--wait", type=float, default=0, metavar="SECONDS")
     restart = verbs.add_parser("start", help="start a killed node")
     restart.add_argument("node", type=int, choices=range(3))
@@ -86,11 +94,11 @@ def run(args: argparse.Namespace, folder: Path) -> None:
                 time.sleep(0.5)
             down(cluster)
         case "url":
-            print(cluster.url())
+            print(cluster.url() if args.shard is None else chosen_shard(cluster, args).url())
         case "primary":
-            print(primary(cluster).index)
+            print(primary(chosen_shard(cluster, args)).node.index)
         case "synchronous":
-            print(synchronous(cluster).index)
+            print(synchronous(chosen_shard(cluster, args))[0].node.index)
         case "healthy":
             retry(lambda: check_health(cluster), args.wait)
         case _ if args.node not in cluster.settings.local:
@@ -103,6 +111,12 @@ def run(args: argparse.Namespace, folder: Path) -> None:
             Node(cluster, args.node).start(args.clock_offset)
         case fault:
             FAULTS[fault][1](Node(cluster, args.node))
+
+
+def chosen_shard(cluster: Cluster, args: argparse.Namespace) -> Shard:
+    if (index := args.shard or 0) not in range(cluster.settings.shards):
+        raise ClusterError(f"--shard takes 0 to {cluster.settings.shards - 1}")
+    return Shard(cluster, index)
 
 
 def create(folder: Path, args: argparse.Namespace) -> Cluster:
@@ -126,7 +140,7 @@ def create(folder: Path, args: argparse.Namespace) -> Cluster:
             raise ClusterError(f"the user {USER} cannot reach {folder}; choose a folder under /tmp or /var/tmp")
     relayed = not (args.hosts or args.direct)
     parameters = dict(setting.split("=", 1) for setting in args.set)
-    settings = Settings(hosts, local, password or secrets.token_hex(12), relayed, args.disk_mb, parameters)
+    settings = Settings(hosts, local, args.shards, password or secrets.token_hex(12), relayed, args.disk_mb, parameters)
     cluster = Cluster(folder, settings)
     cluster.save()
     return cluster
@@ -146,10 +160,10 @@ def up(cluster: Cluster, args: argparse.Namespace) -> None:
             node.start_etcd()
         for node in cluster.local_nodes():
             retry(node.check_etcd, START_SECONDS)
-        for node in cluster.local_nodes():
-            node.start()
+        start_members(cluster)
         retry(lambda: check_health(cluster), START_SECONDS)
-        retry(lambda: create_database(cluster), START_SECONDS)
+        for shard in cluster.shards():
+            retry(partial(create_database, shard), START_SECONDS)
         print(cluster.url())
         if args.edges:
             print(f"Send phones with: {edges.start(cluster, args.larkwire.resolve(), args.edges)}")
@@ -158,10 +172,25 @@ def up(cluster: Cluster, args: argparse.Namespace) -> None:
         raise
 
 
+def start_members(cluster: Cluster) -> None:
+    """A new shard is led by the member that starts first."""
+    for node in cluster.local_nodes():
+        if not node.patronis().processes():
+            node.link_programs(None)
+    members = [member for node in cluster.local_nodes() for member in node.members()]
+    for member in members:
+        if member.data.exists() or member == Shard(cluster, member.shard).preferred():
+            member.start()
+    for member in members:
+        if not member.data.exists():
+            retry(partial(primary, Shard(cluster, member.shard)), START_SECONDS)
+        member.start()
+
+
 def down(cluster: Cluster) -> None:
     edges.stop(cluster)
     for node in cluster.local_nodes():
-        node.patroni.kill()
+        node.patronis().kill()
         node.etcd.kill()
         if node.disk.is_mount():
             subprocess.run(["umount", node.disk], check=True)
@@ -170,42 +199,38 @@ def down(cluster: Cluster) -> None:
         watch.kill()
 
 
-def primary(cluster: Cluster) -> Node:
+def primary(shard: Shard) -> Member:
     # A deposed primary can take a moment to notice. Its successor has a later timeline.
-    statuses = [(node, node.status()) for node in cluster.nodes()]
-    found = [(status.get("timeline", 0), node) for node, status in statuses if status.get("role") in PRIMARY]
+    statuses = [(member, member.status()) for member in shard.members()]
+    found = [(status.get("timeline", 0), member) for member, status in statuses if status.get("role") == "primary"]
     if not found:
-        raise ClusterError(f"there is no primary; the logs are in {cluster.folder}")
+        raise ClusterError(f"shard {shard.index} has no primary; the logs are in {shard.cluster.folder}")
     return max(found, key=lambda pair: pair[0])[1]
 
 
-def synchronous(cluster: Cluster) -> Node:
-    """The standby that Patroni has recorded as fit for promotion."""
-    for node in cluster.nodes():
-        if node.status("synchronous"):
-            return node
-    raise ClusterError(f"there is no synchronous standby; the logs are in {cluster.folder}")
+def synchronous(shard: Shard) -> list[Member]:
+    """The standbys that Patroni has recorded as voters."""
+    if voters := [member for member in shard.members() if member.status("quorum")]:
+        return voters
+    raise ClusterError(f"shard {shard.index} has no synchronous standby; the logs are in {shard.cluster.folder}")
 
 
 def check_health(cluster: Cluster) -> None:
-    replicas = primary(cluster).status().get("replication", [])
-    streaming = {row["application_name"]: row["sync_state"] for row in replicas if row["state"] == "streaming"}
-    if sum(node.name in streaming for node in cluster.nodes() if node.status()) != 2:
-        raise ClusterError(f"only {sorted(streaming)} are streaming; the logs are in {cluster.folder}")
-    if streaming.get(synchronous(cluster).name) != "sync":
-        raise ClusterError("the synchronous standby is changing")
+    for shard in cluster.shards():
+        leader = primary(shard)
+        replicas = leader.status().get("replication", [])
+        streaming = {row["application_name"] for row in replicas if row["sync_state"] == "quorum"}
+        voters = [member for member in synchronous(shard) if member.node.name in streaming]
+        if len(ready := [member.node.name for member in voters if member.sql(CAUGHT_UP) == "t"]) != 2:
+            raise ClusterError(f"of shard {shard.index}, only {ready} have caught up; the logs are in {cluster.folder}")
+        if cluster.settings.shards > 1 and leader != shard.preferred():
+            raise ClusterError(f"{shard.preferred().node.name} has yet to take shard {shard.index} back")
 
 
-def create_database(cluster: Cluster) -> None:
-    script = f"""
-        SELECT $$CREATE ROLE larkwire LOGIN PASSWORD '{cluster.settings.password}'$$
+def create_database(shard: Shard) -> None:
+    primary(shard).sql(f"""
+        SELECT $$CREATE ROLE larkwire LOGIN PASSWORD '{shard.cluster.settings.password}'$$
         WHERE to_regrole('larkwire') IS NULL \\gexec
         SELECT 'CREATE DATABASE larkwire OWNER larkwire'
         WHERE NOT EXISTS (SELECT FROM pg_database WHERE datname = 'larkwire') \\gexec
-    """
-    address = f"host={primary(cluster).host} port={POSTGRES} user=postgres"
-    command = [str(postgres_programs() / "psql"), "-qX", "-v", "ON_ERROR_STOP=1", address]
-    env = {"PGPASSWORD": cluster.settings.password}
-    result = subprocess.run(command, input=script, env=env, text=True, capture_output=True, check=False)
-    if result.returncode != 0:
-        raise ClusterError(result.stderr)
+    """)

@@ -1,13 +1,22 @@
 #!/bin/sh
-# Installs what `cluster` and the PostgreSQL tests need, from Debian's packages.
+# Installs what `cluster` and the PostgreSQL tests need: PostgreSQL and etcd from Debian, and Patroni 4 from PyPI.
 set -eu
-packages="postgresql patroni python3-etcd etcd-server libfaketime"
-# shellcheck disable=SC2086
-if [ "$(dpkg-query -W -f '${db:Status-Status}\n' $packages 2>/dev/null | grep -cx installed)" = 5 ]; then
-    exit 0
-fi
+requirements=$(dirname "$0")/requirements.txt
+patroni=${LARKWIRE_PATRONI:-/opt/larkwire-patroni}
 sudo=$([ "$(id -u)" = 0 ] || echo sudo)
-$sudo apt-get -o DPkg::Lock::Timeout=300 update -qq
+
+packages="postgresql etcd-server libfaketime python3-venv"
 # shellcheck disable=SC2086
-$sudo env DEBIAN_FRONTEND=noninteractive \
-    apt-get -o DPkg::Lock::Timeout=300 install -qy --no-install-recommends $packages
+if [ "$(dpkg-query -W -f '${db:Status-Status}\n' $packages 2>/dev/null | grep -cx installed)" != 4 ]; then
+    $sudo apt-get -o DPkg::Lock::Timeout=300 update -qq
+    # shellcheck disable=SC2086
+    $sudo env DEBIAN_FRONTEND=noninteractive \
+        apt-get -o DPkg::Lock::Timeout=300 install -qy --no-install-recommends $packages
+fi
+
+if ! cmp -s "$requirements" "$patroni/requirements.txt"; then
+    # The system's Python, since the user postgres has to be able to run it.
+    $sudo /usr/bin/python3 -m venv "$patroni"
+    $sudo "$patroni/bin/pip" install --quiet --disable-pip-version-check --requirement "$requirements"
+    $sudo cp "$requirements" "$patroni/requirements.txt"
+fi

@@ -1,11 +1,12 @@
-"""The nodes of a test cluster: their addresses, settings and disks."""
+"""The nodes of a test cluster: their addresses, settings and disks.
+
+A node is a machine. It runs etcd, and one member of each shard: a Patroni with its PostgreSQL.
+"""
 
 import errno
-import functools
 import http.client
 import json
 import os
-import re
 import shlex
 import shutil
 import subprocess
@@ -16,8 +17,11 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
-from processes import Service
+from processes import Group, Service
 
+HERE = Path(__file__).resolve().parent
+PATRONI = Path(os.environ.get("LARKWIRE_PATRONI", "/opt/larkwire-patroni")) / "bin"
+# Each further shard takes the next port after the first two.
 POSTGRES, REST, ETCD, ETCD_PEER = 15432, 18008, 12379, 12380
 # On one machine a relay takes each of the first three ports, and the server listens this much higher.
 BEHIND_RELAY = 100
@@ -37,6 +41,7 @@ class Settings:
 
     hosts: list[str]
     local: list[int]
+    shards: int
     password: str
     relayed: bool
     disk_mb: int | None
@@ -64,9 +69,28 @@ class Cluster:
     def local_nodes(self) -> list["Node"]:
         return [Node(self, index) for index in self.settings.local]
 
+    def shards(self) -> list["Shard"]:
+        return [Shard(self, index) for index in range(self.settings.shards)]
+
     def url(self) -> str:
-        hosts = ",".join(f"{host}:{POSTGRES}" for host in self.settings.hosts)
-        return f"postgres://larkwire:{self.settings.password}@{hosts}/larkwire?sslmode=disable"
+        return " ".join(shard.url() for shard in self.shards())
+
+
+@dataclass(frozen=True)
+class Shard:
+    cluster: Cluster
+    index: int
+
+    def members(self) -> list["Member"]:
+        return [Member(node, self.index) for node in self.cluster.nodes()]
+
+    def preferred(self) -> "Member":
+        """The member that leads whenever it can."""
+        return self.members()[self.index % len(self.members())]
+
+    def url(self) -> str:
+        hosts = ",".join(member.address(POSTGRES) for member in self.members())
+        return f"postgres://larkwire:{self.cluster.settings.password}@{hosts}/larkwire?sslmode=disable"
 
 
 @dataclass(frozen=True)
@@ -96,25 +120,28 @@ class Node:
         return self.folder / "cut"
 
     @property
-    def patroni(self) -> Service:
-        return Service(self.folder / "patroni")
-
-    @property
     def etcd(self) -> Service:
         return Service(self.folder / "etcd")
+
+    def members(self) -> list["Member"]:
+        return [Member(self, shard) for shard in range(self.cluster.settings.shards)]
+
+    def patronis(self) -> Group:
+        return Group([member.patroni for member in self.members()])
 
     def listen(self, port: int) -> str:
         return f"{self.host}:{port + BEHIND_RELAY * self.cluster.settings.relayed}"
 
     def prepare(self) -> None:
-        for folder in (self.folder, self.disk, self.folder / "conf"):
+        for folder in (self.folder, self.disk):
             folder.mkdir(exist_ok=True)
         if (size := self.cluster.settings.disk_mb) and not self.disk.is_mount():
-            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}m", "tmpfs", self.disk], check=True)
-        shutil.copy(Path(__file__).with_name("patroni.yml"), self.folder / "conf/1-ledger.yml")
-        write_private(self.folder / "conf/2-node.yml", self.patroni_settings())
+            option = f"size={size * self.cluster.settings.shards}m"
+            subprocess.run(["mount", "-t", "tmpfs", "-o", option, "tmpfs", self.disk], check=True)
+        for member in self.members():
+            member.write_settings()
         self.cut_mark.unlink(missing_ok=True)
-        for path in (self.folder, self.disk, self.folder / "conf", *self.folder.glob("conf/*")):
+        for path in (self.folder, self.disk, *self.folder.glob("conf*"), *self.folder.glob("conf*/*")):
             if USER:
                 shutil.chown(path, USER, USER)
 
@@ -129,14 +156,13 @@ class Node:
             "listen-client-urls": f"http://{self.listen(ETCD)}",
             "advertise-client-urls": f"http://{self.host}:{ETCD}",
         }
-        if etcd_api() == "etcd":
-            flags["enable-v2"] = "true"
         self.etcd.start([program("etcd"), *(f"--{name}={value}" for name, value in flags.items())], USER)
 
     def start(self, clock_offset: str | None = None) -> None:
-        self.link_programs(clock_offset)
-        env = {"HOME": str(self.folder), "no_proxy": "*"}
-        self.patroni.start([program("patroni"), str(self.folder / "conf")], USER, env)
+        if not self.patronis().processes():
+            self.link_programs(clock_offset)
+        for member in self.members():
+            member.start()
 
     def link_programs(self, clock_offset: str | None) -> None:
         """Gives Patroni a folder of programs in which only PostgreSQL has the offset: it breaks Python's sleep."""
@@ -145,6 +171,8 @@ class Node:
         folder.mkdir()
         for path in programs.iterdir():
             (folder / path.name).symlink_to(path)
+        for path in HERE.glob("bin/larkwire-*"):
+            shutil.copy(path, folder)
         if clock_offset:
             library = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"), None)
             if not library:
@@ -155,34 +183,33 @@ class Node:
             wrapper.write_text(f'#!/bin/sh\nexec env {shlex.join([*settings, str(programs / "postgres")])} "$@"\n')
             wrapper.chmod(0o755)
 
-    def status(self, check: str = "patroni") -> dict[str, Any]:
-        """Patroni's own word on the node, or nothing if it is silent or fails the health check."""
-        return fetch(f"http://{self.host}:{REST}/{check}")
-
     def check_etcd(self) -> None:
         """Patroni exits if it meets an etcd that has yet to agree on its version."""
         if not fetch(f"http://{self.listen(ETCD)}/version").get("etcdcluster", "").startswith("3"):
             raise ClusterError(f"etcd has no quorum; see {self.folder}/etcd.log")
 
     def wipe(self) -> None:
-        if self.patroni.processes():
+        if self.patronis().processes():
             raise ClusterError(f"{self.name} is running; kill it first")
-        remove(self.disk / "data")
+        for member in self.members():
+            remove(member.data)
 
     def save_disk(self) -> None:
         """Copies the disk as a power cut would leave it."""
-        remove(self.folder / "saved")
-        self.patroni.pause()
+        saved = self.folder / "saved"
+        remove(saved)
+        saved.mkdir()
+        self.patronis().pause()
         try:
-            subprocess.run(["cp", "-a", self.disk / "data", self.folder / "saved"], check=True)
+            subprocess.run(["cp", "-a", *(member.data for member in self.members()), saved], check=True)
         finally:
-            self.patroni.resume()
+            self.patronis().resume()
 
     def restore_disk(self) -> None:
         if not (self.folder / "saved").exists():
             raise ClusterError(f"{self.name} has no saved disk; run `save` first")
         self.wipe()
-        subprocess.run(["cp", "-a", self.folder / "saved", self.disk / "data"], check=True)
+        subprocess.run(["cp", "-a", *self.folder.glob("saved/*"), self.disk], check=True)
 
     def fill_disk(self) -> None:
         if not self.disk.is_mount():
@@ -198,24 +225,76 @@ class Node:
     def free_disk(self) -> None:
         (self.disk / "filler").unlink(missing_ok=True)
 
-    def patroni_settings(self) -> dict[str, Any]:
-        settings = self.cluster.settings
+
+@dataclass(frozen=True)
+class Member:
+    """One shard's Patroni and PostgreSQL on one node."""
+
+    node: Node
+    shard: int
+
+    def own(self, name: str) -> str:
+        return f"{name}-{self.shard}" if self.shard else name
+
+    @property
+    def patroni(self) -> Service:
+        return Service(self.node.folder / self.own("patroni"))
+
+    @property
+    def data(self) -> Path:
+        return self.node.disk / self.own("data")
+
+    @property
+    def conf(self) -> Path:
+        return self.node.folder / self.own("conf")
+
+    def address(self, port: int) -> str:
+        return f"{self.node.host}:{port + self.shard}"
+
+    def start(self) -> None:
+        path = os.pathsep.join([str(self.node.folder / "bin"), str(PATRONI), os.defpath])
+        env = {"HOME": str(self.node.folder), "no_proxy": "*", "PATH": path}
+        self.patroni.start([program(str(PATRONI / "patroni")), str(self.conf)], USER, env)
+
+    def status(self, check: str = "patroni") -> dict[str, Any]:
+        """Patroni's own word on the member, or nothing if it is silent or fails the health check."""
+        return fetch(f"http://{self.address(REST)}/{check}")
+
+    def sql(self, script: str) -> str:
+        address = f"postgres://postgres@{self.address(POSTGRES)}/postgres?connect_timeout=2"
+        command = [str(postgres_programs() / "psql"), "-qXAt", "-v", "ON_ERROR_STOP=1", address]
+        env = {"PGPASSWORD": self.node.cluster.settings.password}
+        result = subprocess.run(command, input=script, env=env, text=True, capture_output=True, check=False)
+        if result.returncode != 0:
+            raise ClusterError(result.stderr)
+        return result.stdout.strip()
+
+    def write_settings(self) -> None:
+        self.conf.mkdir(exist_ok=True)
+        shutil.copy(HERE / "patroni.yml", self.conf / "1-ledger.yml")
+        write_private(self.conf / "2-node.yml", self.settings())
+
+    def settings(self) -> dict[str, Any]:
+        node, settings = self.node, self.node.cluster.settings
         # Behind a relay a node has one way to etcd, so that the relay knows whose traffic it is.
-        etcd_hosts = [self.host] if settings.relayed else settings.hosts
+        etcd_hosts = [node.host] if settings.relayed else settings.hosts
         account = {"password": settings.password}
         parameters = {"unix_socket_directories": "", "dynamic_shared_memory_type": "mmap"}
         if settings.disk_mb:
             parameters |= {"max_wal_size": f"{settings.disk_mb // 4}MB"}
+        # One shard is as well off on any machine.
+        preferred = settings.shards > 1 and self == Shard(node.cluster, self.shard).preferred()
         return {
-            "name": self.name,
-            etcd_api(): {"hosts": [f"{host}:{ETCD}" for host in etcd_hosts], "use_proxies": True},
-            "restapi": {"listen": self.listen(REST), "connect_address": f"{self.host}:{REST}"},
+            "scope": self.own("larkwire"),
+            "name": node.name,
+            "tags": {"failover_priority": 2 if preferred else 1},
+            "etcd3": {"hosts": [f"{host}:{ETCD}" for host in etcd_hosts], "use_proxies": True},
+            "restapi": {"listen": node.listen(REST + self.shard), "connect_address": self.address(REST)},
             "postgresql": {
-                "listen": self.listen(POSTGRES),
-                "connect_address": f"{self.host}:{POSTGRES}",
-                "data_dir": str(self.disk / "data"),
-                "bin_dir": str(self.folder / "bin"),
-                "pgpass": str(self.folder / "pgpass"),
+                "listen": node.listen(POSTGRES + self.shard),
+                "connect_address": self.address(POSTGRES),
+                "data_dir": str(self.data),
+                "pgpass": str(node.folder / self.own("pgpass")),
                 "authentication": {
                     "superuser": {"username": "postgres", **account},
                     "replication": {"username": "replicator", **account},
@@ -224,16 +303,6 @@ class Node:
                 "parameters": parameters | settings.parameters,
             },
         }
-
-
-@functools.cache
-def etcd_api() -> str:
-    """Through etcd's v3 API, an older Patroni can wake from a pause and overwrite its successor's leader key.
-
-    The other nodes then rewind to follow it, and lose commits. Through v2 it compares before it writes.
-    """
-    banner = subprocess.run([program("patroni"), "--version"], capture_output=True, text=True, check=True).stdout
-    return "etcd3" if [int(part) for part in re.findall(r"\d+", banner)] >= [3, 0, 4] else "etcd"
 
 
 def fetch(url: str) -> dict[str, Any]:
@@ -253,7 +322,7 @@ def postgres_programs() -> Path:
 def program(name: str) -> str:
     if found := shutil.which(name):
         return found
-    raise ClusterError(f"{name} is not installed; run {Path(__file__).with_name('install.sh')}")
+    raise ClusterError(f"{name} is not installed; run {HERE / 'install.sh'}")
 
 
 def retry(action: Callable[[], T], seconds: float) -> T:

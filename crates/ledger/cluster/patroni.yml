@@ -1,12 +1,9 @@
-# Patroni settings for a Larkwire ledger on three or more machines. The tests run on this very file.
+# Patroni 4 settings for one shard of a Larkwire ledger, on three or more machines. The tests run on this very file.
 #
-# Give Patroni a folder that holds it and a second file, later in the alphabet, with what is particular
-# to the node: `name`, `etcd3`, `restapi`, and under `postgresql` the addresses, folders, passwords, TLS
-# files, `pg_hba` and `shared_buffers`. docs/ledger.md has an example.
-#
-# Before Patroni 3.0.4 (Debian 12 has 3.0.2), write `etcd`, not `etcd3`, and run etcd with --enable-v2.
-# With `etcd3`, a paused primary can take the leader key back when it wakes, and commits are lost.
-# The v2 API needs the etcd machines' clocks to agree, so prefer a later Patroni.
+# Give Patroni a folder that holds it and a second file, later in the alphabet, with what is particular to the node:
+# `scope`, `name`, `tags`, `etcd3`, `restapi`, and under `postgresql` the addresses, folders, passwords, TLS files,
+# `pg_hba` and `shared_buffers`. Set no `bin_dir`: PATH must hold the programs in bin/, Patroni's Python and
+# PostgreSQL's programs. docs/ledger.md has an example.
 scope: larkwire
 
 bootstrap:
@@ -20,33 +17,31 @@ bootstrap:
   post_bootstrap: >-
     psql -Xc "COPY (VALUES ('synchronous_standby_names = nobody')) TO PROGRAM 'cat >> postgresql.base.conf'"
   dcs:
-    # A commit waits for a standby, even while there is none, and only that standby can be promoted.
-    synchronous_mode: true
+    # A commit waits for any one standby, even while there is none.
+    synchronous_mode: quorum
     synchronous_mode_strict: true
     check_timeline: true
 
     # A lost primary is replaced about `ttl` seconds later. Keep loop_wait + 2 * retry_timeout <= ttl.
     ttl: 20
-    loop_wait: 2
+    loop_wait: 1
     retry_timeout: 8
-    primary_start_timeout: 15
+    # A primary that has stopped may return with another disk. At any other value, Patroni restarts it unchecked.
+    primary_start_timeout: 0
     # The default, 1 MB, is a few milliseconds of writes at peak, and could rule out the only candidate.
     maximum_lag_on_failover: 67108864
 
     postgresql:
       use_slots: true
       use_pg_rewind: true
-      remove_data_directory_on_rewind_failure: true
-      remove_data_directory_on_diverged_timelines: true
       parameters:
         synchronous_commit: "on"
         # An edge holds one connection, and can leave one more behind while commits are stalled.
         max_connections: 1000
-        # Commits stall for this long when the synchronous standby falls silent.
         wal_sender_timeout: 6s
         wal_receiver_timeout: 6s
         wal_retrieve_retry_interval: 1s
-        # How far behind a returning node can be and still catch up without `patronictl reinit`.
+        # How far behind a returning node can be and still catch up without a fresh copy.
         wal_keep_size: 4GB
         max_slot_wal_keep_size: 64GB
         # Keys are random, so each checkpoint is followed by a copy of nearly every index page in the WAL.
@@ -58,5 +53,13 @@ bootstrap:
         autovacuum_naptime: 5s
 
 postgresql:
+  # These keep a node with an old or empty disk from leading. Each program says how.
+  pre_promote: larkwire-guard promote
+  callbacks:
+    on_start: larkwire-guard follow
+    on_restart: larkwire-guard follow
+    on_role_change: larkwire-guard follow
+  bin_name:
+    postgres: larkwire-postgres
   basebackup:
     checkpoint: fast

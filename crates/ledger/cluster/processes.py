@@ -71,21 +71,35 @@ class Service:
             family.extend(pid for pid, found in table.items() if found.parent == parent)
         return family
 
+    def kill(self) -> None:
+        Group([self]).kill()
+
+
+@dataclass(frozen=True)
+class Group:
+    """Services that fail together, as those of one machine do."""
+
+    services: Sequence[Service]
+
+    def processes(self) -> list[int]:
+        """All but the keepers, which end by themselves."""
+        return [pid for service in self.services for pid in service.processes()[1:]]
+
     def pause(self) -> None:
         """Stops every process, those forked meanwhile too."""
         stopped: set[int] = set()
-        while running := [pid for pid in self.processes()[1:] if pid not in stopped]:
+        while running := [pid for pid in self.processes() if pid not in stopped]:
             send(running, signal.SIGSTOP)
             stopped.update(running)
 
     def resume(self) -> None:
-        send(self.processes()[1:], signal.SIGCONT)
+        send(self.processes(), signal.SIGCONT)
 
     def kill(self) -> None:
         """Ends all processes at one instant, so that none sees another die."""
         self.pause()
-        while family := self.processes():
-            send(family[1:], signal.SIGKILL)
+        while any(service.processes() for service in self.services):
+            send(self.processes(), signal.SIGKILL)
             time.sleep(0.02)
 
 

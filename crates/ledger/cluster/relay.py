@@ -45,10 +45,11 @@ async def relay(node: Node, port: int, reader: asyncio.StreamReader, writer: asy
 
 
 async def main(cluster: Cluster) -> None:
+    ports = [ETCD, *(port + shard.index for shard in cluster.shards() for port in (POSTGRES, REST))]
     servers = [
         await asyncio.start_server(functools.partial(relay, node, port), node.host, port, backlog=1024)
         for node in cluster.nodes()
-        for port in (POSTGRES, REST, ETCD)
+        for port in ports
     ]
     await asyncio.gather(*(server.serve_forever() for server in servers))
 
