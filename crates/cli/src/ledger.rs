@@ -45,6 +45,9 @@ enum Command {
         /// Draw a new one. Do this after restoring a backup, before any edge connects
         #[arg(long)]
         change: bool,
+        /// After commits were lost, let third-party clients pay again. Their retries of lost keys then run twice
+        #[arg(long, conflicts_with = "change")]
+        accept_loss: bool,
     },
     /// Commit many edges' work together. Run one beside each PostgreSQL server; the edges find it by themselves
     Gather {
@@ -137,9 +140,13 @@ async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<Vec<Str
             operator.resolve(&claim, resolution).await.with_context(|| format!("cannot settle {key}"))?;
             vec![pick(json!({ "key": key, "ran": resolve.ran }), format!("Settled {key}: it {outcome}."))]
         }
-        Command::Identity { change } => {
+        Command::Identity { change, accept_loss } => {
             let mut operator = open().await?;
-            let stamp = if change { operator.change_identity().await? } else { operator.stamp().await? };
+            let stamp = match (change, accept_loss) {
+                (true, _) => operator.change_identity().await?,
+                (_, true) => operator.accept_loss().await?,
+                _ => operator.stamp().await?,
+            };
             let identity = format!("{:016x}", stamp.ledger);
             vec![pick(json!({ "identity": identity, "clock": stamp.time }), identity)]
         }

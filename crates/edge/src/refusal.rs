@@ -47,6 +47,7 @@ refusals! {
     LEDGER_DOWN: Unavailable, 503, "ledger_down", "The key cannot be checked now. This attempt was not processed.";
 
     WRONG_LEDGER: Stale, 412, "wrong_ledger", "This request began on another ledger, so its outcome cannot be checked.";
+    MAY_BE_LOST: Stale, 412, "may_be_lost", "The ledger has lost keys, and this may be one of them, so its outcome cannot be checked.";
     TOO_OLD: Stale, 412, "too_old", "This request began before the oldest key on record, so its outcome cannot be checked.";
     MISMATCH: Mismatch, 422, "mismatch", "This key was used with another method, path, query or body. That request may have run: ask for its status before paying with a new key.";
     TAKEN: Taken, 403, "taken", "This key is in use under other credentials. If that request was yours, it may have run.";

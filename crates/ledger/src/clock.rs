@@ -32,6 +32,8 @@ pub(crate) struct View {
     pub(crate) clock: Clock,
     /// The time on the store's machine.
     pub(crate) wall: i64,
+    /// When commits were last found to be lost, unless an operator has accepted that.
+    pub(crate) lost_at: Option<i64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +53,11 @@ impl View {
     /// Whether a key that was first tried after `stamp` may have expired since.
     pub(crate) fn may_have_expired(&self, stamp: Stamp) -> bool {
         i128::from(stamp.time) * 1000 < i128::from(self.clock.horizon)
+    }
+
+    /// Whether a key of unknown age may be among lost commits. They would all have expired in the end.
+    pub(crate) fn may_have_lost_keys(&self) -> bool {
+        self.lost_at.is_some_and(|at| at >= self.clock.horizon)
     }
 
     pub(crate) fn is_silent(&self, last_heard: Option<i64>) -> bool {
@@ -91,7 +98,7 @@ mod tests {
 
     fn after(walls: impl IntoIterator<Item = i64>, retention: Duration, mut clock: Clock) -> Clock {
         for wall in walls {
-            clock = View { identity: 1, clock, wall }.tick(retention).unwrap_or(clock);
+            clock = View { identity: 1, clock, wall, lost_at: None }.tick(retention).unwrap_or(clock);
         }
         clock
     }
@@ -111,7 +118,9 @@ mod tests {
         let clock = after([START + 365 * millis(DAY)], DAY, FRESH);
         assert_eq!(clock.now, START + MAX_STEP);
         assert!(clock.horizon <= START - millis(DAY));
-        assert!(!View { identity: 1, clock, wall: 0 }.is_silent(Some(START - millis(HEARTBEAT))));
+        assert!(
+            !View { identity: 1, clock, wall: 0, lost_at: None }.is_silent(Some(START - millis(HEARTBEAT)))
+        );
     }
 
     #[test]
@@ -123,7 +132,7 @@ mod tests {
     #[test]
     fn a_longer_retention_does_not_vouch_for_keys_already_expired() {
         let short = after([START + 1000], Duration::from_secs(60), FRESH);
-        let view = View { identity: 1, clock: after([START + 2000], DAY, short), wall: 0 };
+        let view = View { identity: 1, clock: after([START + 2000], DAY, short), wall: 0, lost_at: None };
         assert!(view.may_have_expired(Stamp { ledger: 1, time: view.stamp().time - 120 }));
         assert!(!view.may_have_expired(Stamp { ledger: 1, time: view.stamp().time - 30 }));
     }

@@ -20,8 +20,11 @@ use crate::{Error, Options};
 /// A gatherer commits a session's batches one after another, but the second can make its way there
 /// meanwhile. On other routes a batch is over by the time that it has been sent.
 const MAX_FLIGHTS: usize = 2;
-/// The pause after the first failed batch. It doubles up to [`HEARTBEAT`].
+/// The pause after the first failed batch. It doubles up to [`LAST_RETRY`].
 const FIRST_RETRY: Duration = Duration::from_millis(20);
+const LAST_RETRY: Duration = Duration::from_millis(500);
+/// A commit takes milliseconds. After this long, work that has a choice of stores should go to another.
+const PROMPT: Duration = Duration::from_millis(400);
 /// The pause between steps of expiry, which leaves most of the session's time to payments.
 const EXPIRY_PAUSE: Duration = Duration::from_millis(10);
 
@@ -95,6 +98,14 @@ impl Driver {
         }
     }
 
+    /// Whether the last batch succeeded, and none has been out for long since.
+    #[expect(dead_code, reason = "nothing has a choice of stores yet")]
+    pub(crate) fn is_prompt(&self) -> bool {
+        let health = self.health.lock();
+        let is_late = health.waiting_since.is_some_and(|since| since.elapsed() > PROMPT);
+        health.view.is_some() && health.failure.is_none() && !is_late
+    }
+
     /// Queues `op` at once, and waits for its commit.
     pub(crate) fn submit(
         &self,
@@ -163,7 +174,7 @@ impl Worker {
                 retry = FIRST_RETRY;
             } else {
                 sleep(retry.mul_f64(rand::random_range(0.5..1.0))).await;
-                retry = (retry * 2).min(HEARTBEAT);
+                retry = (retry * 2).min(LAST_RETRY);
             }
         }
     }

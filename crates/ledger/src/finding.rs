@@ -33,6 +33,8 @@ pub enum Status {
     WrongLedger,
     /// The key is not here, but the stamp is so old that it may have run and expired.
     TooOld,
+    /// The key is not here, but the ledger has lost commits, and no stamp shows that the key is newer.
+    MayBeLost,
 }
 
 /// A [`Status`], and with a doubt the means to take it over.

@@ -265,6 +265,7 @@ fn judge_absence(view: &View, attempt: &Attempt) -> Status {
     match attempt.stamp {
         Some(stamp) if stamp.ledger != view.stamp().ledger => Status::WrongLedger,
         Some(stamp) if view.may_have_expired(stamp) => Status::TooOld,
+        None if view.may_have_lost_keys() => Status::MayBeLost,
         _ => Status::Absent,
     }
 }

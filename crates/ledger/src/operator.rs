@@ -197,6 +197,12 @@ impl Operator {
         Ok(self.session.commit(&[Op::SetIdentity(clock::new_identity())]).await?.0.stamp())
     }
 
+    /// Lets keys with no stamp run again after commits were lost, although a retry of a lost one then runs twice.
+    pub async fn accept_loss(&mut self) -> Result<Stamp, Error> {
+        self.session.accept_loss().await?;
+        self.stamp().await
+    }
+
     async fn scan(&mut self, table: Table, range: RangeInclusive<KeyId>) -> Result<Vec<KeyId>, Error> {
         let mut ids = Vec::new();
         loop {

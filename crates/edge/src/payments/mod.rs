@@ -257,6 +257,7 @@ fn answer(status: Status, keyed: &Keyed) -> Buffered {
         Status::Mismatch => Refusal::MISMATCH,
         Status::Taken => Refusal::TAKEN,
         Status::WrongLedger => Refusal::WRONG_LEDGER,
+        Status::MayBeLost => Refusal::MAY_BE_LOST,
         Status::TooOld => Refusal::TOO_OLD,
     })
 }

@@ -8,7 +8,7 @@
 //! - **Fence.** A batch applies only if its sequence number is the highest yet. One that was given up
 //!   for lost cannot take effect after those that follow it.
 //! - **Witness.** A row that is behind its sender's last confirmed batch shows that the store has lost
-//!   commits. The batch then changes the ledger's identity.
+//!   commits. The batch then changes the ledger's identity, and the store notes the time of that.
 //! - **Heartbeat.** It tells running claims from those in doubt.
 
 mod postgres;
@@ -42,6 +42,8 @@ const SESSION_LIFE: i64 = 30 * 86_400_000;
 pub(crate) struct Session {
     store: Store,
     header: Header,
+    /// The ledger's, in the last answer.
+    identity: Option<i64>,
 }
 
 /// The ledger's state after a batch, and the outcome of each operation.
@@ -78,7 +80,7 @@ impl Session {
             Store::Sqlite(sqlite::Sqlite::new(Path::new(location), if_missing)?)
         };
         let header = Header { session: rand::random(), sequence: 0, confirmed: 0, spare_identity: 0 };
-        Ok(Self { store, header })
+        Ok(Self { store, header, identity: None })
     }
 
     /// Applies `ops`, those on one key in order. After an error they may or may not have been applied,
@@ -109,10 +111,18 @@ impl Session {
             (Ok((view, _)), _) => {
                 if view.identity == header.spare_identity {
                     tracing::error!(
-                        "the ledger has lost commits, so its identity was changed and retries of what it forgot are refused"
+                        "the ledger has lost commits, so keys that may be among them are refused: retries from before now, \
+                         and all keys with no stamp until `larkwire ledger identity --accept-loss`"
                     );
                 }
-                self.header.confirmed = header.sequence;
+                if header.session == self.header.session {
+                    self.header.confirmed = header.sequence;
+                }
+                // A rollback brings back claims that this process is done with. They would look alive for as long as
+                // it reported under the same name.
+                if self.identity.replace(view.identity).is_some_and(|known| known != view.identity) {
+                    self.header = Header { session: rand::random(), confirmed: 0, ..self.header };
+                }
             }
             (Err(_), Store::Postgres(store)) => store.disconnect(),
             (Err(_), Store::Sqlite(_)) => {}
@@ -130,6 +140,14 @@ impl Session {
         match &mut self.store {
             Store::Sqlite(store) => store.scan(table, range, limit),
             Store::Postgres(store) => store.scan(table, range, limit).await,
+        }
+    }
+
+    /// Forgets that commits were lost. It is durable once a later batch is.
+    pub(crate) async fn accept_loss(&mut self) -> Result<(), Error> {
+        match &mut self.store {
+            Store::Sqlite(store) => store.accept_loss(),
+            Store::Postgres(store) => store.accept_loss().await,
         }
     }
 

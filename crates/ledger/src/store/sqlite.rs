@@ -20,6 +20,17 @@ use crate::key::KeyId;
 
 /// "LARK", in the file's header.
 const APPLICATION_ID: i32 = 0x4c41_524b;
+/// When commits were last found to be lost, by the ledger's clock. Programs that know nothing of this table change
+/// the identity then, so a trigger fills it. It is added to a ledger of any format.
+const LOSSES: &str = "
+    BEGIN IMMEDIATE;
+    CREATE TABLE IF NOT EXISTS losses (noticed_at INTEGER NOT NULL) STRICT;
+    CREATE TRIGGER IF NOT EXISTS note_loss AFTER UPDATE OF identity ON ledger BEGIN
+        DELETE FROM losses;
+        INSERT INTO losses VALUES (NEW.now);
+    END;
+    COMMIT;
+";
 const LOCK_RETRY: Duration = Duration::from_micros(500);
 const LOCK_RETRIES: i32 = 4000;
 
@@ -33,6 +44,8 @@ struct Open {
     connection: Connection,
     /// The database, its write-ahead log, and the log's index, which holds the locks.
     files: [Known; 3],
+    /// Whether the disk has failed a call since the log was last emptied.
+    log_is_suspect: bool,
 }
 
 /// A file as it was when SQLite opened it.
@@ -50,9 +63,6 @@ impl Sqlite {
 
     pub(super) fn commit(&mut self, header: &Header, ops: &[Op]) -> Result<(View, Vec<Outcome>), Error> {
         self.with_connection(|db| {
-            // A bare heartbeat is not worth a sync. A tick is: callers keep the stamps that it yields.
-            let idle = ops.is_empty();
-            db.pragma_update(None, "synchronous", if idle { "NORMAL" } else { "FULL" })?;
             let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
             report_in(&tx, header)?;
             let outcomes = ops.iter().map(|op| apply(&tx, header, op)).collect::<Result<_, _>>()?;
@@ -73,6 +83,10 @@ impl Sqlite {
         self.with_connection(|db| db.prepare(&sql)?.query_map(bounds, |row| row.get(0).map(KeyId))?.collect())
     }
 
+    pub(super) fn accept_loss(&mut self) -> Result<(), Error> {
+        self.with_connection(|db| db.execute_batch("DELETE FROM losses"))
+    }
+
     fn with_connection<T>(
         &mut self,
         work: impl FnOnce(&mut Connection) -> rusqlite::Result<T>,
@@ -82,7 +96,17 @@ impl Sqlite {
             closed => closed.insert(Box::new(Open::new(&self.path, self.if_missing)?)),
         };
         open.check_files()?;
-        let result = work(&mut open.connection).map_err(|error| sqlite_error(&self.path, &error))?;
+        let failed = |error| sqlite_error(&self.path, &error);
+        if open.log_is_suspect && !empty_log(&open.connection).map_err(failed)? {
+            let path = self.path.display();
+            return Err(Error::Unavailable(format!(
+                "{path}: after a disk error, a reader keeps the log in use"
+            )));
+        }
+        let result = work(&mut open.connection);
+        open.log_is_suspect =
+            result.as_ref().is_err_and(|error| error.sqlite_error_code() == Some(ErrorCode::SystemIoFailure));
+        let result = result.map_err(failed)?;
         open.check_files()?;
         Ok(result)
     }
@@ -104,9 +128,14 @@ impl Open {
         }
         super::check_format(format)?;
         // A commit then costs one sync. `fullfsync` is what makes that sync real on macOS.
-        let settings =
-            "PRAGMA journal_mode = WAL; PRAGMA fullfsync = ON; PRAGMA journal_size_limit = 67108864";
+        // Heartbeats are synced too: recovery stops at the first frame that a failed sync left unwritten.
+        let settings = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
+            PRAGMA journal_size_limit = 67108864";
         connection.execute_batch(settings).map_err(failed)?;
+        // The first process to open the file takes the log as the page cache shows it, a commit whose sync failed
+        // included. A reader that prevents this shows that another process was first.
+        empty_log(&connection).map_err(failed)?;
+        connection.execute_batch(LOSSES).map_err(failed)?;
         // The side files are made by the first read, beside the file that any links lead to.
         connection.query_row("SELECT count(*) FROM sqlite_schema", [], |_| Ok(())).map_err(failed)?;
         let real = fs::canonicalize(path).map_err(|error| file_error(path, &error))?;
@@ -115,7 +144,7 @@ impl Open {
             name.push(suffix);
             Known::new(name.into())
         };
-        Ok(Self { connection, files: [database, side("-wal")?, side("-shm")?] })
+        Ok(Self { connection, files: [database, side("-wal")?, side("-shm")?], log_is_suspect: false })
     }
 
     /// SQLite goes on using a deleted file, where no other edge would see a claim or a lock.
@@ -124,8 +153,7 @@ impl Open {
         let [database, log, index] = &self.files;
         if database.is_in_place() && index.is_in_place() && !log.path.exists() {
             // The latest commits are now only in this process's descriptor. If this fails, the next call tries again.
-            let _ =
-                self.connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA wal_checkpoint(TRUNCATE)");
+            let _ = empty_log(&self.connection);
         }
         let path = gone.path.display();
         Err(Error::Unusable(format!("{path} was removed or replaced while in use; restart the edge")))
@@ -141,6 +169,13 @@ impl Known {
     fn is_in_place(&self) -> bool {
         fs::metadata(&self.path).is_ok_and(|file| file.ino() == self.inode)
     }
+}
+
+/// Writes the log's content into the database, and starts a new log. Returns false if a reader is in the way.
+///
+/// After a failed sync, Linux goes on showing the pages and never writes them. Only writing them again helps.
+fn empty_log(db: &Connection) -> rusqlite::Result<bool> {
+    db.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0).map(|busy: bool| !busy))
 }
 
 /// Makes an empty file that only its owner can read. SQLite gives its side files the same mode.
@@ -261,9 +296,15 @@ fn read_key(db: &Connection, KeyId(id): KeyId) -> rusqlite::Result<Option<Row>> 
 }
 
 fn view(db: &Connection) -> rusqlite::Result<View> {
-    db.prepare_cached("SELECT identity, now, ticked_at, horizon FROM ledger")?.query_row([], |row| {
+    let sql = "SELECT identity, now, ticked_at, horizon, (SELECT noticed_at FROM losses) FROM ledger";
+    db.prepare_cached(sql)?.query_row([], |row| {
         let clock = Clock { now: row.get(1)?, ticked_at: row.get(2)?, horizon: row.get(3)? };
-        Ok(View { identity: row.get(0)?, clock, wall: clock::millis(clock::unix_time()) })
+        Ok(View {
+            identity: row.get(0)?,
+            clock,
+            wall: clock::millis(clock::unix_time()),
+            lost_at: row.get(4)?,
+        })
     })
 }
 

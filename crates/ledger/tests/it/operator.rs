@@ -125,10 +125,14 @@ async fn after_a_change_of_identity_only_known_keys_are_answered(location: &str)
 
     // The edge has yet to hear of the change, so only the claim's own transaction can catch it.
     assert_eq!(refusal(&ledger, &forgotten).await, Status::WrongLedger);
-    assert_eq!(ledger.status(&attempt("forgotten")).await, Ok(Status::Absent));
+    assert_eq!(refusal(&ledger, &attempt("forgotten")).await, Status::MayBeLost);
     assert_eq!(refusal(&ledger, &known).await, paid());
     assert_eq!(ledger.stamp().unwrap().ledger, new.ledger);
     pay(&ledger, &stamped("fresh", &ledger)).await;
+
+    Operator::open(location).await.unwrap().accept_loss().await.unwrap();
+    assert_eq!(ledger.status(&attempt("forgotten")).await, Ok(Status::Absent));
+    assert_eq!(refusal(&ledger, &forgotten).await, Status::WrongLedger);
 }
 
 async fn an_operator_creates_no_ledger(location: &str) {

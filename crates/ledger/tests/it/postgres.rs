@@ -150,6 +150,8 @@ async fn settings_that_can_lose_a_commit_are_refused() {
         .await
         .unwrap();
     assert_unusable(&server.url(), "synchronous_standby_names").await;
+    server.admin().await.batch_execute("SELECT pg_drop_replication_slot('standby')").await.unwrap();
+    until("the edge commits again", async || ledger.flush().await.is_ok()).await;
 
     server.reload("fsync = off").await;
     let refuses = async || ledger.flush().await.is_err_and(|error| error.to_string().contains("fsync"));

@@ -86,5 +86,10 @@ pub(super) fn outcome(row: &tokio_postgres::Row) -> Option<Outcome> {
 pub(super) fn view(row: &tokio_postgres::Row) -> Option<View> {
     let [identity, now, ticked_at, horizon, wall] =
         row.try_get::<_, Vec<i64>>("results").ok()?.try_into().ok()?;
-    Some(View { identity, clock: Clock { now, ticked_at, horizon }, wall })
+    Some(View {
+        identity,
+        clock: Clock { now, ticked_at, horizon },
+        wall,
+        lost_at: row.try_get("lost_at").ok()?,
+    })
 }

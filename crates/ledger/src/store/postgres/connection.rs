@@ -41,28 +41,22 @@ const SESSION_SETTINGS: &str = "
     SET plan_cache_mode = force_generic_plan;
 ";
 
-/// Backups and logical subscribers stream WAL too, but nobody fails over to them.
-const SERVER_FACTS: &str = "
-    SELECT pg_is_in_recovery() AS standby,
-        current_setting('server_version_num')::integer AS version,
-        current_setting('synchronous_commit') AS synchronous_commit,
-        current_setting('synchronous_standby_names') <> ''
-            OR EXISTS (SELECT FROM pg_stat_replication JOIN pg_stat_activity AS sender USING (pid)
-                       WHERE datid IS NULL AND sender.application_name NOT IN ('pg_basebackup', 'pg_receivewal'))
-            OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT temporary AND NOT active)
-            AS replicated
+/// Describes each sign of a standby. Backups and logical subscribers stream WAL too, but nobody fails over to them.
+const STANDBYS: &str = "
+    SELECT format('the standby %L is streaming', activity.application_name)
+        FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
+        WHERE activity.datid IS NULL AND activity.application_name NOT IN ('pg_basebackup', 'pg_receivewal')
+    UNION ALL SELECT format('the slot %L awaits a standby', slot_name)
+        FROM pg_get_replication_slots() WHERE slot_type = 'physical' AND NOT temporary AND NOT active
 ";
+const WAITS_FOR_STANDBY: &str = "current_setting('synchronous_standby_names') <> ''";
 
 const LEDGER_EXISTS: &str =
     "EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'ledger')";
 
-pub(super) struct Connection {
-    /// Its index in [`Target::servers`].
-    pub(super) server: usize,
-    /// Whether the server shows any sign of having standbys.
-    pub(super) replicated: bool,
-    /// The call of `larkwire.apply` on one batch.
-    pub(super) apply: Statement,
+/// A connection to any server, not yet checked.
+pub(super) struct Login {
+    server: usize,
     name: String,
     client: Client,
     warning: Arc<Mutex<Option<String>>>,
@@ -70,8 +64,29 @@ pub(super) struct Connection {
     _socket_task: JoinSet<()>,
 }
 
-impl Connection {
-    pub(super) async fn open(target: &Target, server: usize, if_missing: IfMissing) -> Result<Self, Error> {
+/// How a server stands at one moment.
+pub(super) struct Facts {
+    pub(super) is_standby: bool,
+    /// Whether `synchronous_standby_names` is set.
+    pub(super) waits_for_standby: bool,
+    /// Any one of [`STANDBYS`].
+    pub(super) standby: Option<String>,
+    version: i32,
+    synchronous_commit: String,
+}
+
+pub(super) struct Connection {
+    /// Its index in [`Target::servers`].
+    pub(super) server: usize,
+    /// Whether commits waited for a standby when it was opened. Every commit checks that this is still right.
+    pub(super) replicated: bool,
+    /// The call of `larkwire.apply` on one batch.
+    pub(super) apply: Statement,
+    login: Login,
+}
+
+impl Login {
+    pub(super) async fn new(target: &Target, server: usize) -> Result<Self, Error> {
         let address = &target.servers[server];
         let socket = dial(address).await.map_err(|error| Error::Unavailable(error.to_string()))?;
         let tls = MakeTlsConnect::<Socket>::make_tls_connect(&mut target.tls.clone(), address.tls_name())
@@ -92,22 +107,68 @@ impl Connection {
             }
         });
 
-        let replicated = check_server(&client, target.servers.len() > 1).await?;
-        client.batch_execute(SESSION_SETTINGS).await.map_err(query_error)?;
-        check_ledger(&client, if_missing).await?;
-        let apply = client.prepare("SELECT * FROM larkwire.apply($1, $2, $3, $4, $5, $6, $7, $8, $9)");
-        let apply = apply.await.map_err(query_error)?;
-        // Warnings so far were about logging in or creating tables. The first batch's commit covers those.
-        warning.lock().take();
-        Ok(Self {
-            server,
-            replicated,
-            apply,
-            name: address.to_string(),
-            client,
-            warning,
-            _socket_task: socket_task,
+        Ok(Self { server, name: address.to_string(), client, warning, _socket_task: socket_task })
+    }
+
+    pub(super) async fn facts(&self) -> Result<Facts, Error> {
+        let sql = format!(
+            "SELECT pg_is_in_recovery(), {WAITS_FOR_STANDBY}, ({STANDBYS} LIMIT 1),
+                current_setting('server_version_num')::integer, current_setting('synchronous_commit')"
+        );
+        let row =
+            self.client.query_typed(&sql, &[]).await.map_err(query_error)?.pop().ok_or(Error::Damaged)?;
+        Ok(Facts {
+            is_standby: row.get(0),
+            waits_for_standby: row.get(1),
+            standby: row.get(2),
+            version: row.get(3),
+            synchronous_commit: row.get(4),
         })
+    }
+
+    /// Sets up a login at a primary.
+    pub(super) async fn into_connection(
+        self,
+        facts: &Facts,
+        if_missing: IfMissing,
+    ) -> Result<Connection, Error> {
+        let settings = format!("{SESSION_SETTINGS} SET synchronous_commit = {}", commit_level(facts)?);
+        self.client.batch_execute(&settings).await.map_err(query_error)?;
+        check_ledger(&self.client, if_missing).await?;
+        let replicated = facts.waits_for_standby;
+        let apply =
+            checked_call("larkwire.apply($1, $2, $3, $4, NEEDS_STANDBY, $6, $7, $8, $9)", "", replicated);
+        let apply = self.client.prepare(&apply).await.map_err(query_error)?;
+        // Warnings so far were about logging in or creating tables. The first batch's commit covers those.
+        self.warning.lock().take();
+        Ok(Connection { server: self.server, replicated, apply, login: self })
+    }
+}
+
+/// A statement for [`Connection::commit`] around `call`, which passes `NEEDS_STANDBY` to `larkwire.apply`. `$5` is
+/// `replicated` again. On a lone server, each commit looks for a standby that has joined since.
+pub(super) fn checked_call(call: &str, first_columns: &str, replicated: bool) -> String {
+    let needs_standby = if replicated { "$5".into() } else { format!("$5 OR EXISTS ({STANDBYS})") };
+    format!(
+        "SELECT {first_columns} result.*, {WAITS_FOR_STANDBY} AS replicated,
+            CASE WHEN applied AND results IS NOT NULL THEN larkwire.lost_at() END AS lost_at
+        FROM {} AS result",
+        call.replace("NEEDS_STANDBY", &needs_standby)
+    )
+}
+
+impl Connection {
+    /// Fails if the connection is lost, or was opened for another kind of replication than the server has now.
+    pub(super) async fn check(&self) -> Result<(), Error> {
+        self.check_replication(&self.query(&format!("SELECT {WAITS_FOR_STANDBY} AS replicated"), &[]).await?)
+    }
+
+    /// Only a new connection finds out whether a changed setting has taken effect.
+    fn check_replication(&self, rows: &[Row]) -> Result<(), Error> {
+        if rows.last().is_some_and(|row| row.get::<_, bool>("replicated") != self.replicated) {
+            return Err(Error::Unavailable("synchronous_standby_names has changed".into()));
+        }
+        Ok(())
     }
 
     /// Runs and commits a write. The rows arrive before the commit, but the client returns only after it.
@@ -117,20 +178,20 @@ impl Connection {
         arguments: &[&(dyn ToSql + Sync)],
     ) -> Result<Vec<Row>, Error> {
         let commit = async {
-            let rows = self.client.query(statement, arguments).await.map_err(query_error)?;
+            let rows = self.login.client.query(statement, arguments).await.map_err(query_error)?;
             // That warning has no code of its own and its text is translated, so every warning counts.
-            match self.warning.lock().take() {
+            match self.login.warning.lock().take() {
                 Some(warning) => {
                     Err(Error::Unavailable(format!("a commit may not be replicated: {warning}")))
                 }
-                None => Ok(rows),
+                None => self.check_replication(&rows).map(|()| rows),
             }
         };
-        patiently(&self.name, commit).await
+        patiently(&self.login.name, commit).await
     }
 
     pub(super) async fn prepare(&self, sql: &str) -> Result<Statement, Error> {
-        patiently(&self.name, async { self.client.prepare(sql).await.map_err(query_error) }).await
+        patiently(&self.login.name, async { self.login.client.prepare(sql).await.map_err(query_error) }).await
     }
 
     pub(super) async fn query(
@@ -138,7 +199,10 @@ impl Connection {
         sql: &str,
         arguments: &[&(dyn ToSql + Sync)],
     ) -> Result<Vec<Row>, Error> {
-        patiently(&self.name, async { self.client.query(sql, arguments).await.map_err(query_error) }).await
+        patiently(&self.login.name, async {
+            self.login.client.query(sql, arguments).await.map_err(query_error)
+        })
+        .await
     }
 
     /// Feeds one row to a binary `COPY FROM STDIN`.
@@ -149,11 +213,11 @@ impl Connection {
         row: &[&(dyn ToSql + Sync)],
     ) -> Result<(), Error> {
         let copy = async {
-            let mut writer = pin!(BinaryCopyInWriter::new(self.client.copy_in(sql).await?, types));
+            let mut writer = pin!(BinaryCopyInWriter::new(self.login.client.copy_in(sql).await?, types));
             writer.as_mut().write(row).await?;
             writer.finish().await.map(drop)
         };
-        patiently(&self.name, async { copy.await.map_err(query_error) }).await
+        patiently(&self.login.name, async { copy.await.map_err(query_error) }).await
     }
 }
 
@@ -172,29 +236,18 @@ async fn dial(server: &Server) -> io::Result<Socket> {
     })
 }
 
-/// Returns whether the server is replicated. `larkwire.apply` checks the settings that can change later.
-async fn check_server(client: &Client, has_peers: bool) -> Result<bool, Error> {
-    let facts = client.query_one(SERVER_FACTS, &[]).await.map_err(query_error)?;
-    if facts.get("standby") {
-        return Err(Error::Unavailable("it is a standby".into()));
-    }
-    if facts.get::<_, i32>("version") < 140_000 {
+/// The `synchronous_commit` for a session. Setting it there keeps a reload from lowering it.
+fn commit_level(facts: &Facts) -> Result<&str, Error> {
+    if facts.version < 140_000 {
         return Err(Error::Unusable("the ledger needs PostgreSQL 14 or later".into()));
     }
-    let replicated = has_peers || facts.get("replicated");
-    // Setting the level for the session keeps a reload from lowering it.
-    let pin = match facts.get("synchronous_commit") {
-        "remote_apply" => "SET synchronous_commit = remote_apply",
-        "on" => "SET synchronous_commit = on",
-        "local" | "remote_write" if !replicated => "SET synchronous_commit = on",
-        level => {
-            return Err(Error::Unusable(format!(
-                "synchronous_commit is {level}, which can lose payments; set it to on"
-            )));
-        }
-    };
-    client.batch_execute(pin).await.map_err(query_error)?;
-    Ok(replicated)
+    match facts.synchronous_commit.as_str() {
+        level @ ("on" | "remote_apply") => Ok(level),
+        "local" | "remote_write" if !facts.waits_for_standby => Ok("on"),
+        level => Err(Error::Unusable(format!(
+            "synchronous_commit is {level}, which can lose payments; set it to on"
+        ))),
+    }
 }
 
 async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<(), Error> {
@@ -222,7 +275,28 @@ async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<(), Erro
         client.batch_execute(&create).await.map_err(query_error)?;
     }
     let format = client.query_one("SELECT format FROM larkwire.ledger", &[]).await.map_err(query_error)?;
-    check_format(format.try_get(0).map_err(|_| Error::Damaged)?)
+    check_format(format.try_get(0).map_err(|_| Error::Damaged)?)?;
+    add_losses(client).await
+}
+
+/// The ledger's owner gets them, even if a superuser is the first to connect.
+async fn add_losses(client: &Client) -> Result<(), Error> {
+    const MISSING: &str =
+        "NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'losses')";
+    let add = format!(
+        "DO $add$ BEGIN
+            IF {MISSING} THEN
+                PERFORM pg_advisory_xact_lock(x'6c61726b77697265'::bigint);
+            END IF;
+            IF {MISSING} THEN
+                PERFORM set_config('role', tableowner, true) FROM pg_tables
+                    WHERE schemaname = 'larkwire' AND tablename = 'ledger';
+                {}
+            END IF;
+        END $add$",
+        include_str!("losses.sql"),
+    );
+    client.batch_execute(&add).await.map_err(query_error)
 }
 
 /// A login fails for good unless the network failed or the server asked for a later try.

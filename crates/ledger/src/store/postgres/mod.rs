@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::ready;
 use tokio::time::timeout;
+use tokio_postgres::Row;
 use tokio_postgres::types::ToSql;
 use uuid::Uuid;
 
@@ -49,14 +50,9 @@ impl Postgres {
 
     pub(super) async fn send(&mut self, header: &Header, ops: &[Op]) -> Result<Pending, Error> {
         let route = self.take_route().await?;
-        let needs_standby = self.servers.needs_standby;
         let pending = match &route {
-            Route::Direct(connection, _) => {
-                ready(Ok(commit_alone(connection, header, needs_standby, ops).await?)).boxed()
-            }
-            Route::Gathered(pipeline) => {
-                pipeline.send(Batch { header: *header, needs_standby, ops: ops.into() })
-            }
+            Route::Direct(connection, _) => ready(Ok(commit_alone(connection, header, ops).await?)).boxed(),
+            Route::Gathered(pipeline) => pipeline.send(Batch { header: *header, ops: ops.into() }),
         };
         self.route = Some(route);
         Ok(pending)
@@ -77,14 +73,23 @@ impl Postgres {
             table.name()
         );
         let [first, last] = [range.start(), range.end()].map(|id| Uuid::from_bytes(id.0));
+        let rows = self.query(&sql, &[&first, &last, &limit]).await?;
+        Ok(rows.iter().map(|row| KeyId(row.get::<_, Uuid>(0).into_bytes())).collect())
+    }
+
+    pub(super) async fn accept_loss(&mut self) -> Result<(), Error> {
+        self.query("DELETE FROM larkwire.losses", &[]).await.map(drop)
+    }
+
+    /// A gatherer takes only batches, so a session that does more stays direct.
+    async fn query(&mut self, sql: &str, arguments: &[&(dyn ToSql + Sync)]) -> Result<Vec<Row>, Error> {
         let connection = match self.route.take() {
             Some(Route::Direct(connection, _)) => connection,
             _ => Arc::new(self.servers.connect_to_primary().await?),
         };
-        let rows = connection.query(&sql, &[&first, &last, &limit]).await?;
-        // A gatherer does not scan, so a session that does stays direct.
+        let rows = connection.query(sql, arguments).await?;
         self.route = Some(Route::Direct(connection, None));
-        Ok(rows.iter().map(|row| KeyId(row.get::<_, Uuid>(0).into_bytes())).collect())
+        Ok(rows)
     }
 
     async fn take_route(&mut self) -> Result<Route, Error> {
@@ -106,12 +111,7 @@ impl Postgres {
 }
 
 /// Commits a batch in a transaction of its own.
-async fn commit_alone(
-    connection: &Connection,
-    header: &Header,
-    needs_standby: bool,
-    ops: &[Op],
-) -> Result<Answer, Error> {
+async fn commit_alone(connection: &Connection, header: &Header, ops: &[Op]) -> Result<Answer, Error> {
     let mut order: Vec<usize> = (0..ops.len()).collect();
     order.sort_by_key(|&index| lock_order(&ops[index]));
     let mut columns = Columns::default();
@@ -122,7 +122,7 @@ async fn commit_alone(
         &header.sequence,
         &header.confirmed,
         &header.spare_identity,
-        &needs_standby,
+        &connection.replicated,
         &columns.kinds,
         &columns.keys,
         &columns.numbers,

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
 
-use super::connection::Connection;
+use super::connection::{Connection, Login};
 use super::patiently;
 use super::standby::see_a_commit_wait;
 use super::target::Target;
@@ -16,59 +18,106 @@ use crate::store::IfMissing;
 /// How long the other servers get to answer first, after one has failed a batch. A deposed primary may
 /// well go on accepting connections.
 const HEAD_START: Duration = Duration::from_millis(500);
+/// How often a server that has answered is asked again while another is silent.
+const POLL_PERIOD: Duration = Duration::from_millis(250);
+/// How long a standby still counts after its last sign. One with no slot leaves no trace while it reconnects,
+/// which it tries every 5 s by default.
+const STANDBY_MEMORY: Duration = Duration::from_secs(10);
 
 pub(super) struct Servers {
     target: Target,
     if_missing: IfMissing,
     /// The one that was connected last, which another search is likely to be fleeing from.
     pub(super) suspect: Option<usize>,
-    /// Once there is any sign of a replica, no commit counts unless it waits for one.
-    pub(super) needs_standby: bool,
+    /// While there is no primary, the logins at standbys are kept, and they outlast a promotion. A fleet that
+    /// logged in afresh for every look would take cores from the other shards on those machines.
+    standbys: Vec<Mutex<Option<Login>>>,
+    /// The last sign of a standby that commits did not wait for.
+    unsafe_standby: Mutex<Option<(Instant, Error)>>,
 }
 
 impl Servers {
     pub(super) fn new(url: &str, if_missing: IfMissing) -> Result<Self, Error> {
         let target = Target::parse(url)?;
-        Ok(Self { needs_standby: target.servers.len() > 1, target, if_missing, suspect: None })
+        let standbys = target.servers.iter().map(|_| Mutex::default()).collect();
+        Ok(Self { target, if_missing, suspect: None, standbys, unsafe_standby: Mutex::default() })
     }
 
     pub(super) async fn connect_to_primary(&mut self) -> Result<Connection, Error> {
         let connection = self.find_primary().await?;
         self.suspect = Some(connection.server);
-        self.needs_standby |= connection.replicated;
-        if self.needs_standby {
+        if connection.replicated {
             see_a_commit_wait(&connection, self.connect(connection.server)).await?;
         }
+        self.standbys.iter_mut().for_each(|login| *login.get_mut() = None);
         Ok(connection)
     }
 
     pub(super) async fn connect(&self, server: usize) -> Result<Connection, Error> {
-        let name = self.target.servers[server].to_string();
-        patiently(&name, Connection::open(&self.target, server, self.if_missing)).await
+        let connect = async {
+            let kept = self.standbys[server].lock().take();
+            let login = match kept {
+                Some(login) => login,
+                None => Login::new(&self.target, server).await?,
+            };
+            let facts = login.facts().await?;
+            if facts.is_standby {
+                *self.standbys[server].lock() = Some(login);
+                return Err(Error::Unavailable("it is a standby".into()));
+            }
+            if !facts.waits_for_standby {
+                self.check_is_alone(facts.standby.as_deref())?;
+            }
+            login.into_connection(&facts, self.if_missing).await
+        };
+        patiently(&self.target.servers[server].to_string(), connect).await
     }
 
-    /// Asks all servers at once, so that a silent one delays nothing.
+    /// A primary whose commits wait for nobody must have nobody to fail over to.
+    fn check_is_alone(&self, standby: Option<&str>) -> Result<(), Error> {
+        let mut last = self.unsafe_standby.lock();
+        if let Some(sign) = standby.or((self.target.servers.len() > 1).then_some("the URL has several hosts"))
+        {
+            let error = Error::Unusable(format!(
+                "synchronous_standby_names is empty although {sign}, so a failover can lose payments; \
+                 name the standbys there, or remove them and their slots"
+            ));
+            *last = Some((Instant::now(), error));
+        }
+        match &*last {
+            Some((seen, error)) if seen.elapsed() < STANDBY_MEMORY => Err(error.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Asks all servers at once and again, so that a silent one delays nothing. It fails once each has.
     async fn find_primary(&self) -> Result<Connection, Error> {
         let servers = self.target.servers.len();
-        let attempt = |server| async move {
+        let (failures, mut failed) = mpsc::unbounded_channel();
+        let ask = async |server| {
             if servers > 1 && self.suspect == Some(server) {
                 sleep(HEAD_START).await;
             }
-            self.connect(server).await
+            loop {
+                match self.connect(server).await {
+                    Ok(connection) => return connection,
+                    Err(error) => _ = failures.send((server, error)),
+                }
+                sleep(POLL_PERIOD).await;
+            }
         };
-        let mut attempts: FuturesUnordered<_> = (0..servers).map(attempt).collect();
-        let mut reasons = Vec::new();
-        while let Some(result) = attempts.next().await {
-            match result {
-                Ok(connection) => return Ok(connection),
-                Err(error) => reasons.push(error),
+        let mut attempts: FuturesUnordered<_> = (0..servers).map(ask).collect();
+        let mut reasons = vec![None; servers];
+        while reasons.contains(&None) {
+            tokio::select! {
+                Some(connection) = attempts.next() => return Ok(connection),
+                Some((server, error)) = failed.recv() => reasons[server] = Some(error),
             }
         }
-        if let Some(error) = reasons.iter().find(|error| !matches!(error, Error::Unavailable(_))) {
+        let reasons = reasons.iter().flatten();
+        if let Some(error) = reasons.clone().find(|error| !matches!(error, Error::Unavailable(_))) {
             return Err(error.clone());
         }
-        let mut reasons: Vec<&str> = reasons.iter().filter_map(Error::reason).collect();
-        reasons.sort_unstable();
-        Err(Error::Unavailable(reasons.join("; ")))
+        Err(Error::Unavailable(reasons.filter_map(Error::reason).collect::<Vec<_>>().join("; ")))
     }
 }

@@ -9,11 +9,6 @@ use std::future::pending;
 use super::connection::Connection;
 use crate::Error;
 
-/// With no standby named, `larkwire.apply` raises the error that says what to change.
-const REFUSE_IF_UNSET: &str = "
-    SELECT FROM larkwire.apply(NULL, NULL, NULL, NULL, true, NULL, NULL, NULL, NULL)
-    WHERE current_setting('synchronous_standby_names') = ''
-";
 /// A lock goes by the same name.
 const WAITING: &str = "SELECT FROM pg_stat_activity WHERE (wait_event_type, wait_event) = ('IPC', 'SyncRep')";
 /// A commit waits only if its transaction wrote to the WAL.
@@ -31,7 +26,6 @@ pub(super) async fn see_a_commit_wait(
     primary: &Connection,
     second: impl Future<Output = Result<Connection, Error>>,
 ) -> Result<(), Error> {
-    primary.query(REFUSE_IF_UNSET, &[]).await?;
     if !primary.query(WAITING, &[]).await?.is_empty() {
         return Ok(());
     }

@@ -1,5 +1,6 @@
 //! Stores to test on, and shorthand for one caller's payments.
 
+mod cluster;
 mod gathering;
 mod postgres;
 mod relay;
@@ -11,8 +12,9 @@ use larkwire_ledger::{
 };
 use tempfile::TempDir;
 
+pub(crate) use self::cluster::Run;
 pub(crate) use self::gathering::{Gathering, gathered, until_gathered};
-pub(crate) use self::postgres::{Postgres, connect, pause_checkpointer};
+pub(crate) use self::postgres::{PORT, Postgres, connect, pause_checkpointer};
 pub(crate) use self::relay::{Hold, Relay};
 
 pub(crate) const TOKEN: &str = "Bearer first-token";

@@ -29,12 +29,28 @@ impl Postgres {
     }
 
     pub(crate) fn create() -> Self {
+        let server = Self::without_data();
+        server.call("initdb", &["--no-sync", "--auth=trust", "--username=postgres", "--locale=C", "data"]);
+        server
+    }
+
+    /// A server that streams from this one, with no slot.
+    pub(crate) fn start_standby(&self) -> Self {
+        let standby = Self::without_data();
+        standby.call(
+            "pg_basebackup",
+            &["-d", &self.url(), "-D", "data", "-R", "--checkpoint=fast", "--no-sync"],
+        );
+        standby.run(&[]);
+        standby
+    }
+
+    fn without_data() -> Self {
         let user =
             geteuid().is_root().then(|| User::from_name("postgres").unwrap().expect("no user postgres"));
         let [a, b, c] = [(); 3].map(|()| rand::random_range(20..250));
         let server = Self { folder: tempfile::tempdir().unwrap(), host: format!("127.{a}.{b}.{c}"), user };
         server.give(server.folder.path().into(), 0o700);
-        server.call("initdb", &["--no-sync", "--auth=trust", "--username=postgres", "--locale=C", "data"]);
         server
     }
 

@@ -73,7 +73,7 @@ mod tests {
     fn transactions(batches: Vec<Vec<Op>>) -> Vec<Vec<i64>> {
         let job = |(session, ops)| {
             let header = Header { session, sequence: 0, confirmed: 0, spare_identity: 0 };
-            Job { batch: Batch { header, needs_standby: false, ops }, reply: oneshot::channel().0 }
+            Job { batch: Batch { header, ops }, reply: oneshot::channel().0 }
         };
         let mut waiting: Vec<Job> = (0..).zip(batches).map(job).collect();
         std::iter::repeat_with(|| take_transaction(&mut waiting))

@@ -7,17 +7,16 @@ use tokio_postgres::types::ToSql;
 use super::Batch;
 use crate::Error;
 use crate::store::postgres::columns::{Columns, lock_order, outcome, view};
-use crate::store::postgres::connection::Connection;
+use crate::store::postgres::connection::{Connection, checked_call};
 use crate::store::{Answer, Op, Outcome, steps};
 
 /// Calls `larkwire.apply` once for each operation, in order. Calling it once for each batch would take
 /// the keys' locks out of order, and two edges' retries could then deadlock.
 const APPLY_EACH: &str = "
-    SELECT step, result.*
-    FROM unnest($1::bigint[], $2::bigint[], $3::bigint[], $4::bigint[], $6::text[], $7::uuid[], $9::bytea[])
+    unnest($1::bigint[], $2::bigint[], $3::bigint[], $4::bigint[], $6::text[], $7::uuid[], $9::bytea[])
             WITH ORDINALITY AS call (sender, batch, confirmed, spare_identity, kind, key, record, step),
-        larkwire.apply(sender, batch, confirmed, spare_identity, $5,
-            ARRAY[kind], ARRAY[key], ($8::bigint[])[4 * step - 3 : 4 * step], ARRAY[record]) AS result
+        larkwire.apply(sender, batch, confirmed, spare_identity, NEEDS_STANDBY,
+            ARRAY[kind], ARRAY[key], ($8::bigint[])[4 * step - 3 : 4 * step], ARRAY[record])
 ";
 
 pub(super) struct Job {
@@ -28,7 +27,6 @@ pub(super) struct Job {
 pub(super) struct Lane {
     connection: Connection,
     apply_each: Statement,
-    needs_standby: bool,
 }
 
 /// One call of `larkwire.apply`.
@@ -40,8 +38,10 @@ struct Step<'a> {
 }
 
 impl Lane {
-    pub(super) async fn new(connection: Connection, needs_standby: bool) -> Result<Self, Error> {
-        Ok(Self { apply_each: connection.prepare(APPLY_EACH).await?, connection, needs_standby })
+    pub(super) async fn new(connection: Connection) -> Result<Self, Error> {
+        let apply_each =
+            connection.prepare(&checked_call(APPLY_EACH, "step,", connection.replicated)).await?;
+        Ok(Self { connection, apply_each })
     }
 
     /// Commits `jobs`, if there are any, and gives the lane back unless its connection is lost.
@@ -60,7 +60,7 @@ impl Lane {
             }
         }
         drop(jobs);
-        self.connection.query("SELECT", &[]).await?;
+        self.connection.check().await?;
         Ok(self)
     }
 
@@ -83,13 +83,12 @@ impl Lane {
                 None => columns.push_blank(),
             }
         }
-        let needs_standby = self.needs_standby || jobs.iter().any(|job| job.batch.needs_standby);
         let arguments: [&(dyn ToSql + Sync); _] = [
             &senders,
             &sequences,
             &confirmed,
             &spare_identities,
-            &needs_standby,
+            &self.connection.replicated,
             &columns.kinds,
             &columns.keys,
             &columns.numbers,

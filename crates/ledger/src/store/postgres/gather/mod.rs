@@ -58,7 +58,6 @@ pub struct Gatherer {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Batch {
     pub(super) header: Header,
-    pub(super) needs_standby: bool,
     pub(super) ops: Vec<Op>,
 }
 
@@ -102,17 +101,19 @@ impl Gatherer {
     }
 
     /// The loss of any connection closes every link and ends the credential, so an edge never follows a gatherer to
-    /// a server that it has not checked for itself.
+    /// a server that it has not checked for itself. So does a change between waiting for a standby and not.
     async fn serve_one_primary(&mut self) -> Result<Infallible, Error> {
         let first = self.servers.connect_to_primary().await?;
         let server = first.server;
         let mut connections = try_join_all((1..LANES).map(|_| self.servers.connect(server))).await?;
+        if connections.iter().any(|other| other.replicated != first.replicated) {
+            return Err(Error::Unavailable("synchronous_standby_names has changed".into()));
+        }
         let credential = Credential::generate()?;
         let acceptor = credential.acceptor()?;
         directory::announce(&first, self.address, &credential).await?;
         connections.push(first);
-        let needs_standby = self.servers.needs_standby;
-        let lanes = try_join_all(connections.into_iter().map(|it| Lane::new(it, needs_standby))).await?;
+        let lanes = try_join_all(connections.into_iter().map(Lane::new)).await?;
         self.last_error = None;
         tracing::info!("gathering");
 

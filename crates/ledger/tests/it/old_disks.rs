@@ -1,0 +1,145 @@
+//! Nodes that return with an old or an empty disk, under Patroni.
+
+use std::time::Instant;
+
+use crate::support::*;
+
+/// What `larkwire-guard` logs when it keeps the winner of an election from leading.
+const NO_PROOF: &str = "no proof yet";
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_primary_that_returns_within_its_lease_with_an_old_or_an_empty_disk_follows() {
+    let run = Run::start(&[]).await;
+    for fault in ["restore", "wipe"] {
+        let primary = run.ask("primary").await;
+        spoil(&run, &primary, fault).await;
+        run.survive(&["start", &primary]).await;
+        assert_ne!(run.ask("primary").await, primary);
+        run.until_healthy().await;
+    }
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_primary_that_returns_after_its_successor_with_an_old_or_an_empty_disk_follows() {
+    let run = Run::start(&[]).await;
+    for fault in ["restore", "wipe"] {
+        let primary = run.ask("primary").await;
+        spoil(&run, &primary, fault).await;
+        run.until_resumed(Instant::now(), "the primary's loss").await;
+        run.cluster(&["start", &primary]).await;
+        run.until_healthy().await;
+    }
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn an_old_primary_that_is_first_back_after_every_node_has_stopped_does_not_lead() {
+    let run = Run::start(&[]).await;
+    let [primary, standbys @ ..] = run.roles().await;
+    spoil(&run, &primary, "restore").await;
+    for standby in &standbys {
+        run.cluster(&["kill", standby]).await;
+    }
+    run.cluster(&["start", &primary]).await;
+    until("it is held back", async || run.log_of(&primary).contains(NO_PROOF)).await;
+    run.cluster(&["start", &standbys[0]]).await;
+    run.survive(&["start", &standbys[1]]).await;
+    run.until_healthy().await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_standby_that_has_lost_what_it_alone_acknowledged_elects_nobody() {
+    let run = Run::start(&[]).await;
+    let [primary, _] = lose_all_but_the_primarys_copy(&run).await;
+    run.survive(&["start", &primary]).await;
+    run.until_healthy().await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn an_operator_can_do_without_the_only_full_copy_and_edges_notice_what_is_lost() {
+    let run = Run::start(&[]).await;
+    let [_, candidate] = lose_all_but_the_primarys_copy(&run).await;
+    let edge = run.stop_paying().await;
+    std::fs::write(run.folder.path().join(format!("node{candidate}/disk/data/larkwire.force")), "").unwrap();
+    until_status(&edge, &attempt("from a third-party client"), larkwire_ledger::Status::MayBeLost).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn standbys_that_return_with_an_old_or_an_empty_disk_catch_up_and_can_take_over() {
+    let run = Run::start(&[]).await;
+    for fault in ["restore", "wipe"] {
+        let standby = run.ask("synchronous").await;
+        run.survive(&["save", &standby]).await;
+        run.survive(&["kill", &standby]).await;
+        run.cluster(&[fault, &standby]).await;
+        run.cluster(&["start", &standby]).await;
+        run.until_healthy().await;
+    }
+    run.survive(&["kill", &run.ask("primary").await]).await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_standby_whose_disk_is_older_than_the_primarys_wal_takes_a_fresh_copy() {
+    let run = Run::start(&[]).await;
+    let [primary, standby, _] = run.roles().await;
+    run.survive(&["save", &standby]).await;
+    let admin = run.admin(&primary).await;
+    admin.batch_execute("ALTER SYSTEM SET wal_keep_size = 0").await.unwrap();
+    admin.batch_execute("SELECT pg_reload_conf()").await.unwrap();
+    let current = admin.query_one("SELECT pg_walfile_name(pg_current_wal_lsn())", &[]).await.unwrap();
+    let (current, is_kept): (String, _) = (current.get(0), "SELECT FROM pg_ls_waldir() WHERE name = $1");
+    until("that WAL is gone", async || {
+        run.until_resumed(Instant::now(), "a checkpoint").await;
+        admin.batch_execute("SELECT pg_switch_wal(); CHECKPOINT").await.unwrap();
+        admin.query(is_kept, &[&current]).await.unwrap().is_empty()
+    })
+    .await;
+
+    for verb in ["kill", "restore", "start"] {
+        run.cluster(&[verb, &standby]).await;
+    }
+    run.until_healthy().await;
+    assert!(run.log_of(&standby).contains("copying the primary afresh"));
+    run.check().await;
+}
+
+/// Kills the node, and gives it a disk that lacks confirmed payments.
+async fn spoil(run: &Run, node: &str, fault: &str) {
+    run.survive(&["save", node]).await;
+    run.cluster(&["kill", node]).await;
+    run.cluster(&[fault, node]).await;
+}
+
+/// Has payments confirmed while one standby is cut off. The primary then dies, and the other returns with an old disk.
+/// Returns the primary, and the standby that won the election and is held back.
+async fn lose_all_but_the_primarys_copy(run: &Run) -> [String; 2] {
+    let [primary, forgetful, lagging] = run.roles().await;
+    run.survive(&["save", &forgetful]).await;
+    run.survive(&["cut", &lagging]).await;
+    for fault in [["kill", &primary], ["kill", &forgetful], ["restore", &forgetful], ["start", &forgetful]] {
+        run.cluster(&fault).await;
+    }
+    // A cut only delays what was sent, and a restart loses it.
+    for verb in ["kill", "heal", "start"] {
+        run.cluster(&[verb, &lagging]).await;
+    }
+    let since = Instant::now();
+    let held_back = || [&forgetful, &lagging].into_iter().find(|node| run.log_of(node).contains(NO_PROOF));
+    until("the election's winner is held back", async || {
+        assert!(!run.has_confirmed_one_begun_after(since), "a node leads without the latest payments");
+        held_back().is_some()
+    })
+    .await;
+    [primary, held_back().unwrap().clone()]
+}
