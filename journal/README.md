@@ -29,6 +29,7 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [payment-stamps](payment-stamps.md) | How does a retry name its ledger and its age without the phone's clock? |
 | [ledger-store](ledger-store.md) | How does one set of rules hold on both SQLite and PostgreSQL? |
 | [ledger-failover](ledger-failover.md) | How did Patroni lose commits, and what prevents it? |
+| [ledger-old-disks](ledger-old-disks.md) | What keeps a node with an old disk from leading, and what if commits are lost anyway? |
 | [ledger-scale](ledger-scale.md) | Can one primary serve 400 edges? |
 | [ledger-commit-cost](ledger-commit-cost.md) | Why do 10,000 payments a second wait so long? |
 | [ledger-gatherer](ledger-gatherer.md) | Can 400 edges share their commits? |
