@@ -14,7 +14,7 @@ pub(crate) struct Hedge {
     #[arg(long, default_value_t = 0)]
     pub(crate) copies: u32,
     /// The time between copies
-    #[arg(long, default_value_t = 20)]
+    #[arg(long, default_value_t = 40)]
     copy_gap_ms: u64,
 }
 

@@ -67,6 +67,16 @@ impl Session {
     /// Runs until the connection or `inputs` closes. Each whole request goes to `on_request`.
     pub(crate) async fn run(
         mut self,
+        inputs: mpsc::UnboundedReceiver<Input>,
+        on_request: impl FnMut(u64, Message),
+    ) {
+        if let Err(error) = self.exchange(inputs, on_request).await {
+            eprintln!("a connection failed: {error:#}");
+        }
+    }
+
+    async fn exchange(
+        &mut self,
         mut inputs: mpsc::UnboundedReceiver<Input>,
         mut on_request: impl FnMut(u64, Message),
     ) -> anyhow::Result<()> {

@@ -19,10 +19,9 @@ use self::report::Results;
 use self::stack::Stack;
 use self::trial::Trial;
 
-/// A run is four processes that keep about half a core busy for every 100 phones. Idle cores keep their timers
-/// accurate.
+/// A run is four processes that keep about half a core busy. Idle cores keep their timers accurate.
 const CORES_PER_PHONE: f64 = 0.015;
-const LEAST_CORES_PER_JOB: f64 = 0.5;
+const LEAST_CORES_PER_JOB: f64 = 1.15;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -58,12 +57,15 @@ pub(crate) struct Args {
     /// Runs of each stack on each case
     #[arg(long, default_value = "3")]
     repeats: NonZeroUsize,
-    /// Runs at a time [default: one for every 1.5 cores with 100 phones, and more with fewer]
+    /// Runs at a time [default: about one a core, and fewer with over 75 phones]
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
     /// Make only this machine's share of the runs, counting from 0. The command `report` merges the shares
     #[arg(long, value_name = "INDEX/COUNT", value_parser = shard, requires = "seed")]
     shard: Option<(usize, usize)>,
+    /// Skip the runs that these results have, unless their machine was busy
+    #[arg(long, value_name = "RESULTS", requires = "seed")]
+    complete: Option<PathBuf>,
     /// Say how many runs there would be, and stop
     #[arg(long)]
     dry_run: bool,
@@ -93,7 +95,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let cases = Case::select(&args.cases, &links)?;
     let stacks = Stack::select(&args)?;
     let scratch = tempfile::tempdir()?;
-    let trials = plan(&args, &cases, &stacks);
+    let trials = plan(&args, &cases, &stacks)?;
     let cores = std::thread::available_parallelism()?.get();
     let cores_per_job = (f64::from(args.phones) * CORES_PER_PHONE).max(LEAST_CORES_PER_JOB);
     let jobs = args.jobs.map_or((cores as f64 / cores_per_job).ceil() as usize, NonZeroUsize::get);
@@ -138,7 +140,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 /// This machine's runs. The longest go first, so that none is left running alone at the end.
-fn plan<'a>(args: &Args, cases: &'a [Case], stacks: &'a [Stack]) -> Vec<Trial<'a>> {
+fn plan<'a>(args: &Args, cases: &'a [Case], stacks: &'a [Stack]) -> anyhow::Result<Vec<Trial<'a>>> {
     let first_seed = u64::from(args.seed.unwrap_or_else(|| rand::random_range(0..1_000_000)));
     let mut trials = Vec::new();
     for seed in first_seed..first_seed + args.repeats.get() as u64 {
@@ -147,11 +149,14 @@ fn plan<'a>(args: &Args, cases: &'a [Case], stacks: &'a [Stack]) -> Vec<Trial<'a
             trials.extend(fit.map(|stack| Trial { case, stack, seed }));
         }
     }
+    if let Some(earlier) = args.complete.as_deref().map(Results::read).transpose()? {
+        trials.retain(|trial| !earlier.has_quiet_run(trial));
+    }
     trials.sort_by_key(|trial| std::cmp::Reverse(trial.case.traffic.patience()));
     let (index, count) = args.shard.unwrap_or((0, 1));
     // Each deal starts one machine further on, or a count that the stacks divide would give a stack its own machines.
     let mine = trials.into_iter().enumerate().filter(|(at, _)| (at + at / count) % count == index);
-    mine.map(|(_, trial)| trial).collect()
+    Ok(mine.map(|(_, trial)| trial).collect())
 }
 
 fn build(text: &str) -> Result<(String, PathBuf), &'static str> {

@@ -16,9 +16,12 @@ const WIDE_DOWN: &[&str] =
     &["server.pacing=false", "server.initial-window-packets=100", "server.min-window-packets=100"];
 const WIDE_UP: &[&str] =
     &["client.pacing=false", "client.initial-window-packets=30", "client.min-window-packets=30"];
+/// BBRv2's pacing rate can fall to nothing after a stall, and then no copy leaves.
+const UNPACED_UP: &[&str] = &["client.pacing=false", "client.min-window-packets=12"];
+const HEDGE: &[&str] = &["client.copies=3"];
 
 /// Each stack's name, and the flags that it stands for.
-const ALL: [(&str, Kind, Role, &[&[&str]]); 12] = [
+const ALL: [(&str, Kind, Role, &[&[&str]]); 13] = [
     ("larkwire", Kind::Larkwire, Role::Build, &[]),
     ("larkwire-standard", Kind::Larkwire, Role::Reference, &[&["client.standard"]]),
     ("baseline", Kind::Baseline, Role::Reference, &[]),
@@ -29,8 +32,9 @@ const ALL: [(&str, Kind, Role, &[&[&str]]); 12] = [
     ("quiche-wide", Kind::Quiche, Role::Peer, &[WIDE_DOWN, WIDE_UP]),
     ("nginx", Kind::Nginx, Role::Peer, &[]),
     ("caddy", Kind::Caddy, Role::Peer, &[]),
-    ("quinn-hedged", Kind::Quinn, Role::Hedged, &[&["client.copies=3"]]),
-    ("quiche-hedged", Kind::Quiche, Role::Hedged, &[&["client.copies=3"]]),
+    ("hedged-paced", Kind::Quiche, Role::Hedged, &[HEDGE]),
+    ("hedged-wide-down", Kind::Quiche, Role::Hedged, &[HEDGE, WIDE_DOWN]),
+    ("hedged-unpaced", Kind::Quiche, Role::Hedged, &[HEDGE, WIDE_DOWN, UNPACED_UP]),
 ];
 
 /// A client and a server, with any flags that change them. One that starts with `client.` or `server.` is for
@@ -127,6 +131,9 @@ impl Stack {
         })?;
         stack.name = name.into();
         stack.flags.extend(parts.map(String::from));
+        if stack.role == Role::Peer && stack.flags.iter().any(|flag| flag.contains("copies=")) {
+            stack.role = Role::Hedged;
+        }
         Ok(stack)
     }
 

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use self::case::Summary;
 use self::figures::Figures;
 use self::headline::Headline;
-use super::trial::Outcome;
+use super::trial::{Outcome, Trial};
 
 const FILE: &str = "results.json";
 /// Beyond this, the machine was too busy for the link to keep time.
@@ -47,9 +47,7 @@ pub(super) struct Results {
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut all = Results::default();
     for path in args.results {
-        let path = if path.is_dir() { path.join(FILE) } else { path };
-        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
-        all.merge(read().with_context(|| format!("cannot read {}", path.display()))?)?;
+        all.merge(Results::read(&path)?)?;
     }
     fs::create_dir_all(&args.out)?;
     all.save(&args.out)?;
@@ -60,6 +58,18 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 impl Results {
     pub(super) fn new(method: String) -> Self {
         Self { methods: [method].into(), ..Self::default() }
+    }
+
+    /// Reads a file, or the one in a folder.
+    pub(super) fn read(path: &Path) -> anyhow::Result<Self> {
+        let path = if path.is_dir() { path.join(FILE) } else { path.into() };
+        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    pub(super) fn has_quiet_run(&self, trial: &Trial) -> bool {
+        let mut quiet = self.runs.iter().filter(|run| run.link.late_p99_ms <= LATE_LIMIT_MS);
+        quiet.any(|run| (&run.case, &run.stack, run.seed) == (trial.case, &trial.stack.name, trial.seed))
     }
 
     fn merge(&mut self, later: Self) -> anyhow::Result<()> {
