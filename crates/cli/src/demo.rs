@@ -1,4 +1,6 @@
 //! `larkwire demo`: the whole system on this machine, each node in a process of its own.
+//!
+//! The same phones then run again on standard HTTP/3, so that the figures have something to stand beside.
 
 use std::ffi::OsString;
 use std::num::NonZeroU32;
@@ -9,8 +11,8 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::ValueEnum;
 use larkwire_lab::history::{self, Findings, millis};
-use larkwire_lab::link::{LinkSpec, Preset, RelayStats};
-use larkwire_lab::report::{Marker, Report};
+use larkwire_lab::link::{LinkSpec, Preset, Radio, RelayStats};
+use larkwire_lab::report::{Marker, Report, grouped, wait_text};
 use larkwire_lab::stage::{Process, Stage};
 use larkwire_lab::workload::{SERVER_NAME, WARM_UP};
 
@@ -30,13 +32,16 @@ pub(crate) struct Args {
     /// For how long they start requests
     #[arg(long, value_name = "S", default_value = "20")]
     seconds: NonZeroU32,
-    /// The link that each phone is on
-    #[arg(long, value_name = "NAME", default_value = "city")]
-    link: Preset,
+    /// The link that each phone is on [default: city]
+    #[arg(long, value_name = "NAME")]
+    link: Option<Preset>,
+    /// Give it a radio's changing capacity [default: steady, unless --link is given]
+    #[arg(long, value_name = "KIND")]
+    radio: Option<Radio>,
     /// Kill one of the edges halfway through
     #[arg(long)]
     kill_edge: bool,
-    /// Keep to standard HTTP/3: no compact blocks and no repair
+    /// Run only on standard HTTP/3: no compact blocks and no repair
     #[arg(long)]
     standard: bool,
     /// Swap the phones' request and trace IDs for minted ones
@@ -49,7 +54,16 @@ pub(crate) struct Args {
     output: Output,
 }
 
-/// The processes of the demo.
+/// One run of the phones.
+struct Run {
+    stage: Stage,
+    standard: bool,
+    ledger: OsString,
+    /// Decides the requests and the links.
+    seed: u64,
+}
+
+/// The processes of a run.
 #[derive(Default)]
 struct Cast {
     backend: Option<Process>,
@@ -58,53 +72,120 @@ struct Cast {
     phones: Option<Process>,
 }
 
+impl Args {
+    fn link(&self) -> Preset {
+        self.link.unwrap_or(Preset::City)
+    }
+
+    fn radio(&self) -> Option<Radio> {
+        self.radio.or(self.link.is_none().then_some(Radio::Steady))
+    }
+}
+
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let folder = tempfile::Builder::new()
         .prefix("larkwire-demo-")
         .tempdir()
         .context("cannot make a folder to work in")?;
-    let stage = Stage::new(std::env::current_exe()?, folder.path().into(), SERVER_NAME)?;
-    let runtime = process::runtime()?;
-    let result = runtime.block_on(async {
+    let results = process::runtime()?.block_on(async {
         let interrupt = process::stop_signal()?;
         let mut cast = Cast::default();
-        let result = tokio::select! {
-            result = perform(&args, &stage, &mut cast) => result.map(Some),
+        let results = tokio::select! {
+            results = perform_all(&args, folder.path(), &mut cast) => results.map(Some),
             () = interrupt => Ok(None),
         };
-        let Cast { backend, edges, links, phones } = cast;
+        cast.end().await?;
+        results
+    })?;
+    let Some(results) = results else { return Ok(INTERRUPTED.into()) };
+
+    eprintln!();
+    let ((report, findings), standard) = (&results[0], results.get(1));
+    let mut text = findings.to_string();
+    if let Some((standard, findings)) = standard {
+        if !findings.violations.is_empty() {
+            text += &format!("\nWith repair and compact blocks off:\n{findings}");
+        }
+        text += &side_by_side(report, standard);
+    }
+    let code = args.output.show_beside(report, standard.map(|(report, _)| ("standard", report)))?;
+    if args.output.json {
+        eprint!("{text}");
+    } else {
+        process::print(text)?;
+    }
+    let is_sound = |(report, findings): &(Report, Findings)| {
+        findings.violations.is_empty() && report.wrong + report.unfinished == 0
+    };
+    Ok(if results.iter().all(is_sound) { code } else { ExitCode::FAILURE })
+}
+
+fn side_by_side(larkwire: &Report, standard: &Report) -> String {
+    type Cell = fn(&Report) -> String;
+    let lines: [(&str, Cell); 7] = [
+        ("Rides and payments, median ms", |report| wait_text(report.interactive_ms.p50)),
+        ("Rides and payments, p99 ms", |report| wait_text(report.interactive_ms.p99)),
+        ("Map tiles, median ms", |report| wait_text(report.tile_ms.p50)),
+        ("Map tiles, p99 ms", |report| wait_text(report.tile_ms.p99)),
+        ("Failed requests", |report| grouped(report.failed)),
+        ("Header bytes, median", |report| grouped(report.header_bytes.median)),
+        ("MB on the links", |report| {
+            format!("{:.1}", (report.link_bytes.up + report.link_bytes.down) as f64 / 1e6)
+        }),
+    ];
+    let line = |name: &str, ours: &str, theirs: &str| format!("{name:<34}{ours:>10}{theirs:>32}\n");
+    let heading = line("The same phones on the same links", "Larkwire", "No repair or compact blocks");
+    let body = lines.map(|(name, cell)| line(&format!("  {name}"), &cell(larkwire), &cell(standard)));
+    format!("\n{heading}{}", body.concat())
+}
+
+/// The run that was asked for, and then the one to compare it with. They take turns, so neither slows the other.
+async fn perform_all(args: &Args, folder: &Path, cast: &mut Cast) -> anyhow::Result<Vec<(Report, Findings)>> {
+    let seed = rand::random();
+    // Each run has its own ledger, or the second one's payments would be answered from the first one's.
+    let run = |name: &str, standard, ledger: Option<OsString>| {
+        let stage = Stage::new(std::env::current_exe()?, folder.join(name), SERVER_NAME)?;
+        let ledger = ledger.unwrap_or_else(|| stage.file("ledger.db").into());
+        anyhow::Ok(Run { stage, standard, ledger, seed })
+    };
+    let mut results = vec![perform(args, &run("first", args.standard, args.ledger.clone())?, cast).await?];
+    if !args.standard {
+        cast.end().await?;
+        eprintln!("\nNow the same phones again, with repair and compact blocks off.");
+        results.push(perform(args, &run("second", true, None)?, cast).await?);
+    }
+    Ok(results)
+}
+
+impl Cast {
+    async fn end(&mut self) -> anyhow::Result<()> {
+        let Self { backend, edges, links, phones } = std::mem::take(self);
         for mut process in phones.into_iter().chain(links).chain(edges).chain(backend) {
             process.kill().await?;
         }
-        result
-    })?;
-    let Some((report, findings)) = result else { return Ok(INTERRUPTED.into()) };
-
-    eprintln!();
-    let code = args.output.show(&report)?;
-    if args.output.json {
-        eprint!("{findings}");
-    } else {
-        process::print(&findings)?;
+        Ok(())
     }
-    Ok(if findings.violations.is_empty() { code } else { ExitCode::FAILURE })
 }
 
-/// Runs the demo. Every process that it starts goes into `cast`, for the caller to end.
-async fn perform(args: &Args, stage: &Stage, cast: &mut Cast) -> anyhow::Result<(Report, Findings)> {
+/// Makes one run. Every process that it starts goes into `cast`, for the caller to end.
+async fn perform(args: &Args, run: &Run, cast: &mut Cast) -> anyhow::Result<(Report, Findings)> {
+    let stage = &run.stage;
     let histories = [stage.file("backend.jsonl"), stage.file("phones.jsonl")];
-    start_servers(args, stage, &histories[0], cast).await?;
+    start_servers(args, run, &histories[0], cast).await?;
 
     let links: Vec<_> = cast.links.iter().map(|link| link.address().to_string()).collect();
     let mut command =
         stage.command(["fleet", "--json", "--progress", "--audit", "--server-name", SERVER_NAME]);
     command.args(["--edge", &links.join(","), "--phones", &args.phones.to_string()]);
-    command.args(["--seconds", &args.seconds.to_string()]);
+    command.args(["--seconds", &args.seconds.to_string(), "--seed", &run.seed.to_string()]);
     command.arg("--ca").arg(stage.certificate()).arg("--history").arg(&histories[1]);
-    command.args(args.standard.then_some("--standard")).args(args.mint_ids.then_some("--mint-ids"));
-    let LinkSpec { rtt, loss, .. } = args.link.spec();
-    let about_links =
+    command.args(run.standard.then_some("--standard")).args(args.mint_ids.then_some("--mint-ids"));
+    let LinkSpec { rtt, loss, .. } = args.link().spec();
+    let mut about_links =
         format!("A round trip takes {rtt:?}, and {:.0}% of packets are lost each way.", loss * 100.0);
+    if let Some(radio) = args.radio() {
+        about_links += &format!(" Capacity rises and falls as on a `{}` radio.", name(radio));
+    }
     eprintln!("Connecting {} phones. {about_links}", args.phones);
     let phones = cast.phones.insert(Process::start(command.stdout(Stdio::piped()))?);
 
@@ -140,21 +221,26 @@ async fn perform(args: &Args, stage: &Stage, cast: &mut Cast) -> anyhow::Result<
     Ok((report, findings))
 }
 
-async fn start_servers(args: &Args, stage: &Stage, history: &Path, cast: &mut Cast) -> anyhow::Result<()> {
-    let preset = args.link.to_possible_value().context("the link has no name")?;
-    let ledger = args.ledger.clone().unwrap_or_else(|| stage.file("ledger.db").into());
+async fn start_servers(args: &Args, run: &Run, history: &Path, cast: &mut Cast) -> anyhow::Result<()> {
+    let (Run { stage, ledger, seed, .. }, link) = (run, name(args.link()));
     let mut command = stage.command(["backend", "--listen", ANY_PORT, "--history"]);
     let backend = cast.backend.insert(stage.serve("backend", command.arg(history)).await?).address();
     eprintln!("Started a backend on {backend}");
     for number in 1..=EDGES {
-        let mut command = stage.edge(ANY_PORT, backend, &ledger);
+        let mut command = stage.edge(ANY_PORT, backend, ledger);
         let edge = stage.serve(&format!("edge-{number}"), command.args(["--workers", "2"])).await?;
         let address = edge.address().to_string();
         cast.edges.push(edge);
         let mut command = stage.command(["link", "--listen", ANY_PORT, "--to", &address]);
-        command.args(["--link", preset.get_name(), "--seed", &number.to_string()]);
+        // With one seed, a phone's radio is the same whichever edge it talks to.
+        command.args(["--link", &link, "--seed", &seed.to_string()]);
+        command.args(args.radio().map(|radio| format!("--radio={}", name(radio))));
         cast.links.push(stage.serve(&format!("link-{number}"), &mut command).await?);
-        eprintln!("Started edge {number} on {address}, behind `{}` links", preset.get_name());
+        eprintln!("Started edge {number} on {address}, behind `{link}` links");
     }
     Ok(())
+}
+
+fn name(value: impl ValueEnum) -> String {
+    value.to_possible_value().expect("none is hidden").get_name().into()
 }

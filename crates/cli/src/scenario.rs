@@ -94,7 +94,25 @@ impl Scenario {
 impl Output {
     /// Prints the report. A request may fail on a bad link, but a wrong or unfinished one fails the run.
     pub(crate) fn show(&self, report: &Report) -> anyhow::Result<ExitCode> {
-        process::print(if self.json { report.to_json() } else { report.to_string() } + "\n")?;
+        self.show_beside(report, None)
+    }
+
+    /// The same, with another report under a key of its own in the JSON.
+    pub(crate) fn show_beside(
+        &self,
+        report: &Report,
+        other: Option<(&str, &Report)>,
+    ) -> anyhow::Result<ExitCode> {
+        let text = match (self.json, other) {
+            (false, _) => report.to_string(),
+            (true, None) => report.to_json(),
+            (true, Some((key, other))) => {
+                let mut json = serde_json::to_value(report)?;
+                json[key] = serde_json::to_value(other)?;
+                json.to_string()
+            }
+        };
+        process::print(text + "\n")?;
         if let Some(path) = &self.html {
             let page = report.to_html("Larkwire");
             std::fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))?;

@@ -35,6 +35,20 @@ async fn payments_stay_right_when_an_edge_is_killed_halfway() {
     assert_eq!(fs::read_dir(stage.file("tmp")).unwrap().count(), 0);
 }
 
+#[tokio::test]
+async fn the_same_phones_run_again_on_standard_http3() {
+    let (_folder, stage) = stage();
+    let output = demo(&stage, "--phones 10 --seconds 4 --json").output().await.unwrap();
+    let progress = text(&output.stderr);
+    assert!(output.status.success() && progress.contains("The same phones on the same links"), "{progress}");
+
+    let mut json: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let standard: Report = serde_json::from_value(json["standard"].take()).unwrap();
+    let report: Report = serde_json::from_value(json).unwrap();
+    assert_eq!(report.requests, standard.requests);
+    assert!(report.header_bytes.mean < standard.header_bytes.mean);
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn nothing_outlives_a_demo_that_is_interrupted_or_killed() {
