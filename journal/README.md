@@ -11,6 +11,7 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [baseline](baseline.md) | What are later versions measured against? |
 | [qpack-policy](qpack-policy.md) | What does the standard encoder insert, and how does it keep room? |
 | [compact-blocks](compact-blocks.md) | How do 1.5 kB of headers become a few dozen bytes? |
+| [short-lived-values](short-lived-values.md) | How is a value compressed that is gone before its insert is acknowledged? |
 | [held-header-blocks](held-header-blocks.md) | Where does a blocked header block wait, and who pays for it? |
 | [congestion-control](congestion-control.md) | How fast may a sender go when loss is not congestion? |
 | [scheduling](scheduling.md) | In what order do streams leave? |

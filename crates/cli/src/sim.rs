@@ -10,19 +10,24 @@ use crate::scenario::{Output, Scenario};
 pub(crate) struct Args {
     #[command(flatten)]
     scenario: Scenario,
-    /// The size of the header table in each direction, at most 1 MiB
-    #[arg(long, value_name = "N", default_value_t = 4096, value_parser = clap::value_parser!(u32).range(..=1 << 20))]
-    table_bytes: u32,
-    /// How many streams may wait for table inserts at once
-    #[arg(long, value_name = "N", default_value_t = 100)]
-    blocked_streams: u16,
+    /// The size of the header table in each direction, at most 1 MiB [default: as in the client and the edge]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=1 << 20))]
+    table_bytes: Option<u32>,
+    /// How many streams may wait for table inserts at once [default: as in the client and the edge]
+    #[arg(long, value_name = "N")]
+    blocked_streams: Option<u16>,
     #[command(flatten)]
     output: Output,
 }
 
 pub(crate) fn run(Args { scenario, table_bytes, blocked_streams, output }: Args) -> anyhow::Result<ExitCode> {
-    let mut simulation = Simulation::new(scenario.workload()?, scenario.link.spec())
-        .with_table(table_bytes as usize, blocked_streams.into());
+    let mut simulation = Simulation::new(scenario.workload()?, scenario.link.spec());
+    if let Some(bytes) = table_bytes {
+        simulation = simulation.with_table_bytes(bytes as usize);
+    }
+    if let Some(streams) = blocked_streams {
+        simulation = simulation.with_blocked_streams(streams.into());
+    }
     simulation.cold = scenario.cold;
     if scenario.standard {
         simulation = simulation.standard();

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use crate::{qpack, quic};
 
+const FLOOD_TABLE_BYTES: usize = 16 * 1024;
+
 /// How one end of a connection behaves. Start from [`Config::client`] or [`Config::server`].
 #[derive(Debug, Clone)]
 pub struct Config {
@@ -11,8 +13,10 @@ pub struct Config {
     pub quic: quic::Config,
     /// What our decoder offers the peer's encoder.
     pub headers: qpack::Limits,
-    /// The most of the peer's table that our encoder uses, since it keeps a copy.
+    /// How much of the peer's table our encoder uses, since it keeps a copy.
     pub encoder_table_bytes: usize,
+    /// What that may grow to, if it is more, when a flood of messages finds too little room.
+    pub flood_table_bytes: usize,
     /// How long the handshake may take. Once a QUIC client has answered from its address, a server allows it
     /// `silence_limit`, if that is longer.
     pub handshake_limit: Duration,
@@ -40,6 +44,7 @@ impl Config {
                 compact: true,
             },
             encoder_table_bytes: 4096,
+            flood_table_bytes: FLOOD_TABLE_BYTES,
             handshake_limit: Duration::from_secs(10),
             ping_interval: Duration::from_millis(500),
             silence_limit: Duration::from_secs(10),
@@ -53,7 +58,14 @@ impl Config {
         let client = Self::client();
         Self {
             quic: quic::Config::server(),
-            headers: qpack::Limits { section_bytes: 32 * 1024, ..client.headers },
+            headers: qpack::Limits {
+                table_bytes: FLOOD_TABLE_BYTES,
+                // A value that lives for less than a round trip is of use only to requests that may wait for it.
+                blocked_streams: 512,
+                section_bytes: 32 * 1024,
+                compact: true,
+            },
+            flood_table_bytes: 0,
             // Often enough that no client's idle timeout ends a request that a backend is working on.
             ping_interval: Duration::from_secs(5),
             // Whether to sit out a tunnel is the phone's decision, so the edge is the more patient end.

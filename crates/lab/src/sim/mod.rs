@@ -70,10 +70,24 @@ impl Simulation {
 
     /// Sets the header table's size and the blocked-stream limit, in both directions.
     #[must_use]
-    pub fn with_table(mut self, table_bytes: usize, blocked_streams: usize) -> Self {
+    pub fn with_table(self, table_bytes: usize, blocked_streams: usize) -> Self {
+        self.with_table_bytes(table_bytes).with_blocked_streams(blocked_streams)
+    }
+
+    /// Fixes the header table's size, in both directions.
+    #[must_use]
+    pub fn with_table_bytes(mut self, table_bytes: usize) -> Self {
         for config in [&mut self.client, &mut self.server] {
             config.encoder_table_bytes = table_bytes;
             config.headers.table_bytes = table_bytes;
+        }
+        self
+    }
+
+    /// Sets the blocked-stream limit, in both directions.
+    #[must_use]
+    pub fn with_blocked_streams(mut self, blocked_streams: usize) -> Self {
+        for config in [&mut self.client, &mut self.server] {
             config.headers.blocked_streams = blocked_streams;
         }
         self

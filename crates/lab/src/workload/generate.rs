@@ -38,6 +38,8 @@ pub enum Kind {
     RushHour,
     /// 200 small requests every 300 ms, with long values that repeat for a while and never return
     Flood,
+    /// Such floods for 3 s in every 5, with no priority, one ride in twenty, and a long value that 40 requests share
+    Surges,
 }
 
 impl Generator {
@@ -62,6 +64,7 @@ impl Generator {
         match self.kind {
             Kind::RushHour => Box::new(RushHour::new(rider, self, begins_ms as f64)),
             Kind::Flood => Box::new(flood(rider, self.rate, begins_ms)),
+            Kind::Surges => Box::new(surges(rider, self.rate, begins_ms)),
         }
     }
 }
@@ -190,6 +193,24 @@ fn flood(mut rider: Rider, rate: f64, begins_ms: u64) -> impl Iterator<Item = Re
                 current.get_or_insert_with(|| (lifetime, base64(&mut rider.rng, *random_bytes).into()));
             request.headers.push(header(name, value.clone()));
         }
+        request
+    })
+}
+
+fn surges(mut rider: Rider, rate: f64, begins_ms: u64) -> impl Iterator<Item = Request> {
+    let (trace, ride, mut cursor) = (rider.rng.random(), uuid(&mut rider.rng), Bytes::new());
+    let times = (0u64..).map(move |n| (n as f64 * 1.5 / rate) as u64).filter(|ms| ms % 5_000 < 3_000);
+    times.zip(0u64..).map(move |(ms, n)| {
+        let (class, method, path, request_bytes) = match n % 20 {
+            10 => (Class::Ride, Method::PUT, format!("/v2/rides/{ride}/position"), 160),
+            _ => (Class::Other, Method::GET, format!("/v2/nearby/{}", n % 40), 0),
+        };
+        if n % 40 == 0 {
+            cursor = base64(&mut rider.rng, 150).into();
+        }
+        let mut request = rider.request(begins_ms + ms, Call { class, method, path, trace, request_bytes });
+        request.headers.retain(|(name, _)| name != "priority");
+        request.headers.push(header("x-page-cursor", cursor.clone()));
         request
     })
 }

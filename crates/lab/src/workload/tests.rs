@@ -18,7 +18,9 @@ fn all(workload: &Workload) -> Vec<Request> {
 
 #[test]
 fn a_written_workload_reads_back_the_same() {
-    for workload in [generated(Kind::RushHour, 5, 90), generated(Kind::Flood, 1, 3)] {
+    for workload in
+        [generated(Kind::RushHour, 5, 90), generated(Kind::Flood, 1, 3), generated(Kind::Surges, 1, 6)]
+    {
         let mut file = Vec::new();
         workload.write(&mut file).unwrap();
         assert_eq!(all(&Workload::parse("w", &*file).unwrap()), all(&workload));

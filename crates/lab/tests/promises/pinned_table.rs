@@ -10,16 +10,19 @@ use larkwire_lab::workload::{Generator, Kind, Workload};
 
 use crate::harness::SECOND;
 
-/// 200 streams in flight for long enough that every token rotates.
-fn flood(blocked_streams: usize) -> Simulation {
-    let link = LinkSpec {
+fn distant_link() -> LinkSpec {
+    LinkSpec {
         rtt: Duration::from_millis(300),
         loss: 0.05,
         rates: Rates { up_kbit: 4000, down_kbit: 12_000 },
         ..LinkSpec::clean()
-    };
+    }
+}
+
+/// 200 streams in flight for long enough that every token rotates.
+fn flood(blocked_streams: usize) -> Simulation {
     let workload = Workload::generated(Generator::new(Kind::Flood, 2, 65 * SECOND, 1));
-    Simulation::new(workload, link).with_table(4096, blocked_streams)
+    Simulation::new(workload, distant_link()).with_table(4096, blocked_streams)
 }
 
 fn rush_hour(loss: f64) -> Simulation {
@@ -43,6 +46,16 @@ fn a_flood_compresses_to_under_a_tenth_in_every_window() {
         for window in report.windows {
             assert!(window.header_bytes.median * 10 < window.header_bytes.raw_median, "{window:?}");
         }
+    }
+}
+
+#[test]
+fn values_that_live_for_less_than_a_round_trip_are_compressed_too() {
+    let workload = Workload::generated(Generator::new(Kind::Surges, 2, 20 * SECOND, 1));
+    let surges = || Simulation::new(workload.clone(), distant_link());
+    for (simulation, percent) in [(surges().standard(), 10), (surges(), 4)] {
+        let bytes = run_without_failure(&simulation).header_bytes;
+        assert!(bytes.median * 100 < bytes.raw_median * percent, "{bytes:?}");
     }
 }
 

@@ -52,7 +52,9 @@ impl Config {
 
     /// The most memory that one connection takes, apart from [`queued_bytes`](crate::Connection::queued_bytes).
     pub fn memory_bound(&self) -> usize {
-        self.decoder_memory_bound() + self.encoder_table_bytes + self.quic.buffer_bytes()
+        self.decoder_memory_bound()
+            + self.encoder_table_bytes.max(self.flood_table_bytes)
+            + self.quic.buffer_bytes()
             - self.quic.receive_bytes()
     }
 }

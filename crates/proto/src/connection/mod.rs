@@ -160,7 +160,7 @@ impl Connection {
     /// Starts HTTP/3 on a connection that [`quic::Endpoint`] has just made with `config.quic`.
     pub fn new(quic: Quic, config: Arc<Config>, now: Instant) -> Self {
         let mut connection = Self {
-            encoder: qpack::Encoder::new(config.encoder_table_bytes),
+            encoder: qpack::Encoder::new(config.encoder_table_bytes).growing_to(config.flood_table_bytes),
             decoder: qpack::Decoder::new(config.headers),
             ours: OurStreams::new(&Settings::ours(&config, quic.takes_parity())),
             peers: PeerStreams::default(),

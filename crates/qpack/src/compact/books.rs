@@ -20,6 +20,8 @@ use crate::{Field, Limits, Sensitivity};
 pub(super) struct Books {
     pub(super) table: Table,
     pub(super) outstanding: Outstanding<Pins>,
+    /// The capacity of the decoder's table. Ours may be less, since no entry leaves unless we say so.
+    pub(super) max_capacity: usize,
     peer: Limits,
     opened: bool,
 }
@@ -57,8 +59,13 @@ pub(super) struct Draft<'a> {
 }
 
 impl Books {
-    pub(super) fn new(capacity: usize, peer: Limits, outstanding: Outstanding<Pins>) -> Self {
-        Self { table: Table::new(capacity), outstanding, peer, opened: false }
+    pub(super) fn new(
+        capacity: usize,
+        max_capacity: usize,
+        peer: Limits,
+        outstanding: Outstanding<Pins>,
+    ) -> Self {
+        Self { table: Table::new(capacity), outstanding, max_capacity, peer, opened: false }
     }
 
     pub(super) fn draft<'a>(
@@ -190,7 +197,7 @@ impl<'a> Draft<'a> {
         }
         let start = self.instructions.len();
         if !self.books.opened {
-            instruction::write_opening(table.capacity(), self.instructions);
+            instruction::write_opening(self.books.max_capacity, self.instructions);
         }
         let name = match table.get(slot.column.name()) {
             Some(Stored { entry: Entry::Name(name), .. }) => &name[..],

@@ -47,8 +47,19 @@ pub(crate) struct Encoder {
 }
 
 impl Encoder {
-    pub(crate) fn new<P>(capacity: usize, peer: Limits, outstanding: Outstanding<P>) -> Self {
-        Self { books: books::Books::new(capacity, peer, outstanding.restart()), policy: Default::default() }
+    pub(crate) fn new<P>(
+        capacity: usize,
+        max_capacity: usize,
+        peer: Limits,
+        outstanding: Outstanding<P>,
+    ) -> Self {
+        let books = books::Books::new(capacity, max_capacity, peer, outstanding.restart());
+        Self { books, policy: Default::default() }
+    }
+
+    /// Uses all of the capacity that the decoder was told of.
+    pub(crate) fn grow(&mut self) {
+        self.books.table.grow_to(self.books.max_capacity);
     }
 
     pub(crate) fn encode(

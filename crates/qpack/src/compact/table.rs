@@ -155,6 +155,10 @@ impl Table {
         self.capacity
     }
 
+    pub(super) fn grow_to(&mut self, capacity: usize) {
+        self.capacity = self.capacity.max(capacity);
+    }
+
     pub(super) fn free_bytes(&self) -> usize {
         self.capacity - self.size
     }

@@ -134,6 +134,17 @@ impl Draft<'_> {
         self.books.outstanding.blocking_room(self.stream, self.books.peer.blocked_streams)
     }
 
+    /// Raises the capacity to `capacity`, which must be within the peer's limit.
+    pub(super) fn grow_to(&mut self, capacity: usize) {
+        let before = self.books.max_capacity;
+        if capacity > before {
+            self.books.max_capacity = capacity;
+            if self.set_capacity(capacity).is_err() {
+                self.books.max_capacity = before;
+            }
+        }
+    }
+
     pub(super) fn risk(&self) -> Risk {
         self.books.outstanding.risk(
             self.stream,

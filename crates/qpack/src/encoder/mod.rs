@@ -2,9 +2,11 @@
 
 mod block;
 mod books;
+mod growth;
 pub mod policy;
 
 use books::Books;
+use growth::Growth;
 use policy::{Policy, Source};
 
 use crate::planning::{Hints, Message, Stats};
@@ -18,6 +20,9 @@ use crate::{Error, Field, Limits, Minter, StreamId, compact};
 pub struct Encoder {
     /// Taken when the peer's limits arrive.
     max_table_bytes: Option<usize>,
+    /// What the table may grow to in a flood.
+    flood_table_bytes: usize,
+    growth: Growth,
     mode: Mode,
     minter: Option<Minter>,
     decoder_stream: Reassembler,
@@ -41,11 +46,20 @@ impl Encoder {
     pub fn with_policy(max_table_bytes: usize, policy: impl Policy + 'static) -> Self {
         Self {
             max_table_bytes: Some(max_table_bytes),
+            flood_table_bytes: 0,
+            growth: Growth::default(),
             mode: Mode::Standard { books: Box::default(), policy: Box::new(policy), plan: Vec::new() },
             minter: None,
             decoder_stream: Reassembler::default(),
             stats: Stats::default(),
         }
+    }
+
+    /// Lets it use up to `table_bytes` of the peer's table from the first flood of messages that finds too little
+    /// room. Call it before [`set_peer_limits`](Self::set_peer_limits).
+    #[must_use]
+    pub fn growing_to(self, table_bytes: usize) -> Self {
+        Self { flood_table_bytes: table_bytes, ..self }
     }
 
     /// An encoder for a table that starts at its full capacity, as the offline interop format
@@ -69,9 +83,11 @@ impl Encoder {
             return;
         };
         let capacity = limits.table_bytes.min(max_table_bytes);
+        self.flood_table_bytes = self.flood_table_bytes.min(limits.table_bytes).max(capacity);
         if limits.compact && capacity >= compact::MIN_TABLE_BYTES {
             let outstanding = std::mem::take(&mut books.outstanding);
-            self.mode = Mode::Compact(Box::new(compact::Encoder::new(capacity, limits, outstanding)));
+            let encoder = compact::Encoder::new(capacity, self.flood_table_bytes, limits, outstanding);
+            self.mode = Mode::Compact(Box::new(encoder));
         } else {
             (books.peer, books.max_capacity) = (limits, capacity);
         }
@@ -93,16 +109,23 @@ impl Encoder {
         instructions: &mut Vec<u8>,
     ) {
         let (block_start, instructions_start) = (block.len(), instructions.len());
+        let grow = self.growth.is_due(self.open_sections(), self.stats.refused_inserts);
         let stats = &mut self.stats;
         match &mut self.mode {
             Mode::Standard { books, policy, plan } => {
                 let mut draft = books::Draft { books, stats, instructions, stream, hints };
+                if grow {
+                    draft.grow_to(self.flood_table_bytes);
+                }
                 plan.clear();
                 plan.resize(fields.len(), None);
                 policy.plan(fields, &mut draft, plan);
                 block::write(draft, fields, plan, block);
             }
             Mode::Compact(encoder) => {
+                if grow {
+                    encoder.grow();
+                }
                 let message = Message { stream, fields, hints, minter: self.minter.as_ref() };
                 encoder.encode(message, stats, block, instructions);
             }

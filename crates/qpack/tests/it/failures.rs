@@ -37,6 +37,23 @@ fn compression_holds_in_every_window_of_a_flood() {
 }
 
 #[test]
+fn the_table_grows_only_in_a_flood_and_only_as_far_as_the_peer_allows() {
+    let growing = || Encoder::new(2048).growing_to(1 << 20);
+    let sent = |run: Run| run.samples.iter().map(|sample| sample.sent).sum::<usize>();
+    for compact in [false, true] {
+        let limits = Limits { table_bytes: 8192, ..limits(compact) };
+        let (link, calm) = (Link::new(120, 0.0), Rider::new(1).panning(120));
+        let [fixed, grown] = [Encoder::new(2048), growing()].map(|encoder| link.run(encoder, limits, &calm));
+        assert_eq!(fixed.stats.inserts, grown.stats.inserts);
+
+        let link = Link::new(300, 0.05);
+        let [fixed, grown] =
+            [Encoder::new(2048), growing()].map(|encoder| sent(flood(encoder, limits, &link)));
+        assert!(grown * 3 < fixed * 2, "compact {compact}: {grown} against {fixed}");
+    }
+}
+
+#[test]
 fn blocked_streams_pile_up_as_far_as_the_limit_and_no_further() {
     let (link, messages) = (Link::new(120, 0.08), Rider::new(1).panning(120));
     assert!(link.run(unpinned_naive(), ROOMY, &messages).blocked_peak > 16);
