@@ -68,6 +68,32 @@ to the first answer was 4,202, 3,539 and 3,340 (900 phones, the worse of seeds 1
 above assumed 100, which matters only until the first sample. quiche, at 4,628 where quinn had 2,879 on another seed,
 was left at 100.
 
+## The hedging peer
+
+A team that cannot change its QUIC stack can still send each small request several times. The app here sends a copy every so often
+until one is answered, and then cancels the rest, so that a stalled uplink is not left holding them. The search ran 40 phones for 40 s with
+seeds 101 and 102, which the published figures do not use. The machines were busy (1% of packets up to 55 ms late), so only large
+differences count. The means are geometric, with waits cut off at 15 s, over `city`, `fading` and five recorded links with 8% loss, and one with none.
+
+| Stack | Copies, ms apart | Interactive p99 on `city` | Mean interactive p99 | Tile p50 | Tile p99 | MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| quiche | 1, 10 | 762 | 1,889 | 2,035 | 10,082 | 123 |
+| quiche | 1, 40 | 601 | 1,587 | 1,430 | 8,566 | 123 |
+| quiche | 2, 100 | 450 | 1,674 | 1,606 | 8,684 | 125 |
+| quiche | 3, 10 | 429 | 1,611 | 2,019 | 9,460 | 132 |
+| **quiche** | **3, 40** | 296 | 1,460 | 1,884 | 8,233 | 132 |
+| quiche | 5, 10 | 433 | 1,819 | 2,513 | 9,554 | 141 |
+| quiche | 5, 40 | 346 | 1,473 | 2,198 | 7,908 | 136 |
+| quiche | 8, 20 | 672 | 2,113 | 4,050 | 11,410 | 151 |
+| **quiche, server wide 100** | 3, 20 | 325 | 1,527 | 691 | 4,049 | 132 |
+| quiche, and client wide 30 | 3, 20 | 653 | 2,121 | 538 | 3,214 | 133 |
+| quinn | 3, 20 | 625 | 2,814 | 606 | 4,269 | 132 |
+| quinn | 5, 40 | 699 | 2,824 | 606 | 4,565 | 138 |
+
+More copies soon do harm: neither stack compresses headers with a table, so each copy takes 1.1 kB of the uplink. With a paced client,
+one phone now and then got nothing through for the rest of a run, which never happened with an unpaced one. So the comparison keeps the two rows in
+bold, with 40 ms, and a third whose client is unpaced with a least window of 12.
+
 ## Wrong guesses
 
 - That the peers needed only a larger window. It helps tiles, but an unpaced client fills the uplink's queue with

@@ -11,7 +11,7 @@ falls only once more than half of all blocks do. Two limits stood in the way, an
 
 - **Blocked streams.** Each such block counts against the limit for nearly a round trip, so all of them together need about 190
   places, and more while a lost insert is resent. With 100, half of them at best can have one.
-- **Room.** An entry stays until the last block that used it is acknowledged. That is about a second here, since among 200
+- **Room.** An entry stays until the last block that used it is acknowledged. That is roughly a second here, since among 200
   blocks one is nearly always lost. 17 values a second then hold 4 kB. In standard blocks the 2 kB that never change must also be
   copied each time that the table turns over. With capacity C, S bytes that stay and N new ones in each turn, the table turns at most
   (C - S - N) bytes a second, of which N / (S + N) are new. At best that is 370 bytes a second with 4 KiB, and 7,000 with 16.
@@ -42,8 +42,8 @@ On `surges`:
 | 4 KiB, 100 | 288 (17.2%) | 2,451 / 1,165 | 179 (10.7%) | 904 / 906 |
 | Now | 116 (6.9%) | 1,093 / 1,069 | 31 (1.8%) | 719 / 676 |
 
-Eight other mixes, with values of 80 to 320 characters shared by 24 to 70 requests, went from 12 to 25% to 6.2 to 7.3% in standard blocks,
-and from 5.7 to 15% to under 2.1% in compact ones. Waits fell because the uplink carries a third to a half less.
+Eight other mixes, with values of 64 to 320 characters shared by 24 to 70 requests, went from 12 to 25% to 6.2 to 7.3% in standard blocks,
+and from 5.7 to 15% to under 2.1% in compact ones.
 
 ## What it costs
 

@@ -16,7 +16,7 @@ const WIDE_DOWN: &[&str] =
     &["server.pacing=false", "server.initial-window-packets=100", "server.min-window-packets=100"];
 const WIDE_UP: &[&str] =
     &["client.pacing=false", "client.initial-window-packets=30", "client.min-window-packets=30"];
-/// BBRv2's pacing rate can fall to nothing after a stall, and then no copy leaves.
+/// A paced client now and then gets nothing through for the rest of a run.
 const UNPACED_UP: &[&str] = &["client.pacing=false", "client.min-window-packets=12"];
 const HEDGE: &[&str] = &["client.copies=3"];
 
