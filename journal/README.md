@@ -11,6 +11,7 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [baseline](baseline.md) | What are later versions measured against? |
 | [qpack-policy](qpack-policy.md) | What does the standard encoder insert, and how does it keep room? |
 | [compact-blocks](compact-blocks.md) | How do 1.5 kB of headers become a few dozen bytes? |
+| [short-lived-values](short-lived-values.md) | How is a value compressed that is gone before its insert is acknowledged? |
 | [held-header-blocks](held-header-blocks.md) | Where does a blocked header block wait, and who pays for it? |
 | [congestion-control](congestion-control.md) | How fast may a sender go when loss is not congestion? |
 | [scheduling](scheduling.md) | In what order do streams leave? |
@@ -29,6 +30,7 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [payment-stamps](payment-stamps.md) | How does a retry name its ledger and its age without the phone's clock? |
 | [ledger-store](ledger-store.md) | How does one set of rules hold on both SQLite and PostgreSQL? |
 | [ledger-failover](ledger-failover.md) | How did Patroni lose commits, and what prevents it? |
+| [ledger-old-disks](ledger-old-disks.md) | What keeps a node with an old disk from leading, and what if commits are lost anyway? |
 | [ledger-scale](ledger-scale.md) | Can one primary serve 400 edges? |
 | [ledger-commit-cost](ledger-commit-cost.md) | Why do 10,000 payments a second wait so long? |
 | [ledger-gatherer](ledger-gatherer.md) | Can 400 edges share their commits? |
