@@ -13,6 +13,7 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [compact-blocks](compact-blocks.md) | How do 1.5 kB of headers become a few dozen bytes? |
 | [short-lived-values](short-lived-values.md) | How is a value compressed that is gone before its insert is acknowledged? |
 | [held-header-blocks](held-header-blocks.md) | Where does a blocked header block wait, and who pays for it? |
+| [quic-engine](quic-engine.md) | Why is QUIC our own, and what did that gain? |
 | [congestion-control](congestion-control.md) | How fast may a sender go when loss is not congestion? |
 | [scheduling](scheduling.md) | In what order do streams leave? |
 | [repair](repair.md) | What is sent again before it is known to be lost? |
