@@ -34,10 +34,10 @@ pub(crate) struct Args {
     /// The private key
     #[arg(long, value_name = "PEM", required_unless_present = "config")]
     key: Option<PathBuf>,
-    /// Where idempotency keys are kept. It overrides the config file [default: a SQLite file in the user's
-    /// state folder]
+    /// Where idempotency keys are kept. Repeat it for each shard. It overrides the config file [default: a SQLite
+    /// file in the user's state folder]
     #[arg(long, value_name = "FILE_OR_POSTGRES_URL", env = "LARKWIRE_LEDGER", hide_env_values = true)]
-    ledger: Option<String>,
+    ledger: Vec<String>,
     /// Threads that serve requests [default: one for each core]
     #[arg(long, value_name = "N")]
     workers: Option<NonZeroU16>,
@@ -89,7 +89,7 @@ fn reload(args: &Args, edge: &Edge) {
 
 impl Args {
     fn load(&self) -> anyhow::Result<Config> {
-        let ledger = self.ledger.clone();
+        let ledger = larkwire_ledger::join_locations(&self.ledger);
         if let Some(path) = &self.config {
             return Ok(Config::load(path, ledger)?);
         }

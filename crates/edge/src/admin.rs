@@ -57,6 +57,11 @@ async fn metrics(edge: &Running) -> String {
     let snapshot = Snapshot::default();
     let ledger = &edge.payments.ledger;
     snapshot.gauge("larkwire_ledger_up", "Whether the ledger commits", ledger.is_available().into());
+    let shards =
+        snapshot.gauges("larkwire_ledger_shard_up", "Whether one shard of the ledger commits", &["shard"]);
+    for (shard, is_up) in ledger.shards_available().into_iter().enumerate() {
+        shards.with_label_values(&[shard.to_string()]).set(is_up.into());
+    }
     snapshot.gauge("larkwire_draining", "Whether the edge is stopping", edge.draining.load(Relaxed).into());
     if let Some(stamp) = edge.payments.stamp() {
         let info = snapshot.gauges("larkwire_ledger_info", "The ledger's identity", &["id"]);

@@ -8,7 +8,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use larkwire::Server;
-use larkwire::payment::Stamp;
 use larkwire::server::Listener;
 use larkwire_ledger::Ledger;
 use parking_lot::Mutex;
@@ -74,7 +73,7 @@ impl Edge {
             let (workers, payments, metrics) = (workers.clone(), payments.clone(), metrics.clone());
             move |worker: usize| Proxy::new(workers[worker].clone(), payments.clone(), metrics.clone())
         };
-        let server = (bind(&config, count, payments.stamp()))
+        let server = (bind(&config, count, payments.settings()))
             .and_then(|listener| listener.serve_each(make_proxy))
             .map_err(StartError::Serve)?;
 
@@ -119,7 +118,7 @@ impl Edge {
     }
 }
 
-fn bind(config: &Config, workers: usize, stamp: Option<Stamp>) -> io::Result<Listener> {
+fn bind(config: &Config, workers: usize, ledger_settings: Vec<(u64, u64)>) -> io::Result<Listener> {
     let settings = &config.settings;
     #[cfg_attr(not(feature = "qlog"), expect(unused_mut))]
     let mut protocol = settings.http3.protocol();
@@ -131,7 +130,7 @@ fn bind(config: &Config, workers: usize, stamp: Option<Stamp>) -> io::Result<Lis
         .protocol(protocol)
         .connection_memory(settings.http3.connection_memory())
         .map_only(Head::is_looked_up)
-        .extra_settings(Stamp::to_settings(stamp));
+        .extra_settings(ledger_settings);
     if let Some(budget) = &settings.memory_budget {
         builder = builder.memory_budget(budget.as_ref().as_u64().try_into().unwrap_or(usize::MAX));
     }
@@ -161,7 +160,7 @@ fn install_routes(config: &Config, workers: &[Arc<Mutex<Live>>], metrics: &Metri
 /// Keeps the stamp in the SETTINGS of new connections fresh.
 async fn announce_stamps(edge: Arc<Running>) {
     loop {
-        edge.server.set_extra_settings(Stamp::to_settings(edge.payments.stamp()));
+        edge.server.set_extra_settings(edge.payments.settings());
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }

@@ -156,6 +156,7 @@ impl Worker {
         let mut response = Response::new(Body::empty());
         *response.status_mut() = StatusCode::NO_CONTENT;
         response.headers_mut().insert(STAMP, self.payments.stamp().ok_or(Refusal::LEDGER_DOWN)?.into());
+        self.payments.add_slots(response.headers_mut());
         Ok(response)
     }
 
@@ -166,6 +167,8 @@ impl Worker {
             && let Some(stamp) = self.payments.stamp()
         {
             response.headers_mut().insert(STAMP, stamp.into());
+        } else if refusal == Refusal::LEDGER_DOWN {
+            self.payments.add_slots(response.headers_mut());
         }
         response
     }

@@ -34,6 +34,17 @@ pub(crate) struct View {
     pub(crate) wall: i64,
     /// When commits were last found to be lost, unless an operator has accepted that.
     pub(crate) lost_at: Option<i64>,
+    /// The version of the store's shard map, or zero if it has none.
+    pub(crate) map_version: i64,
+}
+
+/// How a shard's clock keeps up with the other shards'.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Pace {
+    /// The latest of their times, on this shard's clock.
+    pub(crate) target: i64,
+    /// The most by which a key's date may be early, and so how much longer it is kept.
+    pub(crate) slack: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,15 +75,26 @@ impl View {
         last_heard.is_none_or(|heard| self.clock.now - heard > SILENCE)
     }
 
+    /// For an operator. With no edge left to tick it, the clock stands still, and nobody would fall silent.
+    pub(crate) fn caught_up(mut self) -> Self {
+        self.clock.now += (self.wall - self.clock.ticked_at).abs();
+        self
+    }
+
     /// The clock's next state, if a tick is due.
-    pub(crate) fn tick(&self, retention: Duration) -> Option<Clock> {
+    pub(crate) fn tick(&self, retention: Duration, pace: Pace) -> Option<Clock> {
         let passed = self.wall - self.clock.ticked_at;
         if passed.abs() < MIN_STEP {
             return None;
         }
-        let now = self.clock.now + passed.clamp(0, MAX_STEP);
+        let step = passed.clamp(0, MAX_STEP);
+        // A jump makes every claim look abandoned until its edge's next batch, so a short outage is made up gradually.
+        let now = match pace.target - self.clock.now - step {
+            behind if behind > pace.slack / 2 => pace.target,
+            behind => self.clock.now + step + behind.clamp(0, step.min(MAX_STEP - step + MIN_STEP)),
+        };
         // A record is dated by a clock that may be a step behind.
-        let kept = millis(retention).saturating_add(MAX_STEP);
+        let kept = millis(retention).saturating_add(MAX_STEP + pace.slack);
         Some(Clock { now, ticked_at: self.wall, horizon: self.clock.horizon.max(now.saturating_sub(kept)) })
     }
 }
@@ -98,7 +120,9 @@ mod tests {
 
     fn after(walls: impl IntoIterator<Item = i64>, retention: Duration, mut clock: Clock) -> Clock {
         for wall in walls {
-            clock = View { identity: 1, clock, wall, lost_at: None }.tick(retention).unwrap_or(clock);
+            clock = View { identity: 1, clock, wall, lost_at: None, map_version: 0 }
+                .tick(retention, Pace::default())
+                .unwrap_or(clock);
         }
         clock
     }
@@ -119,8 +143,21 @@ mod tests {
         assert_eq!(clock.now, START + MAX_STEP);
         assert!(clock.horizon <= START - millis(DAY));
         assert!(
-            !View { identity: 1, clock, wall: 0, lost_at: None }.is_silent(Some(START - millis(HEARTBEAT)))
+            !View { identity: 1, clock, wall: 0, lost_at: None, map_version: 0 }
+                .is_silent(Some(START - millis(HEARTBEAT)))
         );
+    }
+
+    #[test]
+    fn a_shard_makes_up_a_short_outage_gradually_and_a_long_one_at_once() {
+        let second_later =
+            View { identity: 1, clock: FRESH, wall: START + 1000, lost_at: None, map_version: 0 };
+        let tick = |behind| second_later.tick(DAY, Pace { target: START + behind, slack: 600_000 }).unwrap();
+        assert_eq!(
+            [-5000, 1000, 1300, 25_000, 400_000].map(|behind| tick(behind).now - START),
+            [1000, 1000, 1300, 2000, 400_000]
+        );
+        assert!(tick(0).horizon <= START - millis(DAY) - 600_000);
     }
 
     #[test]
@@ -132,7 +169,13 @@ mod tests {
     #[test]
     fn a_longer_retention_does_not_vouch_for_keys_already_expired() {
         let short = after([START + 1000], Duration::from_secs(60), FRESH);
-        let view = View { identity: 1, clock: after([START + 2000], DAY, short), wall: 0, lost_at: None };
+        let view = View {
+            identity: 1,
+            clock: after([START + 2000], DAY, short),
+            wall: 0,
+            lost_at: None,
+            map_version: 0,
+        };
         assert!(view.may_have_expired(Stamp { ledger: 1, time: view.stamp().time - 120 }));
         assert!(!view.may_have_expired(Stamp { ledger: 1, time: view.stamp().time - 30 }));
     }

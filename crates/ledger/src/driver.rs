@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::clock::{HEARTBEAT, View};
-use crate::store::{Op, Outcome, Reply, Session, batch_len};
+use crate::clock::{HEARTBEAT, Pace, View};
+use crate::key::KeyId;
+use crate::store::{KeyOp, Op, Outcome, Reply, Session, batch_len};
 use crate::{Error, Options};
 
 /// A gatherer commits a session's batches one after another, but the second can make its way there
@@ -57,6 +58,7 @@ struct Health {
     /// When the oldest batch since the last success was sent.
     waiting_since: Option<std::time::Instant>,
     failure: Option<Error>,
+    pace: Pace,
 }
 
 impl Driver {
@@ -99,7 +101,6 @@ impl Driver {
     }
 
     /// Whether the last batch succeeded, and none has been out for long since.
-    #[expect(dead_code, reason = "nothing has a choice of stores yet")]
     pub(crate) fn is_prompt(&self) -> bool {
         let health = self.health.lock();
         let is_late = health.waiting_since.is_some_and(|since| since.elapsed() > PROMPT);
@@ -122,6 +123,15 @@ impl Driver {
                 .and_then(Result::ok)
                 .ok_or_else(|| self.failure())
         }
+    }
+
+    /// Waits until everything submitted so far is durable.
+    pub(crate) async fn flush(&self) -> Result<(), Error> {
+        self.submit(Op::Key(*KeyId::ALL.start(), KeyOp::Read), IfLate::Drop).await.map(drop)
+    }
+
+    pub(crate) fn set_pace(&self, pace: Pace) {
+        self.health.lock().pace = pace;
     }
 
     /// Queues `op` to be tried until it commits.
@@ -241,8 +251,9 @@ impl Worker {
 
     /// A heartbeat may find a tick due. Whoever wins the tick expires keys until none are left to expire.
     fn plan_upkeep(&mut self, view: View, done: Option<(&Op, &Outcome)>) {
-        let tick =
-            view.tick(self.options.retention).map(|next| Op::Tick { previous: view.clock.ticked_at, next });
+        let tick = view
+            .tick(self.options.retention, self.health.lock().pace)
+            .map(|next| Op::Tick { previous: view.clock.ticked_at, next });
         let (op, pause) = match (tick, done) {
             (_, Some((Op::Tick { .. }, Outcome::Applied))) => (Some(Op::Expire), EXPIRY_PAUSE),
             (Some(tick), None | Some((Op::Expire, _))) => (Some(tick), Duration::ZERO),
@@ -257,7 +268,7 @@ impl Worker {
         let mut health = self.health.lock();
         let previous = health.failure.take();
         match result {
-            Ok(view) => *health = Health { view: Some(view), ..Health::default() },
+            Ok(view) => *health = Health { view: Some(view), pace: health.pace, ..Health::default() },
             Err(error) => health.failure = Some(error.clone()),
         }
         drop(health);

@@ -68,6 +68,11 @@ impl Key {
         Self { text: unquote(&self.text).into(), ..self.clone() }
     }
 
+    /// The same for a key's text alone.
+    pub fn bare_text(text: &[u8]) -> Vec<u8> {
+        unquote(text)
+    }
+
     /// The bare key, and then the others under which 0.1.0, which took a key as it came, may have put it.
     pub(crate) fn spellings(&self) -> impl Iterator<Item = Self> {
         spellings(&self.text).into_iter().map(|text| Self { text: text.into(), ..self.clone() })
@@ -95,7 +100,7 @@ pub(crate) fn spellings(text: &[u8]) -> Vec<Vec<u8>> {
 }
 
 /// Takes off quotes, with any parameters after them, for as long as there are any.
-pub(crate) fn unquote(text: &[u8]) -> Vec<u8> {
+fn unquote(text: &[u8]) -> Vec<u8> {
     let once = |text: &[u8]| {
         let (mut bytes, mut bare) = (text.strip_prefix(b"\"")?.iter(), Vec::new());
         loop {

@@ -2,22 +2,37 @@
 
 use std::fmt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{join, try_join_all};
+use futures_util::future::{join, join_all, try_join_all};
+use tokio::time::sleep;
 
+use crate::address::{Address, Search};
 use crate::claim::Hold;
-use crate::clock::View;
 use crate::driver::{Driver, IfLate};
-use crate::finding::Finding;
-use crate::key::KeyId;
-use crate::store::{IfMissing, KeyOp, Op, Outcome, Row, Session};
-use crate::{Attempt, Claim, Error, Key, Options, Payment, Response, Stamp, Status};
+use crate::shards::{Layout, SLOTS, Shards};
+use crate::store::{Op, Outcome};
+use crate::{Attempt, Claim, Error, Options, Payment, Response, Stamp, Status};
 
-/// A process's handle on the ledger. Clones share one connection, and work from any Tokio runtime.
+/// How often a steerable claim looks whether its shard is still worth waiting for.
+const STEERING_PERIOD: Duration = Duration::from_millis(50);
+
+/// A process's handle on the ledger. Clones share one connection to each shard, and work from any Tokio runtime.
 #[derive(Clone)]
 pub struct Ledger {
-    driver: Driver,
+    shards: Arc<Shards>,
+}
+
+/// Where a key comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// Anywhere. It may have been used before, in any spelling.
+    Caller,
+    /// It was drawn at random for this payment, and no attempt can have run.
+    Drawn,
+    /// The same, and the caller can draw another. So the claim fails once its shard is slow and another is not.
+    Steerable,
 }
 
 /// Whether a claim in doubt may be taken over.
@@ -38,17 +53,9 @@ pub enum Decision {
     Refused(Status),
 }
 
-/// A row that may hold an attempt's key.
-struct Address<'a> {
-    driver: &'a Driver,
-    key: Key,
-    id: KeyId,
-    /// Whether a new claim is written here. The others are only read.
-    takes_claim: bool,
-}
-
 impl Ledger {
-    /// Opens a SQLite file or a `postgres://` URL, and creates the ledger there if need be.
+    /// Opens a SQLite file or a `postgres://` URL, and creates the ledger there if need be. The shards of a
+    /// ledger are [listed](crate::join_locations) in their order.
     ///
     /// A store that is merely out of reach is no error. An edge has other traffic to serve, and
     /// payments start once the store is back.
@@ -61,18 +68,32 @@ impl Ledger {
                 "the retention must be 1 s or more, and the timeout above zero".into(),
             ));
         }
-        Ok(Self { driver: Driver::start(Session::new(location, IfMissing::Create)?, options).await? })
+        Ok(Self { shards: Shards::open(location, options).await? })
     }
 
-    /// The stamp to announce, about a second old at most while the store is up. It is `None` until the
-    /// store has been reached.
+    /// The stamp to announce. It is `None` until a store has been reached.
+    ///
+    /// Call this every few seconds: it also keeps the shard map and the shards' clocks up to date.
     pub fn stamp(&self) -> Option<Stamp> {
-        self.driver.view().map(|view| view.stamp())
+        Some(self.shards.layout().ok()?.overview(&self.shards.views())?.stamp())
     }
 
-    /// Whether the store has been reached, and no commit has been overdue since.
+    /// Whether every shard is [available](Self::shards_available).
     pub fn is_available(&self) -> bool {
-        self.driver.view().is_some() && self.driver.check().is_ok()
+        !self.shards_available().contains(&false)
+    }
+
+    /// For each shard, whether it has been reached, no commit has been overdue since, and its map is followed.
+    pub fn shards_available(&self) -> Vec<bool> {
+        let has_layout = self.shards.layout().is_ok();
+        let is_up = |driver: &Driver| has_layout && driver.view().is_some() && driver.check().is_ok();
+        self.shards.drivers.iter().map(is_up).collect()
+    }
+
+    /// Tells whether a slot would take a new key without delay. `None` unless the ledger is sharded.
+    pub fn open_slots(&self) -> Option<impl Fn(usize) -> bool + use<>> {
+        let (layout, ready) = self.shards.readiness()?;
+        Some(move |slot| layout.is_open(slot, &ready))
     }
 
     /// Claims the attempt's key for `payment`, or says why not.
@@ -85,47 +106,35 @@ impl Ledger {
         payment: &Payment,
         reclaim: Reclaim,
     ) -> Result<Decision, Error> {
-        self.driver.check()?;
-        let addresses = self.addresses(attempt);
-        // A stamp that looks stale most likely is, and a claim that is written for nothing would be left in
-        // doubt by a crash.
-        let mut findings = match self.driver.view().map(|view| judge_absence(&view, attempt)) {
-            Some(Status::Absent) => addresses.iter().map(|_| Finding::ABSENT).collect(),
-            _ => find(&addresses, attempt, Some(payment)).await?,
-        };
-        loop {
-            let expected = Finding::verdict(&findings);
-            if !(expected == Status::Absent || expected == Status::InDoubt && reclaim == Reclaim::InDoubt) {
-                return Ok(Decision::Refused(expected));
-            }
-            let visits =
-                addresses.iter().zip(findings).map(|(address, known)| address.hold(attempt, payment, known));
-            let visits = try_join_all(visits).await?;
-            // What the visits found is from the claim's own transaction, so it cannot be out of date.
-            let is_doubt = expected == Status::InDoubt;
-            let is_clear = visits.iter().all(|visit| match visit.finding {
-                Finding::Status(Status::Absent) => !visit.was_outrun,
-                Finding::Status(Status::Completed(_) | Status::Unstored { .. } | Status::Running)
-                | Finding::InDoubt(_) => false,
-                // It bars a new payment, but not one that has its own record.
-                Finding::Status(_) => is_doubt && !visit.was_outrun,
-            });
-            if is_clear {
-                let holds = visits.into_iter().filter_map(|visit| visit.hold).map(Hold::grant).collect();
-                return Ok(Decision::Claimed(Claim { holds }));
-            }
-            findings = visits.into_iter().map(|visit| visit.finding).collect();
-            if is_doubt {
-                // The doubts that were just taken over and put back are not among those findings.
-                findings = find(&addresses, attempt, Some(payment)).await?;
-            }
+        self.claim_from(Origin::Caller, attempt, payment, reclaim).await
+    }
+
+    /// Like [`claim`](Self::claim), for a key whose origin is known.
+    pub async fn claim_from(
+        &self,
+        origin: Origin,
+        attempt: &Attempt,
+        payment: &Payment,
+        reclaim: Reclaim,
+    ) -> Result<Decision, Error> {
+        let claim = self.shards.by_layout(|layout| async move {
+            let search = self.search(&layout, attempt, Some(payment));
+            search.claim(&search.addresses(origin), reclaim).await
+        });
+        tokio::select! {
+            biased;
+            error = self.is_shut_out(attempt), if origin == Origin::Steerable && self.shards.drivers.len() > 1 => Err(error),
+            decision = claim => decision,
         }
     }
 
     /// Says what became of a payment, without claiming its key.
     pub async fn status(&self, attempt: &Attempt) -> Result<Status, Error> {
-        self.driver.check()?;
-        Ok(Finding::verdict(&find(&self.addresses(attempt), attempt, None).await?))
+        let status = |layout: Arc<Layout>| async move {
+            let search = self.search(&layout, attempt, None);
+            search.status(&search.addresses(Origin::Caller)).await
+        };
+        self.shards.by_layout(status).await
     }
 
     /// Keeps a redirect that `payment` got. The request that follows it uses up the key, and a retry of this one
@@ -136,8 +145,10 @@ impl Ledger {
         payment: &Payment,
         redirect: &Response,
     ) -> Result<(), Error> {
-        let Address { driver, key, id, .. } = self.redirect_address(attempt, payment);
-        let (hold, claim) = Hold::draft(driver, (id, &key), &attempt.caller, payment, None);
+        let addresses = self.search(&*self.shards.layout()?, attempt, None).redirect_addresses(payment);
+        let Address { shard, ref key, id, .. } = addresses[0];
+        let driver = &self.shards.drivers[shard];
+        let (hold, claim) = Hold::draft(driver, (id, key), &attempt.caller, payment, None);
         let claim = driver.submit(Op::Key(id, claim), IfLate::Drop);
         match join(claim, hold.settle(redirect.status, Some(redirect))).await.1 {
             // It was noted before.
@@ -148,9 +159,11 @@ impl Ledger {
 
     /// The redirect that this caller got for `payment`, if any.
     pub async fn redirect(&self, attempt: &Attempt, payment: &Payment) -> Result<Option<Response>, Error> {
-        match Finding::verdict(
-            &find(&[self.redirect_address(attempt, payment)], attempt, Some(payment)).await?,
-        ) {
+        let status = |layout: Arc<Layout>| async move {
+            let search = self.search(&layout, attempt, Some(payment));
+            search.status(&search.redirect_addresses(payment)).await
+        };
+        match self.shards.by_layout(status).await? {
             Status::Completed(redirect) => Ok(Some(redirect)),
             _ => Ok(None),
         }
@@ -159,93 +172,39 @@ impl Ledger {
     /// The number of claims in doubt in the whole ledger. It reads every unsettled claim, so ask at most
     /// every few seconds.
     pub async fn count_in_doubt(&self) -> Result<u64, Error> {
-        self.driver.check()?;
-        match self.driver.submit(Op::CountInDoubt, IfLate::Drop).await? {
-            (_, Outcome::Count(count)) => Ok(count.cast_unsigned()),
-            _ => Err(Error::Damaged),
-        }
+        Ok(try_join_all(self.shards.drivers.iter().map(count_in_doubt)).await?.into_iter().sum())
     }
 
     /// Waits until everything submitted so far is durable. Call it before the process exits.
     pub async fn flush(&self) -> Result<(), Error> {
-        self.driver.submit(Op::Key(*KeyId::ALL.start(), KeyOp::Read), IfLate::Drop).await.map(drop)
+        join_all(self.shards.drivers.iter().map(Driver::flush)).await.into_iter().collect()
     }
 
-    /// Every attempt claims the bare key. One in quotes also claims the key as it came, where a 0.1.0 edge looks.
-    fn addresses(&self, attempt: &Attempt) -> Vec<Address<'_>> {
-        let address = |(index, key): (usize, Key)| Address {
-            driver: &self.driver,
-            id: key.id(),
-            takes_claim: index == 0 || key == attempt.key,
-            key,
-        };
-        let mut addresses: Vec<_> = attempt.key.spellings().enumerate().map(address).collect();
-        // If 0.1.0 ran two spellings as two payments, each keeps its own response.
-        addresses.sort_by_key(|address| address.key != attempt.key);
-        addresses
+    fn search<'a>(
+        &'a self,
+        layout: &'a Layout,
+        attempt: &'a Attempt,
+        payment: Option<&'a Payment>,
+    ) -> Search<'a> {
+        Search { drivers: &self.shards.drivers, layout, attempt, payment }
     }
 
-    fn redirect_address(&self, attempt: &Attempt, payment: &Payment) -> Address<'_> {
-        let id = attempt.key.redirect_id(payment);
-        Address { driver: &self.driver, key: attempt.key.clone(), id, takes_claim: true }
-    }
-}
-
-/// What came of one step towards a claim.
-struct Visit {
-    hold: Option<Hold>,
-    /// What the address holds apart from that.
-    finding: Finding,
-    /// Another attempt changed the row first.
-    was_outrun: bool,
-}
-
-impl Address<'_> {
-    /// Claims the address or takes it over, if what is `known` of it calls for that, and otherwise reads it.
-    async fn hold(&self, attempt: &Attempt, payment: &Payment, known: Finding) -> Result<Visit, Error> {
-        let stale = match known {
-            Finding::InDoubt(stale) => Some(stale),
-            Finding::Status(Status::Mismatch | Status::Taken) => {
-                return self.read(attempt, Some(payment)).await;
-            }
-            Finding::Status(_) if self.takes_claim => None,
-            Finding::Status(_) => return self.read(attempt, Some(payment)).await,
-        };
-        let (hold, op) = Hold::draft(self.driver, (self.id, &self.key), &attempt.caller, payment, stale);
-        let (view, outcome) = self.driver.submit(Op::Key(self.id, op), IfLate::Drop).await?;
-        let hold = hold.if_written(&outcome);
-        let row = outcome.into_row().filter(|_| hold.is_none());
-        let finding = self.judge(&view, row, attempt, Some(payment))?;
-        Ok(Visit { was_outrun: hold.is_none(), hold, finding })
-    }
-
-    async fn read(&self, attempt: &Attempt, payment: Option<&Payment>) -> Result<Visit, Error> {
-        let (view, outcome) = self.driver.submit(Op::Key(self.id, KeyOp::Read), IfLate::Drop).await?;
-        let finding = self.judge(&view, outcome.into_row(), attempt, payment)?;
-        Ok(Visit { hold: None, finding, was_outrun: false })
-    }
-
-    fn judge(
-        &self,
-        view: &View,
-        row: Option<Row>,
-        attempt: &Attempt,
-        payment: Option<&Payment>,
-    ) -> Result<Finding, Error> {
-        match row {
-            Some(row) => Finding::of_row((view, self.id, row), &attempt.caller, payment),
-            None => Ok(Finding::Status(judge_absence(view, attempt))),
+    /// Returns once another key would be taken sooner than the attempt's.
+    async fn is_shut_out(&self, attempt: &Attempt) -> Error {
+        let slot = attempt.key.bare().id().slot();
+        while !self.open_slots().is_some_and(|is_open| !is_open(slot) && (0..SLOTS).any(is_open)) {
+            sleep(STEERING_PERIOD).await;
         }
+        Error::Unavailable("the key's shard is slow or down".into())
     }
 }
 
-async fn find(
-    addresses: &[Address<'_>],
-    attempt: &Attempt,
-    payment: Option<&Payment>,
-) -> Result<Vec<Finding>, Error> {
-    let visits = try_join_all(addresses.iter().map(|address| address.read(attempt, payment))).await?;
-    Ok(visits.into_iter().map(|visit| visit.finding).collect())
+async fn count_in_doubt(driver: &Driver) -> Result<u64, Error> {
+    driver.check()?;
+    match driver.submit(Op::CountInDoubt, IfLate::Drop).await? {
+        (_, Outcome::Count(count)) => Ok(count.cast_unsigned()),
+        _ => Err(Error::Damaged),
+    }
 }
 
 impl fmt::Debug for Ledger {
@@ -258,14 +217,4 @@ impl fmt::Debug for Ledger {
 pub fn default_path() -> Option<PathBuf> {
     let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
     Some(state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("larkwire/ledger.db"))
-}
-
-/// A missing key is new only if this ledger would still remember every attempt since the stamp.
-fn judge_absence(view: &View, attempt: &Attempt) -> Status {
-    match attempt.stamp {
-        Some(stamp) if stamp.ledger != view.stamp().ledger => Status::WrongLedger,
-        Some(stamp) if view.may_have_expired(stamp) => Status::TooOld,
-        None if view.may_have_lost_keys() => Status::MayBeLost,
-        _ => Status::Absent,
-    }
 }

@@ -28,8 +28,9 @@
 //! ```
 //!
 //! The stores, SQLite and PostgreSQL, only compare and swap opaque records. What a record means is
-//! decided once, above them.
+//! decided once, above them. A ledger can be spread over several: see [`Growth`].
 
+mod address;
 mod attempt;
 mod claim;
 mod claimant;
@@ -45,6 +46,7 @@ mod options;
 mod payment;
 mod record;
 mod seal;
+mod shards;
 mod store;
 
 pub use attempt::{Attempt, Response};
@@ -53,8 +55,9 @@ pub use clock::Stamp;
 pub use error::Error;
 pub use finding::Status;
 pub use key::{Key, KeyError};
-pub use ledger::{Decision, Ledger, Reclaim, default_path};
+pub use ledger::{Decision, Ledger, Origin, Reclaim, default_path};
 pub use options::Options;
 pub use payment::Payment;
 pub use seal::Caller;
-pub use store::{Gatherer, check_location};
+pub use shards::{Growth, SLOTS, Share};
+pub use store::{Gatherer, check_location, join_locations};

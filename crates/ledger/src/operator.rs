@@ -1,7 +1,6 @@
 //! Finding and settling payments in doubt, and changing a restored ledger's identity.
 
-use std::collections::{HashMap, hash_map};
-use std::ops::RangeInclusive;
+use std::collections::{BTreeSet, HashMap, hash_map};
 use std::time::{Duration, SystemTime};
 
 pub use crate::claimant::{Claimant, Presence};
@@ -10,14 +9,13 @@ use crate::finding::is_running;
 use crate::key::{self, KeyId};
 use crate::record::{ClaimRecord, Record, SettledRecord, Stored};
 use crate::seal::Lock;
-use crate::store::{IfMissing, KeyOp, Op, Outcome, Row, Session, Table, Token};
+use crate::shards::Stores;
+use crate::store::{KeyOp, Op, Outcome, Row, Table, Token};
 use crate::{Error, Key, Response, Stamp};
-
-const PAGE: usize = 256;
 
 /// An operator's connection. It never creates a ledger or expires keys. Calls on SQLite block the thread.
 pub struct Operator {
-    session: Session,
+    stores: Stores,
 }
 
 /// A key's record, as far as it can be read without the caller's credentials.
@@ -57,6 +55,7 @@ pub struct Unsettled {
 
 #[derive(Debug)]
 struct HeldRow {
+    shard: usize,
     id: KeyId,
     token: Token,
     lock: Lock,
@@ -117,47 +116,51 @@ pub enum ResolveError {
 }
 
 impl Operator {
-    /// Connects to an existing ledger.
+    /// Connects to an existing ledger, and to all of its shards.
     pub async fn open(location: &str) -> Result<Self, Error> {
-        let mut session = Session::new(location, IfMissing::Fail)?;
-        // A deposed primary may answer first. The second try prefers the other servers.
-        match session.commit(&[]).await {
-            Err(Error::Unavailable(_)) => session.commit(&[]).await,
-            result => result,
-        }?;
-        Ok(Self { session })
+        Ok(Self { stores: Stores::open_whole(location).await? })
     }
 
     /// The ledger's identity and clock.
     pub async fn stamp(&mut self) -> Result<Stamp, Error> {
-        Ok(self.session.commit(&[]).await?.0.stamp())
+        Ok(self.stores.overview().await?.stamp())
     }
 
     /// Every unsettled claim, oldest first. The number of settled keys does not slow it.
     pub async fn list(&mut self) -> Result<Vec<Unsettled>, Error> {
-        let ids = self.scan(Table::Claims, KeyId::ALL).await?;
-        let entries = self.read(&ids).await?;
-        let mut claims: Vec<_> = entries.into_iter().filter_map(Entry::into_unsettled).collect();
+        let mut entries = Vec::new();
+        for shard in self.shards() {
+            let ids = self.stores.scan(shard, Table::Claims, KeyId::ALL).await?;
+            entries.extend(self.read(shard, &ids, &mut BTreeSet::new()).await?);
+        }
+        let mut claims: Vec<_> =
+            merge_spellings(entries).into_iter().filter_map(Entry::into_unsettled).collect();
         claims.sort_by_key(|claim| claim.claimed_at);
         Ok(claims)
     }
 
     /// The record of `key`.
     pub async fn get(&mut self, key: &Key) -> Result<Option<Entry>, Error> {
-        let ids: Vec<_> = key.spellings().map(|key| key.id()).collect();
-        Ok(self.read(&ids).await?.into_iter().min_by_key(|entry| matches!(entry, Entry::Settled { .. })))
+        let (ids, mut entries): (Vec<_>, _) = (key.spellings().map(|key| key.id()).collect(), Vec::new());
+        for shard in self.shards() {
+            entries.extend(self.read(shard, &ids, &mut BTreeSet::new()).await?);
+        }
+        Ok(merge_spellings(entries).into_iter().min_by_key(|entry| matches!(entry, Entry::Settled { .. })))
     }
 
     /// The records of the key with this text, bare or in quotes, under any host and user.
     pub async fn find(&mut self, text: &[u8]) -> Result<Vec<Entry>, Error> {
-        // Keys move from claims to settled, so in this order none slips between the two scans.
-        let mut entries = Vec::new();
+        let (mut entries, mut settled) = (Vec::new(), BTreeSet::new());
         for text in key::spellings(text) {
-            let mut ids = self.scan(Table::Claims, KeyId::near(&text)).await?;
-            ids.extend(self.scan(Table::Settled, KeyId::in_any_scope(&text)).await?);
-            ids.sort();
-            ids.dedup();
-            let mut found = self.read(&ids).await?;
+            let mut found = Vec::new();
+            for shard in self.shards() {
+                // Keys move from claims to settled, so in this order none slips between the two scans.
+                let mut ids = self.stores.scan(shard, Table::Claims, KeyId::near(&text)).await?;
+                ids.extend(self.stores.scan(shard, Table::Settled, KeyId::in_any_scope(&text)).await?);
+                ids.sort();
+                ids.dedup();
+                found.extend(self.read(shard, &ids, &mut settled).await?);
+            }
             // A settled key does not say whose it is, so its other spelling is known by looking alike.
             found.retain(|entry| !entries.iter().any(|known| entry.is_settled_like(known)));
             entries.extend(found);
@@ -167,16 +170,13 @@ impl Operator {
 
     /// Settles a claim in doubt. Whatever its edge reports later is ignored.
     pub async fn resolve(&mut self, claim: &Unsettled, resolution: Resolution) -> Result<(), ResolveError> {
+        claim.allows(&resolution)?;
         let outcome = match resolution {
-            _ if claim.state == State::Running => return Err(ResolveError::Running),
             Resolution::Ran(response) => Some((response.status, Some(response))),
             Resolution::RanUnstored(status) => Some((status, None)),
-            Resolution::DidNotRun { destroyed_machine } => {
-                claim.prove_unsendable(destroyed_machine.as_deref())?;
-                None
-            }
+            Resolution::DidNotRun { .. } => None,
         };
-        let op = |&HeldRow { id, token, ref lock }| match outcome.clone() {
+        let op = |&HeldRow { id, token, ref lock, .. }| match outcome.clone() {
             Some((status, response)) => {
                 let settled =
                     SettledRecord { lock: lock.clone(), status, response: Stored::ByOperator(response) };
@@ -184,51 +184,61 @@ impl Operator {
             }
             None => Op::Key(id, KeyOp::Release { token }),
         };
-        let (_, outcomes) = self.session.commit(&claim.rows.iter().map(op).collect::<Vec<_>>()).await?;
-        match outcomes.iter().all(|outcome| matches!(outcome, Outcome::Applied)) {
-            true => Ok(()),
-            false => Err(Error::Superseded.into()),
+        for (shard, session) in self.stores.sessions.iter_mut().enumerate() {
+            let ops: Vec<_> = claim.rows.iter().filter(|row| row.shard == shard).map(op).collect();
+            if !ops.is_empty()
+                && !session.commit(&ops).await?.1.iter().all(|it| matches!(it, Outcome::Applied))
+            {
+                return Err(Error::Superseded.into());
+            }
         }
+        Ok(())
     }
 
     /// Gives the ledger a new identity, so that no retry of a payment that it may have forgotten can run.
     /// Do this after restoring a backup, before any edge connects.
     pub async fn change_identity(&mut self) -> Result<Stamp, Error> {
-        Ok(self.session.commit(&[Op::SetIdentity(clock::new_identity())]).await?.0.stamp())
+        for shard in self.shards() {
+            self.change_identity_of(shard).await?;
+        }
+        self.stamp().await
+    }
+
+    /// The same for one restored shard. The others go on taking keys that have no stamp.
+    pub async fn change_identity_of(&mut self, shard: usize) -> Result<Stamp, Error> {
+        let session = self.stores.sessions.get_mut(shard);
+        let session = session.ok_or_else(|| Error::Unusable(format!("it has no shard {shard}")))?;
+        session.commit(&[Op::SetIdentity(clock::new_identity())]).await?;
+        // The backup may hold an older map.
+        self.stores.publish().await?;
+        self.stamp().await
     }
 
     /// Lets keys with no stamp run again after commits were lost, although a retry of a lost one then runs twice.
     pub async fn accept_loss(&mut self) -> Result<Stamp, Error> {
-        self.session.accept_loss().await?;
+        for session in &mut self.stores.sessions {
+            session.accept_loss().await?;
+        }
         self.stamp().await
     }
 
-    async fn scan(&mut self, table: Table, range: RangeInclusive<KeyId>) -> Result<Vec<KeyId>, Error> {
-        let mut ids = Vec::new();
-        loop {
-            // Each page starts with the last address of the one before.
-            let from = ids.pop().unwrap_or(*range.start());
-            let page = self.session.scan(table, from..=*range.end(), PAGE as i64).await?;
-            ids.extend(&page);
-            if page.len() < PAGE {
-                return Ok(ids);
-            }
-        }
+    fn shards(&self) -> std::ops::Range<usize> {
+        0..self.stores.sessions.len()
     }
 
-    async fn read(&mut self, ids: &[KeyId]) -> Result<Vec<Entry>, Error> {
-        let mut entries = Vec::new();
-        for page in ids.chunks(PAGE) {
-            let reads: Vec<Op> = page.iter().map(|&id| Op::Key(id, KeyOp::Read)).collect();
-            let (view, outcomes) = self.session.commit(&reads).await?;
-            for (&id, outcome) in page.iter().zip(outcomes) {
-                entries.extend(outcome.into_row().map(|row| self.entry(view, id, row)).transpose()?);
-            }
-        }
-        Ok(merge_spellings(entries))
+    /// A key whose slot has moved stays on its old shard too until it expires, so those in `settled` are left out.
+    async fn read(
+        &mut self,
+        shard: usize,
+        ids: &[KeyId],
+        settled: &mut BTreeSet<KeyId>,
+    ) -> Result<Vec<Entry>, Error> {
+        let mut rows = self.stores.read(shard, ids).await?;
+        rows.retain(|(_, id, row)| matches!(row, Row::Claim(_)) || settled.insert(*id));
+        rows.into_iter().map(|(view, id, row)| self.entry(shard, view.caught_up(), id, row)).collect()
     }
 
-    fn entry(&self, mut view: View, id: KeyId, row: Row) -> Result<Entry, Error> {
+    fn entry(&self, shard: usize, view: View, id: KeyId, row: Row) -> Result<Entry, Error> {
         let row = match row {
             Row::Claim(row) => row,
             Row::Settled(bytes) => {
@@ -241,11 +251,9 @@ impl Operator {
                 });
             }
         };
-        // With no edge left to tick it, the ledger's clock stands still, and nobody would fall silent.
-        view.clock.now += (view.wall - view.clock.ticked_at).abs();
         let ClaimRecord { lock, key, summary, claimant, claimed_at, reclaimed } =
             Record::from_bytes(&row.record)?;
-        let rebooted = self.session.is_local() && claimant.ran_before_reboot();
+        let rebooted = self.stores.sessions[shard].is_local() && claimant.ran_before_reboot();
         let state = if row.abandoned {
             State::Abandoned
         } else if rebooted || claimant.presence() == Presence::Gone {
@@ -263,7 +271,7 @@ impl Operator {
             claimant,
             state,
             reclaimed,
-            rows: vec![HeldRow { id, token: row.token, lock }],
+            rows: vec![HeldRow { shard, id, token: row.token, lock }],
         };
         Ok(Entry::Unsettled(Box::new(claim)))
     }
@@ -312,6 +320,22 @@ impl Entry {
 }
 
 impl Unsettled {
+    /// Tells this claim from an earlier or later one on the same key.
+    pub fn id(&self) -> u64 {
+        self.rows[0].token.0.cast_unsigned()
+    }
+
+    /// Whether [`Operator::resolve`] would take `resolution`.
+    pub fn allows(&self, resolution: &Resolution) -> Result<(), ResolveError> {
+        match resolution {
+            _ if self.state == State::Running => Err(ResolveError::Running),
+            Resolution::DidNotRun { destroyed_machine } => {
+                self.prove_unsendable(destroyed_machine.as_deref())
+            }
+            Resolution::Ran(_) | Resolution::RanUnstored(_) => Ok(()),
+        }
+    }
+
     fn prove_unsendable(&self, destroyed_machine: Option<&str>) -> Result<(), ResolveError> {
         match (self.state, self.claimant.presence()) {
             _ if self.reclaimed => Err(ResolveError::Reclaimed),

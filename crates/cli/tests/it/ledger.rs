@@ -50,6 +50,86 @@ async fn an_operator_finds_and_settles_payments_in_doubt() {
     assert_ne!(run(&["identity", "--change"]).await.unwrap(), before);
 }
 
+#[tokio::test]
+async fn one_command_settles_many_doubts_from_the_backends_records() {
+    let (_folder, stage) = stage();
+    let shards = ["a.db", "b.db", "c.db"].map(|name| stage.file(name).display().to_string());
+    let run = async |args: &[&str]| {
+        let mut command = stage.command(["ledger"]);
+        let output =
+            command.args(args).args(shards.iter().flat_map(|it| ["--ledger", it])).output().await.unwrap();
+        (output.status.success(), [text(&output.stdout), text(&output.stderr)].concat())
+    };
+    let file = |name: &str, content: &[u8]| {
+        std::fs::write(stage.file(name), content).unwrap();
+        stage.file(name).display().to_string()
+    };
+    assert!(run(&["join"]).await.1.contains("shard 2: 341 of 1024 slots, 0 moving"));
+    let options = Options { timeout: std::time::Duration::from_secs(60), ..Options::default() };
+    let ledger = Ledger::open(&shards.join("\n"), options).await.unwrap();
+    let key = |n: usize| format!("{KEY}-{n}");
+    let status = async |n| ledger.status(&attempt("rides.example", &key(n))).await.unwrap();
+    let doubt = async |host, n| {
+        claim(&ledger, &attempt(host, &key(n))).await.abandon();
+        ledger.flush().await.unwrap();
+    };
+    for n in 0..300 {
+        doubt("rides.example", n).await;
+    }
+    doubt("food.example", 9).await;
+
+    for (content, cause) in [
+        (format!("key,status\n{},201\n{},paid\n", key(0), key(1)).into_bytes(), "line 3: `status`"),
+        (format!("key,ran\n{},yes\n{},\n", key(0), key(1)).into_bytes(), "`ran`"),
+        (format!("id,cents\n{},740\n", key(0)).into_bytes(), "no column"),
+        (format!("{{\"key\":\"{}\"}}\n{{\"key\":", key(0)).into_bytes(), "EOF"),
+        ("\u{feff}key\n".encode_utf16().flat_map(u16::to_le_bytes).collect(), "UTF-16"),
+    ] {
+        let (succeeded, output) = run(&["reconcile", &file("bad", &content)]).await;
+        assert!(!succeeded && output.contains(cause), "{output}");
+    }
+    let csv = format!(
+        "\u{feff}Idempotency-Key;status;body;cents\r\n{};201;\"paid; \"\"in full\"\"\";740\r\n\"\"\"{}\"\"\";;;5\r\n\r\n",
+        key(0),
+        key(1)
+    );
+    let csv = file("records.csv", csv.as_bytes());
+    assert!(run(&["reconcile", &csv, "--dry-run"]).await.1.contains("Would settle 2 of 301"));
+    assert_eq!(status(0).await, Status::InDoubt);
+    assert!(run(&["reconcile", &csv]).await.0);
+    let paid = Response { status: 201, headers: vec![], body: "paid; \"in full\"".into() };
+    assert_eq!(
+        [status(0).await, status(1).await],
+        [Status::Completed(paid), Status::Unstored { status: 200 }]
+    );
+
+    let json = serde_json::json!([
+        {"key": key(2), "body": {"cents": 740}}, {"key": key(3), "ran": false},
+        {"key": key(4), "ran": false}, {"key": key(4), "ran": true},
+        {"key": key(5), "host": "food.example"}, {"key": key(9)},
+    ]);
+    let (succeeded, output) = run(&["reconcile", &file("records.json", json.to_string().as_bytes())]).await;
+    assert!(
+        !succeeded && output.contains("several hosts") && output.contains("Settled 3 of 299"),
+        "{output}"
+    );
+    assert!(matches!(status(2).await, Status::Completed(response) if response.body == r#"{"cents":740}"#));
+    let expected = [Status::Absent, Status::Unstored { status: 200 }, Status::InDoubt];
+    assert_eq!([status(3).await, status(4).await, status(5).await], expected);
+
+    // Key 6 is in doubt anew after the listing, and key 300 for the first time. The records may be older than both.
+    let list = file("doubts.json", run(&["list", "--json"]).await.1.as_bytes());
+    assert!(run(&["resolve", &key(6), "--did-not-run"]).await.0);
+    doubt("rides.example", 6).await;
+    doubt("rides.example", 300).await;
+    assert!(!run(&["reconcile", &file("empty", b""), "--rest-did-not-run", &list]).await.0);
+    let keys = file("keys.txt", (100..250).map(|n| key(n) + "\n").collect::<String>().as_bytes());
+    assert!(run(&["reconcile", &keys, "--rest-did-not-run", &list]).await.0);
+    let expected = [Status::Absent, Status::Unstored { status: 200 }, Status::InDoubt, Status::InDoubt];
+    assert_eq!([status(99).await, status(100).await, status(6).await, status(300).await], expected);
+    assert_eq!(run(&["list", "--json"]).await.1.lines().count(), 2);
+}
+
 fn attempt(host: &str, key: &str) -> Attempt {
     let key = Key::new(host, None, key.as_bytes()).unwrap();
     Attempt { key, caller: Caller::new([], Some(b"the-retry-secret")), stamp: None }

@@ -12,7 +12,7 @@ use larkwire_proto as proto;
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::values::{BackendUrl, Header, Host, Location, Prefix, RefusedStatus, Span, TableBytes, Target};
+use super::values::{BackendUrl, Header, Host, Locations, Prefix, RefusedStatus, Span, TableBytes, Target};
 use crate::users::UserSettings;
 
 /// The statuses whose definition says that the request was not applied, and is to be sent again: later, elsewhere
@@ -42,7 +42,7 @@ pub(crate) struct File {
     pub(crate) cert: Option<Spanned<PathBuf>>,
     pub(crate) key: Option<Spanned<PathBuf>>,
     pub(crate) secret_file: Option<Spanned<PathBuf>>,
-    pub(crate) ledger: Option<Location>,
+    pub(crate) ledger: Option<Locations>,
     pub(crate) key_retention: Span,
     pub(crate) admin: SocketAddr,
     pub(crate) workers: Option<NonZeroU16>,

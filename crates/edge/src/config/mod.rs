@@ -27,7 +27,7 @@ use crate::users::Users;
 pub struct Config {
     pub(crate) listen: SocketAddr,
     pub(crate) tls: ServerTls,
-    /// A PostgreSQL URL or the path of a SQLite file.
+    /// A PostgreSQL URL or the path of a SQLite file, for each shard.
     pub(crate) ledger: String,
     pub(crate) qlog_dir: Option<PathBuf>,
     pub(crate) pools: BTreeMap<String, PoolConfig>,
@@ -205,14 +205,20 @@ impl Source<'_> {
             let checked = Location::try_from(ledger.clone());
             return checked.map(|it| it.0).map_err(|cause| ConfigError(format!("the ledger: {cause}")));
         }
-        let path = match &file.ledger {
-            Some(url) if url.contains("://") => return Ok(url.0.clone()),
-            Some(path) => self.folder.join(&path.0),
-            None => larkwire_ledger::default_path()
-                .ok_or_else(|| self.error(None, "this user has no state folder, so name a ledger"))?,
+        let text = |path: PathBuf| {
+            path.into_os_string()
+                .into_string()
+                .map_err(|_| self.error(None, "the ledger's path is not UTF-8"))
         };
-        let not_text = |_| self.error(None, "the ledger's path is not UTF-8");
-        path.into_os_string().into_string().map_err(not_text)
+        let Some(shards) = &file.ledger else {
+            let missing = || self.error(None, "this user has no state folder, so name a ledger");
+            return text(larkwire_ledger::default_path().ok_or_else(missing)?);
+        };
+        let place = |shard: &Location| {
+            if shard.contains("://") { Ok(shard.0.clone()) } else { text(self.folder.join(&shard.0)) }
+        };
+        let shards = shards.0.iter().map(place).collect::<Result<Vec<_>, _>>()?;
+        Ok(larkwire_ledger::join_locations(shards).unwrap_or_default())
     }
 
     fn pool(&self, pool: &Spanned<PoolSettings>) -> Result<PoolConfig, ConfigError> {

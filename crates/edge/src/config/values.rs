@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use http::uri::{Authority, PathAndQuery};
 use http::{HeaderName, StatusCode, Uri};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 
 /// Where a backend listens and what it speaks.
 ///
@@ -169,6 +169,31 @@ checked! {
     /// A PostgreSQL URL or a file's path.
     Location(String) from "String", |text: String| {
         larkwire_ledger::check_location(&text).map(|()| text).map_err(|error| error.to_string())
+    }
+}
+
+/// One [`Location`], or a list with one for each shard.
+#[derive(Clone)]
+pub(crate) struct Locations(pub(crate) Vec<Location>);
+
+impl<'de> Deserialize<'de> for Locations {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(untagged, expecting = "a location, or a list with one for each shard")]
+        enum Written {
+            One(String),
+            Shards(Vec<String>),
+        }
+        let texts = match Written::deserialize(deserializer)? {
+            Written::One(text) => vec![text],
+            Written::Shards(texts) if texts.is_empty() => return Err(de::Error::custom("the list is empty")),
+            Written::Shards(texts) => texts,
+        };
+        texts
+            .into_iter()
+            .map(|text| text.try_into().map_err(de::Error::custom))
+            .collect::<Result<_, _>>()
+            .map(Self)
     }
 }
 

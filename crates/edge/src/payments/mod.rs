@@ -13,8 +13,8 @@ use std::time::Duration;
 use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, Response};
 use larkwire::Body;
-use larkwire::payment::{self, LedgerId, Stamp, Verdict};
-use larkwire_ledger::{Attempt, Claim, Decision, Error, Key, Ledger, Payment, Reclaim, Status};
+use larkwire::payment::{self, Drawn, LedgerId, Slots, Stamp, Verdict};
+use larkwire_ledger::{Attempt, Claim, Decision, Error, Key, Ledger, Origin, Payment, Reclaim, Status};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::TaskTracker;
@@ -49,6 +49,7 @@ pub(crate) struct Payments {
 /// A payment or a question about one.
 pub(crate) struct Keyed {
     attempt: Attempt,
+    origin: Origin,
     /// The headers that say how its body is written, and how a replay may be.
     formats: HeaderMap,
 }
@@ -57,6 +58,7 @@ pub(crate) struct Keyed {
 pub(crate) struct Proof {
     secret: Option<HeaderValue>,
     stamp: Option<Stamp>,
+    drawn: Option<Drawn>,
 }
 
 impl Proof {
@@ -64,7 +66,11 @@ impl Proof {
         let secret = headers::only(headers, payment::SECRET);
         let fits =
             |secret: &&HeaderValue| (payment::MIN_KEY_BYTES..=payment::MAX_KEY_BYTES).contains(&secret.len());
-        let proof = Self { secret: secret.filter(fits).cloned(), stamp: Stamp::from_headers(headers) };
+        let proof = Self {
+            secret: secret.filter(fits).cloned(),
+            stamp: Stamp::from_headers(headers),
+            drawn: Drawn::from_headers(headers),
+        };
         // Ignoring a stamp that cannot be read would let a forgotten payment run again.
         let whole = proof.secret.is_some() == headers.contains_key(payment::SECRET)
             && proof.stamp.is_some() == headers.contains_key(payment::STAMP);
@@ -93,7 +99,12 @@ impl Proof {
             .iter()
             .filter(|(name, _)| [ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE].contains(name));
         let formats = formats.map(|(name, value)| (name.clone(), value.clone())).collect();
-        Ok(Box::new(Keyed { attempt, formats }))
+        let origin = match self.drawn {
+            None => Origin::Caller,
+            Some(Drawn::Fixed) => Origin::Drawn,
+            Some(Drawn::Steerable) => Origin::Steerable,
+        };
+        Ok(Box::new(Keyed { attempt, origin, formats }))
     }
 }
 
@@ -106,6 +117,21 @@ impl Payments {
     pub(crate) fn stamp(&self) -> Option<Stamp> {
         let stamp = self.ledger.stamp()?;
         Some(Stamp { ledger: LedgerId::new(stamp.ledger)?, time: stamp.time })
+    }
+
+    /// The HTTP/3 settings that announce the ledger.
+    pub(crate) fn settings(&self) -> Vec<(u64, u64)> {
+        let mut settings = Stamp::to_settings(self.stamp());
+        let shards = self.ledger.shards_available().len() as u64;
+        settings.extend((shards > 1).then_some((payment::SETTING_LEDGER_SHARDS, shards)));
+        settings
+    }
+
+    /// Tells a client which keys would be taken now, if the ledger is sharded.
+    pub(crate) fn add_slots(&self, response: &mut HeaderMap) {
+        response.extend(
+            self.ledger.open_slots().map(|is_open| (payment::SLOTS, Slots::matching(is_open).into())),
+        );
     }
 
     /// Says what became of a payment, without running it.
@@ -141,7 +167,7 @@ impl Payments {
     ) -> Buffered {
         let attempt = &keyed.attempt;
         let payment = canonical::payment(&head.method, &head.uri, &keyed.formats, &body.data);
-        let claim = match self.claim(attempt, &payment, route).await? {
+        let claim = match self.claim(keyed, &payment, route).await? {
             Decision::Claimed(claim) => claim,
             Decision::Refused(Status::Mismatch) => return self.redirect_again(keyed, &payment).await,
             Decision::Refused(status) => return answer(status, keyed),
@@ -194,14 +220,14 @@ impl Payments {
     }
 
     /// Claims the key. While an earlier attempt is running, it waits for that one's result.
-    async fn claim(&self, attempt: &Attempt, payment: &Payment, route: &Route) -> Result<Decision, Refusal> {
+    async fn claim(&self, keyed: &Keyed, payment: &Payment, route: &Route) -> Result<Decision, Refusal> {
         let _place = self.claiming.try_acquire().map_err(|_| Refusal::EDGE_BUSY)?;
         let _step = self.metrics.at_step(Step::Claim);
         let reclaim = if route.rules.backend_deduplicates { Reclaim::InDoubt } else { Reclaim::Never };
         let deadline = Instant::now() + *route.rules.running_wait;
         let mut pause = Duration::from_millis(20);
         loop {
-            let decision = self.ledger.claim(attempt, payment, reclaim).await;
+            let decision = self.ledger.claim_from(keyed.origin, &keyed.attempt, payment, reclaim).await;
             match decision.map_err(|error| ledger_failed(&error))? {
                 Decision::Refused(Status::Running) if Instant::now() < deadline => sleep(pause).await,
                 decision => return Ok(decision),

@@ -15,6 +15,7 @@ mod payment_faults;
 mod payments;
 mod retries;
 mod routes;
+mod shards;
 mod stalls;
 mod streaming;
 mod support;

@@ -23,9 +23,10 @@ use futures_util::future::{BoxFuture, ready};
 use serde::{Deserialize, Serialize};
 
 pub use self::postgres::Gatherer;
-use crate::Error;
 use crate::clock::{self, Clock, View};
 use crate::key::KeyId;
+use crate::shards::Membership;
+use crate::{Error, record};
 
 /// The version of the tables and of the records in them.
 pub(crate) const FORMAT: i32 = 1;
@@ -71,9 +72,18 @@ pub(crate) enum IfMissing {
     Wait,
 }
 
+/// What a store refuses to programs that know of no map.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Fence {
+    /// New claims. They can still settle those that they hold.
+    Claims,
+    /// Every batch.
+    Everything,
+}
+
 impl Session {
     pub(crate) fn new(location: &str, if_missing: IfMissing) -> Result<Self, Error> {
-        check_location(location)?;
+        check_one_location(location)?;
         let store = if is_postgres(location) {
             Store::Postgres(Box::new(postgres::Postgres::new(location, if_missing)?))
         } else {
@@ -149,6 +159,34 @@ impl Session {
             Store::Sqlite(store) => store.accept_loss(),
             Store::Postgres(store) => store.accept_loss().await,
         }
+    }
+
+    /// The store's identity, and its place in a sharded ledger, as they were at one moment.
+    pub(crate) async fn read_map(&mut self) -> Result<(i64, Option<Membership>), Error> {
+        let (identity, membership) = match &mut self.store {
+            Store::Sqlite(store) => store.read_map(),
+            Store::Postgres(store) => store.read_map().await,
+        }?;
+        Ok((identity, membership.map(|bytes| record::decode(&bytes)).transpose()?))
+    }
+
+    /// Replaces the map if it has the `previous` version. Each batch that writes a claim either commits before this
+    /// or reports the new version. It is durable once a later batch is.
+    pub(crate) async fn write_map(&mut self, previous: i64, membership: &Membership) -> Result<bool, Error> {
+        let (version, record) = (membership.map.version, record::encode(membership));
+        match &mut self.store {
+            Store::Sqlite(store) => store.write_map(previous, version, &record),
+            Store::Postgres(store) => store.write_map(previous, version, &record).await,
+        }
+    }
+
+    /// Has the store refuse programs that know of no map, even on the connections that they have open.
+    pub(crate) async fn fence(&mut self, fence: Fence) -> Result<(), Error> {
+        match &mut self.store {
+            Store::Sqlite(store) => store.fence(fence),
+            Store::Postgres(store) => store.fence(fence).await,
+        }?;
+        self.commit(&[]).await.map(drop)
     }
 
     /// Whether every process that uses the store runs on this machine.
@@ -298,10 +336,36 @@ fn steps(ops: &[Op]) -> i64 {
     ops.len().max(1) as i64
 }
 
-/// Refuses what is neither a PostgreSQL URL nor plainly a file's path.
+/// Makes one location of several shards' own.
+pub fn join_locations(shards: impl IntoIterator<Item: AsRef<str>>) -> Option<String> {
+    let shards: Vec<String> = shards.into_iter().map(|shard| shard.as_ref().into()).collect();
+    (!shards.is_empty()).then(|| shards.join("\n"))
+}
+
+/// Each shard's location. They are on lines of their own, and URLs may also be parted by spaces.
+pub(crate) fn locations(location: &str) -> Vec<&str> {
+    let mut locations = Vec::new();
+    for mut line in location.lines().filter(|line| !line.trim().is_empty()) {
+        let next_url = |line: &str| {
+            line.match_indices([' ', '\t']).find(|(at, _)| is_postgres(&line[at + 1..])).map(|it| it.0)
+        };
+        while let Some(at) = next_url(line).filter(|_| is_postgres(line)) {
+            locations.push(line[..at].trim_end());
+            line = &line[at + 1..];
+        }
+        locations.push(if is_postgres(line) { line.trim_end() } else { line });
+    }
+    if locations.is_empty() { vec![location] } else { locations }
+}
+
+/// Refuses what is neither a PostgreSQL URL nor plainly a file's path, or a list of those.
 ///
 /// Taken as a path, a mistyped URL would give each edge a ledger of its own.
 pub fn check_location(location: &str) -> Result<(), Error> {
+    locations(location).into_iter().try_for_each(check_one_location)
+}
+
+fn check_one_location(location: &str) -> Result<(), Error> {
     let doubtful = location.is_empty() || location.starts_with(['~', '$']) || location.contains([':', '=']);
     let is_path = !doubtful || (location.starts_with(['/', '.']) && !location.contains("://"));
     if is_postgres(location) || is_path {

@@ -9,10 +9,12 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rusqlite::functions::FunctionFlags;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params, TransactionBehavior, params};
 
 use super::{
-    ClaimRow, EXPIRY_STEP, FORMAT, Header, IfMissing, KeyOp, Op, Outcome, Row, SESSION_LIFE, Table, Token,
+    ClaimRow, EXPIRY_STEP, FORMAT, Fence, Header, IfMissing, KeyOp, Op, Outcome, Row, SESSION_LIFE, Table,
+    Token,
 };
 use crate::Error;
 use crate::clock::{self, Clock, SILENCE, View};
@@ -31,6 +33,11 @@ const LOSSES: &str = "
     END;
     COMMIT;
 ";
+/// The store's place in a sharded ledger, and the map. It is added to a ledger of any format.
+const SHARD: &str =
+    "CREATE TABLE IF NOT EXISTS shard (version INTEGER NOT NULL, membership BLOB NOT NULL) STRICT";
+/// A function that a fence calls. A program that lacks it fails with its name.
+const FENCE_FUNCTION: &str = "upgrade_larkwire_to_use_this_sharded_ledger";
 const LOCK_RETRY: Duration = Duration::from_micros(500);
 const LOCK_RETRIES: i32 = 4000;
 
@@ -87,6 +94,30 @@ impl Sqlite {
         self.with_connection(|db| db.execute_batch("DELETE FROM losses"))
     }
 
+    pub(super) fn read_map(&mut self) -> Result<(i64, Option<Vec<u8>>), Error> {
+        let sql = "SELECT identity, (SELECT membership FROM shard) FROM ledger";
+        self.with_connection(|db| db.query_row(sql, [], |row| row.try_into()))
+    }
+
+    pub(super) fn write_map(&mut self, previous: i64, version: i64, record: &[u8]) -> Result<bool, Error> {
+        let sql = "REPLACE INTO shard (rowid, version, membership) SELECT 1, ?, ?
+                   WHERE ? = coalesce((SELECT version FROM shard), 0)";
+        self.with_connection(|db| Ok(changes(db, sql, params![version, record, previous])? > 0))
+    }
+
+    pub(super) fn fence(&mut self, fence: Fence) -> Result<(), Error> {
+        let events: &[_] = match fence {
+            Fence::Claims => &[("claim", "INSERT ON claims"), ("reclaim", "UPDATE OF token ON claims")],
+            Fence::Everything => &[("batch", "INSERT ON sessions")],
+        };
+        let trigger = |(name, event): &(&str, &str)| {
+            format!(
+                "CREATE TRIGGER IF NOT EXISTS fence_{name} BEFORE {event} BEGIN SELECT {FENCE_FUNCTION}(); END;"
+            )
+        };
+        self.with_connection(|db| db.execute_batch(&events.iter().map(trigger).collect::<String>()))
+    }
+
     fn with_connection<T>(
         &mut self,
         work: impl FnOnce(&mut Connection) -> rusqlite::Result<T>,
@@ -135,7 +166,10 @@ impl Open {
         // The first process to open the file takes the log as the page cache shows it, a commit whose sync failed
         // included. A reader that prevents this shows that another process was first.
         empty_log(&connection).map_err(failed)?;
-        connection.execute_batch(LOSSES).map_err(failed)?;
+        connection.execute_batch(LOSSES).and_then(|()| connection.execute_batch(SHARD)).map_err(failed)?;
+        connection
+            .create_scalar_function(FENCE_FUNCTION, 0, FunctionFlags::SQLITE_INNOCUOUS, |_| Ok(true))
+            .map_err(failed)?;
         // The side files are made by the first read, beside the file that any links lead to.
         connection.query_row("SELECT count(*) FROM sqlite_schema", [], |_| Ok(())).map_err(failed)?;
         let real = fs::canonicalize(path).map_err(|error| file_error(path, &error))?;
@@ -296,7 +330,8 @@ fn read_key(db: &Connection, KeyId(id): KeyId) -> rusqlite::Result<Option<Row>> 
 }
 
 fn view(db: &Connection) -> rusqlite::Result<View> {
-    let sql = "SELECT identity, now, ticked_at, horizon, (SELECT noticed_at FROM losses) FROM ledger";
+    let sql = "SELECT identity, now, ticked_at, horizon, (SELECT noticed_at FROM losses),
+               coalesce((SELECT version FROM shard), 0) FROM ledger";
     db.prepare_cached(sql)?.query_row([], |row| {
         let clock = Clock { now: row.get(1)?, ticked_at: row.get(2)?, horizon: row.get(3)? };
         Ok(View {
@@ -304,6 +339,7 @@ fn view(db: &Connection) -> rusqlite::Result<View> {
             clock,
             wall: clock::millis(clock::unix_time()),
             lost_at: row.get(4)?,
+            map_version: row.get(5)?,
         })
     })
 }

@@ -40,5 +40,6 @@ mod operator;
 mod postgres;
 mod power_cut;
 mod replication;
+mod shards;
 mod sqlite;
 mod support;

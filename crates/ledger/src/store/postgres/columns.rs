@@ -91,5 +91,6 @@ pub(super) fn view(row: &tokio_postgres::Row) -> Option<View> {
         clock: Clock { now, ticked_at, horizon },
         wall,
         lost_at: row.try_get("lost_at").ok()?,
+        map_version: row.try_get("map_version").ok()?,
     })
 }

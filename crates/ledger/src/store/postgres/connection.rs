@@ -39,6 +39,8 @@ const SESSION_SETTINGS: &str = "
     SET enable_bitmapscan = off;
     SET jit = off;
     SET plan_cache_mode = force_generic_plan;
+    -- A sharded store refuses sessions without this.
+    SET larkwire.reads_maps = on;
 ";
 
 /// Describes each sign of a standby. Backups and logical subscribers stream WAL too, but nobody fails over to them.
@@ -151,7 +153,8 @@ pub(super) fn checked_call(call: &str, first_columns: &str, replicated: bool) ->
     let needs_standby = if replicated { "$5".into() } else { format!("$5 OR EXISTS ({STANDBYS})") };
     format!(
         "SELECT {first_columns} result.*, {WAITS_FOR_STANDBY} AS replicated,
-            CASE WHEN applied AND results IS NOT NULL THEN larkwire.lost_at() END AS lost_at
+            CASE WHEN applied AND results IS NOT NULL THEN larkwire.lost_at() END AS lost_at,
+            CASE WHEN applied AND results IS NOT NULL THEN larkwire.map_version() END AS map_version
         FROM {} AS result",
         call.replace("NEEDS_STANDBY", &needs_standby)
     )
@@ -276,25 +279,25 @@ async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<(), Erro
     }
     let format = client.query_one("SELECT format FROM larkwire.ledger", &[]).await.map_err(query_error)?;
     check_format(format.try_get(0).map_err(|_| Error::Damaged)?)?;
-    add_losses(client).await
+    add(client, "losses", include_str!("losses.sql")).await?;
+    add(client, "shard", include_str!("shard.sql")).await
 }
 
-/// The ledger's owner gets them, even if a superuser is the first to connect.
-async fn add_losses(client: &Client) -> Result<(), Error> {
-    const MISSING: &str =
-        "NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'losses')";
+/// Runs `sql` unless its `table` exists. The ledger's owner gets what it makes, even if a superuser is the first to connect.
+async fn add(client: &Client, table: &str, sql: &str) -> Result<(), Error> {
+    let missing =
+        format!("NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = '{table}')");
     let add = format!(
         "DO $add$ BEGIN
-            IF {MISSING} THEN
+            IF {missing} THEN
                 PERFORM pg_advisory_xact_lock(x'6c61726b77697265'::bigint);
             END IF;
-            IF {MISSING} THEN
+            IF {missing} THEN
                 PERFORM set_config('role', tableowner, true) FROM pg_tables
                     WHERE schemaname = 'larkwire' AND tablename = 'ledger';
-                {}
+                {sql}
             END IF;
-        END $add$",
-        include_str!("losses.sql"),
+        END $add$"
     );
     client.batch_execute(&add).await.map_err(query_error)
 }

@@ -23,7 +23,7 @@ use self::connection::Connection;
 pub use self::gather::Gatherer;
 use self::gather::{Batch, Pipeline, Search};
 use self::servers::Servers;
-use super::{Answer, Header, IfMissing, Op, Outcome, Pending, Table};
+use super::{Answer, Fence, Header, IfMissing, Op, Outcome, Pending, Table};
 use crate::Error;
 use crate::key::KeyId;
 
@@ -79,6 +79,35 @@ impl Postgres {
 
     pub(super) async fn accept_loss(&mut self) -> Result<(), Error> {
         self.query("DELETE FROM larkwire.losses", &[]).await.map(drop)
+    }
+
+    pub(super) async fn read_map(&mut self) -> Result<(i64, Option<Vec<u8>>), Error> {
+        let sql = "SELECT identity, (SELECT membership FROM larkwire.shard) FROM larkwire.ledger";
+        self.query(sql, &[]).await?.pop().map(|row| (row.get(0), row.get(1))).ok_or(Error::Damaged)
+    }
+
+    pub(super) async fn write_map(
+        &mut self,
+        previous: i64,
+        version: i64,
+        record: &[u8],
+    ) -> Result<bool, Error> {
+        let rows =
+            self.query("SELECT larkwire.write_map($1, $2, $3)", &[&previous, &version, &record]).await?;
+        Ok(rows.first().is_some_and(|row| row.get(0)))
+    }
+
+    pub(super) async fn fence(&mut self, fence: Fence) -> Result<(), Error> {
+        let event = match fence {
+            Fence::Claims => "INSERT OR UPDATE OF token ON larkwire.claims",
+            Fence::Everything => "INSERT OR UPDATE ON larkwire.sessions",
+        };
+        let sql = format!(
+            "CREATE OR REPLACE TRIGGER fence BEFORE {event}
+                WHEN (current_setting('larkwire.reads_maps', true) IS DISTINCT FROM 'on')
+                EXECUTE FUNCTION larkwire.refuse()"
+        );
+        self.query(&sql, &[]).await.map(drop)
     }
 
     /// A gatherer takes only batches, so a session that does more stays direct.

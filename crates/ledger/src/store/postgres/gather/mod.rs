@@ -33,7 +33,7 @@ use self::link::{Credential, Link, receive, send};
 pub(super) use self::pipeline::Pipeline;
 use super::servers::Servers;
 use crate::Error;
-use crate::store::{Header, IfMissing, Op, is_postgres};
+use crate::store::{Header, IfMissing, Op, is_postgres, locations};
 
 /// How many transactions are in flight at most. A commit mostly waits for the standby, and a batch
 /// should not have to sit that out before its own begins.
@@ -68,6 +68,11 @@ impl Gatherer {
     pub async fn bind(url: &str, address: SocketAddr) -> Result<Self, Error> {
         if !is_postgres(url) {
             return Err(Error::Unusable("a gatherer needs a URL that starts with postgres://".into()));
+        }
+        if locations(url).len() > 1 {
+            return Err(Error::Unusable(
+                "a gatherer serves one shard; give it that shard's URL alone".into(),
+            ));
         }
         if address.ip().is_unspecified() {
             return Err(Error::Unusable(format!(

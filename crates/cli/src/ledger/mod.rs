@@ -1,4 +1,7 @@
-//! `larkwire ledger`: finds and settles payments in doubt, and runs a gatherer.
+//! `larkwire ledger`: finds and settles payments in doubt, adds shards, and runs a gatherer.
+
+mod reconcile;
+mod records;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -8,7 +11,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use larkwire_ledger::operator::{Entry, Operator, Resolution, State, Unsettled};
-use larkwire_ledger::{Gatherer, Key, Options, Response};
+use larkwire_ledger::{Gatherer, Growth, Key, Options, Response, SLOTS};
 use serde_json::{Value, json};
 
 use crate::{process, values};
@@ -18,9 +21,9 @@ const GATHERER_THREADS: usize = 3;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// A SQLite file or a postgres:// URL [default: the edge's, in the user's state folder]
+    /// A SQLite file or a postgres:// URL. Repeat it for each shard [default: the edge's, in the user's state folder]
     #[arg(long, global = true, env = "LARKWIRE_LEDGER", hide_env_values = true, value_name = "FILE_OR_URL")]
-    ledger: Option<String>,
+    ledger: Vec<String>,
     /// Print one JSON object a line
     #[arg(long, global = true)]
     json: bool,
@@ -40,11 +43,26 @@ enum Command {
     Show(Selector),
     /// Settle a payment in doubt, once the backend's own records say what became of it
     Resolve(Resolve),
+    /// Settle every payment in doubt that a file of the backend's records speaks of
+    Reconcile(reconcile::Args),
+    /// Show each shard's share of the slots
+    Shards,
+    /// Add the stores that are listed after the ledger's own as shards. They get keys only with `spread`
+    Join {
+        /// Let an empty store take the place of this shard, counted from 0, whose data is lost for good
+        #[arg(long, value_name = "SHARD")]
+        replace: Option<usize>,
+    },
+    /// Give every shard an even share of the slots, once all edges list them. Payments go on meanwhile
+    Spread,
     /// Show the ledger's identity, or change it
     Identity {
         /// Draw a new one. Do this after restoring a backup, before any edge connects
         #[arg(long)]
         change: bool,
+        /// Change only that of the shard that was restored, counted from 0
+        #[arg(long, requires = "change")]
+        shard: Option<usize>,
         /// After commits were lost, let third-party clients pay again. Their retries of lost keys then run twice
         #[arg(long, conflicts_with = "change")]
         accept_loss: bool,
@@ -103,19 +121,17 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         _ => process::runtime()?,
     };
-    for line in runtime.block_on(execute(args))? {
-        process::print(line + "\n")?;
-    }
-    Ok(ExitCode::SUCCESS)
+    runtime.block_on(execute(args))
 }
 
-/// Returns the lines to print.
-async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<Vec<String>> {
+async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<ExitCode> {
     let default = || Some(larkwire_ledger::default_path()?.display().to_string());
-    let location = ledger.or_else(default).context("there is no home folder; give --ledger")?;
+    let location = larkwire_ledger::join_locations(ledger)
+        .or_else(default)
+        .context("there is no home folder; give --ledger")?;
     let open = async || Operator::open(&location).await;
     let pick = |value: Value, text: String| if json { value.to_string() } else { text };
-    Ok(match command {
+    let lines = match command {
         Command::List { all } => {
             let mut claims = open().await?.list().await?;
             claims.retain(|claim| all || claim.state != State::Running);
@@ -140,9 +156,22 @@ async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<Vec<Str
             operator.resolve(&claim, resolution).await.with_context(|| format!("cannot settle {key}"))?;
             vec![pick(json!({ "key": key, "ran": resolve.ran }), format!("Settled {key}: it {outcome}."))]
         }
-        Command::Identity { change, accept_loss } => {
+        Command::Reconcile(args) => return reconcile::run(&args, &mut open().await?, json).await,
+        Command::Shards => shares(&Growth::open_joined(&location).await?, json),
+        Command::Join { replace } => {
+            let mut growth = Growth::open(&location).await?;
+            growth.join(replace).await?;
+            shares(&growth, json)
+        }
+        Command::Spread => {
+            let mut growth = Growth::open_joined(&location).await?;
+            growth.spread().await?;
+            shares(&growth, json)
+        }
+        Command::Identity { change, shard, accept_loss } => {
             let mut operator = open().await?;
             let stamp = match (change, accept_loss) {
+                (true, _) if let Some(shard) = shard => operator.change_identity_of(shard).await?,
                 (true, _) => operator.change_identity().await?,
                 (_, true) => operator.accept_loss().await?,
                 _ => operator.stamp().await?,
@@ -154,7 +183,28 @@ async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<Vec<Str
             gather(&location, listen).await?;
             vec![]
         }
-    })
+    };
+    for line in lines {
+        process::print(line + "\n")?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A line for each shard. What is left to do goes to standard error.
+fn shares(growth: &Growth, json: bool) -> Vec<String> {
+    let shares = growth.shares();
+    if shares.iter().any(|share| share.slots == 0) {
+        eprintln!("Restart every edge with all of the shards listed, and then run `larkwire ledger spread`.");
+    } else if shares.iter().any(|share| share.moving > 0) {
+        eprintln!(
+            "A slot that is moving needs its old shard too. Settle what is in doubt, and run `larkwire ledger spread`."
+        );
+    }
+    let line = |(shard, share): (usize, &larkwire_ledger::Share)| match json {
+        true => json!({ "shard": shard, "slots": share.slots, "moving": share.moving }).to_string(),
+        false => format!("shard {shard}: {} of {SLOTS} slots, {} moving", share.slots, share.moving),
+    };
+    shares.iter().enumerate().map(line).collect()
 }
 
 async fn gather(location: &str, listen: SocketAddr) -> anyhow::Result<()> {
@@ -203,11 +253,14 @@ impl Resolve {
         }
         let Some(path) = &self.body else { return Ok(Resolution::RanUnstored(self.status)) };
         let body = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?.into();
-        let response = Response { status: self.status, headers: self.header.clone(), body };
-        let limit = Options::default().max_response_bytes;
-        ensure!(response.size() <= limit, "the response is over {limit} bytes; settle it without --body");
-        Ok(Resolution::Ran(response))
+        ran_with(Response { status: self.status, headers: self.header.clone(), body })
     }
+}
+
+fn ran_with(response: Response) -> anyhow::Result<Resolution> {
+    let limit = Options::default().max_response_bytes;
+    ensure!(response.size() <= limit, "the response is over {limit} bytes; settle it without a body");
+    Ok(Resolution::Ran(response))
 }
 
 fn parse_header(text: &str) -> anyhow::Result<(Bytes, Bytes)> {
@@ -236,6 +289,7 @@ fn claim_json(claim: &Unsettled) -> Value {
         "host": claim.key.host(),
         "user": claim.key.user().map(String::from_utf8_lossy),
         "request": claim.request,
+        "claim": format!("{:016x}", claim.id()),
         "state": state_words(claim.state).0,
         "claimed_at": claim.claimed_at.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs(),
         "machine": claim.claimant.machine,

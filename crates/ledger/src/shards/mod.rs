@@ -1,0 +1,187 @@
+//! A ledger over several stores, so that the loss of one stops only some of the keys.
+//!
+//! Keys hash to [slots](SLOTS), and the [`Map`] gives each slot to a shard. An edge lists only where the shards are. It
+//! reads the map from them, and every batch reports the version that its shard had when the batch ended. So a claim
+//! that was made by an outdated map is known for that before it is granted, and is taken back.
+//!
+//! Each shard has its own identity and clock, and callers see one [`Stamp`](crate::Stamp) for them all. A ledger of
+//! one store has no map, and none of this costs it anything.
+
+mod growth;
+mod layout;
+mod map;
+mod stores;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+pub use self::growth::{Growth, Share};
+pub(crate) use self::layout::Layout;
+use self::layout::Member;
+pub(crate) use self::map::Membership;
+pub use self::map::SLOTS;
+pub(crate) use self::stores::Stores;
+use crate::address::Halt;
+use crate::clock::View;
+use crate::driver::Driver;
+use crate::store::{IfMissing, Session, locations};
+use crate::{Error, Options};
+
+/// How often a caller looks whether the map that it waits for has been read.
+const POLL: Duration = Duration::from_millis(5);
+/// The pause after a failure to read a map.
+const RETRY: Duration = Duration::from_millis(500);
+
+/// One process's lines to the shards, and what they last said of the map.
+pub(crate) struct Shards {
+    pub(crate) drivers: Vec<Driver>,
+    location: String,
+    state: Mutex<State>,
+}
+
+struct State {
+    members: Vec<Option<Member>>,
+    /// For each shard, and then for all of them, whether a thread is asking it.
+    is_asking: Vec<bool>,
+    layout: Result<Arc<Layout>, Error>,
+}
+
+impl Shards {
+    pub(crate) async fn open(location: &str, options: Options) -> Result<Arc<Self>, Error> {
+        let start = async |location| Driver::start(Session::new(location, IfMissing::Create)?, options).await;
+        let drivers = try_join_all(locations(location).into_iter().map(start)).await?;
+        let members = vec![None; drivers.len()];
+        let layout = Layout::new(&members, options.retention).map(Arc::new);
+        let state = Mutex::new(State { members, is_asking: vec![false; drivers.len() + 1], layout });
+        let shards = Arc::new(Self { drivers, location: location.into(), state });
+        let deadline = Instant::now() + options.timeout;
+        while shards.views().iter().any(Option::is_some) && Instant::now() < deadline {
+            match shards.layout() {
+                Ok(layout) if shards.is_read(&layout) => break,
+                Err(error @ Error::Unusable(_)) => return Err(error),
+                _ => sleep(POLL).await,
+            }
+        }
+        Ok(shards)
+    }
+
+    /// The layout as far as it is known. This also has any shard's map read again that has changed.
+    pub(crate) fn layout(self: &Arc<Self>) -> Result<Arc<Layout>, Error> {
+        let views = self.views();
+        let mut state = self.state.lock();
+        for (shard, view) in views.iter().enumerate() {
+            let Some(view) = view else { continue };
+            let is_alone = views.len() == 1 && view.map_version == 0 && state.members[0].is_none();
+            if !is_alone && !state.members[shard].as_ref().is_some_and(|member| member.is_as_in(view)) {
+                self.in_background(&mut state, shard, async move |shards| shards.read_map(shard).await);
+            }
+        }
+        if views.len() > 1 && views.iter().all(|view| view.is_some_and(|view| view.map_version == 0)) {
+            self.in_background(&mut state, views.len(), async |shards| shards.join_if_new().await);
+        }
+        let layout = state.layout.clone()?;
+        drop(state);
+        layout.keep_in_step(&self.drivers, &views);
+        Ok(layout)
+    }
+
+    /// Does `work` by the current layout, and again by a newer one for as long as a commit may take.
+    pub(crate) async fn by_layout<T, F>(self: &Arc<Self>, work: impl Fn(Arc<Layout>) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Halt>>,
+    {
+        let deadline = Instant::now() + self.drivers[0].options.timeout;
+        loop {
+            match work(self.layout()?).await {
+                Ok(result) => return Ok(result),
+                Err(Halt::Failed(error)) => return Err(error),
+                Err(Halt::Outdated) if Instant::now() < deadline => sleep(POLL).await,
+                Err(Halt::Outdated) => {
+                    return Err(Error::Unavailable("the key's shard has not confirmed the shard map".into()));
+                }
+            }
+        }
+    }
+
+    /// Whether each shard would take a new key without delay. `None` unless there are several.
+    pub(crate) fn readiness(self: &Arc<Self>) -> Option<(Arc<Layout>, Vec<bool>)> {
+        let layout = (self.drivers.len() > 1).then(|| self.layout().ok())??;
+        let views = self.views();
+        let stamp = layout.overview(&views)?.stamp();
+        let is_ready = |(shard, view): (usize, &Option<View>)| {
+            self.drivers[shard].is_prompt() && view.is_some_and(|view| layout.has_reached(shard, view, stamp))
+        };
+        let ready = views.iter().enumerate().map(is_ready).collect();
+        Some((layout, ready))
+    }
+
+    pub(crate) fn views(&self) -> Vec<Option<View>> {
+        self.drivers.iter().map(Driver::view).collect()
+    }
+
+    fn is_read(&self, layout: &Layout) -> bool {
+        self.views()
+            .iter()
+            .enumerate()
+            .all(|(shard, view)| view.is_none_or(|view| layout.covers(shard, &view)))
+    }
+
+    /// SQLite blocks, and callers may have no runtime, so this takes a thread. It is needed only when a map changes.
+    fn in_background(
+        self: &Arc<Self>,
+        state: &mut State,
+        task: usize,
+        work: impl AsyncFnOnce(&Self) -> Result<(), Error> + Send + 'static,
+    ) {
+        if state.is_asking[task] {
+            return;
+        }
+        let shards = self.clone();
+        let run = move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let runtime = runtime.map_err(|error| Error::Unavailable(error.to_string()));
+            if let Err(error) = runtime.and_then(|runtime| runtime.block_on(work(&shards))) {
+                tracing::debug!(%error, "cannot read or make the shard map");
+                std::thread::sleep(RETRY);
+            }
+            shards.state.lock().is_asking[task] = false;
+        };
+        state.is_asking[task] = std::thread::Builder::new().name("ledger-map".into()).spawn(run).is_ok();
+    }
+
+    async fn read_map(&self, shard: usize) -> Result<(), Error> {
+        let mut session = Session::new(locations(&self.location)[shard], IfMissing::Fail)?;
+        let (identity, membership) = session.read_map().await?;
+        let member = Member { identity, membership };
+        let is_current = self.drivers[shard].view().is_some_and(|view| member.is_as_in(&view));
+        self.learn(shard, member);
+        if !is_current {
+            // The answer is newer than the last batch, so asking again at once would bring the same.
+            self.drivers[shard].flush().await?;
+        }
+        Ok(())
+    }
+
+    fn learn(&self, shard: usize, member: Member) {
+        let mut state = self.state.lock();
+        state.members[shard] = Some(member);
+        let layout = Layout::new(&state.members, self.drivers[0].options.retention).map(Arc::new);
+        match (layout.as_ref().err(), state.layout.as_ref().err()) {
+            (Some(error), previous) if previous != Some(error) => {
+                tracing::warn!("no payment can run: {error}")
+            }
+            (None, Some(_)) => tracing::info!("the shards agree on their map"),
+            _ => {}
+        }
+        state.layout = layout;
+    }
+
+    async fn join_if_new(&self) -> Result<(), Error> {
+        Growth::open(&self.location).await?.join_if_new().await?;
+        try_join_all(self.drivers.iter().map(Driver::flush)).await.map(drop)
+    }
+}
