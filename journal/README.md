@@ -38,3 +38,6 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [checking-every-answer](checking-every-answer.md) | How is every header list and payment checked from outside? |
 | [fault-campaign](fault-campaign.md) | How is a payment stopped at an exact step with no hooks in the product? |
 | [peers](peers.md) | How were the other HTTP/3 stacks tuned for the comparison? |
+| [okhttp](okhttp.md) | Where in OkHttp does Larkwire go, and how does one call pay once? |
+| [phone-trust](phone-trust.md) | What does a pin prove, and what becomes of a proxy or a P-521 root? |
+| [python-exit](python-exit.md) | Why did Python abort at exit? |

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Builds the library for this machine and writes OUT/python, OUT/kotlin and OUT/swift: generate.sh OUT [PROFILE]
 set -euo pipefail
-out=$(realpath -m "${1:?usage: generate.sh OUT [PROFILE]}")
+mkdir -p "${1:?usage: generate.sh OUT [PROFILE]}"
+out=$(cd "$1" && pwd)
 profile=${2:-release}
 cd "$(dirname "$0")"
 target=${CARGO_TARGET_DIR:-$PWD/../../target}
@@ -18,3 +19,4 @@ for language in python kotlin swift; do
     cp "$library" "$out/$language/"
 done
 cp -R kotlin swift "$out/"
+{ echo && cat python/extras.py; } >>"$out/python/larkwire.py"

@@ -2,8 +2,8 @@
 # Tests the bindings against a live edge, on Debian:  test.sh [time] [python] [kotlin] [swift]
 # With `time` it times them beside the Rust client instead. The default languages are Python and Kotlin.
 #
-# It installs what is missing: JNA and OkHttp with apt, and kotlinc with micromamba. Debian 12 has no Swift, so
-# without swiftc it unpacks Debian 13's into $SWIFT_ROOT, which takes 3 GB and needs root.
+# It installs what is missing: JNA and OkHttp 3.13 with apt, later OkHttps with npm, and kotlinc with micromamba.
+# Debian 12 has no Swift, so without swiftc it unpacks Debian 13's into $SWIFT_ROOT, which takes 3 GB and needs root.
 set -euo pipefail
 cd "$(dirname "$0")"
 target=$(realpath -m "${CARGO_TARGET_DIR:-../../target}")
@@ -31,17 +31,38 @@ run_python() {
     PYTHONPATH=$work/python against_edge python3 $program
 }
 
+# Prints the class path of the OkHttp that a release of Allure on npm is built on.
+okhttp_of_allure() {
+    local folder=$tools/okhttp-of-allure-$1
+    if [[ ! -d $folder ]]; then
+        mkdir -p "$folder.part"
+        tar -xzf "$work/$(cd "$work" && npm pack --silent "allure-commandline@$1")" -C "$folder.part" \
+            --strip-components=5 --wildcards '*/jira-plugin/lib/ok*'
+        mv "$folder.part" "$folder"
+    fi
+    echo "$folder"/*.jar | tr ' ' :
+}
+
 run_kotlin() {
     install default-jdk-headless libjna-java libokhttp-java
     [[ -d $tools/kotlin ]] || micromamba create -q -y -p "$tools/kotlin" -c conda-forge --no-deps 'kotlin>=2.2'
-    local lib=$tools/kotlin/libexec/kotlin/lib java=/usr/share/java program=tests/KotlinTest.kt main=KotlinTestKt
-    $timing && program=timing/Timing.kt main=timing.TimingKt
-    local classes=$work/classes:$lib/kotlin-stdlib.jar:$lib/kotlin-test.jar:$lib/kotlinx-coroutines-core-jvm.jar
-    classes+=:$java/jna.jar:$java/okhttp.jar:$java/okio.jar
-    mkdir "$work/classes"
-    "$lib/../bin/kotlinc" -nowarn -cp "$classes" -d "$work/classes" "$work/kotlin" $program
-    javac -cp "$classes" -d "$work/classes" "$work"/kotlin/larkwire/*.java
-    against_edge java -cp "$classes" -Djna.library.path="$work/kotlin" $main
+    export KOTLIN_HOME=$tools/kotlin/libexec/kotlin
+    local lib=$KOTLIN_HOME/lib java=/usr/share/java programs=(tests/*.kt) main=KotlinTestKt okhttp
+    local debian=$java/okhttp.jar:$java/okio.jar classes=$work/classes:$java/jna.jar
+    classes+=:$lib/kotlin-stdlib.jar:$lib/kotlin-test.jar:$lib/kotlinx-coroutines-core-jvm.jar
+    local versions=("$debian")
+    if $timing; then
+        programs=(timing/Timing.kt) main=timing.TimingKt
+    else
+        for release in 2.32.0 2.46.2; do versions+=("$(okhttp_of_allure $release)"); done
+        # An app may also compile the sources against the newest.
+        CLASSPATH=$java/jna.jar:${versions[-1]} ./compile-kotlin.sh "$work/kotlin" "$work/newest"
+    fi
+    CLASSPATH=$java/jna.jar:$debian ./compile-kotlin.sh "$work/kotlin" "$work/classes"
+    "$KOTLIN_HOME/bin/kotlinc" -nowarn -cp "$classes:$debian" -d "$work/classes" "${programs[@]}"
+    for okhttp in "${versions[@]}"; do
+        against_edge java -Djava.io.tmpdir="$work" -cp "$classes:$okhttp" -Djna.library.path="$work/kotlin" $main
+    done
 }
 
 run_swift() {

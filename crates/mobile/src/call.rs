@@ -3,11 +3,12 @@
 use futures_util::FutureExt;
 use http_body_util::BodyExt;
 use larkwire::Body;
+use larkwire::client::Meter;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::message::headers;
-use crate::{Cause, Head, Header, RequestError, runtime};
+use crate::{Cause, Head, Header, Metrics, RequestError, metrics, runtime};
 
 /// What has arrived is gathered into chunks of about this size, since each costs a call across the boundary.
 const CHUNK_BYTES: usize = 64 * 1024;
@@ -24,6 +25,7 @@ pub struct Call {
 #[derive(Default)]
 struct Progress {
     head: Option<Head>,
+    meter: Option<Meter>,
     /// The one chunk that is read ahead, and its place in the body.
     chunk: Vec<u8>,
     offset: i64,
@@ -68,6 +70,11 @@ impl Call {
         self.progress.borrow().end.clone().and_then(Result::ok).unwrap_or_default()
     }
 
+    /// The timings and sizes so far, once the head has come.
+    pub fn metrics(&self) -> Option<Metrics> {
+        self.progress.borrow().meter.as_ref().map(Metrics::read)
+    }
+
     /// Stops the request, and frees the link for others. Whatever waits on it fails as cancelled.
     pub fn cancel(&self) {
         self.task.abort();
@@ -105,7 +112,8 @@ async fn relay(
     progress: &watch::Sender<Progress>,
     mut taken: watch::Receiver<i64>,
 ) -> Result<Vec<Header>, RequestError> {
-    progress.send_modify(|progress| progress.head = Some(Head::of(&response)));
+    let (head, meter) = (Head::of(&response), metrics::meter(&response));
+    progress.send_modify(|progress| (progress.head, progress.meter) = (Some(head), Some(meter)));
     let (mut body, mut offset, mut trailers) = (response.into_body(), 0, Vec::new());
     loop {
         let mut chunk = Vec::new();

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use http::StatusCode;
+use larkwire::client::ProxyRefused;
 use larkwire::{ErrorKind, Outcome};
 
 use crate::Handle;
@@ -49,6 +51,10 @@ pub enum Cause {
     TooLarge,
     /// The server abandoned the request or broke the protocol.
     Server,
+    /// The system names a proxy, which Larkwire cannot use.
+    Proxy,
+    /// A payment that was sent again got a 401. Resume it with a fresh token.
+    Unauthorized,
 }
 
 impl RequestError {
@@ -60,6 +66,8 @@ impl RequestError {
 impl From<larkwire::Error> for RequestError {
     fn from(error: larkwire::Error) -> Self {
         let kind = match error.kind() {
+            _ if error.status() == Some(StatusCode::UNAUTHORIZED) => Cause::Unauthorized,
+            _ if error.cause().is::<ProxyRefused>() => Cause::Proxy,
             ErrorKind::Connect | ErrorKind::Silent | ErrorKind::ConnectionLost => Cause::Network,
             ErrorKind::Tls => Cause::Tls,
             ErrorKind::InvalidRequest => Cause::InvalidRequest,

@@ -7,6 +7,9 @@ mod error;
 mod handle;
 mod invalid_input;
 mod message;
+mod metrics;
+mod proxy;
+mod python;
 mod runtime;
 
 use std::sync::Arc;
@@ -16,11 +19,13 @@ pub use self::error::{Cause, RequestError};
 pub use self::handle::Handle;
 pub use self::invalid_input::InvalidInput;
 pub use self::message::{Head, Header, PaymentStatus, Request, Response};
+pub use self::metrics::Metrics;
+pub use self::proxy::{BypassProxy, ProxyLookup, set_proxy_lookup};
 
 uniffi::setup_scaffolding!("larkwire");
 
 /// A client's settings.
-#[derive(uniffi::Record)]
+#[derive(Clone, uniffi::Record)]
 pub struct Config {
     /// Each is `HOST` or `HOST:PORT`. With none, a request goes to the host in its own URL.
     #[uniffi(default = [])]
@@ -37,24 +42,39 @@ pub struct Config {
     /// Whether to use HTTP/2 or HTTP/1.1 while UDP is blocked.
     #[uniffi(default = true)]
     pub tcp_fallback: bool,
+    /// Each is `sha256/BASE64`. With any, one must be the server's key or have signed a path to it.
+    #[uniffi(default = [])]
+    pub pins: Vec<String>,
+    /// Whether to connect directly even where the system names a proxy. Larkwire cannot use one, so by default it
+    /// refuses.
+    #[uniffi(default = false)]
+    pub bypass_proxy: BypassProxy,
 }
 
 /// Sends requests over one connection, and retries what is safe. An app needs just one.
 #[derive(uniffi::Object)]
-pub struct Client(larkwire::Client);
+pub struct Client {
+    inner: larkwire::Client,
+    config: Config,
+}
 
 #[uniffi::export]
 impl Client {
     /// Checks the settings. Nothing is sent until the client is used.
     #[uniffi::constructor]
     pub fn new(config: Config) -> Result<Self, InvalidInput> {
-        let saved = config.saved_state.and_then(|text| serde_json::from_str(&text).ok()).unwrap_or_default();
-        let mut builder = larkwire::Client::builder().tcp_fallback(config.tcp_fallback).restore(saved);
+        let saved = config.saved_state.as_ref().and_then(|text| serde_json::from_str(text).ok());
+        let mut builder =
+            larkwire::Client::builder().tcp_fallback(config.tcp_fallback).restore(saved.unwrap_or_default());
+        builder = config
+            .pins
+            .iter()
+            .fold(builder.bypass_proxy(config.bypass_proxy.0), |builder, pin| builder.pin(pin));
         builder = config.edges.iter().fold(builder, |builder, edge| builder.edge(edge));
-        if let Some(name) = config.server_name {
+        if let Some(name) = &config.server_name {
             builder = builder.server_name(name);
         }
-        match config.root_pem {
+        match &config.root_pem {
             Some(pem) => builder = builder.root_pem(pem),
             // Rust can reach Android's trust store only through JNI, which these bindings do not set up.
             None if cfg!(target_os = "android") => {
@@ -62,23 +82,28 @@ impl Client {
             }
             None => {}
         }
-        builder.build().map(Self).map_err(InvalidInput::new)
+        Ok(Self { inner: builder.build().map_err(InvalidInput::new)?, config })
+    }
+
+    /// The settings that it was made with.
+    pub fn config(&self) -> Config {
+        self.config.clone()
     }
 
     /// Sends a request and reads its whole response, of up to 64 MiB.
     pub async fn send(&self, request: Request) -> Result<Response, RequestError> {
-        let sent = request.send(self.0.clone());
+        let sent = request.send(self.inner.clone(), self.config.bypass_proxy);
         runtime::run(async { Response::read(sent.await?).await }).await
     }
 
     /// Starts a request whose response is read as it comes, and which can be cancelled.
     pub fn start(&self, request: Request) -> Call {
-        Call::start(request.send(self.0.clone()))
+        Call::start(request.send(self.inner.clone(), self.config.bypass_proxy))
     }
 
     /// Makes a payment's handle. Store it, then send the request with it.
     pub async fn prepare(&self, request: Request) -> Result<Handle, RequestError> {
-        let (client, mut request) = (self.0.clone(), request.into_http()?);
+        let (client, mut request) = (self.inner.clone(), request.into_http(self.config.bypass_proxy)?);
         runtime::run(async move {
             let handle = client.prepare(&mut request).await?;
             Ok(Handle::prepared(handle, request.into_parts().0.extensions))
@@ -88,40 +113,41 @@ impl Client {
 
     /// Asks what became of a payment, without running it. `request` gives its URL and the caller's credentials.
     pub async fn status(&self, handle: Arc<Handle>, request: Request) -> Result<PaymentStatus, RequestError> {
-        let client = self.0.clone();
-        let request = request.into_http().map_err(|error| handle.in_doubt(error))?;
+        let client = self.inner.clone();
+        let request = request.into_http(self.config.bypass_proxy).map_err(|error| handle.in_doubt(error))?;
         runtime::run(async move { PaymentStatus::read(client.status(handle.inner(), request).await?).await })
             .await
     }
 
     /// Connects to an edge now, so that the first request need not wait for a handshake.
     pub async fn connect(&self) -> Result<(), RequestError> {
-        let client = self.0.clone();
+        self.config.edges.iter().try_for_each(|edge| self.config.bypass_proxy.check(edge.trim()))?;
+        let client = self.inner.clone();
         runtime::run(async move { Ok(client.connect().await?) }).await
     }
 
     /// Call this when the default network changes. Open requests move to the new one.
     pub fn network_changed(&self) {
-        self.0.network_changed();
+        self.inner.network_changed();
     }
 
     /// What the client has learned about its edges, for `saved_state` in the app's next run. It holds no secret.
     pub fn save_state(&self) -> String {
-        serde_json::to_string(&self.0.save()).expect("saved state is plain data")
+        serde_json::to_string(&self.inner.save()).expect("saved state is plain data")
     }
 
     /// A trace ID of 32 hex digits, which costs about a byte in a header. Never use a minted ID as a secret.
     pub fn mint_trace_id(&self) -> String {
-        hex::encode(self.0.minter().trace_id())
+        hex::encode(self.inner.minter().trace_id())
     }
 
     /// A span ID of 16 hex digits, which costs about a byte in a header.
     pub fn mint_span_id(&self) -> String {
-        hex::encode(self.0.minter().span_id())
+        hex::encode(self.inner.minter().span_id())
     }
 
     /// A version 4 UUID, which costs about a byte in a header. Never use it as an idempotency key.
     pub fn mint_uuid(&self) -> String {
-        uuid::Uuid::from_bytes(self.0.minter().uuid()).to_string()
+        uuid::Uuid::from_bytes(self.inner.minter().uuid()).to_string()
     }
 }

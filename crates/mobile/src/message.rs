@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::{HeaderMap, HeaderName, HeaderValue};
-use larkwire::client::{Status, Unkeyed};
+use larkwire::client::{Keyed, Status, Unkeyed};
 use larkwire::{Body, Timeouts};
 
-use crate::{Handle, RequestError};
+use crate::{BypassProxy, Handle, Metrics, RequestError, metrics};
 
 /// The longest body that is handed over in one piece.
 const WHOLE_BODY_LIMIT: usize = 64 << 20;
@@ -35,9 +35,10 @@ pub struct Request {
     /// The handle of a payment: one from `prepare`, or one to resume from.
     #[uniffi(default = None)]
     pub handle: Option<Arc<Handle>>,
-    /// Whether a POST or PATCH without an idempotency key is given one.
-    #[uniffi(default = true)]
-    pub add_key: bool,
+    /// Whether a request without an idempotency key is given one, which makes it a payment. By default it is only
+    /// if its route requires a key.
+    #[uniffi(default = None)]
+    pub add_key: Option<bool>,
 }
 
 /// One header. A received value that is not UTF-8 has U+FFFD in place of its bad bytes.
@@ -58,6 +59,9 @@ pub struct Head {
     pub http_version: i32,
     /// The headers.
     pub headers: Vec<Header>,
+    /// The handle, if the request had an idempotency key.
+    #[uniffi(default = None)]
+    pub handle: Option<Arc<Handle>>,
 }
 
 /// A whole response.
@@ -67,6 +71,8 @@ pub struct Response {
     pub head: Head,
     /// The body.
     pub body: Vec<u8>,
+    /// Its timings and sizes.
+    pub metrics: Metrics,
 }
 
 /// What the ledger knows of a payment.
@@ -90,24 +96,32 @@ pub enum PaymentStatus {
 }
 
 impl Request {
-    pub(crate) async fn send(
+    /// Checks the request on the caller's thread, and returns the work of sending it.
+    pub(crate) fn send(
         mut self,
         client: larkwire::Client,
-    ) -> Result<http::Response<Body>, RequestError> {
-        let Some(handle) = self.handle.take() else { return Ok(client.send(self.into_http()?).await?) };
-        let mut request = self.into_http().map_err(|error| handle.in_doubt(error))?;
-        let Some(mut extensions) = handle.prepared.clone() else {
-            return Ok(client.resume(handle.inner(), request).await?);
-        };
-        extensions.extend(std::mem::take(request.extensions_mut()));
-        *request.extensions_mut() = extensions;
-        Ok(client.send(request).await?)
+        proxy: BypassProxy,
+    ) -> impl Future<Output = Result<http::Response<Body>, RequestError>> + use<> {
+        let (handle, request) = (self.handle.take(), self.into_http(proxy));
+        async move {
+            let Some(handle) = handle else { return Ok(client.send(request?).await?) };
+            let mut request = request.map_err(|error| handle.in_doubt(error))?;
+            let Some(mut extensions) = handle.prepared.clone() else {
+                return Ok(client.resume(handle.inner(), request).await?);
+            };
+            extensions.extend(std::mem::take(request.extensions_mut()));
+            *request.extensions_mut() = extensions;
+            Ok(client.send(request).await?)
+        }
     }
 
-    pub(crate) fn into_http(self) -> Result<http::Request<Body>, RequestError> {
+    pub(crate) fn into_http(self, proxy: BypassProxy) -> Result<http::Request<Body>, RequestError> {
         let request = http::Request::builder().method(self.method.as_str()).uri(self.url);
         let mut request =
             request.body(self.body.unwrap_or_default().into()).map_err(RequestError::invalid)?;
+        if let Some(host) = request.uri().host() {
+            proxy.check(&format!("{host}:{}", request.uri().port_u16().unwrap_or(443)))?;
+        }
         for Header { name, value } in self.headers {
             let invalid =
                 || RequestError::invalid(format!("the header {name:?} has a character that HTTP forbids"));
@@ -132,8 +146,10 @@ impl Request {
             };
             request.extensions_mut().insert(Timeouts { head: timeout, body_stall: timeout });
         }
-        if !self.add_key {
-            request.extensions_mut().insert(Unkeyed);
+        match self.add_key {
+            Some(true) => _ = request.extensions_mut().insert(Keyed),
+            Some(false) => _ = request.extensions_mut().insert(Unkeyed),
+            None => {}
         }
         Ok(request)
     }
@@ -141,21 +157,20 @@ impl Request {
 
 impl Head {
     pub(crate) fn of(response: &http::Response<Body>) -> Self {
-        let http_version = match response.version() {
-            http::Version::HTTP_3 => 3,
-            http::Version::HTTP_2 => 2,
-            _ => 1,
-        };
-        Self { status: response.status().as_u16().into(), http_version, headers: headers(response.headers()) }
+        Self {
+            status: response.status().as_u16().into(),
+            http_version: metrics::major(response.version()),
+            headers: headers(response.headers()),
+            handle: response.extensions().get().cloned().map(|handle| Arc::new(Handle::sent(handle))),
+        }
     }
 }
 
 impl Response {
     pub(crate) async fn read(response: http::Response<Body>) -> Result<Self, RequestError> {
-        Ok(Self {
-            head: Head::of(&response),
-            body: response.into_body().bytes(WHOLE_BODY_LIMIT).await?.into(),
-        })
+        let (head, meter) = (Head::of(&response), metrics::meter(&response));
+        let body = response.into_body().bytes(WHOLE_BODY_LIMIT).await?.into();
+        Ok(Self { head, body, metrics: Metrics::read(&meter) })
     }
 }
 

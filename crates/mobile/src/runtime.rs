@@ -28,7 +28,7 @@ pub(crate) async fn run<T: Send + 'static>(work: impl Future<Output = T> + Send 
 
 /// Awaits `future` on an app's behalf, and wakes the app from a spare thread.
 ///
-/// A wake-up is a call into the app's language. It waits for Python's lock or attaches to the JVM, and a
+/// A wake-up is a call into the app's language. It attaches to the JVM, and a
 /// coroutine without a dispatcher carries on inside it. None of that may hold up the connections.
 pub(crate) async fn for_app<T>(future: impl Future<Output = T>) -> T {
     let mut future = pin!(future);

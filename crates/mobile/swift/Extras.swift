@@ -2,6 +2,9 @@
 //
 // UniFFI does not pass a task's cancellation on to Rust. These do.
 import Foundation
+#if canImport(CFNetwork)
+import CFNetwork
+#endif
 
 extension Call {
     /// The whole response. Cancelling the task cancels the request.
@@ -9,7 +12,7 @@ extension Call {
         let head = try await withTaskCancellationHandler { try await self.head() } onCancel: { self.cancel() }
         var body = Data()
         for try await chunk in self.body() { body += chunk }
-        return Response(head: head, body: body)
+        return Response(head: head, body: body, metrics: metrics()!)
     }
 
     /// The response's body, as it comes. Cancelling the task cancels the request.
@@ -32,5 +35,27 @@ public struct BodyChunks: AsyncSequence, AsyncIteratorProtocol {
         let chunk = try await withTaskCancellationHandler { try await call.read(offset: offset) } onCancel: { call.cancel() }
         self.offset += Int64(chunk?.count ?? 0)
         return chunk
+    }
+}
+
+/// Tells the library where the system has a proxy.
+final class SystemProxy: ProxyLookup {
+    private static let installation: Void = setProxyLookup(lookup: SystemProxy())
+
+    static func installed(_ bypass: Bool) -> Bool {
+        _ = installation
+        return bypass
+    }
+
+    func hasProxy(origin: String) -> Bool {
+        #if canImport(CFNetwork)
+        guard let url = URL(string: origin), let settings = CFNetworkCopySystemProxySettings()?.takeRetainedValue()
+        else { return false }
+        let proxies = CFNetworkCopyProxiesForURL(url as CFURL, settings).takeRetainedValue() as? [[String: Any]]
+        guard let kind = proxies?.first?[kCFProxyTypeKey as String] as? String else { return false }
+        return kind != kCFProxyTypeNone as String
+        #else
+        return false
+        #endif
     }
 }

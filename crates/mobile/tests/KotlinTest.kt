@@ -2,10 +2,12 @@
 import java.io.IOException
 import java.util.UUID
 import kotlin.concurrent.thread
+import kotlin.system.exitProcess
 import kotlin.test.assertEquals
 import kotlin.test.assertFailsWith
 import kotlin.test.assertIs
 import kotlin.test.assertNull
+import kotlin.test.assertTrue
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.async
 import kotlinx.coroutines.awaitAll
@@ -22,6 +24,8 @@ import okhttp3.OkHttpClient
 import okhttp3.RequestBody
 
 const val URL = "https://api.test"
+val PIN: String = System.getenv("PIN")
+val WRONG_PIN = "sha256/${"A".repeat(43)}="
 val config = Config(edges = listOf(System.getenv("EDGE")), rootPem = System.getenv("ROOT_PEM"))
 val client = Client(config)
 val okHttp: OkHttpClient = OkHttpClient.Builder().addInterceptor(LarkwireInterceptor(client)).build()
@@ -39,9 +43,14 @@ fun payment(path: String): okhttp3.Request.Builder = request(path).post(RequestB
 
 fun okhttp3.Request.Builder.text(): String = okHttp.newCall(build()).execute().body()!!.string()
 
-fun main() = runBlocking {
+fun main(): Unit = runBlocking {
     binding()
     interceptor()
+    besidePlainOkHttp()
+    paymentsThroughOkHttp()
+    eventsThroughOkHttp()
+    // OkHttp 3's threads would keep the process for a minute.
+    exitProcess(0)
 }
 
 suspend fun binding() {
@@ -75,6 +84,25 @@ suspend fun binding() {
         assertEquals("paid 12.50", restarted.send(payment.copy(handle = Handle.parse(handle.stored()))).body.decodeToString())
         assertIs<PaymentStatus.Answered>(restarted.status(handle, payment))
         assertEquals(1, count(name))
+    }
+    test("a pin is checked") {
+        Client(config.copy(pins = listOf(WRONG_PIN, PIN))).connect()
+        val mistaken = Client(config.copy(pins = listOf(WRONG_PIN)))
+        assertEquals(Cause.TLS, assertFailsWith<RequestException.NotProcessed> { mistaken.connect() }.kind)
+    }
+    test("the system's proxy is refused unless the app bypasses it") { name ->
+        System.setProperty("https.proxyHost", "127.0.0.1")
+        try {
+            assertEquals(Cause.PROXY, assertFailsWith<RequestException.NotProcessed> { count(name) }.kind)
+            Client(config.copy(bypassProxy = true)).send(Request("$URL/count/$name"))
+        } finally {
+            System.clearProperty("https.proxyHost")
+        }
+    }
+    test("a response has its metrics") {
+        val metrics = client.send(Request("$URL/bytes/5000")).metrics
+        assertEquals(config.edges[0] to 5000L, metrics.edge to metrics.responseBodyBytes)
+        assertTrue(metrics.headMs <= metrics.finishedMs!!)
     }
     test("the platform's roots load, and do not trust a stranger") {
         val stranger = Client(config.copy(rootPem = platformRoots()))

@@ -24,6 +24,22 @@ struct SwiftTest {
             }
             return size == 3_000_000
         }
+        try await test("a response has its metrics") { client, _ in
+            let metrics = try await client.start(request: Request(url: "\(url)/bytes/5000")).response().metrics
+            return metrics.edge == environment["EDGE"] && metrics.responseBodyBytes == 5000 && metrics.finishedMs != nil
+        }
+        try await test("a pin is checked") { client, _ in
+            var config = client.config()
+            config.pins = [environment["PIN"]!]
+            try await Client(config: config).connect()
+            config.pins = ["sha256/\(String(repeating: "A", count: 43))="]
+            do {
+                try await Client(config: config).connect()
+                return false
+            } catch RequestError.NotProcessed(let kind, _) {
+                return kind == .tls
+            }
+        }
         try await test("cancelling a task ends its request at the backend") { client, name in
             let call = client.start(request: Request(url: "\(url)/events/\(name)", urgency: 1))
             _ = try await call.head()

@@ -1,10 +1,13 @@
 """Runs a command against a live edge: live_edge.py LARKWIRE FOLDER COMMAND...
 
-The command finds the edge's address in $EDGE and its certificate in $ROOT_PEM. Paths under /bytes go to
-`larkwire backend`, which is fast enough to time against, and the rest to the backend below.
+The command finds the edge's address in $EDGE, its certificate in $ROOT_PEM and its pin in $PIN. Paths under
+/bytes go to `larkwire backend`, which is fast enough to time against, and the rest to the backend below. A POST
+needs an idempotency key, except under /open.
 """
 
+import base64
 import gzip
+import hashlib
 import os
 import subprocess
 import sys
@@ -26,7 +29,11 @@ ledger = "ledger.db"
 workers = 1
 pool.test.backends = ["http://127.0.0.1:{test_port}"]
 pool.fast.backends = ["http://{fast}"]
-route = [{{ path = "/", pool = "test", require_key = true }}, {{ path = "/bytes", pool = "fast" }}]
+route = [
+    {{ path = "/", pool = "test", require_key = true }},
+    {{ path = "/open", pool = "test" }},
+    {{ path = "/bytes", pool = "fast" }},
+]
 """
 
 
@@ -37,19 +44,39 @@ class Backend(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["content-length"] or 0))
-        _, action, name = self.path.split("/")
+        _, action, name = self.path.partition("?")[0].split("/")[-3:]
+        if action == "guarded" and self.headers["authorization"] != "fresh":
+            return self.answer(b"", 401)
+        if action == "moved":
+            return self.answer(b"", 307, location=f"../pay/{name}")
         self.counts[name] += 1
-        if action == "pay":
+        if action in ("pay", "guarded"):
             self.answer(b"paid " + body)
+        elif action == "fail":
+            self.answer(b"failed", 500)
+        elif action == "send-on":
+            self.answer(b"", 303, location=body.decode())
+        elif action == "login":
+            self.answer(b"", 302, location=f"/account/{name}", **{"set-cookie": "session=1; Path=/"})
         elif action == "see-other":
             self.answer(b"", 303, location=f"/count/{name}")
         else:
             assert action == "crash"
 
     def do_GET(self) -> None:
-        _, action, name = self.path.split("/")
+        _, action, name = self.path.partition("?")[0].split("/")[-3:]
         if action == "count":
             self.answer(str(self.counts[name]).encode())
+        elif action == "account":
+            self.answer(b"", 200 if self.headers["cookie"] == "session=1" else 401)
+        elif action == "cached":
+            self.counts[name] += 1
+            self.answer(str(self.counts[name]).encode(), **{"cache-control": "max-age=600"})
+        elif action == "tagged":
+            is_current = self.headers["if-none-match"] == '"1"'
+            self.answer(b"" if is_current else b"first", 304 if is_current else 200, etag='"1"')
+        elif action == "loop":
+            self.answer(b"", 302, location=self.path)
         elif action == "header":
             self.answer(",".join(self.headers.get_all(name, [])).encode("latin-1"))
         elif action == "zipped":
@@ -79,7 +106,8 @@ class Backend(BaseHTTPRequestHandler):
         for name, value in {"content-length": str(len(body)), **headers}.items():
             self.send_header(name, value)
         self.end_headers()
-        self.wfile.write(body)
+        if body:
+            self.wfile.write(body)
 
     def log_message(self, format: str, *args: object) -> None:
         pass
@@ -95,6 +123,11 @@ def serving(*command: str) -> Iterator[str]:
             server.kill()
 
 
+def pin(key: Path) -> str:
+    public = subprocess.check_output(["openssl", "pkey", "-in", key, "-pubout", "-outform", "der"])
+    return "sha256/" + base64.b64encode(hashlib.sha256(public).digest()).decode()
+
+
 def main(larkwire: str, folder_name: str, *command: str) -> int:
     folder = Path(folder_name)
     make_certificate = "openssl req -x509 -newkey ed25519 -nodes -keyout key.pem -out cert.pem -subj /CN=edge"
@@ -105,7 +138,8 @@ def main(larkwire: str, folder_name: str, *command: str) -> int:
     with serving(larkwire, "backend", "--listen", "127.0.0.1:0", "--threads", "1") as fast:
         (folder / "edge.toml").write_text(CONFIG.format(test_port=backend.server_port, fast=fast))
         with serving(larkwire, "edge", "--config", str(folder / "edge.toml")) as edge:
-            environment = {**os.environ, "EDGE": edge, "ROOT_PEM": (folder / "cert.pem").read_text()}
+            root = (folder / "cert.pem").read_text()
+            environment = {**os.environ, "EDGE": edge, "ROOT_PEM": root, "PIN": pin(folder / "key.pem")}
             return subprocess.run(command, env=environment, timeout=600, check=False).returncode
 
 

@@ -2,8 +2,12 @@
 
 import asyncio
 import os
+import subprocess
+import sys
 import unittest
 import uuid
+from pathlib import Path
+from unittest import mock
 
 from larkwire import (
     Cause,
@@ -116,6 +120,43 @@ class Binding(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(RequestError.NotProcessed) as caught:
             await new_client(root_pem=None, saved_state="damaged").connect()
         self.assertEqual(caught.exception.kind, Cause.TLS)
+
+    async def test_a_pin_is_checked(self):
+        wrong = f"sha256/{'A' * 43}="
+        await new_client(pins=[wrong, os.environ["PIN"]]).connect()
+        with self.assertRaises(RequestError.NotProcessed) as caught:
+            await new_client(pins=[wrong]).connect()
+        self.assertEqual(caught.exception.kind, Cause.TLS)
+        self.assertRaises(InvalidInput.Malformed, new_client, pins=["sha256/short"])
+
+    async def test_a_proxy_is_refused_unless_the_app_bypasses_it(self):
+        with mock.patch.dict(os.environ, HTTPS_PROXY="http://127.0.0.1:1", no_proxy="", NO_PROXY=""):
+            self.assertRaisesRegex(InvalidInput.Malformed, "names a proxy", new_client)
+            await new_client(bypass_proxy=True).connect()
+
+    async def test_a_response_has_its_metrics(self):
+        first = (await self.client.send(self.payment("open/pay"))).metrics
+        self.assertEqual((first.edge, first.http_version, first.attempts), (os.environ["EDGE"], 3, 1))
+        self.assertEqual((first.request_body_bytes, first.response_body_bytes), (5, 10))
+        self.assertTrue(0 < first.sent_ms <= first.head_ms <= first.finished_ms)
+        call = self.client.start(Request(url=f"{URL}/events/{self.name}"))
+        await call.head()
+        reused = (first.reused_connection, call.metrics().reused_connection)
+        self.assertEqual((reused, call.metrics().finished_ms), ((False, True), None))
+
+    async def test_a_post_is_a_payment_only_if_the_app_or_its_route_says_so(self):
+        for path, add_key, is_keyed in [("open/pay", None, False), ("open/pay", True, True), ("pay", None, True)]:
+            response = await self.client.send(Request(url=f"{URL}/{path}/x", method="POST", add_key=add_key))
+            self.assertEqual(response.head.handle is not None, is_keyed)
+
+
+class Exit(unittest.TestCase):
+    def test_a_program_ends_cleanly_whatever_is_under_way(self):
+        for case in ["late_wake_up", "daemon_thread", "request_at_exit", "fork"]:
+            with self.subTest(case):
+                program = [sys.executable, Path(__file__).with_name("exiting.py"), case]
+                ended = subprocess.run(program, capture_output=True, text=True, timeout=60, check=False)
+                self.assertEqual((ended.returncode, ended.stdout, ended.stderr), (0, "200\n", ""))
 
 
 if __name__ == "__main__":

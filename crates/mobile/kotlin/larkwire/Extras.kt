@@ -2,6 +2,9 @@
 package larkwire
 
 import java.io.IOException
+import java.net.Proxy
+import java.net.ProxySelector
+import java.net.URI
 import java.security.KeyStore
 import java.util.function.BooleanSupplier
 import javax.net.ssl.TrustManagerFactory
@@ -13,12 +16,35 @@ import kotlinx.coroutines.flow.flow
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
 
-/** The certificates that the platform's default trust manager accepts, for [Config.rootPem]. */
-fun platformRoots(): String {
+@JvmName("platformTrust")
+internal fun platformTrust(): X509TrustManager {
     val factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm())
     factory.init(null as KeyStore?)
-    return factory.trustManagers.filterIsInstance<X509TrustManager>().flatMap { it.acceptedIssuers.asList() }
-        .joinToString("") { "-----BEGIN CERTIFICATE-----\n${Base64.Pem.encode(it.encoded)}\n-----END CERTIFICATE-----\n" }
+    return factory.trustManagers.filterIsInstance<X509TrustManager>().first()
+}
+
+/** The certificates that the platform's default trust manager accepts, for [Config.rootPem]. */
+fun platformRoots(): String = platformTrust().acceptedIssuers.joinToString("") {
+    "-----BEGIN CERTIFICATE-----\n${Base64.Pem.encode(it.encoded)}\n-----END CERTIFICATE-----\n"
+}
+
+/** Tells the library where the system has a proxy. */
+internal object SystemProxy : ProxyLookup {
+    init {
+        setProxyLookup(this)
+    }
+
+    fun installed(bypass: Boolean) = bypass
+
+    override fun hasProxy(origin: String) = names(ProxySelector.getDefault(), origin)
+
+    @JvmStatic
+    @JvmName("names")
+    fun names(selector: ProxySelector?, origin: String): Boolean {
+        // Like OkHttp, it goes direct to a host that `URI` cannot read.
+        val uri = runCatching { URI(origin) }.getOrNull()?.takeIf { it.host != null } ?: return false
+        return (selector?.select(uri)?.firstOrNull() ?: Proxy.NO_PROXY).type() != Proxy.Type.DIRECT
+    }
 }
 
 /** The response's body, as it comes. If the collector stops early, the request is cancelled. */
@@ -48,6 +74,8 @@ class BlockingCall(private val call: Call, private val isCancelled: BooleanSuppl
     /** The next part of the body, or null at its end. */
     @Throws(IOException::class)
     fun read(): ByteArray? = await { call.read(offset) }?.also { offset += it.size }
+
+    fun metrics(): Metrics? = call.metrics()
 
     override fun close() = call.close()
 

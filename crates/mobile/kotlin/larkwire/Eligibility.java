@@ -1,0 +1,179 @@
+package larkwire;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.Proxy;
+import java.net.ProxySelector;
+import java.nio.charset.StandardCharsets;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.logging.Logger;
+import java.util.stream.Collectors;
+import javax.net.SocketFactory;
+import javax.net.ssl.HostnameVerifier;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.X509TrustManager;
+import okhttp3.CertificatePinner;
+import okhttp3.ConnectionSpec;
+import okhttp3.Dns;
+import okhttp3.HttpUrl;
+import okhttp3.Interceptor.Chain;
+import okhttp3.OkHttpClient;
+import okhttp3.Protocol;
+import okhttp3.RequestBody;
+import okhttp3.TlsVersion;
+
+/** Decides which requests Larkwire can send without setting aside anything that the app asked of OkHttp. */
+final class Eligibility {
+    /** A request body is copied into memory, so one known to be longer is left to OkHttp. */
+    private static final long MAX_BODY_BYTES = 8 << 20;
+    private static final String NEEDS_NO_LOOKUP = "(localhost|[0-9.]+|\\[.*\\])(:[0-9]+)?";
+
+    private final Config config;
+    private final Predicate<HttpUrl> takes;
+    private final boolean looksUpNames;
+    private final Set<String> pins;
+    private final Map<SSLSocketFactory, Boolean> trusts = Collections.synchronizedMap(new WeakHashMap<>());
+    private final Set<String> warned = ConcurrentHashMap.newKeySet();
+
+    /** Loaded on the first call's thread, since it reads the platform's roots. */
+    private static final class Defaults {
+        static final OkHttpClient CLIENT = new OkHttpClient();
+        static final X509TrustManager TRUST = ExtrasKt.platformTrust();
+    }
+
+    Eligibility(Config config, Predicate<HttpUrl> takes) {
+        this.config = config;
+        this.takes = takes;
+        List<String> edges = config.getEdges();
+        looksUpNames = edges.isEmpty() || !edges.stream().allMatch(edge -> edge.trim().matches(NEEDS_NO_LOOKUP));
+        pins = config.getPins().stream().map(String::trim).collect(Collectors.toSet());
+    }
+
+    /** Why the chain's request is left to OkHttp, or null if it is not. */
+    String objection(Chain chain, OkHttpClient client) throws IOException {
+        okhttp3.Request request = chain.request();
+        if (!request.isHttps() || !takes.test(request.url())) {
+            return "its URL is not one that the interceptor takes";
+        }
+        RequestBody body = request.body();
+        if (request.header("Upgrade") != null || request.header("TE") != null || body != null && isStreamed(body)) {
+            return "it needs an upgrade, trailers or a streamed body";
+        }
+        String setting = unhonouredSetting(chain, client, request.url());
+        if (setting == null) {
+            return null;
+        }
+        String objection = "Larkwire cannot honour its " + setting;
+        if (warned.add(setting)) {
+            Logger.getLogger("larkwire").warning("A request to " + request.url().host() + " is left to OkHttp: " + objection);
+        }
+        return objection;
+    }
+
+    private static boolean isStreamed(RequestBody body) throws IOException {
+        return body.contentLength() > MAX_BODY_BYTES
+                || Boolean.TRUE.equals(Internals.call(body, RequestBody.class, "isDuplex", null));
+    }
+
+    private String unhonouredSetting(Chain chain, OkHttpClient client, HttpUrl url) {
+        String origin = "https://" + Exchange.authority(url);
+        Proxy proxy = setting(chain, Proxy.class, client.proxy());
+        ProxySelector selector = setting(chain, ProxySelector.class, client.proxySelector());
+        if ((proxy == null ? SystemProxy.names(selector, origin) : proxy.type() != Proxy.Type.DIRECT)
+                || !config.getBypassProxy() && SystemProxy.names(ProxySelector.getDefault(), origin)) {
+            return "proxy";
+        }
+        if (!Exchange.authority(url).equalsIgnoreCase(chain.request().header("Host"))) {
+            return "Host header";
+        }
+        if (!client.protocols().contains(Protocol.HTTP_2)) {
+            return "protocols";
+        }
+        if (client.connectionSpecs().stream().noneMatch(Eligibility::allowsTls13)) {
+            return "connectionSpecs";
+        }
+        if (looksUpNames && setting(chain, Dns.class, client.dns()) != Defaults.CLIENT.dns()) {
+            return "dns";
+        }
+        if (setting(chain, SocketFactory.class, client.socketFactory()) != Defaults.CLIENT.socketFactory()) {
+            return "socketFactory";
+        }
+        if (setting(chain, HostnameVerifier.class, client.hostnameVerifier()) != Defaults.CLIENT.hostnameVerifier()) {
+            return "hostnameVerifier";
+        }
+        if (!keepsPins(setting(chain, CertificatePinner.class, client.certificatePinner()), url.host())) {
+            return "certificatePinner: give Config.pins the same pins";
+        }
+        SSLSocketFactory tls = setting(chain, SSLSocketFactory.class, client.sslSocketFactory());
+        if (!trusts.computeIfAbsent(tls, unused -> keepsTrust(chain, client))) {
+            return "sslSocketFactory: give Config.rootPem the roots of its trust manager";
+        }
+        return null;
+    }
+
+    /** In OkHttp 5 an interceptor can change a setting for one call, and the chain then holds it. */
+    private static <T> T setting(Chain chain, Class<T> type, T ofClient) {
+        Internals.Slot<T> slot = Internals.find(chain, type, 0);
+        return slot == null ? ofClient : slot.get();
+    }
+
+    private static boolean allowsTls13(ConnectionSpec spec) {
+        return spec.isTls() && (spec.tlsVersions() == null || spec.tlsVersions().contains(TlsVersion.TLS_1_3));
+    }
+
+    /** Pins are checked in the handshake, before anything is sent, so Larkwire's own must be at least as strict. */
+    private boolean keepsPins(CertificatePinner pinner, String host) {
+        Class<?>[] types = {String.class};
+        List<?> required = (List<?>) Internals.call(pinner, CertificatePinner.class, "findMatchingPins", types, host);
+        if (required == null) {
+            return false;
+        }
+        Set<String> allowed = required.stream().map(Object::toString).collect(Collectors.toSet());
+        return allowed.isEmpty() || !pins.isEmpty() && allowed.containsAll(pins);
+    }
+
+    /** Whether OkHttp's trust is a list of roots that holds all of Larkwire's, or all of the platform's. */
+    private boolean keepsTrust(Chain chain, OkHttpClient client) {
+        Set<Object> roots = new HashSet<>();
+        Internals.Slot<X509TrustManager> ofClient = Internals.find(client, X509TrustManager.class, 0);
+        if (ofClient != null) {
+            X509TrustManager manager = setting(chain, X509TrustManager.class, ofClient.get());
+            if (manager == null || manager.getClass() != Defaults.TRUST.getClass()) {
+                return false;
+            }
+            roots.addAll(Arrays.asList(manager.getAcceptedIssuers()));
+        } else {
+            // OkHttp 3 keeps only an index of the manager's roots, and on Android not even that.
+            Internals.Slot<Map<?, Collection<?>>> index = Internals.find(client, Map.class, 2);
+            if (index != null) {
+                index.get().values().forEach(roots::addAll);
+            }
+        }
+        List<?> platform = Arrays.asList(Defaults.TRUST.getAcceptedIssuers());
+        return !platform.isEmpty() && roots.containsAll(platform) || holdsOurRoots(roots);
+    }
+
+    private boolean holdsOurRoots(Set<Object> roots) {
+        if (config.getRootPem() == null) {
+            return false;
+        }
+        byte[] pem = config.getRootPem().replace("\ufeff", "").trim().getBytes(StandardCharsets.UTF_8);
+        try {
+            return roots.containsAll(
+                    CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(pem)));
+        } catch (CertificateException unreadable) {
+            return false;
+        }
+    }
+}
