@@ -1,0 +1,32 @@
+#!/usr/bin/env bash
+# What can be checked for phones on Debian with no NDK and no Xcode: the client's tests run on arm64 Linux under qemu,
+# and the bindings compile for Android and iOS. .ci/install installs the compilers and qemu.
+set -euo pipefail
+cd "$(dirname "$0")/../../.."
+export CARGO_TARGET_DIR=$PWD/target/phones
+
+# The standard library is built from source, which conda-forge has for every target at once.
+version=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+rust=$CARGO_TARGET_DIR/rust-$version
+[[ -d $rust ]] || micromamba create -q -y -p "$rust" -c conda-forge "rust=$version" "rust-src=$version"
+export PATH=$rust/bin:$PATH RUSTC_BOOTSTRAP=1 CARGO_UNSTABLE_BUILD_STD=std
+export CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0 HOST_CC=gcc CARGO_TARGET_X86_64_UNKNOWN_LINUX_GNU_LINKER=gcc
+
+# Optimising would double the time that this takes.
+unoptimised=(--quiet --locked --config profile.dev.opt-level=0 --config 'profile.dev.package."*".opt-level=0')
+
+# qemu-user has no socket filters for the server, and cannot start the second program that two tests need.
+TARGET_CC=aarch64-linux-gnu-gcc CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc \
+    CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER="qemu-aarch64 -L /usr/aarch64-linux-gnu" \
+    cargo test "${unoptimised[@]}" --target aarch64-unknown-linux-gnu --package larkwire --lib --test client \
+    -- --skip server:: --skip proxy:: --skip suspension::
+
+# Static libraries, as linking needs the platforms' own. ring then needs only this one of their headers.
+export SDKROOT=$CARGO_TARGET_DIR/iPhoneOS.sdk
+mkdir -p "$SDKROOT"
+echo "#define TARGET_OS_IPHONE 1" >"$SDKROOT/TargetConditionals.h"
+for triple in aarch64-linux-android aarch64-apple-ios; do
+    TARGET_CC=clang TARGET_AR=llvm-ar TARGET_CFLAGS="-nostdlibinc -DRING_CORE_NOSTDLIBINC=1 -I$SDKROOT" \
+        cargo rustc "${unoptimised[@]}" --target $triple --package larkwire-mobile --lib --crate-type staticlib
+    echo "Compiled for $triple"
+done
