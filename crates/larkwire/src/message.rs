@@ -147,6 +147,15 @@ fn arrange(mut lines: &mut [Line<'_>], order: &[Field]) {
     }
 }
 
+/// Takes out of a response what HTTP/2 may not carry.
+#[cfg(feature = "server")]
+pub(crate) fn remove_hop_by_hop(headers: &mut HeaderMap) {
+    if !headers.iter().all(|(name, value)| is_end_to_end(name, value, false)) {
+        let kept = headers.iter().filter(|(name, value)| is_end_to_end(name, value, false));
+        *headers = kept.map(|(name, value)| (name.clone(), value.clone())).collect();
+    }
+}
+
 /// HTTP/3 has no connection-specific fields (RFC 9114 section 4.2), and `:authority` stands for `host`.
 fn is_end_to_end(name: &HeaderName, value: &HeaderValue, is_request: bool) -> bool {
     match name.as_str() {

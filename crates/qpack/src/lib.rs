@@ -34,6 +34,7 @@ mod decoder;
 mod encoder;
 mod error;
 mod field;
+pub mod hpack;
 mod index;
 mod limits;
 mod list;

@@ -41,6 +41,7 @@ pub(crate) struct File {
     pub(crate) listen: Option<SocketAddr>,
     pub(crate) cert: Option<Spanned<PathBuf>>,
     pub(crate) key: Option<Spanned<PathBuf>>,
+    pub(crate) certificate: Vec<CertificateFiles>,
     pub(crate) secret_file: Option<Spanned<PathBuf>>,
     pub(crate) ledger: Option<Locations>,
     pub(crate) key_retention: Span,
@@ -71,6 +72,7 @@ impl Default for File {
             listen: None,
             cert: None,
             key: None,
+            certificate: Vec::new(),
             secret_file: None,
             ledger: None,
             key_retention: Span::secs(24 * 3600),
@@ -88,6 +90,14 @@ impl Default for File {
             route: Vec::new(),
         }
     }
+}
+
+/// A further certificate, for the names that it holds.
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct CertificateFiles {
+    pub(crate) cert: Spanned<PathBuf>,
+    pub(crate) key: Spanned<PathBuf>,
 }
 
 /// What is left out keeps the protocol's own default.

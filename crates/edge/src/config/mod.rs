@@ -184,12 +184,10 @@ impl Source<'_> {
     fn tls(&self, file: &File) -> Result<ServerTls, ConfigError> {
         let cert = file.cert.as_ref().ok_or_else(|| self.missing("cert = \"cert.pem\""))?;
         let key = file.key.as_ref().ok_or_else(|| self.missing("key = \"key.pem\""))?;
-        let key_pem = self.read(key, |path| fs::read(path))?;
-        let chain_pem = self.read(cert, |path| fs::read(path))?;
-        let mut tls = ServerTls::from_pem(&chain_pem, &key_pem).map_err(|error| {
-            let (cert_path, key_path) = (cert.as_ref().display(), key.as_ref().display());
-            self.error(Some(cert.span()), format!("cannot use {cert_path} with {key_path}: {error}"))
-        })?;
+        let mut tls = self.certificate(cert, key, ServerTls::from_pem)?;
+        for more in &file.certificate {
+            tls = self.certificate(&more.cert, &more.key, |chain, key| tls.with_certificate(chain, key))?;
+        }
         if let Some(path) = &file.secret_file {
             let secret = self.read(path, |path| fs::read(path))?;
             if secret.len() < 32 {
@@ -198,6 +196,19 @@ impl Source<'_> {
             tls = tls.with_secret(&secret);
         }
         Ok(if file.key_log { tls.with_key_log() } else { tls })
+    }
+
+    fn certificate(
+        &self,
+        cert: &Spanned<PathBuf>,
+        key: &Spanned<PathBuf>,
+        load: impl FnOnce(&[u8], &[u8]) -> Result<ServerTls, larkwire::tls::Error>,
+    ) -> Result<ServerTls, ConfigError> {
+        let key_pem = self.read(key, |path| fs::read(path))?;
+        load(&self.read(cert, |path| fs::read(path))?, &key_pem).map_err(|error| {
+            let (cert_path, key_path) = (cert.as_ref().display(), key.as_ref().display());
+            self.error(Some(cert.span()), format!("cannot use {cert_path} with {key_path}: {error}"))
+        })
     }
 
     fn ledger(&self, file: &File) -> Result<String, ConfigError> {

@@ -179,7 +179,7 @@ async fn every_response_has_one_date() {
         let headers = answer.await.unwrap().headers;
         assert_eq!(headers.get_all("date").iter().map(|date| date == old).collect::<Vec<_>>(), [is_kept]);
     }
-    assert!(site.ask(request("POST", "/no-key", &[], ())).await.headers.contains_key("date"));
+    assert!(site.ask(get("/../refused")).await.headers.contains_key("date"));
 }
 
 #[tokio::test]

@@ -19,5 +19,6 @@ mod shards;
 mod stalls;
 mod streaming;
 mod support;
+mod tcp_clients;
 mod upgrade;
 mod users;

@@ -2,28 +2,21 @@
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode, header};
-use larkwire_proto::{StreamId, Timeouts};
+use larkwire_proto::Timeouts;
 use tower_service::Service;
 
 use super::admission::Share;
 use super::heads::Mapped;
 use super::memory::Hold;
 use super::request_queue::Lane;
-use super::{Allowance, Peer, Rejected, heads};
-use crate::driver::{Head, Receiver, Sender, Session};
+use super::{Allowance, Interim, Peer, Rejected, heads};
+use crate::driver::{Head, Receiver, Sender};
 use crate::{Body, BoxError};
-
-/// A request extension that sends 1xx responses, such as 103 Early Hints. Only HTTP/3 requests have one.
-#[derive(Clone)]
-pub struct Interim {
-    session: Weak<Session>,
-    id: StreamId,
-}
 
 /// A request that has been admitted.
 pub(super) struct Exchange {
@@ -36,26 +29,6 @@ pub(super) struct Exchange {
     pub(super) lane: Lane,
     pub(super) mapped: Mapped,
     pub(super) share: Arc<Share>,
-}
-
-impl Interim {
-    /// Sends `response` if it is a 1xx, the final response has not begun, and the client is keeping up.
-    pub fn send(&self, response: Response<()>) {
-        let Some(session) = self.session.upgrade().filter(|_| response.status().is_informational()) else {
-            return;
-        };
-        let fields = heads::response_fields(&response.into_parts().0, None);
-        if let Err(error) = session.update(|state, now| state.h3.send_response(now, self.id, &fields, false))
-        {
-            tracing::debug!(%error, "an interim response was left out");
-        }
-    }
-}
-
-impl std::fmt::Debug for Interim {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Interim").field("id", &self.id).finish_non_exhaustive()
-    }
 }
 
 impl Exchange {
@@ -106,7 +79,7 @@ impl Exchange {
         let (session, id) = self.sender.session();
         let extensions = request.extensions_mut();
         extensions.insert(self.peer);
-        extensions.insert(Interim { session: Arc::downgrade(session), id });
+        extensions.insert(Interim::http3(Arc::downgrade(session), id));
         extensions.insert(Allowance::new(&self.hold, Some((Arc::downgrade(session), id))));
         let length = request.headers().get(header::CONTENT_LENGTH);
         let body = self.receiver.take().map(|receiver| receiver.into_body(length));

@@ -13,7 +13,6 @@ use crate::Body;
 pub struct Upgrade(Arc<Mutex<Body>>);
 
 impl Upgrade {
-    #[expect(dead_code)]
     pub(super) fn new(incoming: Body) -> Self {
         Self(Arc::new(Mutex::new(incoming)))
     }

@@ -8,6 +8,8 @@ mod secret;
 mod server;
 mod signatures;
 #[cfg(feature = "server")]
+mod sni;
+#[cfg(feature = "server")]
 mod tickets;
 mod verifier;
 

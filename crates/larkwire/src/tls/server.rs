@@ -4,8 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rustls::pki_types::PrivateKeyDer;
+use rustls::sign::CertifiedKey;
 use rustls::{InconsistentKeys, KeyLogFile, ServerConfig};
 
+use super::sni::Certificates;
 use super::tickets::Tickets;
 use super::{Error, Secret, certificates, provider, read, sections};
 
@@ -17,24 +19,32 @@ use super::{Error, Secret, certificates, provider, read, sections};
 #[derive(Clone, Debug)]
 pub struct ServerTls {
     config: ServerConfig,
+    /// Absent if the configuration is the caller's own.
+    certificates: Option<Certificates>,
     secret: Secret,
 }
 
 impl ServerTls {
     /// Reads a chain, leaf first, and its unencrypted private key.
     pub fn from_pem(chain: &[u8], key: &[u8]) -> Result<Self, Error> {
-        let chain = certificates(chain)?;
-        let key = sections::<PrivateKeyDer<'_>>(key, "unencrypted private key")?.swap_remove(0);
-        let secret = Secret::new(key.secret_der());
+        let (certified, secret) = certified_key(chain, key)?;
+        let certificates = Certificates::new(certified);
         let config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_single_cert(chain, key)
-            .map_err(|error| match error {
-                rustls::Error::InconsistentKeys(InconsistentKeys::KeyMismatch) => Error::KeyMismatch,
-                error => error.into(),
-            })?;
-        Ok(Self { config, secret })
+            .with_cert_resolver(Arc::new(certificates.clone()));
+        Ok(Self { config, certificates: Some(certificates), secret })
+    }
+
+    /// Adds a chain and its key, for clients that ask for one of its names (SNI). The first chain serves all others.
+    ///
+    /// An exact name wins over a wildcard. Among equals the earliest wins whose kind of key the client supports.
+    pub fn with_certificate(mut self, chain: &[u8], key: &[u8]) -> Result<Self, Error> {
+        let own = || rustls::Error::General("a configuration of your own picks its own certificates".into());
+        let certificates = self.certificates.as_mut().ok_or_else(own)?;
+        certificates.add(certified_key(chain, key)?.0);
+        self.config.cert_resolver = Arc::new(certificates.clone());
+        Ok(self)
     }
 
     /// Reads a chain and its key from PEM files, which may be the same file.
@@ -42,12 +52,12 @@ impl ServerTls {
         Self::from_pem(&read(chain.as_ref())?, &read(key.as_ref())?)
     }
 
-    /// Uses a configuration of your own, for several certificates or client authentication.
+    /// Uses a configuration of your own, as for client authentication.
     ///
     /// Its ALPN list and ticketer are replaced, and early data is turned off. `secret` is as in
     /// [`with_secret`](Self::with_secret).
     pub fn from_rustls(config: ServerConfig, secret: &[u8]) -> Self {
-        Self { config, secret: Secret::new(secret) }
+        Self { config, certificates: None, secret: Secret::new(secret) }
     }
 
     /// Draws the shared keys from `secret`, which should be 32 random bytes or more, so that they outlive a
@@ -82,5 +92,17 @@ impl ServerTls {
 
     pub(crate) fn secret(&self) -> &Secret {
         &self.secret
+    }
+}
+
+/// Also returns the secret that the key stands for.
+fn certified_key(chain: &[u8], key: &[u8]) -> Result<(Arc<CertifiedKey>, Secret), Error> {
+    let chain = certificates(chain)?;
+    let key = sections::<PrivateKeyDer<'_>>(key, "unencrypted private key")?.swap_remove(0);
+    let secret = Secret::new(key.secret_der());
+    match CertifiedKey::from_der(chain, key, &provider()) {
+        Ok(certified) => Ok((Arc::new(certified), secret)),
+        Err(rustls::Error::InconsistentKeys(InconsistentKeys::KeyMismatch)) => Err(Error::KeyMismatch),
+        Err(error) => Err(error.into()),
     }
 }

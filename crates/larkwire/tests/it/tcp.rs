@@ -49,15 +49,14 @@ async fn both_versions_reach_the_same_service_and_learn_of_http3() {
     let (mut old, connection) =
         http1::handshake(TokioIo::new(dial(&identity, &server, b"http/1.1").await)).await.unwrap();
     tokio::spawn(connection);
+    let mut mapped = post("hi");
+    *mapped.uri_mut() = format!("https://{NAME}:8443/").parse().unwrap();
     let responses = [
-        (old.send_request(post("hi")).await.unwrap(), r#"Http1 b"hi""#),
-        (dial_http2(&identity, &server).await.send_request(post("hi")).await.unwrap(), r#"Http2 b"hi""#),
+        (old.send_request(post("hi")).await.unwrap(), 443, r#"Http1 b"hi""#),
+        (dial_http2(&identity, &server).await.send_request(mapped).await.unwrap(), 8443, r#"Http2 b"hi""#),
     ];
-    for (response, expected) in responses {
-        assert_eq!(
-            response.headers()["alt-svc"],
-            format!("h3=\":{}\"; ma=86400", server.local_addr().port())
-        );
+    for (response, port, expected) in responses {
+        assert_eq!(response.headers()["alt-svc"], format!("h3=\":{port}\"; ma=86400"));
         assert_eq!(response.collect().await.unwrap().to_bytes(), expected);
     }
 }

@@ -24,8 +24,12 @@ pub(super) struct Lingering {
 }
 
 impl Lingering {
-    pub(super) fn new(stream: TcpStream, limit: Rc<Cell<Option<Duration>>>) -> Self {
-        Self { stream, limit, timer: None }
+    pub(super) fn new(stream: TcpStream, limit: Duration) -> Self {
+        Self { stream, limit: Rc::new(Cell::new(Some(limit))), timer: None }
+    }
+
+    pub(super) fn limit(&self) -> Rc<Cell<Option<Duration>>> {
+        self.limit.clone()
     }
 }
 

@@ -1,4 +1,4 @@
-//! A response body on its way out over TCP.
+//! Notices an HTTP/1.1 client that takes no more of a body. hyper then just stops asking for it.
 
 use std::cell::Cell;
 use std::pin::Pin;
@@ -7,32 +7,23 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use http_body::{Body, Frame, SizeHint};
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::server::memory::Hold;
-
 pin_project_lite::pin_project! {
-    /// A response body, whose request counts as running until it is dropped.
-    pub(super) struct Running<B> {
+    pub(super) struct Watched<B> {
         #[pin]
-        pub(super) body: B,
-        pub(super) watchdog: Watchdog,
-        pub(super) held: (Hold, watch::Receiver<()>),
+        body: B,
+        // Set while it is hyper's turn to ask, and clear while the body itself is being waited for.
+        unasked_since: Rc<Cell<Option<Instant>>>,
+        _task: AbortOnDropHandle<()>,
     }
 }
 
-/// Notices a client that takes no more of a body. hyper then just stops asking for it.
-pub(super) struct Watchdog {
-    /// Set while it is hyper's turn to ask, and clear while the body itself is being waited for.
-    unasked_since: Rc<Cell<Option<Instant>>>,
-    _task: AbortOnDropHandle<()>,
-}
-
-impl Watchdog {
-    pub(super) fn start(limit: Duration, stalled: CancellationToken) -> Self {
+impl<B> Watched<B> {
+    /// Cancels `stalled` once nothing has been asked of `body` for `limit`.
+    pub(super) fn new(body: B, limit: Duration, stalled: CancellationToken) -> Self {
         let unasked_since = Rc::new(Cell::new(Some(Instant::now())));
         let since = unasked_since.clone();
         let task = tokio::task::spawn_local(async move {
@@ -43,11 +34,11 @@ impl Watchdog {
             }
             stalled.cancel();
         });
-        Self { unasked_since, _task: AbortOnDropHandle::new(task) }
+        Self { body, unasked_since, _task: AbortOnDropHandle::new(task) }
     }
 }
 
-impl<B: Body> Body for Running<B> {
+impl<B: Body> Body for Watched<B> {
     type Data = B::Data;
     type Error = B::Error;
 
@@ -57,7 +48,7 @@ impl<B: Body> Body for Running<B> {
     ) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
         let this = self.project();
         let frame = this.body.poll_frame(cx);
-        this.watchdog.unasked_since.set(frame.is_ready().then(Instant::now));
+        this.unasked_since.set(frame.is_ready().then(Instant::now));
         frame
     }
 
