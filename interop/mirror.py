@@ -2,6 +2,7 @@
 
 import json
 import random
+from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -24,10 +25,19 @@ class Handler(BaseHTTPRequestHandler):
     server: Mirror
 
     def do_GET(self) -> None:
-        if self.path == "/":
-            self.answer(Path(__file__).with_name("page.html").read_bytes(), "text/html")
+        if self.path in ["/page.html", "/early.html"]:
+            self.answer(Path(__file__).with_name(self.path[1:]).read_bytes(), "text/html")
         else:
             self.answer(body_for(self.path))
+
+    def do_POST(self) -> None:
+        """Answers with the status that the path ends in, before it reads the body."""
+        status = int(self.path.rpartition("/")[2])
+        rest = "\r\n" if status == 204 else "content-length: 5\r\n\r\nearly"
+        self.wfile.write(f"HTTP/1.1 {status} Early\r\n{rest}".encode())
+        self.close_connection = True
+        with suppress(OSError):
+            self.read_body()
 
     def do_PUT(self) -> None:
         body = self.read_body()

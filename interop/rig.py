@@ -56,9 +56,9 @@ class Rig:
         """Puts a link in front of a UDP port. Nothing relays TCP, so whatever gets through used QUIC."""
         return self.serve("link", f"--to={HOST}:{port}", *flags)
 
-    def edge(self, backend_port: int) -> int:
+    def edge(self, backend_port: int, scheme: str = "http") -> int:
         files = [f"--cert={self.cert}", f"--key={self.key}", f"--ledger={self.folder / 'ledger.sqlite'}"]
-        return self.serve("edge", f"--backend=http://{HOST}:{backend_port}", "--workers=2", *files)
+        return self.serve("edge", f"--backend={scheme}://{HOST}:{backend_port}", "--workers=2", *files)
 
     def write_certificate(self) -> None:
         key = ec.generate_private_key(ec.SECP256R1())

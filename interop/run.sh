@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Tests Larkwire against other people's HTTP/3 and QPACK, on a lossy link. Arguments go to pytest.
+# Tests Larkwire against other people's HTTP/3 and QPACK, on a lossy link, and beside nginx. Arguments go to pytest.
 #
 # It needs Debian 12 or later. The peers go in target/interop, but for Chromium, which is installed system-wide
 # if it is missing. QIFS_DIR is a checkout of github.com/qpackers/qifs, and WORKLOAD a file for the stock client.
@@ -11,6 +11,7 @@ shared=$PWD/../shared
 mkdir -p "$peers"
 
 bench/debian13.sh "$peers/ngtcp2" ngtcp2-client ngtcp2-server
+bench/debian13.sh "$peers/nginx" nginx curl
 [[ -x $peers/venv/bin/pip ]] || python3 -m venv "$peers/venv"
 "$peers/venv/bin/pip" install --quiet --disable-pip-version-check --requirement interop/requirements.txt
 if ! command -v chromium >/dev/null; then
@@ -38,5 +39,5 @@ cargo build --release --package larkwire-cli --target-dir target
 cargo build --release --manifest-path bench/Cargo.toml --target-dir bench/target --package compare
 [[ -z ${generate:-} ]] || bench/target/release/compare write-workload >"$WORKLOAD"
 
-export PATH=$PWD/target/release:$PWD/bench/target/release:$peers/ngtcp2/bin:$peers/venv/bin:$PATH
+export PATH=$PWD/target/release:$PWD/bench/target/release:$peers/ngtcp2/bin:$peers/nginx/bin:$peers/venv/bin:$PATH
 pytest -p no:cacheprovider interop "$@"

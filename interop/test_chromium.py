@@ -7,9 +7,11 @@ import os
 from collections import Counter
 from statistics import median
 
+import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from mirror import POLICY, Mirror
+from proxies import start_both
 from rig import HOST, PATIENCE_S, Rig
 
 OFFLINE = [
@@ -22,28 +24,38 @@ OFFLINE = [
 ]
 
 
-def test_a_page_and_its_requests_load_with_both_tables_in_use(rig: Rig, mirror: Mirror, port: int) -> None:
+def browse(rig: Rig, mirror: Mirror, port: int, page: str) -> None:
+    """Opens a page, and waits for its verdict."""
     key = x509.load_pem_x509_certificate(rig.cert.read_bytes()).public_key()
     pin = base64.b64encode(hashlib.sha256(key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)).digest())
-    net_log = rig.folder / "net.json"
     flags = [
         "--headless",
         "--disable-gpu",
         f"--user-data-dir={rig.folder / 'profile'}",
-        f"--log-net-log={net_log}",
+        f"--log-net-log={rig.folder / 'net.json'}",
         f"--origin-to-force-quic-on={HOST}:{port}",
         f"--ignore-certificate-errors-spki-list={pin.decode()}",
         *OFFLINE,
         *(["--no-sandbox"] if os.geteuid() == 0 else []),
     ]
-    browser = rig.start("chromium", "chromium", *flags, f"https://{HOST}:{port}/")
+    browser = rig.start("chromium", "chromium", *flags, f"https://{HOST}:{port}/{page}")
     rig.wait_until("chromium", browser, lambda: mirror.verdict)
     browser.terminate()
     browser.wait(PATIENCE_S)
+
+
+@pytest.mark.parametrize("proxy", ["nginx", "edge"])
+def test_a_large_upload_that_is_answered_early_gets_its_answer(rig: Rig, mirror: Mirror, proxy: str) -> None:
+    browse(rig, mirror, getattr(start_both(rig, mirror.server_port), proxy), "early.html")
+    assert mirror.verdict == {"protocol": "h3", "results": ["404 early", "413 early", "200 early", "204 "] * 5}
+
+
+def test_a_page_and_its_requests_load_with_both_tables_in_use(rig: Rig, mirror: Mirror, port: int) -> None:
+    browse(rig, mirror, port, "page.html")
     assert mirror.verdict == {"protocol": "h3", "right": 300, "problems": []}
 
     # One event a line. The end of the log may be cut off.
-    lines = net_log.read_text().splitlines()[:-1]
+    lines = (rig.folder / "net.json").read_text().splitlines()[:-1]
     entries = [json.loads(line.rstrip("],")) for line in lines if line.startswith('{"params"')]
     events = [entry["params"] for entry in entries]
     received = [event["compressed_headers_length"] for event in events if "compressed_headers_length" in event]

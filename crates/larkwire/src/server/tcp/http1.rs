@@ -51,7 +51,7 @@ where
                 if client.is_idle() {
                     linger.set(None);
                 }
-                Pin::new(&mut connection).graceful_shutdown();
+                std::pin::Pin::new(&mut connection).graceful_shutdown();
                 tokio::select! {
                     result = &mut connection => result?,
                     () = client.must_close() => return Ok(()),
