@@ -91,6 +91,7 @@ def send(rig: Rig, backend: Backend, port: int, number: int, version: str) -> Se
     if case.body is not None and "--upload-file" not in case.curl:
         command += ["--data-binary", "@-"]
     done = subprocess.run(command, input=case.body or b"", capture_output=True, check=False)
+    assert heads.exists(), done
     blocks = [block.split(b"\r\n") for block in heads.read_bytes().split(b"\r\n\r\n") if block.startswith(b"HTTP/")]
     statuses = [int(block[0].split()[1]) for block in blocks]
     seen: Seen = {"whole": done.returncode == 0, "interim": statuses[:-1], "status": statuses[-1:] and statuses[-1]}

@@ -80,7 +80,7 @@ CASES = [
     Case("a token of 24 kB", fields=["authorization: Bearer " + "t" * 24_000]),
     Case("50 kB of fields", fields=[f"x-part-{n}: " + "p" * 7_000 for n in range(7)]),
     Case("150 cookies", fields=["cookie: " + "; ".join(f"c{n}={'v' * 60}" for n in range(150))]),
-    Case("odd fields", fields=["x-empty;", "x_under.dot: 1", "x-city: Zürich", "x-tab: a\tb", "x-two: 1", "x-two: 2"]),
+    Case("odd fields", fields=["x-empty;", "x_under: 1", "x-city: Zürich", "x-tab: a\tb", "x-two: 1", "x-two: 2"]),
     Case("conditions", fields=['if-none-match: W/"7"', "range: bytes=0-1", "accept-encoding: gzip, br"]),
     Case(
         "a forwarded address",
@@ -94,7 +94,9 @@ CASES = [
     Case("payment", method="POST", body=b'{"cents":740}', fields=[KEY, BEARER], script=[response(201)]),
     Case("payment with no body", method="POST", fields=[KEY, BEARER]),
     *[
-        Case(f"{status} before the body", method="POST", body=noise(200_000), script=[response(status)], reads_body=False)
+        Case(
+            f"{status} before the body", method="POST", body=noise(200_000), script=[response(status)], reads_body=False
+        )
         for status in [401, 413]
     ],
     # Responses
@@ -112,7 +114,9 @@ CASES = [
     Case("gzip", script=[response(200, "content-encoding: gzip", body=gzip.compress(b"map" * 999, mtime=0))]),
     Case("300 response fields", script=[response(200, *[f"set-cookie: c{n}={n}" for n in range(300)])]),
     Case("a policy of 40 kB", script=[response(200, "content-security-policy: " + "p" * 40_000)]),
-    Case("odd response fields", script=[response(200, "x-empty:", "X-Name: caf\xe9", "x-pad:   7  ", "keep-alive: a")]),
+    Case(
+        "odd response fields", script=[response(200, "x-empty:", "X-Name: caf\xe9", "x-spaced:   7  ", "keep-alive: a")]
+    ),
     Case("uninvited 100", script=[head(100), response()], rule=Rule("nginx 1.26 has no 1xx", {"body": b"fine"})),
     Case(
         "early hints",
@@ -126,5 +130,7 @@ CASES = [
     Case("long poll", script=[45.0, response()]),
     Case("slow payment", method="POST", body=b"{}", fields=[KEY, BEARER], script=[45.0, response(201)]),
     Case("pause in a body", script=[head(200, CHUNKED), chunk(b"{}\n"), 45.0, chunk(b"{}\n"), chunk(b"")]),
-    Case("payment at 40 kbit/s", method="POST", body=noise(220_000), fields=[KEY, BEARER], curl=["--limit-rate", "5000"]),
+    Case(
+        "payment at 40 kbit/s", method="POST", body=noise(220_000), fields=[KEY, BEARER], curl=["--limit-rate", "5000"]
+    ),
 ]

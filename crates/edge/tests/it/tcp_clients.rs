@@ -30,7 +30,7 @@ async fn read_until(stream: &mut TlsStream<TcpStream>, end: &str) -> String {
     while !read.ends_with(end.as_bytes()) {
         read.push(soon(end, stream.read_u8()).await.unwrap());
     }
-    String::from_utf8(read).unwrap()
+    String::from_utf8_lossy(&read).into()
 }
 
 #[tokio::test]
@@ -47,6 +47,8 @@ async fn a_target_reaches_the_backend_byte_for_byte() {
             let exchange = backend.next().await;
             assert!(exchange.head.starts_with(&line), "{:?}", exchange.lines());
             assert!(!exchange.lines().iter().any(|line| line.starts_with("larkwire")));
+            exchange.ok("").await;
+            read_until(&mut client, if alpn == b"h2" { "\x01\x05\0\0\0\x01" } else { "\r\n\r\n" }).await;
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 
-use super::request::{Phase, Request};
+use super::request::{Inbound, Phase, Request};
 use super::send::{HeaderBytes, raw_size};
 use super::urgency::Urgency;
 use super::{Connection, Event, qpack_id};
@@ -119,6 +119,10 @@ impl Connection {
                 if !std::mem::replace(&mut inbound.deferred, true) {
                     self.unread_heads.push_back(id);
                 }
+                Ok(())
+            }
+            Some(Inbound { phase: Phase::Over, .. }) | None if u64::from(id) < self.next_request => {
+                self.discard(id);
                 Ok(())
             }
             _ => self.read_request(now, id),

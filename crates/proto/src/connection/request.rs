@@ -119,12 +119,27 @@ impl Connection {
     }
 
     /// Discards the rest of the peer's message, and asks it to send no more. Our own message goes on.
+    ///
+    /// A third-party client's upload of a stated length is let run instead. Chromium reads no response until its
+    /// upload has ended, and never learns of that end if STOP_SENDING finds it waiting for credit.
     pub fn stop_receiving(&mut self, id: StreamId) {
+        let is_third_party =
+            self.is_server() && !self.peer_settings.as_ref().is_some_and(|it| it.decoder_limits().compact);
         let Some(request) = self.requests.get_mut(&id) else { return };
         let inbound =
             std::mem::replace(&mut request.inbound, Inbound { phase: Phase::Over, ..Inbound::default() });
-        self.abandon(id, &inbound, Code::NO_ERROR);
+        if is_third_party && inbound.phase == Phase::Body && inbound.length.0.is_some() {
+            self.cancel_blocks(id, &inbound);
+            self.discard(id);
+        } else {
+            self.abandon(id, &inbound, Code::NO_ERROR);
+        }
         self.forget_if_over(id);
+    }
+
+    /// Drops what has arrived on a stream whose message is no longer wanted.
+    pub(super) fn discard(&mut self, id: StreamId) {
+        while let Ok(Some(_)) = self.quic.read(id, usize::MAX) {}
     }
 
     /// Ends a request that went wrong, and tells the application if it knows of the request.
@@ -187,7 +202,11 @@ impl Connection {
             return;
         }
         self.quic.stop(id, code.into());
-        // Blocks that we will never read would pin their entries for good (RFC 9204 section 2.2.2.2).
+        self.cancel_blocks(id, inbound);
+    }
+
+    /// Blocks that we will never read would pin their entries for good (RFC 9204 section 2.2.2.2).
+    fn cancel_blocks(&mut self, id: StreamId, inbound: &Inbound) {
         self.decoder.cancel(qpack_id(id));
         self.ours.on_cancelled();
         self.set_held(self.held - inbound.held());

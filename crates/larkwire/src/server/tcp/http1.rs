@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
 use futures_util::stream;
-use http::header::UPGRADE;
+use http::header::{CONNECTION, HeaderValue, UPGRADE};
 use http::{Request, Response, StatusCode};
 use http_body::Frame;
 use http_body_util::{BodyExt, Either, Empty, StreamBody};
@@ -77,6 +77,7 @@ where
 {
     let mut request = request.map(Body::new);
     let asks_upgrade = request.headers().contains_key(UPGRADE)
+        && request.headers().get_all(CONNECTION).iter().any(names_upgrade)
         && request.version() == http::Version::HTTP_11
         && request.body().as_bytes().is_some();
     let incoming = asks_upgrade.then(|| {
@@ -98,6 +99,13 @@ where
         }),
         None => response.map(Either::Left),
     })
+}
+
+fn names_upgrade(connection: &HeaderValue) -> bool {
+    connection
+        .as_bytes()
+        .split(|&byte| byte == b',')
+        .any(|option| option.trim_ascii().eq_ignore_ascii_case(b"upgrade"))
 }
 
 /// Carries bytes both ways until the service's side ends. `early` came with the request.
