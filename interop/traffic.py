@@ -65,7 +65,7 @@ TARGETS = [
     b"/r?to=https://a.test/../x?y=1",
     b"/long?" + b"q" * 16_000,
 ]
-REFUSED = {"status": 400, "request": None}
+REFUSED: dict[str, object] = {"status": 400, "request": None}
 
 CASES = [
     *[Case(f"target {target[:30].decode('ascii', 'replace')}", target) for target in TARGETS],

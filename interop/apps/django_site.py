@@ -3,11 +3,11 @@
 import hashlib
 from typing import Any
 
-from django.conf import settings
-from django.core.wsgi import get_wsgi_application
-from django.http import HttpResponse, HttpResponseRedirect, StreamingHttpResponse
-from django.middleware.csrf import get_token
-from django.urls import path
+from django.conf import settings  # type: ignore[import-untyped]
+from django.core.wsgi import get_wsgi_application  # type: ignore[import-untyped]
+from django.http import HttpResponse, HttpResponseRedirect, StreamingHttpResponse  # type: ignore[import-untyped]
+from django.middleware.csrf import get_token  # type: ignore[import-untyped]
+from django.urls import path  # type: ignore[import-untyped]
 
 settings.configure(
     SECRET_KEY="for tests",

@@ -62,7 +62,7 @@ impl Config {
                 table_bytes: FLOOD_TABLE_BYTES,
                 // A value that lives for less than a round trip is of use only to requests that may wait for it.
                 blocked_streams: 512,
-                section_bytes: 64 * 1024,
+                section_bytes: 32 * 1024,
                 compact: true,
             },
             flood_table_bytes: 0,

@@ -123,6 +123,9 @@ impl Http3Settings {
         config.headers.blocked_streams =
             self.blocked_streams.map_or(config.headers.blocked_streams, usize::from);
         config.quic.idle_timeout = self.idle_timeout.as_deref().copied().unwrap_or(config.quic.idle_timeout);
+        // These two hold over TCP too.
+        config.headers.section_bytes = 64 * 1024;
+        config.timeouts.body_stall = *RouteSettings::default().body_timeout;
         if self.standard { config.standard() } else { config }
     }
 }
