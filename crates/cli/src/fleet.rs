@@ -51,7 +51,7 @@ pub(crate) struct Args {
     /// At the end, send every payment again from its handle, so that the history shows whether it is replayed
     #[arg(long, requires = "history")]
     audit: bool,
-    /// Let the client draw each payment's key, so that it can steer it to a shard that works
+    /// Send each POST and PATCH as a payment, under a key that the client draws and can steer to a shard that works
     #[arg(long)]
     client_keys: bool,
     /// How many threads run the phones [default: one for every 150, up to half of the cores]

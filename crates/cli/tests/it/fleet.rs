@@ -59,7 +59,8 @@ async fn more_phones_than_open_files_leave_a_history_that_passes_every_rule() {
         (0..400).map(|phone| (phone, ["GET", "HEAD", "DELETE", "POST"][phone as usize % 4], "/a?b=c")),
     );
 
-    let (code, report) = replay(&stage, edge.address(), "--link clean --history phones --audit").await;
+    let (code, report) =
+        replay(&stage, edge.address(), "--link clean --history phones --audit --client-keys").await;
     assert_eq!((code, report.requests, report.failed, report.wrong), (Some(0), 400, 0, 0), "{report}");
     assert!(report.other_ms.p50 >= 240.0, "the link's delay is missing: {report}");
 

@@ -85,12 +85,12 @@ impl Probes {
     /// Has another caller send the same payment with the same key. It must learn only that the key is taken.
     pub(super) async fn steal(&mut self, probe: &Probe) -> anyhow::Result<()> {
         let thief = Probe::prepare(self.phone(None, None)?, probe.gate.clone(), probe.key.clone()).await?;
-        let finished = thief.send(Purpose::First, None).await;
-        ensure!(
-            finished.verdict == Some(Verdict::Taken),
-            "another caller of a key got {:?}",
-            finished.outcome
-        );
+        let first = thief.send_as_new("Bearer of-a-thief").await;
+        ensure!(first.verdict == Some(Verdict::Taken), "another caller of a key got {:?}", first.outcome);
+        // To a caller who resumes, a refusal must not read as "not charged".
+        let resumed = thief.send(Purpose::First, None).await.outcome;
+        let is_taken = matches!(&resumed, Outcome::Unknown(why) if why.contains("403 Forbidden: taken"));
+        ensure!(is_taken, "another caller who resumed a key got {resumed:?}");
         Ok(())
     }
 }

@@ -59,7 +59,7 @@ pub struct Options {
     pub warm_up: Duration,
     /// At the end, send every payment again from its handle.
     pub audit: bool,
-    /// Drop the workload's idempotency keys, so that each payment gets one from its client, which can steer it.
+    /// Send each POST and PATCH as a payment, under a key that its client draws and can steer.
     pub client_keys: bool,
     /// Where to record every call. Start it with [`history_role`].
     pub history: Option<Arc<history::Writer>>,

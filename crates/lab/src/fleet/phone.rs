@@ -15,7 +15,7 @@ use larkwire::{Body, Error, Field, HeaderBytes, HeaderList};
 use crate::backend::{EXECUTION, RECEIVED};
 use crate::history::{self, Drawn, Ended, Event, Fingerprint, Outcome, Purpose, Response, Writer, millis};
 use crate::report::Ending;
-use crate::workload::{Class, Request};
+use crate::workload::Request;
 
 /// A client, and the name under which a history knows it.
 #[derive(Clone, Debug)]
@@ -35,6 +35,8 @@ pub struct Phone {
 pub enum Handling<'a> {
     /// Leave it to the client.
     None,
+    /// Mark the request as a payment, and leave its key and handle to the client.
+    Keyed,
     /// Take the handle before sending, as an app does that means to survive its own crash.
     Take,
     /// Send again under this handle.
@@ -67,6 +69,9 @@ impl Phone {
     /// Sends `request` and reads its whole response.
     pub async fn call(&self, request: &Request, handling: Handling<'_>) -> Finished {
         let mut message = self.message(request);
+        if matches!(handling, Handling::Keyed) {
+            message.extensions_mut().insert(Keyed);
+        }
         let body = message.body().as_bytes().map_or(&[][..], |bytes| bytes);
         let fingerprint = Fingerprint::of(message.method(), message.uri(), message.headers(), body);
         let purpose = if let Handling::Again(_, purpose) = handling { purpose } else { Purpose::First };
@@ -100,7 +105,7 @@ impl Phone {
             }
             let response = match handling {
                 Handling::Again(handle, _) => self.client.resume(handle, message).await?,
-                Handling::None | Handling::Take => self.client.send(message).await?,
+                Handling::None | Handling::Keyed | Handling::Take => self.client.send(message).await?,
             };
             used = response.extensions().get::<Handle>().cloned();
             finished.read(request, response, &mut watch).await
@@ -140,9 +145,6 @@ impl Phone {
 
     fn message(&self, request: &Request) -> http::Request<Body> {
         let mut message = request.to_http(self.authority.clone()).map(Body::from);
-        if needs_drawn_key(request) {
-            message.extensions_mut().insert(Keyed);
-        }
         // A map keeps the order of the list unless a name repeats.
         if message.headers().keys_len() < request.headers.len() {
             let fields = request.headers.iter().map(|(name, value)| Field::new(name.clone(), value.clone()));
@@ -150,11 +152,6 @@ impl Phone {
         }
         message
     }
-}
-
-/// Whether the app takes `request` for a payment and leaves its key to the client.
-pub(super) fn needs_drawn_key(request: &Request) -> bool {
-    request.class == Class::Payment && request.header(payment::KEY.as_str()).is_none()
 }
 
 /// The request as it leaves the client under `handle`.

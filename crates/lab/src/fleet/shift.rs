@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use http::Method;
 use larkwire::Timeouts;
 use larkwire::payment::{self, Handle};
 use parking_lot::Mutex;
@@ -14,7 +15,6 @@ use tokio::time::{sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::phone::needs_drawn_key;
 use super::{Finished, Handling, Observation, Options, Phone, Progress, Tower};
 use crate::history::Purpose;
 use crate::report::{Ending, LinkBytes, Payments, Recorder, Report};
@@ -141,29 +141,31 @@ impl Shift {
             timetable = swapper.mint(timetable, rider.phone.client.minter().clone());
         }
         let timetable = async {
-            for mut request in timetable {
+            for request in timetable {
                 sleep_until((self.epoch + request.at).into()).await;
-                if self.options.client_keys && request.class == Class::Payment {
-                    request.headers.retain(|(name, _)| name != payment::KEY.as_str());
-                }
                 requests.spawn(self.clone().send(rider.clone(), request));
             }
         };
         self.stop.run_until_cancelled(timetable).await;
     }
 
-    async fn send(self: Arc<Self>, rider: Arc<Rider>, request: Request) {
+    async fn send(self: Arc<Self>, rider: Arc<Rider>, mut request: Request) {
         let due = self.epoch + request.at;
+        let client_keys = self.options.client_keys && [Method::POST, Method::PATCH].contains(&request.method);
+        request.headers.retain(|(name, _)| !client_keys || name != payment::KEY.as_str());
         // The tally needs a name for each payment, and the client's key is not known yet.
-        let stand_in = needs_drawn_key(&request).then(|| Bytes::from(uuid::Uuid::new_v4().to_string()));
+        let stand_in = client_keys.then(|| Bytes::from(uuid::Uuid::new_v4().to_string()));
         let key = request.header(payment::KEY.as_str()).or(stand_in.as_ref());
         self.tally.lock().start(&request, key, due);
         let mut open =
             Open { tally: &self.tally, class: request.class, at: request.at, ending: Ending::Unfinished };
 
         // A handle that is taken first cannot be steered, so the audit of a client's key starts from the last one.
-        let takes_handle = self.options.audit && key.is_some() && stand_in.is_none();
-        let handling = if takes_handle { Handling::Take } else { Handling::None };
+        let handling = match key {
+            _ if client_keys => Handling::Keyed,
+            Some(_) if self.options.audit => Handling::Take,
+            _ => Handling::None,
+        };
         let first_edge = self.options.observer.as_ref().and_then(|_| rider.phone.edge());
         let finished = rider.phone.call(&request, handling).await;
         open.ending = finished.ending(due.elapsed());

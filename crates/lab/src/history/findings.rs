@@ -85,7 +85,7 @@ impl Rule {
         match self {
             Self::EndsOnce => "every request ended exactly once, within its deadline",
             Self::Exact => "every header list and body was exact",
-            Self::AtMostOnce => "no key, and no call to POST or PATCH, was executed twice",
+            Self::AtMostOnce => "no key was executed twice, nor any call to POST or PATCH",
             Self::Agreement => "all responses for a key agree",
             Self::ConfirmedRan => "every confirmed payment was executed",
             Self::Replayable => "every confirmed payment could be replayed",

@@ -32,7 +32,7 @@ const REPLAYED: Step = Step { runs: [2, 0], steers: false };
 /// The rules that `calls` equal calls break, whose attempts meet `steps` in turn and then the last again.
 async fn broken(
     method: &str,
-    class: Class,
+    handling: Handling<'_>,
     key: Option<&'static str>,
     calls: usize,
     steps: &[Step],
@@ -59,10 +59,10 @@ async fn broken(
         headers: key.map(|key| ("idempotency-key".into(), key.into())).into_iter().collect(),
         request_bytes: 20,
         response_bytes: 4,
-        class,
+        class: Class::Other,
     };
     for _ in 0..calls {
-        let finished = phone.call(&request, Handling::None).await;
+        let finished = phone.call(&request, handling).await;
         if let (Some(handle), false) = (&finished.handle, finished.is_confirmed()) {
             phone.call(&request, Handling::Again(handle, Purpose::Resume)).await;
         }
@@ -99,7 +99,7 @@ async fn serve(request: Request<Body>, step: Step, backends: Arc<[Writer; 2]>) -
 
 #[tokio::test(start_paused = true)]
 async fn a_payment_that_ran_before_it_was_steered_is_caught() {
-    let pay = async |calls, steps| broken("POST", Class::Payment, None, calls, steps).await;
+    let pay = async |calls, steps| broken("POST", Handling::Keyed, None, calls, steps).await;
     assert_eq!(pay(3, &[REFUSED, HONEST]).await, []);
     assert_eq!(pay(1, &[RUN_AND_REFUSED, HONEST]).await, [Rule::AtMostOnce]);
     assert_eq!(pay(3, &[RUN_AND_REFUSED, HONEST]).await, [Rule::AtMostOnce]);
@@ -109,20 +109,20 @@ async fn a_payment_that_ran_before_it_was_steered_is_caught() {
 #[tokio::test(start_paused = true)]
 async fn a_hedge_or_a_replay_of_early_data_is_caught_unless_the_method_allows_it() {
     for twice in [HEDGED, REPLAYED] {
-        for (class, key) in
-            [(Class::Other, None), (Class::Payment, None), (Class::Payment, Some("the-key-of-the-app"))]
+        for (handling, key) in
+            [(Handling::None, None), (Handling::Keyed, None), (Handling::None, Some("the-key-of-the-app"))]
         {
-            assert_eq!(broken("POST", class, key, 1, &[HONEST]).await, []);
+            assert_eq!(broken("POST", handling, key, 1, &[HONEST]).await, []);
             assert_eq!(
-                broken("POST", class, key, 1, &[twice]).await,
+                broken("POST", handling, key, 1, &[twice]).await,
                 [Rule::AtMostOnce],
-                "{class:?} {key:?}"
+                "{handling:?} {key:?}"
             );
         }
-        assert_eq!(broken("PATCH", Class::Other, None, 3, &[HONEST]).await, []);
-        assert_eq!(broken("PATCH", Class::Other, None, 3, &[twice, HONEST]).await, [Rule::AtMostOnce]);
+        assert_eq!(broken("PATCH", Handling::None, None, 3, &[HONEST]).await, []);
+        assert_eq!(broken("PATCH", Handling::None, None, 3, &[twice, HONEST]).await, [Rule::AtMostOnce]);
         for method in ["GET", "PUT"] {
-            assert_eq!(broken(method, Class::Other, None, 1, &[twice]).await, []);
+            assert_eq!(broken(method, Handling::None, None, 1, &[twice]).await, []);
         }
     }
 }
