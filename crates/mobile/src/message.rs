@@ -29,7 +29,7 @@ pub struct Request {
     /// From 0, the most urgent, to 7 (RFC 9218). With none, small messages go ahead of large ones.
     #[uniffi(default = None)]
     pub urgency: Option<i32>,
-    /// How long to wait for the response's head, and for a stalled body. The default is 30 s, and 0 is for ever.
+    /// How long to wait for the response's head, and for a stalled body. The default is 75 s, and 0 is for ever.
     #[uniffi(default = None)]
     pub timeout_ms: Option<i64>,
     /// The handle of a payment: one from `prepare`, or one to resume from.

@@ -2,6 +2,7 @@
 
 mod backend;
 mod demo;
+mod descriptors;
 mod edge;
 mod faults;
 mod fleet;

@@ -121,7 +121,7 @@ impl Target {
     /// The settings of one phone's client. It resumes no other phone's TLS sessions.
     pub fn client(&self) -> client::Builder {
         let builder = Client::builder().server_name(&self.server_name).tls(self.tls.clone().fresh_sessions());
-        self.edges.iter().fold(builder, client::Builder::edge)
+        self.edges.iter().fold(builder.timeouts(Timeouts::default()), client::Builder::edge)
     }
 
     /// A phone on a client built from [`Target::client`].

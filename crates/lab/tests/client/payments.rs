@@ -110,7 +110,8 @@ async fn a_running_payment_is_asked_for_again_as_told_until_the_deadline() {
         running
     });
     let started = Instant::now();
-    let error = world.phone().fetch(post()).await.unwrap().unwrap_err();
+    let phone = world.phone_of([0], |builder| builder.timeouts(larkwire::Timeouts::default()));
+    let error = phone.fetch(post()).await.unwrap().unwrap_err();
     assert_eq!((error.outcome(), world.seen().len()), (Outcome::OutcomeUnknown, 5));
     assert!(started.elapsed() <= Duration::from_secs(30));
 }

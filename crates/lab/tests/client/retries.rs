@@ -339,3 +339,18 @@ async fn a_long_response_goes_on_from_a_fetch_that_states_no_length_and_is_held_
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn by_default_a_long_poll_a_slow_payment_and_a_stream_that_begins_late_all_succeed() {
+    let world = World::new(1, async |_, request: Request<Body>| {
+        let wait_ms = if request.headers().contains_key("accept") { 600_000 } else { 59_000 };
+        pass(wait_ms).await;
+        Response::new(trickle(["one", "two"], wait_ms))
+    });
+    let mut stream = get();
+    stream.headers_mut().insert("accept", "text/event-stream".parse().unwrap());
+    let phone = world.connected_phone().await;
+    for body in join_all([get(), post(), stream].map(|request| phone.fetch(request))).await {
+        assert_eq!(body.unwrap().unwrap(), "onetwo");
+    }
+}

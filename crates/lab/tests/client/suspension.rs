@@ -38,7 +38,7 @@ async fn time_spent_suspended_does_not_count_as_silence_while_a_request_waits_fo
 #[tokio::test(start_paused = true)]
 async fn a_request_whose_deadline_passed_before_it_had_a_connection_is_not_sent() {
     let world = World::new(1, async |_, _| ok());
-    let phone = world.phone();
+    let phone = world.phone_of([0], |builder| builder.timeouts(larkwire::Timeouts::default()));
     let payment = phone.fetch(unkeyed_post());
     pass(100).await;
     advance(Duration::from_secs(40)).await;

@@ -33,7 +33,7 @@ pub struct Builder {
     protocol: Option<Arc<Config>>,
     standard: bool,
     tcp_fallback: Option<bool>,
-    timeouts: Timeouts,
+    timeouts: Option<Timeouts>,
     saved: SavedState,
 }
 
@@ -114,8 +114,10 @@ impl Builder {
     }
 
     /// Sets the limits for requests that carry no [`Timeouts`] extension of their own.
+    ///
+    /// By default both are 75 s, and an hour for gRPC calls and for requests that accept `text/event-stream`.
     pub fn timeouts(mut self, timeouts: Timeouts) -> Self {
-        self.timeouts = timeouts;
+        self.timeouts = Some(timeouts);
         self
     }
 

@@ -96,7 +96,8 @@ impl Call {
     }
 
     fn start(routes: &Routes, head: Parts) -> Result<Self, Error> {
-        let timeouts = head.extensions.get().copied().unwrap_or(routes.context().timeouts);
+        let timeouts = (head.extensions.get().copied().or(routes.context().timeouts))
+            .unwrap_or_else(|| super::timeouts::default_for(&head.headers));
         let accepted = Instant::now();
         Ok(Self {
             route: routes.select(&head.uri)?,

@@ -16,7 +16,7 @@ pub(super) struct Context {
     pub(super) tcp: Option<Arc<rustls::ClientConfig>>,
     pub(super) server_name: Option<String>,
     pub(super) proxy: Option<Proxy>,
-    pub(super) timeouts: Timeouts,
+    pub(super) timeouts: Option<Timeouts>,
     pub(super) minter: Minter,
     pub(super) network_changes: watch::Sender<()>,
     pub(super) keyed_paths: KeyedPaths,

@@ -41,6 +41,7 @@ mod route;
 mod sources;
 mod supervisor;
 mod tcp;
+mod timeouts;
 mod timer;
 mod upload;
 mod wait_queue;
@@ -145,7 +146,8 @@ impl Client {
                 "this client has no edge to connect to",
             )
         })?;
-        let deadline = crate::deadline::after(Instant::now(), self.routes.context().timeouts.head);
+        let limit = self.routes.context().timeouts.map_or(timeouts::ORDINARY, |it| it.head);
+        let deadline = crate::deadline::after(Instant::now(), limit);
         route.main().link(channel::Need::answering_by(deadline)).await.map(drop)
     }
 
