@@ -12,7 +12,7 @@ use larkwire_proto as proto;
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::values::{BackendUrl, Header, Host, Location, Prefix, RefusedStatus, Span, TableBytes, Target};
+use super::values::{BackendUrl, Header, Host, Locations, Prefix, RefusedStatus, Span, TableBytes, Target};
 use crate::users::UserSettings;
 
 /// The statuses whose definition says that the request was not applied, and is to be sent again: later, elsewhere
@@ -41,8 +41,9 @@ pub(crate) struct File {
     pub(crate) listen: Option<SocketAddr>,
     pub(crate) cert: Option<Spanned<PathBuf>>,
     pub(crate) key: Option<Spanned<PathBuf>>,
+    pub(crate) certificate: Vec<CertificateFiles>,
     pub(crate) secret_file: Option<Spanned<PathBuf>>,
-    pub(crate) ledger: Option<Location>,
+    pub(crate) ledger: Option<Locations>,
     pub(crate) key_retention: Span,
     pub(crate) admin: SocketAddr,
     pub(crate) workers: Option<NonZeroU16>,
@@ -71,6 +72,7 @@ impl Default for File {
             listen: None,
             cert: None,
             key: None,
+            certificate: Vec::new(),
             secret_file: None,
             ledger: None,
             key_retention: Span::secs(24 * 3600),
@@ -88,6 +90,14 @@ impl Default for File {
             route: Vec::new(),
         }
     }
+}
+
+/// A further certificate, for the names that it holds.
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct CertificateFiles {
+    pub(crate) cert: Spanned<PathBuf>,
+    pub(crate) key: Spanned<PathBuf>,
 }
 
 /// What is left out keeps the protocol's own default.
@@ -113,6 +123,9 @@ impl Http3Settings {
         config.headers.blocked_streams =
             self.blocked_streams.map_or(config.headers.blocked_streams, usize::from);
         config.quic.idle_timeout = self.idle_timeout.as_deref().copied().unwrap_or(config.quic.idle_timeout);
+        // These two hold over TCP too.
+        config.headers.section_bytes = 64 * 1024;
+        config.timeouts.body_stall = *RouteSettings::default().body_timeout;
         if self.standard { config.standard() } else { config }
     }
 }

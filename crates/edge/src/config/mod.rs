@@ -27,7 +27,7 @@ use crate::users::Users;
 pub struct Config {
     pub(crate) listen: SocketAddr,
     pub(crate) tls: ServerTls,
-    /// A PostgreSQL URL or the path of a SQLite file.
+    /// A PostgreSQL URL or the path of a SQLite file, for each shard.
     pub(crate) ledger: String,
     pub(crate) qlog_dir: Option<PathBuf>,
     pub(crate) pools: BTreeMap<String, PoolConfig>,
@@ -184,12 +184,10 @@ impl Source<'_> {
     fn tls(&self, file: &File) -> Result<ServerTls, ConfigError> {
         let cert = file.cert.as_ref().ok_or_else(|| self.missing("cert = \"cert.pem\""))?;
         let key = file.key.as_ref().ok_or_else(|| self.missing("key = \"key.pem\""))?;
-        let key_pem = self.read(key, |path| fs::read(path))?;
-        let chain_pem = self.read(cert, |path| fs::read(path))?;
-        let mut tls = ServerTls::from_pem(&chain_pem, &key_pem).map_err(|error| {
-            let (cert_path, key_path) = (cert.as_ref().display(), key.as_ref().display());
-            self.error(Some(cert.span()), format!("cannot use {cert_path} with {key_path}: {error}"))
-        })?;
+        let mut tls = self.certificate(cert, key, ServerTls::from_pem)?;
+        for more in &file.certificate {
+            tls = self.certificate(&more.cert, &more.key, |chain, key| tls.with_certificate(chain, key))?;
+        }
         if let Some(path) = &file.secret_file {
             let secret = self.read(path, |path| fs::read(path))?;
             if secret.len() < 32 {
@@ -200,19 +198,38 @@ impl Source<'_> {
         Ok(if file.key_log { tls.with_key_log() } else { tls })
     }
 
+    fn certificate(
+        &self,
+        cert: &Spanned<PathBuf>,
+        key: &Spanned<PathBuf>,
+        load: impl FnOnce(&[u8], &[u8]) -> Result<ServerTls, larkwire::tls::Error>,
+    ) -> Result<ServerTls, ConfigError> {
+        let key_pem = self.read(key, |path| fs::read(path))?;
+        load(&self.read(cert, |path| fs::read(path))?, &key_pem).map_err(|error| {
+            let (cert_path, key_path) = (cert.as_ref().display(), key.as_ref().display());
+            self.error(Some(cert.span()), format!("cannot use {cert_path} with {key_path}: {error}"))
+        })
+    }
+
     fn ledger(&self, file: &File) -> Result<String, ConfigError> {
         if let Some(ledger) = &self.ledger {
             let checked = Location::try_from(ledger.clone());
             return checked.map(|it| it.0).map_err(|cause| ConfigError(format!("the ledger: {cause}")));
         }
-        let path = match &file.ledger {
-            Some(url) if url.contains("://") => return Ok(url.0.clone()),
-            Some(path) => self.folder.join(&path.0),
-            None => larkwire_ledger::default_path()
-                .ok_or_else(|| self.error(None, "this user has no state folder, so name a ledger"))?,
+        let text = |path: PathBuf| {
+            path.into_os_string()
+                .into_string()
+                .map_err(|_| self.error(None, "the ledger's path is not UTF-8"))
         };
-        let not_text = |_| self.error(None, "the ledger's path is not UTF-8");
-        path.into_os_string().into_string().map_err(not_text)
+        let Some(shards) = &file.ledger else {
+            let missing = || self.error(None, "this user has no state folder, so name a ledger");
+            return text(larkwire_ledger::default_path().ok_or_else(missing)?);
+        };
+        let place = |shard: &Location| {
+            if shard.contains("://") { Ok(shard.0.clone()) } else { text(self.folder.join(&shard.0)) }
+        };
+        let shards = shards.0.iter().map(place).collect::<Result<Vec<_>, _>>()?;
+        Ok(larkwire_ledger::join_locations(shards).unwrap_or_default())
     }
 
     fn pool(&self, pool: &Spanned<PoolSettings>) -> Result<PoolConfig, ConfigError> {

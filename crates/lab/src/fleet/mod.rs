@@ -59,7 +59,7 @@ pub struct Options {
     pub warm_up: Duration,
     /// At the end, send every payment again from its handle.
     pub audit: bool,
-    /// Drop the workload's idempotency keys, so that each payment gets one from its client, which can steer it.
+    /// Send each POST and PATCH as a payment, under a key that its client draws and can steer.
     pub client_keys: bool,
     /// Where to record every call. Start it with [`history_role`].
     pub history: Option<Arc<history::Writer>>,
@@ -121,7 +121,7 @@ impl Target {
     /// The settings of one phone's client. It resumes no other phone's TLS sessions.
     pub fn client(&self) -> client::Builder {
         let builder = Client::builder().server_name(&self.server_name).tls(self.tls.clone().fresh_sessions());
-        self.edges.iter().fold(builder, client::Builder::edge)
+        self.edges.iter().fold(builder.timeouts(Timeouts::default()), client::Builder::edge)
     }
 
     /// A phone on a client built from [`Target::client`].

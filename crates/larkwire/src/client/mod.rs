@@ -41,6 +41,7 @@ mod route;
 mod sources;
 mod supervisor;
 mod tcp;
+mod timeouts;
 mod timer;
 mod upload;
 mod wait_queue;
@@ -60,6 +61,7 @@ pub use self::edges::SavedState;
 pub use self::metrics::{Attempts, Meter, Metrics, Stats};
 #[cfg(feature = "opentelemetry")]
 pub use self::otel::MintedIds;
+#[cfg(feature = "server")]
 pub(crate) use self::overload::SHEDDING;
 use self::payments::Prepared;
 pub use self::payments::{Keyed, Status, Unkeyed};
@@ -144,7 +146,8 @@ impl Client {
                 "this client has no edge to connect to",
             )
         })?;
-        let deadline = crate::deadline::after(Instant::now(), self.routes.context().timeouts.head);
+        let limit = self.routes.context().timeouts.map_or(timeouts::ORDINARY, |it| it.head);
+        let deadline = crate::deadline::after(Instant::now(), limit);
         route.main().link(channel::Need::answering_by(deadline)).await.map(drop)
     }
 
