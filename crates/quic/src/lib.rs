@@ -33,6 +33,8 @@ mod scheduler;
 mod space;
 mod stream;
 mod stream_id;
+#[cfg(any(test, feature = "testing"))]
+mod testing;
 mod third_party;
 mod time;
 mod transport_parameters;
@@ -52,3 +54,5 @@ pub use path::{FourTuple, Transmit};
 pub use scheduler::Class;
 pub use stream::{ReadError, STREAM_STATE_BYTES, StreamEvent, WriteError};
 pub use stream_id::{Dir, Side, StreamId};
+#[cfg(feature = "testing")]
+pub use testing::fuzz_parsers;

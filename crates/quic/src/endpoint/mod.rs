@@ -2,7 +2,7 @@
 
 mod incoming;
 mod routes;
-mod token;
+pub(crate) mod token;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;

@@ -148,3 +148,27 @@ impl TokenCache {
         Some(tokens.remove(at)?.1)
     }
 }
+
+/// Checks that `bytes` are no token, and that one made from them opens whole, and not once it is changed.
+#[cfg(any(test, feature = "testing"))]
+pub(crate) fn fuzz(bytes: &[u8]) -> Option<()> {
+    let (key, mut rest) = (TokenKey::new(b"a secret"), Reader(bytes));
+    assert!(key.open(bytes).is_none());
+    let ip =
+        if rest.byte()? & 1 == 0 { IpAddr::from(rest.array::<4>()?) } else { rest.array::<16>()?.into() };
+    let (issued, flip) = (Duration::from_millis(rest.varint()?), rest.varint()? as usize);
+    let mut id = || ConnectionId::new(rest.short_counted()?);
+    let retry = id().zip(id()).map(|(original_destination, source)| RetryState {
+        port: 1,
+        original_destination,
+        source,
+    });
+    let mut sealed = key.seal(&Token { nonce: flip as u128, issued, ip, retry });
+    let (opened, source) = (key.open(&sealed).expect("it is ours"), retry.map(|retry| retry.source));
+    assert!(opened.proves(issued, (ip, 1).into(), source.unwrap_or_default()));
+    assert_eq!(opened.retry.map(|it| it.original_destination), retry.map(|it| it.original_destination));
+    let at = flip / 8 % sealed.len();
+    sealed[at] ^= 1 << (flip % 8);
+    assert!(key.open(&sealed).is_none());
+    Some(())
+}
