@@ -34,6 +34,15 @@ pub(crate) fn put_header(out: &mut impl BufMut, kind: u64, length: usize) {
     put_varint(length as u64, out);
 }
 
+/// A frame's header, and so much of its payload, in memory of just their size.
+pub(crate) fn start(kind: u64, length: usize, payload: &[u8]) -> Bytes {
+    let mut header = [0; 16];
+    let mut rest = &mut header[..];
+    put_header(&mut rest, kind, length);
+    let end = 16 - rest.len();
+    [&header[..end], payload].concat().into()
+}
+
 /// Takes one integer off the front of a frame's payload.
 pub(crate) fn take_varint(payload: &mut &[u8]) -> Result<u64, ConnectionError> {
     let mut rest = Reader(payload);
@@ -59,6 +68,11 @@ pub(crate) enum Halt {
 pub(crate) trait Source {
     /// Gives between 1 and `max` bytes.
     fn read(&mut self, max: usize) -> Result<Bytes, Halt>;
+
+    /// Gives one byte.
+    fn byte(&mut self) -> Result<u8, Halt> {
+        Ok(self.read(1)?[0])
+    }
 }
 
 /// The receiving half of a QUIC stream.
@@ -66,11 +80,21 @@ pub(crate) struct Incoming<'a>(pub(crate) &'a mut Quic, pub(crate) StreamId);
 
 impl Source for Incoming<'_> {
     fn read(&mut self, max: usize) -> Result<Bytes, Halt> {
-        match self.0.read(self.1, max) {
-            Ok(Some(bytes)) => Ok(bytes),
-            Ok(None) => Err(Halt::Finished),
-            Err(ReadError::Blocked) => Err(Halt::Pending),
-            Err(ReadError::Reset(code)) => Err(Halt::Reset(code.into())),
+        self.0.read(self.1, max)?.ok_or(Halt::Finished)
+    }
+
+    fn byte(&mut self) -> Result<u8, Halt> {
+        let byte = self.0.peek(self.1)?.ok_or(Halt::Finished)?[0];
+        self.0.consume(self.1, 1);
+        Ok(byte)
+    }
+}
+
+impl From<ReadError> for Halt {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Blocked => Self::Pending,
+            ReadError::Reset(code) => Self::Reset(code.into()),
         }
     }
 }
@@ -85,14 +109,13 @@ pub(crate) struct VarintReader {
 impl VarintReader {
     pub(crate) fn read(&mut self, source: &mut impl Source) -> Result<u64, Halt> {
         if self.missing == 0 {
-            let first = source.read(1)?[0];
+            let first = source.byte()?;
             self.value = u64::from(first & 0x3f);
             self.missing = (1 << (first >> 6)) - 1;
         }
         while self.missing > 0 {
-            let bytes = source.read(self.missing).map_err(inside_frame)?;
-            self.value = bytes.iter().fold(self.value, |value, &byte| value << 8 | u64::from(byte));
-            self.missing -= bytes.len();
+            self.value = self.value << 8 | u64::from(source.byte().map_err(inside_frame)?);
+            self.missing -= 1;
         }
         Ok(self.value)
     }

@@ -43,24 +43,23 @@ impl Config {
             stream_window: 2 * MIB,
             connection_window: 4 * MIB,
             receive_limit: 32 * MIB,
-            send_buffer: 16 * MIB,
             initial_window: 24 * 1200,
             ..Self::server()
         }
     }
 
-    /// The defaults for a server. One that accounts for its memory raises each connection's limits as far as it
+    /// The defaults for a server. One that accounts for its memory moves each connection's limits to what it
     /// can afford, with [`Quic::set_receive_limit`](crate::Quic::set_receive_limit) and
     /// [`Quic::set_send_buffer`](crate::Quic::set_send_buffer).
     pub fn server() -> Self {
         Self {
-            // A finished stream's credit takes two round trips to return, so this keeps about 220 in flight.
-            bidi_streams: 512,
+            // A finished stream's credit takes two round trips to return, so this keeps about 450 in flight.
+            bidi_streams: 1024,
             uni_streams: 8,
             stream_window: 96 * KIB,
             connection_window: 128 * KIB,
             receive_limit: 0,
-            send_buffer: 480 * KIB,
+            send_buffer: 16 * MIB,
             // Enough for the first flight to measure the link. It is paced.
             initial_window: 64 * 1200,
             idle_timeout: Duration::from_secs(300),

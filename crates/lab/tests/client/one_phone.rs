@@ -102,7 +102,7 @@ where
     let began = Instant::now();
     let one = async |_| send().await.unwrap().into_body().bytes(usize::MAX).await.unwrap().len();
     assert_eq!(join_all((0..count).map(one)).await, vec![bytes; count]);
-    println!("{count} requests took {:.0?}", began.elapsed());
+    println!("{count} requests took {:.3?}", began.elapsed());
     began.elapsed()
 }
 
@@ -128,4 +128,36 @@ async fn requests_that_wait_for_a_very_slow_link_are_not_rejected() {
     slowest(170, 6000, || open(&connection, "bytes/6000", Some("u=5"), 0)).await;
     let stats = world.server(0).stats();
     assert_eq!((stats.shed_bulk, stats.shed_interactive), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_hundred_requests_wait_for_a_slow_backend_together() {
+    let (_world, _phone, connection) = scene(LinkSpec::clean()).await;
+    for _ in 0..3 {
+        let took = slowest(200, 200, || open(&connection, "after/500", None, 0)).await;
+        assert!(took < Duration::from_millis(760));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_uploads_do_not_starve_tiles() {
+    let (_world, _phone, connection) = scene(LinkSpec::clean()).await;
+    let _uploads: Vec<_> =
+        (0..4).map(|_| tokio::spawn(open(&connection, "upload/1", None, 2_000_000))).collect();
+    pass(2000).await;
+    assert!(screen_of_tiles(&connection).await < Duration::from_millis(1600));
+}
+
+#[tokio::test(start_paused = true)]
+async fn thirty_uploads_on_a_slow_uplink_all_arrive() {
+    let (_world, _phone, connection) = scene(LinkSpec::clean()).await;
+    slowest(30, 1, || open(&connection, "upload/1", None, 300_000)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unread_responses_do_not_slow_tiles() {
+    let (_world, _phone, connection) = scene(LinkSpec::clean()).await;
+    let _unread = join_all((0..2).map(|_| open(&connection, "bytes/5000000", None, 0))).await;
+    pass(8000).await;
+    assert!(screen_of_tiles(&connection).await < Duration::from_millis(550));
 }

@@ -60,7 +60,10 @@ async fn requests_get_their_streams_in_order_though_the_oldest_are_not_being_pol
 
 #[tokio::test(start_paused = true)]
 async fn a_request_that_gives_up_waiting_for_a_stream_is_never_sent() {
-    let world = World::new(1, slowly);
+    let mut world = World::new(1, slowly);
+    let mut config = larkwire::proto::Config::server();
+    config.quic.bidi_streams = 512;
+    world.start_with(0, |builder| builder.protocol(config));
     let connection = world.connected_phone().await.client.connection().unwrap();
     let ahead: Vec<_> =
         (0..600).map(|number| tokio::spawn(connection.send(numbered(number, "u=1")))).collect();

@@ -150,9 +150,17 @@ fn one_blocked_stream_too_many_ends_that_connection_and_no_other() {
 }
 
 #[test]
-fn the_default_limits_keep_a_connection_under_a_mebibyte_and_the_room_for_a_flood() {
-    let mut calm = Config::server();
-    (calm.headers.table_bytes, calm.headers.blocked_streams) = (4096, 100);
-    let [calm, flooded] = [calm, Config::server()].map(|config| config.memory_bound());
-    assert!(calm <= 1 << 20 && flooded - calm <= 112 << 10, "{calm} and {flooded}");
+fn a_wide_receive_window_lets_the_decoder_hold_no_more() {
+    let mut config = Config::server();
+    config.quic.receive_limit = 16 << 20;
+    let mut pair: Pair<Quic, Connection> =
+        Pair::new(&Site::new(1), &Arc::new(LinkSpec::clean()), 0, Config::client(), config, Instant::now());
+    pair.dial();
+    run(&mut pair, SECOND);
+    for _ in 0..100 {
+        pair.client().unwrap().start(Dir::Bi, &frame(HEADERS, &[&BLOCKED[..], &[0x80; 30_000]].concat()));
+        run(&mut pair, SECOND);
+    }
+    let peak = pair.server().unwrap().stats().decoder_bytes_peak;
+    assert!((100 << 10..192 << 10).contains(&peak), "{peak} bytes");
 }

@@ -13,8 +13,8 @@ use tokio::sync::Notify;
 
 use super::options::ConnectOptions;
 use super::waiting::Waiting;
-use crate::driver::{self, Driver, Notice, Phase, Session};
-use crate::net::{Datagram, Network, Socket};
+use crate::driver::{self, Driver, Notice, Phase, Router, Session, State};
+use crate::net::{Network, Socket};
 use crate::{BoxError, Error, ErrorKind, Outcome, tls};
 
 /// What the clones of a [`Connection`](super::Connection) share. Dropping it lets the task wind down.
@@ -50,7 +50,7 @@ impl Link {
         let control = Arc::<Control>::default();
         let runtime = tokio::runtime::Handle::current();
         let announcer = Announcer { session: session.clone(), control: control.clone() };
-        runtime.spawn(Task { driver, datagrams: Vec::new(), announcer });
+        runtime.spawn(Task { driver, announcer });
         Ok(Self { session, control, remote, runtime, network: options.network.clone() })
     }
 
@@ -94,7 +94,6 @@ fn dial(
 
 struct Task {
     driver: Driver,
-    datagrams: Vec<Datagram>,
     /// Declared after the driver, whose drop closes the connection, so that waiters wake to see that.
     announcer: Announcer,
 }
@@ -109,21 +108,29 @@ impl Future for Task {
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
         larkwire_proto::prefetch(&*self);
-        let Self { driver, datagrams, announcer } = self.get_mut();
+        let Self { driver, announcer } = self.get_mut();
         let Announcer { session, control } = &*announcer;
         if let Some(socket) = control.next_socket.lock().take() {
-            driver.outbox.replace_socket(socket);
+            driver.replace_socket(socket);
             session.update(|state, now| state.h3.quic_mut().network_changed(now));
         }
-        driver.receive(cx, datagrams);
         let now = driver::now();
-        for datagram in datagrams.drain(..) {
-            if let Some(incoming) = driver.route(cx, now, datagram) {
-                driver.endpoint.ignore(incoming);
+        driver.begin(cx, now);
+        let ignore_strangers = |router: &mut Router, origin, payload: &mut [u8]| {
+            if let Some(incoming) = router.route(now, origin, payload) {
+                router.endpoint.ignore(incoming);
+            }
+        };
+        let mut received = 0;
+        while let count @ 1.. = driver.receive(cx, ignore_strangers) {
+            received += count;
+            if received >= driver::DATAGRAMS_PER_TURN {
+                driver::yield_turn(cx);
+                break;
             }
         }
         let (mut has_news, mut gone, mut unused) = (false, false, false);
-        driver.advance(cx, now, |_, state, notice| match notice {
+        driver.end(cx, &mut |state: &mut State, notice| match notice {
             Notice::Status => has_news = true,
             Notice::Advanced => {
                 let open = !matches!(state.phase, Phase::Closed(_)) && !state.h3.is_going_away();

@@ -1,81 +1,88 @@
 //! The way out through a socket that may be full.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::task::{Context, Poll};
 
-use larkwire_proto::quic;
+use larkwire_proto::quic::{self, ConnectionHandle};
 
 use crate::net::{EcnCodepoint, Socket, Transmit};
 
 /// More would not fit the 64 KiB that one send can carry.
 const MAX_SEGMENTS: NonZeroUsize = NonZeroUsize::new(40).unwrap();
-/// The most that gathers. A large transmit gains too little to be worth copying.
-const GATHERED_BYTES: usize = 32 * 1024;
+const JOINED_BYTES: usize = 48 * 1024;
+/// Transmits wait until this much has gathered, or the turn ends. Sends that follow each other closely find the
+/// kernel's code in the cache, and whoever takes the packets already awake.
+const GATHERED_BYTES: usize = 96 * 1024;
 
-/// A socket, the buffer that packets are built in, and the transmits that the socket has yet to take.
+thread_local! {
+    /// All of a thread's drivers build their packets in the same memory.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// The buffer that packets are built in, and the transmits in it that the socket has yet to take.
 pub(crate) struct Outbox {
-    pub(super) socket: Box<dyn Socket>,
-    /// Whether transmits wait for the end of the turn. Sends that follow each other closely find the kernel's
-    /// code in the cache, and whoever takes the packets already awake.
-    pub(crate) gathers: bool,
-    buffer: Vec<u8>,
-    /// Each with the place in `bytes` where it starts.
-    unsent: VecDeque<(quic::Transmit, usize)>,
     bytes: Vec<u8>,
+    /// Each with the place in `bytes` where it starts, and the connection that it is from.
+    unsent: VecDeque<(quic::Transmit, usize, Option<ConnectionHandle>)>,
+    /// Where the last transmit ends.
+    end: usize,
     blocked: bool,
+    max_segments: NonZeroUsize,
 }
 
 impl Outbox {
-    pub(super) fn new(socket: Box<dyn Socket>) -> Self {
-        let (buffer, unsent, bytes) = Default::default();
-        Self { socket, gathers: false, buffer, unsent, bytes, blocked: false }
+    pub(super) fn new(socket: &dyn Socket) -> Self {
+        let (bytes, unsent) = Default::default();
+        let max_segments = socket.max_segments().min(MAX_SEGMENTS);
+        Self { bytes, unsent, end: 0, blocked: false, max_segments }
     }
 
-    /// An empty buffer for the next transmit.
+    /// The buffer to append the next transmit to.
     pub(crate) fn buffer(&mut self) -> &mut Vec<u8> {
-        self.buffer.clear();
-        &mut self.buffer
+        if self.bytes.capacity() == 0 {
+            self.bytes = SPARE.take();
+        }
+        // Whatever was built and never pushed is dropped.
+        self.bytes.truncate(self.end);
+        &mut self.bytes
     }
 
-    /// Sends what was built in the buffer, by the next flush. While [blocked](Self::is_blocked) it is dropped
+    /// Keeps what was appended to the buffer for the next flush. While [blocked](Self::is_blocked) it is dropped
     /// instead.
-    pub(crate) fn send(&mut self, cx: &mut Context<'_>, transmit: quic::Transmit) {
+    pub(crate) fn push(&mut self, transmit: quic::Transmit, from: Option<ConnectionHandle>) {
         if self.blocked {
             return;
         }
-        let waits = self.gathers && self.bytes.len() + transmit.size <= GATHERED_BYTES;
-        if !waits && self.flush(cx) {
-            if poll_send(&mut *self.socket, cx, &transmit, &self.buffer).is_ready() {
-                return;
-            }
-            self.blocked = true;
-        }
-        let start = self.bytes.len();
-        self.bytes.extend_from_slice(&self.buffer[..transmit.size]);
-        let most = self.max_segments().get();
-        if !self.unsent.back_mut().is_some_and(|(last, _)| join(last, &transmit, most)) {
-            self.unsent.push_back((transmit, start));
+        let (start, most) = (self.end, self.max_segments.get());
+        self.end += transmit.size;
+        if !self.unsent.back_mut().is_some_and(|(last, ..)| join(last, &transmit, most)) {
+            self.unsent.push_back((transmit, start, from));
         }
     }
 
-    /// Carries on through another socket.
-    pub(crate) fn replace_socket(&mut self, socket: Box<dyn Socket>) {
-        *self = Self::new(socket);
-    }
-
-    /// Offers the unsent transmits to the socket, and says whether the way is now clear.
-    pub(super) fn flush(&mut self, cx: &mut Context<'_>) -> bool {
-        let Self { socket, unsent, bytes, .. } = self;
-        let mut is_taken = |(transmit, start): &mut (_, usize)| {
-            poll_send(&mut **socket, cx, transmit, &bytes[*start..]).is_ready()
+    /// Offers the unsent transmits to the socket, and returns the connections for which it panicked.
+    pub(super) fn flush(&mut self, socket: &mut dyn Socket, cx: &mut Context<'_>) -> Vec<ConnectionHandle> {
+        let mut wrecked = Vec::new();
+        let Self { unsent, bytes, .. } = self;
+        let mut is_taken = |(transmit, start, from): &mut (_, usize, Option<_>)| {
+            let send = || poll_send(socket, cx, transmit, &bytes[*start..]).is_ready();
+            catch_unwind(AssertUnwindSafe(send)).inspect_err(|_| wrecked.extend(*from)).unwrap_or(true)
         };
         while unsent.pop_front_if(&mut is_taken).is_some() {}
         self.blocked = !unsent.is_empty();
-        if !self.blocked {
-            bytes.clear();
+        if !self.blocked && bytes.capacity() > 0 {
+            SPARE.set(std::mem::take(bytes));
+            // A device that turns out to refuse segments lowers this.
+            (self.end, self.max_segments) = (0, socket.max_segments().min(MAX_SEGMENTS));
         }
-        !self.blocked
+        wrecked
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.end >= GATHERED_BYTES
     }
 
     pub(super) fn is_blocked(&self) -> bool {
@@ -83,7 +90,7 @@ impl Outbox {
     }
 
     pub(super) fn max_segments(&self) -> NonZeroUsize {
-        self.socket.max_segments().min(MAX_SEGMENTS)
+        self.max_segments
     }
 }
 
@@ -95,7 +102,7 @@ fn join(last: &mut quic::Transmit, next: &quic::Transmit, max_segments: usize) -
         && next.size <= segment
         && last.size.is_multiple_of(segment)
         && last.size / segment < max_segments
-        && last.size + next.size <= GATHERED_BYTES;
+        && last.size + next.size <= JOINED_BYTES;
     if fits {
         (last.size, last.segment_size) = (last.size + next.size, Some(segment));
     }
@@ -175,26 +182,29 @@ mod tests {
         let cx = &mut Context::from_waker(Waker::noop());
         let sizes = [30, 1200, GATHERED_BYTES, 50, GATHERED_BYTES - 50, 1, 2 * GATHERED_BYTES, 7];
         let packets: Vec<_> = iter::zip(0.., sizes).map(|(byte, size)| vec![byte; size]).collect();
-        for (gathers, room) in (0..=sizes.len()).flat_map(|room| [(false, room), (true, room)]) {
-            let socket = Narrow(Arc::new(Mutex::new((room, Vec::new()))));
-            let mut outbox = Outbox { gathers, ..Outbox::new(Box::new(socket.clone())) };
+        for room in 0..=sizes.len() {
+            let mut socket = Narrow(Arc::new(Mutex::new((room, Vec::new()))));
+            let mut outbox = Outbox::new(&socket);
             for packet in &packets {
-                if outbox.is_blocked() {
-                    assert!(!outbox.flush(cx));
-                    socket.0.lock().0 = usize::MAX;
-                    assert!(outbox.flush(cx));
+                if outbox.is_full() {
+                    outbox.flush(&mut socket, cx);
                 }
+                if outbox.is_blocked() {
+                    socket.0.lock().0 = usize::MAX;
+                    outbox.flush(&mut socket, cx);
+                }
+                outbox.buffer().extend(b"never pushed");
                 outbox.buffer().extend(packet);
                 let (destination, size) = (([127, 0, 0, 1], 1).into(), packet.len());
-                outbox.send(
-                    cx,
+                outbox.push(
                     quic::Transmit { destination, size, ecn: None, segment_size: None, src_ip: None },
+                    None,
                 );
             }
-            assert!(socket.0.lock().1.len() < packets.len() || !gathers);
+            assert!(socket.0.lock().1.len() < packets.len());
             socket.0.lock().0 = usize::MAX;
-            assert!(outbox.flush(cx));
-            assert!(socket.0.lock().1 == packets, "gathers: {gathers}, room: {room}");
+            outbox.flush(&mut socket, cx);
+            assert!(!outbox.is_blocked() && socket.0.lock().1 == packets, "room: {room}");
         }
     }
 }

@@ -10,7 +10,7 @@ use larkwire_proto::{ConnectionError, Event, Field, StreamId};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 
-use super::{Bell, now};
+use super::{WakeQueue, now};
 use crate::{Error, ErrorKind, Outcome};
 
 /// A connection, as its driver and its requests share it.
@@ -20,7 +20,7 @@ use crate::{Error, ErrorKind, Outcome};
 pub(crate) struct Session {
     pub(crate) handle: ConnectionHandle,
     state: Mutex<State>,
-    bell: Arc<Bell>,
+    woken: Arc<WakeQueue<ConnectionHandle>>,
 }
 
 pub(crate) struct State {
@@ -81,7 +81,11 @@ pub(crate) enum Notice {
 }
 
 impl Session {
-    pub(super) fn new(handle: ConnectionHandle, h3: larkwire_proto::Connection, bell: Arc<Bell>) -> Self {
+    pub(super) fn new(
+        handle: ConnectionHandle,
+        h3: larkwire_proto::Connection,
+        woken: Arc<WakeQueue<ConnectionHandle>>,
+    ) -> Self {
         let state = State {
             h3,
             phase: Phase::Handshaking,
@@ -89,7 +93,7 @@ impl Session {
             queued: false,
             wrecked: false,
         };
-        Self { handle, state: Mutex::new(state), bell }
+        Self { handle, state: Mutex::new(state), woken }
     }
 
     /// For looking, or for changes that leave nothing to send.
@@ -97,19 +101,14 @@ impl Session {
         self.state.lock()
     }
 
-    /// Starts to bring the connection back into the processor's cache, after a wait.
-    pub(super) fn prefetch(&self) {
-        larkwire_proto::prefetch(self);
-    }
-
     /// Changes the state machine, and has the driver send what comes of it.
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut State, Instant) -> T) -> T {
         let mut state = self.lock();
         let result = state.guard(|state| change(state, now()));
-        let ring = state.enqueue();
+        let is_news = state.enqueue();
         drop(state);
-        if ring {
-            self.bell.ring(self.handle);
+        if is_news {
+            self.woken.push(self.handle);
         }
         result.unwrap_or_else(|panic| panic::resume_unwind(panic))
     }

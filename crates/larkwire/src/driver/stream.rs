@@ -189,7 +189,6 @@ impl Sender {
     }
 
     pub(crate) fn send_response(&mut self, fields: &[crate::Field], end: bool) -> Result<(), SendError> {
-        self.stream.session.prefetch();
         self.stream.session.update(|state, now| state.h3.send_response(now, self.stream.id, fields, end))?;
         self.stream.finished = end;
         Ok(())

@@ -2,6 +2,7 @@
 
 mod udp;
 
+use std::cell::Cell;
 use std::fmt::Debug;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -24,6 +25,24 @@ pub trait Network: Debug + Send + Sync + 'static {
 pub trait Socket: Send + 'static {
     /// Appends one or more datagrams to `out`, or arranges a wake-up. An error counts as silence.
     fn poll_recv(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) -> Poll<io::Result<()>>;
+
+    /// Shows one or more datagrams to `take`, which may overwrite them, or arranges a wake-up.
+    ///
+    /// This is what a driver calls. A socket that has its own buffer can spare the copy that the default makes.
+    fn poll_recv_in_place(
+        &mut self,
+        cx: &mut Context<'_>,
+        take: &mut dyn FnMut(Origin, &mut [u8]),
+    ) -> Poll<io::Result<()>> {
+        thread_local! {
+            static SPARE: Cell<Vec<Datagram>> = const { Cell::new(Vec::new()) };
+        }
+        let mut datagrams = SPARE.take();
+        let received = self.poll_recv(cx, &mut datagrams);
+        datagrams.drain(..).for_each(|mut datagram| take(datagram.origin(), &mut datagram.payload));
+        SPARE.set(datagrams);
+        received
+    }
 
     /// Sends all of `transmit`, or none of it and arranges a wake-up. An error counts as a lost packet.
     fn poll_send(&mut self, cx: &mut Context<'_>, transmit: &Transmit<'_>) -> Poll<io::Result<()>>;
@@ -55,18 +74,39 @@ pub struct Datagram {
     pub payload: BytesMut,
 }
 
-impl Datagram {
-    /// An unmarked datagram from `remote`.
-    pub fn new(remote: SocketAddr, payload: BytesMut) -> Self {
-        Self { remote, local_ip: None, ecn: None, payload }
-    }
+/// All of a [`Datagram`] but its bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Origin {
+    /// Who sent it.
+    pub remote: SocketAddr,
+    /// Which of our addresses it came to, if known.
+    pub local_ip: Option<IpAddr>,
+    /// Its congestion marks.
+    pub ecn: Option<EcnCodepoint>,
+}
 
+impl Origin {
     pub(crate) fn path(&self) -> quic::FourTuple {
         quic::FourTuple::new(self.remote, self.local_ip)
     }
 
     pub(crate) fn codepoint(&self) -> Option<quic::EcnCodepoint> {
         quic::EcnCodepoint::from_bits(self.ecn? as u8)
+    }
+
+    pub(crate) fn datagram(self, payload: &[u8]) -> Datagram {
+        Datagram { remote: self.remote, local_ip: self.local_ip, ecn: self.ecn, payload: payload.into() }
+    }
+}
+
+impl Datagram {
+    pub(crate) fn origin(&self) -> Origin {
+        Origin { remote: self.remote, local_ip: self.local_ip, ecn: self.ecn }
+    }
+
+    /// An unmarked datagram from `remote`.
+    pub fn new(remote: SocketAddr, payload: BytesMut) -> Self {
+        Self { remote, local_ip: None, ecn: None, payload }
     }
 }
 

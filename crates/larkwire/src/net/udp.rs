@@ -6,11 +6,10 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::task::{Context, Poll, ready};
 
-use bytes::BytesMut;
 use noq_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
 use tokio::io::Interest;
 
-use super::{Datagram, Network, Socket, Transmit};
+use super::{Datagram, Network, Origin, Socket, Transmit};
 
 /// The most that one receive can return, when the kernel joins datagrams.
 const SLOT_BYTES: usize = 1 << 16;
@@ -51,20 +50,15 @@ impl UdpSocket {
     }
 
     /// Takes one batch from the kernel, and says how many slots it filled.
-    fn recv_batch(&self, slots: &mut [u8], out: &mut Vec<Datagram>) -> io::Result<usize> {
+    fn recv_batch(&self, slots: &mut [u8], take: &mut dyn FnMut(Origin, &mut [u8])) -> io::Result<usize> {
         let mut chunks = slots.chunks_mut(SLOT_BYTES);
         let mut slots: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let mut metas = [RecvMeta::default(); BATCH_SIZE];
         let filled = self.state.recv((&self.io).into(), &mut slots, &mut metas)?;
-        for (slot, meta) in slots.iter().zip(&metas).take(filled) {
-            // Each datagram gets an allocation of its own: unread stream data then pins nothing else.
-            out.extend(slot[..meta.len].chunks(meta.stride.max(1)).map(|payload| Datagram {
-                remote: meta.addr,
-                local_ip: meta.dst_ip,
-                ecn: meta.ecn,
-                payload: BytesMut::from(payload),
-            }));
+        for (slot, meta) in slots.iter_mut().zip(&metas).take(filled) {
+            let origin = Origin { remote: meta.addr, local_ip: meta.dst_ip, ecn: meta.ecn };
+            slot[..meta.len].chunks_mut(meta.stride.max(1)).for_each(|payload| take(origin, payload));
         }
         Ok(filled)
     }
@@ -72,12 +66,22 @@ impl UdpSocket {
 
 impl Socket for UdpSocket {
     fn poll_recv(&mut self, cx: &mut Context<'_>, out: &mut Vec<Datagram>) -> Poll<io::Result<()>> {
+        self.poll_recv_in_place(cx, &mut |origin, payload| out.push(origin.datagram(payload)))
+    }
+
+    fn poll_recv_in_place(
+        &mut self,
+        cx: &mut Context<'_>,
+        take: &mut dyn FnMut(Origin, &mut [u8]),
+    ) -> Poll<io::Result<()>> {
         loop {
             ready!(self.io.poll_recv_ready(cx))?;
-            let before = out.len();
+            let mut any = false;
             // `WouldBlock` tells tokio to wait for the next packet.
             let _ = self.io.try_io(Interest::READABLE, || {
-                match SLOTS.with_borrow_mut(|slots| self.recv_batch(slots, out)) {
+                let filled = SLOTS.with_borrow_mut(|slots| self.recv_batch(slots, take));
+                any = matches!(filled, Ok(1..));
+                match filled {
                     // A short `recvmmsg` has emptied the socket, so no further call need find that out.
                     Ok(filled) if filled == BATCH_SIZE || !cfg!(target_os = "linux") => return Ok(()),
                     Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
@@ -88,7 +92,7 @@ impl Socket for UdpSocket {
                 }
                 Err(io::ErrorKind::WouldBlock.into())
             });
-            if out.len() > before {
+            if any {
                 return Poll::Ready(Ok(()));
             }
         }

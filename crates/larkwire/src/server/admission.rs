@@ -3,11 +3,15 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::task::AtomicWaker;
 use http::{HeaderValue, Response};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use super::Stats;
+use super::exchange::Exchange;
 use super::memory::{Account, Budget, Hold};
-use super::request_queue::{Lane, Part, RequestQueue};
+use super::request_queue::{Class, Part, RequestQueue};
 use super::stats::Tally;
 use crate::client::SHEDDING;
 use crate::driver;
@@ -26,8 +30,17 @@ const OVERLOADED: Duration = Duration::from_millis(250);
 /// A worker's memory, time and counters, which its HTTP/3 and TCP connections draw on alike.
 pub(super) struct Share {
     pub(super) budget: Arc<Budget>,
-    pub(super) queue: RequestQueue,
+    pub(super) queue: Mutex<RequestQueue<Waiter>>,
+    /// Asks the worker for a round.
+    pub(super) round_wanted: AtomicWaker,
     pub(super) tally: Tally,
+}
+
+/// A request that waits for its turn.
+pub(super) enum Waiter {
+    Http3(Exchange),
+    /// It is told to start by a message, and that it has been shed by none.
+    Tcp(oneshot::Sender<()>),
 }
 
 /// What one connection has had of a [`Share`].
@@ -42,35 +55,41 @@ pub(super) struct Standing {
 
 impl Share {
     pub(super) fn new(budget: Budget) -> Self {
-        Self { budget: Arc::new(budget), queue: RequestQueue::new(), tally: Tally::default() }
+        Self {
+            budget: Arc::new(budget),
+            queue: Mutex::new(RequestQueue::new()),
+            round_wanted: AtomicWaker::new(),
+            tally: Tally::default(),
+        }
     }
 
-    /// Finds the time for a request that has been [admitted](Standing::admit).
-    pub(super) async fn take_turn(&self, lane: Lane) -> bool {
-        let came = self.queue.wait(lane).await;
-        if came {
-            self.tally.count(|stats| stats.requests += 1)
-        } else {
-            self.count_shed(lane == Lane::Interactive)
+    /// Finds the time for a request over TCP that has been [admitted](Standing::admit).
+    pub(super) async fn take_turn(&self, class: Class) -> bool {
+        if self.queue.lock().try_start(class) {
+            self.tally.count(|stats| stats.requests += 1);
+            return true;
         }
-        came
+        let (start, started) = oneshot::channel();
+        self.queue.lock().join(driver::now(), class, Waiter::Tcp(start));
+        self.round_wanted.wake();
+        started.await.is_ok()
     }
 
     /// Tells the client, with a response that it gets anyway, that its next burst is likely to be turned away.
     pub(super) fn warn_if_shedding<B>(&self, mut response: Response<B>) -> Response<B> {
-        if self.queue.is_overwhelmed(driver::now()) {
+        if self.queue.lock().is_overwhelmed(driver::now()) {
             response.headers_mut().insert(SHEDDING, HeaderValue::from_static("?1"));
         }
         response
     }
 
     pub(super) fn is_overloaded(&self) -> bool {
-        self.queue.lag() > OVERLOADED
+        self.queue.lock().lag() > OVERLOADED
     }
 
     pub(super) fn add_to(&self, stats: &mut Stats) {
         self.tally.add_to(stats);
-        stats.lag = stats.lag.max(self.queue.lag());
+        stats.lag = stats.lag.max(self.queue.lock().lag());
         stats.memory_budget += self.budget.limit() as u64;
         stats.memory_reserved += self.budget.fixed() as u64;
         stats.memory_lent += self.budget.used().saturating_sub(self.budget.fixed()) as u64;
@@ -96,14 +115,14 @@ impl Standing {
         now: Instant,
         bytes: usize,
         interactive: bool,
-    ) -> Option<(Hold, Lane)> {
+    ) -> Option<(Hold, Class)> {
         // Stream limits do not bound the work of a peer that resets each request as soon as it has begun.
         if self.cancels_paid_at > now + CANCEL_BURST * CANCEL_INTERVAL {
             share.tally.count(|stats| stats.shed_resetting += 1);
             return None;
         }
-        let lane = if interactive { Some(Lane::Interactive) } else { self.find_room(share, now) };
-        let admitted = lane.and_then(|lane| Some((self.account.reserve(bytes, interactive)?, lane)));
+        let class = if interactive { Some(Class::Interactive) } else { self.find_room(share, now) };
+        let admitted = class.and_then(|class| Some((self.account.reserve(bytes, interactive)?, class)));
         if admitted.is_none() {
             share.count_shed(interactive);
         }
@@ -121,12 +140,13 @@ impl Standing {
     }
 
     /// A burst is let in or turned away whole, since its answers or its rejections then share packets.
-    fn find_room(&mut self, share: &Share, now: Instant) -> Option<Lane> {
+    fn find_room(&mut self, share: &Share, now: Instant) -> Option<Class> {
         if now < self.burst_ends {
-            return (self.burst_is_let_in && share.queue.lets_in(now, Part::Rest)).then_some(Lane::Bulk);
+            return (self.burst_is_let_in && share.queue.lock().lets_in(now, Part::Rest))
+                .then_some(Class::Bulk);
         }
-        self.burst_is_let_in = share.queue.lets_in(now, Part::First);
+        self.burst_is_let_in = share.queue.lock().lets_in(now, Part::First);
         self.burst_ends = now + if self.burst_is_let_in { BURST } else { REFUSED_BURST };
-        self.burst_is_let_in.then_some(Lane::Scout)
+        self.burst_is_let_in.then_some(Class::Probe)
     }
 }

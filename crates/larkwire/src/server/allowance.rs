@@ -35,7 +35,8 @@ impl Allowance {
         let Some(session) = session.upgrade() else { return 0 };
         let h3 = &mut session.lock().h3;
         self.account.settle(h3);
-        h3.quic_mut().credit(*id).saturating_sub(FRAMING_BYTES)
+        // A stream's head or its next write may rank it lower, so its credit may include room that is not for it.
+        h3.quic_mut().credit(*id).min(self.account.room_to_queue(h3)).saturating_sub(FRAMING_BYTES)
     }
 
     /// Sets `bytes` aside. `None` means that the connection's requests already hold their share.

@@ -54,10 +54,6 @@ impl Batching {
             *self.crowded_until.lock() = self.since + 2 * WINDOW;
         }
     }
-
-    pub(super) fn is_crowded(&self, now: Instant) -> bool {
-        now < *self.crowded_until.lock()
-    }
 }
 
 #[cfg(test)]
@@ -69,7 +65,7 @@ mod tests {
         let visit = |count| {
             *now += Duration::from_millis(1);
             batching.on_visit(*now, ConnectionHandle(count % connections));
-            batching.is_crowded(*now)
+            *now < *batching.crowded_until.lock()
         };
         (0..1000 * seconds).map(visit).collect()
     }
@@ -80,7 +76,7 @@ mod tests {
         let mut batching = Batching::new(now);
         assert!(!run(&mut batching, &mut now, CROWD - 1, 12).contains(&true));
         assert!(!run(&mut batching, &mut now, CROWD, 12)[CROWD..].contains(&false));
-        assert!(!batching.is_crowded(now + 2 * WINDOW));
+        assert!(now + 2 * WINDOW >= *batching.crowded_until.lock());
         assert!(!run(&mut batching, &mut now, 1, 12)[8000..].contains(&true));
     }
 }

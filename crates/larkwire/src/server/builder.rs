@@ -19,6 +19,7 @@ use tower_service::Service;
 use super::admission::Share;
 use super::batching::Batching;
 use super::cid::EdgeIds;
+use super::exchange::Exchange;
 use super::heads::Mapped;
 use super::memory::{self, Budget};
 use super::sockets::{self, Sockets};
@@ -144,8 +145,10 @@ impl Builder {
         B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
     {
         let (server, mut parts) = self.workers(1).assemble(addr, Steering::new(1))?;
-        let worker = Worker::new(parts.remove(0), socket, None);
-        tokio::spawn(worker.run(move |exchange| drop(tokio::spawn(exchange.answer(service.clone())))));
+        let parts = parts.remove(0);
+        let (mapped, share) = (parts.common.mapped, parts.share.clone());
+        let start = move |exchange: Exchange| exchange.start(service.clone(), mapped, share.clone());
+        tokio::spawn(Worker::new(parts, socket, None, start).run());
         Ok(server)
     }
 
@@ -261,13 +264,12 @@ where
             let front = tcp::Front::new(parts.common.clone(), parts.share.clone(), service.clone());
             tokio::task::spawn_local(front.accept(tokio::net::TcpListener::from_std(listener)?));
         }
-        let worker = Worker::new(parts, Box::new(UdpSocket::new(sockets.udp)?), Some(batching));
+        let (mapped, share) = (parts.common.mapped, parts.share.clone());
+        let start = move |exchange: Exchange| exchange.start(service.clone(), mapped, share.clone());
+        let worker = Worker::new(parts, Box::new(UdpSocket::new(sockets.udp)?), Some(batching), start);
         started();
-        // As a task the worker takes its turn with the requests. The future in `block_on` would not.
-        let start = move |exchange: super::exchange::Exchange| {
-            drop(tokio::task::spawn_local(exchange.answer(service.clone())))
-        };
-        if let Err(failure) = tokio::task::spawn_local(worker.run(start)).await {
+        // As a task the worker takes its turn with the service's tasks. The future in `block_on` would not.
+        if let Err(failure) = tokio::task::spawn_local(worker.run()).await {
             // The kernel would go on steering a share of all clients to a socket that no one reads.
             tracing::error!(%failure, "a worker has died, so the process must too");
             std::process::abort();

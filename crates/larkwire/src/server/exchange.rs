@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode, header};
@@ -13,7 +13,6 @@ use tower_service::Service;
 use super::admission::Share;
 use super::heads::Mapped;
 use super::memory::Hold;
-use super::request_queue::Lane;
 use super::{Allowance, Interim, Peer, Rejected, heads};
 use crate::driver::{Head, Receiver, Sender};
 use crate::{Body, BoxError};
@@ -24,65 +23,93 @@ pub(super) struct Exchange {
     pub(super) peer: Peer,
     /// Absent if the request has no body.
     pub(super) receiver: Option<Receiver>,
+    pub(super) responder: Responder,
+}
+
+/// What is left of an [`Exchange`] once the service has its request.
+pub(super) struct Responder {
     pub(super) sender: Sender,
     pub(super) hold: Hold,
-    pub(super) lane: Lane,
-    pub(super) mapped: Mapped,
-    pub(super) share: Arc<Share>,
+}
+
+/// A call to a service.
+enum Call<S, F> {
+    Made(F),
+    /// The service was not ready.
+    Due(Box<(S, Request<Body>)>),
 }
 
 impl Exchange {
-    /// Runs the service and sends its response, unless the client cancels first.
-    ///
-    /// The future works on `self` in place. An `async fn` would keep room for a second copy.
-    #[expect(clippy::manual_async_fn)]
-    pub(super) fn answer<S, B>(mut self, mut service: S) -> impl Future<Output = ()>
+    /// Calls the service now if it is ready, while the request is still in the cache. The future sends its response,
+    /// unless the client cancels first.
+    pub(super) fn start<S, B>(
+        self,
+        mut service: S,
+        mapped: Mapped,
+        share: Arc<Share>,
+    ) -> Option<impl Future<Output = ()> + use<S, B>>
     where
         S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>>,
         B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
     {
-        async move {
-            match unless_stopped(&self.sender, pin!(self.share.take_turn(self.lane))).await {
-                Some(true) => {}
-                Some(false) => return self.sender.reject(),
-                None => return,
+        let Self { head, peer, receiver, mut responder } = self;
+        let Ok(request) = responder.request(head, peer, receiver, mapped) else {
+            send_status(&mut responder.sender, StatusCode::BAD_REQUEST);
+            return None;
+        };
+        let is_head = request.method() == Method::HEAD;
+        let call = match service.poll_ready(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(ready) => {
+                succeeded(ready.map_err(Into::into)).map(|()| Call::Made(service.call(request)))?
             }
-            let ready = pin!(poll_fn(|cx| service.poll_ready(cx).map_err(Into::into)));
-            let Some(()) = unless_stopped(&self.sender, ready).await.and_then(succeeded) else { return };
-            let (is_head, response) = match self.request() {
-                Ok(request) => (request.method() == Method::HEAD, service.call(request)),
-                Err(_) => return send_status(&mut self.sender, StatusCode::BAD_REQUEST),
+            Poll::Pending => Call::Due(Box::new((service, request))),
+        };
+        Some(async move {
+            let Responder { sender, hold } = &mut responder;
+            let response = match call {
+                Call::Made(response) => response,
+                Call::Due(mut due) => {
+                    let ready = pin!(poll_fn(|cx| due.0.poll_ready(cx).map_err(Into::into)));
+                    let Some(()) = unless_stopped(sender, ready).await.and_then(succeeded) else { return };
+                    due.0.call(due.1)
+                }
             };
-            let body = (unless_stopped(&self.sender, pin!(response)).await)
+            // Many responses can be written between two visits to their connections, and each must see what the
+            // others took.
+            let settle = |sender: &Sender| hold.account().settle(&mut sender.session().0.lock().h3);
+            let body = (unless_stopped(sender, pin!(response)).await)
                 .and_then(|response| succeeded(response.map_err(Into::into)))
-                .map(|response| self.share.warn_if_shedding(response))
-                .and_then(|response| send_head(&mut self.sender, response, is_head));
+                .map(|response| share.warn_if_shedding(response))
+                .and_then(|response| send_head(sender, response, is_head));
             let Some(body) = body else { return };
             let mut body = pin!(body);
             poll_fn(|cx| {
-                self.settle();
-                let sent = self.sender.poll_body(cx, body.as_mut());
-                self.settle();
+                settle(sender);
+                let sent = sender.poll_body(cx, body.as_mut());
+                settle(sender);
                 sent
             })
             .await;
-        }
+        })
     }
+}
 
-    /// Many responses can be written between two visits to their connections, and each must see what the others took.
-    fn settle(&self) {
-        self.hold.account().settle(&mut self.sender.session().0.lock().h3);
-    }
-
-    fn request(&mut self) -> Result<Request<Body>, http::Error> {
-        let mut request = heads::request(std::mem::take(&mut self.head.fields), self.mapped)?;
+impl Responder {
+    fn request(
+        &self,
+        head: Head,
+        peer: Peer,
+        receiver: Option<Receiver>,
+        mapped: Mapped,
+    ) -> Result<Request<Body>, http::Error> {
+        let mut request = heads::request(head.fields, mapped)?;
         let (session, id) = self.sender.session();
         let extensions = request.extensions_mut();
-        extensions.insert(self.peer);
+        extensions.insert(peer);
         extensions.insert(Interim::http3(Arc::downgrade(session), id));
         extensions.insert(Allowance::new(&self.hold, Some((Arc::downgrade(session), id))));
         let length = request.headers().get(header::CONTENT_LENGTH);
-        let body = self.receiver.take().map(|receiver| receiver.into_body(length));
+        let body = receiver.map(|receiver| receiver.into_body(length));
         Ok(request.map(|()| body.unwrap_or_default()))
     }
 }

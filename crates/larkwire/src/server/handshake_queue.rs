@@ -19,8 +19,6 @@ const STALE: Duration = Duration::from_secs(3);
 /// One worker's waiting attempts.
 pub(super) struct HandshakeQueue {
     queue: VecDeque<(Instant, Incoming)>,
-    /// Connections whose handshake has begun and not ended.
-    pub(super) handshaking: usize,
     unproven_limit: usize,
 }
 
@@ -34,12 +32,18 @@ pub(super) enum Decision {
 impl HandshakeQueue {
     /// Forged attempts can hold at most an eighth of `memory`, at about half a mebibyte each.
     pub(super) fn new(memory: usize) -> Self {
-        Self { queue: VecDeque::new(), handshaking: 0, unproven_limit: UNPROVEN.min(memory >> 22) }
+        Self { queue: VecDeque::new(), unproven_limit: UNPROVEN.min(memory >> 22) }
     }
 
-    /// Queues an attempt, or says what to do with it at once.
-    pub(super) fn push(&mut self, now: Instant, incoming: Incoming, overloaded: bool) -> Option<Decision> {
-        let crowded = overloaded || self.queue.len() + self.handshaking >= self.unproven_limit;
+    /// Queues an attempt, or says what to do with it at once, while so many are `handshaking`.
+    pub(super) fn push(
+        &mut self,
+        now: Instant,
+        incoming: Incoming,
+        handshaking: usize,
+        overloaded: bool,
+    ) -> Option<Decision> {
+        let crowded = overloaded || self.queue.len() + handshaking >= self.unproven_limit;
         if crowded && !incoming.remote_address_validated() {
             return Some(Decision::Retry(incoming));
         }

@@ -22,7 +22,7 @@ pub(super) const DEFAULT_CONNECTION_LIMIT: usize = 128 * KIB * KIB;
 const LEAST_CONNECTION_LIMIT: usize = 2 * KIB * KIB;
 /// However short memory is, a connection keeps this much of each part but the bulk one.
 const LEAST_SEND_BUFFER: usize = 16 * KIB;
-const LEAST_RECEIVE_WINDOW: usize = 64 * KIB;
+const LEAST_RECEIVE_BUFFER: usize = 128 * KIB;
 const LEAST_INTERACTIVE: usize = 64 * KIB;
 /// A connection with an open request is pinged twice in this time, so one that is silent has no use for us.
 const SILENT: Duration = Duration::from_secs(10);
@@ -39,15 +39,17 @@ pub(super) struct Budget {
     leaving: AtomicUsize,
 }
 
-/// How full a [`Budget`] may get, in sixteenths.
+/// How full a [`Budget`] may get, in percent.
 #[derive(Clone, Copy)]
 pub(super) enum Level {
     /// Past this, a new connection needs a silent one to make way.
-    Connections = 12,
-    /// Shares reach their least here, and no request starts.
-    Requests = 14,
+    Connections = 70,
+    /// Shares reach their least here, and no bulk request starts.
+    Shares = 80,
     /// Past this, connections are closed. The rest covers what one of them can add before that is noticed.
-    Breach = 15,
+    Breach = 90,
+    /// So an interactive request finds room whatever other connections hold.
+    Interactive = 95,
 }
 
 /// What one connection holds of a [`Budget`].
@@ -121,16 +123,19 @@ impl Budget {
     }
 
     fn at(&self, level: Level) -> usize {
-        self.limit / 16 * level as usize
+        self.limit / 100 * level as usize
     }
 }
 
 impl Account {
     /// Charges `bytes` for a request, if they fit in its part of the connection's share.
     pub(super) fn reserve(self: &Arc<Self>, bytes: usize, interactive: bool) -> Option<Hold> {
-        let part = if interactive { LEAST_INTERACTIVE.max(self.share() / 4) } else { self.share() / 2 };
+        let (part, level) = match interactive {
+            true => (LEAST_INTERACTIVE.max(self.share() / 4), Level::Interactive),
+            false => (self.share() / 2, Level::Shares),
+        };
         let held = self.requests[usize::from(interactive)].load(Relaxed);
-        (held.saturating_add(bytes) <= part && self.budget.excess(Level::Requests, bytes) == 0)
+        (held.saturating_add(bytes) <= part && self.budget.excess(level, bytes) == 0)
             .then(|| self.count(bytes, interactive))
     }
 
@@ -145,7 +150,12 @@ impl Account {
     pub(super) fn settle(&self, h3: &mut Connection) {
         self.set_buffers(h3.buffered_bytes());
         let part = self.share() / 8;
-        h3.set_memory_limits(part.max(LEAST_SEND_BUFFER), part.max(LEAST_RECEIVE_WINDOW));
+        h3.set_memory_limits(part.max(LEAST_SEND_BUFFER), part.max(LEAST_RECEIVE_BUFFER));
+    }
+
+    /// How many more bytes may wait to be written, beyond those that the send buffer takes.
+    pub(super) fn room_to_queue(&self, h3: &Connection) -> usize {
+        (self.share() / 16).max(LEAST_SEND_BUFFER).saturating_sub(h3.queued_bytes())
     }
 
     /// All that the connection holds.
@@ -161,10 +171,6 @@ impl Account {
         self.budget.leaving.fetch_add(self.bytes(), Relaxed);
     }
 
-    pub(super) fn is_evicted(&self) -> bool {
-        self.leaving.load(Relaxed) > 0
-    }
-
     fn set_buffers(&self, bytes: usize) {
         let change = bytes.wrapping_sub(self.buffers.load(Relaxed));
         if change != 0 {
@@ -175,7 +181,7 @@ impl Account {
 
     /// The most that it may hold now.
     fn share(&self) -> usize {
-        let free = self.budget.at(Level::Requests).saturating_sub(self.budget.used());
+        let free = self.budget.at(Level::Shares).saturating_sub(self.budget.used());
         (free / 4).min(self.budget.connection_limit.saturating_sub(self.fixed))
     }
 }
@@ -277,7 +283,7 @@ mod tests {
         assert!(crowd[199].reserve(REQUEST_BYTES, false).is_none());
         assert!(crowd[199].reserve(REQUEST_BYTES, true).is_some());
         let _interactive: Vec<_> = crowd.iter().map(|account| reserve_all(account, true)).collect();
-        assert_eq!(budget.excess(Level::Requests, 0), 0);
+        assert_eq!(budget.excess(Level::Interactive, 0), 0);
     }
 
     #[test]

@@ -204,3 +204,31 @@ async fn in_a_full_budget_silent_connections_make_way_and_live_ones_stay() {
     }
     assert!((1..silent.len() as u64 / 4).contains(&site.server.stats().evicted_connections));
 }
+
+#[tokio::test(start_paused = true)]
+async fn when_all_peers_use_all_their_credit_the_largest_are_closed_and_the_budget_holds() {
+    let unread = handler(async |request: Request<Body>| match request.uri().path() {
+        "/modest" => Response::default(),
+        _ => (std::future::pending().await, request).0,
+    });
+    let site = Site::with(unread, |builder| builder.memory_budget(16 * MIB));
+    let (modest, mut greedy) = (site.connect().await, Vec::new());
+    while let Ok(phone) = site.try_connect().await {
+        greedy.push(phone);
+    }
+    let (feeds, bodies): (Vec<_>, Vec<_>) = (0..2 * greedy.len()).map(|_| fed_body()).unzip();
+    let _uploads: Vec<_> =
+        greedy.iter().cycle().zip(bodies).map(|(phone, body)| tokio::spawn(phone.send(post(body)))).collect();
+    sleep(SECOND).await;
+    for feed in &feeds {
+        // The last ones found the budget full, and were rejected.
+        feed.try_send(Ok(Frame::data(vec![0; MIB].into()))).ok();
+    }
+    for _ in 0..3000 {
+        sleep(Duration::from_millis(1)).await;
+        let stats = site.server.stats();
+        assert!(stats.memory_reserved + stats.memory_lent <= stats.memory_budget, "{stats:?}");
+    }
+    assert!((1..greedy.len() as u64).contains(&site.server.stats().evicted_connections));
+    fetch(&modest, get("/modest")).await.unwrap();
+}

@@ -8,22 +8,30 @@ use crate::config::Config;
 use crate::quic;
 
 /// QUIC's and TLS's state for a connection that has been busy, as a counting allocator sees it.
-const CONNECTION_STATE_BYTES: usize = 96 * 1024;
+const CONNECTION_STATE_BYTES: usize = 48 * 1024;
+/// The control stream and the two of QPACK, from each end.
+const CRITICAL_STREAMS: usize = 6;
 
 impl Connection {
     /// What it holds now beyond an idle connection's state: open streams, header blocks that wait, and data that
     /// is unread, unsent or unacknowledged.
     pub fn buffered_bytes(&self) -> usize {
         let quic = self.quic.memory();
-        quic.streams * quic::STREAM_STATE_BYTES + self.held + self.queued + quic.unacked + quic.unread
+        // A peer can cut its data into fragments that take nearly twice their size.
+        let data = self.held + self.queued + quic.unacked + 2 * quic.unread;
+        data + quic.streams.saturating_sub(CRITICAL_STREAMS) * quic::STREAM_STATE_BYTES
     }
 
-    /// Keeps the send buffer and the receive window within these, as well as within the configuration.
+    /// Lets data for sending and unread data take so much memory each, within any lower limit that is configured.
     /// What is already written, or already granted to the peer, stays.
     pub fn set_memory_limits(&mut self, send: usize, receive: usize) {
         let quic = &self.config.quic;
+        let configured = match quic.receive_limit {
+            0 => u32::MAX,
+            limit => limit.max(quic.connection_window),
+        };
         self.quic.set_send_buffer(send.min(quic.send_buffer as usize));
-        self.quic.set_receive_limit(receive.min(quic.connection_window.max(quic.receive_limit) as usize));
+        self.quic.set_receive_limit((receive / 2).min(configured as usize));
     }
 
     /// Since when the peer has sent nothing, or acknowledged nothing that it should have.
@@ -37,6 +45,8 @@ impl Config {
     /// The most memory that one connection takes to receive: its own state and that of every stream that
     /// the peer may open, the header table, header blocks that are partial or blocked, unread bodies, and
     /// instructions that the peer will not take.
+    ///
+    /// [`Connection::set_memory_limits`] can allow more unread data, but no more header blocks.
     pub fn decoder_memory_bound(&self) -> usize {
         CONNECTION_STATE_BYTES
             + quic::STREAM_STATE_BYTES * self.quic.bidi_streams as usize

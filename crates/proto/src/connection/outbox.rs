@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crate::quic::{Quic, StreamId};
 
 /// A tail up to this size is copied, so that it does not keep its whole chunk in memory while it waits.
-const SHORT_TAIL_BYTES: usize = 2048;
+const SHORT_TAIL_BYTES: usize = 16 * 1024;
 
 /// The unwritten tail of a stream. It is empty, and takes no memory, unless flow control is holding it up.
 #[derive(Debug, Default)]

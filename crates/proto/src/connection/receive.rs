@@ -329,12 +329,14 @@ impl Connection {
         Ok(Recv::Failed(failure))
     }
 
-    /// Whether a partial block must make way. Were such blocks to fill the window, none could complete.
+    /// Whether a block that waits must make way. Were partial ones to fill the first window, none might complete.
+    /// Blocked ones may fill it, and get no more however far it grows.
     fn crowds_the_window(&mut self, id: StreamId) -> bool {
-        let partial = self.request(id).inbound.frames.held();
-        let limit =
-            (self.config.quic.connection_window as usize / 4 * 3).max(self.config.headers.section_bytes);
-        partial > 0 && self.held > limit
+        let window = self.config.quic.connection_window as usize;
+        let inbound = &self.request(id).inbound;
+        let (waits, limit) =
+            (inbound.held() > 0, if inbound.blocked.is_some() { window } else { window / 4 * 3 });
+        waits && self.held > limit.max(self.config.headers.section_bytes)
     }
 
     fn unexpected(&self, kind: u64) -> Stop {

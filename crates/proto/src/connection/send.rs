@@ -156,9 +156,7 @@ impl Connection {
         if chunk.is_empty() {
             self.write(now, id, &mut [], next);
         } else {
-            let mut header = Vec::with_capacity(9);
-            frame::put_header(&mut header, frame::DATA, chunk.len());
-            self.write(now, id, &mut [header.into(), chunk], next);
+            self.write(now, id, &mut [frame::start(frame::DATA, chunk.len(), &[]), chunk], next);
         }
         Ok(())
     }
@@ -227,10 +225,7 @@ impl Connection {
         }
         self.ours.send_inserts(&mut self.quic, inserts);
 
-        let mut frame = Vec::with_capacity(block.len() + 5);
-        frame::put_header(&mut frame, frame::HEADERS, block.len());
-        frame.extend_from_slice(&block);
-        (frame.into(), sizes)
+        (frame::start(frame::HEADERS, block.len(), &block), sizes)
     }
 
     fn write(&mut self, now: Instant, id: StreamId, chunks: &mut [Bytes], next: Phase) {

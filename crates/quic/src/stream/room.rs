@@ -220,6 +220,10 @@ impl Streams {
         {
             return false;
         }
+        if stream.first_place().order >= stream.turn_bytes() {
+            // Long messages take turns, so its first is never far off. Kept out, it could time out unsent.
+            return false;
+        }
         let mut bytes = 0;
         self.schedule.queue.ahead_of(id, stream.rank.level, stream.first_place()).any(|other| {
             bytes += self.table.send(other).map_or(0, |other| other.buffer.queued());

@@ -1,30 +1,26 @@
 //! The queue in which requests wait when a worker has more to do than time to do it.
 //!
-//! A *round* is one pass through the worker's runnable tasks, and only so many requests may start in each. An idle
-//! worker's rounds are so short that no one notices. A saturated one starts requests exactly as fast as it
-//! finishes them, so there is no capacity to estimate, and what has started is never slowed by what has not.
+//! A *round* is one turn of the worker, and only so many requests may start in each. An idle worker's rounds are
+//! so short that no one notices. A saturated one starts requests exactly as fast as it finishes them, so there is
+//! no capacity to estimate, and what has started is never slowed by what has not. Only the worker's own time
+//! counts here: a request that waits for a backend or for a slow link has started, and is never shed.
 //!
 //! Packets go first, then interactive requests, then bulk ones. A packet that is left in the socket looks lost
 //! to both ends, and their repair then multiplies the load. A request in this queue has been acknowledged, and
 //! costs nothing more.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
-
-use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
 
 use crate::driver;
 
 /// Rounds are kept short, since an interactive request takes about three.
-const BULK_STARTS: usize = 64;
-/// An overwhelmed worker trades some of that wait for throughput: most bursts then start in one round, and share
-/// one visit to their connection.
-const OVERWHELMED_BULK_STARTS: usize = 128;
+const BULK_STARTS: usize = 128;
 /// So few that an app whose bulk requests all come singly still makes a queue, and is shed.
-const SCOUT_STARTS: usize = 8;
+const PROBE_STARTS: usize = 8;
 const INTERACTIVE_STARTS: usize = 512;
-/// After a turn that found this many packets, the next round starts no bulk request.
-const BEHIND_PACKETS: usize = 512;
+/// A round that begins with this many packets starts no bulk request.
+const BEHIND_PACKETS: usize = 1024;
 /// Every burst is let in while the wait is under this. Bursts that meet by chance do not make so long a queue
 /// unless the worker is within a few percent of its peak.
 const LONG_WAIT: Duration = Duration::from_millis(400);
@@ -47,17 +43,28 @@ const HOPELESS: f32 = 0.05;
 const BULK_PATIENCE: Duration = Duration::from_secs(2);
 const INTERACTIVE_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Waits end on a grid this coarse, so that a burst is turned away in one packet.
-const GRID: Duration = Duration::from_millis(250);
-
-/// One worker's queue. Another thread takes its lock only to read the lag.
-pub(super) struct RequestQueue {
-    interactive: Semaphore,
-    scouts: Semaphore,
-    bulk: Semaphore,
-    someone_waits: Notify,
-    load: Mutex<Load>,
-    epoch: Instant,
+/// One worker's waiting requests.
+pub(super) struct RequestQueue<T> {
+    /// Bulk, and interactive.
+    lines: [VecDeque<Waiting<T>>; 2],
+    /// How many more of each [`Class`] may start in this round.
+    starts: [usize; 3],
+    /// When the queue was last empty, unless it is now.
+    formed: Option<Instant>,
+    /// How long the last request to leave had waited.
+    lag: Duration,
+    /// How long the last bulk request to leave had waited for each one ahead of it.
+    pace: Duration,
+    /// How many packets this round began with.
+    packets: usize,
+    shed_at: Option<Instant>,
+    overwhelmed_at: Option<Instant>,
+    /// The share of recent bursts that were turned away.
+    refused_share: f32,
+    /// Chances add up here, which spaces the bursts that get in more evenly than dice would.
+    luck: f32,
+    /// How many requests were expected to follow those let in, and when that was.
+    promised: Option<(f32, Instant)>,
 }
 
 /// Where a bulk request stands in its connection's burst.
@@ -69,168 +76,161 @@ pub(super) enum Part {
 }
 
 /// Where a request waits.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Lane {
-    Interactive,
-    /// The first bulk request of a burst, which passes the others if it can. The rest may be waiting in the phone
-    /// for its answer, and until they come the queue seems to have room for more bursts.
-    Scout,
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Class {
     Bulk,
+    Interactive,
+    /// The first bulk request of a burst, which passes the others if it can. The rest may be waiting in the client
+    /// for its answer, and until they come the queue seems to have room for more bursts.
+    Probe,
 }
 
-#[derive(Default)]
-struct Load {
-    /// When the queue was last empty, unless it is now.
-    formed: Option<Instant>,
-    waiting: u32,
-    /// How long the last request to leave had waited.
-    lag: Duration,
-    /// How long the last bulk request to leave had waited for each one ahead of it.
-    pace: Duration,
-    /// How many packets the last turn found, and the most that any turn of this round did.
-    packets: usize,
-    most_packets: usize,
-    shed_at: Option<Instant>,
-    overwhelmed_at: Option<Instant>,
-    /// The share of recent bursts that were turned away.
-    refused_share: f32,
-    /// Chances add up here, which spaces the bursts that get in more evenly than dice would.
-    luck: f32,
-    /// How many requests were expected to follow those let in, and when that was.
-    promised: Option<(f32, Instant)>,
+/// How a wait ends.
+#[derive(Debug, PartialEq)]
+pub(super) enum Turn<T> {
+    Start(T),
+    Shed { request: T, interactive: bool },
 }
 
-/// Counts one request as waiting, until it starts, gives up or is cancelled.
-struct Place<'a> {
-    load: &'a Mutex<Load>,
-    number: u32,
+struct Waiting<T> {
+    request: T,
+    since: Instant,
+    /// How many were in the queue once it had joined.
+    place: usize,
 }
 
-impl RequestQueue {
+impl<T> RequestQueue<T> {
     pub(super) fn new() -> Self {
-        let [interactive, scouts, bulk] = [INTERACTIVE_STARTS, SCOUT_STARTS, BULK_STARTS].map(Semaphore::new);
         Self {
-            interactive,
-            scouts,
-            bulk,
-            someone_waits: Notify::new(),
-            load: Mutex::default(),
-            epoch: driver::now(),
+            lines: Default::default(),
+            starts: [BULK_STARTS, INTERACTIVE_STARTS, PROBE_STARTS],
+            formed: None,
+            lag: Duration::ZERO,
+            pace: Duration::ZERO,
+            packets: 0,
+            shed_at: None,
+            overwhelmed_at: None,
+            refused_share: 0.0,
+            luck: 0.0,
+            promised: None,
         }
     }
 
-    /// Whether a bulk request may join. If not, it is turned away as it arrives, which needs no task or timer.
-    pub(super) fn lets_in(&self, now: Instant, part: Part) -> bool {
-        let mut load = self.load.lock();
-        let is_shedding = is_recent(load.shed_at, now);
-        if !is_shedding && !load.has_stood(now, PEAK) {
-            load.refused_share = 0.0;
+    /// Whether a bulk request may join. If not, it is turned away as it arrives.
+    pub(super) fn lets_in(&mut self, now: Instant, part: Part) -> bool {
+        let is_shedding = is_recent(self.shed_at, now);
+        if !is_shedding && !self.has_stood(now, PEAK) {
+            self.refused_share = 0.0;
             return true;
         }
-        let has_room = load.packets < driver::DATAGRAMS_PER_TURN && load.pace * load.waiting < BULK_PATIENCE;
+        let has_room =
+            self.packets < driver::DATAGRAMS_PER_TURN && self.pace * (self.len() as u32) < BULK_PATIENCE;
         let chance = match part {
             _ if !has_room => 0.0,
-            Part::First => load.chance(now),
+            Part::First => self.chance(now),
             Part::Rest => return true,
         };
-        let luck = load.luck + chance;
-        load.luck = luck.fract();
+        let luck = self.luck + chance;
+        self.luck = luck.fract();
         let lets_in = luck >= 1.0;
         if part == Part::First {
-            load.refused_share += (1.0 - chance - load.refused_share) / RECENT_BURSTS;
+            self.refused_share += (1.0 - chance - self.refused_share) / RECENT_BURSTS;
         }
         if !lets_in {
-            load.on_shed(now, chance);
+            self.on_shed(now, chance);
         } else if is_shedding && part == Part::First {
-            load.promised = Some((load.promised(now) + FOLLOWERS, now));
+            self.promised = Some((self.promised(now) + FOLLOWERS, now));
         }
         lets_in
     }
 
-    /// Waits for a request's turn to start, and says whether it came in time.
-    pub(super) async fn wait(&self, lane: Lane) -> bool {
-        if lane == Lane::Scout && self.scouts.forget_permits(1) == 1 {
-            return true;
+    /// Whether a request may start at once. If not, it has to [join](Self::join).
+    pub(super) fn try_start(&mut self, class: Class) -> bool {
+        match class {
+            Class::Probe => self.spend(class) || self.try_start(Class::Bulk),
+            _ => self.lines[class as usize].is_empty() && self.spend(class),
         }
-        let interactive = lane == Lane::Interactive;
-        let starts = if interactive { &self.interactive } else { &self.bulk };
-        // Boxed, so that only those who wait pay for the timer's size.
-        starts.forget_permits(1) == 1 || Box::pin(self.wait_in_line(starts, interactive)).await
     }
 
-    /// The worker has found `count` packets in its socket.
-    pub(super) fn on_packets(&self, count: usize) {
-        let mut load = self.load.lock();
-        (load.packets, load.most_packets) = (count, load.most_packets.max(count));
+    /// Keeps a request until it comes out of [`Self::next`].
+    pub(super) fn join(&mut self, now: Instant, class: Class, request: T) {
+        self.formed.get_or_insert(now);
+        let waiting = Waiting { request, since: now, place: self.len() + 1 };
+        self.lines[usize::from(class == Class::Interactive)].push_back(waiting);
+    }
+
+    /// Begins a round, given how many packets the worker has just had to take from its socket.
+    pub(super) fn begin_round(&mut self, packets: usize) {
+        if self.is_empty() && self.formed.take().is_some() {
+            (self.lag, self.pace, self.lines) = Default::default();
+        }
+        self.packets = packets;
+        self.starts = match packets {
+            BEHIND_PACKETS.. => [0, INTERACTIVE_STARTS, 0],
+            _ => [BULK_STARTS, INTERACTIVE_STARTS, PROBE_STARTS],
+        };
+    }
+
+    /// The next request whose wait ends in this round.
+    pub(super) fn next(&mut self, now: Instant) -> Option<Turn<T>> {
+        for (class, patience) in [(Class::Interactive, INTERACTIVE_PATIENCE), (Class::Bulk, BULK_PATIENCE)] {
+            let Some(first) = self.lines[class as usize].front() else { continue };
+            let lag = now.saturating_duration_since(first.since);
+            if lag < patience && !self.spend(class) {
+                continue;
+            }
+            let Waiting { request, place, .. } = self.lines[class as usize].pop_front()?;
+            self.lag = lag;
+            if class == Class::Bulk {
+                // Requests start a round's worth at a time, so even the first in line waits for that many.
+                self.pace = lag / place.next_multiple_of(BULK_STARTS) as u32;
+            }
+            if lag < patience {
+                return Some(Turn::Start(request));
+            }
+            self.on_shed(now, 0.0);
+            return Some(Turn::Shed { request, interactive: class == Class::Interactive });
+        }
+        None
+    }
+
+    /// Whether it needs another round, if only to find itself empty.
+    pub(super) fn is_busy(&self) -> bool {
+        self.formed.is_some()
     }
 
     /// Whether the worker has just been turning away most new bursts.
     pub(super) fn is_overwhelmed(&self, now: Instant) -> bool {
-        is_recent(self.load.lock().overwhelmed_at, now)
+        is_recent(self.overwhelmed_at, now)
     }
 
     /// Whether the worker is overwhelmed, or late with its packets for longer than a burst explains. A queue of
     /// requests, or a little shedding, delays no packet, and is no reason to leave rides without repair.
     pub(super) fn is_strained(&self, now: Instant) -> bool {
-        let load = self.load.lock();
-        is_recent(load.overwhelmed_at, now) || (load.packets >= BEHIND_PACKETS && load.has_stood(now, STRAIN))
+        self.is_overwhelmed(now) || (self.packets >= BEHIND_PACKETS && self.has_stood(now, STRAIN))
     }
 
     /// How long the last request to leave the queue had waited, or zero if there is no queue.
     pub(super) fn lag(&self) -> Duration {
-        self.load.lock().lag
+        self.lag
     }
 
-    /// Starts each round, for ever. It has to be a task on the worker's runtime, to queue as requests do.
-    pub(super) async fn keep(&self) {
-        loop {
-            self.someone_waits.notified().await;
-            self.load.lock().formed = Some(driver::now());
-            let mut cleared = false;
-            while !cleared {
-                // The runtime polls the sockets before this returns.
-                tokio::task::yield_now().await;
-                let behind = std::mem::take(&mut self.load.lock().most_packets) >= BEHIND_PACKETS;
-                let (scouts, bulk) = match behind {
-                    true => (0, 0),
-                    false if self.is_overwhelmed(driver::now()) => (SCOUT_STARTS, OVERWHELMED_BULK_STARTS),
-                    false => (SCOUT_STARTS, BULK_STARTS),
-                };
-                refill(&self.scouts, scouts);
-                cleared = refill(&self.interactive, INTERACTIVE_STARTS) && refill(&self.bulk, bulk);
-            }
-            tokio::task::yield_now().await;
-            let mut load = self.load.lock();
-            (load.formed, load.lag, load.pace) = Default::default();
-        }
+    fn len(&self) -> usize {
+        self.lines.iter().map(VecDeque::len).sum()
     }
 
-    async fn wait_in_line(&self, starts: &Semaphore, interactive: bool) -> bool {
-        let place = Place::new(&self.load);
-        self.someone_waits.notify_one();
-        let since = driver::now();
-        let patience = if interactive { INTERACTIVE_PATIENCE } else { BULK_PATIENCE };
-        let patience =
-            patience - Duration::from_nanos(((since - self.epoch).as_nanos() % GRID.as_nanos()) as u64);
-        let turn = tokio::time::timeout(patience, starts.acquire()).await;
-        let came = turn.is_ok_and(|permit| permit.map(|permit| permit.forget()).is_ok());
-        let (now, mut load) = (driver::now(), self.load.lock());
-        if !came {
-            load.on_shed(now, 0.0);
-        }
-        load.lag = now - since;
-        if !interactive {
-            // Requests start a round's worth at a time, so even the first in line waits for that many.
-            load.pace = load.lag / place.number.next_multiple_of(BULK_STARTS as u32);
-        }
-        came
+    fn is_empty(&self) -> bool {
+        self.len() == 0
     }
-}
 
-impl Load {
+    fn spend(&mut self, class: Class) -> bool {
+        let starts = &mut self.starts[class as usize];
+        starts.checked_sub(1).map(|left| *starts = left).is_some()
+    }
+
     /// The chance that a new burst is let in.
     fn chance(&self, now: Instant) -> f32 {
-        let wait = self.pace.mul_f32(self.waiting as f32 + self.promised(now));
+        let wait = self.pace.mul_f32(self.len() as f32 + self.promised(now));
         (-wait.saturating_sub(LONG_WAIT).div_duration_f32(HALVING)).exp2()
     }
 
@@ -252,26 +252,6 @@ impl Load {
 
 fn is_recent(time: Option<Instant>, now: Instant) -> bool {
     time.is_some_and(|time| now < time + AFTERMATH)
-}
-
-/// Lets `count` requests start, and says whether that was more than were waiting.
-fn refill(starts: &Semaphore, count: usize) -> bool {
-    starts.add_permits(count.saturating_sub(starts.available_permits()));
-    starts.available_permits() > 0
-}
-
-impl<'a> Place<'a> {
-    fn new(load: &'a Mutex<Load>) -> Self {
-        let waiting = &mut load.lock().waiting;
-        *waiting += 1;
-        Self { load, number: *waiting }
-    }
-}
-
-impl Drop for Place<'_> {
-    fn drop(&mut self) {
-        self.load.lock().waiting -= 1;
-    }
 }
 
 #[cfg(test)]

@@ -23,7 +23,7 @@ use super::{Front, rewrite};
 use crate::payment::{self, Verdict};
 use crate::server::admission::Standing;
 use crate::server::memory::{Account, Hold};
-use crate::server::request_queue::Lane;
+use crate::server::request_queue::Class;
 use crate::server::{Allowance, Peer, heads};
 use crate::{Body, BoxError, driver};
 
@@ -45,7 +45,7 @@ pub(super) struct Client<S> {
 /// A request's memory, and its count as running.
 pub(super) struct Admission {
     hold: Hold,
-    lane: Lane,
+    class: Class,
     _presence: watch::Receiver<()>,
 }
 
@@ -71,9 +71,9 @@ impl<S> Client<S> {
             .interactive()
             .unwrap_or(!request.method().is_safe());
         let bytes = REQUEST_BYTES + request.headers().len() * FIELD_BYTES + window;
-        let (hold, lane) =
+        let (hold, class) =
             self.standing.borrow_mut().admit(&self.front.share, driver::now(), bytes, interactive)?;
-        Some(Rc::new(Admission { hold, lane, _presence: self.running.subscribe() }))
+        Some(Rc::new(Admission { hold, class, _presence: self.running.subscribe() }))
     }
 
     pub(super) async fn answer<B>(
@@ -86,7 +86,7 @@ impl<S> Client<S> {
     {
         let alt_svc = alt_svc(&request);
         let mut response = if let Some(admission) = admission
-            && self.front.share.take_turn(admission.lane).await
+            && self.front.share.take_turn(admission.class).await
         {
             rewrite::restore(&mut request);
             request.extensions_mut().insert(self.peer);

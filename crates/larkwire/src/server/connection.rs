@@ -6,9 +6,9 @@ use std::time::Instant;
 use larkwire_proto::{Field, StreamId};
 
 use super::admission::{Share, Standing};
-use super::exchange::Exchange;
-use super::heads::Mapped;
+use super::exchange::{Exchange, Responder};
 use super::memory::Account;
+use super::request_queue::Class;
 use super::{Peer, Protocol};
 use crate::driver::{Head, Receiver, Sender, Session, State};
 
@@ -17,46 +17,42 @@ const REQUEST_BYTES: usize = 4096;
 /// A service may read a body of this size whole.
 const UPLOAD_BYTES: usize = 4096;
 
-pub(super) struct Phone {
+pub(super) struct Connection {
     pub(super) session: Arc<Session>,
     pub(super) handshaking: bool,
     pub(super) standing: Standing,
-    mapped: Mapped,
 }
 
-impl Phone {
-    pub(super) fn new(session: Arc<Session>, account: Arc<Account>, mapped: Mapped, now: Instant) -> Self {
+impl Connection {
+    pub(super) fn new(session: Arc<Session>, account: Arc<Account>, now: Instant) -> Self {
         session.lock().h3.decode_on_demand();
-        Self { session, handshaking: true, mapped, standing: Standing::new(account, now) }
+        Self { session, handshaking: true, standing: Standing::new(account, now) }
     }
 
-    /// Starts a request, or rejects it as not processed.
+    /// Finds the memory for a request and its place in the queue, or rejects it as not processed.
     pub(super) fn admit(
         &mut self,
-        share: &Arc<Share>,
+        share: &Share,
         state: &mut State,
         now: Instant,
         id: StreamId,
         head: Head,
-    ) -> Option<Exchange> {
+    ) -> Option<(Exchange, Class)> {
         let admitted = self.standing.admit(share, now, cost(&head), head.interactive);
-        let Some((hold, lane)) = admitted else {
+        let Some((hold, class)) = admitted else {
             if let Some(until) = self.standing.refuses_bulk_until() {
                 state.h3.refuse_bulk_until(until);
             }
             state.h3.reject(id);
             return None;
         };
-        Some(Exchange {
+        let exchange = Exchange {
             peer: Peer::new(state.h3.quic().remote_address(), Protocol::Http3),
             receiver: (!head.end).then(|| Receiver::new(&self.session, state, id)),
-            sender: Sender::new(&self.session, state, id),
+            responder: Responder { sender: Sender::new(&self.session, state, id), hold },
             head,
-            hold,
-            lane,
-            mapped: self.mapped,
-            share: share.clone(),
-        })
+        };
+        Some((exchange, class))
     }
 }
 
