@@ -189,7 +189,16 @@ impl Lines {
 
     fn push_address(&mut self, name: &[u8], address: IpAddr) {
         self.begin_with(name);
-        write!(self.text, "{address}\r\n").expect("a vector takes any bytes");
+        match address {
+            // `fmt` would take longer than all of the other lines.
+            IpAddr::V4(address) => {
+                for (octet, end) in address.octets().into_iter().zip([".", ".", ".", "\r\n"]) {
+                    self.text.extend_from_slice(itoa::Buffer::new().format(octet).as_bytes());
+                    self.text.extend_from_slice(end.as_bytes());
+                }
+            }
+            IpAddr::V6(address) => write!(self.text, "{address}\r\n").expect("a vector takes any bytes"),
+        }
     }
 
     fn begin_with(&mut self, name: &[u8]) {

@@ -3,6 +3,7 @@
 //! Fields that cross keep their order, and their bytes less any whitespace around a value. Where they pass
 //! through a [`HeaderMap`] the repeats of a name move up behind the first, which RFC 9110 section 5.3 allows.
 
+use std::cell::RefCell;
 use std::time::SystemTime;
 
 use http::header::{ACCEPT, CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, DATE, TE, TRANSFER_ENCODING, UPGRADE};
@@ -74,8 +75,20 @@ pub(crate) fn clean_response(response: &mut Response<()>) -> Removed {
 
 /// Gives a response the time now, unless it has a date (RFC 9110 section 6.6.1).
 pub(crate) fn date(headers: &mut HeaderMap) {
-    let now = || HeaderValue::try_from(httpdate::fmt_http_date(SystemTime::now())).expect("a date is ASCII");
-    headers.entry(DATE).or_insert_with(now);
+    thread_local! {
+        static LATEST: RefCell<(u64, HeaderValue)> = const { RefCell::new((0, HeaderValue::from_static(""))) };
+    }
+    if headers.contains_key(DATE) {
+        return;
+    }
+    let now = SystemTime::now();
+    let second = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs() + 1;
+    LATEST.with_borrow_mut(|(spelt_at, date)| {
+        if std::mem::replace(spelt_at, second) != second {
+            *date = HeaderValue::try_from(httpdate::fmt_http_date(now)).expect("a date is ASCII");
+        }
+        headers.insert(DATE, date.clone());
+    });
 }
 
 /// The one use of `te` that crosses the edge (RFC 9114 section 4.2). gRPC servers insist on it.
@@ -177,7 +190,11 @@ fn is_the_edges_to_say(name: &[u8]) -> bool {
     }
     // CGI and its heirs read an underscore as a hyphen.
     let hyphenate = |&byte: &u8| if byte == b'_' { b'-' } else { byte };
-    if name.contains(&b'_') { listed(&name.iter().map(hyphenate).collect::<Vec<_>>()) } else { listed(name) }
+    if name.iter().fold(false, |any, &byte| any | (byte == b'_')) {
+        listed(&name.iter().map(hyphenate).collect::<Vec<_>>())
+    } else {
+        listed(name)
+    }
 }
 
 fn is_the_edges_to_answer(name: &[u8]) -> bool {

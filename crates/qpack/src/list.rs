@@ -1,5 +1,7 @@
 //! A header list that is being decoded.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 
 use crate::field::ENTRY_OVERHEAD;
@@ -27,13 +29,19 @@ enum Place {
     Value(usize),
 }
 
-/// Enough that the text seldom has to grow.
-const USUAL_TEXT_BYTES: usize = 2048;
+/// The most of each buffer that is kept for the next list.
+const KEPT_BYTES: usize = 4096;
+
+thread_local! {
+    /// The last list's `text` and `parts`, which are still in the cache.
+    static SPARE: Cell<(Vec<u8>, Vec<(Place, usize)>)> = const { Cell::new((Vec::new(), Vec::new())) };
+}
 
 impl List {
     /// A list whose size may reach `room`.
     pub(crate) fn new(room: usize) -> Self {
-        Self { fields: Vec::new(), text: Vec::with_capacity(USUAL_TEXT_BYTES), parts: Vec::new(), room }
+        let (text, parts) = SPARE.take();
+        Self { fields: Vec::new(), text, parts, room }
     }
 
     pub(crate) fn reserve(&mut self, fields: usize) {
@@ -70,12 +78,16 @@ impl List {
 
     pub(crate) fn finish(mut self) -> Vec<Field> {
         let mut text = Bytes::copy_from_slice(&self.text);
-        for (place, len) in self.parts {
+        for (place, len) in self.parts.drain(..) {
             match place {
                 Place::Name(at) => self.fields[at].name = text.split_to(len),
                 Place::Value(at) => self.fields[at].value = text.split_to(len),
             }
         }
+        self.text.clear();
+        self.text.shrink_to(KEPT_BYTES);
+        self.parts.shrink_to(KEPT_BYTES / size_of::<(Place, usize)>());
+        SPARE.set((self.text, self.parts));
         self.fields
     }
 

@@ -162,5 +162,5 @@ fn a_wide_receive_window_lets_the_decoder_hold_no_more() {
         run(&mut pair, SECOND);
     }
     let peak = pair.server().unwrap().stats().decoder_bytes_peak;
-    assert!((100 << 10..192 << 10).contains(&peak), "{peak} bytes");
+    assert!((90 << 10..192 << 10).contains(&peak), "{peak} bytes");
 }

@@ -51,7 +51,7 @@ fn a_broken_control_stream_closes_the_connection() {
         ("a priority for no request", after_settings(&[frame(0xf0700, b"\x02u=1")]), Code::ID_ERROR),
         (
             "a priority past the stream limit",
-            after_settings(&[frame(0xf0700, &varints(&[4000]))]),
+            after_settings(&[frame(0xf0700, &varints(&[8000]))]),
             Code::ID_ERROR,
         ),
         ("a push stream", vec![1], Code::STREAM_CREATION_ERROR),

@@ -17,9 +17,6 @@ impl Outbox {
     /// Writes `chunks` behind what is waiting, and keeps what does not fit. Says whether any byte went out.
     pub(super) fn send(&mut self, quic: &mut Quic, id: StreamId, mut chunks: &mut [Bytes]) -> bool {
         let progress = self.0.is_empty() && write(quic, id, &mut chunks);
-        if let Some(tail) = chunks.first_mut().filter(|tail| progress && tail.len() <= SHORT_TAIL_BYTES) {
-            *tail = Bytes::copy_from_slice(tail);
-        }
         self.0.extend(chunks.iter_mut().map(std::mem::take).filter(|chunk| !chunk.is_empty()));
         progress
     }
@@ -59,6 +56,9 @@ fn write(quic: &mut Quic, id: StreamId, chunks: &mut &mut [Bytes]) -> bool {
     let mut progress = false;
     while !chunks.is_empty() && quic.write(id, chunks).is_ok() {
         progress = true;
+    }
+    if let Some(tail) = chunks.first_mut().filter(|tail| progress && tail.len() <= SHORT_TAIL_BYTES) {
+        *tail = Bytes::copy_from_slice(tail);
     }
     progress
 }

@@ -186,12 +186,8 @@ impl Connection {
         self.requests.get(&id).is_some_and(|request| request.outbound.phase == Phase::Head)
     }
 
-    /// Hands new room to the streams that were waiting for it, the most urgent first.
-    pub(super) fn resume_sending(&mut self, now: Instant, mut writable: Vec<StreamId>) {
-        writable.sort_by_cached_key(|id| {
-            let rank = |r: &Request| (r.priority.urgency.unwrap_or(3), r.outbound.outbox.len());
-            (self.requests.get(id).map(|request| rank(request)), *id)
-        });
+    /// Hands new room to the streams that were waiting for it, in the order in which QUIC woke them.
+    pub(super) fn resume_sending(&mut self, now: Instant, writable: Vec<StreamId>) {
         for id in writable {
             let Some(request) = self.requests.get_mut(&id) else { continue };
             let outbound = &mut request.outbound;

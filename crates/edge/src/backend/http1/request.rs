@@ -1,5 +1,6 @@
 //! Writes a request in HTTP/1.1. The framing is always the edge's own, and the body is held to it.
 
+use std::cell::Cell;
 use std::io::Write;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -22,6 +23,11 @@ const NO_TRAILERS: [HeaderName; 6] = [AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYP
 /// What a connection's allowance lets a streamed upload hold.
 const PACKET_BYTES: usize = 1200;
 const TUNNEL_BYTES: usize = 16 * 1024;
+
+thread_local! {
+    /// Most requests are written at once, so one empty buffer serves them all and stays in the cache.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// What is left to write of a request.
 pub(super) struct Writer {
@@ -59,7 +65,8 @@ impl Writer {
         let host = head.uri.authority().map_or("", Authority::as_str);
         let whole = body.as_bytes().map(Bytes::len);
         let room = target.len() + host.len() + head.text().len() + whole.unwrap_or(0).min(SMALL_BODY_BYTES);
-        let mut out = Vec::with_capacity(room + 96);
+        let mut out = SPARE.take();
+        out.reserve_exact(room + 96);
         // RFC 9112 section 3.2.1
         let space: &[u8] = if target.starts_with(b"/") { b" " } else { b" /" };
         let mut put = |parts: &[&[u8]]| parts.iter().for_each(|part| out.extend_from_slice(part));
@@ -116,7 +123,11 @@ impl Writer {
         loop {
             self.gather(cx).map_err(WriteError::Body)?;
             if self.out.is_empty() {
-                self.out = Vec::new();
+                SPARE.set(
+                    Some(std::mem::take(&mut self.out))
+                        .filter(|it| it.capacity() <= SMALL_BODY_BYTES)
+                        .unwrap_or_default(),
+                );
                 ready!(socket.poll_flush(cx)).map_err(|_| WriteError::Socket)?;
                 return if self.body.is_none() { Poll::Ready(Ok(())) } else { Poll::Pending };
             }
