@@ -22,6 +22,9 @@ pub(crate) struct Receiver {
 /// Writes our message. Dropped early, it resets the stream, so the peer never takes a part for the whole.
 pub(crate) struct Sender {
     stream: Stream,
+    /// The body is asked once whether or not there is room. What came with a response's head is held anyway, and
+    /// counts against the connection only once it has been written.
+    is_eager: bool,
 }
 
 /// A hold on a stream's slot.
@@ -119,7 +122,7 @@ impl Drop for Receiver {
 
 impl Sender {
     pub(crate) fn new(session: &Arc<Session>, state: &mut State, id: StreamId) -> Self {
-        Self { stream: Stream::new(session, state, id) }
+        Self { stream: Stream::new(session, state, id), is_eager: false }
     }
 
     /// Sends `body` as fast as the peer takes it. Ready once it has all been queued, or cannot be.
@@ -144,7 +147,7 @@ impl Sender {
     }
 
     /// Waits until the stream takes more, and says `false` if it never will.
-    fn poll_room(&self, cx: &mut Context<'_>) -> Poll<bool> {
+    fn poll_room(&mut self, cx: &mut Context<'_>) -> Poll<bool> {
         let mut state = self.stream.session.lock();
         let slot = self.stream.slot(&mut state);
         // Also while the body is awaited, a cancellation must wake this task.
@@ -152,7 +155,8 @@ impl Sender {
         if slot.send_stopped {
             return Poll::Ready(false);
         }
-        if state.h3.can_send(self.stream.id) { Poll::Ready(true) } else { Poll::Pending }
+        let has_room = std::mem::take(&mut self.is_eager) || state.h3.can_send(self.stream.id);
+        if has_room { Poll::Ready(true) } else { Poll::Pending }
     }
 
     fn send_frame(&mut self, frame: Option<Frame<Bytes>>, last: bool) -> Result<(), Error> {
@@ -190,7 +194,7 @@ impl Sender {
 
     pub(crate) fn send_response(&mut self, fields: &[crate::Field], end: bool) -> Result<(), SendError> {
         self.stream.session.update(|state, now| state.h3.send_response(now, self.stream.id, fields, end))?;
-        self.stream.finished = end;
+        (self.stream.finished, self.is_eager) = (end, true);
         Ok(())
     }
 
