@@ -12,8 +12,7 @@ use crate::{Error, Field, Sensitivity};
 pub(crate) struct List {
     fields: Vec<Field>,
     text: Vec<u8>,
-    /// Where each part of `text` belongs, and its length.
-    parts: Vec<(Place, usize)>,
+    parts: Vec<Part>,
     room: usize,
 }
 
@@ -23,6 +22,9 @@ pub(crate) enum Text {
     /// The next this many bytes of [`List::text`].
     Spelled(usize),
 }
+
+/// Where a part of [`List::text`] belongs, and its length.
+type Part = (Place, usize);
 
 enum Place {
     Name(usize),
@@ -34,7 +36,7 @@ const KEPT_BYTES: usize = 4096;
 
 thread_local! {
     /// The last list's `text` and `parts`, which are still in the cache.
-    static SPARE: Cell<(Vec<u8>, Vec<(Place, usize)>)> = const { Cell::new((Vec::new(), Vec::new())) };
+    static SPARE: Cell<(Vec<u8>, Vec<Part>)> = const { Cell::new((Vec::new(), Vec::new())) };
 }
 
 impl List {
@@ -86,7 +88,7 @@ impl List {
         }
         self.text.clear();
         self.text.shrink_to(KEPT_BYTES);
-        self.parts.shrink_to(KEPT_BYTES / size_of::<(Place, usize)>());
+        self.parts.shrink_to(KEPT_BYTES / size_of::<Part>());
         SPARE.set((self.text, self.parts));
         self.fields
     }
