@@ -19,9 +19,7 @@ import urllib.request
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from threading import Thread
 from typing import Any
 
 HERE = Path(__file__).parent
@@ -32,8 +30,8 @@ WARM_UP_S = 5
 SERVERS = {
     "node": "node {here}/app.js {port} {keys}",
     "node-tls": "node {here}/app.js {port} {keys} {cert} {key}",
-    "gunicorn": "gunicorn --chdir {here} --bind 127.0.0.1:{port} --workers 2 app:wsgi",
-    "gunicorn-threads": "gunicorn --chdir {here} --bind 127.0.0.1:{port} --workers 2 --threads 4 app:wsgi",
+    "gunicorn": "gunicorn --chdir {here} --bind 127.0.0.1:{port} --workers 4 app:wsgi",
+    "gunicorn-threads": "gunicorn --chdir {here} --bind 127.0.0.1:{port} --workers 4 --threads 4 app:wsgi",
     "uvicorn": "uvicorn --app-dir {here} --port {port} --lifespan off --no-access-log app:asgi",
 }
 
@@ -95,7 +93,8 @@ class Site:
             name: sum(map(int, re.findall(rf"^larkwire_{counter}_total\S* (\d+)", metrics, re.MULTILINE)))
             for name, counter in counters.items()
         }
-        return {name: report[name] for name in ["requests", "failed", "wrong", "interactive_ms"]} | totals
+        waits = {name: round(report["interactive_ms"][name]) for name in ["p50", "p99", "max"]}
+        return {name: report[name] for name in ["requests", "failed", "wrong"]} | waits | totals
 
 
 def ports_of(server: Process) -> list[int]:
@@ -160,33 +159,16 @@ def one_of_three_fails(site: Site) -> Json:
     """500 requests a second, half of them POSTs. Healthy backends take 20 ms. One answers 503 from 3 s on."""
     methods = ["GET", "POST"]
     site.write_workload(request(n % 100, n * 2, random.choice(methods), "/quote", "ride") for n in range(10_000))
-    fails_from, refused = [float("inf")], list[float]()
+    ports = [free_port() for _ in range(3)]
+    apps = [site.app("node", port) for port in ports]
 
-    def start(may_fail: bool) -> int:
-        class Handler(BaseHTTPRequestHandler):
-            protocol_version = "HTTP/1.1"
+    def strike() -> None:
+        time.sleep(3)
+        apps[0].send_signal(signal.SIGUSR2)
 
-            def do_GET(self) -> None:
-                self.rfile.read(int(self.headers.get("content-length", 0)))
-                if fails := may_fail and time.time() > fails_from[0]:
-                    refused.append(time.time() - fails_from[0])
-                time.sleep(0 if fails else 0.02)
-                self.wfile.write(b"HTTP/1.1 %d \r\ncontent-length: 0\r\n\r\n" % (503 if fails else 200))
-
-            do_POST = do_OPTIONS = do_GET
-
-        class Server(ThreadingHTTPServer):
-            request_queue_size = 1024
-
-            def handle_error(self, *_: object) -> None:
-                """The edge closes connections with a reset."""
-
-        server = Server(("127.0.0.1", 0), Handler)
-        Thread(target=server.serve_forever, daemon=True).start()
-        return server.server_port
-
-    report = site.run([start(n == 0) for n in range(3)], False, [], lambda: fails_from.insert(0, time.time() + 3))
-    return report | {"503s": len(refused), "percent_503_after_2_s": sum(at > 2 for at in refused) / 7500 * 100}
+    report = site.run(ports, False, [], strike)
+    refused = list(map(int, site.keys.read_text().split()))
+    return report | {"503s": len(refused), "percent_503_after_2_s": sum(ms > 2000 for ms in refused) / 7500 * 100}
 
 
 def pay(site: Site, server: str, rate: int, restarts: int) -> Json:

@@ -162,10 +162,11 @@ impl Call<'_> {
         let endpoint = (keyed || only_once && backend.dialer.url.tls)
             .then(|| backend.endpoint(head).filter(|_| !upload.is_empty()))
             .flatten();
-        let expect = endpoint.map_or(Expect::No, |endpoint| backend.endpoints.expect(endpoint));
+        let expect = endpoint
+            .map_or(Expect::No, |endpoint| backend.endpoints.expect(endpoint, self.rules.head_timeout()));
         // A backend may close an idle HTTP/1.1 connection just as a request is written to it, which looks the same
         // as a crash while running it. A new connection has no such race, and nor has a body that is held back.
-        let fresh = fresh || head.upgrade.is_some() || only_once && expect != Expect::Hold;
+        let fresh = fresh || head.upgrade.is_some() || only_once && !matches!(expect, Expect::Hold(_));
         let key = PoolKey { keyed, upload: upload.if_large() };
         let connection =
             connection.insert(attempt.slot.connect(fresh, &key).await.map_err(SendError::Unconnected)?);

@@ -7,6 +7,7 @@
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use http::{Method, StatusCode, Uri};
 
@@ -17,8 +18,8 @@ pub(super) enum Expect {
     No,
     /// It is sent, and the body follows at once. That costs no wait if the backend ignores it.
     Ask,
-    /// The body waits for the answer.
-    Hold,
+    /// The body waits for the answer, for this long at most.
+    Hold(Duration),
 }
 
 /// What is known of one backend. An endpoint that loses its place to another is learnt again.
@@ -50,11 +51,13 @@ impl Endpoints {
         Endpoint(hasher.finish() & !1)
     }
 
-    pub(super) fn expect(&self, endpoint: Endpoint) -> Expect {
+    /// The wait has to outlast the queue of a backend that is overloaded, and to leave one that has stopped asking
+    /// the time to answer.
+    pub(super) fn expect(&self, endpoint: Endpoint, head_timeout: Duration) -> Expect {
         match self.place(endpoint).load(Relaxed) ^ endpoint.0 {
             _ if self.refuses.load(Relaxed) => Expect::No,
             0 => Expect::No,
-            1 => Expect::Hold,
+            1 => Expect::Hold(head_timeout / 3),
             _ => Expect::Ask,
         }
     }
@@ -62,7 +65,7 @@ impl Endpoints {
     /// A request with the expectation got this final response, perhaps after it was told to continue.
     pub(super) fn learn(&self, endpoint: Endpoint, status: StatusCode, continued: bool) {
         if continued {
-            if self.expect(endpoint) == Expect::Ask {
+            if self.place(endpoint).load(Relaxed) & !1 != endpoint.0 {
                 self.place(endpoint).store(endpoint.0 | 1, Relaxed);
             }
         } else if status == StatusCode::EXPECTATION_FAILED {

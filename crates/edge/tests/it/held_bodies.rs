@@ -77,7 +77,7 @@ async fn an_endpoint_that_succeeds_without_asking_gets_its_body_and_is_not_trust
 
 #[tokio::test]
 async fn a_backend_that_stops_asking_gets_the_body_anyway_and_a_close_then_leaves_doubt() {
-    let (site, mut backend) = taught("").await;
+    let (site, mut backend) = taught("head_timeout = '15s'").await;
     let answer = site.send(pay("/rides/2/pay", 1));
     assert_eq!(backend.next().await.body().await, b"10 EUR");
     assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), 2));

@@ -36,8 +36,6 @@ const LEAST_READ_BYTES: usize = 512;
 const MOST_READ_BYTES: usize = 16 * 1024;
 /// Where the phone's room is not known.
 const BLIND_READ_BYTES: usize = 8 * 1024;
-/// How long a body waits for `100 Continue`. It has to outlast the queue of a backend that is restarting.
-const INVITATION_LIMIT: Duration = Duration::from_secs(5);
 
 pub(super) struct Http1 {
     io: Io,
@@ -192,7 +190,7 @@ impl Http1 {
         self.invitation = match expect {
             Expect::No => Invitation::Unasked,
             Expect::Ask => Invitation::Asked,
-            Expect::Hold => Invitation::Awaited(Box::pin(sleep(INVITATION_LIMIT))),
+            Expect::Hold(limit) => Invitation::Awaited(Box::pin(sleep(limit))),
         };
         self.is_large = body.as_bytes().is_none_or(|bytes| bytes.len() > SMALL_BODY_BYTES);
         let mut writer = Writer::new(head, body, expect);

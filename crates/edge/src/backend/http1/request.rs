@@ -89,7 +89,7 @@ impl Writer {
         let framing = length.map_or(Framing::Chunked, Framing::Length);
         let step = if whole.is_none() && head.allowance.is_some() { PACKET_BYTES } else { SMALL_BODY_BYTES };
         let body = (whole != Some(0)).then_some(body);
-        Self { step, out, data: Bytes::new(), body, framing, is_held: expect == Expect::Hold }
+        Self { step, out, data: Bytes::new(), body, framing, is_held: matches!(expect, Expect::Hold(_)) }
     }
 
     /// Passes on what a client sends after a switch of protocols.
