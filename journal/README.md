@@ -27,6 +27,11 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [many-phones](many-phones.md) | How do 7,500 phones and their edge fit on one machine? |
 | [overload](overload.md) | What does an edge do past its capacity? |
 | [backend-connections](backend-connections.md) | Why does a payment take a new connection, and what does the proxy cost? |
+| [backend-faults](backend-faults.md) | When is a request hedged, and a backend ejected? |
+| [proof-of-not-running](proof-of-not-running.md) | How can the edge know that a backend never ran a payment? |
+| [early-responses](early-responses.md) | What becomes of an upload that is answered before its end? |
+| [ordinary-traffic](ordinary-traffic.md) | What did nginx serve that we did not, and why? |
+| [log-queue](log-queue.md) | What happens when the log takes nothing? |
 | [payment-stamps](payment-stamps.md) | How does a retry name its ledger and its age without the phone's clock? |
 | [ledger-store](ledger-store.md) | How does one set of rules hold on both SQLite and PostgreSQL? |
 | [ledger-failover](ledger-failover.md) | How did Patroni lose commits, and what prevents it? |

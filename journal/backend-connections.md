@@ -1,6 +1,6 @@
 # Connections to backends
 
-This entry dates from when hyper spoke HTTP/1.1 to backends. The rules for payments still hold, and
+This entry dates from when hyper spoke HTTP/1.1 to backends. Payments now reuse connections where [it is safe](proof-of-not-running.md), and
 [proxy-cost.md](proxy-cost.md) tells of the client that replaced it.
 
 ## A payment takes a new HTTP/1.1 connection

@@ -1,0 +1,31 @@
+# Hedges and outliers
+
+**Problem.** A frozen backend held its requests for up to 25 s, and was found only after 4 s. One that answered 503 at once always had the fewest requests waiting, and so drew 90% of them.
+
+## Hedges
+
+A safe request goes to a second backend when it is later than the pool's 95th percentile, and no sooner than 50 ms. Ten answers pay for one hedge. Three things were added to that textbook rule:
+
+- A burst of tiles at a frozen backend can empty any budget. So once the backend is out, its requests move for free. That load replaces the load that it would have taken.
+- A long poll looks late too. Its hedge is dropped after 2 s, unless the first backend is out.
+- A 502 or 503 counts as late, within the same budget.
+
+PUT and DELETE are not hedged. A frozen backend that thaws would apply an old position over a newer one.
+
+## Outliers
+
+| Option | Why not |
+| --- | --- |
+| Five failures in a row | It is slow to catch one that fails a third, and ejects the whole pool when a database is down |
+| A fixed error rate or latency | No number suits all apps |
+| Compare with the median peer | It misses two failing of three |
+| Compare with the best peer | The best of ten is so by luck |
+| Compare with the peer at the best quartile, by a margin beyond chance | Chosen. One always stays, since a peer must be in to be compared with |
+
+Latency is a geometric mean of waits clamped to 10 ms and 2 s, so long polls do not decide it. In simulation, equal backends with 3% or 50% errors, with two modes of latency or with long polls were out under 1% of the time.
+
+Readmitting by a timer would fail most of a tick's requests each time, which by our arithmetic is about 2% at 1,000 a second. So a backend gets single trial requests, safe ones if there are any, since a hedge hides their failure.
+
+Workers only add to counters of their own. One task for each pool sums them every 100 ms, so 32 workers learn as fast as one.
+
+A frozen backend gives no samples. After 100 ms of silence it is probed, and if the probe is silent for 200 ms it becomes the last choice. A long poll does not trigger that, because the probe is answered.

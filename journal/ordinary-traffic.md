@@ -1,0 +1,42 @@
+# What nginx serves
+
+**Problem.** A team that tried real apps met faults that no test of ours had: our tests sent what our client sends.
+`interop/test_nginx.py` now sends 220 exchanges through nginx 1.26 and the edge, and compares what both ends saw.
+
+## Targets
+
+`/stops?lines=["7","12"]` got 400. `http::Uri` refuses `"`, `<` and `>` in a query, and both hyper and h2 build one before we see the request.
+
+| Option | Why not |
+| --- | --- |
+| Patch `http` | A fork, which `cargo install` would not use |
+| Our own HTTP/1.1 and HTTP/2 servers | About 1,200 lines that face the internet, to change three bytes |
+| Rewrite `:path` in place | An indexed path changes size, so h2's table would evict differently from the client's |
+| Forward the escaped form | Most backends decode it alike, but a signature over the URL breaks |
+| A filter before the library | Chosen. It escapes the target, and carries the original in a field that must escape to the same URI |
+
+For HTTP/2 the filter decodes each block and hands h2 plain literals. The decoder is 90 lines on QPACK's primitives.
+`loona-hpack`, which we read, builds its Huffman table anew for each string. For HTTP/1.1 the filter must follow the framing, and a second
+parser invites smuggling. So it changes nothing more on a connection after any framing that could be read in two ways.
+
+## HTTP/2 without hyper
+
+hyper cannot send a 1xx, reset one stalled stream or set h2's budget for short frames, and each of those was a reported fault. h2
+can do all three. A larger budget alone would let 1-byte frames hold 255 times their window. Instead each stream gathers its frames as they
+come, and the filter yields every 128 frames so that it can. The connection's window was 128 KiB, so two unread uploads stopped a payment. It
+now has room for every stream, and each upload's 96 KiB are charged at admission.
+
+## Time limits
+
+25 s for a head and 30 s in all for a payment's body ended healthy work. A dead edge or backend is found by silence and probes, so these limits need only
+bound a slow one. They are now nginx's 60 s and count only stalls, and the client waits 75 s so that the edge's verdict comes first. nginx's 60 s would still end
+a gRPC stream that begins late, so streams get `stream_timeout`, unless their backend has failed its probe.
+
+## Alt-Svc
+
+A setting for the outer port would leave the default wrong. The request's own authority names the port that the client reached, so the edge uses that.
+
+## Wrong guesses
+
+We expected the comparison to find more. Once the reported faults were fixed, its first run had seven differences: six were nginx's own (it drops `x-pad` and names
+with dots), and one was [the early response](early-responses.md#chromium).

@@ -1,0 +1,33 @@
+# Proving that a payment did not run
+
+**Problem.** Each payment took a new HTTP/1.1 connection, to avoid the race with an idle close. That did not cover a graceful restart, where
+connections in the accept queue are reset unread, and it cost a TLS backend a handshake for each payment.
+
+| Proof | Why not |
+| --- | --- |
+| A reset, since closing with unread bytes sends one | So does a sidecar or a firewall, after the backend has read it all |
+| A FIN that does not acknowledge the request | A server may half-close and go on reading. It says nothing of the accept queue |
+| A request ahead of the payment on the same connection | It shows that the connection was accepted, and leaves it idle, which is when a restart closes it |
+| Hold every body until `100 Continue` | uvicorn sends 100 only when the app reads the body. A handler that needs no body runs without one, and a crash would then run it twice. A backend that ignores `expect` would delay every payment |
+| Hold the body at endpoints that have been seen to ask | Chosen |
+
+An endpoint is a method, host and path without its identifiers. Its first request sends `expect` with the body right behind, on a new connection, so
+learning costs no wait and assumes nothing. A success without a 100 marks it for good. A 417 turns `expect` off for the backend.
+
+Only a close by the backend is proof. We wanted to move a held payment away from a frozen backend too, but Node and gunicorn send 100 before any handler runs,
+so their asking does not show that the handler needs the body. It could run on the head when the backend thaws.
+
+**What remains.** On such a server, a handler that ignores its body can run twice if something between resets the connection after the head has passed
+and before the 100 has. So can one on uvicorn that reads the body only sometimes, if it crashes the first time that it does not. `expect_continue = false` rules both out.
+A server that leaves out the 100 when the body has already come is never learnt, and keeps the old behaviour.
+
+**A wrong guess.** The body first waited 5 s at most. On a machine so loaded that gunicorn's queue was longer than that, bodies went out unasked, and ten restarts left 3,120 of
+40,000 payments in doubt with threads, and 10,904 without. The wait is now a third of `head_timeout`. That also lets a short `head_timeout` learn that a backend has stopped asking.
+
+POSTs without a key use it only towards TLS backends. A plain connection is cheap, and `expect` upsets apps that pass their request's fields on.
+
+## Descriptors
+
+With the limit reached, a failed `connect` marked the backend unreachable while idle sockets held the descriptors for 30 s. Now `EMFILE` closes every idle connection in the
+process and tries again for a second. A check every 100 ms does the same before the limit, so that clients and the ledger find room. It costs one `dup`, since the lowest
+free number shows how many are in use.
