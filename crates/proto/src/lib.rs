@@ -5,7 +5,6 @@
 //!
 //! [`quic`] is the transport: it schedules, paces and repairs. A [`Connection`] speaks HTTP/3 (RFC 9114) over it.
 
-mod cache;
 mod config;
 mod connection;
 mod error;
@@ -14,7 +13,6 @@ mod message;
 mod priority;
 mod settings;
 
-pub use cache::prefetch;
 pub use config::{Config, Timeouts};
 pub use connection::{Connection, Event, HeaderBytes, Recv, Sent, Stats};
 pub use error::{Cause, Code, ConnectionError, Failure, SendError};
@@ -22,4 +20,4 @@ pub use larkwire_qpack::{self as qpack, Field, Sensitivity};
 pub use larkwire_quic as quic;
 pub use message::Malformed;
 pub use priority::Priority;
-pub use quic::StreamId;
+pub use quic::{StreamId, prefetch};

@@ -2,6 +2,7 @@
 
 use rustls::quic::{HeaderProtectionKey, Keys, PacketKey, PacketKeySet, Secrets, Suite, Version};
 
+use crate::cache::prefetch;
 use crate::error::{TransportError, TransportErrorCode as Code, ensure};
 use crate::packet::{self, KEY_PHASE, LONG_FORM, TAG_BYTES};
 use crate::stream_id::Side;
@@ -117,6 +118,11 @@ impl OneRttKeys {
         };
         keys.set_limits();
         keys
+    }
+
+    pub(crate) fn prefetch(&self) {
+        self.header.iter().for_each(|key| prefetch(&**key));
+        [&self.current.remote, &self.current.local].into_iter().for_each(|key| prefetch(&**key));
     }
 
     pub(crate) fn phase(&self) -> bool {

@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 mod ack;
+mod cache;
 mod cid;
 mod coding;
 mod config;
@@ -39,6 +40,7 @@ mod third_party;
 mod time;
 mod transport_parameters;
 
+pub use cache::prefetch;
 pub use cid::{ConnectionIdGenerator, LocalId};
 pub use coding::{Reader, VarInt, put_varint};
 pub use config::Config;

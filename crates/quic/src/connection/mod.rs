@@ -179,6 +179,13 @@ impl Quic {
         }
     }
 
+    /// Starts to bring what every packet needs into the processor's cache, beyond the connection's own fields.
+    pub fn prefetch(&self) {
+        self.keys.iter().for_each(OneRttKeys::prefetch);
+        self.space.sent.prefetch();
+        self.streams.prefetch();
+    }
+
     /// Which end this is.
     pub fn side(&self) -> Side {
         self.side

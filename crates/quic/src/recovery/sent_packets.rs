@@ -2,6 +2,7 @@
 
 use std::collections::{VecDeque, vec_deque};
 
+use crate::cache::prefetch_ends;
 use crate::congestion::Sent;
 use crate::error::{TransportError, TransportErrorCode as Code, ensure};
 use crate::frame::{Ack, Content, Role, SentFrame};
@@ -71,6 +72,11 @@ impl SentPackets {
     /// The next packet's number, the largest that is acknowledged, and where to record the packet's frames.
     pub(crate) fn next_packet(&mut self) -> ((u64, Option<u64>), &mut VecDeque<SentFrame>) {
         ((self.next_number, self.largest_acked), &mut self.frames)
+    }
+
+    pub(crate) fn prefetch(&self) {
+        prefetch_ends(&self.packets);
+        prefetch_ends(&self.frames);
     }
 
     pub(crate) fn next_number(&self) -> u64 {

@@ -194,6 +194,10 @@ impl Streams {
         self.theirs[Dir::Bi as usize].opened
     }
 
+    pub(crate) fn prefetch(&self) {
+        self.table.prefetch();
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.table.len()
     }

@@ -37,9 +37,9 @@ impl SendBuffer {
         self.finished
     }
 
-    /// Bytes kept in memory.
+    /// Bytes kept in memory. A chunk stays whole until its last byte is acknowledged.
     pub(crate) fn held(&self) -> u64 {
-        self.written.saturating_sub(self.acked)
+        self.chunks.front().map_or(0, |(first, _)| self.written - first)
     }
 
     /// Bytes that have never been sent.
@@ -98,7 +98,7 @@ impl SendBuffer {
     }
 
     pub(crate) fn still_holds(&self, offset: u64) -> bool {
-        self.chunks.front().map_or(self.written, |(first, _)| *first) <= offset
+        self.written - self.held() <= offset
     }
 
     /// Appends `len` bytes from `offset` on, all of which it [still holds](Self::still_holds).
@@ -112,5 +112,21 @@ impl SendBuffer {
             out.extend_from_slice(part);
             (offset, index) = (offset + part.len() as u64, index + 1);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_chunk_is_charged_until_all_of_it_is_acknowledged() {
+        let mut buffer = SendBuffer::default();
+        [16_000, 16_000].into_iter().for_each(|len| buffer.push(vec![0; len].into()));
+        let held = [15_999, 16_000, 31_999, 32_000].map(|end| {
+            buffer.on_acked(0..end);
+            buffer.held()
+        });
+        assert_eq!(held, [32_000, 16_000, 16_000, 0]);
     }
 }

@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use super::receive::RecvStream;
 use super::send::SendStream;
+use crate::cache::prefetch;
 use crate::stream_id::StreamId;
 
 /// Each half is dropped once it is over, and the stream with the last.
@@ -24,6 +25,10 @@ pub(super) struct Table {
 impl Table {
     pub(super) fn len(&self) -> usize {
         self.streams.len()
+    }
+
+    pub(super) fn prefetch(&self) {
+        prefetch(&self.streams[..self.streams.len().min(64)]);
     }
 
     pub(super) fn insert(&mut self, id: StreamId, stream: Stream) {
