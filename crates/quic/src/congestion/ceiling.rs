@@ -2,7 +2,7 @@
 
 use crate::time::Time;
 
-use super::rate::seconds;
+use super::seconds;
 
 /// Steps from backing off to being back at the level. A step is a busy round trip, or three seconds.
 const STEPS_TO_LEVEL: f64 = 12.0;
@@ -20,6 +20,8 @@ pub(super) struct Ceiling {
     /// How many ceilings in a row met as much loss, though each was below what had been delivered.
     pub(super) strikes: u8,
     since: Time,
+    /// What has arrived since, of the packets that were already under way.
+    late_bytes: u64,
     rounds: u32,
     steps: f64,
 }
@@ -32,12 +34,21 @@ impl Ceiling {
             failed: rate,
             strikes,
             since: now,
+            late_bytes: 0,
             rounds: 0,
             steps: 0.0,
         }
     }
 
-    pub(super) fn measure(&mut self, delivered: f64, radio_loss: f64) {
+    pub(super) fn on_acked(&mut self, size: u16) {
+        self.late_bytes += u64::from(size);
+    }
+
+    /// Takes in the `recent` rate of delivery. Loss makes that swing, so the mean since backing off replaces it
+    /// once it spans `enough` seconds.
+    pub(super) fn measure(&mut self, now: Time, recent: f64, enough: f64, radio_loss: f64) {
+        let span = seconds(self.since, now);
+        let delivered = if span > enough { self.late_bytes as f64 / span } else { recent };
         self.delivered = delivered;
         // If more arrived than was thought to have been sent, that estimate was wrong.
         self.level = (delivered / (1.0 - radio_loss.min(0.1))).min(self.failed.max(delivered));
@@ -70,7 +81,7 @@ mod tests {
     #[test]
     fn what_was_delivered_outweighs_a_low_estimate() {
         let mut ceiling = Ceiling::new(Time::START, 1_400.0, 0.2, 0);
-        ceiling.measure(800_000.0, 0.08);
+        ceiling.measure(Time::START, 800_000.0, 0.1, 0.08);
         assert!((600_000.0..800_000.0).contains(&ceiling.rate()), "{ceiling:?}");
     }
 }

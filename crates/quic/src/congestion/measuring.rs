@@ -1,35 +1,47 @@
 //! Turns acknowledgements and losses into what is known of the path.
 
+use super::ceiling::Ceiling;
+use super::delivery_rate::Sample;
+use super::{Controller, Load, MIN_RATE, MIN_RTT, Sent, seconds};
 use crate::time::{Span, Time};
 
-use super::ceiling::Ceiling;
-use super::rate::{Sample, seconds};
-use super::{Controller, Load, MIN_RATE, MIN_RTT, Sent};
-
-/// The share of a round trip over which the rate of a busy bottleneck is averaged.
-const RATE_AVERAGING: f64 = 0.5;
+/// More of a queueing link's packets lost than this, beyond the radio's share, were dropped before they passed.
+const MOST_LOST_AFTER_PASSING: f64 = 0.2;
+/// A flow that starts to load a path this soon has had no chance to see it empty.
+const JOINING: Span = Span::from_secs(3);
+/// It makes way if it gets less than so many initial windows a round trip, which may be only a share of the link.
+const FIRST_FLIGHTS: f64 = 1.3;
+/// A link that passes this many packets in a round trip has not stalled, however long its queue.
+const FLOWING_PACKETS: f64 = 4.0;
+/// The packets that an acknowledgement may have waited for, which is no stall.
+const ACKED_TOGETHER: f64 = 8.0;
 
 /// What has been seen since a moment, until a packet sent after it is acknowledged.
 #[derive(Debug)]
 pub(super) struct Round {
     from: Time,
-    least_rtt: f64,
+    least_delay: f64,
     /// The highest rate sampled. Without one the sender was short of data.
     best_rate: Option<f64>,
-    pub(super) queued: bool,
 }
 
 impl Round {
     pub(super) fn new(from: Time) -> Self {
-        Self { from, least_rtt: f64::INFINITY, best_rate: None, queued: false }
+        Self { from, least_delay: f64::INFINITY, best_rate: None }
     }
 }
 
 impl Controller {
-    /// Takes in each newly acknowledged packet. [`Controller::on_ack_frame`] follows.
+    /// Takes in each newly acknowledged packet, oldest first. [`Controller::on_ack_frame`] follows.
     pub(crate) fn on_acked(&mut self, sent: &Sent) {
-        self.acked_bytes += u64::from(sent.size);
+        // Half, so that urgent data alone cannot keep more in flight than the window.
+        self.overdraft = self.overdraft.saturating_sub(u64::from(sent.size) / 2);
         if sent.at >= self.started_at {
+            if sent.busy && self.run_bytes > 0 {
+                self.law.on_acked(sent);
+            }
+            self.sampler.on_acked(sent);
+            self.ceiling.iter_mut().for_each(|ceiling| ceiling.on_acked(sent.size));
             self.loss.on_acked(&self.review(sent));
             if self.round.best_rate.is_some() || !sent.alone {
                 self.proven_window += 2 * u64::from(sent.size);
@@ -37,46 +49,47 @@ impl Controller {
         }
     }
 
-    /// Takes in the newest packet that an ACK frame acknowledged. `delay` is how long the peer held the
-    /// acknowledgement, if the frame says so of this packet.
+    /// Takes in the newest packet that an ACK frame acknowledged. If the frame says so of this packet, `held` is
+    /// how long the peer held the acknowledgement, and `arrived` is the peer's clock when the packet came.
     pub(crate) fn on_ack_frame(
         &mut self,
         now: Time,
         newest: &Sent,
-        delay: Option<Span>,
-        _arrived: Option<Span>,
+        held: Option<Span>,
+        arrived: Option<Span>,
     ) {
-        let silence = seconds(std::mem::replace(&mut self.acked_at, now), now);
-        if silence > (4.0 * self.rtt.smoothed()).max(1.0) && self.rtt.has_sample() {
-            // An outage: the link that returns may be another (compare RFC 9002 section 7.6).
-            self.forget_rate(now);
-            self.started_at = now;
-        }
+        self.acked_at = now;
         if newest.at < self.started_at {
             return;
         }
-        if let Some(delay) = delay {
-            let sample = (seconds(newest.at, now) - delay.as_secs_f64()).max(MIN_RTT);
-            self.rtt.update(now, sample, newest.alone);
-            self.crowd.on_rtt(now, newest.at, sample, &mut self.rtt, self.mtu as f64);
-            self.round.least_rtt = self.round.least_rtt.min(sample);
-            let arrived_at = newest.at + Span::from_secs_f64(sample);
-            if let Some(sample) = self.sampler.on_ack(
-                newest,
-                arrived_at,
-                self.acked_bytes,
-                &self.rtt,
-                self.probe.is_climbing() || self.rate.is_none(),
-            ) {
-                self.on_rate(now, newest, sample, silence);
+        if let Some(held) = held {
+            let age = seconds(newest.at, now);
+            let one_way = arrived.map(|arrived| arrived.as_secs_f64() - seconds(Time::START, newest.at));
+            let trip = self.delay.update(
+                now,
+                (age - held.as_secs_f64()).max(MIN_RTT),
+                one_way,
+                newest.alone && !self.is_busy,
+            );
+            self.competitors.on_delay(now, newest.at, trip.delay, &mut self.delay, self.mtu as f64);
+            self.round.least_delay = self.round.least_delay.min(trip.delay);
+            if newest.busy {
+                self.law.on_queue(now, newest, trip.queue, self.volatility.stall(now), self.delay.base_rtt());
             }
+            let packet_time = self.mtu as f64 / self.rate();
+            self.volatility.on_stall(now, trip.leap - ACKED_TOGETHER * packet_time);
+            if let Some(sample) =
+                self.sampler.on_ack(newest, trip, &self.delay, self.round_time(), packet_time)
+            {
+                self.on_rate(now, newest, sample);
+            }
+            // The measured queue is a round trip old, and steering by it alone would overshoot. Add what has been
+            // sent since, less what the link has taken. Other flows would take up what this one leaves.
+            let sent_since = (self.sent_bytes - newest.total_bytes) as f64 / self.rate.unwrap_or(self.pace);
+            let growth =
+                if self.competitors.are_suspected() { (sent_since - age).max(0.0) } else { sent_since - age };
+            self.queue_ahead = (trip.queue + growth).max(0.0);
         }
-        // The measured queue is a round trip old, and steering by it alone would overshoot. Add what has been
-        // sent since, less what the link has taken.
-        let since = (self.sent_bytes - newest.total_bytes) as f64
-            / self.rate.unwrap_or(self.pace).max(MIN_RATE)
-            - seconds(newest.at, now);
-        self.queue_ahead = (self.rtt.queue() + since).max(0.0);
         if newest.at > self.round.from {
             self.end_round(now);
         }
@@ -87,19 +100,19 @@ impl Controller {
         if sent.at < self.started_at {
             return;
         }
-        self.crowd.on_lost(now, sent.at, self.loss.share(), &self.rtt);
+        self.competitors.on_lost(now, sent.at, self.loss.share(), &self.delay);
         if self.loss.on_lost(&self.review(sent)) {
             self.back_off(now, sent.at);
             self.loss.forget_evidence();
         }
         if self.loss.in_fade() {
-            self.acked_bytes += u64::from(sent.size);
+            self.sampler.on_delivered(sent);
         }
     }
 
     /// An ECN mark on a packet sent at `sent_at` (RFC 9002 section 7.1).
     pub(crate) fn on_congestion_mark(&mut self, now: Time, sent_at: Time) {
-        self.crowd.on_lost(now, sent_at, 0.0, &self.rtt);
+        self.competitors.on_lost(now, sent_at, 0.0, &self.delay);
         self.back_off(now, sent_at);
     }
 
@@ -110,32 +123,45 @@ impl Controller {
         Sent { load: if void { Load::Full } else { sent.load }, ..*sent }
     }
 
-    /// `elapsed` is the seconds since the acknowledgement before.
-    fn on_rate(&mut self, now: Time, newest: &Sent, sample: Sample, elapsed: f64) {
-        let risen = self.rate.unwrap_or(0.0).max(sample.proven);
-        let mut rate = if sample.saturated { sample.passed.min(risen) } else { risen };
-        if let Some(old) = self.rate.filter(|_| sample.saturated && !self.probe.is_climbing()) {
-            // Acknowledgements that meet a queue of their own swing the samples, and the pace would swing too.
-            rate = old + (rate - old) * (elapsed / (RATE_AVERAGING * self.rtt.base())).min(1.0);
-        }
-        if self.backed_off_at.is_some_and(|at| newest.at <= at) {
-            // These packets were dropped at the bottleneck, so they never passed it.
-            rate = sample.delivered;
+    fn on_rate(&mut self, now: Time, newest: &Sent, sample: Sample) {
+        let round = self.round_time();
+        let rate = if self.backed_off_at.is_some_and(|at| newest.at <= at) {
             if let Some(ceiling) = &mut self.ceiling {
                 // Allowing for the radio's loss leaves few gentle packets to learn it from, so learn it first.
                 let learned = self.loss.gentle.packets > 500.0;
-                ceiling.measure(rate, if learned { self.loss.radio_share() } else { 0.0 });
+                ceiling.measure(
+                    now,
+                    sample.delivered,
+                    round / 2.0,
+                    if learned { self.loss.radio_share() } else { 0.0 },
+                );
             }
-        }
-        let first = self.rate.replace(rate).is_none();
-        self.round.best_rate = Some(self.round.best_rate.unwrap_or(0.0).max(sample.proven));
-        if sample.saturated || self.rtt.queue() > self.rtt.target_queue() / 2.0 {
-            self.round.queued = true;
-            self.probe.on_limit(rate);
-        } else if first {
-            self.probe.climb_from(now, rate.max(self.pace));
+            // These packets were dropped at the bottleneck, so they never passed it.
+            self.measured = None;
+            sample.delivered
+        } else if sample.saturated {
+            self.measured = None;
+            let most = sample.delivered / (1.0 - MOST_LOST_AFTER_PASSING - self.loss.radio_share().min(0.25));
+            if self.has_overflowed(now) { sample.passed.min(most) } else { sample.passed }
         } else {
-            self.probe.on_clear(now, newest.at, rate, self.rtt.base());
+            self.rate.unwrap_or(0.0).max(sample.proven)
+        };
+        let rate = rate.max(MIN_RATE);
+        // A link that took all it was given may be as fast as it was before a cautious start.
+        self.measured = Some((self.measured.map_or(rate, |(old, _)| old.max(rate)), now));
+        self.rate = Some(rate);
+        if sample.passed * self.round_time() > FLOWING_PACKETS * self.mtu as f64 {
+            self.flowed_at = now;
+        }
+        self.round.best_rate = Some(self.round.best_rate.unwrap_or(0.0).max(sample.proven));
+        if sample.saturated || self.delay.queue() > self.delay.target_queue() / 2.0 || self.is_congested() {
+            (self.has_met_limit, self.clear_for) = (true, 0.0);
+        } else {
+            self.clear_for += sample.span;
+        }
+        self.queued_for = if sample.saturated { self.queued_for + sample.span } else { 0.0 };
+        if sample.saturated && !self.is_congested() {
+            self.volatility.on_rate(rate, sample.span, self.round_time());
         }
     }
 
@@ -149,12 +175,19 @@ impl Controller {
             }
         }
         self.ceiling.take_if(|ceiling| ceiling.is_outgrown());
-        self.queued = round.queued;
-        if round.queued {
-            self.probe.on_queued_round(self.rate());
-        }
         if let Some(rate) = round.best_rate {
-            self.crowd.on_round(now, round.least_rtt, rate, &self.rtt, self.own_queue(rate).min(0.1));
+            self.measured_rounds = self.measured_rounds.saturating_add(1);
+            let is_slow = self.rate() * self.delay.base_rtt() < FIRST_FLIGHTS * self.initial_window as f64;
+            if self.measured_rounds == 2 && is_slow && now - self.started_at < JOINING {
+                self.competitors.make_way(now, &self.delay);
+            }
+            self.competitors.on_round(
+                now,
+                round.least_delay,
+                rate,
+                &self.delay,
+                self.own_queue(now, rate).min(0.25),
+            );
         }
         self.proven_window = self.proven_window.min(3 * self.window.max(self.initial_window));
     }
@@ -163,10 +196,9 @@ impl Controller {
         if self.backed_off_at.is_some_and(|at| sent_at <= at) {
             return;
         }
-        self.backed_off_at = Some(now);
+        (self.backed_off_at, self.has_met_limit, self.clear_for) = (Some(now), true, 0.0);
         // No later rate may be measured across packets that were dropped.
-        self.period = self.period.wrapping_add(1);
-        self.probe.on_limit(self.rate.unwrap_or(0.0));
+        self.train = self.train.wrapping_add(1);
         // One ceiling may have been set too high. When the next loses as much, the loss is the radio's.
         let strikes = self
             .ceiling
@@ -176,11 +208,8 @@ impl Controller {
         self.loss.end_trial(strikes > 1);
         if strikes > 1 {
             self.ceiling = None;
-            self.probe.climb_past(now, self.rate());
-            return self.steer(now);
-        }
-        // Where a long queue shows the congestion too, the delay law is enough, and follows a change sooner.
-        if self.rtt.queue() < self.rtt.long_queue() {
+        } else if self.delay.queue() < self.delay.long_queue() {
+            // Where a long queue shows the congestion too, steering by delay is enough, and follows a change sooner.
             self.ceiling = Some(Ceiling::new(now, self.rate(), self.loss.round_share(), strikes));
         }
         self.steer(now);

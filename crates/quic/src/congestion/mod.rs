@@ -1,48 +1,60 @@
-//! A congestion controller for links that lose packets without being congested.
+//! A congestion controller for radio links, which lose packets without being congested, swing in rate and stall.
 //!
-//! It paces at the rate at which packets pass the bottleneck ([`rate`]): a little faster while the queue
-//! is under its target, and slower while it is over ([`rtt`], [`steering`]). The rate outlives idle time, so a burst of
-//! tiles starts at the link's speed, and it climbs ever faster while it meets no queue ([`probe`]).
-//! Loss matters only when there is more than the radio explains
-//! ([`loss`], [`ceiling`]), or when another flow keeps the buffer full ([`crowd`]).
+//! It paces at the rate at which packets pass the bottleneck ([`delivery_rate`]): faster while the queue that it
+//! predicts is under its target, and slower while it is over ([`delay`], [`steering`]). A window bounds what is sent
+//! into a stall. The rate outlives stalls and idle time, so a burst starts near the link's speed. How near, and how
+//! long the target queue is, depend on the link's [`volatility`].
+//!
+//! Loss matters only when there is more than the radio explains ([`loss`], [`ceiling`]), or when another flow keeps
+//! the buffer full ([`competing_flows`]).
 //!
 //! This file holds the state and says what may be sent. [`measuring`] takes in each packet's fate.
+//! journal/congestion-control.md has the other designs and what each part gains.
 
 mod ceiling;
-mod crowd;
+mod competing_flows;
+mod delay;
+mod delivery_rate;
 mod loss;
 mod measuring;
 mod pacer;
-mod probe;
-mod rate;
-mod rtt;
 mod sent;
 mod steering;
-
-use crate::time::{Span, Time};
+mod volatility;
+mod window_law;
 
 use self::ceiling::Ceiling;
-use self::crowd::Crowd;
+use self::competing_flows::CompetingFlows;
+use self::delay::Delay;
+use self::delivery_rate::Sampler;
 pub(crate) use self::loss::LossCount;
 use self::loss::LossTest;
 use self::measuring::Round;
 use self::pacer::Pacer;
-use self::probe::Probe;
-use self::rate::{Sampler, seconds};
-use self::rtt::Rtt;
 use self::sent::Load;
 pub(crate) use self::sent::Sent;
+use self::volatility::Volatility;
+use crate::time::{Span, Time};
 
 /// The round trip assumed before the first sample.
 pub(crate) const INITIAL_RTT: Span = Span::from_millis(150);
 /// After this much idle time the link is measured afresh.
 const RATE_LIFETIME: Span = Span::from_secs(60);
+/// For this long after loss has shown congestion, the buffer is taken to be short.
+const OVERFLOW_MEMORY: Span = Span::from_secs(5);
 /// Seconds past its turn after which a packet starts a new train.
 const PAUSE: f64 = 0.015;
 /// In seconds. It keeps rates finite on a link with no delay.
 const MIN_RTT: f64 = 0.000_05;
+/// In seconds. On a shorter path, the peer's delay of its acknowledgements sets how soon the sender can react.
+const MIN_ROUND: f64 = 0.05;
 /// In bytes a second.
 const MIN_RATE: f64 = 4_000.0;
+/// The round trips by which an acknowledgement is overdue in a stall. On a link that has had none, a run of losses
+/// is the likelier cause, so the first takes longer to believe.
+const STALL_ROUNDS: f64 = 0.7;
+const FIRST_STALL_ROUNDS: f64 = 1.5;
+const LONG_STALL_ROUNDS: f64 = 3.0;
 /// Packets that urgent data may add to a full window, or send ahead of the pacer.
 const URGENT_PACKETS: u64 = 6;
 
@@ -59,9 +71,15 @@ pub(crate) struct Controller {
     initial_window: u64,
     /// Bytes a second that the bottleneck passes for this flow.
     rate: Option<f64>,
-    probe: Probe,
-    /// The last round trip met a queue.
-    queued: bool,
+    /// The same as last measured, and when. It differs from `rate` as a burst begins.
+    measured: Option<(f64, Time)>,
+    /// Whether a queue or congestion has been seen, and the seconds of measurement since.
+    has_met_limit: bool,
+    clear_for: f64,
+    /// The seconds of measurement since a packet last met no queue.
+    queued_for: f64,
+    /// The round trips in which a rate was measured, up to the first few.
+    measured_rounds: u8,
     /// Lets the window no more than triple in a round trip, until the path has carried that much.
     proven_window: u64,
     /// The queue that a packet sent now would meet, in seconds.
@@ -69,22 +87,30 @@ pub(crate) struct Controller {
     /// The sending rate and the window that follow from the rest.
     pace: f64,
     window: u64,
-    rtt: Rtt,
+    /// What urgent data has added to a full window. A window that shrinks does not shut it out.
+    overdraft: u64,
+    law: window_law::WindowLaw,
+    delay: Delay,
+    volatility: Volatility,
     sampler: Sampler,
     loss: LossTest,
     ceiling: Option<Ceiling>,
-    crowd: Crowd,
+    competitors: CompetingFlows,
     pacer: Pacer,
     round: Round,
     /// When the sender last backed off. Packets sent before then say nothing about the new rate.
     backed_off_at: Option<Time>,
-    /// When the path began to be measured. Older packets took another path, or went before an outage.
+    /// When the path began to be measured. Older packets took another path.
     started_at: Time,
     acked_at: Time,
-    period: u32,
+    /// Whether a load has been sent since the sender was last idle.
+    is_busy: bool,
+    /// When the link last carried a load at a fair rate.
+    flowed_at: Time,
+    /// Bytes sent since it last ran dry.
+    run_bytes: u64,
     train: u32,
     sent_bytes: u64,
-    acked_bytes: u64,
 }
 
 impl Controller {
@@ -93,26 +119,33 @@ impl Controller {
             mtu: 1200,
             initial_window,
             rate: None,
-            probe: Probe::default(),
-            queued: false,
+            measured: None,
+            has_met_limit: false,
+            clear_for: 0.0,
+            queued_for: 0.0,
+            measured_rounds: 0,
             proven_window: initial_window,
             queue_ahead: 0.0,
             pace: 0.0,
             window: 0,
-            rtt: Rtt::new(INITIAL_RTT.as_secs_f64()),
+            overdraft: 0,
+            law: window_law::WindowLaw::new(now, initial_window),
+            delay: Delay::new(INITIAL_RTT.as_secs_f64()),
+            volatility: Volatility::default(),
             sampler: Sampler::default(),
             loss: LossTest::default(),
             ceiling: None,
-            crowd: Crowd::default(),
+            competitors: CompetingFlows::default(),
             pacer: Pacer::new(now),
             round: Round::new(now),
             backed_off_at: None,
             started_at: now,
             acked_at: now,
-            period: 0,
+            is_busy: false,
+            flowed_at: now,
+            run_bytes: 0,
             train: 0,
             sent_bytes: 0,
-            acked_bytes: 0,
         };
         controller.steer(now);
         controller
@@ -125,8 +158,8 @@ impl Controller {
 
     /// Takes the handshake's round trip, for want of a better one.
     pub(crate) fn seed_rtt(&mut self, now: Time, rtt: Span) {
-        if !self.rtt.has_sample() {
-            self.rtt = Rtt::new(rtt.as_secs_f64().max(MIN_RTT));
+        if !self.delay.has_sample() {
+            self.delay = Delay::new(rtt.as_secs_f64().max(MIN_RTT));
             self.steer(now);
         }
     }
@@ -137,25 +170,31 @@ impl Controller {
             self.acked_at = now;
             self.forget_rate(now);
         }
+        if let Some((rate, at)) = self.measured.filter(|_| !self.is_busy) {
+            (self.rate, self.queue_ahead) =
+                (Some((rate * self.volatility.share_after(seconds(at, now))).max(MIN_RATE)), 0.0);
+            self.steer(now);
+        }
         let credit = URGENT_PACKETS * self.mtu;
         let unused = self.window.saturating_sub(in_flight) / self.mtu * self.mtu;
         let burst = self.burst(now);
         let bulk = self.pacer.room(now, burst).min(unused);
         let urgent = self.pacer.urgent_room(now, self.pace, credit + burst);
-        Room { bulk, urgent: urgent.min((self.window + credit).saturating_sub(in_flight)).max(bulk) }
+        let allowed = self.window.saturating_sub(in_flight) + credit.saturating_sub(self.overdraft);
+        Room { bulk, urgent: urgent.min(allowed).max(bulk) }
     }
 
     /// When waiting data can next leave, unless that takes an acknowledgement.
     pub(crate) fn next_send(&self, in_flight: u64, urgent: bool) -> Option<Time> {
-        let window = self.window + if urgent { URGENT_PACKETS * self.mtu } else { 0 };
-        (in_flight + self.mtu <= window).then(|| self.pacer.next_burst())
+        let may_overdraw = urgent && self.overdraft + self.mtu <= URGENT_PACKETS * self.mtu;
+        (in_flight + self.mtu <= self.window || may_overdraw).then(|| self.pacer.next_burst())
     }
 
     /// The sender has come back for data that [`Self::next_send`] made due. How late it is shows how long the
     /// process takes over a turn. Acknowledgements lie unread for as long, which is no queue on the path.
     pub(crate) fn on_woken(&mut self, now: Time, due: Time) {
         self.pacer.on_woken(now, due);
-        self.rtt.set_lag(self.pacer.lag().as_secs_f64());
+        self.delay.set_lag(self.pacer.lag().as_secs_f64());
     }
 
     pub(crate) fn on_sent(&mut self, now: Time, size: u16, in_flight: u64) -> Sent {
@@ -163,7 +202,13 @@ impl Controller {
             self.train = self.train.wrapping_add(1);
         }
         self.pacer.on_sent(now, size.into(), self.pace);
-        self.sent_bytes += u64::from(size);
+        let bytes = u64::from(size);
+        self.sent_bytes += bytes;
+        self.run_bytes += bytes;
+        self.overdraft = if in_flight + self.mtu <= self.window { 0 } else { self.overdraft + bytes };
+        let is_full = 4 * bytes > 3 * self.mtu;
+        let busy = is_full && self.run_bytes.max(in_flight) > 2 * self.mtu || self.run_bytes > 4 * self.mtu;
+        self.is_busy |= busy;
         if in_flight == 0 {
             self.acked_at = now;
         }
@@ -178,7 +223,7 @@ impl Controller {
             followed: false,
             size,
             total_bytes: self.sent_bytes,
-            period: self.period,
+            busy,
             train: self.train,
             alone,
             load,
@@ -187,16 +232,20 @@ impl Controller {
 
     /// The sender has run out of data, or of credit.
     pub(crate) fn on_dry(&mut self) {
-        self.period = self.period.wrapping_add(1);
+        (self.train, self.run_bytes) = (self.train.wrapping_add(1), 0);
         self.pacer.end_burst();
     }
 
     /// Everything is acknowledged, and nothing waits.
     pub(crate) fn on_idle(&mut self) {
+        if self.is_busy {
+            self.law.on_idle(self.initial_window);
+        }
         self.pacer.forget_lag();
-        self.rtt.set_lag(0.0);
+        self.delay.set_lag(0.0);
         self.sampler.clear();
-        self.crowd = Crowd::default();
+        (self.competitors, self.is_busy) = (CompetingFlows::default(), false);
+        self.queued_for = 0.0;
     }
 
     pub(crate) fn window(&self) -> u64 {
@@ -205,21 +254,34 @@ impl Controller {
 
     /// The best guess at the bottleneck's rate, in bytes a second.
     pub(crate) fn rate(&self) -> f64 {
-        self.rate.unwrap_or(self.initial_window as f64 / self.rtt.base()).min(self.pace)
+        self.rate.unwrap_or(self.initial_window as f64 / self.delay.base_rtt()).min(self.pace)
     }
 
     pub(crate) fn rtt(&self) -> Span {
-        Span::from_secs_f64(self.rtt.smoothed())
+        Span::from_secs_f64(self.delay.rtt())
     }
 
     /// The round trip with no queue.
     pub(crate) fn base_rtt(&self) -> Span {
-        Span::from_secs_f64(self.rtt.base())
+        Span::from_secs_f64(self.delay.base_rtt())
     }
 
     /// A round trip that few acknowledgements exceed, the peer's delay aside.
     pub(crate) fn slow_rtt(&self) -> Span {
-        Span::from_secs_f64(1.125 * self.rtt.smoothed() + self.rtt.jitter())
+        Span::from_secs_f64(1.125 * self.delay.rtt() + self.delay.rtt_jitter())
+    }
+
+    /// Whether a packet that left at `oldest` is so overdue that the link must have stalled, or slowed to a crawl.
+    pub(crate) fn is_stalled(&self, now: Time, oldest: Time) -> bool {
+        let overdue = seconds(oldest, now) - self.delay.base_rtt() - self.own_queue(now, self.rate());
+        let has_stalled = self.volatility.stall(now) > self.round_time();
+        let rounds = if has_stalled { STALL_ROUNDS } else { FIRST_STALL_ROUNDS };
+        overdue.min(seconds(self.flowed_at, now)) > rounds * self.round_time()
+    }
+
+    /// Whether the link has of late stalled for so long that stalls, and not losses, make the longest waits.
+    pub(crate) fn is_prone_to_stalls(&self, now: Time) -> bool {
+        self.volatility.stall(now) > LONG_STALL_ROUNDS * self.round_time()
     }
 
     /// The loss that more packets would not make worse. At a congested link that excludes the sender's own.
@@ -231,11 +293,24 @@ impl Controller {
         self.ceiling.is_some()
     }
 
+    fn has_overflowed(&self, now: Time) -> bool {
+        self.backed_off_at.is_some_and(|at| now - at < OVERFLOW_MEMORY)
+    }
+
+    /// The seconds from a change of pace until its effect is known.
+    fn round_time(&self) -> f64 {
+        self.delay.base_rtt().max(MIN_ROUND)
+    }
+
     fn forget_rate(&mut self, now: Time) {
         (self.rate, self.proven_window) = (None, self.initial_window);
-        self.probe = Probe::default();
+        (self.measured, self.has_met_limit, self.clear_for) = (None, false, 0.0);
         self.loss.forget_evidence();
         self.on_idle();
         self.steer(now);
     }
+}
+
+fn seconds(from: Time, to: Time) -> f64 {
+    (to - from).as_secs_f64()
 }

@@ -14,9 +14,9 @@ pub(crate) struct Sent {
     pub(crate) followed: bool,
     /// All bytes sent up to and including this packet.
     pub(super) total_bytes: u64,
-    /// Numbers the stretches in which the sender always had data. Only within one does a rate mean anything.
-    pub(super) period: u32,
-    /// Numbers the stretches in which the sender never paused, be it for the window.
+    /// It is part of a load that can show the link's rate.
+    pub(super) busy: bool,
+    /// Numbers the stretches in which the sender never paused, be it for the window or for data.
     pub(super) train: u32,
     /// Next to nothing else was in flight.
     pub(super) alone: bool,
@@ -41,7 +41,7 @@ impl Sent {
             size,
             followed: false,
             total_bytes: 0,
-            period: 0,
+            busy: false,
             train: 0,
             alone: false,
             load: Load::Full,

@@ -1,63 +1,68 @@
 //! Turns what has been measured into a sending rate, a window and a burst size.
 
-use crate::time::Time;
+#![allow(dead_code, reason = "the window law leaves the rate law's constants unused")]
 
 use super::{Controller, MIN_RATE};
+use crate::time::Time;
 
 /// The pace until the link has been measured, in initial windows a round trip (RFC 9002 section 7.7).
-const FIRST_PACE: f64 = 2.0;
-/// The round trips in which to close the gap between the queue and its target.
-const STEERING_ROUNDS: f64 = 1.25;
+const FIRST_PACE: f64 = 1.72;
+/// The round trips in which to close the gap between the queue and its target, and the limits of the gain for that.
+const STEERING_ROUNDS: f64 = 0.5;
+const LEAST_GAIN: f64 = 0.48;
+const MOST_GAIN: f64 = 1.84;
 /// The packets that each flow aims to add to the target queue.
 const OWN_PACKETS: f64 = 1.5;
-/// Seconds by which acknowledgements may be late before the window, and not the pacer, holds data back.
-/// A long path gets a quarter of its round trip.
-const WINDOW_SLACK: f64 = 0.04;
+/// After this many busy round trips with no queue the link must have become faster. Each further one adds to the gain.
+const PROBE_AFTER_ROUNDS: f64 = 2.0;
+const PROBE_STEP: f64 = 0.3;
+const MAX_PROBE: f64 = 1.0;
+/// The gain that a link gets until it has first shown a queue, beyond 1, and what each round trip but the first adds.
+const FIRST_PROBE: f64 = 0.2;
+const FIRST_PROBE_STEP: f64 = 0.5;
+/// Seconds by which acknowledgements may be late before the window, and not the pacer, holds data back. It is in
+/// proportion on a path longer than `FAR`.
+const WINDOW_SLACK: f64 = 0.024;
+const FAR: f64 = 0.16;
+/// Acknowledgements that queue on the way back come in fits, so they get this many times their wait, up to a limit.
+const BACK_SLACK: f64 = 4.0;
+const MAX_BACK_SLACK: f64 = 0.21;
+const MIN_WINDOW_PACKETS: u64 = 4;
+/// The seconds of unbroken queue after which a volatile link's extra queue is halved.
+const AMPLE_AFTER: f64 = 0.8;
 /// How many seconds of the link leave at once. Each burst costs a wake-up and a system call, and delays an
 /// urgent packet by half its length. A link that drops without queueing gets shorter ones.
 const BURST: f64 = 0.0075;
 const SHALLOW_BURST: f64 = 0.005;
-const MAX_BURST_PACKETS: u64 = 32;
+const MAX_BURST_PACKETS: u64 = 64;
 const MAX_ARREARS_PACKETS: u64 = 96;
 
 impl Controller {
     /// The queue, in seconds, at which a flow of this rate holds steady. It is longer for a slower flow, so
     /// in a shared queue slow flows gain and fast ones yield until they are equal.
-    pub(super) fn own_queue(&self, rate: f64) -> f64 {
-        self.rtt.target_queue() + OWN_PACKETS * self.mtu as f64 / rate
+    pub(super) fn own_queue(&self, now: Time, rate: f64) -> f64 {
+        // A queue that never runs dry is long enough, and swings that other flows cause must not lengthen it.
+        let need = 1.0 / (1.0 + (self.queued_for / AMPLE_AFTER).powi(2));
+        let extra = if self.has_overflowed(now) { 0.0 } else { need * self.volatility.extra_queue(now) };
+        self.delay.target_queue() + extra + OWN_PACKETS * self.mtu as f64 / rate
     }
 
     pub(super) fn steer(&mut self, now: Time) {
-        let (base, mtu) = (self.rtt.base(), self.mtu as f64);
-        let (mut pace, mut window) = match self.rate {
-            None => (FIRST_PACE * self.initial_window as f64 / base, self.proven_window as f64),
-            Some(rate) => {
-                let rate = rate.max(MIN_RATE);
-                let correction =
-                    (self.own_queue(rate) - self.queue_ahead) / (STEERING_ROUNDS * base.max(0.05));
-                let gain = (1.0 + correction).clamp(0.5, 1.5);
-                let probe = self.probe.gain(rate, self.queued || self.round.queued);
-                let slack = self.own_queue(rate) + WINDOW_SLACK.max(base / 4.0);
-                let window = rate * (base + slack).max(probe * base) + 2.0 * mtu;
-                (
-                    rate * if probe > 1.0 { gain.max(probe) } else { gain },
-                    window.min(self.proven_window as f64),
-                )
-            }
-        };
+        let (base, mtu) = (self.delay.base_rtt(), self.mtu as f64);
+        let (mut pace, mut window) = (1.2 * self.law.bytes / base, self.law.bytes);
         if let Some(ceiling) = &self.ceiling {
             pace = pace.min(ceiling.rate());
         }
-        if let Some(packets) = self.crowd.cubic_packets(now, &self.rtt)
-            && packets * mtu / self.rtt.smoothed() > pace
+        if let Some(packets) = self.competitors.cubic_packets(now, &self.delay)
+            && packets * mtu / self.delay.rtt() > pace
         {
-            (pace, window) = (1.25 * packets * mtu / self.rtt.smoothed(), packets * mtu);
+            (pace, window) = (1.25 * packets * mtu / self.delay.rtt(), packets * mtu);
         }
-        if self.crowd.is_draining(now) {
-            pace = pace.min(self.rate.unwrap_or(pace) / 2.0);
+        if let Some(share) = self.competitors.drain_share(now) {
+            pace = pace.min(self.rate.unwrap_or(pace) * share);
         }
         self.pace = pace.max(MIN_RATE);
-        self.window = (window as u64).max(4 * self.mtu);
+        self.window = (window as u64).max(MIN_WINDOW_PACKETS * self.mtu);
     }
 
     /// A few milliseconds of the link, in whole packets. A probe sends bursts more often and no longer, or a
@@ -67,5 +72,16 @@ impl Controller {
         let packets = |rate: f64, length: f64| (rate * length) as u64 / self.mtu;
         let own = packets(self.rate.unwrap_or(self.pace).min(self.pace), length).clamp(1, MAX_BURST_PACKETS);
         (own + packets(self.pace, self.pacer.arrears(now)).min(MAX_ARREARS_PACKETS)) * self.mtu
+    }
+
+    /// The longer the link has taken all that it was given, the less is known of its rate.
+    fn probe_gain(&self) -> f64 {
+        let rounds = self.clear_for / self.round_time();
+        let gain = if self.has_met_limit {
+            PROBE_STEP * (rounds - PROBE_AFTER_ROUNDS)
+        } else {
+            FIRST_PROBE + FIRST_PROBE_STEP * (rounds - 1.0).max(0.0)
+        };
+        1.0 + gain.clamp(0.0, MAX_PROBE)
     }
 }

@@ -172,6 +172,11 @@ impl Quic {
         self.controller.slow_rtt() + self.peer.max_ack_delay
     }
 
+    /// Whether the link has stalled. A radio keeps all that it is given meanwhile, in front of whatever comes next.
+    pub(super) fn is_stalled(&self) -> bool {
+        self.space.sent.oldest().is_some_and(|oldest| self.controller.is_stalled(self.now, oldest.at))
+    }
+
     /// A 1-RTT packet has come. If that ends an outage, one acknowledged packet will show that the rest were lost.
     /// Meanwhile there is room for a few answers.
     #[inline]
@@ -230,6 +235,10 @@ impl Quic {
         self.timers.back_off();
         (self.timers.pings, self.space.sent.timed_from) = (true, Some(self.now));
         if self.timers.timeouts <= TIMEOUTS_WITH_DATA {
+            if self.controller.is_prone_to_stalls(self.now) {
+                // The data is most likely in the radio's queue. If not, the answer to the PING will show it.
+                return;
+            }
             self.timers.probes = 2;
             self.resend_oldest(2);
         } else {

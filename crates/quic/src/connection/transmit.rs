@@ -132,10 +132,13 @@ impl Quic {
         let has_work = has_company || has_lingered || self.has_control() || self.streams.has_waiting();
         let is_ring_full =
             self.space.sent.len() >= FEW_PACKETS + (self.streams.held() / BYTES_PER_PACKET) as usize;
-        let room = match (has_work || self.repair.has_tail()) && !is_ring_full {
+        let mut room = match (has_work || self.repair.has_tail()) && !is_ring_full {
             true => self.controller.room(now, self.in_flight(), self.mtu.current()),
             false => Room { bulk: 0, urgent: 0 },
         };
+        if room.bulk > 0 && self.is_stalled() {
+            room.bulk = 0;
+        }
         self.streams
             .release_lingering(now, |it| has_company || it.has_urgent() || it.has_waiting() && room.bulk > 0);
         if self.repair.has_tail() && room.bulk > 0 && !self.streams.has_waiting() {
@@ -147,6 +150,7 @@ impl Quic {
                 mtu: self.mtu.current(),
                 ack_timeout,
                 alone: false,
+                stalled: self.is_stalled(),
                 max_copies: u8::MAX,
             };
             self.repair.cover_tail(&self.space.sent, link);
@@ -170,6 +174,7 @@ impl Quic {
         let has_urgent = urgent && self.streams.has_urgent();
         // Copies go first, but never take the last of the room from what they would copy.
         let has_copies = urgent && self.are_copies_due() && (room.urgent >= 2 * mtu || !has_urgent);
+        let stalled = has_copies && self.is_stalled();
         let has_bulk = bulk && (self.streams.has_waiting() || self.repair.has_parity());
         if !(is_ack_due || pings || prompts || urgent && has_control || has_urgent || has_copies || has_bulk)
         {
@@ -209,7 +214,7 @@ impl Quic {
         let mut repair_bytes = 0;
         if has_copies {
             repair_bytes +=
-                self.repair.put_copies(now, self.controller.rate(), &mut self.streams, &mut packet);
+                self.repair.put_copies(now, self.controller.rate(), stalled, &mut self.streams, &mut packet);
         }
         let room_for_data = packet.room();
         if urgent {
@@ -300,8 +305,19 @@ impl Quic {
         let (now, mtu, alone) = (self.now, self.mtu.current(), packet.is_alone);
         let is_rationed = alone && self.has_third_party_client() && self.is_confirmed();
         let max_copies = if is_rationed { self.prompter.copies_allowed() } else { u8::MAX };
-        self.repair
-            .on_sent(frames, Conditions { now, controller, streams, mtu, ack_timeout, alone, max_copies });
+        self.repair.on_sent(
+            frames,
+            Conditions {
+                now,
+                controller,
+                streams,
+                mtu,
+                ack_timeout,
+                alone,
+                max_copies,
+                stalled: self.is_stalled(),
+            },
+        );
     }
 
     /// A padded PING, when nothing else may leave (RFC 9000 section 14.4).

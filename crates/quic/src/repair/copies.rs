@@ -78,13 +78,13 @@ impl Copies {
     }
 
     /// Writes the frames that are due, the urgent ones first, and leaves a byte of room. One that `allow` turns
-    /// down, given its care and length, misses this copy.
+    /// down, given its care, its length and whether its acknowledgement is overdue, misses this copy.
     pub(super) fn put(
         &mut self,
         now: Time,
         streams: &mut Streams,
         packet: &mut PacketBuilder<'_>,
-        mut allow: impl FnMut(Care, usize) -> bool,
+        mut allow: impl FnMut(Care, usize, bool) -> bool,
     ) {
         for urgent in [true, false] {
             self.watched.retain_mut(|watched| {
@@ -99,7 +99,7 @@ impl Copies {
                 if !fits && !packet.is_empty() {
                     return true;
                 }
-                if fits && allow(care, frame_len(content)) {
+                if fits && allow(care, frame_len(content), watched.sent >= watched.plan.volley.copies) {
                     if !put_frame(content, streams, packet.out) {
                         return false;
                     }

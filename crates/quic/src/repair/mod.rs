@@ -29,6 +29,8 @@ use crate::time::{Span, Time};
 const PARITY_AFTER: f64 = 2.5;
 const PARITY_AMONG_LONG_RUNS_AFTER: f64 = 4.0;
 const COPIES_AFTER: f64 = 3.5;
+const COPIES_IN_A_STALL: u8 = 1;
+const COPIES_BETWEEN_STALLS: u8 = 2;
 /// PING frames after a burst: enough for the packet threshold of three, with one lost.
 const TRAILING_PINGS: u8 = 4;
 /// The most that a 1-RTT header and its tag take, with the peer's connection ID at its longest.
@@ -64,10 +66,26 @@ pub(crate) struct Conditions<'a> {
     pub(crate) mtu: u16,
     /// How long an acknowledgement may take before it is overdue.
     pub(crate) ack_timeout: Span,
+    /// The link has stalled, with all that was sent still in its queue.
+    pub(crate) stalled: bool,
     /// The packet at hand is the only one to leave now, and has room to spare.
     pub(crate) alone: bool,
     /// The most early copies that its frames may have.
     pub(crate) max_copies: u8,
+}
+
+impl Conditions<'_> {
+    /// A copy saves one round trip at best. Where the link stalls for many, it mostly stands in the way of the
+    /// next request.
+    fn affordable_copies(&self, care: Care) -> u8 {
+        let most = match (self.stalled, self.controller.is_prone_to_stalls(self.now)) {
+            (false, false) => u8::MAX,
+            _ if care != Care::Urgent => 0,
+            (true, _) => COPIES_IN_A_STALL,
+            (false, true) => COPIES_BETWEEN_STALLS,
+        };
+        most.min(self.max_copies)
+    }
 }
 
 impl Repair {
@@ -163,7 +181,7 @@ impl Repair {
             };
             if !self.paused {
                 let mut volley = self.volley(care, copies::frame_len(content), link);
-                volley.copies = volley.copies.min(link.max_copies);
+                volley.copies = volley.copies.min(link.affordable_copies(care));
                 self.copies.watch(link.now, content, Plan { care, volley, ack_timeout: link.ack_timeout });
             }
         }
@@ -174,13 +192,16 @@ impl Repair {
         &mut self,
         now: Time,
         rate: f64,
+        stalled: bool,
         streams: &mut Streams,
         packet: &mut PacketBuilder<'_>,
     ) -> usize {
         let (before, link_is_free) = (packet.room(), !streams.has_waiting());
         self.budget.refill(now, rate);
-        self.copies.put(now, streams, packet, |care, len| {
-            (care != Care::Bulk || link_is_free) && self.budget.spend(len, care == Care::Urgent)
+        self.copies.put(now, streams, packet, |care, len, is_overdue| {
+            !(stalled && is_overdue)
+                && (care != Care::Bulk || link_is_free)
+                && self.budget.spend(len, care == Care::Urgent)
         });
         if packet.room() < before {
             // It marks the frames before it as copies, which parity does not cover.

@@ -161,7 +161,13 @@ pub(crate) struct Radio {
 
 impl Radio {
     pub(crate) fn on_heard(&mut self, Arrival { number, skipped }: Arrival) {
-        let Some(skipped) = skipped else { return };
+        let Some(skipped) = skipped else {
+            // It was counted as lost, but had only been overtaken.
+            let found = self.heard.lost.min(1.0);
+            self.heard.lost -= found;
+            self.heard.runs = self.heard.runs.min(self.heard.lost);
+            return;
+        };
         // What went missing before the first packet did so on another path, or in the handshake.
         let mut missing = if self.heard.packets > 0.0 { skipped } else { 0 };
         if missing == 1 && number > self.next_skip {
