@@ -37,9 +37,6 @@ impl Controller {
         // Half, so that urgent data alone cannot keep more in flight than the window.
         self.overdraft = self.overdraft.saturating_sub(u64::from(sent.size) / 2);
         if sent.at >= self.started_at {
-            if sent.busy && self.run_bytes > 0 {
-                self.law.on_acked(sent);
-            }
             self.sampler.on_acked(sent);
             self.ceiling.iter_mut().for_each(|ceiling| ceiling.on_acked(sent.size));
             self.loss.on_acked(&self.review(sent));
@@ -73,9 +70,6 @@ impl Controller {
             );
             self.competitors.on_delay(now, newest.at, trip.delay, &mut self.delay, self.mtu as f64);
             self.round.least_delay = self.round.least_delay.min(trip.delay);
-            if newest.busy {
-                self.law.on_queue(now, newest, trip.queue, self.volatility.stall(now), self.delay.base_rtt());
-            }
             let packet_time = self.mtu as f64 / self.rate();
             self.volatility.on_stall(now, trip.leap - ACKED_TOGETHER * packet_time);
             if let Some(sample) =

@@ -21,7 +21,6 @@ mod pacer;
 mod sent;
 mod steering;
 mod volatility;
-mod window_law;
 
 use self::ceiling::Ceiling;
 use self::competing_flows::CompetingFlows;
@@ -89,7 +88,6 @@ pub(crate) struct Controller {
     window: u64,
     /// What urgent data has added to a full window. A window that shrinks does not shut it out.
     overdraft: u64,
-    law: window_law::WindowLaw,
     delay: Delay,
     volatility: Volatility,
     sampler: Sampler,
@@ -129,7 +127,6 @@ impl Controller {
             pace: 0.0,
             window: 0,
             overdraft: 0,
-            law: window_law::WindowLaw::new(now, initial_window),
             delay: Delay::new(INITIAL_RTT.as_secs_f64()),
             volatility: Volatility::default(),
             sampler: Sampler::default(),
@@ -238,9 +235,6 @@ impl Controller {
 
     /// Everything is acknowledged, and nothing waits.
     pub(crate) fn on_idle(&mut self) {
-        if self.is_busy {
-            self.law.on_idle(self.initial_window);
-        }
         self.pacer.forget_lag();
         self.delay.set_lag(0.0);
         self.sampler.clear();

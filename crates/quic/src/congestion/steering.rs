@@ -1,7 +1,5 @@
 //! Turns what has been measured into a sending rate, a window and a burst size.
 
-#![allow(dead_code, reason = "the window law leaves the rate law's constants unused")]
-
 use super::{Controller, MIN_RATE};
 use crate::time::Time;
 
@@ -49,7 +47,21 @@ impl Controller {
 
     pub(super) fn steer(&mut self, now: Time) {
         let (base, mtu) = (self.delay.base_rtt(), self.mtu as f64);
-        let (mut pace, mut window) = (1.2 * self.law.bytes / base, self.law.bytes);
+        let (mut pace, mut window) = match self.rate {
+            None => (FIRST_PACE * self.initial_window as f64 / base, self.proven_window as f64),
+            Some(rate) => {
+                let target = self.own_queue(now, rate);
+                let gain = 1.0 + (target - self.queue_ahead) / (STEERING_ROUNDS * self.round_time());
+                let (gain, probe) = (gain.clamp(LEAST_GAIN, MOST_GAIN), self.probe_gain());
+                let late = WINDOW_SLACK * (base / FAR).max(1.0)
+                    + (BACK_SLACK * self.delay.queue_back()).min(MAX_BACK_SLACK);
+                let window = rate * (base + target + late).max(probe * base) + 2.0 * mtu;
+                (
+                    rate * if probe > 1.0 { gain.max(probe) } else { gain },
+                    window.min(self.proven_window as f64),
+                )
+            }
+        };
         if let Some(ceiling) = &self.ceiling {
             pace = pace.min(ceiling.rate());
         }
