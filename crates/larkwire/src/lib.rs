@@ -13,6 +13,7 @@ mod deadline;
 mod driver;
 mod error;
 mod message;
+mod probe;
 
 pub use larkwire_proto as proto;
 pub use larkwire_proto::{Field, HeaderBytes, Sensitivity, Timeouts};

@@ -20,9 +20,11 @@ pub struct Config {
     /// How long the handshake may take. Once a QUIC client has answered from its address, a server allows it
     /// `silence_limit`, if that is longer.
     pub handshake_limit: Duration,
-    /// While requests are open, how long the peer may be quiet before it is pinged.
+    /// While requests are open, how long the peer may be quiet before it is pinged. A client pings ever less often
+    /// as a wait goes on.
     pub ping_interval: Duration,
-    /// Open requests fail this long after the first packet that goes unanswered.
+    /// Open requests fail this long after the first packet that goes unanswered. A client allows each request
+    /// this long, and up to three times as long on a link that it has seen stall.
     pub silence_limit: Duration,
     /// The limits on a request that the peer opened, until [`Connection::set_timeouts`] changes them.
     ///
@@ -66,8 +68,8 @@ impl Config {
                 compact: true,
             },
             flood_table_bytes: 0,
-            // Often enough that no client's idle timeout ends a request that a backend is working on.
-            ping_interval: Duration::from_secs(5),
+            // Often enough for a NAT mapping. Each ping wakes the phone's radio.
+            ping_interval: Duration::from_secs(25),
             // Whether to sit out a tunnel is the phone's decision, so the edge is the more patient end.
             silence_limit: Duration::from_secs(60),
             ..client

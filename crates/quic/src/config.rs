@@ -30,6 +30,10 @@ pub struct Config {
     pub idle_timeout: Duration,
     /// Whether to send copies of urgent data before it is known to be lost.
     pub repair: bool,
+    /// Whether a client sends its hello three times at once, which has the server answer as often. Few
+    /// handshakes then need a second round trip at 8% loss, for three times the bytes. So it is only for
+    /// dials that a failure has already made late (journal/failure-detector.md).
+    pub urgent_handshake: bool,
     /// A folder in which to write a qlog file for each connection.
     #[cfg(feature = "qlog")]
     pub qlog_dir: Option<std::path::PathBuf>,
@@ -64,6 +68,7 @@ impl Config {
             initial_window: 64 * 1200,
             idle_timeout: Duration::from_secs(300),
             repair: true,
+            urgent_handshake: false,
             #[cfg(feature = "qlog")]
             qlog_dir: None,
         }

@@ -17,7 +17,7 @@ use crate::world::{Phone, Visit, World, address, get, pass, trickle};
 
 const FAULT_AT: Duration = Duration::from_secs(4);
 
-fn serve(request: Request<Body>) -> Response<Body> {
+pub(crate) fn serve(request: Request<Body>) -> Response<Body> {
     let path = request.uri().path_and_query().unwrap().as_str().as_bytes();
     let length = workload::built_in_response_bytes(path).unwrap_or(100);
     Response::new(right_body(path, length).into())
@@ -60,7 +60,7 @@ async fn fetch(client: Client, epoch: Instant, line: workload::Request) -> Span 
     Span { start: epoch + line.at, end: Instant::now(), had_head }
 }
 
-fn p99(what: &str, mut waits: Vec<Duration>) -> Duration {
+pub(crate) fn p99(what: &str, mut waits: Vec<Duration>) -> Duration {
     waits.sort();
     let [p50, p99, max] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
     println!("{what}: {} requests, p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?}", waits.len());

@@ -1,6 +1,9 @@
 //! The real client against real servers, over emulated links, in virtual time.
 
+mod balancing;
+mod battery;
 mod city;
+mod detection;
 mod double_runs;
 mod failover;
 mod metrics;

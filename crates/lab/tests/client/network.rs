@@ -5,6 +5,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::BytesMut;
 use larkwire::net::{Datagram, Network, Socket, Transmit};
@@ -32,13 +33,18 @@ struct Port {
     backlog: Option<Vec<Datagram>>,
     /// It still sends, but nothing reaches it.
     deaf: bool,
+    /// What its distance adds to a round trip.
+    distance: Duration,
 }
 
 impl Internet {
     /// Replaces whatever was listening at `address`.
     pub(crate) fn listen(&self, address: SocketAddr) -> Box<dyn Socket> {
         let (inbox, received) = unbounded_channel();
-        self.0.lock().edges.insert(address, Port { inbox: inbox.clone(), backlog: None, deaf: false });
+        self.0.lock().edges.insert(
+            address,
+            Port { inbox: inbox.clone(), backlog: None, deaf: false, distance: Duration::ZERO },
+        );
         let hosts = self.0.clone();
         let send = move |to, payload: BytesMut| {
             let hosts = hosts.lock();
@@ -76,7 +82,23 @@ impl Internet {
         port.backlog.take().unwrap().into_iter().for_each(|datagram| _ = port.inbox.send(datagram));
     }
 
+    pub(crate) fn set_distance(&self, edge: SocketAddr, distance: Duration) {
+        self.0.lock().edges.get_mut(&edge).unwrap().distance = distance;
+    }
+
     fn deliver(&self, to: SocketAddr, datagram: Datagram) {
+        let distance = self.0.lock().edges.get(&to).map_or(Duration::ZERO, |port| port.distance);
+        if distance.is_zero() {
+            return self.arrive(to, datagram);
+        }
+        let (internet, due) = (self.clone(), Instant::now() + distance);
+        tokio::spawn(async move {
+            sleep_until(due).await;
+            internet.arrive(to, datagram);
+        });
+    }
+
+    fn arrive(&self, to: SocketAddr, datagram: Datagram) {
         match self.0.lock().edges.get_mut(&to) {
             Some(Port { backlog: Some(backlog), .. }) => backlog.push(datagram),
             Some(port) if !port.deaf => _ = port.inbox.send(datagram),
@@ -102,8 +124,20 @@ struct RadioState {
     /// Sockets opened on an earlier network no longer send.
     network: u32,
     packets_sent: u64,
+    packets_received: u64,
+    bytes_sent: u64,
+    /// Datagrams that start or repeat a handshake.
+    hellos_sent: u64,
     /// While the app is suspended, what its kernel has queued for it.
     unread: Option<Vec<Delivery>>,
+}
+
+impl RadioState {
+    fn count_sent(&mut self, datagram: &[u8]) {
+        self.packets_sent += 1;
+        self.bytes_sent += datagram.len() as u64;
+        self.hellos_sent += u64::from(datagram[0] & 0xb0 == 0x80 && datagram.len() >= 1200);
+    }
 }
 
 impl Radio {
@@ -146,7 +180,22 @@ impl Radio {
         self.0.state.lock().packets_sent
     }
 
+    /// In both directions, whether or not they arrived.
+    pub(crate) fn packets(&self) -> u64 {
+        let state = self.0.state.lock();
+        state.packets_sent + state.packets_received
+    }
+
+    pub(crate) fn bytes_sent(&self) -> u64 {
+        self.0.state.lock().bytes_sent
+    }
+
+    pub(crate) fn hellos_sent(&self) -> u64 {
+        self.0.state.lock().hellos_sent
+    }
+
     fn carry(&self, direction: Direction, bytes: usize, arrive: impl Fn() + Send + Sync + 'static) {
+        self.0.state.lock().packets_received += u64::from(direction == Direction::Down);
         if !self.0.state.lock().in_tunnel {
             let pipe = if direction == Direction::Up { &self.0.up } else { &self.0.down };
             _ = pipe.send((bytes, Arc::new(arrive)));
@@ -162,7 +211,7 @@ impl Network for Radio {
             if radio.0.state.lock().network != network {
                 return Err(io::ErrorKind::NetworkUnreachable.into());
             }
-            radio.0.state.lock().packets_sent += 1;
+            radio.0.state.lock().count_sent(&payload);
             let internet = radio.0.internet.clone();
             let mut hosts = internet.0.lock();
             public.take_if(|public| !hosts.mappings.contains_key(public));

@@ -8,8 +8,7 @@ use larkwire_proto::qpack::Minter;
 use rustls::pki_types::ServerName;
 
 use super::context::Context;
-use super::edges::SavedState;
-use super::host::Host;
+use super::edges::{Edge, SavedState};
 use super::proxy::{Proxy, ProxyRefused};
 use super::route::Routes;
 use super::tcp;
@@ -17,8 +16,8 @@ use crate::net::Network;
 use crate::tls::{self, ClientTls};
 use crate::{ConnectOptions, Timeouts};
 
-/// How long one dial is waited for. Divided by the stagger, it bounds the sockets that a race holds.
-const DIAL_LIFETIME: Duration = Duration::from_secs(4);
+/// How long a server that is no edge is waited for. It may answer no probe, so many dials to it overlap.
+const DIRECT_DIAL_LIFETIME: Duration = Duration::from_secs(4);
 
 /// Builds a [`Client`](crate::Client). Every setting is optional.
 #[derive(Clone, Default)]
@@ -46,10 +45,10 @@ enum Trust {
 }
 
 impl Builder {
-    /// Adds an edge as `HOST` or `HOST:PORT`, where the host is a name or an IP address.
+    /// Adds an edge as `HOST`, `HOST:PORT` or `ZONE=HOST:PORT`, where the host is a name or an IP address.
     ///
-    /// With edges, every request goes through one of them, picked at random. With none, each request goes
-    /// to the host in its own URI.
+    /// With edges, every request goes through one of them: a near one that has room. When that one fails, the
+    /// others of its zone are tried last. With none, each request goes to the host in its own URI.
     pub fn edge(mut self, edge: impl ToString) -> Self {
         self.edges.push(edge.to_string());
         self
@@ -128,8 +127,7 @@ impl Builder {
     }
 
     pub(super) fn into_routes(self) -> Result<Routes, BuildError> {
-        let edges = self.edges.into_iter().map(|edge| Host::parse(&edge).ok_or(BuildError::Edge(edge)));
-        let edges: Vec<_> = edges.collect::<Result<_, _>>()?;
+        let edges = parse_edges(self.edges)?;
         if let Some(name) = self.server_name.as_deref().filter(|name| ServerName::try_from(*name).is_err()) {
             return Err(BuildError::ServerName(name.to_owned()));
         }
@@ -145,14 +143,15 @@ impl Builder {
         let opens_sockets = self.network.is_none() || tcp.is_some();
         let proxy = Proxy::from_env().filter(|_| opens_sockets && !self.bypass_proxy);
         if let Some(proxy) = &proxy {
-            edges.iter().try_for_each(|edge| proxy.check(edge))?;
+            edges.iter().try_for_each(|edge| proxy.check(&edge.host))?;
         }
 
         let mut quic = ConnectOptions::new(tls);
-        quic.handshake_timeout = DIAL_LIFETIME;
         quic.network = self.network.unwrap_or(quic.network);
         quic.protocol = self.protocol.unwrap_or(quic.protocol);
 
+        quic.handshake_timeout =
+            if edges.is_empty() { DIRECT_DIAL_LIFETIME } else { quic.protocol.handshake_limit };
         if self.standard {
             quic.protocol = Arc::new(Arc::unwrap_or_clone(quic.protocol).standard());
         }
@@ -174,13 +173,22 @@ impl Builder {
     }
 }
 
+pub(super) fn parse_edges(edges: impl IntoIterator<Item = String>) -> Result<Vec<Edge>, BuildError> {
+    edges.into_iter().map(|edge| Edge::parse(&edge).ok_or(BuildError::Edge(edge))).collect()
+}
+
 /// A setting that a client cannot be built with.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum BuildError {
     /// An edge's address is malformed.
-    #[error("the edge {0:?} is not HOST or HOST:PORT, such as edge.example.com or [2001:db8::1]:4433")]
+    #[error(
+        "the edge {0:?} is not HOST, HOST:PORT or ZONE=HOST:PORT, such as edge.example.com or [2001:db8::1]:4433"
+    )]
     Edge(String),
+    /// A list of edges is empty, or is for a client that was built with none.
+    #[error("a new list needs at least one edge, and a client that was built with at least one")]
+    NoEdges,
     /// The server name is malformed.
     #[error("the server name {0:?} is neither a DNS name nor an IP address")]
     ServerName(String),

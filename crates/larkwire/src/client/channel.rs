@@ -1,6 +1,5 @@
 //! Gives a request the link that a supervisor keeps, and has it wait while there is none.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -9,12 +8,12 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout_at};
 
 use super::context::Context;
-use super::edges::Edges;
+use super::edges::{Edges, Target};
 use super::link::Link;
 use super::supervisor::{self, LISTEN_INTERVAL, Shared};
 use super::wait_queue::Rank;
-use crate::deadline::SUSPENSION;
-use crate::{Error, ErrorKind, Outcome};
+use crate::deadline::{SUSPENSION, after};
+use crate::{Connection, Error, ErrorKind, Outcome};
 
 /// The requests' side of a supervisor. Dropping it stops the supervisor.
 pub(super) struct Channel {
@@ -39,11 +38,7 @@ impl Need {
 
 impl Channel {
     /// Starts a supervisor, whose first link will not be to `avoid`.
-    pub(super) fn start(
-        context: Arc<Context>,
-        edges: Arc<Mutex<Edges>>,
-        avoid: Option<SocketAddr>,
-    ) -> Arc<Self> {
+    pub(super) fn start(context: Arc<Context>, edges: Arc<Mutex<Edges>>, avoid: Option<Target>) -> Arc<Self> {
         let (shared, supervisor) = supervisor::start(context, edges, avoid);
         Arc::new(Self { shared, supervisor })
     }
@@ -56,10 +51,16 @@ impl Channel {
         self.shared.state.lock().link.clone()
     }
 
+    /// The current link and the standby.
+    pub(super) fn links(&self) -> impl Iterator<Item = Link> {
+        let standby = self.shared.standby.lock().clone();
+        self.current().into_iter().chain(standby)
+    }
+
     /// Waits for a link that takes requests. It gives up at the deadline, or when the request has spent the
     /// silence limit with no edge answering.
     pub(super) async fn link(&self, need: Need) -> Result<Link, Error> {
-        let Shared { context, state, queue, activity } = &*self.shared;
+        let Shared { context, state, queue, activity, .. } = &*self.shared;
         let hopeless_races = state.lock().hopeless_races;
         let asked = Instant::now();
         let mut listening_since = need.rank.since;
@@ -77,7 +78,10 @@ impl Channel {
                     return Ok(link.clone());
                 }
                 let dark_since = state.dark_since.unwrap_or(asked).max(listening_since);
-                let give_up = need.deadline.min(dark_since + context.quic.protocol.silence_limit);
+                let limit = link
+                    .and_then(Link::quic)
+                    .map_or(context.quic.protocol.silence_limit, Connection::silence_limit);
+                let give_up = need.deadline.min(after(dark_since, limit));
                 if now >= give_up || state.hopeless_races != hopeless_races {
                     return Err(state.last_error.clone().unwrap_or_else(no_answer));
                 }
@@ -100,7 +104,7 @@ impl Drop for Channel {
         self.supervisor.abort();
         // A route that follows a detour drops its main channel, whatever is still open on it.
         if let (Some(link), Ok(_)) = (self.current(), Handle::try_current()) {
-            self.shared.see_out(link);
+            self.shared.see_out(link, false);
         }
     }
 }

@@ -6,7 +6,6 @@
 
 use std::future::{pending, poll_fn};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -20,11 +19,9 @@ use tokio_util::sync::ReusableBoxFuture;
 
 use super::call::{Call, conclude};
 use super::hedge::Answer;
-use super::inquest;
 use super::link::Link;
 use super::metrics::Meter;
 use super::retry::left_behind;
-use super::route::Route;
 use super::sources::{Identity, Read, Sources, changed};
 use crate::deadline::{Deadline, after};
 use crate::payment::{Handle, Verdict};
@@ -52,7 +49,7 @@ pub(super) async fn fetch(mut call: Call) -> Result<Response<Body>, Error> {
             // An event stream does not start again from its beginning. Only the app knows how to take it up.
             // A refusal leaves the key free, so a second fetch could run what the app has just seen refused.
             sources: Sources::new(identity, body, link, !is_event_stream && !is_refusal),
-            event_route: is_event_stream.then(|| call.route.clone()),
+            is_event_stream,
             handle: call.handle.clone(),
             stall_limit: call.timeouts.body_stall,
             call: Some(call),
@@ -67,8 +64,7 @@ pub(super) async fn fetch(mut call: Call) -> Result<Response<Body>, Error> {
 
 struct Download {
     sources: Sources,
-    /// The route of an event stream.
-    event_route: Option<Arc<Route>>,
+    is_event_stream: bool,
     handle: Option<Handle>,
     stall_limit: Duration,
     /// `None` while `refetch` has it, and once nothing more can be fetched.
@@ -124,16 +120,18 @@ impl Download {
     }
 
     async fn event(&mut self, stalled_at: Instant) -> Result<Event, Error> {
-        let Self { sources, event_route, call, refetch, has_refetched, has_failed_once, .. } = self;
-        let is_watched = event_route.is_some()
+        let Self { sources, is_event_stream, call, refetch, has_refetched, has_failed_once, .. } = self;
+        let is_watched = *is_event_stream
             || (sources.takes_more() && !*has_failed_once && call.as_ref().is_some_and(Call::may_duplicate));
         let watched = sources.link().filter(|_| is_watched).cloned();
         let suspicion = async {
             let Some(link) = watched else { return pending().await };
             link.abandoned().await;
-            let Some(route) = event_route else { return Ok(Event::Suspected(link)) };
+            if !*is_event_stream {
+                return Ok(Event::Suspected(link));
+            }
             // An event stream cannot be taken up, but the app can open another: tell it as soon as that would help.
-            Box::pin(inquest::finds_dead(route, &link)).await;
+            Box::pin(link.is_found_dead()).await;
             Err(left_behind())
         };
         let refetched = async {

@@ -1,11 +1,30 @@
 //! The addresses that a route may dial, in the order in which to try them.
 
-use std::net::SocketAddr;
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
+use tokio::time::Instant;
+
 use super::host::Host;
+use super::prober::Echo;
+use super::timer::jittered;
+use crate::probe::Load;
+
+/// Edges whose round trips differ by no more are equally near.
+pub(super) const NEAR_MS: i32 = 20;
+/// An edge that is nearer by more is worth a handshake and cold header tables.
+pub(super) const WORTH_A_MOVE_MS: i32 = 30;
+/// How long a name is not looked up again.
+pub(super) const LOOKUP_LIFETIME: Duration = Duration::from_secs(5);
+/// How long an edge that has failed is avoided, with its zone. It doubles each time, up to 16 times this.
+const QUARANTINE: Duration = Duration::from_secs(30);
+/// The mean pause between surveys doubles from the first of these to the second.
+const SURVEY_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(120)];
 
 /// What a client has learned about its edges: their addresses, which one worked, and whether UDP did.
 ///
@@ -47,46 +66,154 @@ pub(super) struct Target {
     pub(super) address: SocketAddr,
 }
 
-/// A route's hosts and their last known addresses, best first.
+/// One entry of an app's list.
+pub(super) struct Edge {
+    pub(super) host: Host,
+    zone: Option<Arc<str>>,
+    /// Those last known, best first.
+    addresses: Vec<SocketAddr>,
+    looked_up: Option<Instant>,
+}
+
+impl Edge {
+    pub(super) fn parse(text: &str) -> Option<Self> {
+        let (zone, host) =
+            text.split_once('=').map_or((None, text), |(zone, host)| (Some(zone.trim()), host));
+        Some(Self::new(Host::parse(host).filter(|_| zone != Some(""))?, zone.map(Arc::from)))
+    }
+
+    fn new(host: Host, zone: Option<Arc<str>>) -> Self {
+        Self { addresses: Vec::from_iter(host.literal()), host, zone, looked_up: None }
+    }
+
+    fn targets(&self) -> impl Iterator<Item = Target> {
+        self.addresses.iter().map(|&address| Target { host: self.host.clone(), address })
+    }
+}
+
+/// What is known of one address.
+#[derive(Clone, Copy, Default)]
+struct Health {
+    /// Its round trip in milliseconds, less that of the first edge that was measured on this network.
+    distance: Option<i32>,
+    load: Option<Load>,
+    failures: u32,
+    avoided_until: Option<Instant>,
+}
+
+impl Health {
+    fn is_avoided(&self) -> bool {
+        self.avoided_until.is_some_and(|until| Instant::now() < until)
+    }
+}
+
+/// A route's edges, and what is known of them.
 ///
-/// The order starts random, which spreads phones over the edges with no coordination.
+/// Their order starts random, which spreads phones over equal edges with no coordination.
 pub(super) struct Edges {
-    hosts: Vec<(Host, Vec<SocketAddr>)>,
+    list: Vec<Edge>,
+    health: HashMap<SocketAddr, Health>,
     /// TCP won the last race, so the next one does not give QUIC a head start.
     pub(super) udp_blocked: bool,
+    /// They are Larkwire's, or one has answered a probe.
+    pub(super) answers_probes: bool,
+    pub(super) next_survey: Instant,
+    survey_pause: Duration,
 }
 
 impl Edges {
-    pub(super) fn new(mut hosts: Vec<Host>, saved: &SavedState) -> Self {
-        hosts.shuffle(&mut rand::rng());
-        let hosts = hosts.into_iter().map(|host| (host.clone(), Vec::from_iter(host.literal()))).collect();
-        let mut edges = Self { hosts, udp_blocked: false };
+    pub(super) fn new(mut list: Vec<Edge>, saved: &SavedState) -> Self {
+        list.shuffle(&mut rand::rng());
+        let mut edges = Self {
+            list,
+            health: HashMap::new(),
+            udp_blocked: false,
+            answers_probes: true,
+            next_survey: Instant::now(),
+            survey_pause: SURVEY_PAUSES[0],
+        };
         let Versioned::V1(routes) = &saved.0;
         routes.iter().for_each(|route| edges.restore(route));
         edges
     }
 
-    fn restore(&mut self, saved: &SavedEdges) {
-        for (name, address) in saved.addresses.iter().rev() {
-            let known = self.hosts.iter_mut().find(|(host, _)| host.to_string() == *name);
-            let Some((host, addresses)) = known else { continue };
-            if host.literal().is_none() {
-                addresses.push(*address);
+    /// The host in a request's URI, which can be any server.
+    pub(super) fn direct(host: Host, saved: &SavedState) -> Self {
+        Self { answers_probes: false, ..Self::new(vec![Edge::new(host, None)], saved) }
+    }
+
+    /// Takes a new list, and keeps what is known of the edges that stay on it.
+    pub(super) fn replace(&mut self, mut list: Vec<Edge>) {
+        list.shuffle(&mut rand::rng());
+        let first = self.list.first().map(|edge| edge.host.clone());
+        list.sort_by_key(|edge| Some(&edge.host) != first.as_ref());
+        let mut old: HashMap<_, _> = self.list.drain(..).map(|edge| (edge.host.clone(), edge)).collect();
+        let mut has_new = false;
+        for edge in &mut list {
+            match old.remove(&edge.host) {
+                Some(old) => (edge.addresses, edge.looked_up) = (old.addresses, old.looked_up),
+                None => has_new = true,
             }
-            let target = Target { host: host.clone(), address: *address };
-            self.prefer(&target);
-            self.udp_blocked = saved.udp_blocked;
+        }
+        self.list = list;
+        self.forget_unlisted();
+        if has_new {
+            self.survey_anew(Duration::ZERO);
         }
     }
 
+    /// Forgets what held only on the last network.
+    pub(super) fn change_network(&mut self) {
+        self.udp_blocked = false;
+        self.health.clear();
+        self.survey_anew(Duration::ZERO);
+    }
+
+    fn restore(&mut self, saved: &SavedEdges) {
+        let mut ranks: HashMap<&str, (usize, Vec<SocketAddr>)> = HashMap::new();
+        for (rank, (name, address)) in saved.addresses.iter().enumerate() {
+            ranks.entry(name).or_insert((rank, Vec::new())).1.push(*address);
+        }
+        for edge in &mut self.list {
+            let Some((_, addresses)) = ranks.get(&*edge.host.to_string()) else { continue };
+            self.udp_blocked = saved.udp_blocked;
+            if edge.host.literal().is_none() {
+                edge.addresses.clone_from(addresses);
+            }
+        }
+        self.list.sort_by_cached_key(|edge| {
+            ranks.get(&*edge.host.to_string()).map_or(usize::MAX, |(rank, _)| *rank)
+        });
+    }
+
     pub(super) fn save(&self) -> SavedEdges {
-        let addresses = self.ranked().map(|target| (target.host.to_string(), target.address)).collect();
+        let addresses = self.all().map(|target| (target.host.to_string(), target.address)).collect();
         SavedEdges { addresses, udp_blocked: self.udp_blocked }
     }
 
-    /// The hosts that need a DNS lookup.
-    pub(super) fn names(&self) -> impl Iterator<Item = Host> {
-        self.hosts.iter().map(|(host, _)| host.clone()).filter(|host| host.literal().is_none())
+    pub(super) fn lists(&self, target: &Target) -> bool {
+        self.list.iter().any(|edge| edge.host == target.host)
+    }
+
+    /// Whether no address is known.
+    pub(super) fn is_unresolved(&self) -> bool {
+        self.all().next().is_none()
+    }
+
+    /// The names that have not just been looked up, best first.
+    pub(super) fn stale_names(&self) -> impl Iterator<Item = Host> {
+        let is_stale = |edge: &&Edge| edge.looked_up.is_none_or(|time| time.elapsed() >= LOOKUP_LIFETIME);
+        self.list
+            .iter()
+            .filter(|edge| edge.host.literal().is_none())
+            .filter(is_stale)
+            .map(|edge| edge.host.clone())
+    }
+
+    /// Some names of which no address is known.
+    pub(super) fn unresolved_names(&self, most: usize) -> Vec<Host> {
+        let unresolved = self.list.iter().filter(|edge| edge.addresses.is_empty());
+        pick(unresolved.map(|edge| edge.host.clone()).collect(), most)
     }
 
     /// Takes a lookup's answer. Addresses that were known keep their rank.
@@ -94,49 +221,178 @@ impl Edges {
         found.sort();
         found.dedup();
         found.shuffle(&mut rand::rng());
-        for (_, known) in self.hosts.iter_mut().filter(|(known, _)| known == host) {
-            let rank = |address: &SocketAddr| known.iter().position(|known| known == address);
+        for edge in self.list.iter_mut().filter(|edge| edge.host == *host) {
+            let rank = |address: &SocketAddr| edge.addresses.iter().position(|known| known == address);
             found.sort_by_key(|address| (rank(address).unwrap_or(usize::MAX), address.is_ipv4()));
-            known.clone_from(&found);
+            (edge.addresses, edge.looked_up) = (found.clone(), Some(Instant::now()));
         }
+        self.forget_unlisted();
+    }
+
+    fn forget_unlisted(&mut self) {
+        let listed: std::collections::HashSet<_> =
+            self.list.iter().flat_map(|edge| &edge.addresses).collect();
+        self.health.retain(|address, _| listed.contains(address));
     }
 
     /// Puts an address that answered first.
     pub(super) fn prefer(&mut self, target: &Target) {
+        self.health.entry(target.address).or_default().avoided_until = None;
         self.reorder(target, |is_target| !is_target);
     }
 
-    /// Puts an address that failed last.
+    /// Puts an address that failed last, and avoids it and its zone for a while.
     pub(super) fn demote(&mut self, target: &Target) {
         self.reorder(target, |is_target| is_target);
+        let health = self.health.entry(target.address).or_default();
+        if !health.is_avoided() {
+            let quarantine = QUARANTINE * 2u32.pow(health.failures.min(4));
+            (health.failures, health.avoided_until) =
+                (health.failures + 1, Some(Instant::now() + quarantine));
+            // It may be the nearest, and well again by then.
+            self.survey_anew(quarantine);
+        }
+    }
+
+    /// Lets the other names be looked up first.
+    pub(super) fn put_last(&mut self, host: &Host) {
+        self.list.sort_by_key(|edge| edge.host == *host && edge.addresses.is_empty());
     }
 
     fn reorder(&mut self, target: &Target, goes_last: fn(bool) -> bool) {
-        self.hosts.sort_by_key(|(host, _)| goes_last(*host == target.host));
-        for (_, addresses) in &mut self.hosts {
-            addresses.sort_by_key(|address| goes_last(*address == target.address));
+        self.list.sort_by_key(|edge| goes_last(edge.host == target.host));
+        for edge in &mut self.list {
+            edge.addresses.sort_by_key(|address| goes_last(*address == target.address));
         }
     }
 
     /// Every address, best first, but with IPv6 and IPv4 taking turns (RFC 8305 section 4).
-    pub(super) fn targets(&self) -> Vec<Target> {
-        let first_is_v6 = self.ranked().next().is_some_and(|target| target.address.is_ipv6());
+    ///
+    /// Edges that have failed come last, with the one that the phone is `leaving`, and before them the others of
+    /// their zones. Near ones come before unknown and far ones.
+    pub(super) fn targets(&self, leaving: Option<&Target>) -> Vec<Target> {
+        let is_avoided = |target: &Target| Some(target) == leaving || self.health(target).is_avoided();
+        let avoided: Vec<_> = self.zoned().filter(|(target, _)| is_avoided(target)).collect();
+        let nearest = self
+            .all()
+            .filter(|target| !is_avoided(target))
+            .filter_map(|target| self.health(&target).distance)
+            .min();
+        let rank = |(target, zone): &(Target, Option<&str>)| {
+            let health = self.health(target);
+            let beyond =
+                health.distance.zip(nearest).map(|(own, nearest)| (own - nearest - 1).max(0) / NEAR_MS);
+            (
+                is_avoided(target) || health.load == Some(Load::DRAINING),
+                zone.is_some() && avoided.iter().any(|(_, failed)| failed == zone),
+                beyond.map_or(1, |steps| 2 * steps),
+                avoided.iter().any(|(failed, _)| are_neighbours(failed.address.ip(), target.address.ip())),
+            )
+        };
+        let mut ranked: Vec<_> = self.zoned().map(|edge| (rank(&edge), edge.0)).collect();
+        ranked.sort_by_key(|(rank, _)| *rank);
+        // The less loaded of two equal edges, which were picked at random.
+        if let [(first_rank, first), (second_rank, second), ..] = &ranked[..]
+            && first_rank == second_rank
+            && !avoided.is_empty()
+            && self
+                .health(first)
+                .load
+                .zip(self.health(second).load)
+                .is_some_and(|(first, second)| second.0 / 10 < first.0 / 10)
+        {
+            ranked.swap(0, 1);
+        }
+        let first_is_v6 = ranked.first().is_some_and(|(_, target)| target.address.is_ipv6());
         let mut turns = [0, 1];
-        let mut targets: Vec<_> = (self.ranked())
-            .map(|target| {
-                let turn = &mut turns[usize::from(target.address.is_ipv6() != first_is_v6)];
-                *turn += 2;
-                (*turn, target)
-            })
-            .collect();
-        targets.sort_by_key(|(turn, _)| *turn);
-        targets.into_iter().map(|(_, target)| target).collect()
+        ranked.sort_by_cached_key(|(rank, target)| {
+            let turn = &mut turns[usize::from(target.address.is_ipv6() != first_is_v6)];
+            *turn += 2;
+            (rank.0, *turn)
+        });
+        ranked.into_iter().map(|(_, target)| target).collect()
     }
 
-    fn ranked(&self) -> impl Iterator<Item = Target> {
-        self.hosts.iter().flat_map(|(host, addresses)| {
-            addresses.iter().map(|&address| Target { host: host.clone(), address })
-        })
+    /// Whether neither it nor an edge of its zone has failed of late.
+    pub(super) fn is_trusted(&self, target: &Target) -> bool {
+        let zone = self.zoned().find(|(known, _)| known == target).and_then(|(_, zone)| zone);
+        let mut failed = self.zoned().filter(|(known, _)| self.health(known).is_avoided());
+        !failed.any(|(known, its_zone)| known == *target || (zone.is_some() && its_zone == zone))
+    }
+
+    pub(super) fn on_echo(&mut self, echo: &Echo) {
+        self.answers_probes = true;
+        self.health.entry(echo.edge).or_default().load = echo.load;
+    }
+
+    /// Whether a survey is due. If so, the next one is put off.
+    pub(super) fn begin_survey(&mut self) -> bool {
+        let now = Instant::now();
+        if now < self.next_survey {
+            return false;
+        }
+        self.next_survey = now + jittered(self.survey_pause);
+        self.survey_pause = SURVEY_PAUSES[1].min(self.survey_pause * 2);
+        self.answers_probes
+    }
+
+    fn survey_anew(&mut self, after: Duration) {
+        (self.next_survey, self.survey_pause) = (Instant::now() + after, SURVEY_PAUSES[0]);
+    }
+
+    /// Edges to compare with `own`, in random order: a few of the best, and then those not yet measured.
+    pub(super) fn sample(&self, own: &Target, most: usize) -> Vec<Target> {
+        let mut sample = self.targets(None);
+        sample.retain(|target| target.address != own.address);
+        let mut rest = pick(sample.split_off(sample.len().min(most / 4)), usize::MAX);
+        rest.sort_by_key(|target| self.health(target).distance.is_some());
+        sample.extend(rest);
+        sample.truncate(most);
+        pick(sample, most)
+    }
+
+    /// Takes the others' echoes, each with the milliseconds by which it beat the current edge's.
+    pub(super) fn on_survey<'a>(&mut self, own: &Echo, others: impl Iterator<Item = (&'a Echo, i32)>) {
+        self.on_echo(own);
+        let base = *self.health.entry(own.edge).or_default().distance.get_or_insert(0);
+        for (echo, lead) in others {
+            let health = self.health.entry(echo.edge).or_default();
+            (health.distance, health.load) = (Some(base - lead), echo.load);
+        }
+        let is_no_nearer =
+            |target: Target| self.health(&target).distance.is_some_and(|its| base - its <= WORTH_A_MOVE_MS);
+        if self.list.iter().all(|edge| edge.targets().any(is_no_nearer)) {
+            self.survey_pause = SURVEY_PAUSES[1];
+            self.next_survey = Instant::now() + jittered(self.survey_pause);
+        }
+    }
+
+    fn health(&self, target: &Target) -> Health {
+        self.health.get(&target.address).copied().unwrap_or_default()
+    }
+
+    fn all(&self) -> impl Iterator<Item = Target> {
+        self.list.iter().flat_map(Edge::targets)
+    }
+
+    fn zoned(&self) -> impl Iterator<Item = (Target, Option<&str>)> {
+        self.list.iter().flat_map(|edge| edge.targets().map(|target| (target, edge.zone.as_deref())))
+    }
+}
+
+/// Up to `most` of `items`, in random order.
+fn pick<T>(mut items: Vec<T>, most: usize) -> Vec<T> {
+    items.shuffle(&mut rand::rng());
+    items.truncate(most);
+    items
+}
+
+/// Whether two addresses share the smallest prefix that is routed by itself, and so most likely a site.
+fn are_neighbours(one: IpAddr, other: IpAddr) -> bool {
+    match (one, other) {
+        (IpAddr::V4(one), IpAddr::V4(other)) => one.octets()[..3] == other.octets()[..3],
+        (IpAddr::V6(one), IpAddr::V6(other)) => one.segments()[..3] == other.segments()[..3],
+        _ => false,
     }
 }
 
@@ -148,8 +404,12 @@ mod tests {
         Host::parse(text).unwrap()
     }
 
+    fn list(edges: &[&str]) -> Vec<Edge> {
+        edges.iter().map(|edge| Edge::parse(edge).unwrap()).collect()
+    }
+
     fn resolved(name: &str, addresses: &[&str]) -> Edges {
-        let mut edges = Edges::new(vec![host(name)], &SavedState::default());
+        let mut edges = Edges::direct(host(name), &SavedState::default());
         edges.update(&host(name), addresses.iter().map(|address| address.parse().unwrap()).collect());
         edges
     }
@@ -157,21 +417,21 @@ mod tests {
     #[test]
     fn ipv6_goes_first_and_then_the_families_take_turns() {
         let edges = resolved("edge.test", &["127.0.0.1:1", "127.0.0.2:1", "[::1]:1", "[::1]:2", "[::1]:3"]);
-        let families: Vec<_> = edges.targets().iter().map(|target| target.address.is_ipv6()).collect();
+        let families: Vec<_> = edges.targets(None).iter().map(|target| target.address.is_ipv6()).collect();
         assert_eq!(families, [true, false, true, false, true]);
     }
 
     #[test]
     fn the_address_that_answered_stays_first_across_lookups_and_restarts() {
         let mut edges = resolved("edge.test", &["127.0.0.1:1", "[::1]:1"]);
-        let ipv4 = edges.targets().remove(1);
+        let ipv4 = edges.targets(None).remove(1);
         edges.prefer(&ipv4);
         edges.update(&ipv4.host, vec!["[::1]:2".parse().unwrap(), ipv4.address]);
-        assert_eq!(edges.targets()[0], ipv4);
+        assert_eq!(edges.targets(None)[0], ipv4);
 
         let stored = serde_json::to_string(&SavedState::new(vec![edges.save()])).unwrap();
         let saved = serde_json::from_str(&stored).unwrap();
-        assert_eq!(Edges::new(vec![host("other.test"), ipv4.host], &saved).targets(), edges.targets());
-        assert_eq!(Edges::new(vec![host("other.test")], &saved).targets(), []);
+        assert_eq!(Edges::new(list(&["other.test", "edge.test"]), &saved).targets(None), edges.targets(None));
+        assert_eq!(Edges::new(list(&["other.test"]), &saved).targets(None), []);
     }
 }

@@ -1,8 +1,8 @@
 //! Dials edges until one answers.
 //!
-//! Dials overlap, as in RFC 8305: IPv6 with IPv4, one edge with the next, and TCP with QUIC. One handshake's
-//! retransmissions soon come seconds apart, so the race goes on starting fresh dials, to the same address if
-//! there is no other.
+//! Dials overlap, as in RFC 8305: IPv6 with IPv4, one edge with the next, and TCP with QUIC. But a hello is twenty
+//! times the size of a probe, and a stalled radio has to deliver each one before any request. So few dials are
+//! *blind*. Probes do the searching, and an edge that answers one is dialled.
 
 use std::collections::HashMap;
 use std::io;
@@ -17,10 +17,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use super::context::Context;
-use super::edges::{Edges, Target};
+use super::edges::{Edges, LOOKUP_LIFETIME, Target};
 use super::host::Host;
 use super::link::{Link, Transport};
+use super::prober::{Echo, Prober};
 use super::timer::{at, jittered};
+use crate::probe::Load;
 use crate::{Error, ErrorKind, Outcome};
 
 /// How long QUIC races alone, unless UDP is known to be blocked.
@@ -29,36 +31,57 @@ const QUIC_HEAD_START: Duration = Duration::from_millis(400);
 const TCP_HEAD_START: Duration = Duration::from_secs(1);
 /// How long known addresses wait for the lookups, lest the name that resolves first get every phone.
 const RESOLUTION_DELAY: Duration = Duration::from_millis(50);
+/// How many names are looked up at once.
+const LOOKUPS: usize = 8;
 /// The mean time between lookups while one fails.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
+/// The mean time from the first blind dial to the second. It then doubles.
+const STAGGER: Duration = Duration::from_millis(350);
+/// The longest that it gets for edges, and for other servers, which may answer no probe.
+const MAX_STAGGER: [Duration; 2] = [Duration::from_secs(6), Duration::from_millis(1100)];
 /// The longest mean pause before dialling an edge that keeps refusing.
 const MAX_REFUSAL_PAUSE: Duration = Duration::from_secs(4);
-
-/// The mean time from a dial to the next over the same transport.
-///
-/// It is short while one dead edge is the likely cause, then just short enough to notice the end of a tunnel
-/// within a second and a half. After 50 s this is no tunnel, and a fleet of phones must not swamp its edges.
-fn stagger(earlier_dials: u32) -> Duration {
-    Duration::from_millis(match earlier_dials {
-        0..2 => 350,
-        2..4 => 700,
-        4..48 => 1100,
-        _ => 6000,
-    })
-}
+/// Most handshakes are over by then.
+const FIRST_PROBE: Duration = Duration::from_millis(150);
+/// When requests are late already, the first probes are repeated this soon, in case they met a run of losses.
+const SECOND_PROBE: Duration = Duration::from_millis(30);
+/// Short enough that the end of a tunnel is noticed in time, though several probes are lost.
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// After this long it is no tunnel, and a fleet of phones must not swamp its edges: both waits become the second.
+const LONG_OUTAGE: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(6)];
+/// How long after an echo a dial that is under way may still finish, before another is started.
+const ECHO_MARGIN: Duration = Duration::from_millis(60);
+/// A dial that is older retransmits too seldom to be waited for, once its edge is known to be there.
+const STALE_DIAL: Duration = Duration::from_secs(1);
 
 /// One search for a link. Dropping it drops every dial.
 pub(super) struct HappyEyeballs {
     context: Arc<Context>,
     edges: Arc<Mutex<Edges>>,
-    avoid: Option<SocketAddr>,
+    began: Instant,
+    /// The edge that is being left, and from when it is a candidate itself.
+    leaving: Option<(Target, Option<Instant>)>,
     lookups: FuturesUnordered<BoxFuture<'static, (Host, io::Result<Vec<SocketAddr>>)>>,
     look_up_again: Option<Instant>,
     dials: FuturesUnordered<Dial>,
     tried: HashMap<(Transport, SocketAddr), Tried>,
-    next_quic: Instant,
+    /// When the next blind dials are due.
+    next_quic: Option<Instant>,
     next_tcp: Option<Instant>,
-    tcp_leads: bool,
+    /// How many there have been, over QUIC and over TCP.
+    blind_dials: [u32; 2],
+    /// How many more QUIC may have.
+    blind_dials_left: u32,
+    prober: Prober,
+    next_probe: Instant,
+    probe_rounds: usize,
+    /// An edge that has answered a probe, and when to dial it.
+    answered: Option<(SocketAddr, Instant)>,
+    /// An echo before this leads to no dial, as the last one that did may still succeed.
+    content_until: Instant,
+    /// Requests have been held up already, so handshakes are worth copies.
+    is_late: bool,
+    is_cautious: bool,
 }
 
 type Dial = BoxFuture<'static, (Transport, SocketAddr, Result<Link, Error>)>;
@@ -66,6 +89,8 @@ type Dial = BoxFuture<'static, (Transport, SocketAddr, Result<Link, Error>)>;
 #[derive(Clone, Copy, Default)]
 struct Tried {
     dials: u32,
+    /// When the dial that is under way began.
+    since: Option<Instant>,
     refusals: u32,
     not_before: Option<Instant>,
     untrusted: bool,
@@ -74,44 +99,121 @@ struct Tried {
 /// News from a race.
 pub(super) enum Progress {
     Won(Link),
+    /// An edge has answered a probe.
+    Echo(Echo),
     /// A dial or a lookup failed, and the race goes on.
     Failure(Error),
     /// Waiting will not help: no name resolves, or no address has a certificate to trust.
     Hopeless(Error),
 }
 
+/// How to look for the successor of a silent link.
+pub(super) struct Search {
+    /// When to dial the best other edge, though the radio may only have stalled.
+    pub(super) blind_dial: Option<Instant>,
+    pub(super) first_probe: Instant,
+    /// Whether the silent link has a round trip to be heard, before an echo leads to a dial.
+    pub(super) is_cautious: bool,
+    /// From when the fault is also sought in the socket, and then in UDP.
+    pub(super) long_silence: Instant,
+}
+
 impl HappyEyeballs {
-    pub(super) fn new(context: Arc<Context>, edges: Arc<Mutex<Edges>>, avoid: Option<SocketAddr>) -> Self {
+    pub(super) fn new(context: Arc<Context>, edges: Arc<Mutex<Edges>>) -> Self {
         let now = Instant::now();
         let (names, udp_blocked, needs_lookup) = {
             let edges = edges.lock();
-            (edges.names().count(), edges.udp_blocked, edges.targets().is_empty())
+            (edges.stale_names().take(2).count(), edges.udp_blocked, edges.is_unresolved())
         };
-        let next_quic = if names > 1 && needs_lookup { now + RESOLUTION_DELAY } else { now };
+        let first = if names > 1 && needs_lookup { now + RESOLUTION_DELAY } else { now };
         let head_start = if udp_blocked { Duration::ZERO } else { QUIC_HEAD_START };
         Self {
-            next_quic,
-            next_tcp: context.tcp.is_some().then_some(next_quic + head_start),
-            tcp_leads: false,
+            next_quic: Some(first),
+            next_tcp: context.tcp.is_some().then_some(first + head_start),
+            blind_dials: [0; 2],
+            blind_dials_left: u32::MAX,
+            prober: Prober::new(context.quic.network.clone()),
+            next_probe: first + FIRST_PROBE,
+            probe_rounds: 0,
+            answered: None,
+            content_until: now,
+            is_late: false,
+            is_cautious: false,
             context,
             edges,
-            avoid,
+            began: now,
+            leaving: None,
             lookups: FuturesUnordered::new(),
-            look_up_again: (names > 0).then_some(now),
+            look_up_again: Some(now),
             dials: FuturesUnordered::new(),
             tried: HashMap::new(),
         }
+    }
+
+    /// Never dials `target`, and tries its zone last.
+    pub(super) fn avoiding(self, target: Option<Target>) -> Self {
+        Self { leaving: target.map(|target| (target, None)), ..self }
+    }
+
+    /// Looks for a link that could replace the silent one to `target`.
+    pub(super) fn replacing(self, target: Target, search: Search) -> Self {
+        let Search { blind_dial, first_probe, is_cautious, long_silence } = search;
+        let answers_probes = self.edges.lock().answers_probes;
+        Self {
+            leaving: Some((target, Some(long_silence))),
+            next_quic: Some(blind_dial.unwrap_or(long_silence)),
+            blind_dials_left: if answers_probes { blind_dial.is_some().into() } else { u32::MAX },
+            next_tcp: self.next_tcp.map(|_| long_silence + 2 * QUIC_HEAD_START),
+            next_probe: first_probe,
+            is_cautious,
+            is_late: true,
+            ..self
+        }
+    }
+
+    /// Looks for a link that could replace the TCP one to `target`, and tries that edge last.
+    pub(super) fn replacing_tcp(self, target: Target) -> Self {
+        Self { leaving: Some((target, Some(self.began))), ..self }
+    }
+
+    /// For a search that follows a silence, in which any edge may have failed.
+    pub(super) fn after_silence(self) -> Self {
+        Self { next_probe: self.began, is_late: true, ..self }
     }
 
     pub(super) fn without_tcp(self) -> Self {
         Self { next_tcp: None, ..self }
     }
 
+    /// Dials TCP at once, to the edge that is being left too.
     pub(super) fn tcp_first(self) -> Self {
-        let now = Instant::now();
-        match self.next_tcp {
-            Some(_) => Self { next_tcp: Some(now), next_quic: now + TCP_HEAD_START, tcp_leads: true, ..self },
-            None => self,
+        if self.next_tcp.is_none() {
+            return self;
+        }
+        let (now, later) = (self.began, self.began + TCP_HEAD_START);
+        let leaving = self.leaving.clone().map(|(target, from)| (target, from.map(|_| now)));
+        Self { next_tcp: Some(now), next_quic: Some(later), next_probe: later, leaving, ..self }
+    }
+
+    pub(super) fn has_dialled(&self) -> bool {
+        !self.tried.is_empty()
+    }
+
+    /// Starts no dial for a while, as the caller has a link to weigh.
+    pub(super) fn rest(&mut self) {
+        (self.answered, self.content_until) = (None, Instant::now() + STALE_DIAL);
+        self.next_quic = self.next_quic.max(Some(self.content_until));
+    }
+
+    /// Ends the search, but gives the first link that the dials under way still bring.
+    pub(super) fn into_dials(self) -> impl Future<Output = Option<Link>> + Send + 'static {
+        let mut dials = self.dials;
+        async move {
+            loop {
+                if let (.., Ok(link)) = dials.next().await? {
+                    return Some(link);
+                }
+            }
         }
     }
 
@@ -129,14 +231,14 @@ impl HappyEyeballs {
         loop {
             let news = tokio::select! {
                 biased;
-                Some((transport, address, dialled)) = self.dials.next() => match dialled {
-                    Ok(link) => Some(Progress::Won(link)),
-                    Err(error) => self.on_failed_dial(transport, address, error),
-                },
+                Some((transport, address, dialled)) = self.dials.next() => self.on_dial(transport, address, dialled),
                 Some((host, found)) = self.lookups.next() => self.on_lookup(&host, found),
+                echo = self.prober.echo() => self.on_echo(echo),
                 () = at(self.look_up_again) => self.look_up(),
-                () = sleep_until(self.next_quic) => self.dial(Transport::Quic),
-                () = at(self.next_tcp) => self.dial(Transport::Tcp),
+                () = at(self.answered.map(|(_, time)| time)) => self.dial_the_edge_that_answered(),
+                () = at(self.next_quic.filter(|_| self.blind_dials_left > 0)) => self.dial_blind(Transport::Quic),
+                () = at(self.next_tcp) => self.dial_blind(Transport::Tcp),
+                () = sleep_until(self.next_probe) => self.probe().await,
             };
             if let Some(news) = news {
                 return news;
@@ -145,8 +247,8 @@ impl HappyEyeballs {
     }
 
     fn look_up(&mut self) -> Option<Progress> {
-        self.look_up_again = None;
-        for host in self.edges.lock().names() {
+        self.look_up_again = Some(Instant::now() + 2 * LOOKUP_LIFETIME);
+        for host in self.edges.lock().stale_names().take(LOOKUPS.saturating_sub(self.lookups.len())) {
             self.lookups.push(Box::pin(async move {
                 let found = host.look_up().await;
                 (host, found)
@@ -159,12 +261,13 @@ impl HappyEyeballs {
         match found {
             Ok(addresses) => {
                 self.edges.lock().update(host, addresses);
-                if self.lookups.is_empty() && self.dials.is_empty() && !self.tcp_leads {
-                    self.next_quic = Instant::now();
+                if self.lookups.is_empty() && self.dials.is_empty() && self.leaving.is_none() {
+                    self.next_quic = Some(Instant::now());
                 }
                 None
             }
             Err(error) => {
+                self.edges.lock().put_last(host);
                 let cause = format!("cannot look up {}: {error}", host.name);
                 let error = Error::new(Outcome::NotProcessed, ErrorKind::Connect, cause);
                 if self.lookups.is_empty() {
@@ -175,42 +278,113 @@ impl HappyEyeballs {
         }
     }
 
-    /// Dials the best of the addresses that have been tried least.
-    fn dial(&mut self, transport: Transport) -> Option<Progress> {
+    /// Asks the two best edges at first, and one more. Later rounds ask one of the two, and go on down the list.
+    async fn probe(&mut self) -> Option<Progress> {
         let now = Instant::now();
-        let tried = |target: &Target| self.tried(transport, target);
-        let due = self.targets().filter(|target| tried(target).not_before.is_none_or(|time| time <= now));
-        let target = due.min_by_key(|target| tried(target).dials);
-        let of_transport = self.tried.iter().filter(|((over, _), _)| *over == transport);
-        let earlier_dials = of_transport.map(|(_, tried)| tried.dials).sum();
-        let pause = if target.is_some() { jittered(stagger(earlier_dials)) } else { RESOLUTION_DELAY };
-        self.schedule(transport, now + pause);
-        let (target, context) = (target?, self.context.clone());
-        self.tried.entry((transport, target.address)).or_default().dials += 1;
-        self.dials.push(Box::pin(async move {
-            (transport, target.address, Link::dial(&context, target, transport).await)
-        }));
+        let is_hasty = self.probe_rounds == 0 && self.is_late && !self.is_cautious;
+        self.next_probe = now + if is_hasty { SECOND_PROBE } else { self.slowed(PROBE_INTERVAL) };
+        let mut targets = self.targets(Transport::Quic);
+        targets.retain(|target| !self.is_being_dialled(target.address));
+        let round = self.probe_rounds;
+        let mut picks = if round == 0 { vec![0, 1, 2] } else { vec![round % 2, 2 + round] };
+        picks.iter_mut().for_each(|pick| *pick %= targets.len().max(1));
+        picks.sort_unstable();
+        picks.dedup();
+        self.probe_rounds += usize::from(!targets.is_empty());
+        for target in picks.into_iter().filter_map(|pick| targets.get(pick)) {
+            self.prober.send(target.address).await;
+        }
         None
     }
 
-    fn on_failed_dial(
+    fn on_echo(&mut self, echo: Echo) -> Option<Progress> {
+        self.edges.lock().on_echo(&echo);
+        let now = Instant::now();
+        let is_left = self.leaving.as_ref().is_some_and(|(target, _)| target.address == echo.edge);
+        let is_dialling = self.tried.keys().any(|(_, address)| self.is_being_dialled(*address));
+        let wait = match (is_left || self.is_cautious, is_dialling) {
+            // A tunnel or a stall may just have ended, and then the link that is silent is about to be heard.
+            (true, _) => echo.rtt + 2 * ECHO_MARGIN,
+            (false, true) => ECHO_MARGIN.max(echo.rtt / 4),
+            (false, false) => Duration::ZERO,
+        };
+        let due = now + wait;
+        let is_wanted = echo.load != Some(Load::DRAINING) && now >= self.content_until;
+        if is_wanted && self.answered.is_none_or(|(_, time)| due < time) {
+            self.answered = Some((echo.edge, due));
+        }
+        Some(Progress::Echo(echo))
+    }
+
+    fn dial_the_edge_that_answered(&mut self) -> Option<Progress> {
+        let (address, _) = self.answered.take()?;
+        let target = self.targets(Transport::Quic).into_iter().find(|target| target.address == address)?;
+        if !self.is_being_dialled(address) {
+            (self.content_until, self.is_late) = (Instant::now() + STAGGER, true);
+            self.next_quic = self.next_quic.max(Some(self.content_until));
+            self.dial(Transport::Quic, target);
+        }
+        None
+    }
+
+    /// Dials the best of the addresses that have been tried least.
+    fn dial_blind(&mut self, transport: Transport) -> Option<Progress> {
+        let answers_probes = self.edges.lock().answers_probes;
+        let tried = |target: &Target| self.tried(transport, target.address);
+        let targets = self.targets(transport).into_iter();
+        let free = targets.filter(|target| !answers_probes || tried(target).since.is_none());
+        let is_left = |target: &Target| self.leaving.as_ref().is_some_and(|(left, _)| left == target);
+        let free = free.filter(|target| !(answers_probes && transport == Transport::Quic && is_left(target)));
+        let Some(target) = free.min_by_key(|target| tried(target).dials) else {
+            self.schedule(transport, Instant::now() + RESOLUTION_DELAY);
+            return None;
+        };
+        let earlier = self.blind_dials[transport as usize];
+        self.blind_dials[transport as usize] += 1;
+        self.blind_dials_left -= u32::from(transport == Transport::Quic);
+        let pause = MAX_STAGGER[usize::from(!answers_probes)].min(STAGGER * 2u32.pow(earlier.min(8)));
+        self.schedule(transport, Instant::now() + jittered(self.slowed(pause)));
+        self.dial(transport, target);
+        None
+    }
+
+    fn dial(&mut self, transport: Transport, target: Target) {
+        let tried = self.tried.entry((transport, target.address)).or_default();
+        (tried.dials, tried.since) = (tried.dials + 1, Some(Instant::now()));
+        let (context, is_urgent) = (self.context.clone(), self.is_late);
+        self.dials.push(Box::pin(async move {
+            (transport, target.address, Link::dial(&context, target, transport, is_urgent).await)
+        }));
+    }
+
+    fn on_dial(
         &mut self,
         transport: Transport,
         address: SocketAddr,
-        error: Error,
+        dialled: Result<Link, Error>,
     ) -> Option<Progress> {
-        tracing::debug!(%address, ?transport, %error, "a dial failed");
         let now = Instant::now();
         let tried = self.tried.entry((transport, address)).or_default();
+        tried.since = None;
+        let error = match dialled {
+            Ok(link) => return self.edges.lock().lists(&link.target).then_some(Progress::Won(link)),
+            Err(error) => error,
+        };
+        tracing::debug!(%address, ?transport, %error, "a dial failed");
         tried.untrusted = error.kind() == ErrorKind::Tls;
         // An edge that answers in order to refuse is overloaded or draining, and more dials would add to its
         // load. Silence, or a socket error, is most likely the phone's own network, and may end at any moment.
-        if !matches!(error.kind(), ErrorKind::Connect | ErrorKind::Silent | ErrorKind::Timeout) {
-            let pause = stagger(0) * 2u32.pow(tried.refusals.min(8));
+        let is_refusal = !matches!(error.kind(), ErrorKind::Connect | ErrorKind::Silent | ErrorKind::Timeout);
+        if is_refusal {
+            let pause = STAGGER * 2u32.pow(tried.refusals.min(8));
             tried.not_before = Some(now + jittered(pause.min(MAX_REFUSAL_PAUSE)));
             tried.refusals += 1;
+            self.content_until = now;
         }
-        if self.targets().any(|target| self.tried(transport, &target).dials == 0) {
+        let is_early = is_refusal || now < self.began + STALE_DIAL;
+        if is_early
+            && self.targets(transport).iter().any(|target| self.tried(transport, target.address).dials == 0)
+        {
             self.schedule(transport, now);
         }
         match transport {
@@ -222,27 +396,49 @@ impl HappyEyeballs {
 
     fn schedule(&mut self, transport: Transport, next_dial: Instant) {
         match transport {
-            Transport::Quic => self.next_quic = next_dial,
+            Transport::Quic => self.next_quic = Some(next_dial),
             Transport::Tcp => self.next_tcp = Some(next_dial),
         }
     }
 
+    fn slowed(&self, wait: Duration) -> Duration {
+        let [long, slow] = LONG_OUTAGE;
+        if self.began.elapsed() < long { wait } else { slow }
+    }
+
     fn judge(&self, error: Error) -> Progress {
-        if self.lookups.is_empty()
-            && self.targets().all(|target| self.tried(Transport::Quic, &target).untrusted)
-        {
+        let is_untrusted = |target: &Target| self.tried(Transport::Quic, target.address).untrusted;
+        if self.lookups.is_empty() && self.candidates().iter().all(is_untrusted) {
             Progress::Hopeless(error)
         } else {
             Progress::Failure(error)
         }
     }
 
-    fn targets(&self) -> impl Iterator<Item = Target> {
-        let targets = self.edges.lock().targets();
-        targets.into_iter().filter(|target| Some(target.address) != self.avoid)
+    /// Best first.
+    fn candidates(&self) -> Vec<Target> {
+        let mut targets = self.edges.lock().targets(self.leaving.as_ref().map(|(target, _)| target));
+        if let Some((left, from)) = &self.leaving
+            && from.is_none_or(|from| Instant::now() < from)
+        {
+            targets.retain(|target| target.address != left.address);
+        }
+        targets
     }
 
-    fn tried(&self, transport: Transport, target: &Target) -> Tried {
-        self.tried.get(&(transport, target.address)).copied().unwrap_or_default()
+    /// The candidates that have not just refused.
+    fn targets(&self, transport: Transport) -> Vec<Target> {
+        let (mut targets, now) = (self.candidates(), Instant::now());
+        targets
+            .retain(|target| self.tried(transport, target.address).not_before.is_none_or(|time| time <= now));
+        targets
+    }
+
+    fn is_being_dialled(&self, address: SocketAddr) -> bool {
+        self.tried(Transport::Quic, address).since.is_some_and(|since| since.elapsed() < STALE_DIAL)
+    }
+
+    fn tried(&self, transport: Transport, address: SocketAddr) -> Tried {
+        self.tried.get(&(transport, address)).copied().unwrap_or_default()
     }
 }

@@ -8,7 +8,7 @@ use http::uri::Authority;
 use rustls::pki_types::ServerName;
 
 /// A DNS name or an IP address, with a port.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Host {
     pub(super) name: Arc<str>,
     port: u16,

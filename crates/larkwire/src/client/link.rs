@@ -9,24 +9,28 @@ use std::time::Duration;
 use http::request::Parts;
 use http::{Request, Response};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::announcement::Announcement;
 use super::context::Context;
 use super::edges::Target;
-use super::inquest::Inquest;
 use super::overload::{self, Overload};
 use super::tcp::Tcp;
 use crate::{Body, Connection, Error, Timeouts};
 
 /// How much later than a round trip an answer may be, for delayed acknowledgements and jitter.
-const ANSWER_SLACK: Duration = Duration::from_millis(100);
+const ANSWER_SLACK: Duration = Duration::from_millis(45);
+/// Stalls up to the first of these are taken for runs of loss. A quarter of the rest adds to the slack, up to the
+/// second, as a radio that stalls is late at other times too.
+const STALL_SLACK: [Duration; 2] = [Duration::from_millis(700), Duration::from_millis(250)];
 /// Over TCP a ping also waits behind lost and queued bytes, and at an overloaded edge behind others' packets.
 const QUEUED_ANSWER_SLACK: Duration = Duration::from_secs(1);
 /// How long after that the pings must also go unanswered before it counts as silence.
-pub(super) const PING_TIME: Duration = Duration::from_millis(100);
+pub(super) const PING_TIME: Duration = Duration::from_millis(150);
+/// How often a silent link is pinged. QUIC's own probes back off, and would miss the end of a long tunnel.
+pub(super) const PING_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Transport {
@@ -43,10 +47,12 @@ pub(super) struct Inner {
     pub(super) connected_at: Instant,
     /// What the server has said about its ledger, once it has.
     pub(super) announcement: Mutex<Option<Announcement>>,
-    pub(super) inquest: Inquest,
     wire: Wire,
     overload: Overload,
+    /// It takes no new requests.
+    retired: CancellationToken,
     abandoned: CancellationToken,
+    is_dead: watch::Sender<bool>,
     used: Notify,
     has_served: AtomicBool,
 }
@@ -57,7 +63,12 @@ enum Wire {
 }
 
 impl Link {
-    pub(super) async fn dial(context: &Context, target: Target, transport: Transport) -> Result<Self, Error> {
+    pub(super) async fn dial(
+        context: &Context,
+        target: Target,
+        transport: Transport,
+        is_urgent: bool,
+    ) -> Result<Self, Error> {
         context.stats.lock().dials += 1;
         let name = context.server_name.as_deref().unwrap_or(&target.host.name);
         let (wire, announcement) = match context.tcp.as_ref().filter(|_| transport == Transport::Tcp) {
@@ -72,7 +83,11 @@ impl Link {
                 )
             }
             None => {
-                let connection = Connection::connect(target.address, name, &context.quic).await?;
+                let mut options = context.quic.clone();
+                if is_urgent {
+                    Arc::make_mut(&mut options.protocol).quic.urgent_handshake = true;
+                }
+                let connection = Connection::connect(target.address, name, &options).await?;
                 let announcement = Announcement::from_settings(|id| connection.peer_setting(id));
                 (Wire::Quic(connection), announcement)
             }
@@ -81,10 +96,11 @@ impl Link {
             target,
             connected_at: Instant::now(),
             announcement: Mutex::new(announcement),
-            inquest: Inquest::default(),
             wire,
             overload: Overload::default(),
+            retired: CancellationToken::new(),
             abandoned: CancellationToken::new(),
+            is_dead: watch::Sender::new(false),
             used: Notify::new(),
             has_served: AtomicBool::new(false),
         })))
@@ -131,7 +147,7 @@ impl Link {
     }
 
     pub(super) fn takes_requests(&self) -> bool {
-        !self.abandoned.is_cancelled() && !self.is_going_away()
+        !self.retired.is_cancelled() && !self.is_going_away()
     }
 
     pub(super) fn is_going_away(&self) -> bool {
@@ -148,12 +164,18 @@ impl Link {
                 Wire::Tcp(tcp) => tcp.going_away().cancelled().await,
             }
         };
-        self.abandoned.run_until_cancelled(going_away).await;
+        self.retired.run_until_cancelled(going_away).await;
+    }
+
+    /// Sends new requests elsewhere, and leaves the open ones be.
+    pub(super) fn retire(&self) {
+        self.retired.cancel();
     }
 
     /// Tells the requests that can safely be sent again to try elsewhere too. All stay open here, as the edge
     /// may be alive.
     pub(super) fn abandon(&self) {
+        self.retire();
         self.abandoned.cancel();
     }
 
@@ -161,18 +183,62 @@ impl Link {
         self.abandoned.cancelled().await;
     }
 
+    /// Waits until the edge is dead as far as a phone can tell.
+    pub(super) async fn is_found_dead(&self) {
+        _ = self.is_dead.subscribe().wait_for(|is_dead| *is_dead).await;
+    }
+
+    pub(super) fn is_watched_for_death(&self) -> bool {
+        self.is_dead.receiver_count() > 0
+    }
+
+    pub(super) fn set_dead(&self, is_dead: bool) {
+        self.is_dead.send_if_modified(|was_dead| std::mem::replace(was_dead, is_dead) != is_dead);
+    }
+
+    /// Waits until [`is_unanswered`](Self::is_unanswered).
+    pub(super) async fn goes_unanswered(&self) {
+        self.becomes_overdue_by(Duration::ZERO).await;
+    }
+
     /// Waits until [`is_silent`](Self::is_silent).
     pub(super) async fn falls_silent(&self) {
-        while !self.is_silent() {
-            tokio::time::sleep(PING_TIME).await;
+        self.becomes_overdue_by(PING_TIME).await;
+    }
+
+    /// Sets no timer while a QUIC connection is owed no answer.
+    async fn becomes_overdue_by(&self, margin: Duration) {
+        while !self.is_overdue_by(margin) {
+            if let Some(connection) = self.quic() {
+                connection.owes_an_answer().await;
+            }
+            sleep((self.answer_time() + margin).saturating_sub(self.silent_for())).await;
         }
     }
 
     /// Waits until the edge is heard from, or the connection has ended.
     pub(super) async fn silence_ends(&self) {
-        while self.is_silent() && !self.quic().is_some_and(Connection::is_closed) {
-            tokio::time::sleep(PING_TIME).await;
+        while self.is_silent() && !self.is_closed() {
+            sleep(ANSWER_SLACK).await;
         }
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        self.quic().is_some_and(Connection::is_closed)
+    }
+
+    /// The longest recent silence that the edge ended.
+    pub(super) fn longest_stall(&self) -> Duration {
+        self.quic().map_or(Duration::ZERO, Connection::longest_stall)
+    }
+
+    pub(super) fn is_prone_to_stalls(&self) -> bool {
+        self.longest_stall() > STALL_SLACK[0]
+    }
+
+    /// Whether it has been silent for as long as a request may wait.
+    pub(super) fn is_past_silence_limit(&self) -> bool {
+        self.quic().is_some_and(|connection| connection.silent_for() >= connection.silence_limit())
     }
 
     /// Waits for the next request.
@@ -210,8 +276,11 @@ impl Link {
     }
 
     pub(super) fn answer_time(&self) -> Duration {
-        let is_prompt = self.quic().is_some() && !self.overload.is_busy();
-        self.rtt() + if is_prompt { ANSWER_SLACK } else { QUEUED_ANSWER_SLACK }
+        if self.quic().is_none() || self.overload.is_busy() {
+            return self.rtt() + QUEUED_ANSWER_SLACK;
+        }
+        let [lossy, most] = STALL_SLACK;
+        self.rtt() + ANSWER_SLACK + most.min(self.longest_stall().saturating_sub(lossy) / 4)
     }
 
     pub(super) fn silent_for(&self) -> Duration {

@@ -16,18 +16,21 @@
 //! - it has an idempotency key, and the edge has a ledger that holds it to one execution.
 
 // From the request down: a `call` makes attempts, on links that a `route` gives it. Behind a route's `channel`, a
-// `supervisor` keeps one `link` alive, and replaces it with the winner of a `race` among the known `edges`.
+// `supervisor` keeps one `link` alive. It replaces it with the winner of `happy_eyeballs` among the known `edges`
+// when the `failure_detector` or the `balancer` says so.
 mod announcement;
+mod balancer;
 mod builder;
 mod call;
 mod channel;
 mod context;
 mod download;
+mod draining;
 mod edges;
+mod failure_detector;
 mod happy_eyeballs;
 mod hedge;
 mod host;
-mod inquest;
 mod keyed_paths;
 mod link;
 mod metrics;
@@ -35,6 +38,7 @@ mod metrics;
 mod otel;
 mod overload;
 mod payments;
+mod prober;
 mod proxy;
 mod retry;
 mod route;
@@ -157,6 +161,20 @@ impl Client {
     /// but only after noticing the silence.
     pub fn network_changed(&self) {
         self.routes.network_changed();
+    }
+
+    /// Replaces the list of edges, each written as for [`Builder::edge`].
+    ///
+    /// If the current edge is not on it, open requests finish there and new ones go elsewhere. On an error
+    /// nothing changes.
+    pub fn set_edges(&self, edges: impl IntoIterator<Item: ToString>) -> Result<(), BuildError> {
+        let edges = builder::parse_edges(edges.into_iter().map(|edge| edge.to_string()))?;
+        let route = self.routes.to_edges().filter(|_| !edges.is_empty()).ok_or(BuildError::NoEdges)?;
+        if let Some(proxy) = &self.routes.context().proxy {
+            edges.iter().try_for_each(|edge| proxy.check(&edge.host))?;
+        }
+        route.set_edges(edges);
+        Ok(())
     }
 
     /// A source of trace IDs, span IDs and UUIDs that cost about a byte each in a request's headers.

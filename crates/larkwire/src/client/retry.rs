@@ -44,6 +44,8 @@ impl Failure {
     pub(super) fn on(link: &Link, error: Error) -> Self {
         let remedy = match (error.kind(), link.takes_requests()) {
             (ErrorKind::Rejected, true) => Remedy::Shed,
+            // The link is kept for younger requests, and no other edge has answered.
+            (ErrorKind::Silent, true) if link.is_past_silence_limit() => Remedy::None,
             (ErrorKind::Reset, true) => Remedy::BackOff(Duration::ZERO),
             // One stream's fault can end the connection, and with it the requests that did nothing wrong.
             (ErrorKind::Rejected | ErrorKind::Reset | ErrorKind::Protocol, false)

@@ -9,7 +9,7 @@ use tokio::sync::Notify;
 
 use super::channel::Channel;
 use super::context::Context;
-use super::edges::{Edges, SavedState, Target};
+use super::edges::{Edge, Edges, SavedState, Target};
 use super::host::Host;
 use super::link::Link;
 use super::retry::RetryBudget;
@@ -28,7 +28,7 @@ pub(super) struct Routes {
 }
 
 impl Routes {
-    pub(super) fn new(context: Context, edges: Vec<Host>, saved: SavedState) -> Self {
+    pub(super) fn new(context: Context, edges: Vec<Edge>, saved: SavedState) -> Self {
         let context = Arc::new(context);
         let to_edges = (!edges.is_empty()).then(|| Route::new(&context, Edges::new(edges, &saved)));
         Self { context, to_edges, direct: Mutex::default(), saved }
@@ -65,7 +65,7 @@ impl Routes {
         let mut direct = self.direct.lock();
         let route = match direct.iter().position(|(known, _)| *known == host) {
             Some(index) => direct.remove(index).1,
-            None => Route::new(&self.context, Edges::new(vec![host.clone()], &self.saved)),
+            None => Route::new(&self.context, Edges::direct(host.clone(), &self.saved)),
         };
         if direct.len() == MAX_DIRECT_ROUTES {
             direct.remove(0);
@@ -75,7 +75,7 @@ impl Routes {
     }
 
     pub(super) fn network_changed(&self) {
-        self.all().iter().for_each(|route| route.edges.lock().udp_blocked = false);
+        self.all().iter().for_each(|route| route.edges.lock().change_network());
         self.context.network_changes.send_replace(());
     }
 
@@ -84,7 +84,7 @@ impl Routes {
     }
 
     pub(super) fn connections(&self) -> Vec<Connection> {
-        self.all().iter().filter_map(|route| route.current()?.quic().cloned()).collect()
+        self.all().iter().flat_map(|route| route.links()).filter_map(|link| link.quic().cloned()).collect()
     }
 
     fn all(&self) -> Vec<Arc<Route>> {
@@ -131,16 +131,27 @@ impl Route {
         self.main.lock().as_ref()?.current()
     }
 
+    pub(super) fn set_edges(&self, list: Vec<Edge>) {
+        self.edges.lock().replace(list);
+        self.links().iter().filter(|link| !self.edges.lock().lists(&link.target)).for_each(Link::retire);
+    }
+
+    /// Those that take requests, or stand by to.
+    fn links(&self) -> Vec<Link> {
+        let detour = self.detour.lock().upgrade();
+        let main = self.main.lock().clone();
+        main.iter().chain(&detour).flat_map(|channel| channel.links()).collect()
+    }
+
     /// A channel to some other address than `refuser`'s, if there is one. It closes with its last request.
     pub(super) fn detour(&self, refuser: &Target) -> Option<Arc<Channel>> {
         let mut detour = self.detour.lock();
         if let Some(channel) = detour.upgrade() {
             return Some(channel);
         }
-        let avoid = refuser.address;
-        self.edges.lock().targets().iter().find(|target| target.address != avoid)?;
+        self.edges.lock().targets(None).iter().find(|target| target.address != refuser.address)?;
         self.edges.lock().demote(refuser);
-        let channel = Channel::start(self.context.clone(), self.edges.clone(), Some(avoid));
+        let channel = Channel::start(self.context.clone(), self.edges.clone(), Some(refuser.clone()));
         *detour = Arc::downgrade(&channel);
         Some(channel)
     }

@@ -105,8 +105,47 @@ impl Connection {
 
     /// The time since the first packet that the server has not answered, or zero.
     pub fn silent_for(&self) -> Duration {
-        let since = self.0.session.lock().h3.quic().unanswered_since();
+        let since = self.0.session.lock().h3.quic().awaiting_since();
         since.map_or(Duration::ZERO, |since| driver::now().saturating_duration_since(since))
+    }
+
+    /// Waits until the server owes an answer.
+    pub(crate) async fn owes_an_answer(&self) {
+        loop {
+            let sent = self.0.control.unanswered.notified();
+            if self.0.session.lock().h3.quic().awaiting_since().is_some() {
+                return;
+            }
+            sent.await;
+        }
+    }
+
+    /// When the newest packet that the server has acknowledged left, and when its last acknowledgement came.
+    pub(crate) fn last_answer(&self) -> (tokio::time::Instant, tokio::time::Instant) {
+        let state = self.0.session.lock();
+        (state.h3.quic().acked_sent_at().into(), state.h3.quic().answered_at().into())
+    }
+
+    /// Since when requests have been open without a break, and the process awake.
+    pub(crate) fn listening_since(&self) -> tokio::time::Instant {
+        self.0.session.lock().h3.listening_since().into()
+    }
+
+    /// The longest recent silence that the server ended.
+    pub(crate) fn longest_stall(&self) -> Duration {
+        self.0.session.lock().h3.longest_stall()
+    }
+
+    /// How long a request may wait in silence on this link.
+    pub(crate) fn silence_limit(&self) -> Duration {
+        self.0.session.lock().h3.silence_limit()
+    }
+
+    /// Whether it has ended only because nothing was sent on it for long.
+    pub(crate) fn has_idled_out(&self) -> bool {
+        let state = self.0.session.lock();
+        matches!(&state.phase, Phase::Closed(error) if Error::from(error.clone()).kind() == ErrorKind::Silent)
+            && state.h3.quic().unanswered_since().is_none()
     }
 
     /// The smoothed round-trip time.

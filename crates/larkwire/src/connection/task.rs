@@ -31,6 +31,8 @@ pub(super) struct Link {
 pub(super) struct Control {
     /// Notified when the phase changes.
     pub(super) status: Notify,
+    /// Notified while the server owes an answer.
+    pub(super) unanswered: Notify,
     pub(super) waiting: Waiting,
     next_socket: Mutex<Option<Box<dyn Socket>>>,
     abandoned: AtomicBool,
@@ -133,6 +135,9 @@ impl Future for Task {
         driver.end(cx, &mut |state: &mut State, notice| match notice {
             Notice::Status => has_news = true,
             Notice::Advanced => {
+                if state.h3.quic().awaiting_since().is_some() {
+                    control.unanswered.notify_waiters();
+                }
                 let open = !matches!(state.phase, Phase::Closed(_)) && !state.h3.is_going_away();
                 unused = open && !state.has_streams() && control.abandoned.load(Ordering::Relaxed);
             }

@@ -346,6 +346,17 @@ impl Router {
         None
     }
 
+    /// Answers a datagram that belongs to no connection.
+    #[cfg(feature = "server")]
+    pub(crate) fn reply(&mut self, to: Origin, contents: &[u8]) {
+        self.outbox.buffer().extend_from_slice(contents);
+        let (destination, src_ip, size) = (to.remote, to.local_ip, contents.len());
+        self.outbox.push(
+            larkwire_proto::quic::Transmit { destination, ecn: None, size, segment_size: None, src_ip },
+            None,
+        );
+    }
+
     fn line_up(&mut self, handle: ConnectionHandle) {
         if let Some(entry) = &mut self.entries[handle.0]
             && !std::mem::replace(&mut entry.is_ready, true)

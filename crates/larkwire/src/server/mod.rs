@@ -30,6 +30,7 @@ mod handshake_queue;
 mod heads;
 mod http2_body;
 mod interim;
+mod load;
 mod memory;
 mod request_queue;
 mod sockets;

@@ -19,10 +19,12 @@ use super::connection::Connection;
 use super::dispatcher::Dispatcher;
 use super::exchange::Exchange;
 use super::handshake_queue::{Decision, HandshakeQueue};
+use super::load::LoadGauge;
 use super::memory::{self, Holder, Level};
 use super::steering::Steering;
 use crate::driver::{self, Driver, Router};
 use crate::net::{Datagram, Socket};
+use crate::probe::{self, Load};
 
 /// How much of a turn may go to handshakes before the connections already here are served again.
 const HANDSHAKE_SLICE: Duration = Duration::from_millis(1);
@@ -62,6 +64,7 @@ pub(super) struct Worker<S, F> {
     tls: Arc<rustls::ServerConfig>,
     handshakes: HandshakeQueue,
     arrivals: Vec<Incoming>,
+    load: LoadGauge,
     /// How many datagrams the last turn took in.
     received: usize,
     /// When silent connections may next be looked for.
@@ -76,6 +79,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         Self {
             index,
             driver: Driver::new(endpoint, socket),
+            load: LoadGauge::new(driver::now(), batching.is_some()),
             dispatcher: Dispatcher::new(share.clone(), batching, start),
             handshakes: HandshakeQueue::new(share.budget.limit()),
             common,
@@ -152,6 +156,11 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         while self.received < driver::DATAGRAMS_PER_TURN {
             let now = driver::now();
             let mut count = self.driver.receive(cx, |router, origin, payload| {
+                if let Some(ids) = probe::read_request(payload) {
+                    let load =
+                        if self.draining { Load::DRAINING } else { self.load.read(now, &self.share.budget) };
+                    return router.reply(origin, &probe::answer(ids, load));
+                }
                 // Here, another worker's packet would be answered with a valid reset.
                 let owner = self.steering.worker_of(payload);
                 if owner == self.index {

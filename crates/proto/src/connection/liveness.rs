@@ -16,8 +16,19 @@ const WAKING: Duration = Duration::from_millis(20);
 /// arrived meanwhile, or be about to come again if the socket's buffer could not hold it.
 const GRACE: Duration = Duration::from_secs(2);
 
+/// How soon a client first pings, once a request has been acknowledged and not answered. An edge that dies just
+/// then owes nothing, so only a ping can show it.
+const FIRST_PING: Duration = Duration::from_millis(100);
 /// Short enough to keep a NAT mapping alive.
-const RESTING_PING_INTERVAL: Duration = Duration::from_secs(10);
+const LONGEST_PING_INTERVAL: Duration = Duration::from_secs(20);
+/// A client's requests outlast this many times the link's longest recent stall...
+const STALLS_OUTLASTED: u32 = 8;
+/// ...up to this many silence limits.
+const MAX_PATIENCE: u32 = 3;
+/// How long a stall is remembered.
+const STALL_MEMORY: Duration = Duration::from_secs(300);
+/// After this many silence limits a client's connection ends, however young its requests are.
+const MAX_SILENCE: u32 = 6;
 /// However short an idle timeout the peer asks for, it cannot make us ping faster than this.
 const SHORTEST_PING_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -30,6 +41,14 @@ pub(super) struct Liveness {
     last_contact: Instant,
     /// When a request last opened or a body last moved.
     last_progress: Instant,
+    last_opened: Instant,
+    has_pinged_since_progress: bool,
+    /// The usual gap between the pieces of a body, since the last request opened.
+    pace: Duration,
+    /// The longest recent silence that the peer ended, and when.
+    longest_stall: (Duration, Instant),
+    /// The requests that opened before this have been held to the silence limit already.
+    silence_checked_to: Instant,
     /// No request's deadline is earlier. One timer serves them all, since few ever expire.
     next_sweep: Option<Instant>,
     /// No timer runs before this.
@@ -45,14 +64,24 @@ impl Liveness {
             listening_since: now,
             last_contact: now,
             last_progress: now,
+            last_opened: now,
+            has_pinged_since_progress: false,
+            pace: Duration::ZERO,
+            longest_stall: (Duration::ZERO, now),
+            silence_checked_to: now,
             next_sweep: None,
             waking_until: None,
             grace_until: None,
         }
     }
 
-    pub(super) fn heard(&mut self, now: Instant) {
-        self.last_contact = now;
+    fn on_progress(&mut self, now: Instant) {
+        let gap = now.saturating_duration_since(self.last_progress);
+        // The pieces of one event say nothing of the time until the next.
+        if gap >= FIRST_PING {
+            self.pace = gap.max(self.pace * 3 / 4);
+        }
+        (self.last_progress, self.has_pinged_since_progress) = (now, false);
     }
 
     /// When a timer that is due at `due` may run.
@@ -73,7 +102,7 @@ impl Liveness {
 
     pub(super) fn on_write(&mut self, now: Instant, request: &mut Request, progress: bool) {
         if progress {
-            self.last_progress = now;
+            self.on_progress(now);
         }
         let outbound = &mut request.outbound;
         if outbound.outbox.is_empty() {
@@ -91,7 +120,7 @@ impl Liveness {
             self.next_sweep = earliest([self.next_sweep, inbound.deadline]);
         } else {
             inbound.deadline = None;
-            self.last_progress = now;
+            self.on_progress(now);
         }
     }
 
@@ -105,9 +134,17 @@ impl Liveness {
 
 impl Request {
     /// A body that the application is not asking for is back-pressure, not a stall.
+    fn is_awaited(&self) -> bool {
+        self.inbound.phase == Phase::Head || self.inbound.starved
+    }
+
+    /// Whether more is sure to come. A body of unknown length may be a stream with nothing to say.
+    fn is_incomplete(&self) -> bool {
+        self.inbound.phase == Phase::Head || (self.inbound.starved && self.inbound.length.0.is_some())
+    }
+
     fn deadline(&self) -> Option<Instant> {
-        let awaited = self.inbound.phase == Phase::Head || self.inbound.starved;
-        earliest([self.inbound.deadline.filter(|_| awaited), self.outbound.deadline])
+        earliest([self.inbound.deadline.filter(|_| self.is_awaited()), self.outbound.deadline])
     }
 }
 
@@ -130,9 +167,43 @@ impl Connection {
         if self.requests.is_empty() {
             (liveness.listening_since, liveness.last_contact, liveness.next_sweep) = (now, now, None);
         }
-        liveness.last_progress = now;
+        liveness.on_progress(now);
+        (liveness.last_opened, liveness.pace, request.opened) = (now, Duration::ZERO, Some(now));
         request.inbound.deadline = liveness.after(now, request.timeouts.head);
         self.requests.insert(id, Box::new(request));
+    }
+
+    /// The longest recent silence that the peer ended.
+    pub fn longest_stall(&self) -> Duration {
+        self.liveness.longest_stall.0
+    }
+
+    /// Since when requests have been open without a break, and the process awake.
+    pub fn listening_since(&self) -> Instant {
+        self.liveness.listening_since
+    }
+
+    /// How long a request may wait in silence. A radio that has stalled for a second or more may well stall for ten.
+    pub fn silence_limit(&self) -> Duration {
+        let limit = self.config.silence_limit;
+        (self.longest_stall() * STALLS_OUTLASTED).clamp(limit, limit.saturating_mul(MAX_PATIENCE))
+    }
+
+    /// A datagram has been taken in. Before it, the peer had owed an answer since `unanswered_since`.
+    pub(super) fn heard(&mut self, now: Instant, unanswered_since: Option<Instant>) {
+        // With no request open, little is sent, and a short run of losses makes a long silence.
+        let is_watching = !self.is_server() && !self.requests.is_empty();
+        let liveness = &mut self.liveness;
+        liveness.last_contact = now;
+        if let Some(since) =
+            unanswered_since.filter(|&since| is_watching && self.quic.unanswered_since() != Some(since))
+        {
+            let stall = now.saturating_duration_since(since.max(liveness.listening_since));
+            let (longest, ended) = liveness.longest_stall;
+            if stall >= longest || now > ended + STALL_MEMORY {
+                liveness.longest_stall = (stall, now);
+            }
+        }
     }
 
     /// Whether timers must wait, since the process has just woken and has yet to read what came meanwhile.
@@ -154,7 +225,7 @@ impl Connection {
         let passed = |deadline: Option<Instant>| deadline.is_some_and(|deadline| deadline <= now);
         if passed(self.ping_due()) {
             self.quic.ping();
-            self.liveness.last_contact = now;
+            (self.liveness.last_contact, self.liveness.has_pinged_since_progress) = (now, true);
         }
         let Some(late) = self.limit_due().and_then(|due| now.checked_duration_since(due)) else { return };
         let had_grace = self.liveness.grace_until.take().is_some_and(|until| now < until + SUSPENSION);
@@ -163,7 +234,7 @@ impl Connection {
         } else if passed(self.handshake_deadline()) {
             self.terminate(now, ConnectionError::HandshakeTimeout);
         } else if passed(self.silence_deadline()) {
-            self.terminate(now, ConnectionError::Silent);
+            self.end_silent_requests(now);
         } else {
             self.sweep(now);
         }
@@ -174,6 +245,29 @@ impl Connection {
         let of_requests = earliest(of_requests).filter(|_| !self.requests.is_empty());
         earliest([self.handshake_deadline(), of_requests])
             .map(|due| due.max(self.liveness.grace_until.unwrap_or(due)))
+    }
+
+    /// A client keeps the connection for the requests that have not waited so long, as it would outlast a tunnel.
+    fn end_silent_requests(&mut self, now: Instant) {
+        let limit = self.silence_limit();
+        let is_old = |request: &Request| request.opened.is_none_or(|opened| now - opened >= limit);
+        let oldest_left =
+            earliest(self.requests.values().filter(|request| !is_old(request)).map(|request| request.opened));
+        let is_hopeless = self
+            .silence_began()
+            .is_some_and(|since| now - since >= self.config.silence_limit.saturating_mul(MAX_SILENCE));
+        let Some(oldest_left) = oldest_left.filter(|_| !self.is_server() && !is_hopeless) else {
+            return self.terminate(now, ConnectionError::Silent);
+        };
+        self.liveness.silence_checked_to = oldest_left;
+        let ended = self.requests.iter().filter(|(_, request)| is_old(request) && request.is_awaited());
+        for id in Vec::from_iter(ended.map(|(&id, _)| id)) {
+            self.fail(
+                id,
+                self.giving_up_code(id),
+                Failure::unknown(Cause::Connection(ConnectionError::Silent)),
+            );
+        }
     }
 
     fn sweep(&mut self, now: Instant) {
@@ -206,22 +300,32 @@ impl Connection {
         if self.requests.is_empty() {
             return None;
         }
-        let Liveness { last_contact, last_progress, .. } = self.liveness;
-        // Only a long poll or an event stream stays quiet past the usual deadline. It must not keep the
-        // radio awake, so it is checked less often.
-        let resting = last_contact.saturating_duration_since(last_progress) > self.config.timeouts.head;
-        let interval = match self.quic.unanswered_since() {
-            None if resting => self.config.ping_interval.max(RESTING_PING_INTERVAL),
-            _ => self.config.ping_interval,
+        let Liveness { last_contact, last_progress, last_opened, has_pinged_since_progress, pace, .. } =
+            self.liveness;
+        let (usual, quiet) =
+            (self.config.ping_interval, last_contact.saturating_duration_since(last_progress));
+        let interval = if self.is_server() || self.quic.unanswered_since().is_some() {
+            usual
+        } else if !self.requests.values().any(|request| request.is_incomplete()) {
+            // Each ping wakes the radio, so a stream is left alone until its next event is overdue.
+            let wait =
+                if has_pinged_since_progress { quiet * 4 } else { (pace + pace / 8).saturating_sub(quiet) };
+            wait.min(LONGEST_PING_INTERVAL).max(usual)
+        } else if last_progress == last_opened && !has_pinged_since_progress {
+            FIRST_PING.min(usual)
+        } else {
+            // Noticing a dead edge adds at most a quarter to a long wait.
+            (quiet / 4).min(LONGEST_PING_INTERVAL).max(usual)
         };
-        // A peer may ask for an idle timeout that is shorter than either (RFC 9114 section 5.1).
+        // A peer may ask for an idle timeout that is shorter than any of these (RFC 9114 section 5.1).
         last_contact.checked_add(interval.min((self.quic.idle_timeout() / 3).max(SHORTEST_PING_INTERVAL)))
     }
 
+    fn silence_began(&self) -> Option<Instant> {
+        Some(self.quic.unanswered_since()?.max(self.liveness.listening_since))
+    }
+
     fn silence_deadline(&self) -> Option<Instant> {
-        self.quic
-            .unanswered_since()?
-            .max(self.liveness.listening_since)
-            .checked_add(self.config.silence_limit)
+        self.silence_began()?.max(self.liveness.silence_checked_to).checked_add(self.silence_limit())
     }
 }

@@ -198,8 +198,9 @@ impl Connection {
         ecn: Option<EcnCodepoint>,
         bytes: &mut [u8],
     ) {
+        let unanswered_since = self.quic.unanswered_since();
         if self.quic.handle_datagram(now, from, ecn, bytes) {
-            self.liveness.heard(now);
+            self.heard(now, unanswered_since);
         }
         self.advance(now);
     }

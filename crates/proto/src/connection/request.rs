@@ -20,6 +20,7 @@ pub(super) struct Request {
     pub(super) inbound: Inbound,
     pub(super) outbound: Outbound,
     pub(super) timeouts: Timeouts,
+    pub(super) opened: Option<Instant>,
     pub(super) priority: Priority,
     /// A PRIORITY_UPDATE has set `priority`, which the request's own field must not undo.
     pub(super) reprioritized: bool,
@@ -77,6 +78,7 @@ impl Request {
             inbound: Inbound::default(),
             outbound: Outbound::default(),
             timeouts,
+            opened: None,
             priority: Priority::default(),
             reprioritized: false,
             interactive: true,

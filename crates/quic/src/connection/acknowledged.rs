@@ -49,7 +49,7 @@ impl Quic {
         })?;
         self.space.received.on_ack(ack);
         // Nothing else is an answer: a peer that has gone deaf still sends probes and data.
-        self.timers.on_answer();
+        self.timers.on_answer(self.now);
         // RFC 9001 section 4.1.2.
         self.confirm();
         if !is_progress && !is_newest {
@@ -57,6 +57,7 @@ impl Quic {
         }
         let delay = self.ack_delay(ack);
         if let Some(sent_at) = largest_sent_at.filter(|_| is_progress) {
+            self.timers.acked_sent_at = self.timers.acked_sent_at.max(sent_at);
             self.rtt.update(now - sent_at, delay.min(self.peer.max_ack_delay));
         }
         self.timers.on_progress();

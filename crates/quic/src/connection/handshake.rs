@@ -25,6 +25,8 @@ use crate::transport_parameters::TransportParameters;
 const CRYPTO_BUFFER_BYTES: u64 = 16 * 1024;
 /// Milliseconds before each early resend of a hello. The first leaves time for most links to answer.
 const HELLO_GAPS: &[u16] = &[170, 40, 80, 160, 320];
+/// The same for [`Config::urgent_handshake`], at both ends: two copies at once, and few for a stalled link to hold.
+const URGENT_HELLO_GAPS: [&[u16]; 2] = [&[8, 24, 150, 320], &[0, 24, 130, 160, 320]];
 /// The client's Finished is a few dozen bytes, and every request waits behind it.
 const FINISHED_GAPS: &[u16] = &[4, 12, 32, 120, 40, 80, 160];
 
@@ -136,7 +138,11 @@ impl Quic {
             is_validated_by_peer: self.side.is_server(),
             early: Vec::new(),
             sent_at: self.now,
-            gaps: if config.repair { HELLO_GAPS } else { &[] },
+            gaps: match (config.repair, config.urgent_handshake) {
+                (false, _) => &[],
+                (true, false) => HELLO_GAPS,
+                (true, true) => URGENT_HELLO_GAPS[0],
+            },
             is_repairing: false,
             window: config.initial_window.into(),
         }));
@@ -161,6 +167,7 @@ impl Quic {
             return Ok(Ok(()));
         };
         let ahead = (offset + data.len() as u64).saturating_sub(assembler.read_offset());
+        let is_repeated_hello = id == SpaceId::Initial && !is_current && offset == 0;
         // RFC 9001 section 4.1.3.
         ensure(is_current || ahead == 0, Code::PROTOCOL_VIOLATION, "TLS data came under keys that are past")?;
         ensure(
@@ -178,6 +185,13 @@ impl Quic {
                 Code::PROTOCOL_VIOLATION,
                 "TLS data is left under keys that are past",
             )?;
+        }
+        // RFC 9002 section 6.2.3. It happens once, and only before the first resend.
+        if is_repeated_hello
+            && self.side.is_server()
+            && let Some(handshake) = self.handshake.as_mut().filter(|it| it.gaps == HELLO_GAPS)
+        {
+            handshake.gaps = URGENT_HELLO_GAPS[1];
         }
         Ok(taken)
     }

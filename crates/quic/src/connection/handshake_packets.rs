@@ -105,7 +105,7 @@ impl Quic {
         if id == SpaceId::Handshake {
             // RFC 9000 section 8.1, and RFC 9001 section 4.9.1.
             handshake.has_peer_answered = true;
-            self.timers.on_answer();
+            self.timers.on_answer(self.now);
             self.path.validate();
             if self.side.is_server() {
                 self.discard_initial_keys();
@@ -221,9 +221,9 @@ impl Quic {
         handshake.is_validated_by_peer |= id == SpaceId::Handshake;
         let is_validated = handshake.is_validated_by_peer;
         let Some(space) = handshake.level(id).map(|level| &mut level.space) else { return Ok(()) };
-        let (mut sample, mut is_progress) = (None, false);
+        let (mut largest_sent_at, mut is_progress) = (None, false);
         space.sent.on_ack(ack, |packet, frames| {
-            sample = (packet.number == ack.largest).then(|| arrived - packet.sent.at);
+            largest_sent_at = (packet.number == ack.largest).then_some(packet.sent.at);
             is_progress |= packet.status != Status::Passive;
             for frame in frames {
                 if let Content::Crypto { offset, len } = frame.content {
@@ -231,8 +231,9 @@ impl Quic {
                 }
             }
         })?;
-        if let Some(sample) = sample.filter(|_| is_progress) {
-            self.rtt.update(sample, delay);
+        if let Some(sent_at) = largest_sent_at.filter(|_| is_progress) {
+            self.timers.acked_sent_at = self.timers.acked_sent_at.max(sent_at);
+            self.rtt.update(arrived - sent_at, delay);
             self.controller.seed_rtt(self.now, self.rtt.smoothed());
         }
         // RFC 9002 section 6.2.1.

@@ -10,6 +10,8 @@ use crate::time::{Span, Time, earliest};
 const PROBE_INTERVAL: Span = Span::from_millis(250);
 /// After this much silence, probing is left to the probe timeout.
 const PROBE_FOR: Span = Span::from_secs(60);
+/// A peer that has sent nothing for this long is taken to be waiting for nothing.
+const REST: Span = Span::from_secs(2);
 /// How many quick probes follow an overdue acknowledgement.
 const NUDGES: u8 = 4;
 /// How many follow a new request on a silent link. They must outnumber any likely run of losses.
@@ -35,6 +37,10 @@ pub(super) struct Timers {
     idle_timeout: Span,
     /// When the first ack-eliciting packet left, since the peer's last ACK frame.
     unanswered_since: Option<Time>,
+    /// When that frame came.
+    answered_at: Time,
+    /// When the newest packet that the peer has acknowledged left.
+    pub(super) acked_sent_at: Time,
     /// Probe timeouts in a row.
     timeouts: u8,
     /// Packets that may leave whatever the window (RFC 9002 section 7.5).
@@ -55,6 +61,8 @@ impl Timers {
             has_sent_since_heard: false,
             idle_timeout,
             unanswered_since: None,
+            answered_at: Time::START,
+            acked_sent_at: Time::START,
             timeouts: 0,
             probes: 0,
             pings: false,
@@ -79,9 +87,13 @@ impl Timers {
         }
     }
 
+    pub(super) fn is_peer_at_rest(&self, now: Time) -> bool {
+        now > self.heard_at + REST
+    }
+
     /// The peer has shown that it hears us.
-    pub(super) fn on_answer(&mut self) {
-        self.unanswered_since = None;
+    pub(super) fn on_answer(&mut self, now: Time) {
+        (self.unanswered_since, self.answered_at) = (None, now);
     }
 
     /// RFC 9002 section 6.2.1.
@@ -150,6 +162,30 @@ impl Quic {
     /// When the first packet that asks for an answer was sent, since the peer's last ACK frame.
     pub fn unanswered_since(&self) -> Option<Instant> {
         self.timers.unanswered_since.map(|since| self.clock.instant(since))
+    }
+
+    /// The same, but counting the packets that the last ACK frame came too early for. While such frames keep
+    /// coming, it stays within a third of a round trip of now, however long the queue.
+    pub fn awaiting_since(&self) -> Option<Instant> {
+        let largest = self.space.sent.largest_acked();
+        let mut later = self
+            .space
+            .sent
+            .in_flight()
+            .filter(|packet| Some(packet.number) > largest && !packet.is_mtu_probe);
+        let floor = self.answered_at().checked_sub(self.rtt() / 3);
+        let since = later.next().map(|packet| self.clock.instant(packet.sent.at));
+        since.map(|since| since.max(floor.unwrap_or(since))).into_iter().chain(self.unanswered_since()).min()
+    }
+
+    /// When the newest packet that the peer has acknowledged left.
+    pub fn acked_sent_at(&self) -> Instant {
+        self.clock.instant(self.timers.acked_sent_at)
+    }
+
+    /// When the peer last showed that it hears us.
+    pub fn answered_at(&self) -> Instant {
+        self.clock.instant(self.timers.answered_at)
     }
 
     /// When a genuine packet last came.

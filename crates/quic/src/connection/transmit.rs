@@ -304,7 +304,11 @@ impl Quic {
         let (controller, streams, ack_timeout) = (&self.controller, &self.streams, self.ack_timeout());
         let (now, mtu, alone) = (self.now, self.mtu.current(), packet.is_alone);
         let is_rationed = alone && self.has_third_party_client() && self.is_confirmed();
-        let max_copies = if is_rationed { self.prompter.copies_allowed() } else { u8::MAX };
+        let mut max_copies = if is_rationed { self.prompter.copies_allowed() } else { u8::MAX };
+        // Nobody has just asked for what a server pushes, and each copy would keep the phone's radio awake.
+        if self.side.is_server() && !self.repair.has_lost() && self.timers.is_peer_at_rest(now) {
+            max_copies = 0;
+        }
         self.repair.on_sent(
             frames,
             Conditions {
