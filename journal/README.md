@@ -33,6 +33,9 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [ordinary-traffic](ordinary-traffic.md) | What did nginx serve that we did not, and why? |
 | [log-queue](log-queue.md) | What happens when the log takes nothing? |
 | [payment-stamps](payment-stamps.md) | How does a retry name its ledger and its age without the phone's clock? |
+| [what-is-a-payment](what-is-a-payment.md) | Which POSTs get a key, and who decides? |
+| [what-is-a-retry](what-is-a-retry.md) | When are two requests the same key, caller and payment? |
+| [ledger-shards](ledger-shards.md) | How does a ledger grow and fail in parts, under one stamp? |
 | [ledger-store](ledger-store.md) | How does one set of rules hold on both SQLite and PostgreSQL? |
 | [ledger-failover](ledger-failover.md) | How did Patroni lose commits, and what prevents it? |
 | [ledger-old-disks](ledger-old-disks.md) | What keeps a node with an old disk from leading, and what if commits are lost anyway? |

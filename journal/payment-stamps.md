@@ -27,7 +27,8 @@ the app crashes and resumes the stored copy on A.
 ## A key counts on every route
 
 A route could have opted out of the ledger altogether. But a client retries an unknown POST because the *edge* announced a
-ledger, and cannot know the routes. So opting out only admits requests without a key.
+ledger, and cannot know the routes. So opting out only admits requests without a key. That is now the default: see
+[what-is-a-payment](what-is-a-payment.md).
 
 ## A wrong guess
 

@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use http::header::CONTENT_TYPE;
+use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use http::uri::PathAndQuery;
 use http::{HeaderMap, Method, Uri};
 use larkwire_ledger::Payment;
@@ -14,13 +14,25 @@ use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::coding;
+use crate::buffer::SMALL_BODY_BYTES;
+use crate::head::Head;
 
 /// Each level of JSON is read once more, so deeper values count as they are written.
 const MAX_DEPTH: usize = 24;
 /// How much larger a compressed body may become, and how large, before it counts as it is written.
-const MAX_INFLATION: (usize, usize) = (32, 1 << 20);
+const MAX_INFLATION: (usize, usize) = (32, 256 << 10);
 
-pub(super) fn payment(method: &Method, uri: &Uri, headers: &HeaderMap, body: &[u8]) -> Payment {
+/// A large body takes milliseconds, which the worker's other connections should not have to sit out.
+pub(super) async fn payment(head: &Head, headers: &HeaderMap, body: &[u8]) -> Option<Payment> {
+    if body.len() <= SMALL_BODY_BYTES && !headers.contains_key(CONTENT_ENCODING) {
+        return Some(digest(&head.method, &head.uri, headers, body));
+    }
+    let (method, uri, headers, body) =
+        (head.method.clone(), head.uri.clone(), headers.clone(), body.to_vec());
+    tokio::task::spawn_blocking(move || digest(&method, &uri, &headers, &body)).await.ok()
+}
+
+fn digest(method: &Method, uri: &Uri, headers: &HeaderMap, body: &[u8]) -> Payment {
     let method = method.as_str();
     let codings = coding::applied(headers);
     // The other codings let a few bytes ask for a window of megabytes.

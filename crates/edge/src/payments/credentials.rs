@@ -69,12 +69,14 @@ const LOGINS: &[&str] =
 const PER_REQUEST: &[&str] = &[
     "appcheck",
     "captcha",
+    "correlation",
     "csrf",
     "idempoten",
     "nonce",
     "request",
     "signature",
     "trace",
+    "transaction",
     "useragent",
     "xsrf",
 ];

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE};
-use http::{HeaderMap, HeaderValue, Response};
+use http::{HeaderMap, HeaderValue, Response, StatusCode};
 use larkwire::Body;
 use larkwire::payment::{self, Drawn, LedgerId, Slots, Stamp, Verdict};
 use larkwire_ledger::{Attempt, Claim, Decision, Error, Key, Ledger, Origin, Payment, Reclaim, Status};
@@ -166,7 +166,8 @@ impl Payments {
         reply: &mut Reply,
     ) -> Buffered {
         let attempt = &keyed.attempt;
-        let payment = canonical::payment(&head.method, &head.uri, &keyed.formats, &body.data);
+        let payment =
+            canonical::payment(&head, &keyed.formats, &body.data).await.ok_or(Refusal::EDGE_BUSY)?;
         let claim = match self.claim(keyed, &payment, route).await? {
             Decision::Claimed(claim) => claim,
             Decision::Refused(Status::Mismatch) => return self.redirect_again(keyed, &payment).await,
@@ -174,7 +175,7 @@ impl Payments {
         };
 
         let step = self.metrics.at_step(Step::Backend);
-        let forwarded = forward(&head, body, route, reply).await;
+        let forwarded = forward(&head, body, route, claim.is_reclaimed(), reply).await;
         drop(step);
 
         let _step = self.metrics.at_step(Step::Store);
@@ -244,13 +245,15 @@ enum Forwarded {
     Unknown(Refusal),
 }
 
-async fn forward(head: &Head, body: Buffer, route: &Route, reply: &mut Reply) -> Forwarded {
+async fn forward(head: &Head, body: Buffer, route: &Route, is_repeat: bool, reply: &mut Reply) -> Forwarded {
     let response = match route.pool.send(head, body.into(), Delivery::Keyed, &route.rules).await {
         Ok(response) => response,
         Err(refusal) if refusal.verdict == Verdict::Unavailable => return Forwarded::NotRun(Err(refusal)),
         Err(refusal) => return Forwarded::Unknown(refusal),
     };
-    if route.rules.refused_statuses.iter().any(|status| **status == response.status()) {
+    // A backend that deduplicates answers 409 while it is still at work on the earlier attempt.
+    let is_busy = is_repeat && response.status() == StatusCode::CONFLICT;
+    if is_busy || route.rules.refused_statuses.iter().any(|status| **status == response.status()) {
         return Forwarded::NotRun(Ok(response.map(Buffer::new)));
     }
     reply.collect(response, *route.rules.body_timeout).await.map_or_else(Forwarded::Unknown, Forwarded::Ran)

@@ -6,7 +6,7 @@ use larkwire::payment::Handle;
 use larkwire::{Body, Client, Error, Outcome};
 use tokio::task::JoinHandle;
 
-use crate::support::{Answer, Mock, PAID, Site, next_data, one_route, request, with};
+use crate::support::{Answer, Mock, PAID, Site, channel, next_data, one_route, request, with};
 
 fn post(path: &str) -> Request<Body> {
     request("POST", path, &[], "10 EUR")
@@ -79,7 +79,12 @@ async fn a_route_that_requires_a_key_gets_one_from_the_client_which_remembers_th
 
     let mut unkeyed = post("/rides/7/pay");
     unkeyed.extensions_mut().insert(Unkeyed);
-    for (request, reason) in [(unkeyed, "no_key"), (post("/a/../rides"), "bad_path")] {
+    let (_still_open, stream) = channel();
+    for (request, reason) in [
+        (unkeyed, "no_key"),
+        (post("/rides/7/pay").map(|_| stream), "no_key"),
+        (post("/a/../rides"), "bad_path"),
+    ] {
         let answer = Answer::read(client.send(request).await.unwrap()).await;
         assert!(answer.status == 400 && answer.body.starts_with(reason), "{answer:?}");
     }

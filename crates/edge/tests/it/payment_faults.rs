@@ -99,6 +99,19 @@ async fn a_refusal_does_not_hide_the_doubt_about_an_earlier_attempt() {
 }
 
 #[tokio::test]
+async fn a_backend_that_is_still_at_work_on_the_first_attempt_does_not_use_up_the_key() {
+    let (site, mut backend) = Site::with_mock(&format!("{PATIENT}\nbackend_deduplicates = true")).await;
+    let first = site.send(payment());
+    drop(backend.next().await);
+    first.await.unwrap();
+    let second = site.send(payment());
+    backend.next().await.respond("HTTP/1.1 409 \r\ncontent-length: 0\r\n\r\n").await;
+    assert_eq!(second.await.unwrap().gist(), (409, Some(Unknown)));
+    backend.always("paid");
+    assert_eq!(site.ask(payment()).await.gist(), (200, None));
+}
+
+#[tokio::test]
 async fn a_payment_does_not_invite_a_response_that_only_a_close_would_end() {
     let (site, mut backend) = Site::with_mock("").await;
     let answer = site.send(payment());

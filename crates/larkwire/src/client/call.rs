@@ -36,6 +36,8 @@ pub(super) struct Call {
     handle_is_shared: bool,
     /// The key is the client's choice, and not the app's.
     key_is_drawn: bool,
+    /// It is given a key if its route turns out to require one.
+    takes_key: bool,
     /// The key's shard is down. Another takes over within a request's deadline, so that is worth waiting for.
     awaits_shard: bool,
     /// Some attempt may have run. Nothing clears this: a later "not processed" is about that attempt alone.
@@ -82,7 +84,9 @@ impl Call {
         call.may_have_run = may_have_run;
         call.handle_is_shared = handle.is_some();
         call.key_is_drawn = key_is_drawn;
-        call.handle = handle.or_else(|| payments::implicit_handle(&call.head, &routes.context().keyed_paths));
+        call.takes_key = payments::takes_key(&call.head, &body);
+        let is_required = call.takes_key && routes.context().keyed_paths.contains(&call.head.uri);
+        call.handle = handle.or_else(|| payments::implicit_handle(&call.head, is_required));
         call.body = Upload::new(body);
         Ok(call)
     }
@@ -107,6 +111,7 @@ impl Call {
             handle: None,
             handle_is_shared: false,
             key_is_drawn: false,
+            takes_key: false,
             awaits_shard: false,
             may_have_run: false,
             timeouts,
@@ -409,7 +414,9 @@ impl Call {
             {
                 (NotProcessed, Remedy::None)
             }
-            Verdict::Invalid if status == StatusCode::BAD_REQUEST && self.could_take_key() => {
+            Verdict::Invalid
+                if status == StatusCode::BAD_REQUEST && self.takes_key && self.handle.is_none() =>
+            {
                 return Box::pin(self.key_if_required(response)).await;
             }
             Verdict::Invalid | Verdict::Mismatch | Verdict::Taken | Verdict::Replayed | Verdict::Absent => {
@@ -417,10 +424,6 @@ impl Call {
             }
         };
         Err(Failure { error: Box::pin(edge_error(outcome, response)).await, remedy })
-    }
-
-    fn could_take_key(&self) -> bool {
-        self.handle.is_none() && payments::may_draw_key(&self.head) && self.body.can_replay()
     }
 
     /// The edge knows which routes are for payments, and says so by refusing a request that has no key.

@@ -9,9 +9,9 @@ use http::{HeaderValue, Method, Request, Response, StatusCode, Uri};
 use tokio::time::{Instant, timeout_at};
 
 use super::announcement::Announcement;
-use super::keyed_paths::KeyedPaths;
 use super::link::Link;
 use super::retry::edge_error;
+use super::upload::REPLAY_LIMIT;
 use crate::payment::{self, Handle, Query, Slots, Stamp, Verdict};
 use crate::{Body, Error, Outcome, Timeouts};
 
@@ -110,7 +110,7 @@ impl Prepared {
 }
 
 /// The handle of a request for which the app has prepared none, if it is a payment.
-pub(super) fn implicit_handle(head: &Parts, keyed_paths: &KeyedPaths) -> Option<Handle> {
+pub(super) fn implicit_handle(head: &Parts, is_required: bool) -> Option<Handle> {
     if head.method.is_safe() {
         return None;
     }
@@ -118,11 +118,14 @@ pub(super) fn implicit_handle(head: &Parts, keyed_paths: &KeyedPaths) -> Option<
         return Some(Handle::with_key(key.clone(), None));
     }
     let is_marked = head.extensions.get::<Keyed>().is_some() && head.extensions.get::<Unkeyed>().is_none();
-    (is_marked || may_draw_key(head) && keyed_paths.contains(&head.uri)).then(|| Handle::new(None))
+    (is_marked || is_required).then(|| Handle::new(None))
 }
 
-pub(super) fn may_draw_key(head: &Parts) -> bool {
-    matches!(head.method, Method::POST | Method::PATCH) && head.extensions.get::<Unkeyed>().is_none()
+/// An edge reads a keyed request whole, so a stream or an upload gets no key that the app has not asked for.
+pub(super) fn takes_key(head: &Parts, body: &Body) -> bool {
+    matches!(head.method, Method::POST | Method::PATCH)
+        && head.extensions.get::<Unkeyed>().is_none()
+        && body.as_bytes().is_some_and(|bytes| bytes.len() <= REPLAY_LIMIT)
 }
 
 /// Reads an edge's 400, and returns it unless it asks for a key.

@@ -163,12 +163,14 @@ impl Growth {
         self.finish_moves().await
     }
 
-    /// What an edge does that finds several stores and no key in any.
+    /// What an edge does that finds several stores and no map. It leaves a ledger that has keys to an operator.
     pub(super) async fn join_if_new(&mut self) -> Result<(), Error> {
-        match self.is_new().await? {
-            true => self.join(None).await,
-            false => Err(Error::Unavailable(Map::not_joined(1))),
+        for shard in 0..self.stores.sessions.len() {
+            if self.stores.map.is_some() || !self.is_empty(shard).await? {
+                return Ok(());
+            }
         }
+        self.join(None).await
     }
 
     async fn is_new(&mut self) -> Result<bool, Error> {

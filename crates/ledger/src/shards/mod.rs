@@ -47,6 +47,7 @@ struct State {
     members: Vec<Option<Member>>,
     /// For each shard, and then for all of them, whether a thread is asking it.
     is_asking: Vec<bool>,
+    has_tried_to_join: bool,
     layout: Result<Arc<Layout>, Error>,
 }
 
@@ -56,7 +57,12 @@ impl Shards {
         let drivers = try_join_all(locations(location).into_iter().map(start)).await?;
         let members = vec![None; drivers.len()];
         let layout = Layout::new(&members, options.retention).map(Arc::new);
-        let state = Mutex::new(State { members, is_asking: vec![false; drivers.len() + 1], layout });
+        let state = Mutex::new(State {
+            members,
+            is_asking: vec![false; drivers.len() + 1],
+            has_tried_to_join: false,
+            layout,
+        });
         let shards = Arc::new(Self { drivers, location: location.into(), state });
         let deadline = Instant::now() + options.timeout;
         while shards.views().iter().any(Option::is_some) && Instant::now() < deadline {
@@ -80,7 +86,10 @@ impl Shards {
                 self.in_background(&mut state, shard, async move |shards| shards.read_map(shard).await);
             }
         }
-        if views.len() > 1 && views.iter().all(|view| view.is_some_and(|view| view.map_version == 0)) {
+        if views.len() > 1
+            && !state.has_tried_to_join
+            && views.iter().all(|view| view.is_some_and(|view| view.map_version == 0))
+        {
             self.in_background(&mut state, views.len(), async |shards| shards.join_if_new().await);
         }
         let layout = state.layout.clone()?;
@@ -182,6 +191,7 @@ impl Shards {
 
     async fn join_if_new(&self) -> Result<(), Error> {
         Growth::open(&self.location).await?.join_if_new().await?;
+        self.state.lock().has_tried_to_join = true;
         try_join_all(self.drivers.iter().map(Driver::flush)).await.map(drop)
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use larkwire_ledger::operator::{Operator, Resolution};
-use larkwire_ledger::{Attempt, Decision, Error, Growth, Ledger, Options, Reclaim, Share, Status};
+use larkwire_ledger::{Attempt, Decision, Error, Growth, Ledger, Options, Origin, Reclaim, Share, Status};
 use parking_lot::Mutex;
 
 use crate::support::*;
@@ -304,4 +304,49 @@ async fn a_key_that_expired_before_its_slot_moved_is_not_taken_for_new(stores: &
     for n in 0..KEYS {
         assert_eq!(refusal(&edge, &Attempt { stamp, ..numbered(n) }).await, Status::TooOld);
     }
+}
+
+#[tokio::test]
+async fn an_edge_that_starts_while_a_shard_is_down_pays_on_the_others_under_a_stamp_that_lasts() {
+    let files = [(); 3].map(|()| sqlite_file());
+    let stores = files.each_ref().map(|file| file.1.clone());
+    join(&stores).await;
+    let before = open(&list(&stores)).await.stamp().unwrap();
+    let lock = rusqlite::Connection::open(&stores[0]).unwrap();
+    lock.execute_batch("BEGIN IMMEDIATE").unwrap();
+
+    let edge = Ledger::open(&list(&stores), Options::default()).await.unwrap();
+    let only_others_are_open =
+        async || edge.open_slots().is_some_and(|open| !open(0) && open(512) && open(1023));
+    until("the other shards are reached", only_others_are_open).await;
+    let stamp = edge.stamp();
+    assert_eq!(stamp.unwrap().ledger, before.ledger);
+    let mut refused = Vec::new();
+    for attempt in (0..KEYS).map(|n| Attempt { stamp, ..numbered(n) }) {
+        match edge.claim_from(Origin::Steerable, &attempt, &payment(), Reclaim::Never).await {
+            Ok(decision) => granted(decision).complete(&receipt("paid")).await.unwrap(),
+            Err(_) => refused.push(attempt),
+        }
+    }
+    assert!((1..KEYS).contains(&refused.len()));
+
+    drop(lock);
+    until("the shard is back", async || edge.open_slots().is_some_and(|open| open(0))).await;
+    for attempt in refused {
+        pay(&edge, &attempt).await;
+    }
+}
+
+#[tokio::test]
+async fn an_edge_does_not_shard_a_ledger_that_is_in_use() {
+    let files = [(); 2].map(|()| sqlite_file());
+    let [used, empty] = files.each_ref().map(|file| file.1.clone());
+    let alone = open(&used).await;
+    pay(&alone, &attempt("a")).await;
+    for wrong in [list(&[used.clone(), empty.clone()]), list(&[empty, used])] {
+        let edge =
+            Ledger::open(&wrong, Options { timeout: Duration::from_secs(2), ..options() }).await.unwrap();
+        assert!(edge.claim(&attempt("a"), &payment(), Reclaim::Never).await.is_err());
+    }
+    pay(&alone, &attempt("b")).await;
 }
