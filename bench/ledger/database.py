@@ -1,4 +1,4 @@
-"""Fills a cluster's ledger with keys, and measures its primary."""
+"""Fills a shard with keys, and measures its primary."""
 
 import os
 import time
@@ -13,39 +13,46 @@ from programs import Process, cpu_seconds, family, machine_seconds, output
 PRELOAD_SESSIONS = 8
 # This bounds the WAL that filling leaves on the disk.
 KEYS_PER_CHECKPOINT = 2_000_000
-# A run's WAL, with room to spare.
-RUN_WAL_BYTES = 3 << 30
 RETENTION_MS = 86_400_000
 CHECKPOINTER = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
 
 
 @dataclass
 class Database:
-    """A cluster made by crates/ledger/cluster/cluster, whose superuser has the ledger's password."""
+    """One shard of a cluster made by crates/ledger/cluster/cluster, whose superuser has the ledger's password."""
 
     url: str
 
     def top_up(self, keys: int, due: int, rate: int) -> None:
         """Copies one real record under random keys, until there are `keys` and `due` of them will expire at `rate`."""
         # Earlier copies are far older than any real payment.
-        now = self.number("SELECT now FROM larkwire.ledger")
+        now, horizon = map(int, self.sql("SELECT now, horizon FROM larkwire.ledger").split("|"))
         copies = f"larkwire.settled WHERE settled_at < {now - RETENTION_MS // 2}"
         missing = max(keys - self.count_keys(), due - self.number(f"SELECT count(*) FROM {copies}"))
-        start = self.number(f"SELECT coalesce(max(settled_at), {now - RETENTION_MS}) FROM {copies}")
+        start = self.number(f"SELECT coalesce(max(settled_at), {horizon}) FROM {copies}")
         statement = f"""
             WITH sample AS MATERIALIZED (SELECT record FROM larkwire.settled LIMIT 1)
             INSERT INTO larkwire.settled
             SELECT md5('{uuid.uuid4()}' || n)::uuid, {start} + n::bigint * 1000 / {rate}, record
             FROM sample, generate_series({{}}, {{}}, {PRELOAD_SESSIONS}) AS n"""
+        # Random insertions leave an index about 70% full, so building it afterwards gives the same in far less time.
+        if is_new := missing > keys // 2:
+            self.sql("ALTER TABLE larkwire.settled DROP CONSTRAINT settled_pkey")
         for done in range(0, missing, KEYS_PER_CHECKPOINT):
             last = min(done + KEYS_PER_CHECKPOINT, missing)
             shares = [statement.format(done + 1 + session, last) for session in range(PRELOAD_SESSIONS)]
             with ThreadPoolExecutor(PRELOAD_SESSIONS) as pool:
                 list(pool.map(self.sql, shares))
             self.checkpoint()
-        # Otherwise autovacuum would read all of a new table during the run.
-        if missing > keys // 2:
+        if is_new:
+            self.sql("ALTER TABLE larkwire.settled ADD PRIMARY KEY (id) WITH (fillfactor = 70)")
+            self.sql("ALTER INDEX larkwire.settled_pkey RESET (fillfactor)")
+            # Otherwise autovacuum would read all of a new table during the run.
             self.sql("VACUUM larkwire.settled")
+
+    def is_in_use(self) -> bool:
+        """Whether it has a record to copy, and has begun to expire keys."""
+        return self.sql("SELECT horizon > 0 AND EXISTS (SELECT FROM larkwire.settled) FROM larkwire.ledger") == "t"
 
     def count_keys(self) -> int:
         return self.number("SELECT count(*) FROM larkwire.settled")
@@ -61,19 +68,19 @@ class Database:
         return per_key | {"record": self.number("SELECT length(record) FROM larkwire.settled LIMIT 1")}
 
     def standbys(self) -> list[str]:
-        """The state of each standby. It ends the benchmark unless one is synchronous."""
+        """The state of each standby. It ends the benchmark if the URL has several hosts and none is synchronous."""
         states = self.sql("SELECT sync_state FROM pg_stat_replication WHERE state = 'streaming'").split()
-        if "quorum" not in states:
+        if "," in self.url and "quorum" not in states:
             raise SystemExit("the primary has no synchronous standby")
         return states
 
-    def recycle_wal(self) -> None:
+    def recycle_wal(self, run_bytes: int) -> None:
         """Leaves every node with old WAL files to reuse, as a server that has run for a while has.
 
         It ends with a checkpoint, so the next run starts at the worst time: each first change of a page
         copies it into the WAL.
         """
-        enough = f"pg_size_bytes(current_setting('wal_keep_size')) + {RUN_WAL_BYTES}"
+        enough = f"pg_size_bytes(current_setting('wal_keep_size')) + {run_bytes}"
         self.sql(f"""DO $$ BEGIN FOR file IN 1..({enough}) / pg_size_bytes(current_setting('wal_segment_size')) LOOP
             EXIT WHEN (SELECT sum(size) FROM pg_ls_waldir()) >= {enough};
             PERFORM pg_logical_emit_message(false, '', ''), pg_switch_wal(); END LOOP; END $$""")
