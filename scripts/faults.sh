@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the fault campaign on SQLite and on PostgreSQL under Patroni, side by side. It needs root, for small disks.
 #
-#     scripts/faults.sh small [SEED]   every kind of fault once, in about 5 minutes
+#     scripts/faults.sh small [SEED]   every kind of fault once, in about 6 minutes
 #     scripts/faults.sh full [SEED]    over 500 faults and 100,000 payments, as eight campaigns of 10 minutes and 2 cores each
 #
 # LARKWIRE names a binary to use in place of building one. Logs and histories are kept if a campaign fails, or KEEP is set.
@@ -47,8 +47,9 @@ case $size in
 small)
     steps=at-claim,at-forward,at-execution,at-store,at-answer,race,operator,edge-deaf,edge-mute,edge-paused
     on_sqlite --phones 20
-    on_postgres --phones 10 --only "$steps,primary-killed,primary-paused,ledger-full"
-    on_postgres --phones 10 --only primary-cut-off,replica-old-disk,replica-empty-disk,ledger-clock
+    on_postgres --phones 10 --only "ledger-growth,$steps,primary-killed,primary-paused,ledger-full"
+    on_postgres --phones 10 --only primary-cut-off,primary-old-disk,primary-old-disk-late,replica-empty-disk,ledger-clock
+    on_postgres --phones 10 --only primary-empty-disk,primary-empty-disk-late,replica-old-disk,replica-old-disk-late,replica-empty-disk-late
     ;;
 full)
     for _ in 1 2 3 4; do on_sqlite --phones 100 --faults 85; done

@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,11 +15,20 @@ use larkwire_lab::backend::{self, Backend};
 use larkwire_lab::history::{self, Role};
 use larkwire_lab::workload::Workload;
 use tokio::runtime::Handle;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use crate::{process, values};
 
+/// How long open requests get after SIGTERM.
+const DRAIN_LIMIT: Duration = Duration::from_secs(5);
+
 #[derive(clap::Args)]
-#[command(after_help = "GET /_backend/executions answers with how often each idempotency key was executed.")]
+#[command(
+    after_help = "GET /_backend/executions answers with how often each idempotency key was executed.\n\
+    SIGTERM lets open requests finish. After SIGUSR1 every request gets 503, until SIGUSR2."
+)]
 pub(crate) struct Args {
     /// Where to serve HTTP/1.1 and cleartext HTTP/2
     #[arg(long, value_name = "ADDR", value_parser = values::address)]
@@ -45,14 +55,25 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     // Threads that stole each other's work would spend a fifth of their time on waking each other.
     let runtimes = (0..threads).map(start_thread).collect::<io::Result<_>>()?;
     process::runtime()?.block_on(async {
-        let stop = process::stop_signal()?;
+        let mut stop = pin!(process::stop_signal()?);
+        let (mut refuse, mut resume) =
+            (signal(SignalKind::user_defined1())?, signal(SignalKind::user_defined2())?);
         let listener =
             backend::listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
         let history = args.history.map(|path| history::Writer::create(&path, Role::Backend)).transpose()?;
         let backend = Arc::new(Backend::new(workload, history).with_payment_time(payment_time));
         println!("listening on {}", listener.local_addr()?);
-        tokio::spawn(backend.clone().serve(listener, runtimes));
-        stop.await;
+        let draining = CancellationToken::new();
+        let serving = tokio::spawn(backend.clone().serve(listener, runtimes, draining.clone()));
+        loop {
+            tokio::select! {
+                () = &mut stop => break,
+                _ = refuse.recv() => backend.set_refusing(true),
+                _ = resume.recv() => backend.set_refusing(false),
+            }
+        }
+        draining.cancel();
+        let _ = timeout(DRAIN_LIMIT, serving).await;
         let (keys, repeats) = backend.keys_and_repeats();
         tracing::info!("executed {keys} keys, {repeats} of them more than once");
         Ok(ExitCode::SUCCESS)

@@ -102,7 +102,7 @@ impl Args {
             mint_ids,
             warm_up: if cold { Duration::ZERO } else { warm_up },
             audit: self.audit,
-            client_keys: self.client_keys,
+            client_keys: if self.client_keys { |_| true } else { |_| false },
             history: history.transpose()?.map(Arc::new),
             threads,
             sockets: files.min(self.sockets),

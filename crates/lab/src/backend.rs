@@ -4,16 +4,18 @@
 //! every request with an idempotency key is an execution of that key, and is recorded.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use http::header::CONTENT_TYPE;
-use http::{HeaderName, HeaderValue, Request, Response};
+use http::{HeaderName, HeaderValue, Request, Response, StatusCode};
+use http_body::Body;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
@@ -23,6 +25,8 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use crate::history::{self, Event, Executed, Fingerprinter};
 use crate::workload::{self, Workload};
@@ -44,13 +48,20 @@ pub struct Backend {
     workload: Option<Workload>,
     history: Option<history::Writer>,
     payment_time: Duration,
+    refusing: AtomicBool,
     executions: Mutex<BTreeMap<String, u32>>,
 }
 
 impl Backend {
     /// A backend that knows the paths of `workload` besides the built-in ones, and writes each request that it executes to `history`.
     pub fn new(workload: Option<Workload>, history: Option<history::Writer>) -> Self {
-        Self { workload, history, payment_time: Duration::ZERO, executions: Mutex::default() }
+        Self {
+            workload,
+            history,
+            payment_time: Duration::ZERO,
+            refusing: false.into(),
+            executions: Mutex::default(),
+        }
     }
 
     /// Makes a keyed request take this long, with its execution in the middle.
@@ -59,15 +70,25 @@ impl Backend {
         Self { payment_time, ..self }
     }
 
-    /// Serves until the future is dropped, dealing connections out among `runtimes`.
-    pub async fn serve(self: Arc<Self>, listener: TcpListener, runtimes: Vec<Handle>) -> Infallible {
-        serve_with(listener, runtimes, move |request| self.clone().execute(request)).await
+    /// Has it answer every request with 503 and execute none, or go back to work.
+    pub fn set_refusing(&self, refusing: bool) {
+        self.refusing.store(refusing, Relaxed);
+    }
+
+    /// Serves until `stop`, dealing connections out among `runtimes`. It then finishes the requests that it has begun.
+    pub async fn serve(
+        self: Arc<Self>,
+        listener: TcpListener,
+        runtimes: Vec<Handle>,
+        stop: CancellationToken,
+    ) {
+        serve_with(listener, runtimes, stop, move |request| self.clone().execute(request)).await;
     }
 
     /// Reads a request and executes it. One that is cut short is not executed.
     pub async fn execute(
         self: Arc<Self>,
-        request: Request<Incoming>,
+        request: Request<impl Body<Data = Bytes, Error: std::error::Error + Send + Sync + 'static> + Unpin>,
     ) -> anyhow::Result<Response<Full<Bytes>>> {
         let (head, mut body) = request.into_parts();
         let path = head.uri.path_and_query().map_or("/", |target| target.as_str());
@@ -76,6 +97,10 @@ impl Backend {
             return Ok(Response::builder()
                 .header(CONTENT_TYPE, "application/json")
                 .body(executions.into())?);
+        }
+
+        if self.refusing.load(Relaxed) {
+            return Ok(Response::builder().status(StatusCode::SERVICE_UNAVAILABLE).body(Full::default())?);
         }
 
         let mut fingerprinter = Fingerprinter::new(&head.method, &head.uri, &head.headers);
@@ -128,30 +153,39 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Serves HTTP/1.1 and cleartext HTTP/2 with `handler`, until the future is dropped.
+/// Serves HTTP/1.1 and cleartext HTTP/2 with `handler`, until `stop` and the end of every open request.
 pub(crate) async fn serve_with<F, B>(
     listener: TcpListener,
     runtimes: Vec<Handle>,
+    stop: CancellationToken,
     handler: impl Fn(Request<Incoming>) -> F + Clone + Send + 'static,
-) -> Infallible
-where
+) where
     F: Future<Output = anyhow::Result<Response<B>>> + Send + 'static,
-    B: http_body::Body<Data = Bytes, Error: std::error::Error + Send + Sync> + Send + 'static,
+    B: Body<Data = Bytes, Error: std::error::Error + Send + Sync> + Send + 'static,
 {
     let mut http = auto::Builder::new(TokioExecutor::new());
     http.http2().max_concurrent_streams(HTTP2_STREAMS).max_header_list_size(1 << 18);
-    let mut runtimes = runtimes.iter().cycle();
-    loop {
+    let (mut runtimes, connections) = (runtimes.iter().cycle(), TaskTracker::new());
+    while let Some(accepted) = stop.run_until_cancelled(listener.accept()).await {
         let runtime = runtimes.next().expect("there is a runtime");
-        match listener.accept().await.and_then(|(stream, _)| move_to(runtime, stream)) {
+        match accepted.and_then(|(stream, _)| move_to(runtime, stream)) {
             Ok(stream) => {
                 let connection =
                     http.serve_connection(TokioIo::new(stream), service_fn(handler.clone())).into_owned();
-                runtime.spawn(async move {
-                    if let Err(error) = connection.await {
+                let stop = stop.child_token();
+                runtime.spawn(connections.track_future(async move {
+                    let mut connection = pin!(connection);
+                    let end = match stop.run_until_cancelled(&mut connection).await {
+                        Some(end) => end,
+                        None => {
+                            connection.as_mut().graceful_shutdown();
+                            connection.await
+                        }
+                    };
+                    if let Err(error) = end {
                         tracing::debug!(%error, "a connection failed");
                     }
-                });
+                }));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -159,6 +193,9 @@ where
             }
         }
     }
+    drop(listener);
+    connections.close();
+    connections.wait().await;
 }
 
 fn move_to(runtime: &Handle, stream: TcpStream) -> io::Result<TcpStream> {

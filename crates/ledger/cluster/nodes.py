@@ -289,6 +289,8 @@ class Member:
             "name": node.name,
             "tags": {"failover_priority": 2 if preferred else 1},
             "etcd3": {"hosts": [f"{host}:{ETCD}" for host in etcd_hosts], "use_proxies": True},
+            # Patroni takes some parameters only from here.
+            "bootstrap": {"dcs": {"postgresql": {"parameters": settings.parameters}}},
             "restapi": {"listen": node.listen(REST + self.shard), "connect_address": self.address(REST)},
             "postgresql": {
                 "listen": node.listen(POSTGRES + self.shard),

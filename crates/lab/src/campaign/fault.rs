@@ -57,18 +57,36 @@ pub enum Fault {
     BackendKilled,
     /// Freeze a backend for a few seconds
     BackendPaused,
+    /// Have a backend answer every request with 503 at once, for a few seconds
+    BackendRefusing,
+    /// Drain and restart each backend in turn, twice
+    BackendRestart,
     /// Fill the ledger's disk
     LedgerFull,
-    /// SIGKILL the ledger's primary
+    /// SIGKILL a machine that holds a shard's primary, and the other shards' replicas
     PrimaryKilled,
-    /// Freeze the ledger's primary
+    /// Freeze that machine
     PrimaryPaused,
-    /// Cut the ledger's primary off from everything
+    /// Cut that machine off from everything
     PrimaryCutOff,
-    /// Bring a replica back with an old copy of its disk, and kill the primary
+    /// Bring that machine back at once, with an old copy of its disk
+    PrimaryOldDisk,
+    /// The same after it has been replaced
+    PrimaryOldDiskLate,
+    /// Bring that machine back at once, with an empty disk
+    PrimaryEmptyDisk,
+    /// The same after it has been replaced
+    PrimaryEmptyDiskLate,
+    /// Bring a replica's machine back at once with an old copy of its disk, and kill the primary
     ReplicaOldDisk,
-    /// Bring a replica back with an empty disk, and kill the primary
+    /// The same after the others have gone on without it
+    ReplicaOldDiskLate,
+    /// Bring a replica's machine back at once with an empty disk, and kill the primary
     ReplicaEmptyDisk,
+    /// The same after the others have gone on without it
+    ReplicaEmptyDiskLate,
+    /// Begin on one shard, and grow to all of them. It comes first, and only once
+    LedgerGrowth,
     /// Set the replicas' clocks hours off, and kill the primary
     LedgerClock,
 }
@@ -84,6 +102,11 @@ impl Fault {
         self >= Self::LedgerFull
     }
 
+    /// Whether it is a planned change, which may fail no request and leave no payment in doubt.
+    pub fn is_planned(self) -> bool {
+        matches!(self, Self::RollingRestart | Self::BackendRestart | Self::LedgerGrowth)
+    }
+
     /// Deals `count` faults, or more if it takes more for each of `kinds` to come once.
     pub(super) fn deal(kinds: &[Self], count: usize, rng: &mut impl Rng) -> Vec<Self> {
         let mut deck = kinds.to_vec();
@@ -92,15 +115,18 @@ impl Fault {
             deck.push(fault);
         }
         deck.shuffle(rng);
+        deck.sort_by_key(|&fault| fault != Self::LedgerGrowth);
         deck
     }
 
     /// Faults that take most of a minute come less often.
     fn weight(self) -> u32 {
         match self {
+            Self::LedgerGrowth => 0,
             Self::EdgePausedLong | Self::PhoneOutage | Self::NoEdgeLeft | Self::LedgerClock => 1,
             Self::Operator | Self::LedgerFull | Self::RollingRestart => 3,
-            fault if fault.needs_cluster() => 4,
+            Self::PrimaryKilled | Self::PrimaryPaused | Self::PrimaryCutOff => 4,
+            fault if fault.needs_cluster() => 1,
             _ => 15,
         }
     }

@@ -19,6 +19,7 @@ use http_body_util::{BodyExt, Full, StreamBody};
 use hyper::body::Incoming;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
+use tokio_util::sync::CancellationToken;
 
 use super::within;
 use crate::backend::{self, Backend};
@@ -66,6 +67,7 @@ impl Gatehouse {
         tokio::spawn(backend::serve_with(
             listener,
             vec![tokio::runtime::Handle::current()],
+            CancellationToken::new(),
             move |request| gatehouse.clone().admit(request),
         ));
         Ok(this)
@@ -92,6 +94,9 @@ impl Gatehouse {
                 .body(Full::default().boxed_unsync())?);
         }
         let gate = self.gates.lock().get(request.uri().path()).cloned().context("no gate has this path")?;
+        // An edge may send the body only once it is asked for, and a held request must need nothing more of its edge.
+        let (head, body) = request.into_parts();
+        let request = Request::from_parts(head, Full::new(body.collect().await?.to_bytes()));
         ensure!(gate.pass(Hold::BeforeExecution).await, "the request was lost");
         let (mut head, body) = self.backend.clone().execute(request).await?.into_parts();
         gate.executions.fetch_add(1, Ordering::Relaxed);

@@ -89,7 +89,7 @@ struct Campaign {
 pub async fn run(options: &Options, announce: impl Fn(usize, usize, Fault)) -> anyhow::Result<Summary> {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(options.seed);
     let deck = Fault::deal(&options.allowed_kinds()?, options.faults, &mut rng);
-    let mut rig = Rig::start(options).await?;
+    let mut rig = Rig::start(options, deck.contains(&Fault::LedgerGrowth)).await?;
     let path = rig.stage.file("phones.jsonl");
     let history = Arc::new(Writer::create(&path, fleet::history_role())?);
     rig.histories.push(path);
@@ -151,6 +151,7 @@ impl Campaign {
         Fleet::start(fleet::Options {
             link: Some(Arc::new(LinkSpec { seed: options.seed, ..LinkSpec::city() })),
             audit: true,
+            client_keys: |phone| phone % 2 == 0,
             history: Some(history),
             threads: (options.phones as usize).div_ceil(fleet::PHONES_PER_THREAD),
             cuts: self.rig.cuts.clone(),

@@ -10,10 +10,10 @@ use larkwire::tls::ClientTls;
 use nix::sys::signal::Signal;
 use tokio::process::Command;
 
-use super::Options;
 use super::gate::{self, Gatehouse};
 use super::relay::Relay;
 use super::store::Store;
+use super::{Options, within};
 use crate::backend::Backend;
 use crate::fleet::{Cuts, Target};
 use crate::history::{Role, Writer};
@@ -52,20 +52,17 @@ pub(super) struct Edge {
     pub(super) node: Node,
     /// Its way to the ledger.
     pub(super) relay: Relay,
-    ledger: String,
     /// How far off its clock is when it next starts.
     pub(super) clock_hours: i32,
 }
 
 impl Rig {
-    pub(super) async fn start(options: &Options) -> anyhow::Result<Self> {
+    pub(super) async fn start(options: &Options, will_grow: bool) -> anyhow::Result<Self> {
         let stage = Stage::new(options.program.clone(), options.folder.clone(), SERVER_NAME)?;
-        let store = Store::start(&options.ledger, &options.folder).await?;
+        let store = Store::start(&options.ledger, &options.folder, will_grow).await?;
         let mut edges = Vec::new();
         for index in 0..EDGES {
-            let relay = Relay::default();
-            let ledger = store.location_through(&relay).await?;
-            edges.push(Edge { node: Node::new(index), relay, ledger, clock_hours: 0 });
+            edges.push(Edge { node: Node::new(index), relay: Relay::default(), clock_hours: 0 });
         }
         let history = stage.file("gatehouse.jsonl");
         let mut rig = Self {
@@ -116,9 +113,9 @@ impl Rig {
     }
 
     pub(super) async fn start_edge(&mut self, index: usize) -> anyhow::Result<()> {
-        let Edge { node, ledger, clock_hours, .. } = &self.edges[index];
+        let Edge { node, relay, clock_hours, .. } = &self.edges[index];
         let mut command = self.edge_command(node.address)?;
-        command.args(["--ledger", ledger]);
+        command.args(["--ledger", &self.store.location_through(relay).await?]);
         if *clock_hours != 0 {
             command.env("LD_PRELOAD", self.faketime.as_ref().context("setting a clock needs libfaketime")?);
             command.env("FAKETIME", format!("{clock_hours:+}h")).env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
@@ -133,6 +130,18 @@ impl Rig {
         let mut loner = Node::new(EDGES + BACKENDS);
         loner.process = Some(self.stage.serve("edge-loner", &mut self.edge_command(loner.address)?).await?);
         Ok(loner)
+    }
+
+    /// Runs `larkwire ledger VERB` as an operator would.
+    pub(super) async fn operate(&self, verb: &str) -> anyhow::Result<()> {
+        let mut command = self.stage.command(["ledger", verb, "--ledger", &self.store.location()]);
+        let output = within("an operator's command", command.output()).await??;
+        ensure!(
+            output.status.success(),
+            "`ledger {verb}` failed: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        Ok(())
     }
 
     /// Each start is on an empty disk: the edge gets a new state folder.
@@ -162,7 +171,7 @@ impl Rig {
         Ok(command)
     }
 
-    async fn start_backend(&mut self, index: usize) -> anyhow::Result<()> {
+    pub(super) async fn start_backend(&mut self, index: usize) -> anyhow::Result<()> {
         let history = self.stage.file(format!("backend-{}.jsonl", self.histories.len()));
         let address = self.backends[index].address.to_string();
         let mut command = self.stage.command(["backend", "--threads", "1", "--payment-ms", PAYMENT_MS]);
@@ -189,12 +198,16 @@ impl Node {
     }
 
     pub(super) fn freeze(&self) -> anyhow::Result<()> {
-        self.process.as_ref().context("it is not running")?.signal(Signal::SIGSTOP)
+        self.signal(Signal::SIGSTOP)
+    }
+
+    pub(super) fn signal(&self, signal: Signal) -> anyhow::Result<()> {
+        self.process.as_ref().context("it is not running")?.signal(signal)
     }
 
     pub(super) async fn drain(&mut self) -> anyhow::Result<()> {
         let status = self.process.take().context("it is not running")?.terminate().await?;
-        ensure!(status.success(), "the edge on {} did not drain cleanly: {status}", self.address);
+        ensure!(status.success(), "the server on {} did not drain cleanly: {status}", self.address);
         Ok(())
     }
 

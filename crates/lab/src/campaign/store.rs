@@ -1,4 +1,4 @@
-//! The ledger under test: a SQLite file, or a PostgreSQL cluster behind its launcher.
+//! The ledger under test: a SQLite file, or sharded PostgreSQL behind its launcher.
 
 use std::fs::{self, File};
 use std::io;
@@ -13,8 +13,8 @@ use super::{PATIENCE, eventually};
 
 /// The largest file system that a campaign will fill.
 const MAX_DISK_BYTES: u64 = 1 << 30;
-/// Each node of a cluster gets a disk of its own in memory, so that it can be filled.
-const NODE_DISK_MB: &str = "600";
+/// Each node of a cluster gets a disk of its own in memory, of this size a shard, so that it can be filled.
+const NODE_DISK_MB: &str = "400";
 /// The nodes of a cluster.
 pub(super) const NODES: [usize; 3] = [0, 1, 2];
 
@@ -26,7 +26,7 @@ pub enum Ledger {
         /// A folder on a small file system of its own, which the campaign may fill. The file goes there.
         small_disk: Option<PathBuf>,
     },
-    /// Three PostgreSQL nodes under Patroni.
+    /// Shards of PostgreSQL under Patroni, on three nodes.
     Cluster {
         /// The program that runs them, called as `LAUNCHER FOLDER VERB [NODE]`.
         launcher: PathBuf,
@@ -42,7 +42,9 @@ pub(super) enum Store {
 pub(super) struct Cluster {
     launcher: PathBuf,
     folder: PathBuf,
-    url: String,
+    urls: Vec<String>,
+    /// How many of the shards an edge is told of when it starts.
+    in_use: usize,
 }
 
 /// Keeps one edge from writing to the ledger until it is dropped.
@@ -58,7 +60,7 @@ pub(super) enum Stall {
 pub(super) struct Ballast(PathBuf);
 
 impl Store {
-    pub(super) async fn start(ledger: &Ledger, folder: &Path) -> anyhow::Result<Self> {
+    pub(super) async fn start(ledger: &Ledger, folder: &Path, will_grow: bool) -> anyhow::Result<Self> {
         match ledger {
             Ledger::Sqlite { small_disk } => {
                 Ok(Self::Sqlite(small_disk.as_deref().unwrap_or(folder).join("ledger.db")))
@@ -67,10 +69,15 @@ impl Store {
                 let mut cluster = Cluster {
                     launcher: launcher.clone(),
                     folder: folder.join("cluster"),
-                    url: String::new(),
+                    urls: Vec::new(),
+                    in_use: 1,
                 };
                 let owner = std::process::id().to_string();
-                cluster.url = cluster.run(&["up", "--disk-mb", NODE_DISK_MB, "--owner", &owner]).await?;
+                let urls = cluster.run(&["up", "--disk-mb", NODE_DISK_MB, "--owner", &owner]).await?;
+                cluster.urls = urls.split(' ').map(str::to_owned).collect();
+                if !will_grow {
+                    cluster.use_every_shard();
+                }
                 Ok(Self::Cluster(cluster))
             }
         }
@@ -79,20 +86,24 @@ impl Store {
     pub(super) fn location(&self) -> String {
         match self {
             Self::Sqlite(path) => path.display().to_string(),
-            Self::Cluster(cluster) => cluster.url.clone(),
+            Self::Cluster(cluster) => cluster.urls[..cluster.in_use].join(" "),
         }
     }
 
     /// The location for an edge whose connections, if it makes any, go through `relay`.
     pub(super) async fn location_through(&self, relay: &Relay) -> anyhow::Result<String> {
-        let Self::Cluster(Cluster { url, .. }) = self else { return Ok(self.location()) };
-        let parts = url.split_once('@').and_then(|(user, rest)| Some((user, rest.split_once('/')?)));
-        let (user, (nodes, database)) = parts.context("the launcher's URL is not USER@HOSTS/DATABASE")?;
-        let mut relayed = Vec::new();
-        for node in nodes.split(',') {
-            relayed.push(relay.to(node).await?.to_string());
+        let Self::Cluster(cluster) = self else { return Ok(self.location()) };
+        let mut shards = Vec::new();
+        for url in &cluster.urls[..cluster.in_use] {
+            let parts = url.split_once('@').and_then(|(user, rest)| Some((user, rest.split_once('/')?)));
+            let (user, (nodes, database)) = parts.context("the launcher's URL is not USER@HOSTS/DATABASE")?;
+            let mut relayed = Vec::new();
+            for node in nodes.split(',') {
+                relayed.push(relay.to(node).await?.to_string());
+            }
+            shards.push(format!("{user}@{}/{database}", relayed.join(",")));
         }
-        Ok(format!("{user}@{}/{database}", relayed.join(",")))
+        Ok(shards.join(" "))
     }
 
     pub(super) async fn operator(&self) -> anyhow::Result<Operator> {
@@ -126,8 +137,17 @@ impl Cluster {
         self.run(&[verb, &node.to_string()]).await.map(drop)
     }
 
-    pub(super) async fn primary(&self) -> anyhow::Result<usize> {
-        eventually("the ledger to have a primary", async || Ok(self.run(&["primary"]).await?.parse()?)).await
+    pub(super) fn use_every_shard(&mut self) {
+        self.in_use = self.urls.len();
+    }
+
+    pub(super) fn shards(&self) -> usize {
+        self.in_use
+    }
+
+    pub(super) async fn primary(&self, shard: usize) -> anyhow::Result<usize> {
+        let ask = async || Ok(self.run(&["primary", "--shard", &shard.to_string()]).await?.parse()?);
+        eventually("a shard to have a primary", ask).await
     }
 
     pub(super) async fn wait_until_healthy(&self) -> anyhow::Result<()> {

@@ -90,7 +90,7 @@ impl Summary {
             let Some(seen) = payments.get(claim.key.text()) else { continue };
             let explains = |blow: &&Blow| {
                 let is_its_node = blow.edge.is_none_or(|(_, process)| process == claim.claimant.pid);
-                blow.touches(seen) && is_its_node && blow.fault != Fault::RollingRestart
+                blow.touches(seen) && is_its_node && !blow.fault.is_planned()
             };
             // A payment can be open across several faults. The likeliest cause is the one nearest its edge.
             let distance = |blow: &&Blow| (blow.edge.is_none(), blow.fault.strikes_ledger());
@@ -106,13 +106,12 @@ impl Summary {
         }
     }
 
-    /// A rolling restart may fail no request, and a fault of the ledger none but payments.
+    /// A planned change may fail no request, and a fault of the ledger none but payments.
     fn account_for_failures(&mut self, blows: &[Blow], sightings: &[Sighting]) {
         let mut failures = BTreeMap::<_, u64>::new();
         for seen in sightings.iter().filter(|seen| !seen.answered) {
-            let spares = |blow: &&Blow| {
-                blow.fault == Fault::RollingRestart || (blow.fault.strikes_ledger() && seen.key.is_none())
-            };
+            let spares =
+                |blow: &&Blow| blow.fault.is_planned() || (blow.fault.strikes_ledger() && !seen.is_payment);
             let around: Vec<_> = blows.iter().filter(|blow| blow.touches(seen)).collect();
             if let Some(blow) = around.first().filter(|_| around.iter().all(spares)) {
                 *failures.entry(blow.fault).or_default() += 1;
@@ -128,9 +127,7 @@ fn timings(blows: &[Blow], sightings: &[Sighting], recoveries: &[Duration]) -> V
     let during = |blow| sightings.iter().filter(move |seen| Blow::touches(blow, seen));
     let caught = |blow| {
         let edge = Blow::address(blow);
-        during(blow)
-            .filter(move |seen| seen.key.is_none() && seen.left() == edge)
-            .map(move |seen| (blow, seen))
+        during(blow).filter(move |seen| !seen.is_payment && seen.left() == edge).map(move |seen| (blow, seen))
     };
     let until_answer = |seen: &Sighting, from| if seen.answered { seen.ended - from } else { Duration::MAX };
     let failover = |kind| {
@@ -151,7 +148,12 @@ fn timings(blows: &[Blow], sightings: &[Sighting], recoveries: &[Duration]) -> V
         let times: Vec<_> = std::iter::once(blow.struck).chain(paid).collect();
         times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(Duration::MAX)
     };
-    let is_ride = |seen: &&Sighting| seen.interactive && seen.key.is_none();
+    let new_payments = |steerable| {
+        let begun = of(is_machine_loss).flat_map(|blow| during(blow).filter(|seen| seen.due >= blow.struck));
+        let payments = begun.filter(|seen| seen.is_payment && seen.steerable == steerable);
+        payments.map(|seen| until_answer(seen, seen.due)).collect()
+    };
+    let is_ride = |seen: &&Sighting| seen.interactive && !seen.is_payment;
     let rides = of(Fault::needs_cluster).flat_map(|blow| during(blow).filter(is_ride));
     let first_blow = blows.first().map(|blow| blow.struck);
     let calm_rides = sightings.iter().take_while(|seen| Some(seen.ended) < first_blow).filter(is_ride);
@@ -163,7 +165,9 @@ fn timings(blows: &[Blow], sightings: &[Sighting], recoveries: &[Duration]) -> V
         ("... all three, from when the fault struck", since_the_blow.collect()),
         ("until a request ends, with no edge left", stranded.collect()),
         ("link's return to a new request's answer", recoveries.to_vec()),
-        ("no payment, after losing the primary", of(Fault::needs_cluster).map(longest_gap).collect()),
+        ("no payment, after losing a ledger machine", of(is_machine_loss).map(longest_gap).collect()),
+        ("payments meanwhile, with the client's keys", new_payments(true)),
+        ("... with the app's", new_payments(false)),
         ("rides meanwhile", rides.map(Sighting::wait).collect()),
         ("rides before the first fault", calm_rides.map(Sighting::wait).collect()),
     ];
@@ -172,6 +176,10 @@ fn timings(blows: &[Blow], sightings: &[Sighting], recoveries: &[Duration]) -> V
 
 fn is_kill(fault: Fault) -> bool {
     fault == Fault::EdgeKilled
+}
+
+fn is_machine_loss(fault: Fault) -> bool {
+    matches!(fault, Fault::PrimaryKilled | Fault::PrimaryPaused | Fault::PrimaryCutOff)
 }
 
 fn is_freeze(fault: Fault) -> bool {

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::Fault;
 use crate::fleet::Observation;
+use crate::workload::Class;
 
 /// How many requests make a fair sample of where the phones are.
 const RECENT: usize = 300;
@@ -22,6 +23,9 @@ pub(super) struct Sighting {
     pub(super) ended: Instant,
     pub(super) answered: bool,
     pub(super) interactive: bool,
+    pub(super) is_payment: bool,
+    /// Whether the client was left to draw the key.
+    pub(super) steerable: bool,
     /// Only payments have one.
     pub(super) key: Option<Bytes>,
     /// The edge that its phone was on when it began.
@@ -43,13 +47,16 @@ pub(super) struct Blow {
 impl Witness {
     pub(super) fn note(&self, observation: &Observation<'_>) {
         let Observation { request, due, finished, first_edge, last_edge } = *observation;
+        let own_key = request.header(payment::KEY.as_str()).cloned();
         let mut sightings = self.0.lock();
         sightings.push(Sighting {
             due,
             ended: Instant::now(),
             answered: finished.is_confirmed(),
             interactive: request.class.is_interactive(),
-            key: request.header(payment::KEY.as_str()).cloned(),
+            is_payment: request.class == Class::Payment,
+            steerable: own_key.is_none(),
+            key: own_key.or_else(|| Some(Bytes::copy_from_slice(finished.handle.as_ref()?.key().as_bytes()))),
             first_edge,
             last_edge,
         });
@@ -64,6 +71,13 @@ impl Witness {
         self.0.lock().iter().rev().take(RECENT).filter(|seen| seen.last_edge == Some(edge)).count()
     }
 
+    /// The longest wait of a payment that was due after `time`.
+    pub(super) fn longest_payment_since(&self, time: Instant) -> Duration {
+        let sightings = self.0.lock();
+        let recent = sightings.iter().rev().take_while(|seen| seen.ended > time);
+        recent.filter(|seen| seen.is_payment && seen.due > time).map(Sighting::wait).max().unwrap_or_default()
+    }
+
     /// When the latest payment to be confirmed was due, and when it ended.
     pub(super) fn last_payment(&self) -> Option<(Instant, Instant)> {
         self.0.lock().iter().rfind(|seen| seen.is_paid()).map(|seen| (seen.due, seen.ended))
@@ -72,7 +86,7 @@ impl Witness {
 
 impl Sighting {
     pub(super) fn is_paid(&self) -> bool {
-        self.answered && self.key.is_some()
+        self.answered && self.is_payment
     }
 
     /// The edge that its phone left while it was open.

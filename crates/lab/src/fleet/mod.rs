@@ -59,8 +59,8 @@ pub struct Options {
     pub warm_up: Duration,
     /// At the end, send every payment again from its handle.
     pub audit: bool,
-    /// Send each POST and PATCH as a payment, under a key that its client draws and can steer.
-    pub client_keys: bool,
+    /// The phones that send each POST and PATCH as a payment, under a key that the client draws and can steer.
+    pub client_keys: fn(u32) -> bool,
     /// Where to record every call. Start it with [`history_role`].
     pub history: Option<Arc<history::Writer>>,
     /// How many threads run the phones.
@@ -148,7 +148,7 @@ impl Options {
             mint_ids: false,
             warm_up: WARM_UP,
             audit: false,
-            client_keys: false,
+            client_keys: |_| false,
             history: None,
             threads: 1,
             sockets: 512,

@@ -151,7 +151,8 @@ impl Shift {
 
     async fn send(self: Arc<Self>, rider: Arc<Rider>, mut request: Request) {
         let due = self.epoch + request.at;
-        let client_keys = self.options.client_keys && [Method::POST, Method::PATCH].contains(&request.method);
+        let client_keys = (self.options.client_keys)(request.phone)
+            && [Method::POST, Method::PATCH].contains(&request.method);
         request.headers.retain(|(name, _)| !client_keys || name != payment::KEY.as_str());
         // The tally needs a name for each payment, and the client's key is not known yet.
         let stand_in = client_keys.then(|| Bytes::from(uuid::Uuid::new_v4().to_string()));

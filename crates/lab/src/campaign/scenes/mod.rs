@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use rand::RngExt;
 
+use self::ledger::{Disk, Return};
 pub(super) use self::nodes::BLACKOUT;
 use super::witness::Blow;
 use super::{Campaign, Fault};
@@ -51,11 +52,21 @@ impl Campaign {
             Fault::BackendStall => self.stall_backend().await,
             Fault::BackendKilled => self.stop_backend(fault, Harm::Kill).await,
             Fault::BackendPaused => self.stop_backend(fault, Harm::Freeze).await,
+            Fault::BackendRefusing => self.refuse_at_backend().await,
+            Fault::BackendRestart => self.restart_backends().await,
             Fault::LedgerFull => self.fill_ledger().await,
             Fault::PrimaryKilled => self.lose_primary(fault, "kill", "start").await,
             Fault::PrimaryPaused => self.lose_primary(fault, "pause", "resume").await,
             Fault::PrimaryCutOff => self.lose_primary(fault, "cut", "heal").await,
-            Fault::ReplicaOldDisk | Fault::ReplicaEmptyDisk => self.spoil_replica(fault).await,
+            Fault::PrimaryOldDisk => self.spoil_primary(fault, Disk::Old, Return::AtOnce).await,
+            Fault::PrimaryOldDiskLate => self.spoil_primary(fault, Disk::Old, Return::Late).await,
+            Fault::PrimaryEmptyDisk => self.spoil_primary(fault, Disk::Empty, Return::AtOnce).await,
+            Fault::PrimaryEmptyDiskLate => self.spoil_primary(fault, Disk::Empty, Return::Late).await,
+            Fault::ReplicaOldDisk => self.spoil_replica(fault, Disk::Old, Return::AtOnce).await,
+            Fault::ReplicaOldDiskLate => self.spoil_replica(fault, Disk::Old, Return::Late).await,
+            Fault::ReplicaEmptyDisk => self.spoil_replica(fault, Disk::Empty, Return::AtOnce).await,
+            Fault::ReplicaEmptyDiskLate => self.spoil_replica(fault, Disk::Empty, Return::Late).await,
+            Fault::LedgerGrowth => self.grow_ledger().await,
             Fault::LedgerClock => self.set_ledger_clocks().await,
         }
     }

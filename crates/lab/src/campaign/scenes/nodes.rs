@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use nix::sys::signal::Signal;
 use rand::RngExt;
 
 use super::Harm;
@@ -62,6 +63,10 @@ impl Campaign {
 
     pub(super) async fn restart_in_turn(&mut self) -> anyhow::Result<()> {
         self.strike(Fault::RollingRestart, None);
+        self.restart_edges().await
+    }
+
+    pub(super) async fn restart_edges(&mut self) -> anyhow::Result<()> {
         for index in 0..EDGES {
             within("an edge to drain", self.rig.edges[index].node.drain()).await??;
             self.rig.start_edge(index).await?;
@@ -78,6 +83,24 @@ impl Campaign {
             Harm::Freeze => backend.freeze()?,
         }
         self.linger(1_000..4_000).await;
+        Ok(())
+    }
+
+    pub(super) async fn refuse_at_backend(&mut self) -> anyhow::Result<()> {
+        self.strike(Fault::BackendRefusing, None);
+        let index = self.rng.random_range(0..BACKENDS);
+        self.rig.backends[index].signal(Signal::SIGUSR1)?;
+        self.linger(3_000..6_000).await;
+        self.rig.backends[index].signal(Signal::SIGUSR2)
+    }
+
+    pub(super) async fn restart_backends(&mut self) -> anyhow::Result<()> {
+        self.strike(Fault::BackendRestart, None);
+        for index in (0..BACKENDS).cycle().take(2 * BACKENDS) {
+            within("a backend to drain", self.rig.backends[index].drain()).await??;
+            self.rig.start_backend(index).await?;
+            self.linger(1_000..2_000).await;
+        }
         Ok(())
     }
 
