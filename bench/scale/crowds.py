@@ -12,7 +12,7 @@ CITY = ["--link", "city"]
 
 
 def crowd(rig: Rig, args: Namespace) -> None:
-    """Waits on `city` with 100 phones, 6,000 and 7,500 busy ones, and 30,000 at a quarter of the rate."""
+    """Waits on `city` at 6 workers, with 100 phones, 6,000 and 7,500 busy ones, and 30,000 at a quarter of the rate."""
     row(
         "phones",
         "req/s",
@@ -25,8 +25,9 @@ def crowd(rig: Rig, args: Namespace) -> None:
         "drops",
     )
     busy, seconds = args.phones or 7500, args.seconds or 15
-    # Edge and phones take about the same, and the backend two cores in 32.
-    workers, threads = (given or len(rig.cpus.cores) * 15 // 32 for given in (args.workers, args.threads))
+    # The backend needs about three cores.
+    workers = args.workers or 6
+    threads = args.threads or len(rig.cpus.cores) - workers - 3
     crowds = {"few": (100, 100, 5), "most": (busy * 4 // 5, 100, 5), "busy": (busy, 100, 5), "many": (4 * busy, 25, 10)}
     for count, percent, warm_up in (crowds[name] for name in args.crowds):
         with rig.site("edge", workers, rig.cpus) as site:

@@ -132,7 +132,7 @@ class Site:
 
     def __init__(self, rig: Rig, running: contextlib.ExitStack, kind: str, workers: int, own: Cpus, rest: Cpus) -> None:
         self.rig, self.running, self.rest = rig, running, rest
-        self.backend = self.serve(rest, rig.larkwire, "backend", "--threads", min(4, 1 + (workers + 1) // 2))
+        self.backend = self.serve(rest, rig.larkwire, "backend", "--threads", min(8, 1 + workers))
         flags = ["--cert", rig.cert, "--key", rig.key, "--workers", workers]
         if kind == "edge":
             flags += ["--backend", f"http://{self.backend.address}", "--ledger", rig.new_file("db")]
