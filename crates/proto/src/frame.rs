@@ -24,6 +24,10 @@ pub(crate) const PUSH_STREAM: u8 = 0x01;
 pub(crate) const ENCODER_STREAM: u8 = 0x02;
 pub(crate) const DECODER_STREAM: u8 = 0x03;
 
+/// The most that is read at once. What has been read no longer counts against the window, so a reader that then
+/// stalls must not be left holding all of it.
+const PIECE_BYTES: u64 = 16 * 1024;
+
 /// Whether a frame type has a meaning, or is one of HTTP/2's that section 7.2.8 bans. Others are skipped.
 fn is_defined(kind: u64) -> bool {
     matches!(kind, 0x00..=0x09 | MAX_PUSH_ID | PRIORITY_UPDATE | PRIORITY_UPDATE_PUSH)
@@ -170,7 +174,7 @@ impl FrameReader {
     pub(crate) fn piece(&mut self, source: &mut impl Source) -> Result<Bytes, Halt> {
         let piece = match self.remaining {
             0 => Bytes::new(),
-            remaining => source.read(remaining.try_into().unwrap_or(usize::MAX)).map_err(inside_frame)?,
+            remaining => source.read(remaining.min(PIECE_BYTES) as usize).map_err(inside_frame)?,
         };
         self.remaining -= piece.len() as u64;
         if self.remaining == 0 {

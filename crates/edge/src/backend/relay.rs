@@ -109,9 +109,7 @@ pub(super) fn response(
     };
 
     response.extensions_mut().insert(Timeouts { head: rules.head_timeout(), body_stall: relay.stall_limit });
-    // A series of messages lasts long and seldom fills a buffer, so counting one would only crowd others out.
-    let read_ahead =
-        relay.source.as_ref().filter(|_| !is_stream).map_or(0, |(connection, _)| connection.read_ahead());
+    let read_ahead = relay.source.as_ref().map_or(0, |(connection, _)| connection.read_ahead());
     relay._read_ahead = request.allowance.as_ref().map(|allowance| allowance.count(read_ahead));
     (response.map(|()| Body::new(relay)), late_upload)
 }

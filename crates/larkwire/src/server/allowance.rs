@@ -44,9 +44,10 @@ impl Allowance {
         self.account.reserve(bytes, self.interactive)
     }
 
-    /// Counts `bytes` that are held already, with or without room.
+    /// Counts `bytes` that are held already, with or without room. They count as bulk, so they keep out no
+    /// interactive request.
     pub fn count(&self, bytes: usize) -> Hold {
-        self.account.count(bytes, self.interactive)
+        self.account.count(bytes, false)
     }
 }
 

@@ -104,7 +104,8 @@ impl Builder {
     /// The most memory for one connection, with all of its requests: 128 MiB by default, and at least 2 MiB.
     ///
     /// Half is for bulk requests, a quarter for interactive ones, and the rest for buffers. A request
-    /// that does not fit is rejected as not processed. Each is charged for its head, 4 KiB, and 4 KiB of a body.
+    /// that does not fit is rejected as not processed. Each is charged for its head, 4 KiB, and a body of up to 4 KiB
+    /// or 32 KiB of a longer one.
     /// A service counts what else it holds through its [`Allowance`](super::Allowance).
     pub fn connection_memory(self, bytes: usize) -> Self {
         Self { connection_memory: bytes, ..self }

@@ -15,7 +15,9 @@ use crate::driver::{Head, Receiver, Sender, Session, State};
 /// What a running request holds beside its head: its future, the service's, and a socket's registration.
 const REQUEST_BYTES: usize = 4096;
 /// A service may read a body of this size whole.
-const UPLOAD_BYTES: usize = 4096;
+const SMALL_BODY_BYTES: usize = 4096;
+/// Of a longer one it may hold a piece, and a copy of that on its way on.
+const STREAMED_BYTES: usize = 32 * 1024;
 
 pub(super) struct Connection {
     pub(super) session: Arc<Session>,
@@ -59,5 +61,11 @@ impl Connection {
 /// What a request is taken to hold while it runs.
 fn cost(head: &Head) -> usize {
     let list: usize = head.fields.iter().map(|it| it.name.len() + it.value.len() + size_of::<Field>()).sum();
-    REQUEST_BYTES + list + if head.end { 0 } else { UPLOAD_BYTES }
+    let length = || {
+        let field = head.fields.iter().find(|field| field.name == "content-length")?;
+        str::from_utf8(&field.value).ok()?.parse().ok()
+    };
+    let body =
+        if head.end { 0 } else { length().filter(|&it| it <= SMALL_BODY_BYTES).unwrap_or(STREAMED_BYTES) };
+    REQUEST_BYTES + list + body
 }

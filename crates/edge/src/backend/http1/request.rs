@@ -20,9 +20,9 @@ use crate::head::Head;
 /// A backend acts on these before it reads a body, so they may not follow one (RFC 9110 section 6.5.1).
 const NO_TRAILERS: [HeaderName; 6] = [AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, COOKIE, TE, TRAILER];
 
-/// What a connection's allowance lets a streamed upload hold.
-const PACKET_BYTES: usize = 1200;
-const TUNNEL_BYTES: usize = 16 * 1024;
+/// How much is gathered for one write, and so held while the backend does not read.
+const STEP_BYTES: usize = 16 * 1024;
+const CHUNK_FRAMING_BYTES: usize = 8;
 
 thread_local! {
     /// Most requests are written at once, so one empty buffer serves them all and stays in the cache.
@@ -40,8 +40,6 @@ pub(super) struct Writer {
     framing: Framing,
     /// Whether the body waits for `100 Continue`.
     is_held: bool,
-    /// How much is gathered for one write, and so held while the backend does not read.
-    step: usize,
 }
 
 pub(super) enum WriteError {
@@ -94,15 +92,14 @@ impl Writer {
             None => put(&[b"transfer-encoding: chunked\r\n\r\n"]),
         }
         let framing = length.map_or(Framing::Chunked, Framing::Length);
-        let step = if whole.is_none() && head.allowance.is_some() { PACKET_BYTES } else { SMALL_BODY_BYTES };
         let body = (whole != Some(0)).then_some(body);
-        Self { step, out, data: Bytes::new(), body, framing, is_held: matches!(expect, Expect::Hold(_)) }
+        Self { out, data: Bytes::new(), body, framing, is_held: matches!(expect, Expect::Hold(_)) }
     }
 
     /// Passes on what a client sends after a switch of protocols.
     pub(super) fn tunnel(body: Body) -> Self {
         let (out, data) = Default::default();
-        Self { step: TUNNEL_BYTES, out, data, body: Some(body), framing: Framing::Raw, is_held: false }
+        Self { out, data, body: Some(body), framing: Framing::Raw, is_held: false }
     }
 
     pub(super) fn release_body(&mut self) {
@@ -141,7 +138,7 @@ impl Writer {
     /// Frames what the body has ready, until there is enough for one write.
     fn gather(&mut self, cx: &mut Context<'_>) -> Result<(), BoxError> {
         while let Some(body) = self.body.as_mut().filter(|_| !self.is_held)
-            && let room @ 1.. = self.step.saturating_sub(self.out.len())
+            && let room @ 1.. = STEP_BYTES.saturating_sub(self.out.len())
         {
             if !self.data.is_empty() {
                 let piece = self.data.split_to(self.data.len().min(room));
@@ -164,6 +161,8 @@ impl Writer {
     }
 
     fn put_data(&mut self, data: &[u8]) -> Result<(), BoxError> {
+        // Doubling would pass what the request is charged for.
+        self.out.reserve_exact(data.len() + CHUNK_FRAMING_BYTES);
         match &mut self.framing {
             Framing::Length(owed) => {
                 // The backend would read the excess as another request.
