@@ -7,6 +7,7 @@ import itertools
 import math
 import statistics
 from argparse import Namespace
+from collections import Counter
 from dataclasses import dataclass
 
 from cpus import Cpus
@@ -71,11 +72,11 @@ def scaling(rig: Rig, args: Namespace) -> None:
 
 
 def overload(rig: Rig, args: Namespace) -> None:
-    """One worker: its peak, and then a steady load of twice that."""
-    seconds = args.seconds or 12
+    """One worker: its peak, and then the second half of a steady load of twice that."""
+    seconds = args.seconds or 18
 
     def peak_around(traffic: Traffic, guess: float) -> Peak:
-        return find_peak(rig, rig.cpus, 1, traffic, (0.5 * guess, 1.5 * guess), seconds)
+        return find_peak(rig, rig.cpus, 1, traffic, (0.5 * guess, 1.5 * guess), 12)
 
     def trial(traffic: Traffic) -> list[object]:
         peak = peak_around(traffic, args.capacity)
@@ -86,7 +87,7 @@ def overload(rig: Rig, args: Namespace) -> None:
             groups = offer(site, traffic, args.times * peak.answers, seconds, 0)
             samples, reports = groups[0].watch(site.proxy), [group.report() for group in groups]
         offered = sum(report["requests"] for report in reports) / seconds
-        answers = statistics.mean(answers_by_second(reports)[seconds // 3 : seconds])
+        answers = statistics.mean(answers_by_second(reports)[seconds // 2 : seconds])
         return [
             f"{traffic.client} {traffic.link}",
             peak,
@@ -95,9 +96,10 @@ def overload(rig: Rig, args: Namespace) -> None:
             "/".join(f"{unanswered_share(reports, kind):.1%}" for kind in ("tile", "interactive")),
             wait(max(report["interactive_ms"]["p99"] for report in reports)),
             max(sample.resident_kib for sample in samples) // 1024,
+            sum((Counter(report["failures"]) for report in reports), Counter[str]()).most_common(3),
         ]
 
-    row("client", "peak/s", "offered", "answered", "lost tiles/interactive", "p99", "MiB")
+    row("client", "peak/s", "offered", "answered", "lost tiles/interactive", "p99", "MiB", "failures")
     # One at a time: a neighbour's phones would slow the worker more in the overload than at the peak.
     for client, link in itertools.product(args.clients, args.links or ["none"]):
         row(*trial(Traffic(client, link)))

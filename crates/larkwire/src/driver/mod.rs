@@ -235,6 +235,7 @@ impl Driver {
         let Entry { session, is_ready, is_held } = &mut entry;
         *is_ready = false;
         let mut state = session.lock();
+        state.h3.quic().prefetch();
         let is_fit = !state.wrecked;
         let visit = || self.advance(cx, session, &mut state, owner);
         let visit = is_fit.then(|| catch_unwind(AssertUnwindSafe(visit)));
@@ -332,10 +333,7 @@ impl Router {
             DatagramEvent::Response(transmit) => self.outbox.push(transmit, None),
             DatagramEvent::Connection(handle) => {
                 let entry = self.entries.get(handle.0)?.as_ref()?;
-                if !entry.is_ready {
-                    larkwire_proto::prefetch(&*entry.session);
-                }
-                let mut state = entry.session.lock();
+                let mut state = if entry.is_ready { entry.session.lock() } else { entry.session.lock_cold() };
                 if !state.wrecked {
                     let _ = state.guard(|state| state.h3.handle_datagram(now, path, ecn, payload));
                 }

@@ -101,6 +101,14 @@ impl Session {
         self.state.lock()
     }
 
+    /// The same after a wait, in which a busy worker has lost the connection from the processor's cache.
+    pub(super) fn lock_cold(&self) -> MutexGuard<'_, State> {
+        larkwire_proto::prefetch(self);
+        let state = self.lock();
+        state.h3.quic().prefetch();
+        state
+    }
+
     /// Changes the state machine, and has the driver send what comes of it.
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut State, Instant) -> T) -> T {
         let mut state = self.lock();

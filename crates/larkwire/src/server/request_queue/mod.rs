@@ -30,8 +30,9 @@ const HALVING: Duration = Duration::from_millis(150);
 /// count as waiting meanwhile, or many more bursts would be let in before the first had shown its size.
 const FOLLOWERS: f32 = 32.0;
 const FOLLOWING_TIME: Duration = Duration::from_millis(250);
-/// A worker is slow while its caches and its backend connections are cold, so a shorter peak is sat out.
-const PEAK: Duration = Duration::from_millis(500);
+/// A peak is sat out until it has lasted this long, or has left this much work. After an outage all clients come
+/// back at once with what they have saved up, and turning them away would only make them come again.
+const PEAK: Duration = Duration::from_secs(4);
 /// A queue that has not emptied for this long is more than a burst or two.
 const STRAIN: Duration = Duration::from_millis(100);
 /// For how long after it has turned a request away a worker counts as shedding.
@@ -40,8 +41,8 @@ const AFTERMATH: Duration = Duration::from_secs(1);
 /// is hopeless. The queue swings, and one long wait in a slight overload is no reason to leave rides without repair.
 const RECENT_BURSTS: f32 = 100.0;
 const HOPELESS: f32 = 0.05;
-const BULK_PATIENCE: Duration = Duration::from_secs(2);
-const INTERACTIVE_PATIENCE: Duration = Duration::from_secs(5);
+const BULK_PATIENCE: Duration = Duration::from_secs(8);
+const INTERACTIVE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// One worker's waiting requests.
 pub(super) struct RequestQueue<T> {
@@ -119,12 +120,12 @@ impl<T> RequestQueue<T> {
     /// Whether a bulk request may join. If not, it is turned away as it arrives.
     pub(super) fn lets_in(&mut self, now: Instant, part: Part) -> bool {
         let is_shedding = is_recent(self.shed_at, now);
-        if !is_shedding && !self.has_stood(now, PEAK) {
+        let wait = self.pace * self.len() as u32;
+        if !is_shedding && !self.has_stood(now, PEAK) && wait < PEAK {
             self.refused_share = 0.0;
             return true;
         }
-        let has_room =
-            self.packets < driver::DATAGRAMS_PER_TURN && self.pace * (self.len() as u32) < BULK_PATIENCE;
+        let has_room = self.packets < driver::DATAGRAMS_PER_TURN && wait < BULK_PATIENCE;
         let chance = match part {
             _ if !has_room => 0.0,
             Part::First => self.chance(now),

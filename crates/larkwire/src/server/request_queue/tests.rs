@@ -32,7 +32,7 @@ fn when_no_round_ends_bulk_requests_are_turned_away_first() {
     let now = Instant::now();
     let mut queue = queue_of(now, [600, 600]);
     assert_eq!(round(&mut queue, now, 1).len(), BULK_STARTS + INTERACTIVE_STARTS);
-    for (interactive, starts, patience) in [(false, BULK_STARTS, 2), (true, INTERACTIVE_STARTS, 5)] {
+    for (interactive, starts, patience) in [(false, BULK_STARTS, 8), (true, INTERACTIVE_STARTS, 10)] {
         let end = now + Duration::from_secs(patience);
         assert_eq!(queue.next(end - Duration::from_millis(1)), None);
         let turns: Vec<_> = std::iter::from_fn(|| queue.next(end)).collect();
@@ -56,6 +56,20 @@ fn while_packets_pile_up_only_interactive_requests_start_and_the_queue_closes_to
     let turns: Vec<_> = (0..100).flat_map(|_| round(&mut queue, now + PEAK, 1)).collect();
     assert!(turns.len() == 512 && turns.iter().all(|turn| *turn == Turn::Start(false)));
     assert_eq!(state(&mut queue, now + PEAK + AFTERMATH), (true, false));
+}
+
+#[test]
+fn three_seconds_of_work_that_come_within_one_are_all_served() {
+    let (mut queue, began, mut served) = (RequestQueue::new(), Instant::now(), 0);
+    for round_number in 0..400 {
+        let now = began + Duration::from_millis(10 * round_number);
+        for _ in 0..if round_number < 100 { 3 * BULK_STARTS } else { 0 } {
+            assert!(queue.lets_in(now, Part::First));
+            queue.join(now, Class::Bulk, ());
+        }
+        served += round(&mut queue, now, 1).into_iter().filter(|turn| *turn == Turn::Start(())).count();
+    }
+    assert_eq!(served, 300 * BULK_STARTS);
 }
 
 #[test]
