@@ -35,6 +35,8 @@ pub(crate) struct ReceivedPackets {
     /// A packet of ours whose acknowledgement would raise the floor, and to what.
     raiser: Option<(u64, u64)>,
     policy: Policy,
+    /// One more than the last packet that was read and could not be kept. None below it is read any more.
+    refused: u64,
     ecn: EcnCounts,
     /// The peer wants to know when its packets arrive.
     sends_timestamps: bool,
@@ -69,6 +71,7 @@ impl ReceivedPackets {
             reported: 0,
             floor: 0,
             raiser: None,
+            refused: 0,
             policy: Policy { next_sequence: 0, threshold: 1, max_delay, reordering: 1 },
             ecn: EcnCounts::default(),
             sends_timestamps: false,
@@ -86,7 +89,13 @@ impl ReceivedPackets {
     }
 
     pub(crate) fn is_duplicate(&self, number: u64) -> bool {
-        number < self.next && (number < self.oldest() || self.word(number) >> (number % 64) & 1 == 1)
+        number < self.refused
+            || number < self.next && (number < self.oldest() || self.word(number) >> (number % 64) & 1 == 1)
+    }
+
+    /// Takes in a packet that was processed only in part, and so must be neither acknowledged nor read again.
+    pub(crate) fn refuse(&mut self, number: u64) {
+        self.refused = number + 1;
     }
 
     /// Takes in a packet that is no duplicate, once all of its frames have been processed.

@@ -214,3 +214,6 @@ impl OneRttKeys {
         self.spent_at = self.first_sent.saturating_add(limit - limit / 8).min(1 << 61);
     }
 }
+
+#[cfg(test)]
+mod vectors;

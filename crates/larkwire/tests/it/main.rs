@@ -3,6 +3,7 @@
 mod exchange;
 mod lifecycle;
 mod limits;
+mod offloads;
 mod sockets;
 mod support;
 mod tcp;

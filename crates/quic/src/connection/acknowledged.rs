@@ -56,7 +56,7 @@ impl Quic {
             return Ok(());
         }
         let delay = self.ack_delay(ack);
-        if let Some(sent_at) = largest_sent_at.filter(|_| is_progress) {
+        if let Some(sent_at) = largest_sent_at.filter(|_| is_progress && ack.largest >= self.first_on_path) {
             self.timers.acked_sent_at = self.timers.acked_sent_at.max(sent_at);
             self.rtt.update(now - sent_at, delay.min(self.peer.max_ack_delay));
         }

@@ -123,7 +123,8 @@ impl Quic {
                 self.error = Some(Box::new(error));
                 self.now + 3 * self.probe_timeout()
             }
-            _ => self.state.ends_at().unwrap_or(self.now),
+            State::Closing(ref closing) => closing.until,
+            State::Draining(_) | State::Drained => return,
         };
         self.state = State::Draining(until);
     }

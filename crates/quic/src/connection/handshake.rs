@@ -1,8 +1,8 @@
 //! Drives TLS, and takes up the keys and parameters that it yields (RFC 9001 section 4, RFC 9000 section 7).
 
 use bytes::Bytes;
-use rustls::AlertDescription;
 use rustls::quic::{KeyChange, Keys, Suite};
+use rustls::{AlertDescription, Error, HandshakeType, PeerMisbehaved};
 
 use super::{Peer, Quic};
 use crate::ack::MIN_ACK_DELAY;
@@ -224,8 +224,15 @@ impl Quic {
             SpaceId::Data => rustls::quic::Space::ApplicationData,
         };
         if let Err(error) = tls.read_hs_in_space(messages, space) {
-            let alert = tls.alert().unwrap_or(AlertDescription::HandshakeFailure);
-            return Err(Code::tls_alert(alert).because(error.to_string()));
+            let code = match error {
+                // RFC 9001 sections 4.4 and 4.6.1.
+                Error::InappropriateHandshakeMessage {
+                    got_type: HandshakeType::CertificateRequest, ..
+                }
+                | Error::PeerMisbehaved(PeerMisbehaved::InvalidMaxEarlyDataSize) => Code::PROTOCOL_VIOLATION,
+                _ => Code::tls_alert(tls.alert().unwrap_or(AlertDescription::HandshakeFailure)),
+            };
+            return Err(code.because(error.to_string()));
         }
         let has_finished = !tls.is_handshaking();
         self.write_tls()?;

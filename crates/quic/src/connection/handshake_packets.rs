@@ -127,8 +127,12 @@ impl Quic {
                 _ => return Err(Code::PROTOCOL_VIOLATION.because("a frame is out of place in the handshake")),
             }
         }
-        if let Some(space) = self.space_mut(id).filter(|_| is_taken) {
-            space.received.insert(datagram.arrived, opened.number, eliciting, datagram.ecn);
+        match self.space_mut(id).map(|space| &mut space.received) {
+            Some(received) if is_taken => {
+                _ = received.insert(datagram.arrived, opened.number, eliciting, datagram.ecn)
+            }
+            Some(received) => received.refuse(opened.number),
+            None => {}
         }
         Ok(true)
     }

@@ -83,6 +83,7 @@ impl Quic {
         let (old, deadline) =
             (std::mem::replace(&mut self.path, Path::new(from, false)), self.new_deadline());
         self.path.on_received(len);
+        self.has_endpoint_news = true;
         let migration = self.migration.get_or_insert_default();
         let unfinished = migration.validation.take().filter(|_| !old.is_validated());
         let fallback = unfinished.map_or(old.addresses, |validation| validation.fallback);
@@ -244,7 +245,7 @@ impl Quic {
         self.controller.on_new_path(self.now);
         self.repair.on_new_path();
         self.ecn.on_new_path();
-        self.rtt = RttEstimator::default();
+        (self.rtt, self.first_on_path) = (RttEstimator::default(), self.space.sent.next_number());
         (self.written_off, self.timers.pings) = (self.space.sent.bytes_in_flight(), true);
     }
 

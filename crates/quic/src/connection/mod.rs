@@ -73,6 +73,8 @@ pub struct Quic {
     timers: Timers,
     path: Path,
     migration: Option<Box<Migration>>,
+    /// Packets below this number took an earlier path, and say nothing of this one (RFC 9000 section 9.4).
+    first_on_path: u64,
     rtt: RttEstimator,
     controller: Controller,
     /// Room in the window that packets give up until the next acknowledgement, as they have left the link.
@@ -142,6 +144,7 @@ impl Quic {
             timers: Timers::new(config.idle_timeout.into()),
             path: Path::new(setup.path, side.is_client() || setup.is_validated),
             migration: None,
+            first_on_path: 0,
             rtt: RttEstimator::default(),
             controller: Controller::new(Time::START, config.initial_window.into()),
             written_off: 0,
@@ -257,8 +260,8 @@ impl Quic {
         self.control.push(Control::NewToken);
     }
 
-    pub(crate) fn peer_reset_token(&self) -> Option<ResetToken> {
-        self.peer_ids.reset_token
+    pub(crate) fn peer_reset_token(&self) -> Option<(SocketAddr, ResetToken)> {
+        Some((self.remote_address(), self.peer_ids.reset_token?))
     }
 
     pub(crate) fn is_confirmed(&self) -> bool {

@@ -9,7 +9,7 @@ use crate::ack::Arrival;
 use crate::cid::{ConnectionId, LocalId, ResetToken};
 use crate::ecn::EcnCodepoint;
 use crate::error::{ConnectionError, TransportError, TransportErrorCode as Code, ensure};
-use crate::frame::{Frame, Frames};
+use crate::frame::{Control, Frame, Frames};
 use crate::mtu::BASE_MTU;
 use crate::packet::{Header, Kind, MIN_RESET_BYTES, SpaceId};
 use crate::path::FourTuple;
@@ -174,7 +174,9 @@ impl Quic {
         {
             self.on_rebuilt(&sources)?;
         }
-        if !contents.is_refused {
+        if contents.is_refused {
+            self.space.received.refuse(opened.number);
+        } else {
             let arrival =
                 self.space.received.insert(datagram.arrived, opened.number, contents.eliciting, datagram.ecn);
             // RFC 9000 section 9.3.
@@ -242,6 +244,8 @@ impl Quic {
             }
             Frame::RetireConnectionId(sequence) => {
                 self.local_ids.retire(sequence)?;
+                // A peer can retire IDs that it has yet to be sent, as fast as we make new ones.
+                self.control.remove(&Control::NewConnectionId(sequence));
                 self.has_endpoint_news = true;
             }
             Frame::PathChallenge(data) => self.on_path_challenge(datagram, addressed_as, data),

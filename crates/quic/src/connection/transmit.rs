@@ -12,7 +12,7 @@ use crate::frame::{self, Content, Control, Role};
 use crate::mtu::BASE_MTU;
 use crate::packet::SpaceId;
 use crate::packet_builder::{Draft, HeaderFields, PacketBuilder};
-use crate::path::Transmit;
+use crate::path::{FourTuple, Transmit};
 use crate::recovery::{SentPacket, Status};
 use crate::repair::Conditions;
 use crate::scheduler::Care;
@@ -63,7 +63,7 @@ impl Quic {
         match transmit {
             Some(Transmit { size, destination, .. }) => {
                 self.stats.sent_bytes += size as u64;
-                if destination == self.path.addresses.remote {
+                if FourTuple::from_remote(destination).has_same_remote(&self.path.addresses) {
                     self.path.on_sent(size);
                 }
             }
@@ -87,9 +87,8 @@ impl Quic {
             if transmit.is_some() || self.is_flight_pending() {
                 return transmit;
             }
-        } else if let Some(transmit) =
-            self.migration.is_some().then(|| self.transmit_path_frame(out)).flatten()
-        {
+        }
+        if let Some(transmit) = self.migration.is_some().then(|| self.transmit_path_frame(out)).flatten() {
             return Some(transmit);
         }
         let mut room = self.room();

@@ -234,7 +234,7 @@ impl Endpoint {
         let may_begin =
             self.server.is_some() && datagram.len() >= usize::from(BASE_MTU) && from.remote.port() != 0;
         let start = out.len();
-        if let Some(handle) = self.routes.find_reset(datagram) {
+        if let Some(handle) = self.routes.find_reset(from.remote, datagram) {
             return Some(DatagramEvent::Connection(handle));
         }
         match header? {
@@ -321,4 +321,26 @@ fn initial_suite(provider: &CryptoProvider) -> Result<Suite, TlsError> {
     let suite =
         provider.cipher_suites.iter().find(|it| it.suite() == rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
     suite.and_then(|suite| suite.tls13()?.quic_suite()).ok_or(TlsError)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hash::BuildHasher;
+
+    use super::*;
+
+    #[test]
+    fn tables_that_peers_choose_keys_for_have_secret_hashes() {
+        let [a, b] = [(); 2].map(|()| {
+            let endpoint =
+                Endpoint::new(EndpointOptions { seed: Some(1), ..Default::default() }, None).unwrap();
+            let routes = &endpoint.routes;
+            [
+                endpoint.waiting.hasher().hash_one(1),
+                routes.by_first_id.hasher().hash_one(1),
+                routes.digest.hash_one(1),
+            ]
+        });
+        assert!(a.iter().zip(b).all(|(a, b)| *a != b));
+    }
 }

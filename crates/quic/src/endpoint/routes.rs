@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
@@ -26,10 +27,10 @@ pub(super) struct Routes {
     /// Only we choose these keys, so a fast hash is safe.
     by_id: FxHashMap<u64, Route>,
     /// The IDs that clients chose for their first packets, and the peers' reset tokens, are under keyed hashes.
-    by_first_id: HashMap<ConnectionId, ConnectionHandle>,
+    pub(super) by_first_id: HashMap<ConnectionId, ConnectionHandle>,
     by_reset_token: HashMap<u64, ConnectionHandle>,
     /// A token is known only by this digest, so that no lookup's time says how much of it was right.
-    digest: RandomState,
+    pub(super) digest: RandomState,
     pub(super) entries: Slab<Entry>,
 }
 
@@ -63,8 +64,14 @@ impl Routes {
     }
 
     /// The connection that a datagram may be a stateless reset for. That connection makes sure.
-    pub(super) fn find_reset(&self, datagram: &[u8]) -> Option<ConnectionHandle> {
-        self.by_reset_token.get(&self.digest.hash_one(datagram.last_chunk::<16>()?)).copied()
+    pub(super) fn find_reset(&self, from: SocketAddr, datagram: &[u8]) -> Option<ConnectionHandle> {
+        self.by_reset_token.get(&self.digest_of(from, ResetToken(*datagram.last_chunk()?))).copied()
+    }
+
+    /// A token holds only for its peer's address (RFC 9000 section 10.3.1). The peer chooses it, and could otherwise
+    /// claim every datagram that ends in zeros.
+    fn digest_of(&self, peer: SocketAddr, token: ResetToken) -> u64 {
+        self.digest.hash_one((peer.ip(), peer.port(), token.0))
     }
 
     pub(super) fn insert(&mut self, id: LocalId, first_id: Option<ConnectionId>) -> ConnectionHandle {
@@ -90,8 +97,12 @@ impl Routes {
         }
     }
 
-    pub(super) fn set_reset_token(&mut self, handle: ConnectionHandle, token: Option<ResetToken>) {
-        let digest = token.map(|token| self.digest.hash_one(token.0));
+    pub(super) fn set_reset_token(
+        &mut self,
+        handle: ConnectionHandle,
+        token: Option<(SocketAddr, ResetToken)>,
+    ) {
+        let digest = token.map(|(peer, token)| self.digest_of(peer, token));
         let old = std::mem::replace(&mut self.entries[handle.0].reset_digest, digest);
         if let Some(old) = old.filter(|old| self.by_reset_token.get(old) == Some(&handle)) {
             self.by_reset_token.remove(&old);

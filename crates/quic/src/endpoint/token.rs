@@ -172,3 +172,25 @@ pub(crate) fn fuzz(bytes: &[u8]) -> Option<()> {
     assert!(key.open(&sealed).is_none());
     Some(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_used_token_stays_used_when_the_log_forgets_it() {
+        let token = |n: u64| Token {
+            nonce: n.into(),
+            issued: Duration::from_millis(n),
+            ip: [0; 4].into(),
+            retry: None,
+        };
+        let (mut log, count) = (TokenLog::default(), 5 * LOG_TOKENS as u64);
+        for token in (0..count).map(token) {
+            assert!(!log.is_used(&token));
+            log.insert(&token);
+        }
+        assert!((0..count).all(|n| log.is_used(&token(n))));
+        assert!(log.generations.iter().all(|(used, _)| used.len() <= LOG_TOKENS));
+    }
+}

@@ -75,6 +75,10 @@ impl<T: PartialEq> Pending<T> {
         }
     }
 
+    pub(crate) fn remove(&mut self, frame: &T) {
+        self.0.retain(|waiting| waiting != frame);
+    }
+
     pub(crate) fn pop(&mut self) -> Option<T> {
         let frame = self.0.pop_front();
         if self.0.is_empty() {

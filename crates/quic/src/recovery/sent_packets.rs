@@ -212,10 +212,12 @@ impl SentPackets {
     /// for good, and shown to `on_lost`.
     #[inline]
     pub(crate) fn trim(&mut self, overtaken_until: Option<Time>, mut on_lost: impl FnMut(&SentPacket)) {
+        // A long ring keeps no probe, so no later acknowledgement may come to settle its suspects.
+        let is_stuck = self.in_flight == 0 && self.packets.len() >= SHORT_RING;
         let mut frames = 0;
         while let Some(packet) = self.packets.pop_front_if(|packet| match packet.status {
             Status::InFlight => false,
-            Status::Suspect => Some(packet.sent.at) <= overtaken_until,
+            Status::Suspect => is_stuck || Some(packet.sent.at) <= overtaken_until,
             Status::Passive | Status::Settled => true,
         }) {
             if packet.status == Status::Suspect {

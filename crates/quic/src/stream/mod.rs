@@ -96,6 +96,8 @@ struct Allowance {
     first_limit: u64,
     /// The application waits for the limit to rise.
     blocked: bool,
+    /// A [`StreamEvent::Available`] is waiting to be polled.
+    has_event: bool,
 }
 
 /// One half of a stream, as this end sees it.
@@ -144,6 +146,9 @@ impl Streams {
             return Some(StreamEvent::Opened { dir });
         }
         while let Some(event) = self.events.pop_front() {
+            if let StreamEvent::Available { dir } = event {
+                self.ours[dir as usize].has_event = false;
+            }
             let StreamEvent::Readable { id } = event else { return Some(event) };
             if let Some(stream) = self.table.recv_mut(id) {
                 stream.has_event = false;
@@ -185,7 +190,9 @@ impl Streams {
         let ours = &mut self.ours[dir as usize];
         if limit > ours.limit {
             (ours.limit, ours.blocked) = (limit, false);
-            self.events.push_back(StreamEvent::Available { dir });
+            if !std::mem::replace(&mut ours.has_event, true) {
+                self.events.push_back(StreamEvent::Available { dir });
+            }
         }
     }
 

@@ -3,4 +3,16 @@
 #[path = "../peer/mod.rs"]
 mod peer;
 
+mod bounds;
+mod closing;
+mod connection_ids;
+mod handshake;
+mod index;
+mod keys;
+mod packets;
+mod paths;
+mod recovery;
 mod seeded;
+mod streams;
+mod support;
+mod tokens;

@@ -160,8 +160,8 @@ impl Rig {
         }
         for round in 0..if self.connection.is_some() { 4 } else { 0 } {
             self.wait(ms(20));
-            self.send_flight();
             SPACES.into_iter().for_each(|space| self.ack_in(space));
+            self.send_flight();
             if self.peer.side.is_server() && self.peer.has_keys(Space::Data) && round == 1 {
                 self.send([Frame::HandshakeDone]);
             }
