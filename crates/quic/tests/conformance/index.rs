@@ -11,7 +11,8 @@ fn sources(folder: &Path) -> String {
 #[test]
 fn the_table_names_only_code_and_tests_that_exist() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let code = (sources(&root.join("src")) + &sources(&root.join("tests"))).split_whitespace().collect::<String>();
+    let code =
+        (sources(&root.join("src")) + &sources(&root.join("tests"))).split_whitespace().collect::<String>();
     let mut rules = 0;
     for row in include_str!("../../conformance.md").lines() {
         let [_, _, count, _, files, tests, _] = row.split('|').collect::<Vec<_>>()[..] else { continue };
