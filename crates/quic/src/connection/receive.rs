@@ -17,6 +17,8 @@ use crate::time::{Span, Time};
 
 /// A longer token would crowd the hello out of its packet.
 const MAX_TOKEN_BYTES: usize = 512;
+/// How many of a packet's ACK frames are read. Each can cost a pass over all sent packets, and hundreds would fit.
+const MAX_ACK_FRAMES: u8 = 2;
 
 /// What the packets of one datagram share.
 #[derive(Clone, Copy)]
@@ -37,6 +39,7 @@ struct Contents {
     is_refused: bool,
     /// For the ACK frame that follows it.
     timestamp: Option<Span>,
+    acks: u8,
 }
 
 impl Quic {
@@ -208,7 +211,11 @@ impl Quic {
                     decoder.on_stream(range, data);
                 }
             }
-            Frame::Ack(ack) => self.on_ack(datagram.arrived, &ack, contents.timestamp.take())?,
+            Frame::Ack(ack) if contents.acks < MAX_ACK_FRAMES => {
+                contents.acks += 1;
+                self.on_ack(datagram.arrived, &ack, contents.timestamp.take())?
+            }
+            Frame::Ack(_) => {}
             Frame::Timestamp(at) if self.repair.is_enabled() => contents.timestamp = Some(at),
             Frame::Ping => self.decoder.iter_mut().for_each(|decoder| decoder.on_ping()),
             Frame::Parity(body) if let Some(decoder) = &mut self.decoder => decoder.on_parity(body),

@@ -211,7 +211,8 @@ fn report(rig: &mut Rig, counts: impl Fn(u64) -> Option<[u64; 3]>) -> bool {
 
 #[test]
 fn ecn_stops_when_its_counts_are_wrong_and_the_connection_goes_on() {
-    let wrong: [fn(u64) -> Option<[u64; 3]>; 4] = [
+    type Counts = fn(u64) -> Option<[u64; 3]>;
+    let wrong: [Counts; 4] = [
         |_| None,
         |marked| Some([marked - 1, 0, 0]),
         |marked| Some([marked + 1, 0, 0]),

@@ -69,6 +69,18 @@ fn only_the_newest_ranges_of_an_acknowledgement_are_read() {
 }
 
 #[test]
+fn only_the_first_acknowledgements_of_a_packet_are_read() {
+    let mut rig = standard(Server);
+    let id = rig.open(Dir::Uni);
+    rig.write(id, 0, 100);
+    let (old, new) = (Frame::ack([0..=0]), rig.peer.ack(Data).unwrap());
+    rig.send([old.clone(), old.clone(), new.clone()]);
+    assert_eq!(rig.quic().memory().unacked, 100);
+    rig.send([old, new]);
+    assert_eq!(rig.quic().memory().unacked, 0);
+}
+
+#[test]
 fn round_trips_are_measured_as_specified() {
     let mut rig = standard(Server);
     let sample = |rig: &mut Rig, millis, delay_ms: u64| {
