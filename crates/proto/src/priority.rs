@@ -87,8 +87,10 @@ impl Family {
     }
 
     /// Whether many of the `open` requests are its own. That shows a burst that a slow uplink or app has spread out.
+    /// A few among a flood of others are no crowd.
     pub(crate) fn is_crowd(self, open: impl Iterator<Item = Self>) -> bool {
-        open.filter(|&family| family == self).nth(Self::CROWD - 1).is_some()
+        let (own, all) = open.fold((0, 0), |(own, all), family| (own + usize::from(family == self), all + 1));
+        own >= Self::CROWD.max(all / Self::CROWD)
     }
 }
 

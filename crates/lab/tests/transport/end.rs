@@ -201,7 +201,10 @@ impl End {
 
     pub(crate) fn classify(&mut self, id: StreamId, urgency: Option<u8>, size: u64) {
         if let Some(quic) = self.quic() {
-            quic.classify(id, Class::Message { urgency, incremental: false, size: Some(size) });
+            quic.classify(
+                id,
+                Class::Message { urgency, incremental: false, size: Some(size), in_crowd: false },
+            );
         }
     }
 

@@ -137,6 +137,6 @@ impl Connection {
             (request.priority, request.reprioritized) = (priority, true);
             request.outbound.size
         });
-        self.quic.classify(id, request::class(priority, size));
+        self.quic.classify(id, request::class(priority, size, false));
     }
 }

@@ -88,7 +88,7 @@ impl Request {
     }
 
     pub(super) fn class(&self) -> Class {
-        class(self.priority, self.outbound.size)
+        class(self.priority, self.outbound.size, !self.interactive)
     }
 }
 
@@ -99,8 +99,8 @@ impl Inbound {
     }
 }
 
-pub(super) fn class(priority: Priority, size: Option<u64>) -> Class {
-    Class::Message { urgency: priority.urgency, incremental: priority.incremental, size }
+pub(super) fn class(priority: Priority, size: Option<u64>, in_crowd: bool) -> Class {
+    Class::Message { urgency: priority.urgency, incremental: priority.incremental, size, in_crowd }
 }
 
 impl Connection {

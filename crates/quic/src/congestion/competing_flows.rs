@@ -64,11 +64,8 @@ struct Rival {
 
 impl CompetingFlows {
     /// Takes in a round trip in which the sender was busy, with its least delay.
-    pub(super) fn on_round(&mut self, now: Time, least_delay: f64, rate: f64, path: &Delay, own_queue: f64) {
+    pub(super) fn on_round(&mut self, now: Time, least_delay: f64, rate: f64, path: &Delay, allowed: f64) {
         (self.rate, self.peak_rate) = (rate, self.peak_rate.max(rate));
-        // A slow flow aims at a longer queue, which a rival with a short buffer would never exceed.
-        let allowed =
-            if self.has_seen_overflow(now) { own_queue.min(path.long_queue() / 3.0) } else { own_queue };
         if least_delay > path.base() + allowed {
             self.queued_rounds += 1;
         } else {
@@ -94,13 +91,16 @@ impl CompetingFlows {
         self.start_drain(now, JOINING_SHARE, path);
     }
 
-    fn has_seen_overflow(&self, now: Time) -> bool {
+    /// Whether a packet was lost of late, on a link that loses too few for the radio to be the likely cause.
+    pub(super) fn has_seen_overflow(&self, now: Time) -> bool {
         self.lost_at.is_some_and(|at| now - at < 2 * RECHECK)
     }
 
     fn start_drain(&mut self, now: Time, share: f64, path: &Delay) {
         // At half the rate, a queue of our own takes twice its length to go.
-        let length = path.rtt().max(2.5 * path.queue()).max(4.0 * path.target_queue());
+        // But a stall leaves readings of seconds behind, with no such queue.
+        let length =
+            path.rtt().max(2.5 * path.queue()).min(4.0 * path.base_rtt()).max(4.0 * path.target_queue());
         let until = now + Span::from_secs_f64(length);
         self.drain.get_or_insert(Drain { from: now, until, share, least_delay: f64::INFINITY });
     }
@@ -120,7 +120,8 @@ impl CompetingFlows {
                 rival.checked_at = now;
                 std::mem::replace(&mut rival.seems_gone, true)
             });
-            return path.set_min(now, least);
+            // Others' bursts pass for jitter, and must not lift the minimum by that much.
+            return path.set_min(now, least.min(path.min() + path.target_queue() / 2.0));
         }
         // A loss-based flow makes a long queue, or overflows a short one. It can do neither through so much
         // loss that Cubic's window here is next to nothing.
@@ -212,7 +213,7 @@ impl Cubic {
     fn packets(&self, now: Time, path: &Delay) -> f64 {
         let t = seconds(self.since, now);
         if self.first {
-            return self.w_max * f64::powf(1.35, (t / path.rtt()).min(5.0)).max(1.0 + t / 8.0);
+            return self.w_max * f64::powf(1.35, (t / path.rtt()).min(5.0)) * (1.0 + t / 8.0);
         }
         let reno = self.w_max * Self::BETA + Self::ALPHA * t / path.rtt();
         (Self::C * (t - self.k).powi(3) + self.w_max).max(reno)

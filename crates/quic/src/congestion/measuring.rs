@@ -13,6 +13,7 @@ const JOINING: Span = Span::from_secs(3);
 const FIRST_FLIGHTS: f64 = 1.3;
 /// A link that passes this many packets in a round trip has not stalled, however long its queue.
 const FLOWING_PACKETS: f64 = 4.0;
+const STEEP_GAIN: f64 = 1.5;
 /// The packets that an acknowledgement may have waited for, which is no stall.
 const ACKED_TOGETHER: f64 = 8.0;
 
@@ -148,14 +149,19 @@ impl Controller {
             self.flowed_at = now;
         }
         self.round.best_rate = Some(self.round.best_rate.unwrap_or(0.0).max(sample.proven));
-        if sample.saturated || self.delay.queue() > self.delay.target_queue() / 2.0 || self.is_congested() {
+        // Jitter holds dense packets up a little, since they stay in order. A steep probe must not stop for that.
+        let is_queueing = match self.probe_gain() > STEEP_GAIN {
+            true => self.delay.queue() > self.delay.target_queue(),
+            false => sample.saturated || self.delay.queue() > self.delay.target_queue() / 2.0,
+        };
+        if is_queueing || self.is_congested() {
             (self.has_met_limit, self.clear_for) = (true, 0.0);
         } else {
             self.clear_for += sample.span;
         }
         self.queued_for = if sample.saturated { self.queued_for + sample.span } else { 0.0 };
         if sample.saturated && !self.is_congested() {
-            self.volatility.on_rate(rate, sample.span, self.round_time());
+            self.volatility.on_rate(rate, sample.span, self.round_time(), self.delay.jitter());
         }
     }
 
@@ -175,13 +181,14 @@ impl Controller {
             if self.measured_rounds == 2 && is_slow && now - self.started_at < JOINING {
                 self.competitors.make_way(now, &self.delay);
             }
-            self.competitors.on_round(
-                now,
-                round.least_delay,
-                rate,
-                &self.delay,
-                self.own_queue(now, rate).min(0.25),
-            );
+            // A slow flow aims at a longer queue, and would yield to a rival without ever exceeding it.
+            let most = if self.competitors.has_seen_overflow(now) {
+                self.delay.target_queue()
+            } else {
+                self.delay.long_queue() * 0.9
+            };
+            let allowed = self.own_queue(now, rate).min(self.own_queue(now, f64::MAX) + most);
+            self.competitors.on_round(now, round.least_delay, rate, &self.delay, allowed);
         }
         self.proven_window = self.proven_window.min(3 * self.window.max(self.initial_window));
     }

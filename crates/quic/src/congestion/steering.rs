@@ -7,24 +7,24 @@ use crate::time::Time;
 const FIRST_PACE: f64 = 1.72;
 /// The round trips in which to close the gap between the queue and its target, and the limits of the gain for that.
 const STEERING_ROUNDS: f64 = 0.5;
-const LEAST_GAIN: f64 = 0.48;
-const MOST_GAIN: f64 = 1.84;
+const LEAST_GAIN: f64 = 0.5;
+const MOST_GAIN: f64 = 1.8;
 /// The packets that each flow aims to add to the target queue.
-const OWN_PACKETS: f64 = 1.5;
+const OWN_PACKETS: f64 = 2.0;
 /// After this many busy round trips with no queue the link must have become faster. Each further one adds to the gain.
 const PROBE_AFTER_ROUNDS: f64 = 2.0;
 const PROBE_STEP: f64 = 0.3;
-const MAX_PROBE: f64 = 1.0;
+const MAX_PROBE: f64 = 1.3;
 /// The gain that a link gets until it has first shown a queue, beyond 1, and what each round trip but the first adds.
 const FIRST_PROBE: f64 = 0.2;
 const FIRST_PROBE_STEP: f64 = 0.5;
 /// Seconds by which acknowledgements may be late before the window, and not the pacer, holds data back. It is in
 /// proportion on a path longer than `FAR`.
-const WINDOW_SLACK: f64 = 0.024;
+const WINDOW_SLACK: f64 = 0.03;
 const FAR: f64 = 0.16;
 /// Acknowledgements that queue on the way back come in fits, so they get this many times their wait, up to a limit.
 const BACK_SLACK: f64 = 4.0;
-const MAX_BACK_SLACK: f64 = 0.21;
+const MAX_BACK_SLACK: f64 = 0.22;
 const MIN_WINDOW_PACKETS: u64 = 4;
 /// The seconds of unbroken queue after which a volatile link's extra queue is halved.
 const AMPLE_AFTER: f64 = 0.8;
@@ -87,7 +87,7 @@ impl Controller {
     }
 
     /// The longer the link has taken all that it was given, the less is known of its rate.
-    fn probe_gain(&self) -> f64 {
+    pub(super) fn probe_gain(&self) -> f64 {
         let rounds = self.clear_for / self.round_time();
         let gain = if self.has_met_limit {
             PROBE_STEP * (rounds - PROBE_AFTER_ROUNDS)

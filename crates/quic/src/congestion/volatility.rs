@@ -10,15 +10,15 @@ use crate::time::Time;
 const CHANGES_KEPT: f64 = 9.0;
 const FIRST_CHANGE: f64 = 0.16;
 /// The change that errors of measurement explain.
-const NOISE: f64 = 0.08;
+const NOISE: f64 = 0.085;
 /// Seconds of queue to add for each unit of swing, and for each second of a recent stall.
-const QUEUE_PER_SWING: f64 = 0.11;
-const QUEUE_PER_STALL: f64 = 0.175;
-const MAX_EXTRA_QUEUE: f64 = 0.155;
+const QUEUE_PER_SWING: f64 = 0.09;
+const QUEUE_PER_STALL: f64 = 0.2;
+const MAX_EXTRA_QUEUE: f64 = 0.14;
 /// The seconds after which a stall counts half.
 const STALL_MEMORY: f64 = 30.0;
 /// How far below its last rate a burst starts, as a logarithm, on a link with this much swing or more.
-const CAUTION: f64 = 0.45;
+const CAUTION: f64 = 0.4;
 const FULL_SWING: f64 = 0.1;
 /// The seconds of idleness in which a measurement goes stale.
 const STALE_AFTER: f64 = 0.3;
@@ -37,7 +37,7 @@ pub(super) struct Volatility {
 
 impl Volatility {
     /// Takes in the rate of a busy bottleneck, after `span` more seconds of measurement.
-    pub(super) fn on_rate(&mut self, rate: f64, span: f64, round: f64) {
+    pub(super) fn on_rate(&mut self, rate: f64, span: f64, round: f64, jitter: f64) {
         self.since += span;
         if self.since < round {
             return;
@@ -45,7 +45,10 @@ impl Volatility {
         self.since = 0.0;
         if let Some(earlier) = self.earlier.replace(rate) {
             self.changes = (self.changes + 1.0).min(CHANGES_KEPT);
-            self.change += ((rate / earlier).ln().abs().min(1.0) - self.change) / self.changes;
+            // Jitter at the ends of a measurement moves it too.
+            let change =
+                ((rate / earlier).ln().abs() - (jitter / round - NOISE / 2.0).max(0.0) / 2.0).clamp(0.0, 1.0);
+            self.change += (change - self.change) / self.changes;
         }
     }
 

@@ -69,7 +69,7 @@ impl Quic {
         }
         // Frames are sent again after three later packets, which is quick. The controller waits longer, or
         // reordering would pass for congestion.
-        self.detect_losses(newest.map(|(_, sent)| sent.at - self.controller.rtt() / 6));
+        self.detect_losses(newest.map(|(_, sent)| sent.at - self.controller.base_rtt() / 4));
         if let Some((number, sent)) = newest {
             self.written_off = 0;
             // A delay well past the peer's own limit is not to be trusted either way.

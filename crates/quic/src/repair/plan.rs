@@ -153,15 +153,22 @@ impl Losses {
 pub(crate) struct Radio {
     /// Gaps in the peer's packet numbers. They stand in for the sender's own losses while those are few.
     heard: LossCount,
-    /// Peers skip a number now and then on purpose (RFC 9000 section 21.4). A lone gap from here on is
-    /// taken for that.
+    /// Peers skip a number now and then on purpose (RFC 9000 section 21.4). One missing number from here
+    /// on is taken for that.
     next_skip: u64,
+    /// The number that was last taken for one.
+    excused: Option<u64>,
     pub(crate) fades: FadeTest,
 }
 
 impl Radio {
     pub(crate) fn on_heard(&mut self, Arrival { number, skipped }: Arrival) {
         let Some(skipped) = skipped else {
+            if self.excused.is_some_and(|excused| excused.abs_diff(number) < 2) && self.heard.lost < 0.5 {
+                // The real skip is still to come.
+                self.next_skip = number;
+                return;
+            }
             // It was counted as lost, but had only been overtaken.
             let found = self.heard.lost.min(1.0);
             self.heard.lost -= found;
@@ -170,9 +177,9 @@ impl Radio {
         };
         // What went missing before the first packet did so on another path, or in the handshake.
         let mut missing = if self.heard.packets > 0.0 { skipped } else { 0 };
-        if missing == 1 && number > self.next_skip {
+        if missing > 0 && number > self.next_skip {
             self.next_skip = number.next_power_of_two().max(64);
-            missing = 0;
+            (missing, self.excused) = (missing - 1, Some(number - 1));
         }
         // A longer gap is an outage, which copies cannot cross.
         let missing = missing.min(32) as f64;

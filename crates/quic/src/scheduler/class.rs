@@ -19,6 +19,8 @@ pub enum Class {
         incremental: bool,
         /// The length of the body, where known.
         size: Option<u64>,
+        /// It is one of many alike with no urgency, so however small it is, it gets fewer copies than a lone one.
+        in_crowd: bool,
     },
 }
 
@@ -65,7 +67,8 @@ pub(crate) enum Care {
 }
 
 impl Class {
-    pub(crate) const DEFAULT: Self = Self::Message { urgency: None, incremental: false, size: None };
+    pub(crate) const DEFAULT: Self =
+        Self::Message { urgency: None, incremental: false, size: None, in_crowd: false };
 
     /// `written` counts every byte of the stream, `head` those of its head, and `held` those not yet acknowledged.
     /// A stream of unknown length is judged by the last, so each event of an event stream is a small message.
@@ -85,7 +88,8 @@ impl Class {
         let (small, is_bodiless) =
             (size <= SMALL_BYTES, size == 0 && matches!(self, Self::Message { size: Some(0), .. }));
         if urgency < DEFAULT_URGENCY && size <= EXPRESS_BYTES || urgency == DEFAULT_URGENCY && small {
-            return rank(1 + urgency, Lane::Express, Care::Urgent);
+            let in_crowd = matches!(self, Self::Message { urgency: None, in_crowd: true, .. });
+            return rank(1 + urgency, Lane::Express, if in_crowd { Care::Modest } else { Care::Urgent });
         }
         if is_bodiless {
             // A request's priority is its response's. The head alone costs bulk data next to nothing.

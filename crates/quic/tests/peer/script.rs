@@ -548,7 +548,7 @@ impl Run {
             208..228 => {
                 let urgency = Some(input.below(9) as u8).filter(|urgency| *urgency < 8);
                 let size = input.one_in(2).then(|| input.number(20));
-                let message = Class::Message { urgency, incremental: input.one_in(2), size };
+                let message = Class::Message { urgency, incremental: input.one_in(2), size, in_crowd: false };
                 let feedback = Class::Feedback { pressing: input.one_in(2) };
                 quic.classify(id, input.pick(&[message, message, Class::Control, feedback]));
             }
