@@ -16,6 +16,7 @@ const MAX_RANGES: usize = 32;
 /// A packet with nothing to send again is remembered only while the ring is shorter than this. No window limits
 /// such packets, and the peer can ask for any number of them.
 const SHORT_RING: usize = 512;
+const FRAMES_PER_PACKET: usize = 4;
 
 #[derive(Debug, Default)]
 pub(crate) struct SentPackets {
@@ -124,8 +125,10 @@ impl SentPackets {
         self.packets.push_back(packet);
     }
 
+    /// How many packets are remembered, or how many their frames are worth. A peer that acknowledges in patches can
+    /// have each packet carry two hundred.
     pub(crate) fn len(&self) -> usize {
-        self.packets.len()
+        self.packets.len().max(self.frames.len() / FRAMES_PER_PACKET)
     }
 
     pub(crate) fn bytes_in_flight(&self) -> u64 {
@@ -213,7 +216,7 @@ impl SentPackets {
     #[inline]
     pub(crate) fn trim(&mut self, overtaken_until: Option<Time>, mut on_lost: impl FnMut(&SentPacket)) {
         // A long ring keeps no probe, so no later acknowledgement may come to settle its suspects.
-        let is_stuck = self.in_flight == 0 && self.packets.len() >= SHORT_RING;
+        let is_stuck = self.in_flight == 0 && self.len() >= SHORT_RING;
         let mut frames = 0;
         while let Some(packet) = self.packets.pop_front_if(|packet| match packet.status {
             Status::InFlight => false,

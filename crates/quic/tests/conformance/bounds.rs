@@ -63,6 +63,30 @@ fn gaps_in_packet_numbers_do_not_pile_up() {
     assert_levels_off(congested, step);
 }
 
+/// The peer takes every other byte of a trickle, so each packet of retransmissions holds a hundred frames.
+#[test]
+fn the_record_of_tiny_frames_does_not_pile_up() {
+    let mut rig = standard(Server);
+    let id = rig.open(Dir::Uni);
+    for offset in 0..300 {
+        rig.write(id, offset, 1);
+        rig.wait(Duration::from_micros(20));
+    }
+    let odd = rig.with(|frame| matches!(frame, Stream { offset, .. } if offset % 2 == 1));
+    odd.chunks(30).for_each(|odd| _ = rig.send([Frame::ack_of(odd.iter().map(|packet| packet.number))]));
+    for _ in 0..200 {
+        // It acknowledges only an acknowledgement, which shows the rest to be lost and settles none.
+        rig.wait(ms(30));
+        rig.send([ImmediateAck]);
+        let number = rig.packets.last().unwrap().number;
+        rig.quic().ping();
+        rig.flush();
+        rig.send([Frame::ack([number..=number])]);
+    }
+    let (is_open, held) = (rig.is_open(), rig.weigh());
+    assert!(is_open && held < 400_000, "{held}");
+}
+
 #[test]
 fn packets_without_keys_do_not_pile_up() {
     let start = || {
