@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use http::header::RETRY_AFTER;
 use http::request::Parts;
-use http::{HeaderValue, Request, Response, StatusCode};
+use http::{HeaderValue, Method, Request, Response, StatusCode};
 use http_body::Body as _;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -286,6 +286,9 @@ impl Call {
                 let drawn = if self.handle_is_shared { Drawn::Fixed } else { Drawn::Steerable };
                 headers.insert(payment::DRAWN, drawn.into());
             }
+        }
+        if self.route.context.tcp.is_some() && head.method == Method::GET && body.is_end_stream() {
+            link.on_read(&self.head);
         }
         self.attempts += 1;
         if self.attempts > 1 {

@@ -115,6 +115,8 @@ pub(super) struct Edges {
     health: HashMap<SocketAddr, Health>,
     /// TCP won the last race, so the next one does not give QUIC a head start.
     pub(super) udp_blocked: bool,
+    /// Until when UDP is taken to be policed.
+    pub(super) udp_slow_until: Option<Instant>,
     /// They are Larkwire's, or one has answered a probe.
     pub(super) answers_probes: bool,
     pub(super) next_survey: Instant,
@@ -128,6 +130,7 @@ impl Edges {
             list,
             health: HashMap::new(),
             udp_blocked: false,
+            udp_slow_until: None,
             answers_probes: true,
             next_survey: Instant::now(),
             survey_pause: SURVEY_PAUSES[0],
@@ -164,7 +167,7 @@ impl Edges {
 
     /// Forgets what held only on the last network.
     pub(super) fn change_network(&mut self) {
-        self.udp_blocked = false;
+        (self.udp_blocked, self.udp_slow_until) = (false, None);
         self.health.clear();
         self.survey_anew(Duration::ZERO);
     }

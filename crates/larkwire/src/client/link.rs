@@ -1,9 +1,10 @@
 //! One connection to one edge, over QUIC or TCP.
 
+use std::collections::VecDeque;
 use std::ops::Deref;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use http::request::Parts;
@@ -32,6 +33,9 @@ pub(super) const PING_TIME: Duration = Duration::from_millis(150);
 /// How often a silent link is pinged. QUIC's own probes back off, and would miss the end of a long tunnel.
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(200);
 
+/// How many open reads are remembered.
+const MAX_READS: usize = 16;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Transport {
     Quic,
@@ -54,6 +58,8 @@ pub(super) struct Inner {
     abandoned: CancellationToken,
     is_dead: watch::Sender<bool>,
     used: Notify,
+    /// The heads of the latest reads, each for as long as it could be sent again.
+    reads: Mutex<VecDeque<Weak<Parts>>>,
     has_served: AtomicBool,
 }
 
@@ -102,6 +108,7 @@ impl Link {
             abandoned: CancellationToken::new(),
             is_dead: watch::Sender::new(false),
             used: Notify::new(),
+            reads: Mutex::default(),
             has_served: AtomicBool::new(false),
         })))
     }
@@ -132,6 +139,19 @@ impl Link {
         self.overload.hear(response.headers());
         self.has_served.store(true, Relaxed);
         Ok(response)
+    }
+
+    /// Notes a request that has no effect and no body.
+    pub(super) fn on_read(&self, head: &Arc<Parts>) {
+        let mut reads = self.reads.lock();
+        reads.retain(|read| read.strong_count() > 0);
+        reads.truncate(MAX_READS - 1);
+        reads.push_front(Arc::downgrade(head));
+    }
+
+    /// The latest of those that are still open.
+    pub(super) fn open_reads(&self) -> Vec<Arc<Parts>> {
+        self.reads.lock().iter().filter_map(Weak::upgrade).collect()
     }
 
     /// Whether any response has come over it.

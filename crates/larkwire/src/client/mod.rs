@@ -38,6 +38,7 @@ mod metrics;
 mod otel;
 mod overload;
 mod payments;
+mod policing;
 mod prober;
 mod proxy;
 mod retry;

@@ -15,7 +15,7 @@ use super::happy_eyeballs::{HappyEyeballs, Progress};
 use super::link::{Link, PING_INTERVAL};
 use super::timer::jittered;
 use super::wait_queue::WaitQueue;
-use super::{balancer, draining};
+use super::{balancer, draining, policing};
 use crate::{Connection, Error, ErrorKind};
 
 /// How often a silent link is checked for an answer.
@@ -91,6 +91,10 @@ impl Shared {
         link.open_requests() == 0 && self.wanted_until().is_none()
     }
 
+    fn udp_slow_until(&self) -> Option<Instant> {
+        self.edges.lock().udp_slow_until.filter(|time| *time > Instant::now())
+    }
+
     fn race(&self) -> HappyEyeballs {
         HappyEyeballs::new(self.context.clone(), self.edges.clone())
     }
@@ -135,7 +139,14 @@ impl Shared {
     /// Gives a link that is better than `link`, which works.
     async fn improve(&self, link: &Link) -> Link {
         if link.quic().is_some() {
-            return balancer::find_better(&self.context, &self.edges, link).await;
+            return tokio::select! {
+                better = balancer::find_better(&self.context, &self.edges, link) => better,
+                faster = policing::find_faster_tcp(&self.context, &self.edges, link) => faster,
+            };
+        }
+        if let Some(until) = self.udp_slow_until() {
+            sleep_until(until).await;
+            link.is_used().await;
         }
         let [mut pause, longest] = UPGRADE_PAUSES;
         loop {
@@ -195,7 +206,9 @@ impl Supervisor {
         self.shared.state.lock().dark_since.get_or_insert_with(Instant::now);
         sleep_until(self.reconnect_at).await;
         let mut race = self.shared.race().avoiding(self.avoid.clone());
-        if was_dark {
+        if self.shared.udp_slow_until().is_some() {
+            race = race.tcp_first();
+        } else if was_dark {
             race = race.after_silence();
         }
         while let Some(wanted_until) = self.shared.wanted_until() {
@@ -239,6 +252,9 @@ impl Supervisor {
         if has_failed {
             tracing::debug!(edge = %link.target.address, "left a silent edge");
             shared.context.stats.lock().moves += 1;
+        }
+        // What trickles through a policer is better fetched again.
+        if has_failed || (link.quic().is_some() && successor.as_ref().is_some_and(|it| it.quic().is_none())) {
             link.abandon();
         }
         shared.see_out(link.clone(), has_failed);
