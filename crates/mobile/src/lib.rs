@@ -12,7 +12,7 @@ mod proxy;
 mod python;
 mod runtime;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 pub use self::call::Call;
 pub use self::error::{Cause, RequestError};
@@ -27,7 +27,7 @@ uniffi::setup_scaffolding!("larkwire");
 /// A client's settings.
 #[derive(Clone, uniffi::Record)]
 pub struct Config {
-    /// Each is `HOST` or `HOST:PORT`. With none, a request goes to the host in its own URL.
+    /// Each is `HOST`, `HOST:PORT` or `ZONE=HOST:PORT`. With none, a request goes to the host in its own URL.
     #[uniffi(default = [])]
     pub edges: Vec<String>,
     /// The name that certificates must be valid for. By default it is the host being dialled.
@@ -56,6 +56,7 @@ pub struct Config {
 pub struct Client {
     inner: larkwire::Client,
     config: Config,
+    edges: Mutex<Vec<String>>,
 }
 
 #[uniffi::export]
@@ -82,12 +83,30 @@ impl Client {
             }
             None => {}
         }
-        Ok(Self { inner: builder.build().map_err(InvalidInput::new)?, config })
+        Ok(Self {
+            inner: builder.build().map_err(InvalidInput::new)?,
+            edges: Mutex::new(config.edges.clone()),
+            config,
+        })
     }
 
-    /// The settings that it was made with.
+    /// The settings that it was made with, and its current edges.
     pub fn config(&self) -> Config {
-        self.config.clone()
+        Config { edges: self.edges(), ..self.config.clone() }
+    }
+
+    /// The current list of edges.
+    pub fn edges(&self) -> Vec<String> {
+        self.edges.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Replaces the list of edges. If the current edge is not on it, open requests finish there and new ones go
+    /// elsewhere. On an error nothing changes.
+    pub fn set_edges(&self, edges: Vec<String>) -> Result<(), InvalidInput> {
+        let mut current = self.edges.lock().unwrap_or_else(PoisonError::into_inner);
+        self.inner.set_edges(&edges).map_err(InvalidInput::new)?;
+        *current = edges;
+        Ok(())
     }
 
     /// Sends a request and reads its whole response, of up to 64 MiB.
@@ -121,7 +140,11 @@ impl Client {
 
     /// Connects to an edge now, so that the first request need not wait for a handshake.
     pub async fn connect(&self) -> Result<(), RequestError> {
-        self.config.edges.iter().try_for_each(|edge| self.config.bypass_proxy.check(edge.trim()))?;
+        for edge in self.edges() {
+            self.config
+                .bypass_proxy
+                .check(edge.split_once('=').map_or(&*edge, |(_zone, host)| host).trim())?;
+        }
         let client = self.inner.clone();
         runtime::run(async move { Ok(client.connect().await?) }).await
     }

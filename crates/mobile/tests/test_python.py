@@ -74,6 +74,16 @@ class Binding(unittest.IsolatedAsyncioTestCase):
         while not await self.count():
             await asyncio.sleep(0.02)
 
+    async def test_a_new_list_of_edges_is_taken_whole_or_not_at_all(self):
+        edges = [f"near={edge}" for edge in self.client.edges()]
+        self.client.set_edges(edges)
+        for bad in [[], [*edges, "https://edge.test"]]:
+            with self.assertRaises(InvalidInput.Malformed):
+                self.client.set_edges(bad)
+        self.assertEqual(self.client.config().edges, edges)
+        await self.client.connect()
+        self.assertEqual((await self.get("/bytes/10")).status, 200)
+
     async def test_a_body_cut_short_is_an_error(self):
         with self.assertRaises(RequestError.OutcomeUnknown):
             await self.get("/cut/short")

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.logging.Logger;
 import java.util.stream.Collectors;
 import javax.net.SocketFactory;
@@ -37,11 +38,11 @@ import okhttp3.TlsVersion;
 final class Eligibility {
     /** A request body is copied into memory, so one known to be longer is left to OkHttp. */
     private static final long MAX_BODY_BYTES = 8 << 20;
-    private static final String NEEDS_NO_LOOKUP = "(localhost|[0-9.]+|\\[.*\\])(:[0-9]+)?";
+    private static final String NEEDS_NO_LOOKUP = "([^=]*=\\s*)?(localhost|[0-9.]+|\\[.*\\])(:[0-9]+)?";
 
     private final Config config;
     private final Predicate<HttpUrl> takes;
-    private final boolean looksUpNames;
+    private final Supplier<List<String>> edges;
     private final Set<String> pins;
     private final Map<SSLSocketFactory, Boolean> trusts = Collections.synchronizedMap(new WeakHashMap<>());
     private final Set<String> warned = ConcurrentHashMap.newKeySet();
@@ -52,12 +53,16 @@ final class Eligibility {
         static final X509TrustManager TRUST = ExtrasKt.platformTrust();
     }
 
-    Eligibility(Config config, Predicate<HttpUrl> takes) {
+    Eligibility(Config config, Supplier<List<String>> edges, Predicate<HttpUrl> takes) {
         this.config = config;
         this.takes = takes;
-        List<String> edges = config.getEdges();
-        looksUpNames = edges.isEmpty() || !edges.stream().allMatch(edge -> edge.trim().matches(NEEDS_NO_LOOKUP));
+        this.edges = edges;
         pins = config.getPins().stream().map(String::trim).collect(Collectors.toSet());
+    }
+
+    private boolean looksUpNames() {
+        List<String> current = edges.get();
+        return current.isEmpty() || !current.stream().allMatch(edge -> edge.trim().matches(NEEDS_NO_LOOKUP));
     }
 
     /** Why the chain's request is left to OkHttp, or null if it is not. */
@@ -103,7 +108,7 @@ final class Eligibility {
         if (client.connectionSpecs().stream().noneMatch(Eligibility::allowsTls13)) {
             return "connectionSpecs";
         }
-        if (looksUpNames && setting(chain, Dns.class, client.dns()) != Defaults.CLIENT.dns()) {
+        if (setting(chain, Dns.class, client.dns()) != Defaults.CLIENT.dns() && looksUpNames()) {
             return "dns";
         }
         if (setting(chain, SocketFactory.class, client.socketFactory()) != Defaults.CLIENT.socketFactory()) {

@@ -37,7 +37,7 @@ public final class LarkwireInterceptor implements Interceptor {
     /** Takes the https requests whose URL passes {@code takes}. */
     public LarkwireInterceptor(Client client, Predicate<HttpUrl> takes) {
         this.client = client;
-        this.eligibility = new Eligibility(client.config(), takes);
+        this.eligibility = new Eligibility(client.config(), client::edges, takes);
     }
 
     /** The figures of the call's last response from Larkwire, or null if it had none. They are final in callEnd. */
