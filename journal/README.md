@@ -18,7 +18,10 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [scheduling](scheduling.md) | In what order do streams leave? |
 | [repair](repair.md) | What is sent again before it is known to be lost? |
 | [stock-clients](stock-clients.md) | What can an edge do for a client whose uplink it cannot repair? |
-| [failover](failover.md) | How does a phone tell a tunnel from a dead edge? |
+| [failover](failover.md) | What becomes of the requests that a failing edge catches? |
+| [failure-detector](failure-detector.md) | How can a phone leave a dead edge in half a second, and yet not flood a stalled radio? |
+| [edge-choice](edge-choice.md) | Which of 400 edges should a phone use, and would 0-RTT get it there sooner? |
+| [waiting](waiting.md) | What may a waiting phone send, and what happens to its limits while it is suspended or policed? |
 | [workers](workers.md) | How do packets reach a worker, and requests the state machine? |
 | [edge-cpu](edge-cpu.md) | What does a packet cost the edge? |
 | [proxy-cost](proxy-cost.md) | What does a request cost it? |
