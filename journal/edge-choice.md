@@ -14,8 +14,8 @@ A phone picked an edge at random and stayed. With edges 20, 150 and 300 ms away,
 A radio's queue swings by more than edges differ. So a survey compares only probes that left together, with the current edge's first, and a move
 needs 30 ms in three surveys. A survey is 16 edges and 1 kB. Their pauses double from 1 s to 2 minutes, and they happen only beside a request.
 
-Going straight to the long pause once every edge had been measured left 5 of 60 phones on a far edge: their one look at the near edge had been
-lost on its way to confirmation. The long pause now also needs that no nearer edge is known.
+Going straight to the long pause once every edge had been measured left 5 of 60 phones on a far edge, as a lost probe can keep an edge
+that is known to be nearer from being confirmed. The long pause now also needs that no nearer edge is known.
 
 ## Load
 

@@ -22,7 +22,7 @@ Three round trips of 135 ms and the wait for a late answer already come to 0.59 
 | A ping, on a standby that every phone keeps | 0.53-0.54 | Twice the handshakes and connections, on clean links too | No |
 | **A hello at the first suspicion, kept as the standby** | 0.53-0.55 | On `city`, 36 to 42 of 100 phones have one after 30 s. None on a clean link | Chosen |
 
-The second and third rows were a few lines' change to the fourth, and were measured just before its last two steps. A standby ends at
+The second and third rows were a few lines' change to the fourth, and were measured at the fourth step below. A standby ends at
 its idle timeout, unless suspicions keep pinging it, so on `city` most phones will have one in time. That memory is the price of the target.
 
 ## What each step gained
@@ -32,14 +32,15 @@ its idle timeout, unless suspicions keep pinging it, so on `city` most phones wi
 | Suspect at RTT + 45 ms, dial once, and move when two later pings are overdue | 0.66-0.70 |
 | Pings at 0, 2 and 6 ms. The hello is sent twice, and a repeated hello has the edge repeat its flight. Silence counts from the oldest packet that the last ACK came too early for | 0.54-0.56 |
 | Suspect no sooner than a round trip after the first open request, and dial 20 ms later. Needless dials fell from 98 to 29-51 | 0.56-0.69 |
-| A third hello, 32 ms after the first | 0.55-0.60, but up to 0.80 in some runs |
+| A third hello, 32 ms after the first | 0.55-0.60 |
+| On a link that has stalled, probe first and keep no standby | 0.55-0.80 |
 | Count as stalls only the silences in which a request was open | 0.53-0.55 |
 
 Wrong guesses:
 
 - **A warm standby would be much faster.** With the first rule of proof it gave 0.68-0.72 s, no better than a dial. The wait was for our
   own edge's pings, which had been spaced out to spare the link, and a handshake fits inside that wait.
-- **Needless dials come from late acknowledgements.** Putting the dial off by 40 ms changed their number from 79 to 76. Most came from a
+- **Needless dials come from late acknowledgements.** Putting the dial off by 40 ms in place of 25 changed their number from 79 to 76. Most came from a
   lone packet with no copies, such as a decoder's acknowledgement, that was lost while the phone was idle. The next request then found the
   connection "silent" already. The same packets made some of `city`'s links look as if they stalled, and those phones took 1.1 s.
 - **An answer shows when its packet left**, one round trip earlier. After a stall a standby's old answers trickle in, and one ACK of our

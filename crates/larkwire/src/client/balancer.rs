@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::context::Context;
 use super::edges::{Edges, NEAR_MS, Target, WORTH_A_MOVE_MS};
@@ -28,13 +28,7 @@ const LOAD_TO_LEAVE: (u8, u8) = (50, 20);
 
 /// Gives a link that is better than `link`, once there is one. It sends nothing while the app sends nothing.
 pub(super) async fn find_better(context: &Context, edges: &Mutex<Edges>, link: &Link) -> Link {
-    let mut is_new = true;
     loop {
-        let due = edges.lock().next_survey;
-        if !std::mem::take(&mut is_new) || due > Instant::now() {
-            sleep_until(due).await;
-            link.is_used().await;
-        }
         if edges.lock().begin_survey()
             && let Some(target) = choose(context, edges, link).await
         {
@@ -43,6 +37,7 @@ pub(super) async fn find_better(context: &Context, edges: &Mutex<Edges>, link: &
                 _ => edges.lock().demote(&target),
             }
         }
+        link.is_used().await;
     }
 }
 

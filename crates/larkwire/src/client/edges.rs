@@ -119,7 +119,7 @@ pub(super) struct Edges {
     pub(super) udp_slow_until: Option<Instant>,
     /// They are Larkwire's, or one has answered a probe.
     pub(super) answers_probes: bool,
-    pub(super) next_survey: Instant,
+    next_survey: Instant,
     survey_pause: Duration,
 }
 

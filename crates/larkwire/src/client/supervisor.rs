@@ -119,8 +119,10 @@ impl Shared {
 
     async fn wait_for_overdue_answer(&self, link: &Link) {
         loop {
-            if link.quic().is_some() || !self.is_idle(link) {
+            if link.quic().is_some() {
                 link.goes_unanswered().await;
+            } else if !self.is_idle(link) {
+                sleep(link.answer_time().saturating_sub(link.silent_for())).await;
             }
             if !self.is_idle(link) && link.is_unanswered() {
                 return;
