@@ -36,7 +36,9 @@ def prepare(folder: Path, workload: Path) -> None:
                 print(json.dumps(request), file=kept)
     key = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem"
     names = f"-subj /CN={NAME} -addext subjectAltName=DNS:{NAME} -addext basicConstraints=CA:FALSE"
-    subprocess.run(f"openssl req -x509 {key} {names} -out cert.pem".split(), cwd=folder, check=True, capture_output=True)
+    subprocess.run(
+        f"openssl req -x509 {key} {names} -out cert.pem".split(), cwd=folder, check=True, capture_output=True
+    )
 
 
 def run(folder: Path, larkwire: Path, edge_larkwire: Path, fault: signal.Signals) -> str:
@@ -44,7 +46,9 @@ def run(folder: Path, larkwire: Path, edge_larkwire: Path, fault: signal.Signals
 
         def start(program: Path, arguments: str, output: int = subprocess.DEVNULL) -> subprocess.Popen[bytes]:
             command = [str(program), *arguments.split()]
-            process = stack.enter_context(subprocess.Popen(command, cwd=folder, stdout=output, stderr=subprocess.DEVNULL))
+            process = stack.enter_context(
+                subprocess.Popen(command, cwd=folder, stdout=output, stderr=subprocess.DEVNULL)
+            )
             stack.callback(process.kill)
             return process
 

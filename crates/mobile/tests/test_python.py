@@ -82,7 +82,7 @@ class Binding(unittest.IsolatedAsyncioTestCase):
                 self.client.set_edges(bad)
         self.assertEqual(self.client.config().edges, edges)
         await self.client.connect()
-        self.assertEqual((await self.get("/bytes/10")).status, 200)
+        self.assertEqual(await self.get("/bytes/9"), b"/bytes/9/")
 
     async def test_a_body_cut_short_is_an_error(self):
         with self.assertRaises(RequestError.OutcomeUnknown):
