@@ -96,7 +96,7 @@ def send(rig: Rig, backend: Backend, port: int, number: int, version: str) -> Se
     statuses = [int(block[0].split()[1]) for block in blocks]
     seen: Seen = {"whole": done.returncode == 0, "interim": statuses[:-1], "status": statuses[-1:] and statuses[-1]}
     # A proxy's own error page is its own affair.
-    if case.script and blocks:
+    if blocks and statuses[-1] != 502:
         seen["fields"] = [pair for pair in parse_fields(blocks[-1][1:]) if pair[0] not in RESPONSE_OWN]
         seen["body"] = digest(body.read_bytes()) if body.exists() and case.method != "HEAD" else b""
     body.unlink(missing_ok=True)

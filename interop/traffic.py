@@ -75,6 +75,27 @@ CASES = [
     Case("HEAD", method="HEAD", script=[head(200, "content-length: 5000")]),
     Case("HEAD of a chunked body", method="HEAD", script=[head(200, CHUNKED)]),
     Case("HTTP/1.0", curl=["--http1.0"], versions=("1.1",), script=[head(200, CHUNKED), chunk(b"old"), chunk(b"")]),
+    Case(
+        "HTTP/1.0 with no host",
+        curl=["--http1.0"],
+        fields=["host:"],
+        versions=("1.1",),
+        rule=Rule("The host decides the route and whose key it is", REFUSED),
+    ),
+    Case("absolute target", b"https://127.0.0.1/a?b", versions=("1.1",)),
+    Case(
+        "fragment",
+        b"/a?b#c",
+        versions=("1.1",),
+        rule=Rule("A fragment is no part of a request", {"request": [b"GET", b"/a?b"]}),
+    ),
+    Case("TLS 1.2", curl=["--tls-max", "1.2"], versions=("1.1", "2")),
+    Case(
+        "key exchange on P-384",
+        curl=["--curves", "P-384"],
+        rule=Rule("It is slow, and every client has P-256", {"whole": False}),
+    ),
+    Case("odd host", fields=["host: My_App.Test.:443"]),
     # Request fields
     Case("300 fields", fields=[f"x-field-{n}: {n}" for n in range(300)]),
     Case("a token of 24 kB", fields=["authorization: Bearer " + "t" * 24_000]),
@@ -90,7 +111,13 @@ CASES = [
     # Request bodies
     *[Case(f"upload of {size}", method="POST", body=noise(size)) for size in [1, 4096, 4097, 300_000, 20_000_000]],
     Case("upload of no stated length", method="PUT", body=noise(500_000), curl=["--upload-file", "-"]),
-    Case("invited upload", method="POST", body=noise(100_000), fields=["expect: 100-continue"], versions=("1.1",)),
+    Case(
+        "invited upload",
+        method="POST",
+        body=noise(100_000),
+        fields=["expect: 100-continue"],
+        rule=Rule("nginx 1.26 has no 1xx", {"interim": [100], "status": 200}, ("2", "3")),
+    ),
     Case("payment", method="POST", body=b'{"cents":740}', fields=[KEY, BEARER], script=[response(201)]),
     Case("payment with no body", method="POST", fields=[KEY, BEARER]),
     *[
@@ -124,6 +151,40 @@ CASES = [
         rule=Rule("nginx 1.26 has no 1xx", {"interim": [103], "status": 200, "body": b"fine"}, ("2", "3")),
         versions=("2", "3"),
     ),
+    Case("folded field", script=[response(200, "x-long: a\r\n b")]),
+    Case("space in a name", script=[response(200, "x bad: 1")]),
+    Case(
+        "control byte in a value",
+        script=[response(200, "x-odd: a\x01\x7fb")],
+        rule=Rule("HTTP/2 and HTTP/3 cannot carry it", {"status": 502}),
+    ),
+    Case("identity coding", script=[response(200, "transfer-encoding: identity")]),
+    Case(
+        "length and chunks",
+        script=[head(200, CHUNKED, "content-length: 3"), chunk(b"abcd"), chunk(b"")],
+        rule=Rule("Chunks win (RFC 9112 section 6.3)", {"body": b"abcd"}),
+    ),
+    Case("204 with a length", script=[head(204, "content-length: 0")]),
+    Case("bytes after the body", script=[response() + b"\r\n"]),
+    Case("space after a chunk size", script=[head(200, CHUNKED), b"3 \r\nabc\r\n", chunk(b"")]),
+    Case(
+        "chunks with bare line feeds",
+        script=[head(200, CHUNKED), b"3\nabc\n0\n\n"],
+        rule=Rule("Parsers disagree on where such a chunk ends", {"whole": False}),
+    ),
+    # Over HTTP/3, curl writes them out with the body.
+    Case(
+        "trailers",
+        script=[head(200, CHUNKED, "trailer: sum"), chunk(b"abc"), b"0\r\nsum: 1\r\n\r\n"],
+        rule=Rule("nginx drops them", {"whole": True, "body": b"abcsum: 1\r\n"}, ("3",)),
+    ),
+    Case("status 999", script=[response(999)]),
+    Case(
+        "426 with upgrade",
+        script=[response(426, "upgrade: websocket")],
+        rule=Rule("The field is hop-by-hop", {"status": 426, "fields": [], "whole": True}),
+    ),
+    Case("challenge", script=[response(401, 'www-authenticate: Basic realm="a"', "www-authenticate: Bearer")]),
     Case("body cut short", script=[head(200, "content-length: 9"), b"half", 0.5]),
     Case("no response", method="POST", body=b"x", script=[]),
     # Patience

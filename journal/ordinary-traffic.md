@@ -1,7 +1,7 @@
 # What nginx serves
 
 **Problem.** A team that tried real apps met faults that no test of ours had: our tests sent what our client sends.
-`interop/test_nginx.py` now sends 220 exchanges through nginx 1.26 and the edge, and compares what both ends saw.
+`interop/test_nginx.py` now sends 272 exchanges through nginx 1.26 and the edge, and compares what both ends saw.
 
 ## Targets
 
@@ -39,4 +39,4 @@ A setting for the outer port would leave the default wrong. The request's own au
 ## Wrong guesses
 
 We expected the comparison to find more. Once the reported faults were fixed, its first run had seven differences: six were nginx's own (it drops `x-pad` and names
-with dots), and one was [the early response](early-responses.md#chromium).
+with dots), and one was [the early response](early-responses.md#chromium). A second round of rarer and malformed traffic found nine more kinds, each now a stated rule.
