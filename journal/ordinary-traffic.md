@@ -40,3 +40,6 @@ A setting for the outer port would leave the default wrong. The request's own au
 
 We expected the comparison to find more. Once the reported faults were fixed, its first run had seven differences: six were nginx's own (it drops `x-pad` and names
 with dots), and one was [the early response](early-responses.md#chromium). A second round of rarer and malformed traffic found nine more kinds, each now a stated rule.
+
+About 1% of curl's HTTP/3 requests then hung, and 0.1% behind nginx. We suspected our QPACK. curl's trace showed that it had tried to write its encoder stream during the handshake, and
+never tried again, so its request referred to inserts that were never sent. The test replaces a run whose trace shows that.
