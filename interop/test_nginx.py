@@ -1,6 +1,7 @@
 """Sends the same traffic through nginx and the edge over each HTTP version. Both ends must see the same."""
 
 import hashlib
+import os
 import subprocess
 import tempfile
 import time
@@ -23,6 +24,8 @@ Seen = dict[str, object]
 HOP = {"connection", "keep-alive", "transfer-encoding", "content-length"}
 REQUEST_OWN = HOP | {"host", "via", "expect", "x-forwarded-for", "x-forwarded-host", "x-forwarded-proto", "x-run"}
 RESPONSE_OWN = HOP | {"date", "server", "alt-svc"}
+# pytest changes the process's own while other threads start programs, which can make an exec fail.
+ENVIRONMENT = dict(os.environ)
 RUNS = [(number, version) for number, case in enumerate(CASES) for version in case.versions]
 
 
@@ -93,7 +96,7 @@ def run_curl(command: list[str | bytes], upload: bytes) -> bool:
         while True:
             source.seek(0)
             traced = [*command, "--verbose", "--trace-config", "http/3"]
-            with subprocess.Popen(traced, stdin=source, stderr=subprocess.PIPE) as curl:
+            with subprocess.Popen(traced, stdin=source, stderr=subprocess.PIPE, env=ENVIRONMENT) as curl:
                 assert curl.stderr
                 handshake = takewhile(lambda line: b"handshake complete" not in line, curl.stderr)
                 if not any(b"to QUIC blocked" in line for line in handshake):

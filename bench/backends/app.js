@@ -8,7 +8,7 @@ process.on("SIGUSR2", () => (failingSince = Date.now()));
 const serve = (request, response) =>
   request.resume().on("end", () => {
     const key = request.headers["idempotency-key"];
-    if (key) fs.writeSync(file, `${key}\n`);
+    if (key && request.url !== "/quote") fs.writeSync(file, `${key}\n`);
     if (request.url !== "/quote") return response.end();
     if (!failingSince) return setTimeout(() => response.end(), 20);
     fs.writeSync(file, `${Date.now() - failingSince}\n`);
