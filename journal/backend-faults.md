@@ -29,3 +29,17 @@ Readmitting by a timer would fail most of a tick's requests each time, which by 
 Workers only add to counters of their own. One task for each pool sums them every 100 ms, so 32 workers learn as fast as one.
 
 A frozen backend gives no samples. After 100 ms of silence it is probed, and if the probe is silent for 200 ms it becomes the last choice. A long poll does not trigger that, because the probe is answered.
+
+## Measured
+
+With `bench/backends/run.py`. Rows with ranges are three alternating runs on a quiet machine, and the others one run on a busy one.
+
+| | 00a40c0 | dd35804 |
+| --- | --- | --- |
+| One of two paused, 4 workers: rides' p99; slowest | 162-169 ms; 0.3-15 s | 183-262 ms; 0.33-0.35 s |
+| Cut off, 4 workers | 162-206 ms; 8.0 s | 186-247 ms; 0.33-0.42 s |
+| Paused; cut off, 32 workers: p99 | 15.0 s; 15.4 s | 232 ms; 215 ms |
+| One of three answers 503: share of requests after 2 s | 49% | 0.04% |
+
+With few workers the old p99 was lower. A request that is stuck for good keeps its worker away from that backend, so only a handful were ever caught. A hedge frees
+that place, and more requests each lose 50 ms until the backend is out. We took that for the slowest, and for the many workers of a real edge.

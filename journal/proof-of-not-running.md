@@ -17,6 +17,11 @@ learning costs no wait and assumes nothing. A success without a 100 marks it for
 Only a close by the backend is proof. We wanted to move a held payment away from a frozen backend too, but Node and gunicorn send 100 before any handler runs,
 so their asking does not show that the handler needs the body. It could run on the head when the backend thaws.
 
+| Three alternating runs of `bench/backends/run.py` | 00a40c0 | dd35804 |
+| --- | --- | --- |
+| In doubt of 40,000 over ten restarts: Node; gunicorn; with threads; uvicorn | 1-4; 56-59; 3-10; 1-5 | none |
+| p99 at 4,000 payments a second: to four Node backends with TLS; without | 146-241 ms; 6-15 ms | 6-9 ms; 5-7 ms |
+
 **What remains.** On such a server, a handler that ignores its body can run twice if something between resets the connection after the head has passed
 and before the 100 has. So can one on uvicorn that reads the body only sometimes, if it crashes the first time that it does not. `expect_continue = false` rules both out.
 A server that leaves out the 100 when the body has already come is never learnt, and keeps the old behaviour.

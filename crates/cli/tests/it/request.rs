@@ -54,17 +54,19 @@ async fn a_server_that_never_answers_exits_with_3() {
 
 #[tokio::test]
 async fn a_backend_that_dies_holding_a_payment_exits_with_4() {
-    let (_folder, stage) = stage();
-    let backend = TcpListener::bind(ANY_PORT).await.unwrap();
-    let mut edge = stage.edge(ANY_PORT, backend.local_addr().unwrap(), stage.file("ledger"));
-    let edge = stage.serve("edge", &mut edge).await.unwrap();
-    tokio::spawn(async move {
-        while let Ok((stream, _)) = backend.accept().await {
-            tokio::spawn(async move { stream.peek(&mut [0]).await });
-        }
-    });
-    let (code, _, error) = request(&stage, edge.address(), "/pay", &["-d", "12.50"]).await;
-    assert!(code == 4 && error.contains("outcome unknown") && !error.contains("idempotency key"), "{error}");
-    let (code, _, error) = request(&stage, edge.address(), "/pay", &["-d", "12.50", "--keyed"]).await;
-    assert!(code == 4 && error.contains("outcome unknown") && error.contains("idempotency key"), "{error}");
+    // An edge for each, since one that has seen this backend fail its probe sends it no payment.
+    for (flags, has_key) in [(&["-d", "12.50"][..], false), (&["-d", "12.50", "--keyed"], true)] {
+        let (_folder, stage) = stage();
+        let backend = TcpListener::bind(ANY_PORT).await.unwrap();
+        let mut edge = stage.edge(ANY_PORT, backend.local_addr().unwrap(), stage.file("ledger"));
+        let edge = stage.serve("edge", &mut edge).await.unwrap();
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = backend.accept().await {
+                tokio::spawn(async move { stream.peek(&mut [0]).await });
+            }
+        });
+        let (code, _, error) = request(&stage, edge.address(), "/pay", flags).await;
+        assert!(code == 4 && error.contains("outcome unknown"), "{error}");
+        assert_eq!(error.contains("idempotency key"), has_key, "{error}");
+    }
 }
