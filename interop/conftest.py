@@ -8,6 +8,14 @@ from mirror import Mirror
 from rig import Rig
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Each module runs in one process, but for the QUIC cases, which are many and share nothing."""
+    for item in items:
+        if item.path.stem != "test_quic":
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
+
+
 @pytest.fixture
 def rig(tmp_path: Path) -> Iterator[Rig]:
     with ExitStack() as cleanup:

@@ -3,6 +3,7 @@
 #
 # It needs Debian 12 or later. The peers go in target/interop, but for Chromium, which is installed system-wide
 # if it is missing. QIFS_DIR is a checkout of github.com/qpackers/qifs, and WORKLOAD a file for the stock client.
+# RELEASED is a build of the released `larkwire`. The peers in bench/ need cmake and libclang.
 set -euo pipefail
 
 cd "$(dirname "$0")/.."
@@ -36,8 +37,11 @@ if [[ -z ${WORKLOAD:-} ]]; then
 fi
 
 cargo build --release --package larkwire-cli --target-dir target
-cargo build --release --manifest-path bench/Cargo.toml --target-dir bench/target --package compare
+cargo build --release --manifest-path bench/Cargo.toml --target-dir bench/target --workspace
 [[ -z ${generate:-} ]] || bench/target/release/compare write-workload >"$WORKLOAD"
+RELEASED=${RELEASED:-$(interop/build-released.sh "$peers/released")}
+export RELEASED
 
 export PATH=$PWD/target/release:$PWD/bench/target/release:$peers/ngtcp2/bin:$peers/nginx/bin:$peers/venv/bin:$PATH
-pytest -p no:cacheprovider interop "$@"
+# Tests that share a module's servers stay in one process (conftest.py).
+pytest -p no:cacheprovider --numprocesses=auto --maxprocesses=10 --dist=loadgroup -rfEs interop "$@"

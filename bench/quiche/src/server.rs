@@ -26,6 +26,10 @@ pub(crate) async fn run(args: serve::Args, tuning: Tuning) -> anyhow::Result<()>
     let mut datagram = [0; MAX_DATAGRAM];
     loop {
         let (length, peer) = socket.recv_from(&mut datagram).await?;
+        // quiche ends a connection whose first packet is damaged, and the client's next one must start another.
+        if sessions.get(&peer).is_some_and(mpsc::UnboundedSender::is_closed) {
+            sessions.remove(&peer);
+        }
         let session = match sessions.entry(peer) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => {

@@ -84,7 +84,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 impl Args {
     fn options(&self) -> anyhow::Result<Options> {
-        let tls = ClientTls::from_pem_file(&self.ca)?;
+        let tls = ClientTls::from_pem_file(&self.ca)?.with_key_log();
         let target = Target { edges: self.edge.clone(), server_name: self.server_name.clone(), tls };
         let Scenario { standard, mint_ids, cold, ref link, .. } = self.scenario;
         // The seed decides the idempotency keys too, and a ledger would replay those of an earlier run.
