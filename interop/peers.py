@@ -34,18 +34,6 @@ PROGRAMS = {"larkwire": "larkwire", "released": os.environ.get("RELEASED", "")}
 REPLAYERS = {"quinn": ["compare", "replay-stock"], "quiche": ["quiche-peer", "replay"], "s2n": ["s2n-peer", "replay"]}
 PROXIES = {"quinn": ["compare", "serve-quinn"], "quiche": ["quiche-peer", "serve"], "s2n": ["s2n-peer", "serve"]}
 
-EDGE = """
-listen = "{address}"
-cert = "{cert}"
-key = "{key}"
-ledger = "ledger.sqlite"
-workers = 2
-key_log = true
-{settings}
-[pool.all]
-backends = ["http://{backend}"]
-[[route]]
-"""
 NGINX = """
 daemon off; master_process off; {user} pid {folder}/nginx.pid; error_log stderr info;
 events {{ worker_connections 4096; }}
@@ -121,7 +109,7 @@ class Stage:
         if self.server == "nginx":
             config.write_text(NGINX.format(user="user root;" * (os.geteuid() == 0), folder=rig.folder, **values))
             return ["nginx", "-e", "stderr", "-c", config]
-        config.write_text(EDGE.format(**values))
+        config = rig.edge_config(self.address(port), f"http://{backend}", f"key_log = true\n{values['settings']}")
         return ["env", f"SSLKEYLOGFILE={self.key_log}", PROGRAMS[self.server], "edge", f"--config={config}"]
 
     def fetch(self, *flags: str) -> None:

@@ -17,6 +17,17 @@ HOST = "127.0.0.1"
 PATIENCE_S = 300
 # Losses are independent: in runs counted in packets, a peer's doubling timeouts can outlast any patience.
 LOSSY = ["--rtt-ms=40", "--loss-percent=8", "--reorder-percent=2", "--duplicate-percent=1", "--up-kbit=8000"]
+EDGE = """
+listen = "{listen}"
+cert = "cert.pem"
+key = "key.pem"
+ledger = "ledger.sqlite"
+workers = 2
+{settings}
+[pool.all]
+backends = ["{backend}"]
+[[route]]
+"""
 
 
 class Rig:
@@ -47,7 +58,10 @@ class Rig:
 
     def serve(self, role: str, *flags: object) -> int:
         """Starts one of larkwire's servers, and gives its port."""
-        process = self.start(role, "larkwire", role, f"--listen={HOST}:0", *flags)
+        return self.listen(role, f"--listen={HOST}:0", *flags)
+
+    def listen(self, role: str, *flags: object) -> int:
+        process = self.start(role, "larkwire", role, *flags)
         prefix = f"listening on {HOST}:"
         self.wait_until(role, process, lambda: "\n" in self.log(role).partition(prefix)[2])
         return int(self.log(role).partition(prefix)[2].split()[0])
@@ -56,9 +70,14 @@ class Rig:
         """Puts a link in front of a UDP port. Nothing relays TCP, so whatever gets through used QUIC."""
         return self.serve("link", f"--to={HOST}:{port}", *flags)
 
-    def edge(self, backend_port: int, scheme: str = "http") -> int:
-        files = [f"--cert={self.cert}", f"--key={self.key}", f"--ledger={self.folder / 'ledger.sqlite'}"]
-        return self.serve("edge", f"--backend={scheme}://{HOST}:{backend_port}", "--workers=2", *files)
+    def edge(self, backend_port: int, scheme: str = "http", settings: str = "") -> int:
+        config = self.edge_config(f"{HOST}:0", f"{scheme}://{HOST}:{backend_port}", settings)
+        return self.listen("edge", f"--config={config}")
+
+    def edge_config(self, listen: str, backend: str, settings: str) -> Path:
+        config = self.folder / "edge.toml"
+        config.write_text(EDGE.format(listen=listen, backend=backend, settings=settings))
+        return config
 
     def write_certificate(self) -> None:
         key = ec.generate_private_key(ec.SECP256R1())
