@@ -230,7 +230,7 @@ impl Selector {
         };
         ensure!(
             !entries.is_empty(),
-            "{} is not in the ledger: it never ran, was released or has expired",
+            "{} is not in the ledger: it never ran, was released, has expired, or was lost in a restore",
             self.key
         );
         Ok(entries)
