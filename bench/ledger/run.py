@@ -160,6 +160,9 @@ def top_up(args: argparse.Namespace) -> None:
     with ExitStack() as stack:
         edge = WholeEdges(args, stack, 1)
         edge.pay_once()
+        # A store that has just become a shard keeps keys longer, and would expire none until it had made that up.
+        for shard in shards(args):
+            shard.sql("UPDATE larkwire.ledger SET horizon = 0")
         while not all(shard.is_in_use() for shard in shards(args)):
             edge.pay_once()
 

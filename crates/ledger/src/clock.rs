@@ -38,15 +38,6 @@ pub(crate) struct View {
     pub(crate) map_version: i64,
 }
 
-/// How a shard's clock keeps up with the other shards'.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Pace {
-    /// The latest of their times, on this shard's clock.
-    pub(crate) target: i64,
-    /// The most by which a key's date may be early, and so how much longer it is kept.
-    pub(crate) slack: i64,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Clock {
     pub(crate) now: i64,
@@ -81,22 +72,29 @@ impl View {
         self
     }
 
-    /// The clock's next state, if a tick is due.
-    pub(crate) fn tick(&self, retention: Duration, pace: Pace) -> Option<Clock> {
+    /// The clock's next state, if a tick is due. A shard catches up with `target`, the latest of all shards' times.
+    pub(crate) fn tick(&self, retention: Duration, target: i64) -> Option<Clock> {
         let passed = self.wall - self.clock.ticked_at;
         if passed.abs() < MIN_STEP {
             return None;
         }
         let step = passed.clamp(0, MAX_STEP);
+        let slack = if self.map_version > 0 { slack(retention) } else { 0 };
         // A jump makes every claim look abandoned until its edge's next batch, so a short outage is made up gradually.
-        let now = match pace.target - self.clock.now - step {
-            behind if behind > pace.slack / 2 => pace.target,
+        let now = match target - self.clock.now - step {
+            behind if behind > slack / 2 => target,
             behind => self.clock.now + step + behind.clamp(0, step.min(MAX_STEP - step + MIN_STEP)),
         };
         // A record is dated by a clock that may be a step behind.
-        let kept = millis(retention).saturating_add(MAX_STEP + pace.slack);
+        let kept = millis(retention).saturating_add(MAX_STEP + slack);
         Some(Clock { now, ticked_at: self.wall, horizon: self.clock.horizon.max(now.saturating_sub(kept)) })
     }
+}
+
+/// The most by which a shard's date for a key may be early, and so how much longer it keeps the key. The least allows
+/// for shards that tick at different moments.
+pub(crate) fn slack(retention: Duration) -> i64 {
+    millis(retention / 4).clamp(4_000, 600_000)
 }
 
 pub(crate) fn new_identity() -> i64 {
@@ -121,7 +119,7 @@ mod tests {
     fn after(walls: impl IntoIterator<Item = i64>, retention: Duration, mut clock: Clock) -> Clock {
         for wall in walls {
             clock = View { identity: 1, clock, wall, lost_at: None, map_version: 0 }
-                .tick(retention, Pace::default())
+                .tick(retention, 0)
                 .unwrap_or(clock);
         }
         clock
@@ -151,13 +149,14 @@ mod tests {
     #[test]
     fn a_shard_makes_up_a_short_outage_gradually_and_a_long_one_at_once() {
         let second_later =
-            View { identity: 1, clock: FRESH, wall: START + 1000, lost_at: None, map_version: 0 };
-        let tick = |behind| second_later.tick(DAY, Pace { target: START + behind, slack: 600_000 }).unwrap();
+            View { identity: 1, clock: FRESH, wall: START + 1000, lost_at: None, map_version: 1 };
+        let tick = |behind| second_later.tick(DAY, START + behind).unwrap();
         assert_eq!(
             [-5000, 1000, 1300, 25_000, 400_000].map(|behind| tick(behind).now - START),
             [1000, 1000, 1300, 2000, 400_000]
         );
-        assert!(tick(0).horizon <= START - millis(DAY) - 600_000);
+        // An edge that has just started knows nothing of the other shards yet.
+        assert!(second_later.tick(DAY, 0).unwrap().horizon <= START - millis(DAY) - 600_000);
     }
 
     #[test]

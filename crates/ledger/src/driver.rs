@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::clock::{HEARTBEAT, Pace, View};
+use crate::clock::{HEARTBEAT, View};
 use crate::key::KeyId;
 use crate::store::{KeyOp, Op, Outcome, Reply, Session, batch_len};
 use crate::{Error, Options};
@@ -58,7 +58,8 @@ struct Health {
     /// When the oldest batch since the last success was sent.
     waiting_since: Option<std::time::Instant>,
     failure: Option<Error>,
-    pace: Pace,
+    /// The latest of all shards' times, on this shard's clock.
+    pace: i64,
 }
 
 impl Driver {
@@ -130,7 +131,7 @@ impl Driver {
         self.submit(Op::Key(*KeyId::ALL.start(), KeyOp::Read), IfLate::Drop).await.map(drop)
     }
 
-    pub(crate) fn set_pace(&self, pace: Pace) {
+    pub(crate) fn set_pace(&self, pace: i64) {
         self.health.lock().pace = pace;
     }
 

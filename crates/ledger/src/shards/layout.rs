@@ -3,12 +3,9 @@
 use std::time::Duration;
 
 use super::map::{Map, Membership, Slot};
-use crate::clock::{self, Clock, Pace, View};
+use crate::clock::{self, Clock, View};
 use crate::driver::Driver;
 use crate::{Error, Stamp};
-
-/// The bounds of [`Layout::slack`]. The least allows for shards that tick at different moments.
-const SLACK: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(600)];
 
 /// What a store said of itself when it was last asked.
 #[derive(Clone)]
@@ -51,7 +48,7 @@ impl Layout {
         if map.is_none() && members.len() > 1 {
             return Err(Error::Unavailable("no shard has been reached".into()));
         }
-        let slack = clock::millis((retention / 4).clamp(SLACK[0], SLACK[1]));
+        let slack = clock::slack(retention);
         Ok(Self { map: map.cloned(), members: members.to_vec(), slack })
     }
 
@@ -137,7 +134,7 @@ impl Layout {
         let Some(map) = &self.map else { return };
         let Some(latest) = self.covered(views).map(|(_, view)| view.clock.now).max() else { return };
         for (shard, _) in self.covered(views) {
-            drivers[shard].set_pace(Pace { target: latest + map.shards[shard].offset, slack: self.slack });
+            drivers[shard].set_pace(latest + map.shards[shard].offset);
         }
     }
 
