@@ -15,6 +15,7 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [held-header-blocks](held-header-blocks.md) | Where does a blocked header block wait, and who pays for it? |
 | [quic-engine](quic-engine.md) | Why is QUIC our own, and what did that gain? |
 | [congestion-control](congestion-control.md) | How fast may a sender go when loss is not congestion? |
+| [radio-links](radio-links.md) | What does a sender do on a link that swings and stalls? |
 | [scheduling](scheduling.md) | In what order do streams leave? |
 | [repair](repair.md) | What is sent again before it is known to be lost? |
 | [stock-clients](stock-clients.md) | What can an edge do for a client whose uplink it cannot repair? |

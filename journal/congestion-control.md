@@ -1,5 +1,7 @@
 # Congestion control
 
+[radio-links.md](radio-links.md) has since replaced the rate estimate, the probe and the steering.
+
 Figures are from virtual time unless marked. "The reference" is the reference workload, 100 phones for 40 s, run three
 times over with different link seeds. Others come from `crates/lab/tests/transport`.
 

@@ -9,7 +9,7 @@
 //! the buffer full ([`competing_flows`]).
 //!
 //! This file holds the state and says what may be sent. [`measuring`] takes in each packet's fate.
-//! journal/congestion-control.md has the other designs and what each part gains.
+//! journal/radio-links.md has the other designs and what each part gains.
 
 mod ceiling;
 mod competing_flows;
@@ -47,13 +47,16 @@ const PAUSE: f64 = 0.015;
 const MIN_RTT: f64 = 0.000_05;
 /// In seconds. On a shorter path, the peer's delay of its acknowledgements sets how soon the sender can react.
 const MIN_ROUND: f64 = 0.05;
+/// In seconds. On a path with a longer round trip, some margins grow in proportion.
+const FAR: f64 = 0.16;
 /// In bytes a second.
 const MIN_RATE: f64 = 4_000.0;
 /// The round trips by which an acknowledgement is overdue in a stall. On a link that has had none, a run of losses
 /// is the likelier cause, so the first takes longer to believe.
-const STALL_ROUNDS: f64 = 0.7;
+const STALL_ROUNDS: f64 = 0.4;
 const FIRST_STALL_ROUNDS: f64 = 1.5;
-const LONG_STALL_ROUNDS: f64 = 3.0;
+/// After a stall of so many, stalls and not losses make the longest waits.
+const LONG_STALL_ROUNDS: f64 = 2.0;
 /// Packets that urgent data may add to a full window, or send ahead of the pacer.
 const URGENT_PACKETS: u64 = 6;
 
@@ -269,11 +272,12 @@ impl Controller {
     pub(crate) fn is_stalled(&self, now: Time, oldest: Time) -> bool {
         let overdue = seconds(oldest, now) - self.delay.base_rtt() - self.own_queue(now, self.rate());
         let has_stalled = self.volatility.stall(now) > self.round_time();
-        let rounds = if has_stalled { STALL_ROUNDS } else { FIRST_STALL_ROUNDS };
+        let first = FIRST_STALL_ROUNDS * (self.round_time() / FAR).max(1.0);
+        let rounds = if has_stalled { STALL_ROUNDS } else { first };
         overdue.min(seconds(self.flowed_at, now)) > rounds * self.round_time()
     }
 
-    /// Whether the link has of late stalled for so long that stalls, and not losses, make the longest waits.
+    /// Whether the link has had a long stall of late.
     pub(crate) fn is_prone_to_stalls(&self, now: Time) -> bool {
         self.volatility.stall(now) > LONG_STALL_ROUNDS * self.round_time()
     }

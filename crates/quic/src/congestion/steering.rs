@@ -1,6 +1,6 @@
 //! Turns what has been measured into a sending rate, a window and a burst size.
 
-use super::{Controller, MIN_RATE};
+use super::{Controller, FAR, MIN_RATE};
 use crate::time::Time;
 
 /// The pace until the link has been measured, in initial windows a round trip (RFC 9002 section 7.7).
@@ -18,10 +18,8 @@ const MAX_PROBE: f64 = 1.3;
 /// The gain that a link gets until it has first shown a queue, beyond 1, and what each round trip but the first adds.
 const FIRST_PROBE: f64 = 0.2;
 const FIRST_PROBE_STEP: f64 = 0.5;
-/// Seconds by which acknowledgements may be late before the window, and not the pacer, holds data back. It is in
-/// proportion on a path longer than `FAR`.
+/// Seconds by which acknowledgements may be late before the window, and not the pacer, holds data back.
 const WINDOW_SLACK: f64 = 0.03;
-const FAR: f64 = 0.16;
 /// Acknowledgements that queue on the way back come in fits, so they get this many times their wait, up to a limit.
 const BACK_SLACK: f64 = 4.0;
 const MAX_BACK_SLACK: f64 = 0.22;
