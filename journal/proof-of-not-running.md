@@ -22,6 +22,8 @@ so their asking does not show that the handler needs the body. It could run on t
 | In doubt of 40,000 over ten restarts: Node; gunicorn; with threads; uvicorn | 1-4; 56-59; 3-10; 1-5 | none |
 | p99 at 4,000 payments a second: to four Node backends with TLS; without | 146-241 ms; 6-15 ms | 6-9 ms; 5-7 ms |
 
+We checked that Node 20 writes its 100 before it calls the handler: one that killed its own process at once still got it out in 60 of 60 tries, with and without TLS.
+
 **What remains.** On such a server, a handler that ignores its body can run twice if something between resets the connection after the head has passed
 and before the 100 has. So can one on uvicorn that reads the body only sometimes, if it crashes the first time that it does not. `expect_continue = false` rules both out.
 A server that leaves out the 100 when the body has already come is never learnt, and keeps the old behaviour.
