@@ -16,6 +16,10 @@ five places where they could be lost, and HTTP/1.1 had them too.
 wait. Our first version made them, and hung a test. A payment's body is in memory, so its response does not wait either, and an
 edge that stops in that moment still loses the rest. After an error status the upload is dropped, as RFC 9112 section 9.5 asks.
 
+Real Node 20 backends that read 300 ms after answering got 12 of 12 uploads whole over each protocol (three sizes, four clients). At 00a40c0, 8 and 4 did.
+
+A gentle close holds a port for a minute, and a plain POST over 4 KiB takes a connection of its own. So by arithmetic about 470 of those a second to one backend would use up Linux's default range of ports. We did not measure that.
+
 Reusing such an HTTP/2 connection would need its window, which h2 does not show. Parking it for a fixed time would hold
 30,000 sockets at 1,000 uploads a second. With GOAWAY most backends close at once.
 
