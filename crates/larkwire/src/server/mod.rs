@@ -15,8 +15,8 @@
 //! Each worker is a thread with its own runtime, socket, share of the memory budget and copy of the service.
 //! A connection stays on one worker for life, so workers share nothing on the way from packet to response.
 //!
-//! A request's future and its response body are dropped as soon as the client cancels or goes. Work that must
-//! finish regardless belongs in a task of its own.
+//! A request's future and its response body are polled by the worker itself, and dropped as soon as the client
+//! cancels or goes. Work that must finish regardless, or that runs for long without waiting, belongs in a task of its own.
 
 mod admission;
 mod allowance;
