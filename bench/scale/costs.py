@@ -1,5 +1,6 @@
-"""What a request and a phone cost an edge, beside what they cost its peers at the same time on other cores."""
+"""What a request and a phone cost an edge, beside what they cost its peers at the same time on the same cores in turn."""
 
+import contextlib
 import itertools
 import json
 import time
@@ -8,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from cpus import Cpus
-from rig import WARM_UP_S, Report, Rig, link_flags
+from rig import WARM_UP_S, Phones, Report, Rig, Site, link_flags
 from table import lost, row
 
 # The classes in each kind of traffic, and a factor for the number of phones. Small requests alone leave a worker
@@ -21,7 +22,6 @@ class Trial:
     traffic: str
     client: str
     link: str
-    proxy: str
 
 
 def cpu(rig: Rig, args: Namespace) -> None:
@@ -34,35 +34,42 @@ def cpu(rig: Rig, args: Namespace) -> None:
         traffic, count = kind
         return rig.workload(count, args.seconds or 10, TRAFFIC[traffic][0])
 
-    def cost(cpus: Cpus, trial: Trial) -> tuple[float, int]:
+    def start(site: Site, trial: Trial) -> Phones:
         workload = workloads[trial.traffic, phones(trial)]
-        with rig.site(trial.proxy, 1, cpus) as site:
-            if trial.client == "stock":
-                running = site.stock("--workload", workload, "--patience-seconds", 10, link=trial.link)
-            else:
-                running = site.fleet("--workload", workload, *link_flags(trial.link))
-            running.wait_until(WARM_UP_S)
-            samples, report = running.watch(site.proxy), running.report()
-        answered = report["requests"] - lost(report)
-        if not answered:
-            raise RuntimeError(f"every request failed in {trial}: {report['failures']}")
-        return (samples[-1].cpu_s - samples[0].cpu_s) * 1e6 / answered, lost(report)
+        if trial.client == "stock":
+            return site.stock("--workload", workload, "--patience-seconds", 10, link=trial.link)
+        return site.fleet("--workload", workload, *link_flags(trial.link))
 
-    def cell(traffic: str, client: str, link: str) -> str:
-        micros, failed = zip(*(costs[Trial(traffic, client, link, proxy)] for proxy in args.proxies), strict=True)
+    def measure(cpus: Cpus, trial: Trial) -> str:
+        own, rest = cpus.set_aside(len(args.proxies))
+        with contextlib.ExitStack() as running:
+            sites = [Site(rig, running, proxy, 1, own, rest) for proxy in args.proxies]
+            groups = [start(site, trial) for site in sites]
+            groups[0].wait_until(WARM_UP_S)
+            before = [site.proxy.sample() for site in sites]
+            # Cores differ by more than proxies may, so they are swapped three times a second.
+            cores = itertools.cycle(own.cores)
+            while any(group.process.poll() is None for group in groups):
+                for site in sites:
+                    site.proxy.move_to(next(cores))
+                next(cores)
+                time.sleep(1 / 3)
+            used = [site.proxy.sample().cpu_s - sample.cpu_s for site, sample in zip(sites, before, strict=True)]
+            reports = [group.report() for group in groups]
+        micros = [s * 1e6 / max(1, it["requests"] - lost(it)) for s, it in zip(used, reports, strict=True)]
         ratio = f"={micros[0] / min(micros[1:]):.2f}" if len(micros) > 1 else ""
-        failures = f" ({'/'.join(map(str, failed))} failed)" if any(failed) else ""
+        failures = f" ({'/'.join(str(lost(it)) for it in reports)} failed)" if any(map(lost, reports)) else ""
         return "/".join(f"{each:.0f}" for each in micros) + ratio + failures
 
     links = args.links or ["none", "city"]
-    trials = [Trial(*each) for each in itertools.product(args.requests, args.clients, links, args.proxies)]
+    trials = [Trial(*each) for each in itertools.product(args.requests, args.clients, links)]
     kinds = list({(trial.traffic, phones(trial)) for trial in trials})
     workloads = dict(zip(kinds, rig.cpus.side_by_side(2, write, kinds), strict=True))
-    costs = dict(zip(trials, rig.cpus.side_by_side(4, cost, trials), strict=True))
+    cells = dict(zip(trials, rig.cpus.side_by_side(8, measure, trials), strict=True))
     columns = list(itertools.product(args.clients, links))
     row(f"µs {'/'.join(args.proxies)}", *(" ".join(column) for column in columns))
     for traffic in args.requests:
-        row(traffic, *(cell(traffic, *column) for column in columns))
+        row(traffic, *(cells[Trial(traffic, *column)] for column in columns))
     for workload in workloads.values():
         workload.unlink()
 

@@ -51,6 +51,11 @@ class Server:
     def sample(self) -> Sample:
         return sample(self.pid)
 
+    def move_to(self, cpus: tuple[int, ...]) -> None:
+        for task in (task for pid in family(self.pid) for task in Path(f"/proc/{pid}/task").iterdir()):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(task.name), cpus)
+
     def metric(self, pattern: str) -> float:
         """The sum of the edge's series whose name and labels match."""
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{self.admin}/metrics") as page:

@@ -136,8 +136,8 @@ fn split<'a, const N: usize>(
     for field in regular {
         let (name, value) = (&field.name[..], &field.value[..]);
         require(!name.starts_with(b":"), Malformed::MisplacedPseudoHeader)?;
-        require(is_name(name), Malformed::FieldName)?;
-        require(all(value, |byte| (byte >= b' ') & (byte != 0x7f) | (byte == b'\t')), Malformed::FieldValue)?;
+        require(!name.is_empty() && all(name, |byte| NAME_BYTES[usize::from(byte)]), Malformed::FieldName)?;
+        require(all(value, |byte| (byte >= b' ' && byte != 0x7f) || byte == b'\t'), Malformed::FieldValue)?;
         match name {
             b"connection" | b"keep-alive" | b"proxy-connection" | b"transfer-encoding" | b"upgrade" => {
                 return Err(Malformed::ConnectionSpecific);
@@ -192,21 +192,9 @@ fn is_path(bytes: &[u8]) -> bool {
     all(bytes, |byte| byte > b' ' && byte != 0x7f && byte != b'#')
 }
 
-/// Unlike `Iterator::all` this checks whole vector registers, of which the last overlaps the one before.
+/// Unlike `Iterator::all` this has no early exit, which lets it check a long token in vector registers.
 fn all(bytes: &[u8], allowed: impl Fn(u8) -> bool) -> bool {
-    let check = |bytes: &[u8]| bytes.iter().fold(0, |bad, &byte| bad | u8::from(!allowed(byte))) == 0;
-    if let Some(last) = bytes.last_chunk::<16>() {
-        bytes.as_chunks::<16>().0.iter().all(|chunk| check(chunk)) && check(last)
-    } else if let Some((first, last)) = bytes.first_chunk::<8>().zip(bytes.last_chunk::<8>()) {
-        check([*first, *last].as_flattened())
-    } else {
-        check(bytes)
-    }
-}
-
-fn is_name(bytes: &[u8]) -> bool {
-    let is_usual = |byte: u8| byte.is_ascii_lowercase() | byte.is_ascii_digit() | (byte == b'-');
-    !bytes.is_empty() && (all(bytes, is_usual) || bytes.iter().all(|&byte| NAME_BYTES[usize::from(byte)]))
+    bytes.iter().fold(true, |ok, &byte| ok & allowed(byte))
 }
 
 fn number(digits: &[u8]) -> Option<u64> {
