@@ -34,8 +34,8 @@ use self::timers::Timers;
 pub(crate) use self::wake_queue::WakeQueue;
 use crate::net::{Origin, Socket};
 
-/// How many datagrams a turn takes in before it lets other tasks run.
-pub(crate) const DATAGRAMS_PER_TURN: usize = 4096;
+/// How many datagrams a turn takes in before it lets other tasks run. An interactive request takes three turns.
+pub(crate) const DATAGRAMS_PER_TURN: usize = 256;
 /// How many transmits one connection gets before the next has its turn.
 const TRANSMITS_PER_TURN: usize = 8;
 /// How late a connection's timers may be while the socket is full.

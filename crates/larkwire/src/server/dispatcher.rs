@@ -69,12 +69,12 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
         self.handshaking
     }
 
-    /// Runs the requests that have been woken and starts some that wait, given how many datagrams the last turn
-    /// took in. Says whether the worker is strained.
-    pub(super) fn begin_round(&mut self, now: Instant, received: usize) -> bool {
+    /// Runs the requests that have been woken and starts some that wait, given how many datagrams have come
+    /// without a pause. Says whether the worker is strained.
+    pub(super) fn begin_round(&mut self, now: Instant, backlog: usize) -> bool {
         self.tasks.poll_woken();
         let mut queue = self.share.queue.lock();
-        queue.begin_round(received);
+        queue.begin_round(backlog);
         (self.now, self.strained) = (now, queue.is_strained(now));
         drop(queue);
         while let Some(turn) = { self.share.queue.lock().next(now) } {

@@ -65,8 +65,8 @@ pub(super) struct Worker<S, F> {
     handshakes: HandshakeQueue,
     arrivals: Vec<Incoming>,
     load: LoadGauge,
-    /// How many datagrams the last turn took in.
-    received: usize,
+    /// How many datagrams have been taken in since the socket was last found empty.
+    backlog: usize,
     /// When silent connections may next be looked for.
     next_sweep: Instant,
 }
@@ -91,7 +91,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             draining: false,
             tls,
             arrivals: Vec::new(),
-            received: 0,
+            backlog: 0,
             next_sweep: driver::now(),
         }
     }
@@ -138,7 +138,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
     /// Each stage runs for all requests before the next begins, so that system calls of one kind come together.
     fn turn(&mut self, cx: &mut Context<'_>) {
         let now = driver::now();
-        let strained = self.dispatcher.begin_round(now, self.received);
+        let strained = self.dispatcher.begin_round(now, self.backlog);
         self.driver.timer_gap = if strained { STRAINED_TIMER_GAP } else { Duration::ZERO };
         self.driver.begin(cx, now);
         self.receive(cx);
@@ -152,8 +152,8 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
     }
 
     fn receive(&mut self, cx: &mut Context<'_>) {
-        self.received = 0;
-        while self.received < driver::DATAGRAMS_PER_TURN {
+        let mut received = 0;
+        while received < driver::DATAGRAMS_PER_TURN {
             let now = driver::now();
             let mut count = self.driver.receive(cx, |router, origin, payload| {
                 if let Some(ids) = probe::read_request(payload) {
@@ -187,10 +187,12 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             self.driver.visit_ready(cx, &mut self.dispatcher);
             self.make_room(cx, Level::Breach, 0);
             if count == 0 {
+                self.backlog = 0;
                 return;
             }
-            self.received += count;
+            received += count;
         }
+        self.backlog += received;
         driver::yield_turn(cx);
     }
 

@@ -12,15 +12,15 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use crate::driver;
-
 /// Rounds are kept short, since an interactive request takes about three.
 const BULK_STARTS: usize = 128;
 /// So few that an app whose bulk requests all come singly still makes a queue, and is shed.
 const PROBE_STARTS: usize = 8;
 const INTERACTIVE_STARTS: usize = 512;
-/// A round that begins with this many packets starts no bulk request.
-const BEHIND_PACKETS: usize = 1024;
+/// Once this many packets have come without the socket emptying, no bulk request starts.
+const BEHIND_PACKETS: usize = 512;
+/// After this many, none is let in either, unless that is a peak.
+const SWAMPED_PACKETS: usize = 8192;
 /// Every burst is let in while the wait is under this. Bursts that meet by chance do not make so long a queue
 /// unless the worker is within a few percent of its peak.
 const LONG_WAIT: Duration = Duration::from_millis(400);
@@ -56,7 +56,7 @@ pub(super) struct RequestQueue<T> {
     lag: Duration,
     /// How long the last bulk request to leave had waited for each one ahead of it.
     pace: Duration,
-    /// How many packets this round began with.
+    /// How many packets had come without the socket emptying, as this round began.
     packets: usize,
     shed_at: Option<Instant>,
     overwhelmed_at: Option<Instant>,
@@ -125,7 +125,7 @@ impl<T> RequestQueue<T> {
             self.refused_share = 0.0;
             return true;
         }
-        let has_room = self.packets < driver::DATAGRAMS_PER_TURN && wait < BULK_PATIENCE;
+        let has_room = self.packets < SWAMPED_PACKETS && wait < BULK_PATIENCE;
         let chance = match part {
             _ if !has_room => 0.0,
             Part::First => self.chance(now),
@@ -160,7 +160,7 @@ impl<T> RequestQueue<T> {
         self.lines[usize::from(class == Class::Interactive)].push_back(waiting);
     }
 
-    /// Begins a round, given how many packets the worker has just had to take from its socket.
+    /// Begins a round, given how many packets have come since the socket was last empty.
     pub(super) fn begin_round(&mut self, packets: usize) {
         if self.is_empty() && self.formed.take().is_some() {
             (self.lag, self.pace, self.lines) = Default::default();

@@ -50,7 +50,7 @@ fn while_packets_pile_up_only_interactive_requests_start_and_the_queue_closes_to
 
     let state = |queue: &mut RequestQueue<_>, at| (queue.lets_in(at, Part::Rest), queue.is_strained(at));
     assert_eq!((state(&mut queue, now), state(&mut queue, now + PEAK)), ((true, false), (true, true)));
-    queue.begin_round(driver::DATAGRAMS_PER_TURN);
+    queue.begin_round(SWAMPED_PACKETS);
     assert_eq!(state(&mut queue, now + PEAK), (false, true));
 
     let turns: Vec<_> = (0..100).flat_map(|_| round(&mut queue, now + PEAK, 1)).collect();
