@@ -27,6 +27,7 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [edge-cpu](edge-cpu.md) | What does a packet cost the edge? |
 | [proxy-cost](proxy-cost.md) | What does a request cost it? |
 | [stalled-transfers](stalled-transfers.md) | How do rides pass transfers that have stalled? |
+| [data-path](data-path.md) | How near to the roofline is a proxied request, and what is in the way? |
 | [memory-account](memory-account.md) | How is the budget kept with nothing reserved? |
 | [edge-memory](edge-memory.md) | What does a phone keep resident, and which code makes parity? |
 | [many-phones](many-phones.md) | How do 7,500 phones and their edge fit on one machine? |

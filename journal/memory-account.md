@@ -33,4 +33,6 @@ of 80%. Dropping the packets instead was considered, but they also carry the ack
   the others. The account is now settled at each write too.
 - **Peers that held just under the level for closing kept everyone out.** All requests stopped at 7/8 and closing began at 15/16. Interactive requests
   now have room above the level for closing.
+- **Thirty uploads still timed out with memory to spare.** Blocked writers were woken shortest first, so they ran one after another and the last ten
+  never began. They now take turns.
 - **A phone that has gone is pinged, and a ping counted as contact.** Silence is now measured from the first packet that went unanswered.
