@@ -69,9 +69,10 @@ p99 rises by about five times the interval.
 ## Overload
 
 **A cold start shed tiles.** 1,875 phones for each worker bring about three seconds of work within two. Shedding began after 500 ms, and 13% failed.
-A peak is now sat out for 4 s, or until it has left 4 s of work.
+Sitting a peak out until the expected wait was 4 s changed nothing: handshakes go first, so the first requests to leave the queue gave a pace many times too slow.
+A peak is now sat out for 5 s, or until 40,000 requests wait.
 
-**Turns were too long.** With a full socket a turn took 4,096 datagrams, and meanwhile saw no backend's answer. Rides' p99 at twice the peak was 1,250 ms.
+**Turns were too long.** With a full socket a turn took 4,096 datagrams, and meanwhile saw no backend's answer. Rides' p99 at twice the peak was 1,250 ms on 8 cores.
 A turn now takes 256, and the queue is told how many have come since the socket was last empty.
 
 **Wrong guesses.** We expected tasks and locks to be the cost above QUIC, and they were about 3%. We expected a 5 ms interval to add 5 ms to the p99, and it added 25.

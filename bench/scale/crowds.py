@@ -66,14 +66,15 @@ def storm(rig: Rig, args: Namespace) -> None:
 
 def cold(rig: Rig, args: Namespace) -> None:
     """7,500 phones on `city` connect to 4 workers, most within a second, and each sends about 15 requests."""
-    row("proxy", "requests", "failed", "interactive p50/99", "tile", "drops")
+    row("proxy", "requests", "failed", "interactive p50/99", "tile", "drops", "failures")
     for proxy in args.proxies:
         with rig.site(proxy, args.workers or 4, rig.cpus) as site:
             threads = args.threads or len(site.rest) - 4
             flags = ["--cold", "--threads", threads, "--sockets", SOCKETS_A_THREAD * threads]
             report = site.fleet(*CITY, "--phones", args.phones or 7500, "--seconds", args.seconds or 2, *flags).report()
             drops = site.proxy.dropped_packets()
-        row(proxy, report["requests"], lost(report), waits(report, "interactive"), waits(report, "tile"), drops)
+        outcome = report["requests"], lost(report), waits(report, "interactive"), waits(report, "tile")
+        row(proxy, *outcome, drops, report["failures"])
 
 
 def churn(rig: Rig, args: Namespace) -> None:

@@ -22,6 +22,7 @@ use crate::users::Users;
 #[derive(Default)]
 pub(crate) struct Routes(Vec<Arc<Route>>);
 
+#[repr(align(128))]
 pub(crate) struct Route {
     pub(crate) rules: RouteSettings,
     pub(crate) pool: Arc<Pool>,

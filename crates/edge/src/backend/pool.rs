@@ -13,6 +13,7 @@ use crate::head::Head;
 use crate::refusal::Refusal;
 
 /// One worker's view of a group of backends that can stand in for each other.
+#[repr(align(128))]
 pub(crate) struct Pool {
     pub(crate) name: String,
     upstreams: Vec<Arc<Upstream>>,

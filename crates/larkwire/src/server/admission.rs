@@ -27,7 +27,9 @@ const REFUSED_BURST: Duration = Duration::from_millis(250);
 /// With requests waiting this long, a worker has no time for handshakes from addresses that may be forged.
 const OVERLOADED: Duration = Duration::from_millis(250);
 
-/// A worker's memory, time and counters, which its HTTP/3 and TCP connections draw on alike.
+/// A worker's memory, time and counters, which its HTTP/3 and TCP connections draw on alike. All workers' are made
+/// one after another, and must not share cache lines.
+#[repr(align(128))]
 pub(super) struct Share {
     pub(super) budget: Arc<Budget>,
     pub(super) queue: Mutex<RequestQueue<Waiter>>,

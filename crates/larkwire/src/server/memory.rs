@@ -29,6 +29,7 @@ const SILENT: Duration = Duration::from_secs(10);
 
 /// One worker's memory. Only that worker changes it, unless a service moves a [`Hold`] to another thread.
 #[derive(Debug)]
+#[repr(align(128))]
 pub(super) struct Budget {
     limit: usize,
     connection_limit: usize,

@@ -30,9 +30,11 @@ const HALVING: Duration = Duration::from_millis(150);
 /// count as waiting meanwhile, or many more bursts would be let in before the first had shown its size.
 const FOLLOWERS: f32 = 32.0;
 const FOLLOWING_TIME: Duration = Duration::from_millis(250);
-/// A peak is sat out until it has lasted this long, or has left this much work. After an outage all clients come
+/// A peak is sat out until it has lasted this long, or so many requests wait. After an outage all clients come
 /// back at once with what they have saved up, and turning them away would only make them come again.
-const PEAK: Duration = Duration::from_secs(4);
+const PEAK: Duration = Duration::from_secs(5);
+/// About three seconds of work. The pace is no guide yet, since handshakes take most of the time at first.
+const PEAK_REQUESTS: usize = 40_000;
 /// A queue that has not emptied for this long is more than a burst or two.
 const STRAIN: Duration = Duration::from_millis(100);
 /// For how long after it has turned a request away a worker counts as shedding.
@@ -120,12 +122,11 @@ impl<T> RequestQueue<T> {
     /// Whether a bulk request may join. If not, it is turned away as it arrives.
     pub(super) fn lets_in(&mut self, now: Instant, part: Part) -> bool {
         let is_shedding = is_recent(self.shed_at, now);
-        let wait = self.pace * self.len() as u32;
-        if !is_shedding && !self.has_stood(now, PEAK) && wait < PEAK {
+        if !is_shedding && !self.has_stood(now, PEAK) && self.len() < PEAK_REQUESTS {
             self.refused_share = 0.0;
             return true;
         }
-        let has_room = self.packets < SWAMPED_PACKETS && wait < BULK_PATIENCE;
+        let has_room = self.packets < SWAMPED_PACKETS && self.pace * (self.len() as u32) < BULK_PATIENCE;
         let chance = match part {
             _ if !has_room => 0.0,
             Part::First => self.chance(now),

@@ -67,7 +67,9 @@ fn three_seconds_of_work_that_come_within_one_are_all_served() {
             assert!(queue.lets_in(now, Part::First));
             queue.join(now, Class::Bulk, ());
         }
-        served += round(&mut queue, now, 1).into_iter().filter(|turn| *turn == Turn::Start(())).count();
+        // At first handshakes leave no time for them.
+        let packets = if round_number < 50 { BEHIND_PACKETS } else { 1 };
+        served += round(&mut queue, now, packets).into_iter().filter(|turn| *turn == Turn::Start(())).count();
     }
     assert_eq!(served, 300 * BULK_STARTS);
 }
