@@ -58,7 +58,7 @@ Two of those steps were wrong guesses at the cause. We kept them for the buffer 
 A slow uplink delivers a burst packet by packet, so many of its tiles were taken for rides and passed every cap. The limit
 still costs this case about 14% at both p99s. It also caps one phone's flood at about 100 requests at the backend.
 
-**Still outside the bound** ([edge.md](../docs/edge.md#a-phones-memory)). A payment's response could be dropped once it is stored, and
+**Still outside the bound**, until [the memory account](memory-account.md) replaced it. A payment's response could be dropped once it is stored, and
 replayed later, but then a payment behind stalled tiles would go unanswered for 30 s. hyper's HTTP/2 client has one window for
 all streams, and at 8 KiB it would slow every download. Its server holds each waiting request whole, so over TCP the bound would
 allow about 20 streams.
