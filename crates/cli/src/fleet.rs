@@ -1,14 +1,17 @@
 //! `larkwire fleet`: many phones in one process.
 
+use std::fs::File;
+use std::io::Write;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use anyhow::Context;
 use larkwire::tls::ClientTls;
-use larkwire_lab::fleet::{self, Fleet, Options, Progress, Target};
+use larkwire_lab::fleet::{self, Fleet, Observation, Observer, Options, Progress, Target};
 use larkwire_lab::history;
 use larkwire_lab::report::{Floor, Report, grouped};
 use larkwire_lab::workload::WARM_UP;
@@ -48,6 +51,10 @@ pub(crate) struct Args {
     /// Record every request here, for `larkwire check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    /// Record each ride and payment here, as a line of CSV: Unix time due in ms, wait in ms, class, whether it was
+    /// answered, and the phone's edge at its start and at its end
+    #[arg(long, value_name = "FILE")]
+    waits: Option<PathBuf>,
     /// At the end, send every payment again from its handle, so that the history shows whether it is replayed
     #[arg(long, requires = "history")]
     audit: bool,
@@ -104,11 +111,32 @@ impl Args {
             audit: self.audit,
             client_keys: if self.client_keys { |_| true } else { |_| false },
             history: history.transpose()?.map(Arc::new),
+            observer: self.waits.as_deref().map(record_waits).transpose()?,
             threads,
             sockets: files.min(self.sockets),
             ..Options::new(target, workload)
         })
     }
+}
+
+fn record_waits(path: &Path) -> anyhow::Result<Arc<Observer>> {
+    let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+    Ok(Arc::new(move |seen: &Observation<'_>| {
+        let (class, wait) = (seen.request.class, seen.due.elapsed());
+        if class.is_interactive() {
+            let due = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(wait).as_millis();
+            let [first, last] = [seen.first_edge, seen.last_edge]
+                .map(|edge| edge.map(|at| at.to_string()).unwrap_or_default());
+            let line = format!(
+                "{due},{},{class:?},{},{first},{last}\n",
+                wait.as_millis(),
+                seen.finished.is_confirmed()
+            );
+            if let Err(error) = (&file).write_all(line.to_lowercase().as_bytes()) {
+                tracing::error!(%error, "cannot record a wait");
+            }
+        }
+    }))
 }
 
 /// Runs the fleet to its end. The first Ctrl-C stops new requests, and the second gives up on the open ones.
