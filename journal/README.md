@@ -48,6 +48,7 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [ledger-scale](ledger-scale.md) | Can one primary serve 400 edges? |
 | [ledger-commit-cost](ledger-commit-cost.md) | Why do 10,000 payments a second wait so long? |
 | [ledger-gatherer](ledger-gatherer.md) | Can 400 edges share their commits? |
+| [ledger-shard-cost](ledger-shard-cost.md) | How are shards laid out, do they need gatherers, and what do 100 million keys cost? |
 | [link](link.md) | How are links and workloads emulated cheaply? |
 | [checking-every-answer](checking-every-answer.md) | How is every header list and payment checked from outside? |
 | [fault-campaign](fault-campaign.md) | How is a payment stopped at an exact step with no hooks in the product? |
