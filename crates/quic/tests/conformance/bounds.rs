@@ -88,6 +88,17 @@ fn the_record_of_tiny_frames_does_not_pile_up() {
 }
 
 #[test]
+fn a_client_keeps_little_of_huge_packets_for_parity() {
+    let mut rig = Rig::connected(Client);
+    for _ in 0..300 {
+        rig.peer.levels[2].next_number += 3;
+        rig.send([stream(3, 0, 60_000, false)]);
+    }
+    let (is_open, held) = (rig.is_open(), rig.weigh());
+    assert!(is_open && (300_000..450_000).contains(&held), "{held}");
+}
+
+#[test]
 fn packets_without_keys_do_not_pile_up() {
     let start = || {
         let mut rig = Rig::new(Server, &tls::USUAL);

@@ -221,7 +221,7 @@ impl Rig {
 
     pub(crate) fn seal(&mut self, draft: &Draft) -> Vec<u8> {
         let (packet, frames) = self.peer.seal(draft);
-        self.monitor.on_sealed(&self.peer, draft, &frames);
+        self.monitor.on_sealed(draft, &frames);
         packet
     }
 
@@ -254,7 +254,10 @@ impl Rig {
                     self.endpoint.refuse(incoming, &mut out)
                 }
                 _ => match self.endpoint.accept(incoming, now, &self.config, &mut out) {
-                    Ok(connection) => return self.connection.replace(connection).is_none(),
+                    Ok(connection) => {
+                        self.monitor.first_address = Some(SocketAddr::new(from.ip(), from.port()));
+                        return self.connection.replace(connection).is_none();
+                    }
                     Err(error) => {
                         self.events.extend(error.cause.map(|reason| Event::ConnectionLost { reason }));
                         error.response

@@ -40,6 +40,8 @@ pub(crate) struct Monitor {
     pub(crate) traffic: BTreeMap<SocketAddr, (usize, usize)>,
     /// The addresses that the engine can have had proof of.
     pub(crate) proven: BTreeSet<SocketAddr>,
+    /// Where the handshake came from.
+    pub(crate) first_address: Option<SocketAddr>,
     pub(crate) challenges: BTreeMap<[u8; 8], SocketAddr>,
     pub(crate) streams: BTreeMap<u64, Sent>,
     pub(crate) from_peer: Credit,
@@ -68,10 +70,10 @@ impl Credit {
 
 impl Monitor {
     /// The peer has sealed a packet. The engine may believe it from now on, though it need not.
-    pub(crate) fn on_sealed(&mut self, peer: &Peer, draft: &Draft, frames: &[Frame]) {
+    pub(crate) fn on_sealed(&mut self, draft: &Draft, frames: &[Frame]) {
         self.numbers[draft.space as usize].insert(draft.number);
         if draft.space == Space::Handshake {
-            self.proven.insert(peer.address);
+            self.proven.extend(self.first_address);
         }
         for frame in frames {
             self.from_peer.on_frame(frame);

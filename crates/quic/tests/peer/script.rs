@@ -14,8 +14,10 @@ use super::monitor::content;
 use super::wire::{self, Frame, MAX_VARINT, SPACES, Space, varints};
 use super::{Policy, Rig, address, ms, new_id, stream, stream_id, tls};
 
-/// What a connection may hold beside stream data and streams: TLS, early packets, sent packets and parity.
+/// What a connection may hold beside stream data and streams: TLS, early packets and sent packets.
 const FIXED_BYTES: usize = 400 * 1024;
+/// A client also keeps a block's packets and its parity.
+const PARITY_BYTES: usize = 420 * 1024;
 /// A run ends after so many steps, or datagrams from the engine.
 const MAX_STEPS: usize = 3000;
 
@@ -66,6 +68,7 @@ struct Stream {
     read: u64,
     written: u64,
     is_stopped: bool,
+    is_control: bool,
     /// The application has been given it, and it has a receiving half.
     is_readable: bool,
 }
@@ -182,7 +185,7 @@ fn configure(rig: &mut Rig, input: &mut Input<'_>) {
     match input.below(32) {
         28 => parameters.set(3, 1200 + input.number(9)),
         29 => parameters.set(input.below(18), input.number(62)),
-        30 => parameters.set_bytes(input.below(18), &input.bytes(6)),
+        30 => parameters.set_bytes(input.below(18), &input.bytes(5)),
         31 => {
             rig.peer.id.clear();
             parameters.set_bytes(0x0f, &[]);
@@ -242,7 +245,13 @@ impl Run {
     /// Sends the frames that have been gathered, now and then under an odd header.
     fn send(&mut self, space: Space, input: &mut Input<'_>) {
         let (rig, frames) = (&mut self.rig, std::mem::take(&mut self.frames));
-        if !rig.peer.has_keys(space) || frames.is_empty() {
+        // The peer could not read packets for an ID of another length.
+        let mut decoded =
+            Frame::decode_all(&frames.iter().flat_map(Frame::encode).chain([0; 40]).collect::<Vec<_>>())
+                .into_iter();
+        let is_odd = decoded
+            .any(|it| matches!(it, Frame::NewConnectionId { id, .. } if matches!(id.len(), 1..8 | 9..=20)));
+        if !rig.peer.has_keys(space) || frames.is_empty() || is_odd {
             return;
         }
         let (mut draft, mut flushes) = (rig.peer.draft(space, frames), true);
@@ -550,7 +559,12 @@ impl Run {
                 let size = input.one_in(2).then(|| input.number(20));
                 let message = Class::Message { urgency, incremental: input.one_in(2), size, in_crowd: false };
                 let feedback = Class::Feedback { pressing: input.one_in(2) };
-                quic.classify(id, input.pick(&[message, message, Class::Control, feedback]));
+                let class = input.pick(&[message, message, Class::Control, feedback]);
+                // An application does not turn a message into a control stream, or back.
+                if known.written == 0 || class == message && !known.is_control {
+                    known.is_control = class != message;
+                    quic.classify(id, class);
+                }
             }
             228..232 => quic.update_keys(),
             232..236 => quic.ping(),
@@ -613,7 +627,8 @@ impl Run {
                 <= config.buffer_bytes() - config.receive_bytes() + config.send_buffer as usize / 32
         );
         let unread = (memory.unread / 8 * 14).min(config.receive_bytes());
-        let bound = FIXED_BYTES + unread + memory.unacked + memory.streams * STREAM_STATE_BYTES;
+        let parity = if quic.takes_parity() { PARITY_BYTES } else { 0 };
+        let bound = FIXED_BYTES + parity + unread + memory.unacked + memory.streams * STREAM_STATE_BYTES;
         let held = self.rig.weigh();
         assert!(held <= bound, "{held} bytes are held for {memory:?}");
     }

@@ -62,9 +62,14 @@ pub(crate) struct Decoder {
 
 impl Decoder {
     pub(crate) fn on_stream(&mut self, range: StreamRange, data: &[u8]) {
-        self.source.reserve(range.frame_len());
-        range.put_header(true, &mut self.source);
-        self.source.extend_from_slice(data);
+        // No block reaches past the widest row, and a datagram can be forty times as long.
+        let room = (MAX_WIDTH * SHARD_BYTES).saturating_sub(self.source.len());
+        if room > 0 {
+            let kept = &data[..data.len().min(room)];
+            self.source.reserve_exact(range.frame_len() - (data.len() - kept.len()));
+            range.put_header(true, &mut self.source);
+            self.source.extend_from_slice(kept);
+        }
     }
 
     /// The STREAM frames before a PING are copies, which parity does not cover.
