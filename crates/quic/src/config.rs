@@ -23,6 +23,7 @@ pub struct Config {
     /// The most that unread bytes and that credit come to together, if more than `connection_window`.
     pub receive_limit: u32,
     /// The most written bytes that are kept until the peer acknowledges them. Only a fast path takes over 1 MiB.
+    /// Urgent messages may pass it by a 32nd.
     pub send_buffer: u32,
     /// How many bytes may be in flight before the link has been measured.
     pub initial_window: u32,
@@ -81,6 +82,9 @@ impl Config {
 
     /// The most memory that stream data takes up, in both directions together.
     pub fn buffer_bytes(&self) -> usize {
-        self.receive_bytes() + self.send_buffer as usize + CONTROL_BUFFER_BYTES as usize
+        self.receive_bytes()
+            + self.send_buffer as usize
+            + self.send_buffer as usize / 32
+            + CONTROL_BUFFER_BYTES as usize
     }
 }

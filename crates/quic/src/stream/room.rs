@@ -23,6 +23,8 @@ pub(super) struct Writers {
     room_grew: bool,
     deficit: Deficit,
     buffer_limit: u64,
+    /// The highest that it has been.
+    widest_limit: u64,
     congestion_window: u64,
     /// Bytes held, by [`Lane`].
     held: [u64; 3],
@@ -35,7 +37,7 @@ pub(super) struct Writers {
 
 impl Writers {
     pub(super) fn new(buffer_limit: u64) -> Self {
-        Self { buffer_limit, ..Self::default() }
+        Self { buffer_limit, widest_limit: buffer_limit, ..Self::default() }
     }
 
     pub(super) fn on_initial_max_data(&mut self, limit: u64) {
@@ -101,7 +103,12 @@ impl Writers {
             Lane::Control => own(CONTROL_BUFFER_BYTES)
                 .min((CONTROL_BUFFER_BYTES * 3 / 8).saturating_sub(stream.buffer.held())),
             Lane::Express => {
-                own(buffer - buffer / 4).min(self.shared_room()).max(own(self.express_reserve()))
+                // A message that grows leaves this lane with its bytes, so the reserve alone would have no end.
+                let left = self
+                    .widest_limit
+                    .saturating_add(self.widest_limit / 32)
+                    .saturating_sub(self.shared_held());
+                own(buffer - buffer / 4).min(self.shared_room()).max(own(self.express_reserve()).min(left))
             }
             Lane::Bulk => self
                 .bulk_room()
@@ -117,7 +124,11 @@ impl Writers {
 
     /// Express and bulk data share the send buffer, but neither can take the last of it from the other.
     fn shared_room(&self) -> u64 {
-        self.buffer().saturating_sub(self.held[Lane::Express as usize] + self.held[Lane::Bulk as usize])
+        self.buffer().saturating_sub(self.shared_held())
+    }
+
+    fn shared_held(&self) -> u64 {
+        self.held[Lane::Express as usize] + self.held[Lane::Bulk as usize]
     }
 
     /// Express data has this much even while bulk data overfills a buffer that has just shrunk.
@@ -138,7 +149,8 @@ impl Writers {
 impl Streams {
     pub(crate) fn set_send_buffer(&mut self, bytes: u64) {
         self.writers.room_grew |= bytes > self.writers.buffer_limit;
-        self.writers.buffer_limit = bytes;
+        (self.writers.buffer_limit, self.writers.widest_limit) =
+            (bytes, self.writers.widest_limit.max(bytes));
     }
 
     /// The buffer grows with the path.

@@ -98,6 +98,19 @@ fn a_client_keeps_little_of_huge_packets_for_parity() {
     assert!(is_open && (300_000..450_000).contains(&held), "{held}");
 }
 
+/// Each response starts as an urgent one, in the room that is kept for those, and then turns out to be long.
+#[test]
+fn responses_that_grow_do_not_overfill_the_send_buffer() {
+    let mut rig = congested();
+    for id in (0..500).map(|index| 4 * index) {
+        rig.send([stream(id, 0, 1, true)]);
+        let written = rig.write(id, 0, 1000);
+        rig.write(id, written as u64, 10_000);
+    }
+    let (unacked, limit) = (rig.quic().memory().unacked, rig.config.send_buffer as usize);
+    assert!(unacked <= limit + limit / 32, "{unacked}");
+}
+
 #[test]
 fn packets_without_keys_do_not_pile_up() {
     let start = || {

@@ -622,10 +622,7 @@ impl Run {
         let Some((_, quic)) = &self.rig.connection else { return };
         let (memory, config) = (quic.memory(), self.rig.config.clone());
         assert!(memory.unread + memory.credit <= config.connection_window.max(config.receive_limit) as usize);
-        assert!(
-            memory.unacked
-                <= config.buffer_bytes() - config.receive_bytes() + config.send_buffer as usize / 32
-        );
+        assert!(memory.unacked <= config.buffer_bytes() - config.receive_bytes());
         let unread = (memory.unread / 8 * 14).min(config.receive_bytes());
         let parity = if quic.takes_parity() { PARITY_BYTES } else { 0 };
         let bound = FIXED_BYTES + parity + unread + memory.unacked + memory.streams * STREAM_STATE_BYTES;
