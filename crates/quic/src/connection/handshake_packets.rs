@@ -293,16 +293,14 @@ impl Quic {
         let can_pad = id != SpaceId::Initial || limit >= usize::from(BASE_MTU);
         let has_data = level.space.crypto.is_due() && (in_flight < handshake.window || level.probes);
         let elicits = can_pad && (has_data || level.probes);
-        if !elicits && level.space.received.due().is_none() {
+        let is_ack_due = level.space.received.due().is_some();
+        if !elicits && !is_ack_due {
             return None;
         }
         let (numbers, record) = level.space.sent.next_packet();
         let header = long_header(id, &self.peer_ids.current, &handshake.setup);
         let mut packet = PacketBuilder::new(out, record, header, numbers, room)?;
-        if level.space.received.write(self.now, packet.room(), packet.out) {
-            level.space.received.on_sent(numbers.0);
-            self.stats.sent_frames.acks += 1;
-        }
+        let has_ack = level.space.received.write(self.now, packet.room(), packet.out);
         if elicits {
             level.space.crypto.fill(&mut packet);
             if level.probes && !packet.is_eliciting() && packet.fits(1) {
@@ -310,9 +308,14 @@ impl Quic {
             }
         }
         level.probes &= !packet.is_eliciting();
-        if packet.is_empty() {
+        // A Retry's token can leave room for an acknowledgement and no data, in every packet.
+        if !(packet.is_eliciting() || has_ack && is_ack_due) {
             packet.abandon();
             return None;
+        }
+        if has_ack {
+            level.space.received.on_sent(numbers.0);
+            self.stats.sent_frames.acks += 1;
         }
         Some(packet.finish())
     }

@@ -101,7 +101,7 @@ fn a_client_keeps_little_of_huge_packets_for_parity() {
 /// Each response starts as an urgent one, in the room that is kept for those, and then turns out to be long.
 #[test]
 fn responses_that_grow_do_not_overfill_the_send_buffer() {
-    let mut rig = congested();
+    let mut rig = Rig::connected_with(Server, |rig| rig.config.send_buffer = 100_000);
     for id in (0..500).map(|index| 4 * index) {
         rig.send([stream(id, 0, 1, true)]);
         let written = rig.write(id, 0, 1000);

@@ -149,6 +149,18 @@ fn a_client_follows_one_sound_retry() {
 }
 
 #[test]
+fn a_token_that_crowds_out_the_hello_causes_no_flood() {
+    for len in 1130..1200 {
+        let mut rig = Rig::new(Client, &tls::USUAL);
+        rig.dial();
+        assert!(send_retry(&mut rig, b"retry id", &vec![1; len]));
+        rig.send_in(Initial, [Ping]);
+        rig.wait(ms(1000));
+        assert!(rig.packets.iter().filter(|packet| !packet.is_eliciting()).count() <= 1);
+    }
+}
+
+#[test]
 fn a_client_keeps_to_the_first_initial_that_it_reads() {
     let mut rig = Rig::new(Client, &tls::USUAL);
     rig.dial();

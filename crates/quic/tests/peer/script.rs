@@ -250,7 +250,7 @@ impl Run {
             Frame::decode_all(&frames.iter().flat_map(Frame::encode).chain([0; 40]).collect::<Vec<_>>())
                 .into_iter();
         let is_odd = decoded
-            .any(|it| matches!(it, Frame::NewConnectionId { id, .. } if matches!(id.len(), 1..8 | 9..=20)));
+            .any(|it| matches!(it, Frame::NewConnectionId { id, .. } if id.len() != 8 && (1..=20).contains(&id.len())));
         if !rig.peer.has_keys(space) || frames.is_empty() || is_odd {
             return;
         }
