@@ -24,8 +24,12 @@ so their asking does not show that the handler needs the body. It could run on t
 
 We checked that Node 20 writes its 100 before it calls the handler: one that killed its own process at once still got it out in 60 of 60 tries, with and without TLS.
 
-**What remains.** On such a server, a handler that ignores its body can run twice if something between resets the connection after the head has passed
-and before the 100 has. So can one on uvicorn that reads the body only sometimes, if it crashes the first time that it does not. `expect_continue = false` rules both out.
+**Two proofs together.** At first any close before the 100 counted. But on uvicorn a handler that reads its body only sometimes could act on the head, crash, and
+run again elsewhere. A process that dies after reading all that was sent closes with a FIN, and one that never read it with a reset. So now the close must also be a reset, which may
+follow a crossing FIN by up to 250 ms. Neither proof is enough alone, and each covers the other's hole.
+
+**What remains** takes both holes at once: a handler that acts without its body, and something between that resets the connection after the head has passed and before a 100 has.
+`expect_continue = false` rules that out.
 A server that leaves out the 100 when the body has already come is never learnt, and keeps the old behaviour.
 
 **A wrong guess.** The body first waited 5 s at most. On a machine so loaded that gunicorn's queue was longer than that, bodies went out unasked, and ten restarts left 3,120 of

@@ -32,14 +32,23 @@ async fn taught(rules: &str) -> (Site, Mock) {
 }
 
 #[tokio::test]
-async fn a_payment_reuses_a_connection_and_survives_its_close_without_having_sent_its_body() {
+async fn a_payment_reuses_a_connection_and_survives_its_reset() {
     let (site, mut backend) = taught("").await;
     let answer = site.send(pay("/rides/2/pay", 1));
     let closing = backend.next().await;
     assert!(closing.reused);
-    assert_eq!(closing.shut_down().await, b"");
+    closing.reset();
     invite_and_pay(backend.next().await).await;
     assert_eq!(answer.await.unwrap().gist(), (201, None));
+}
+
+/// A handler that reads its body only sometimes may have acted on the head, and crashed.
+#[tokio::test]
+async fn a_close_after_the_head_was_read_leaves_doubt_though_the_body_was_never_sent() {
+    let (site, mut backend) = taught("").await;
+    let answer = site.send(pay("/rides/2/pay", 1));
+    assert_eq!(backend.next().await.shut_down().await, b"");
+    assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), 2));
 }
 
 #[tokio::test]

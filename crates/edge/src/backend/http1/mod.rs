@@ -36,6 +36,8 @@ const LEAST_READ_BYTES: usize = 512;
 const MOST_READ_BYTES: usize = 16 * 1024;
 /// Where the phone's room is not known.
 const BLIND_READ_BYTES: usize = 8 * 1024;
+/// How long after a backend's close its reset may come: a round trip, and what a busy host adds.
+const RESET_WAIT: Duration = Duration::from_millis(250);
 
 pub(super) struct Http1 {
     io: Io,
@@ -87,21 +89,22 @@ impl Http1 {
         expect: Expect,
     ) -> Result<Response<()>, SendError> {
         let mut unsent = Some(body);
-        poll_fn(|cx| {
+        let outcome = poll_fn(|cx| {
             if let Some(body) = unsent.take() {
                 if !self.is_quiet(cx) {
                     return Poll::Ready(Err(SendError::NotProcessed(Some(body))));
                 }
                 self.start(cx, head, body, expect).map_err(SendError::Failed)?;
             }
-            self.poll_head(cx, head).map_err(|error| match self.invitation {
-                Invitation::Awaited(_) => {
-                    SendError::NotProcessed(self.writer.take().and_then(|it| it.into_body()))
-                }
-                _ => SendError::Failed(error),
-            })
+            self.poll_head(cx, head).map_err(SendError::Failed)
         })
-        .await
+        .await;
+        let has_failed_unasked =
+            matches!((&outcome, &self.invitation), (Err(SendError::Failed(_)), Invitation::Awaited(_)));
+        if has_failed_unasked && Box::pin(is_reset(self.tcp())).await {
+            return Err(SendError::NotProcessed(self.writer.take().and_then(|it| it.into_body())));
+        }
+        outcome
     }
 
     /// Whether the latest request was told to continue.
@@ -248,12 +251,15 @@ impl Http1 {
         if std::mem::replace(&mut self.is_gentle, is_gentle) == is_gentle {
             return;
         }
-        let tcp: &TcpStream = match &self.io {
+        // It fails only on a socket that has already ended.
+        let _ = socket2::SockRef::from(self.tcp()).set_linger((!is_gentle).then_some(Duration::ZERO));
+    }
+
+    fn tcp(&self) -> &TcpStream {
+        match &self.io {
             Io::Left(tcp) => tcp,
             Io::Right(tls) => tls.get_ref().0,
-        };
-        // It fails only on a socket that has already ended.
-        let _ = socket2::SockRef::from(tcp).set_linger((!is_gentle).then_some(Duration::ZERO));
+        }
     }
 
     fn poll_read(
@@ -290,4 +296,20 @@ impl Http1 {
             Err(WriteError::Body(error)) => Err(error),
         })
     }
+}
+
+/// Whether a connection that the backend has closed ends in a reset, as it does if what we sent was left unread or came
+/// too late (RFC 9293 section 3.6.1). A backend that read the head may have acted on it alone, and then crashed.
+async fn is_reset(tcp: &TcpStream) -> bool {
+    let mut waited = Duration::ZERO;
+    // A socket that has only had a FIN is still connected.
+    while tcp.peer_addr().is_ok() {
+        if waited >= RESET_WAIT {
+            return false;
+        }
+        let step = waited.max(Duration::from_millis(1));
+        sleep(step).await;
+        waited += step;
+    }
+    true
 }

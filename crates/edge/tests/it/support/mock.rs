@@ -132,6 +132,11 @@ impl Exchange {
         self.respond(format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{text}", text.len())).await
     }
 
+    /// Ends the connection as a close with unread bytes does.
+    pub(crate) fn reset(self) {
+        socket2::SockRef::from(self.stream.get_ref()).set_linger(Some(std::time::Duration::ZERO)).unwrap();
+    }
+
     /// Closes the backend's side, and returns all that the edge sends until it closes its own.
     pub(crate) async fn shut_down(mut self) -> Vec<u8> {
         self.stream.shutdown().await.unwrap();
