@@ -27,9 +27,6 @@ http {{
   }}
 }}
 """
-# On a busy machine, curl 8.14 on OpenSSL's QUIC now and then never sends its encoder stream. A request that refers to
-# its inserts would wait for ever.
-NO_BLOCKING = "[http3]\nblocked_streams = 0"
 
 
 @dataclass(frozen=True)
@@ -52,7 +49,7 @@ def start_both(rig: Rig, backend_port: int, grpc: bool = False) -> Proxies:
     (rig.folder / "nginx.conf").write_text(settings)
     nginx = rig.start("nginx", "nginx", "-e", "stderr", "-c", rig.folder / "nginx.conf")
     rig.wait_until("nginx", nginx, lambda: is_listening(port))
-    return Proxies(port, rig.edge(backend_port, "h2c" if grpc else "http", NO_BLOCKING))
+    return Proxies(port, rig.edge(backend_port, "h2c" if grpc else "http"))
 
 
 def free_port() -> int:

@@ -3,6 +3,13 @@
 **Problem.** A team that tried real apps met faults that no test of ours had: our tests sent what our client sends.
 `interop/test_nginx.py` now sends 272 exchanges through nginx 1.26 and the edge, and compares what both ends saw.
 
+## curl and early SETTINGS
+
+curl 8.14 on OpenSSL's QUIC marks its encoder stream as blocked for good if a timer fires during its handshake. Behind nginx its first request still passes,
+since that is encoded before nginx's SETTINGS arrive. Ours came with the handshake, so the request referred to inserts that never left: 30 of 1,000 hung on an overloaded machine.
+`blocked_streams = 0` hid that, at the price of every client's compression. Now SETTINGS go early only to a client that offers the ACK frequency extension, as every Larkwire client does,
+and 1 of 2,000 failed. Other clients lose the table for what they send in their first round trip.
+
 ## Targets
 
 `/stops?lines=["7","12"]` got 400. `http::Uri` refuses `"`, `<` and `>` in a query, and both hyper and h2 build one before we see the request.

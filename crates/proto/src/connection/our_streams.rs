@@ -56,6 +56,11 @@ impl OurStreams {
     }
 
     pub(super) fn flush(&mut self, quic: &mut Quic) -> Result<(), ConnectionError> {
+        // SETTINGS go with the handshake only to a client that may be ours, which waits for them. Given them that early,
+        // curl on OpenSSL refers to inserts that it never sends, if a timer has fired during its handshake.
+        if quic.is_handshaking() && !quic.peer_takes_ack_frequency() {
+            return Ok(());
+        }
         for stream in [&mut self.control, &mut self.encoder, &mut self.decoder] {
             stream.flush(quic);
         }

@@ -204,6 +204,11 @@ impl Quic {
         self.handshake.as_ref().is_none_or(|handshake| handshake.has_peer_answered)
     }
 
+    /// Whether the peer has offered draft-ietf-quic-ack-frequency, as every release of Larkwire does.
+    pub fn peer_takes_ack_frequency(&self) -> bool {
+        self.peer.takes_ack_frequency
+    }
+
     /// The peer's current address.
     pub fn remote_address(&self) -> SocketAddr {
         self.path.addresses.remote
