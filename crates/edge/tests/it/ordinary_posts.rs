@@ -1,7 +1,7 @@
 //! Which requests the client and the edge take for payments, and what the others are spared.
 
 use http::{Request, Response};
-use larkwire::client::{Attempts, Keyed, Status, Unkeyed};
+use larkwire::client::{Attempts, Keyed, REPLAY_LIMIT, Status, Unkeyed};
 use larkwire::payment::Handle;
 use larkwire::{Body, Client, Error, Outcome};
 use tokio::task::JoinHandle;
@@ -83,6 +83,7 @@ async fn a_route_that_requires_a_key_gets_one_from_the_client_which_remembers_th
     for (request, reason) in [
         (unkeyed, "no_key"),
         (post("/rides/7/pay").map(|_| stream), "no_key"),
+        (post("/rides/7/pay").map(|_| vec![0; REPLAY_LIMIT + 1].into()), "no_key"),
         (post("/a/../rides"), "bad_path"),
     ] {
         let answer = Answer::read(client.send(request).await.unwrap()).await;

@@ -217,10 +217,13 @@ async fn a_route_names_its_own_credential_headers_and_empty_ones_prove_nothing()
 async fn a_caller_is_known_by_its_cookies_however_they_are_split() {
     let (site, mut backend) = Site::with_mock("").await;
     backend.always("paid");
-    site.ask(request("POST", "/pay", &[("idempotency-key", KEY), ("cookie", "a=1; sid=two")], ())).await;
+    site.ask(request("POST", "/pay", &[("idempotency-key", KEY), ("cookie", "sessionid=one; sid=two")], ()))
+        .await;
     let head = format!("POST /pay HTTP/1.1\r\nhost: api.test\r\nconnection: close\r\nidempotency-key: {KEY}");
-    let response =
-        site.send_http1(&format!("{head}\r\ncookie: a=1\r\ncookie: sid=two\r\n\r\n")).await.unwrap();
+    let response = site
+        .send_http1(&format!("{head}\r\ncookie: sessionid=one\r\ncookie: sid=two\r\n\r\n"))
+        .await
+        .unwrap();
     assert!(response.ends_with("paid"), "{response}");
 }
 
