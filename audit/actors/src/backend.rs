@@ -1,0 +1,110 @@
+//! A backend for HTTP/1.1 and h2c that writes down each request and its answer before it sends the answer.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io::Write;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use http::{HeaderValue, Request, Response};
+use http_body::Frame;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto;
+use hyper_util::server::graceful::GracefulShutdown;
+use larkwire::{Body, BoxError};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::sleep;
+
+use crate::record::{fields, sha256};
+
+const PIECE: usize = 4000;
+
+/// Serves until SIGTERM, and then finishes what it has begun.
+pub(crate) async fn serve(address: &str, record: &str) -> Result<(), BoxError> {
+    let record = Arc::new(File::options().create(true).append(true).open(record)?);
+    let mut stop = signal(SignalKind::terminate())?;
+    let listener = TcpListener::bind(address).await?;
+    let open = GracefulShutdown::new();
+    loop {
+        let socket = tokio::select! {
+            accepted = listener.accept() => accepted?.0,
+            _ = stop.recv() => break,
+        };
+        socket.set_nodelay(true).ok();
+        let record = record.clone();
+        let service = hyper::service::service_fn(move |request| answer(request, record.clone()));
+        let builder = auto::Builder::new(TokioExecutor::new());
+        tokio::spawn(open.watch(builder.serve_connection(TokioIo::new(socket), service).into_owned()));
+    }
+    drop(listener);
+    open.shutdown().await;
+    Ok(())
+}
+
+/// The header `x-plan` says what to do: see `Plan` in `audit/workload.py`.
+async fn answer(request: Request<Incoming>, record: Arc<File>) -> Result<Response<Body>, BoxError> {
+    let (head, body) = request.into_parts();
+    let Some(plan) = head.headers.get("x-plan") else { return Ok(Response::new(Body::empty())) };
+    let plan: HashMap<String, u64> = serde_json::from_slice(plan.as_bytes())?;
+    let received = body.collect().await?.to_bytes();
+
+    let mut hasher = DefaultHasher::new();
+    head.headers.get("x-call").hash(&mut hasher);
+    let (call, run) = (hasher.finish(), rand::random::<u64>());
+    let mut body = vec![0; plan["size"] as usize];
+    let (same, fresh) = body.split_at_mut(plan["same"].min(plan["size"]) as usize);
+    StdRng::seed_from_u64(call).fill_bytes(same);
+    StdRng::seed_from_u64(run).fill_bytes(fresh);
+
+    let refused = head.headers.get("authorization").is_some_and(|token| token == "Bearer expired");
+    let mut response = Response::builder()
+        .status(if refused { 401 } else { plan["status"] as u16 })
+        .header("content-type", "application/octet-stream")
+        .header("set-cookie", format!("a={call:x}; Path=/"))
+        .header("set-cookie", format!("b={}", call % 7))
+        .header("x-raw", HeaderValue::from_bytes(&[b'<', 0x80 | call as u8, b'\t', b'>'])?)
+        .header("x-empty", "")
+        .header("etag", format!("\"{:020}\"", call / 3));
+    if plan["named"] == 1 {
+        response = response.header("x-run", format!("{run:016X}"));
+    }
+    if plan["chunked"] == 0 {
+        response = response.header("content-length", body.len());
+    }
+    let response = response.body(())?;
+
+    let text = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
+    let line = json!({
+        "at": SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64(),
+        "call": text("x-call"), "send": text("x-send"), "key": text("idempotency-key"), "refused": refused,
+        "method": head.method.as_str(), "target": head.uri.path_and_query().map(|target| target.as_str()),
+        "headers": fields(&head.headers), "body": sha256(&received), "broken": plan["broken"] == 1,
+        "answer": { "status": response.status().as_u16(), "headers": fields(response.headers()), "body": sha256(&body) },
+    });
+    (&*record).write_all(format!("{line}\n").as_bytes())?;
+
+    sleep(Duration::from_millis(plan["wait"] + if run % 4 == 0 { plan["straggle"] } else { 0 })).await;
+    let mut pieces: Vec<Result<_, BoxError>> =
+        body.chunks(PIECE).map(|piece| Ok(Frame::data(Bytes::copy_from_slice(piece)))).collect();
+    if plan["broken"] == 1 {
+        pieces.truncate(pieces.len() / 2);
+        pieces.push(Err("broken off, as planned".into()));
+    }
+    let gap = Duration::from_millis(plan["gap"]);
+    let paced = stream::iter(pieces).then(move |piece| async move {
+        if !gap.is_zero() {
+            sleep(gap).await;
+        }
+        piece
+    });
+    Ok(response.map(|()| Body::new(http_body_util::StreamBody::new(paced))))
+}

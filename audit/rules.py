@@ -1,0 +1,230 @@
+"""The checker. A rule yields one item for each case that it judges: None, or what is wrong."""
+
+import statistics
+from collections import Counter
+from collections.abc import Callable, Iterator
+from itertools import zip_longest
+
+from record import DEADLINE, Fields, Json, Record, Send
+
+Cases = Iterator[str | None]
+Rule = Callable[[Record], Cases]
+
+MIB = 1 << 20
+# What an edge takes beside its account: the program's own data, stacks, the ledger's cache and the allocator's slack.
+OVERHEAD = 32 * MIB
+FRAMING = {"content-length", "transfer-encoding", "connection"}
+ADDED_TO_REQUESTS = FRAMING | {"host", "expect", "via", "x-forwarded-for", "x-forwarded-proto", "x-forwarded-host"}
+ADDED_TO_RESPONSES = FRAMING | {"date", "alt-svc"}
+
+
+def unless(right: object, wrong: object) -> str | None:
+    return None if right else str(wrong)
+
+
+def without(fields: Fields, names: set[str]) -> Fields:
+    return [field for field in fields if field[0] not in names]
+
+
+def has_head_of(send: Send, run: Json) -> bool:
+    got = [field for field in without(send.ending["headers"], ADDED_TO_RESPONSES) if "larkwire-" not in field[0]]
+    answer = run["answer"]
+    return bool(send.ending["status"] == answer["status"] and got == without(answer["headers"], FRAMING))
+
+
+def is_from_backend(send: Send) -> bool:
+    status = send.ending.get("status")
+    return status is not None and (send.verdict in (None, "replayed") or status == 401)
+
+
+def exact_requests(record: Record) -> Cases:
+    """A backend gets the method, target, headers in order and body that a phone sent."""
+    orders = {send.order.send: send.order for send in record.sends}
+    for run in record.runs:
+        if not (order := orders.get(run["send"])):
+            yield f"nobody sent {run['send']}"
+            continue
+        sent = without(order.headers, {"x-real-ip", "idempotency-key"})
+        got = without(run["headers"], ADDED_TO_REQUESTS | {"idempotency-key"})
+        key = dict(order.headers).get("idempotency-key", run["key"] or "").strip('"')
+        wanted = (order.method, order.target, order.body, key)
+        found = (run["method"], run["target"], run["body"], (run["key"] or "").strip('"'))
+        changes = [(a, b) for a, b in zip_longest([*wanted, *sent], [*found, *got]) if a != b]
+        yield unless(not changes, f"{order.send} reached a backend changed: {changes[:1]}")
+
+
+def exact_responses(record: Record) -> Cases:
+    """A response is the status, headers in order and whole body of one run of its own call: no splice, no cut."""
+    for send in filter(is_from_backend, record.sends):
+        runs = [run for run in record.runs_of[send.order.call] if has_head_of(send, run)]
+        if send.verdict is None:
+            runs = [run for run in runs if run["send"] == send.order.send]
+        if send.outcome == "Response":
+            runs = [run for run in runs if run["answer"]["body"] == send.ending["body"] and not run["broken"]]
+        yield unless(runs, send)
+
+
+def right_caller(record: Record) -> Cases:
+    """Another user with the same key, or another request under it, gets nothing of the first one's response."""
+    for send in record.sends:
+        if send.order.kind == "thief":
+            marked = "etag" in dict(send.ending.get("headers", [])) or send.verdict == "replayed"
+            yield unless(not marked or any(has_head_of(send, run) for run in record.runs_of[send.order.call]), send)
+
+
+def one_ending(record: Record) -> Cases:
+    """Each request ends, and only once."""
+    for send in record.sends:
+        yield unless(len(send.endings) == 1, f"{len(send.endings)} endings for {send}")
+
+
+def not_processed_is_true(record: Record) -> Cases:
+    """What is reported as not processed never runs, and a resumed payment that ran is never reported so."""
+    for send in record.sends:
+        if send.outcome == "NotProcessed" or (
+            send.outcome == "Response" and send.verdict in ("invalid", "unavailable")
+        ):
+            earlier = send.order.verb == "resume"
+            runs = record.effects(send.order.call)
+            yield unless(
+                not any(run["send"] == send.order.send or (earlier and run["at"] < send.began) for run in runs), send
+            )
+
+
+def payments_once(record: Record) -> Cases:
+    """A payment runs at most once, under one key or several, and so does a key."""
+    for call in record.payments:
+        runs = record.effects(call)
+        yield unless(len(runs) <= 1, f"{call} ran as {[(run['send'], run['key']) for run in runs]}")
+    keys = Counter(run["key"].strip('"') for run in record.runs if run["key"] and not run["refused"])
+    yield from (f"the key {key} ran {count} times" for key, count in keys.items() if count > 1)
+
+
+def posts_once(record: Record) -> Cases:
+    """A POST or PATCH with no key is neither retried nor hedged."""
+    for send in record.sends:
+        if send.order.kind == "post" and send.order.method != "PUT":
+            yield unless(len(record.effects(send.order.call)) <= 1, send)
+
+
+def replays(record: Record) -> Cases:
+    """After all faults, each answered payment is replayed: to a handle with a new token, or to its key respelled."""
+    if "forgetful" in record.facts["marks"] or record.facts["stopped_by"]:
+        return
+    for sends in record.payments.values():
+        asked = [send for send in sends if send.order.phase == "sweep" and send.order.verb != "status"]
+        # The client of 0.1.0 hands out no handle with a response.
+        can_ask = any("handle" in send.ending or "idempotency-key" in dict(send.order.headers) for send in sends)
+        if can_ask and any(send.answered and send.order.phase == "load" for send in sends):
+            yield unless(asked and asked[-1].answered, (asked or sends)[-1])
+
+
+def absent_is_true(record: Record) -> Cases:
+    """A status query never calls a payment absent that has run."""
+    for send in record.sends:
+        if send.order.verb == "status":
+            ran = any(run["at"] < send.began for run in record.effects(send.order.call))
+            yield unless(not (ran and send.outcome == "StatusAbsent"), send)
+
+
+def doubts_settle(record: Record) -> Cases:
+    """Once the operator has reconciled the backends' records, no payment is left in doubt."""
+    if record.facts.get("doubts"):
+        yield unless(not record.facts["doubts_left"], f"{record.facts['doubts_left']} are still listed")
+        for call, sends in record.payments.items():
+            # One that is freed, runs and breaks off is in doubt anew.
+            late = {send.order.send for send in sends if send.order.phase == "settled"}
+            anew = any(run["broken"] and run["send"] in late for run in record.effects(call))
+            if sends[-1].order.phase == "settled" and not anew:
+                yield unless("in_doubt" not in sends[-1].ending.get("error", ""), sends[-1])
+
+
+def no_needless_doubt(record: Record) -> Cases:
+    """Restarts, an upgrade and faults of the ledger leave no payment in doubt."""
+    if {"calm", "ledger-only"} & set(record.facts["marks"]):
+        yield unless(not record.facts.get("doubts"), f"{record.facts.get('doubts')} in doubt")
+
+
+def bounds(record: Record) -> Cases:
+    """Blocked streams, a decoder's memory, the account and the resident memory keep to the edge's settings."""
+    setup, peaks = record.facts["setup"], record.facts["peaks"]
+    for name, limit in {
+        "blocked_streams_peak": setup["blocked_streams"],
+        "decoder_peak_bytes": setup["connection_mib"] * MIB,
+        "charged": setup["memory_mib"] * MIB,
+        "resident": setup["memory_mib"] * MIB + OVERHEAD,
+    }.items():
+        yield unless(peaks.get(name, limit + 1) <= limit, f"{name} was {peaks.get(name)}, and may be {limit}")
+
+
+def compression(record: Record) -> Cases:
+    """At 5% loss the median request's headers shrink to under a tenth."""
+    if "compression" in record.facts["marks"]:
+        median = median_compression(record)
+        yield unless(median < 0.1, f"the median is {median:.1%}")
+
+
+def median_compression(record: Record) -> float:
+    return float(statistics.median([s.ending["compression"] for s in record.sends if "compression" in s.ending] or [1]))
+
+
+def quiet_logs(record: Record) -> Cases:
+    """The edges' logs hold no credential or query."""
+    yield from (unless(not leaked, name) for name, leaked in record.facts["leaked"].items())
+
+
+def survival(record: Record) -> Cases:
+    """No process panics or ends unasked, and the system recovers from each fault by itself."""
+    yield from (unless(not crashed, name) for name, crashed in record.facts["crashed"].items())
+    yield unless(not record.facts["stopped_by"], record.facts["stopped_by"])
+
+
+def deadlines(record: Record) -> Cases:
+    """A request that is no upload has its head or its error within a second of its deadline."""
+    for send in record.sends:
+        if send.order.kind != "post" and "suspended" not in record.facts["marks"] and "head_seconds" in send.ending:
+            seconds = send.ending["head_seconds"] - send.ending.get("prepare_seconds", 0)
+            yield unless(seconds <= send.order.deadline + 1, f"{seconds:.1f} s for {send}")
+
+
+def nothing_fails(record: Record) -> Cases:
+    """Restarts and an upgrade fail no request, and a fault of the ledger none but payments."""
+    marks = record.facts["marks"]
+    for send in record.sends:
+        if send.order.deadline < DEADLINE:
+            continue
+        # A payment that is sent with an expired token, or that a thief got to first, is rightly refused.
+        if send.order.kind == "payment" and "calm" in marks and send.order.verb in ("keyed", "prepare"):
+            yield unless(send.outcome == "Response", send)
+        elif send.order.kind in ("tile", "ride", "post") and {"calm", "ledger-only"} & set(marks):
+            yield unless(send.answered, send)
+
+
+def payments_resume(record: Record) -> Cases:
+    """While only the ledger is struck, an app that keeps asking has its payment's answer within 45 s."""
+    if "ledger-only" in record.facts["marks"]:
+        for sends in record.payments.values():
+            if ends := [send.ended for send in sends if send.answered and send.order.phase == "load"]:
+                seconds = min(ends) - sends[0].began
+                yield unless(seconds <= 45, f"{seconds:.0f} s for {sends[0]}")
+
+
+CORRECTNESS: list[Rule] = [
+    exact_requests,
+    exact_responses,
+    right_caller,
+    one_ending,
+    not_processed_is_true,
+    payments_once,
+    posts_once,
+    replays,
+    absent_is_true,
+    doubts_settle,
+    no_needless_doubt,
+    bounds,
+    compression,
+    quiet_logs,
+    survival,
+]
+# A busy machine can break these, so they do not decide the exit code.
+TIMING: list[Rule] = [deadlines, nothing_fails, payments_resume]

@@ -1,0 +1,152 @@
+"""Each scene's system, phones and faults, and how one is played."""
+
+import asyncio
+import signal
+from collections.abc import Awaitable, Callable
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+
+import record
+from faults import Faults
+from system import Programs, Setup, System
+from workload import Habits, Phones, Workload
+
+SECONDS = 100
+CITY = "--link city --duplicate-percent 2"
+STEADY = "--link city --loss-percent 5"
+ROUGH = "--rtt-ms 10 --loss-percent 10 --reorder-percent 20 --duplicate-percent 10 --up-kbit 50000 --down-kbit 50000"
+GENTLE = Habits(mishaps=False)
+
+Script = Callable[[Faults, Workload], Awaitable[object]]
+
+
+@dataclass(frozen=True)
+class Scene:
+    setup: Setup
+    script: Script
+    habits: Habits = field(default_factory=Habits)
+    # What else is promised here. `calm`: nothing fails. `ledger-only`: only the ledger is struck.
+    # `forgetful`: the ledger loses commits, so replays are not promised. `compression`: headers shrink to a tenth.
+    # `suspended`: phones are, so deadlines are not promised.
+    marks: tuple[str, ...] = ()
+
+
+def edges(faults: Faults, _: Workload) -> Awaitable[object]:
+    return faults.deal(SECONDS, *faults.of_edges(), faults.kill_all_edges)
+
+
+def backends(faults: Faults, _: Workload) -> Awaitable[object]:
+    return faults.deal(SECONDS, *faults.of_backends(), faults.cut_from_behind)
+
+
+def storm(faults: Faults, workload: Workload) -> Awaitable[object]:
+    nodes = faults.of_nodes("kill", "old-disk") if faults.system.setup.shards else []
+    scripts = [edges(faults, workload), backends(faults, workload)]
+    return asyncio.gather(*scripts, faults.deal(0, *nodes))
+
+
+def nodes(*names: str) -> Script:
+    return lambda faults, _: faults.deal(0, *faults.of_nodes(*names))
+
+
+def gatherers(faults: Faults, _: Workload) -> Awaitable[object]:
+    own = faults.deal(SECONDS, *faults.of(faults.system.gatherers, "kill", "crash", "pause"))
+    return asyncio.gather(own, faults.deal(0, *faults.of_nodes("old-disk", "cut", "empty-disk")))
+
+
+def restarts(faults: Faults, _: Workload) -> Awaitable[object]:
+    system = faults.system
+    return faults.deal(SECONDS, *faults.of(system.edges, "restart", "reload"), *faults.of(system.backends, "restart"))
+
+
+async def suspensions(faults: Faults, workload: Workload) -> None:
+    """Phones that are suspended acknowledge nothing, so the edges hold all that they have sent."""
+    for _ in range(5):
+        await asyncio.sleep(10)
+        faults.system.note("suspend phones")
+        workload.processes[0].child.send_signal(signal.SIGSTOP)
+        await faults.a_while()
+        workload.processes[0].child.send_signal(signal.SIGCONT)
+
+
+async def losses(faults: Faults, _: Workload) -> None:
+    for restore in (True, False, True):
+        await asyncio.sleep(8)
+        await faults.lose_sqlite(restore)
+    await asyncio.sleep(10)
+
+
+def upgrade(crashes: bool) -> Script:
+    async def script(faults: Faults, workload: Workload) -> None:
+        await asyncio.sleep(15)
+        if crashes:  # So that the old ledger holds payments in doubt.
+            await faults.kill_all_edges()
+            await asyncio.sleep(5)
+        await faults.roll()
+        workload.modern = True
+        if faults.system.setup.shards:
+            await faults.grow()
+        await asyncio.sleep(10)
+
+    return script
+
+
+def scenes(traces: Path | None) -> dict[str, Scene]:
+    def cellular(recording: str, radio: str) -> str:
+        if not traces:
+            return f"--link city --radio {radio}"
+        return f"--link city --up-trace {traces}/{recording}.up.xz --down-trace {traces}/{recording}.down.xz"
+
+    sparse = Habits(rest=2)
+    tight = Setup(CITY, memory_mib=6, connection_mib=2, blocked_streams=4, table_bytes=4096)
+    return {
+        "steady": Scene(Setup(STEADY), restarts, GENTLE, ("calm", "compression")),
+        "edges": Scene(Setup(CITY), edges),
+        "backends": Scene(Setup("--link fading", relayed=True), backends),
+        "tcp": Scene(Setup(None, relayed=True), storm),
+        "driving": Scene(Setup(cellular("att-driving-2016", "driving"), relayed=True), storm, sparse),
+        "subway": Scene(Setup(cellular("subway-a", "subway"), relayed=True), storm, sparse),
+        "pressure": Scene(tight, suspensions, Habits(phones=40, rest=4, floods=True), ("suspended",)),
+        "losses": Scene(Setup(CITY), losses, Habits(own_keys=False), ("forgetful",)),
+        "expiry": Scene(Setup(CITY, retention="10s"), edges, Habits(own_keys=False), ("forgetful",)),
+        "crowd": Scene(Setup(ROUGH, relayed=True), storm, Habits(phones=300, rest=8)),
+        "shard-nodes": Scene(Setup(CITY, 3), nodes("kill", "pause", "cut"), GENTLE, ("ledger-only",)),
+        "shard-disks": Scene(
+            Setup(CITY, 3), nodes("old-disk", "empty-disk", "old-disk-late"), GENTLE, ("ledger-only",)
+        ),
+        "shard-storm": Scene(Setup(cellular("verizon-lte", "walking"), 3, relayed=True), storm),
+        "gatherers": Scene(Setup(CITY, 1, gatherers=True), gatherers, GENTLE, ("ledger-only",)),
+        "upgrade-sqlite": Scene(Setup(STEADY, released=True), upgrade(False), GENTLE, ("calm",)),
+        "upgrade-shards": Scene(Setup(CITY, 3, released=True), upgrade(True)),
+    }
+
+
+async def play(scene: Scene, folder: Path, new: Programs, released: Programs, seed: int) -> None:
+    """Leaves the record in `folder`, even if the scene could not be played to its end."""
+    system = System(folder, scene.setup, new, released, seed)
+    workload = Workload(system, scene.habits, [])
+    facts: record.Json = {"setup": asdict(scene.setup), "marks": scene.marks, "stopped_by": None}
+
+    async def script() -> None:
+        await scene.script(Faults(system), workload)
+
+    try:
+        await system.start()
+        for programs in [new, released] if scene.setup.released else [new]:
+            workload.processes.append(await Phones.start(system, programs))
+        watch = asyncio.create_task(system.watch())
+        await workload.during(script())
+        await workload.sweep("sweep", workload.payments)
+        facts["doubts"], facts["doubts_left"] = await workload.settle_doubts()
+        watch.cancel()
+    except (RuntimeError, OSError, ExceptionGroup) as error:
+        facts["stopped_by"] = repr(error)
+    finally:
+        facts |= system.facts()
+        facts["crashed"]["phones"] = any(phones.child.returncode is not None for phones in workload.processes)
+        await system.stop()
+        for phones in workload.processes:
+            if phones.child.returncode is None:
+                phones.child.kill()
+            await phones.child.wait()
+        record.save(folder, workload.sends(), facts)

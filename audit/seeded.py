@@ -1,0 +1,112 @@
+"""Shows that the checker can fail: puts one violation at a time into a copy of a real record."""
+
+import json
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+
+import rules
+from record import DEADLINE, Json, Record, Send
+
+Seed = Callable[[Record], object]
+
+
+def answered(record: Record, kind: str, skip: int = 0) -> Send:
+    sends = [send for send in record.sends if send.order.kind == kind and send.answered and send.verdict is None]
+    sends = [send for send in sends if send.order.deadline == DEADLINE]
+    return [send for send in sends if send.order.phase == "load" and send.order.method != "PUT"][skip]
+
+
+def run_of(record: Record, kind: str) -> Json:
+    name = answered(record, kind).order.send
+    return next(run for run in record.runs if run["send"] == name)
+
+
+def swap_tags(record: Record) -> None:
+    headers = run_of(record, "ride")["headers"]
+    first = headers.index(["x-tag", "one"])
+    headers[first - 1], headers[first] = headers[first], headers[first - 1]
+
+
+def rob(record: Record) -> None:
+    next(send for send in record.sends if send.order.kind == "thief").endings = answered(record, "payment").endings
+
+
+def forget(record: Record) -> None:
+    call = answered(record, "payment").order.call
+    for send in record.sends:
+        if send.order.call == call and send.order.phase == "sweep":
+            send.endings = [{"outcome": "OutcomeUnknown"}]
+
+
+def ask_after(record: Record, verb: str, ending: Json, phase: str = "sweep") -> None:
+    paid = answered(record, "payment")
+    record.sends.append(Send(replace(paid.order, verb=verb, send="late", phase=phase), paid.ended, endings=[ending]))
+
+
+def stay_in_doubt(record: Record) -> None:
+    record.facts.update(doubts=1, doubts_left=0)
+    ask_after(record, "resume", {"outcome": "OutcomeUnknown", "error": "in_doubt"}, "settled")
+
+
+def inflate(record: Record) -> None:
+    for send in record.sends:
+        send.ending["compression"] = 0.11
+
+
+def dawdle(record: Record) -> None:
+    record.facts["marks"] = ["ledger-only"]
+    for send in record.sends:
+        send.ended += 46
+
+
+def peak(name: str) -> Seed:
+    return lambda record: record.facts["peaks"].update({name: 1e12})
+
+
+SEEDS: list[tuple[rules.Rule, str, Seed]] = [
+    (rules.exact_requests, "two headers swapped", swap_tags),
+    (rules.exact_requests, "a secret forwarded", lambda r: run_of(r, "ride")["headers"].append(["larkwire-x", "1"])),
+    (rules.exact_requests, "another body", lambda r: run_of(r, "post").update(body="0")),
+    (rules.exact_responses, "a spliced body", lambda r: answered(r, "tile").ending.update(body="0")),
+    (rules.exact_responses, "a header lost", lambda r: answered(r, "tile").ending["headers"].remove(["x-empty", ""])),
+    (rules.exact_responses, "another's", lambda r: answered(r, "ride").ending.update(answered(r, "ride", 1).ending)),
+    (rules.exact_responses, "a cut body", lambda r: [run.update(broken=True) for run in r.runs]),
+    (rules.right_caller, "a replay to a thief", rob),
+    (rules.one_ending, "no ending", lambda r: answered(r, "ride").endings.clear()),
+    (rules.one_ending, "two responses", lambda r: answered(r, "ride").endings.append({})),
+    (rules.not_processed_is_true, "it ran", lambda r: answered(r, "post").ending.update(outcome="NotProcessed")),
+    (rules.not_processed_is_true, "it had run", lambda r: ask_after(r, "resume", {"outcome": "NotProcessed"})),
+    (rules.payments_once, "under two keys", lambda r: r.runs.append(run_of(r, "payment") | {"key": "steered"})),
+    (rules.payments_once, "a key twice", lambda r: r.runs.append(run_of(r, "payment") | {"call": "other"})),
+    (rules.posts_once, "a hedged POST", lambda r: r.runs.append(run_of(r, "post"))),
+    (rules.replays, "a payment forgotten", forget),
+    (rules.absent_is_true, "it ran", lambda r: ask_after(r, "status", {"outcome": "StatusAbsent"})),
+    (rules.doubts_settle, "a doubt stays", stay_in_doubt),
+    (rules.no_needless_doubt, "a doubt", lambda r: r.facts.update(doubts=1)),
+    *((rules.bounds, name, peak(name)) for name in ("blocked_streams_peak", "decoder_peak_bytes", "resident")),
+    (rules.compression, "11%", inflate),
+    (rules.quiet_logs, "a token", lambda r: r.facts["leaked"].update(edge0=True)),
+    (rules.survival, "a panic", lambda r: r.facts["crashed"].update(edge0=True)),
+    (rules.deadlines, "2 s late", lambda r: answered(r, "ride").ending.update(head_seconds=32)),
+    (rules.nothing_fails, "a ride fails", lambda r: answered(r, "ride").ending.update(outcome="OutcomeUnknown")),
+    (rules.payments_resume, "46 s", dawdle),
+]
+
+
+def seeded_violations(record: Record) -> Iterator[str | None]:
+    """Each violation that is put into the record adds to what its rule finds."""
+    calls = {send.order.call for send in record.sends[2000:2600]}
+    part = [send for send in record.sends if send.order.call in calls]
+    runs = [run for run in record.runs if run["call"] in calls]
+    text = json.dumps([[send.endings for send in part], runs, record.facts | {"doubts": 0}])
+
+    def copy() -> Record:
+        endings, runs, facts = json.loads(text)
+        return Record([replace(send, endings=own) for send, own in zip(part, endings, strict=True)], runs, facts)
+
+    for rule, name, seed in SEEDS:
+        seed(doctored := copy())
+        caught = len(list(filter(None, rule(doctored)))) > len(list(filter(None, rule(copy()))))
+        yield rules.unless(caught, f"{rule.__name__} missed: {name}")
+    for rule in {*rules.CORRECTNESS, *rules.TIMING} - {rule for rule, _, _ in SEEDS}:
+        yield f"{rule.__name__} has no seeded violation"

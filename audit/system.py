@@ -1,0 +1,277 @@
+"""The processes of one scene, on a loopback network of their own."""
+
+import asyncio
+import contextlib
+import ctypes
+import json
+import os
+import secrets
+import signal
+import time
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from record import Json
+
+CLUSTER = Path(__file__).resolve().parent.parent / "crates/ledger/cluster/cluster"
+PR_SET_PDEATHSIG = 1
+LIBC = ctypes.CDLL(None)
+# No step takes this long, even on a busy machine.
+PATIENCE = 180
+EDGES, BACKENDS = 3, 3
+EDGE, LINK, ADMIN, BACKEND, GATHERER, RELAY = 21001, 21002, 21003, 21004, 21005, 21010
+
+
+@dataclass(frozen=True)
+class Programs:
+    larkwire: str
+    actors: str
+
+
+def die_with_parent() -> None:
+    LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+async def run(*command: str | Path) -> str:
+    pipe = asyncio.subprocess.PIPE
+    child = await asyncio.create_subprocess_exec(*command, stdout=pipe, stderr=pipe, preexec_fn=die_with_parent)
+    output, errors = await child.communicate()
+    if child.returncode:
+        raise RuntimeError(f"{' '.join(map(str, command[:4]))} failed: {errors.decode()[-600:]}")
+    return output.decode().strip()
+
+
+class Process:
+    def __init__(self, folder: Path, name: str, command: Sequence[str], listens: tuple[str, int] | None) -> None:
+        self.name, self.command, self.listens = name, list(command), listens
+        self.log = folder / f"{name}.log"
+        self.child: asyncio.subprocess.Process | None = None
+
+    async def start(self) -> None:
+        with self.log.open("ab") as log:
+            self.child = await asyncio.create_subprocess_exec(
+                *self.command, stdout=log, stderr=log, preexec_fn=die_with_parent
+            )
+        async with asyncio.timeout(PATIENCE):
+            while self.listens:
+                if self.has_died():
+                    raise RuntimeError(f"{self.name} did not start: {self.log.read_text()[-600:]}")
+                with contextlib.suppress(OSError):
+                    (await asyncio.open_connection(*self.listens))[1].close()
+                    return
+                await asyncio.sleep(0.1)
+
+    def has_died(self) -> bool:
+        return self.child is not None and self.child.returncode is not None
+
+    def send(self, number: signal.Signals) -> None:
+        if self.child is None or self.has_died():
+            raise RuntimeError(f"{self.name} has ended unasked: see {self.log}")
+        self.child.send_signal(number)
+
+    async def stop(self, number: signal.Signals = signal.SIGKILL) -> None:
+        self.send(number)
+        child, self.child = self.child, None
+        assert child
+        await asyncio.wait_for(child.wait(), PATIENCE)
+
+
+class Relay:
+    """Passes TCP on. While it is cut it holds the bytes back, and they arrive late."""
+
+    def __init__(self) -> None:
+        self.open = asyncio.Event()
+        self.open.set()
+        self.ports = 0
+
+    async def add(self, host: str, to: str, port: int | None = None) -> str:
+        async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
+                await self.open.wait()
+                far_reader, far_writer = await asyncio.open_connection(*to.split(":"))
+                await asyncio.gather(self.pump(reader, far_writer), self.pump(far_reader, writer))
+
+        self.ports += 1
+        port = port or RELAY + self.ports
+        await asyncio.start_server(serve, host, port)
+        return f"{host}:{port}"
+
+    async def pump(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while data := await reader.read(1 << 16):
+                await self.open.wait()
+                writer.write(data)
+                await writer.drain()
+
+
+@dataclass(frozen=True)
+class Setup:
+    # Flags for `larkwire link`. With none, UDP is blocked and phones use TCP.
+    link: str | None
+    # With none, the ledger is on SQLite.
+    shards: int = 0
+    gatherers: bool = False
+    # The first edge reaches backends and PostgreSQL through a relay that can be cut.
+    relayed: bool = False
+    released: bool = False
+    retention: str = "24h"
+    memory_mib: int = 1024
+    connection_mib: int = 128
+    blocked_streams: int = 512
+    table_bytes: int = 16384
+
+
+class System:
+    def __init__(self, folder: Path, setup: Setup, new: Programs, released: Programs, seed: int) -> None:
+        self.folder, self.setup, self.new, self.released, self.seed = folder, setup, new, released, seed
+        self.network = f"127.{1 + secrets.randbelow(254)}.{secrets.randbelow(256)}"
+        self.edges: list[Process] = []
+        self.backends: list[Process] = []
+        self.links: list[Process] = []
+        self.gatherers: list[Process] = []
+        self.fronts = [Relay() for _ in range(EDGES)]
+        self.behind = Relay()
+        self.ledger = [str(folder / "ledger.db")]
+        self.shards_in_use = 1 if setup.released else max(setup.shards, 1)
+        self.peaks: dict[str, float] = {}
+        self.totals: dict[tuple[int, str], float] = {}
+        self.faults: list[tuple[float, str]] = []
+
+    def host(self, index: int) -> str:
+        return f"{self.network}.{100 + index}"
+
+    def addresses(self) -> str:
+        return ",".join(f"{self.host(index)}:{LINK}" for index in range(EDGES))
+
+    def processes(self) -> list[Process]:
+        return [*self.edges, *self.backends, *self.links, *self.gatherers]
+
+    def note(self, fault: str) -> None:
+        self.faults.append((round(time.time(), 1), fault))
+
+    async def cluster(self, *words: str | int) -> str:
+        return await run(CLUSTER, self.folder / "cluster", *map(str, words))
+
+    async def operate(self, *words: str | Path) -> str:
+        ledger = " ".join(self.ledger[: self.shards_in_use])
+        return await run("env", f"LARKWIRE_LEDGER={ledger}", self.new.larkwire, "ledger", *words)
+
+    async def start(self) -> None:
+        folder, setup = self.folder, self.setup
+        request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost"
+        extensions = "-addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE"
+        files = ["-keyout", str(folder / "key.pem"), "-out", str(folder / "cert.pem")]
+        await run("openssl", *request.split(), *extensions.split(), *files)
+        if setup.shards:
+            self.ledger = (await self.cluster("up", "--shards", setup.shards, "--owner", os.getpid())).split()
+        if setup.gatherers:
+            account, hosts, database = split_url(self.ledger[0])
+            for index, host in enumerate(hosts):
+                flags = [f"--ledger={account}@{host}/{database}", f"--listen={self.host(index)}:{GATHERER}"]
+                command = [self.new.larkwire, "ledger", "gather", *flags]
+                self.gatherers.append(Process(folder, f"gatherer{index}", command, None))
+        for index in range(BACKENDS):
+            host = self.host(index)
+            command = [self.new.actors, "backend", f"{host}:{BACKEND}", str(folder / f"runs-{index}.jsonl")]
+            self.backends.append(Process(folder, f"backend{index}", command, (host, BACKEND)))
+        for index in range(EDGES):
+            host = self.host(index)
+            await self.configure(index)
+            program = (self.released if setup.released else self.new).larkwire
+            command = [program, "edge", f"--config={folder}/edge{index}.toml"]
+            self.edges.append(Process(folder, f"edge{index}", command, (host, EDGE)))
+            if setup.link is None:
+                await self.fronts[index].add(host, f"{host}:{EDGE}", LINK)
+            else:
+                ends = [f"--listen={host}:{LINK}", f"--to={host}:{EDGE}", f"--seed={self.seed + index}"]
+                command = [self.new.larkwire, "link", "--workers=1", *ends, *setup.link.split()]
+                self.links.append(Process(folder, f"link{index}", command, None))
+        for process in [*self.backends, *self.links, *self.edges, *self.gatherers]:
+            await process.start()
+
+    async def configure(self, index: int) -> None:
+        setup, host = self.setup, self.host(index)
+        backends = [f"{self.host(backend)}:{BACKEND}" for backend in range(BACKENDS)]
+        ledger = self.ledger[: self.shards_in_use]
+        if setup.relayed and index == 0:
+            backends = [await self.behind.add(host, backend) for backend in backends]
+            for shard, url in enumerate(ledger if setup.shards else []):
+                account, hosts, database = split_url(url)
+                ledger[shard] = f"{account}@{','.join([await self.behind.add(host, to) for to in hosts])}/{database}"
+        text = f"""
+            listen = "{host}:{EDGE}"
+            admin = "{host}:{ADMIN}"
+            cert = "cert.pem"
+            key = "key.pem"
+            workers = 2
+            key_retention = "{setup.retention}"
+            access_log = {json.dumps(index == 0)}
+            memory_budget = "{setup.memory_mib}MiB"
+            ledger = {json.dumps(ledger if len(ledger) > 1 else ledger[0])}
+            http3.connection_memory = "{setup.connection_mib}MiB"
+            http3.blocked_streams = {setup.blocked_streams}
+            http3.table_bytes = {setup.table_bytes}
+        """
+        for pool in ("http", "h2c"):
+            text += f"pool.{pool}.backends = {json.dumps([f'{pool}://{backend}' for backend in backends])}\n"
+        for pool in ("http", "h2c"):
+            text += f'[[route]]\npath = "/{pool}"\npool = "{pool}"\nrequire_key = false\n'
+            text += f'[[route]]\npath = "/{pool}/pay"\npool = "{pool}"\nrequire_key = true\n'
+        (self.folder / f"edge{index}.toml").write_text(text)
+
+    async def watch(self) -> None:
+        """Keeps the peaks of each edge's gauges and of its resident memory, and the last value of its counters."""
+        while True:
+            await asyncio.gather(asyncio.sleep(0.5), *map(self.sample, range(EDGES)))
+
+    async def sample(self, index: int) -> None:
+        edge = self.edges[index]
+        if not edge.child or edge.command[0] != self.new.larkwire:
+            return
+        pid, values = edge.child.pid, dict[str, float]()
+        with contextlib.suppress(OSError, IndexError):
+            values["resident"] = 1024 * int(Path(f"/proc/{pid}/status").read_text().split("RssAnon:")[1].split()[0])
+            async with asyncio.timeout(1):
+                reader, writer = await asyncio.open_connection(self.host(index), ADMIN)
+                with contextlib.closing(writer):
+                    writer.write(b"GET /metrics HTTP/1.0\r\n\r\n")
+                    text = (await reader.read()).decode()
+            for line in text.splitlines():
+                if line.startswith("larkwire_"):
+                    name = line.split("{")[0].split()[0].removeprefix("larkwire_")
+                    values[name] = values.get(name, 0) + float(line.split()[-1])
+            values["charged"] = sum(v for name, v in values.items() if "memory_" in name and "budget" not in name)
+        for name, value in values.items():
+            if name.endswith("_total"):
+                self.totals[pid, name] = value
+            else:
+                self.peaks[name] = max(value, self.peaks.get(name, 0))
+
+    def facts(self) -> Json:
+        totals: Counter[str] = Counter()
+        for (_, name), value in self.totals.items():
+            totals[name] += int(value)
+        logs = {process.name: process.log.read_text(errors="replace") for process in self.processes()}
+        return {
+            "faults": self.faults,
+            "peaks": self.peaks,
+            "totals": totals,
+            "crashed": {p.name: p.has_died() or "panicked" in logs[p.name] for p in self.processes()},
+            "leaked": {edge.name: "SECRET" in logs[edge.name] for edge in self.edges},
+        }
+
+    async def stop(self) -> None:
+        for process in self.processes():
+            if process.child and not process.has_died():
+                await process.stop()
+        if (self.folder / "cluster/cluster.json").exists():
+            await self.cluster("down")
+            await run("rm", "-rf", *self.folder.glob("cluster/node*/*/"))
+
+
+def split_url(url: str) -> tuple[str, list[str], str]:
+    account, rest = url.split("@")
+    hosts, database = rest.split("/")
+    return account, hosts.split(","), database
