@@ -7,7 +7,7 @@ use crate::clock::View;
 use crate::driver::{Driver, IfLate};
 use crate::finding::Finding;
 use crate::key::KeyId;
-use crate::shards::Layout;
+use crate::shards::{Halt, Layout};
 use crate::store::{KeyOp, Op, Outcome, Row};
 use crate::{Attempt, Claim, Decision, Error, Key, Origin, Payment, Reclaim, Status};
 
@@ -35,19 +35,6 @@ enum Role {
     Read,
     /// The key may still be here, on the shard that its slot is leaving.
     Left,
-}
-
-/// Why a search came to no end.
-pub(crate) enum Halt {
-    /// A shard has changed since the layout was made, so the search has to start again.
-    Outdated,
-    Failed(Error),
-}
-
-impl From<Error> for Halt {
-    fn from(error: Error) -> Self {
-        Self::Failed(error)
-    }
 }
 
 /// What came of one step towards a claim.

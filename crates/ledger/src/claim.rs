@@ -10,7 +10,8 @@ use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
 use crate::record::{self, ClaimRecord, Record, SettledRecord, Stored};
 use crate::seal::{Lock, RecordKey};
-use crate::store::{KeyOp, Op, Outcome, Row, Token};
+use crate::store::{KeyOp, Op, Outcome, Row};
+use crate::token::Token;
 use crate::{Caller, Error, Key, Payment, Response, clock};
 
 /// A durable claim on a key. Its holder may forward the request once.

@@ -13,7 +13,7 @@ use crate::claim::Hold;
 use crate::driver::{Driver, IfLate};
 use crate::shards::{Layout, SLOTS, Shards};
 use crate::store::{Op, Outcome};
-use crate::{Attempt, Claim, Error, Options, Payment, Response, Stamp, Status};
+use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Response, Stamp, Status};
 
 /// How often a steerable claim looks whether its shard is still worth waiting for.
 const STEERING_PERIOD: Duration = Duration::from_millis(50);
@@ -22,35 +22,6 @@ const STEERING_PERIOD: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub struct Ledger {
     shards: Arc<Shards>,
-}
-
-/// Where a key comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Origin {
-    /// Anywhere. It may have been used before, in any spelling.
-    Caller,
-    /// It was drawn at random for this payment, and no attempt can have run.
-    Drawn,
-    /// The same, and the caller can draw another. So the claim fails once its shard is slow and another is not.
-    Steerable,
-}
-
-/// Whether a claim in doubt may be taken over.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reclaim {
-    /// No: the backend would run the payment again.
-    Never,
-    /// Yes: the backend deduplicates by key.
-    InDoubt,
-}
-
-/// The answer to [`Ledger::claim`].
-#[derive(Debug)]
-pub enum Decision {
-    /// Forward the request.
-    Claimed(Claim),
-    /// Do not forward it. The status is never [`Status::Absent`].
-    Refused(Status),
 }
 
 impl Ledger {

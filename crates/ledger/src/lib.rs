@@ -35,6 +35,7 @@ mod attempt;
 mod claim;
 mod claimant;
 mod clock;
+mod decision;
 mod driver;
 mod error;
 mod finding;
@@ -48,6 +49,7 @@ mod record;
 mod seal;
 mod shards;
 mod store;
+mod token;
 
 pub use attempt::{Attempt, Response};
 pub use claim::Claim;
@@ -55,9 +57,11 @@ pub use clock::Stamp;
 pub use error::Error;
 pub use finding::Status;
 pub use key::{Key, KeyError};
-pub use ledger::{Decision, Ledger, Origin, Reclaim, default_path};
+pub use ledger::{Ledger, default_path};
 pub use options::Options;
 pub use payment::Payment;
 pub use seal::Caller;
 pub use shards::{Growth, SLOTS, Share};
 pub use store::{Gatherer, check_location, join_locations};
+
+pub use decision::{Decision, Origin, Reclaim};

@@ -10,7 +10,8 @@ use crate::key::{self, KeyId};
 use crate::record::{ClaimRecord, Record, SettledRecord, Stored};
 use crate::seal::Lock;
 use crate::shards::Stores;
-use crate::store::{KeyOp, Op, Outcome, Row, Table, Token};
+use crate::store::{KeyOp, Op, Outcome, Row, Table};
+use crate::token::Token;
 use crate::{Error, Key, Response, Stamp};
 
 /// An operator's connection. It never creates a ledger or expires keys. Calls on SQLite block the thread.

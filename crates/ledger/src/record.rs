@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::claimant::Claimant;
 use crate::seal::Lock;
-use crate::store::Token;
+use crate::token::Token;
 use crate::{Error, Key, Response};
 
 /// An unsettled key. These are few, so they can afford all that an operator wants to know.

@@ -17,7 +17,8 @@ use crate::clock::Clock;
 use crate::finding::is_running;
 use crate::key::KeyId;
 use crate::record::{ClaimRecord, Record};
-use crate::store::{Fence, IfMissing, KeyOp, Op, Outcome, Row, Table, Token};
+use crate::store::{Fence, IfMissing, KeyOp, Op, Outcome, Row, Table};
+use crate::token::Token;
 use crate::{Error, clock};
 
 /// The longest wait for payments that are running.

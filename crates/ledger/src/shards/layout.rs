@@ -7,6 +7,19 @@ use crate::clock::{self, Clock, View};
 use crate::driver::Driver;
 use crate::{Error, Stamp};
 
+/// Why a search came to no end.
+pub(crate) enum Halt {
+    /// A shard has changed since the layout was made, so the search has to start again.
+    Outdated,
+    Failed(Error),
+}
+
+impl From<Error> for Halt {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
 /// What a store said of itself when it was last asked.
 #[derive(Clone)]
 pub(super) struct Member {

@@ -20,12 +20,11 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub use self::growth::{Growth, Share};
-pub(crate) use self::layout::Layout;
 use self::layout::Member;
+pub(crate) use self::layout::{Halt, Layout};
 pub(crate) use self::map::Membership;
 pub use self::map::SLOTS;
 pub(crate) use self::stores::Stores;
-use crate::address::Halt;
 use crate::clock::View;
 use crate::driver::Driver;
 use crate::store::{IfMissing, Session, locations};

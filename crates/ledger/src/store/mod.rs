@@ -26,6 +26,7 @@ pub use self::postgres::Gatherer;
 use crate::clock::{self, Clock, View};
 use crate::key::KeyId;
 use crate::shards::Membership;
+use crate::token::Token;
 use crate::{Error, record};
 
 /// The version of the tables and of the records in them.
@@ -205,16 +206,6 @@ struct Header {
     confirmed: i64,
     /// The ledger's next identity, should the store turn out to have lost that batch.
     spare_identity: i64,
-}
-
-/// Names one holding of a claim. A write that shows another token does nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Token(#[serde(with = "postcard::fixint::be")] pub(crate) i64);
-
-impl Token {
-    pub(crate) fn random() -> Self {
-        Self(rand::random())
-    }
 }
 
 /// One step of a batch. Doing it twice is the same as doing it once.

@@ -14,11 +14,11 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params, Tran
 
 use super::{
     ClaimRow, EXPIRY_STEP, FORMAT, Fence, Header, IfMissing, KeyOp, Op, Outcome, Row, SESSION_LIFE, Table,
-    Token,
 };
 use crate::Error;
 use crate::clock::{self, Clock, SILENCE, View};
 use crate::key::KeyId;
+use crate::token::Token;
 
 /// "LARK", in the file's header.
 const APPLICATION_ID: i32 = 0x4c41_524b;

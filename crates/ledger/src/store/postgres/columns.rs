@@ -5,7 +5,8 @@ use uuid::Uuid;
 
 use crate::clock::{Clock, SILENCE, View};
 use crate::key::KeyId;
-use crate::store::{ClaimRow, EXPIRY_STEP, KeyOp, Op, Outcome, Row, SESSION_LIFE, Token};
+use crate::store::{ClaimRow, EXPIRY_STEP, KeyOp, Op, Outcome, Row, SESSION_LIFE};
+use crate::token::Token;
 
 /// Operations as the arrays that `larkwire.apply` takes.
 #[derive(Default)]

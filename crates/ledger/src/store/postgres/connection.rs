@@ -17,8 +17,8 @@ use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{AsyncMessage, Client, Row, Statement};
 use tokio_util::either::Either;
 
-use super::patiently;
 use super::target::{Server, Target};
+use super::timeout::with_timeout;
 use crate::store::{FORMAT, IfMissing, check_format};
 use crate::{Error, clock};
 
@@ -190,11 +190,12 @@ impl Connection {
                 None => self.check_replication(&rows).map(|()| rows),
             }
         };
-        patiently(&self.login.name, commit).await
+        with_timeout(&self.login.name, commit).await
     }
 
     pub(super) async fn prepare(&self, sql: &str) -> Result<Statement, Error> {
-        patiently(&self.login.name, async { self.login.client.prepare(sql).await.map_err(query_error) }).await
+        with_timeout(&self.login.name, async { self.login.client.prepare(sql).await.map_err(query_error) })
+            .await
     }
 
     pub(super) async fn query(
@@ -202,7 +203,7 @@ impl Connection {
         sql: &str,
         arguments: &[&(dyn ToSql + Sync)],
     ) -> Result<Vec<Row>, Error> {
-        patiently(&self.login.name, async {
+        with_timeout(&self.login.name, async {
             self.login.client.query(sql, arguments).await.map_err(query_error)
         })
         .await
@@ -220,7 +221,7 @@ impl Connection {
             writer.as_mut().write(row).await?;
             writer.finish().await.map(drop)
         };
-        patiently(&self.login.name, async { copy.await.map_err(query_error) }).await
+        with_timeout(&self.login.name, async { copy.await.map_err(query_error) }).await
     }
 }
 

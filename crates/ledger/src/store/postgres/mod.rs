@@ -6,14 +6,13 @@ mod gather;
 mod servers;
 mod standby;
 mod target;
+mod timeout;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::ready;
-use tokio::time::timeout;
 use tokio_postgres::Row;
 use tokio_postgres::types::ToSql;
 use uuid::Uuid;
@@ -26,9 +25,6 @@ use self::servers::Servers;
 use super::{Answer, Fence, Header, IfMissing, Op, Outcome, Pending, Table};
 use crate::Error;
 use crate::key::KeyId;
-
-/// How long a server may take to accept a connection or commit a batch before the others are tried.
-const PATIENCE: Duration = Duration::from_secs(5);
 
 pub(super) struct Postgres {
     servers: Servers,
@@ -166,14 +162,4 @@ async fn commit_alone(connection: &Connection, header: &Header, ops: &[Op]) -> R
         outcomes[index] = outcome(row).ok_or(Error::Damaged)?;
     }
     Ok((view(state).ok_or(Error::Damaged)?, outcomes))
-}
-
-/// Bounds the wait for `work`, and names the peer in its errors.
-async fn patiently<T>(peer: &str, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-    match timeout(PATIENCE, work).await {
-        Ok(Err(Error::Unavailable(reason))) => Err(Error::Unavailable(format!("{peer}: {reason}"))),
-        Ok(Err(Error::Unusable(reason))) => Err(Error::Unusable(format!("{peer}: {reason}"))),
-        Ok(result) => result,
-        Err(_) => Err(Error::Unavailable(format!("{peer}: no answer within {PATIENCE:?}"))),
-    }
 }

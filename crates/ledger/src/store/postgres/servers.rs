@@ -9,9 +9,9 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::connection::{Connection, Login};
-use super::patiently;
 use super::standby::see_a_commit_wait;
 use super::target::Target;
+use super::timeout::with_timeout;
 use crate::Error;
 use crate::store::IfMissing;
 
@@ -70,7 +70,7 @@ impl Servers {
             }
             login.into_connection(&facts, self.if_missing).await
         };
-        patiently(&self.target.servers[server].to_string(), connect).await
+        with_timeout(&self.target.servers[server].to_string(), connect).await
     }
 
     /// A primary whose commits wait for nobody must have nobody to fail over to.

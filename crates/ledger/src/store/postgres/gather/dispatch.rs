@@ -1,4 +1,4 @@
-//! Decides which of the waiting batches are committed together, when, and on which lane.
+//! Decides which of the waiting batches are committed together, when, and on which committer.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -9,37 +9,37 @@ use futures_util::stream::FuturesUnordered;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, interval, sleep_until};
 
-use super::lane::{Job, Lane};
+use super::committer::{Committer, Job};
 use crate::Error;
 use crate::store::{Op, batch_len};
 
 /// The least time between the starts of two transactions that overlap. Each costs the primary and every
 /// standby a sync and several wake-ups, so the sooner that commits come back, the more would go on those.
 const SPACING: Duration = Duration::from_micros(500);
-/// How often a lane with no work is tried. The server closes idle connections, and a dead one should be noticed.
+/// How often a committer with no work is tried. The server closes idle connections, and a dead one should be noticed.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
 
-/// Commits jobs until a lane is lost.
+/// Commits jobs until a committer is lost.
 pub(super) async fn dispatch(
-    lanes: Vec<Lane>,
+    committers: Vec<Committer>,
     mut inbox: mpsc::UnboundedReceiver<Job>,
 ) -> Result<Infallible, Error> {
-    let mut keep_alive = interval(KEEP_ALIVE / lanes.len() as u32);
-    // Work goes to the lane that came back last, whose process has warm caches.
-    let (mut idle, mut busy) = (VecDeque::from(lanes), FuturesUnordered::new());
+    let mut keep_alive = interval(KEEP_ALIVE / committers.len() as u32);
+    // Work goes to the committer that came back last, whose process has warm caches.
+    let (mut idle, mut busy) = (VecDeque::from(committers), FuturesUnordered::new());
     let (mut waiting, mut next_start) = (Vec::new(), Instant::now());
     loop {
         tokio::select! {
-            Some(lane) = busy.next() => idle.push_back(lane?),
+            Some(committer) = busy.next() => idle.push_back(committer?),
             1.. = inbox.recv_many(&mut waiting, usize::MAX) => {}
             () = sleep_until(next_start), if !waiting.is_empty() && !idle.is_empty() => {}
-            _ = keep_alive.tick() => busy.extend(idle.pop_front().map(|lane| lane.carry(Vec::new()))),
+            _ = keep_alive.tick() => busy.extend(idle.pop_front().map(|committer| committer.carry(Vec::new()))),
         }
         if !waiting.is_empty()
             && (busy.is_empty() || Instant::now() >= next_start)
-            && let Some(lane) = idle.pop_back()
+            && let Some(committer) = idle.pop_back()
         {
-            busy.push(lane.carry(take_transaction(&mut waiting)));
+            busy.push(committer.carry(take_transaction(&mut waiting)));
             next_start = Instant::now() + SPACING;
         }
     }

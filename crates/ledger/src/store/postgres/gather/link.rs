@@ -20,8 +20,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::Error;
-use crate::store::postgres::patiently;
 use crate::store::postgres::target::crypto_provider;
+use crate::store::postgres::timeout::with_timeout;
 
 /// Change it with the layout of any message. An edge and a gatherer that differ do without each other.
 const PROTOCOL: &[u8] = b"larkwire-gather/3";
@@ -49,7 +49,7 @@ impl Link {
             receive::<()>(&mut link.stream).await?;
             io::Result::Ok(link)
         };
-        patiently(&format!("the gatherer at {peer}"), connect.map_err(unavailable)).await
+        with_timeout(&format!("the gatherer at {peer}"), connect.map_err(unavailable)).await
     }
 
     pub(super) async fn accept(socket: TcpStream, acceptor: &TlsAcceptor) -> io::Result<Self> {

@@ -7,9 +7,10 @@
 //! and is answered only after the commit. So to an edge, the loss of a gatherer is the loss of a
 //! connection: it finds the primary, and sends the same work there under a later sequence number.
 
+mod batch;
+mod committer;
 mod directory;
 mod dispatch;
-mod lane;
 mod link;
 mod pipeline;
 
@@ -20,24 +21,25 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+pub(super) use self::batch::Batch;
+use self::committer::{Committer, Job};
 pub(super) use self::directory::Search;
-use self::lane::{Job, Lane};
 use self::link::{Credential, Link, receive, send};
 pub(super) use self::pipeline::Pipeline;
 use super::servers::Servers;
+use super::timeout::SERVER_TIMEOUT;
 use crate::Error;
-use crate::store::{Header, IfMissing, Op, is_postgres, locations};
+use crate::store::{IfMissing, is_postgres, locations};
 
 /// How many transactions are in flight at most. A commit mostly waits for the standby, and a batch
 /// should not have to sit that out before its own begins.
-const LANES: usize = 12;
+const COMMITTERS: usize = 12;
 /// The pause after a failure to reach a primary or to accept a connection.
 const RETRY: Duration = Duration::from_secs(1);
 /// The links of edges that are paused or gone are closed. A live edge is never idle.
@@ -52,13 +54,6 @@ pub struct Gatherer {
     servers: Servers,
     /// Why it is not gathering, which is logged when it changes.
     last_error: Option<Error>,
-}
-
-/// What an edge sends.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Batch {
-    pub(super) header: Header,
-    pub(super) ops: Vec<Op>,
 }
 
 impl Gatherer {
@@ -110,7 +105,7 @@ impl Gatherer {
     async fn serve_one_primary(&mut self) -> Result<Infallible, Error> {
         let first = self.servers.connect_to_primary().await?;
         let server = first.server;
-        let mut connections = try_join_all((1..LANES).map(|_| self.servers.connect(server))).await?;
+        let mut connections = try_join_all((1..COMMITTERS).map(|_| self.servers.connect(server))).await?;
         if connections.iter().any(|other| other.replicated != first.replicated) {
             return Err(Error::Unavailable("synchronous_standby_names has changed".into()));
         }
@@ -118,13 +113,13 @@ impl Gatherer {
         let acceptor = credential.acceptor()?;
         directory::announce(&first, self.address, &credential).await?;
         connections.push(first);
-        let lanes = try_join_all(connections.into_iter().map(Lane::new)).await?;
+        let committers = try_join_all(connections.into_iter().map(Committer::new)).await?;
         self.last_error = None;
         tracing::info!("gathering");
 
         // Each link queues one batch at a time, which bounds the queue.
         let (jobs, queue) = mpsc::unbounded_channel();
-        let mut dispatch = pin!(dispatch::dispatch(lanes, queue));
+        let mut dispatch = pin!(dispatch::dispatch(committers, queue));
         let mut links = JoinSet::new();
         loop {
             tokio::select! {
@@ -152,7 +147,7 @@ async fn serve_edge(
     acceptor: TlsAcceptor,
     jobs: mpsc::UnboundedSender<Job>,
 ) -> io::Result<()> {
-    let mut link = timeout(super::PATIENCE, Link::accept(socket, &acceptor)).await??;
+    let mut link = timeout(SERVER_TIMEOUT, Link::accept(socket, &acceptor)).await??;
     loop {
         let (reply, answer) = oneshot::channel();
         let batch = timeout(IDLE_LIMIT, receive(&mut link.stream)).await??;

@@ -6,10 +6,10 @@ use futures_util::FutureExt;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use super::Batch;
+use super::batch::Batch;
 use super::link::{Link, receive, send};
 use crate::Error;
-use crate::store::postgres::patiently;
+use crate::store::postgres::timeout::with_timeout;
 use crate::store::{Answer, Pending};
 
 type Request = (Batch, oneshot::Sender<Answer>);
@@ -38,7 +38,7 @@ impl Pipeline {
             Ok(_) => Err(Error::Damaged),
             Err(_) => Err(Error::Unavailable("the connection was lost".into())),
         });
-        async move { patiently(&name, answer).await }.boxed()
+        async move { with_timeout(&name, answer).await }.boxed()
     }
 }
 

@@ -4,7 +4,7 @@ use tokio::sync::oneshot;
 use tokio_postgres::Statement;
 use tokio_postgres::types::ToSql;
 
-use super::Batch;
+use super::batch::Batch;
 use crate::Error;
 use crate::store::postgres::columns::{Columns, lock_order, outcome, view};
 use crate::store::postgres::connection::{Connection, checked_call};
@@ -24,7 +24,7 @@ pub(super) struct Job {
     pub(super) reply: oneshot::Sender<Answer>,
 }
 
-pub(super) struct Lane {
+pub(super) struct Committer {
     connection: Connection,
     apply_each: Statement,
 }
@@ -37,14 +37,14 @@ struct Step<'a> {
     op: Option<(usize, &'a Op)>,
 }
 
-impl Lane {
+impl Committer {
     pub(super) async fn new(connection: Connection) -> Result<Self, Error> {
         let apply_each =
             connection.prepare(&checked_call(APPLY_EACH, "step,", connection.replicated)).await?;
         Ok(Self { connection, apply_each })
     }
 
-    /// Commits `jobs`, if there are any, and gives the lane back unless its connection is lost.
+    /// Commits `jobs`, if there are any, and gives the committer back unless its connection is lost.
     ///
     /// A failed commit leaves its jobs unanswered, which closes only their own links. It may be one edge's
     /// doing: a batch that was held up on the way fails once its sender has gone on without it.

@@ -1,0 +1,13 @@
+//! The fencing token of a claim.
+
+use serde::{Deserialize, Serialize};
+
+/// Names one holding of a claim. A write that shows another token does nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Token(#[serde(with = "postcard::fixint::be")] pub(crate) i64);
+
+impl Token {
+    pub(crate) fn random() -> Self {
+        Self(rand::random())
+    }
+}
