@@ -17,7 +17,7 @@ use crate::{Field, Limits, Sensitivity};
 
 /// The encoder's copy of the table, and what the decoder may still need of it.
 #[derive(Debug)]
-pub(super) struct Books {
+pub(super) struct EncoderState {
     pub(super) table: Table,
     pub(super) outstanding: Outstanding<Pins>,
     /// The capacity of the decoder's table. Ours may be less, since no entry leaves unless we say so.
@@ -48,7 +48,7 @@ pub(super) struct Fit {
 
 /// The policy's only handle on the table while it plans one block. Every change is checked here.
 pub(super) struct Draft<'a> {
-    pub(super) books: &'a mut Books,
+    pub(super) state: &'a mut EncoderState,
     pub(super) stats: &'a mut Stats,
     /// `hints.instruction_credit` falls as instructions are written.
     pub(super) message: Message<'a>,
@@ -58,7 +58,7 @@ pub(super) struct Draft<'a> {
     contents: Vec<Content>,
 }
 
-impl Books {
+impl EncoderState {
     pub(super) fn new(
         capacity: usize,
         max_capacity: usize,
@@ -77,7 +77,7 @@ impl Books {
         let risk =
             self.outstanding.risk(message.stream, self.table.insert_count(), &self.peer, message.hints);
         Draft {
-            books: self,
+            state: self,
             stats,
             message,
             risk,
@@ -113,7 +113,7 @@ impl Fit {
 impl<'a> Draft<'a> {
     #[inline]
     pub(super) fn table(&self) -> &Table {
-        &self.books.table
+        &self.state.table
     }
 
     #[inline]
@@ -131,7 +131,7 @@ impl<'a> Draft<'a> {
         mut found: impl FnMut(Fit),
     ) {
         let field = self.field(position);
-        let (table, contents) = (&self.books.table, &mut self.contents);
+        let (table, contents) = (&self.state.table, &mut self.contents);
         for stored in table.column(column, 1) {
             let Entry::Value(pattern) = &stored.entry else { continue };
             let start = contents.len();
@@ -177,7 +177,7 @@ impl<'a> Draft<'a> {
 
     /// A bit for the cell of each entry that a block in flight uses.
     pub(super) fn pinned_cells(&self) -> u128 {
-        self.books.outstanding.pins().fold(0, |cells, pins| cells | pins.cells)
+        self.state.outstanding.pins().fold(0, |cells, pins| cells | pins.cells)
     }
 
     /// Whether an entry may leave the table, given [`pinned_cells`](Self::pinned_cells).
@@ -187,17 +187,17 @@ impl<'a> Draft<'a> {
 
     /// Puts `entry` in `slot`, in place of whatever is there.
     pub(super) fn insert(&mut self, slot: Slot, entry: Entry) -> Result<&Stored, Refusal> {
-        let table = &self.books.table;
+        let table = &self.state.table;
         let wraps =
             |pins: &Pins| pins.required.0 > 0 && table.insert_count().0 + 1 >= pins.required.0 + COUNT_REACH;
-        if self.is_held(slot) || self.books.outstanding.pins().any(wraps) {
+        if self.is_held(slot) || self.state.outstanding.pins().any(wraps) {
             return Err(Refusal::Pinned);
         } else if !table.fits(slot, &entry) {
             return Err(Refusal::TooLarge);
         }
         let start = self.instructions.len();
-        if !self.books.opened {
-            instruction::write_opening(self.books.max_capacity, self.instructions);
+        if !self.state.opened {
+            instruction::write_opening(self.state.max_capacity, self.instructions);
         }
         let name = match table.get(slot.column.name()) {
             Some(Stored { entry: Entry::Name(name), .. }) => &name[..],
@@ -209,9 +209,9 @@ impl<'a> Draft<'a> {
             return Err(Refusal::TooLarge);
         }
         self.message.hints.spend(self.instructions, start)?;
-        self.books.opened = true;
+        self.state.opened = true;
         self.stats.inserts += 1;
-        self.books.table.insert(slot, entry).map_err(|_| Refusal::TooLarge)
+        self.state.table.insert(slot, entry).map_err(|_| Refusal::TooLarge)
     }
 
     pub(super) fn remove(&mut self, slot: Slot) -> Result<Stored, Refusal> {
@@ -222,12 +222,12 @@ impl<'a> Draft<'a> {
         let start = self.instructions.len();
         instruction::write_removal(slot, self.instructions);
         self.message.hints.spend(self.instructions, start)?;
-        self.books.table.remove(slot).ok_or(Refusal::NoSuchEntry)
+        self.state.table.remove(slot).ok_or(Refusal::NoSuchEntry)
     }
 
     /// The inserts that this block is allowed to depend on.
     pub(super) fn reach(&self) -> InsertCount {
-        self.books.outstanding.reach(self.message.stream, self.table().insert_count(), &self.books.peer)
+        self.state.outstanding.reach(self.message.stream, self.table().insert_count(), &self.state.peer)
     }
 
     fn is_held(&self, slot: Slot) -> bool {

@@ -13,8 +13,8 @@
 
 mod alphabet;
 mod bits;
-mod books;
 mod decode;
+mod encoder_state;
 mod header;
 mod id;
 mod instruction;
@@ -42,7 +42,7 @@ pub(crate) const MIN_TABLE_BYTES: usize = 256;
 /// The encoder's side of a connection that uses compact blocks.
 #[derive(Debug)]
 pub(crate) struct Encoder {
-    books: books::Books,
+    state: encoder_state::EncoderState,
     policy: policy::Policy,
 }
 
@@ -53,13 +53,13 @@ impl Encoder {
         peer: Limits,
         outstanding: Outstanding<P>,
     ) -> Self {
-        let books = books::Books::new(capacity, max_capacity, peer, outstanding.restart());
-        Self { books, policy: Default::default() }
+        let state = encoder_state::EncoderState::new(capacity, max_capacity, peer, outstanding.restart());
+        Self { state, policy: Default::default() }
     }
 
     /// Uses all of the capacity that the decoder was told of.
     pub(crate) fn grow(&mut self) {
-        self.books.table.grow_to(self.books.max_capacity);
+        self.state.table.grow_to(self.state.max_capacity);
     }
 
     pub(crate) fn encode(
@@ -69,16 +69,16 @@ impl Encoder {
         block: &mut Vec<u8>,
         instructions: &mut Vec<u8>,
     ) {
-        let mut draft = self.books.draft(message, stats, instructions);
+        let mut draft = self.state.draft(message, stats, instructions);
         let mut plan = self.policy.plan(&mut draft);
         write::block(draft, &mut plan, block);
     }
 
     pub(crate) fn apply(&mut self, instruction: DecoderInstruction) -> Result<(), Fault> {
-        self.books.outstanding.apply(instruction, self.books.table.insert_count())
+        self.state.outstanding.apply(instruction, self.state.table.insert_count())
     }
 
     pub(crate) fn open_sections(&self) -> usize {
-        self.books.outstanding.len()
+        self.state.outstanding.len()
     }
 }

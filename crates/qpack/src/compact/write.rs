@@ -1,7 +1,7 @@
 //! Carries out the policy's plan for one compact block, trusting none of it.
 
 use super::bits::{BitWriter, Sink};
-use super::books::{Draft, Fit, Pins};
+use super::encoder_state::{Draft, Fit, Pins};
 use super::header::{Form, Header, MARK, TEMPLATES};
 use super::id::{Echoes, FIRST_COUNTER_SCALE, IdForm, NEXT_COUNTER_SCALE, Origin};
 use super::layout::{self, LITERAL, Line};
@@ -77,7 +77,7 @@ pub(super) fn block(draft: Draft<'_>, plan: &mut Plan, out: &mut Vec<u8>) {
         draft.stats.count_risk(draft.message.hints, waits_for < pins.required.0 - known.0);
     }
     if pins.cells != 0 {
-        draft.books.outstanding.open(draft.message.stream, pins.required, pins);
+        draft.state.outstanding.open(draft.message.stream, pins.required, pins);
     }
 }
 

@@ -1,6 +1,6 @@
 //! Carries out a policy's plan for one block, trusting none of it.
 
-use super::books::Draft;
+use super::state::Draft;
 use crate::field::same;
 use crate::index::{Absolute, InsertCount};
 use crate::static_table::StaticIndex;
@@ -34,7 +34,7 @@ pub(super) fn write(draft: Draft<'_>, fields: &[Field], plan: &[Option<Source>],
     }
 
     let base = best_base(&uses, required);
-    Prefix { required, base }.write(draft.books.peer.max_entries(), out);
+    Prefix { required, base }.write(draft.state.peer.max_entries(), out);
     for (field, &used) in fields.iter().zip(&uses) {
         let (value, never_index) = (&field.value[..], field.sensitivity == Sensitivity::NeverIndex);
         let line = match used {
@@ -45,14 +45,14 @@ pub(super) fn write(draft: Draft<'_>, fields: &[Field], plan: &[Option<Source>],
         line.write(base, out);
     }
 
-    let known = draft.books.outstanding.known_received();
+    let known = draft.state.outstanding.known_received();
     if required > known {
         let referenced = || uses.iter().filter_map(|used| used.dynamic_index());
         let unused = (known.0..required.0).any(|index| referenced().all(|used| used.0 != index));
         draft.stats.count_risk(draft.hints, unused);
     }
     if required > InsertCount::ZERO {
-        draft.books.outstanding.open(draft.stream, required, oldest);
+        draft.state.outstanding.open(draft.stream, required, oldest);
     }
 }
 

@@ -1,13 +1,13 @@
 //! The encoder: a policy decides, then the bookkeeping checks the decision and carries it out.
 
 mod block;
-mod books;
 mod growth;
 pub mod policy;
+mod state;
 
-use books::Books;
 use growth::Growth;
 use policy::{Policy, Source};
+use state::EncoderState;
 
 use crate::planning::{Hints, Message, Stats};
 use crate::wire::instruction::DecoderInstruction;
@@ -31,7 +31,7 @@ pub struct Encoder {
 
 #[derive(Debug)]
 enum Mode {
-    Standard { books: Box<Books>, policy: Box<dyn Policy>, plan: Vec<Option<Source>> },
+    Standard { state: Box<EncoderState>, policy: Box<dyn Policy>, plan: Vec<Option<Source>> },
     Compact(Box<compact::Encoder>),
 }
 
@@ -48,7 +48,7 @@ impl Encoder {
             max_table_bytes: Some(max_table_bytes),
             flood_table_bytes: 0,
             growth: Growth::default(),
-            mode: Mode::Standard { books: Box::default(), policy: Box::new(policy), plan: Vec::new() },
+            mode: Mode::Standard { state: Box::default(), policy: Box::new(policy), plan: Vec::new() },
             minter: None,
             decoder_stream: Reassembler::default(),
             stats: Stats::default(),
@@ -67,9 +67,9 @@ impl Encoder {
     pub fn offline(limits: Limits) -> Self {
         let mut encoder = Self::new(limits.table_bytes);
         encoder.set_peer_limits(limits);
-        if let Mode::Standard { books, .. } = &mut encoder.mode {
-            books.table.set_capacity(limits.table_bytes);
-            books.announced = true;
+        if let Mode::Standard { state, .. } = &mut encoder.mode {
+            state.table.set_capacity(limits.table_bytes);
+            state.announced = true;
         }
         encoder
     }
@@ -77,7 +77,7 @@ impl Encoder {
     /// Takes the limits from the peer's SETTINGS, with `compact` set only if both ends want it.
     /// SETTINGS come once, so later calls change nothing.
     pub fn set_peer_limits(&mut self, limits: Limits) {
-        let (Some(max_table_bytes), Mode::Standard { books, .. }) =
+        let (Some(max_table_bytes), Mode::Standard { state, .. }) =
             (self.max_table_bytes.take(), &mut self.mode)
         else {
             return;
@@ -85,11 +85,11 @@ impl Encoder {
         let capacity = limits.table_bytes.min(max_table_bytes);
         self.flood_table_bytes = self.flood_table_bytes.min(limits.table_bytes).max(capacity);
         if limits.compact && capacity >= compact::MIN_TABLE_BYTES {
-            let outstanding = std::mem::take(&mut books.outstanding);
+            let outstanding = std::mem::take(&mut state.outstanding);
             let encoder = compact::Encoder::new(capacity, self.flood_table_bytes, limits, outstanding);
             self.mode = Mode::Compact(Box::new(encoder));
         } else {
-            (books.peer, books.max_capacity) = (limits, capacity);
+            (state.peer, state.max_capacity) = (limits, capacity);
         }
     }
 
@@ -112,8 +112,8 @@ impl Encoder {
         let grow = self.growth.is_due(self.open_sections(), self.stats.refused_inserts);
         let stats = &mut self.stats;
         match &mut self.mode {
-            Mode::Standard { books, policy, plan } => {
-                let mut draft = books::Draft { books, stats, instructions, stream, hints };
+            Mode::Standard { state, policy, plan } => {
+                let mut draft = state::Draft { state, stats, instructions, stream, hints };
                 if grow {
                     draft.grow_to(self.flood_table_bytes);
                 }
@@ -142,8 +142,8 @@ impl Encoder {
         let applied = self.decoder_stream.feed(bytes, |input| {
             let instruction = DecoderInstruction::read(input)?;
             match &mut self.mode {
-                Mode::Standard { books, .. } => {
-                    books.outstanding.apply(instruction, books.table.insert_count())
+                Mode::Standard { state, .. } => {
+                    state.outstanding.apply(instruction, state.table.insert_count())
                 }
                 Mode::Compact(encoder) => encoder.apply(instruction),
             }
@@ -154,7 +154,7 @@ impl Encoder {
     /// How many blocks are unacknowledged: at most [`MAX_OPEN_SECTIONS`](crate::MAX_OPEN_SECTIONS).
     pub fn open_sections(&self) -> usize {
         match &self.mode {
-            Mode::Standard { books, .. } => books.outstanding.len(),
+            Mode::Standard { state, .. } => state.outstanding.len(),
             Mode::Compact(encoder) => encoder.open_sections(),
         }
     }

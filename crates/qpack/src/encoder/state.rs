@@ -14,7 +14,7 @@ use crate::{Field, Limits, StreamId};
 
 /// The encoder's copy of the table, and what the decoder may still need of it.
 #[derive(Debug)]
-pub(super) struct Books {
+pub(super) struct EncoderState {
     pub(super) table: Table,
     /// A block pins its oldest entry, and so every later one: eviction goes in order.
     pub(super) outstanding: Outstanding<Absolute>,
@@ -24,7 +24,7 @@ pub(super) struct Books {
     pub(super) announced: bool,
 }
 
-impl Default for Books {
+impl Default for EncoderState {
     /// Until its SETTINGS arrive, a peer has no table (RFC 9204 section 3.2.3).
     fn default() -> Self {
         let peer = Limits { table_bytes: 0, blocked_streams: 0, ..Limits::default() };
@@ -41,7 +41,7 @@ impl Default for Books {
 /// A policy's only handle on the table while it plans one block. Every change is checked here.
 #[derive(Debug)]
 pub struct Draft<'a> {
-    pub(super) books: &'a mut Books,
+    pub(super) state: &'a mut EncoderState,
     pub(super) stats: &'a mut Stats,
     pub(super) instructions: &'a mut Vec<u8>,
     pub(super) stream: StreamId,
@@ -66,21 +66,21 @@ impl Draft<'_> {
     /// Inserts a copy of an entry.
     pub fn duplicate(&mut self, index: Absolute) -> Result<Absolute, Refusal> {
         let entry = self.entry(index).ok_or(Refusal::NoSuchEntry)?.clone();
-        let source = self.books.table.insert_count().locate(index).map_err(|_| Refusal::NoSuchEntry)?;
+        let source = self.state.table.insert_count().locate(index).map_err(|_| Refusal::NoSuchEntry)?;
         self.admit(entry.size(), EncoderInstruction::Duplicate(source))?;
         self.stats.duplicates += 1;
-        self.books.table.insert(entry).map_err(|_| Refusal::TooLarge)
+        self.state.table.insert(entry).map_err(|_| Refusal::TooLarge)
     }
 
     /// Changes the table's capacity.
     pub fn set_capacity(&mut self, capacity: usize) -> Result<(), Refusal> {
-        if capacity > self.books.max_capacity || self.books.max_capacity == 0 {
+        if capacity > self.state.max_capacity || self.state.max_capacity == 0 {
             return Err(Refusal::TooLarge);
         }
         self.check_eviction(capacity)?;
         self.send(EncoderInstruction::SetCapacity(capacity as u64))?;
-        self.books.table.set_capacity(capacity);
-        self.books.announced = true;
+        self.state.table.set_capacity(capacity);
+        self.state.announced = true;
         Ok(())
     }
 
@@ -96,71 +96,71 @@ impl Draft<'_> {
 
     /// The entry at `index`, unless it is evicted.
     pub fn entry(&self, index: Absolute) -> Option<&Entry> {
-        self.books.table.get(index)
+        self.state.table.get(index)
     }
 
     /// The entries, oldest first.
     pub fn entries(&self) -> impl DoubleEndedIterator<Item = (Absolute, &Entry)> {
-        self.books.table.iter()
+        self.state.table.iter()
     }
 
     /// The capacity that the next insert will find.
     pub fn capacity(&self) -> usize {
-        if self.books.announced { self.books.table.capacity() } else { self.books.max_capacity }
+        if self.state.announced { self.state.table.capacity() } else { self.state.max_capacity }
     }
 
     /// The part of the capacity that no entry takes.
     pub fn free_bytes(&self) -> usize {
-        self.capacity() - self.books.table.size()
+        self.capacity() - self.state.table.size()
     }
 
     /// The oldest entry that the decoder has not acknowledged. It may not exist yet.
     pub fn first_unacknowledged(&self) -> Absolute {
-        Absolute(self.books.outstanding.known_received().0)
+        Absolute(self.state.outstanding.known_received().0)
     }
 
     /// The oldest entry that may not be evicted (RFC 9204 section 2.1.1). It may not exist yet.
     pub fn first_pinned(&self) -> Absolute {
-        self.books.outstanding.pins().copied().fold(self.first_unacknowledged(), Absolute::min)
+        self.state.outstanding.pins().copied().fold(self.first_unacknowledged(), Absolute::min)
     }
 
     /// How many blocks are unacknowledged.
     pub fn open_sections(&self) -> usize {
-        self.books.outstanding.len()
+        self.state.outstanding.len()
     }
 
     /// How many more streams, this one included, may refer to unacknowledged entries.
     pub fn blocking_room(&self) -> usize {
-        self.books.outstanding.blocking_room(self.stream, self.books.peer.blocked_streams)
+        self.state.outstanding.blocking_room(self.stream, self.state.peer.blocked_streams)
     }
 
     /// Raises the capacity to `capacity`, which must be within the peer's limit.
     pub(super) fn grow_to(&mut self, capacity: usize) {
-        let before = self.books.max_capacity;
+        let before = self.state.max_capacity;
         if capacity > before {
-            self.books.max_capacity = capacity;
+            self.state.max_capacity = capacity;
             if self.set_capacity(capacity).is_err() {
-                self.books.max_capacity = before;
+                self.state.max_capacity = before;
             }
         }
     }
 
     pub(super) fn risk(&self) -> Risk {
-        self.books.outstanding.risk(
+        self.state.outstanding.risk(
             self.stream,
-            self.books.table.insert_count(),
-            &self.books.peer,
+            self.state.table.insert_count(),
+            &self.state.peer,
             self.hints,
         )
     }
 
     /// The inserts that this block is allowed to depend on.
     pub(super) fn reach(&self) -> InsertCount {
-        self.books.outstanding.reach(self.stream, self.books.table.insert_count(), &self.books.peer)
+        self.state.outstanding.reach(self.stream, self.state.table.insert_count(), &self.state.peer)
     }
 
     fn insert_new(&mut self, name: &[u8], value: &[u8]) -> Result<Absolute, Refusal> {
-        let table = &self.books.table;
+        let table = &self.state.table;
         let fixed = StaticIndex::with_name(name).first().copied();
         let dynamic =
             table.iter().rev().find(|(_, entry)| entry.name == name).and_then(|(index, entry)| {
@@ -176,19 +176,19 @@ impl Draft<'_> {
         let entry = Entry { name: kept_name, value: Bytes::copy_from_slice(value) };
         self.admit(entry.size(), EncoderInstruction::Insert { name: reference, value })?;
         self.stats.inserts += 1;
-        self.books.table.insert(entry).map_err(|_| Refusal::TooLarge)
+        self.state.table.insert(entry).map_err(|_| Refusal::TooLarge)
     }
 
     /// Sends `instruction`, if an entry of `size` bytes can safely be added.
     fn admit(&mut self, size: usize, instruction: EncoderInstruction<&[u8]>) -> Result<(), Refusal> {
         let rest = self.capacity().checked_sub(size).ok_or(Refusal::TooLarge)?;
-        let announced = if self.books.announced { Ok(()) } else { self.set_capacity(self.capacity()) };
+        let announced = if self.state.announced { Ok(()) } else { self.set_capacity(self.capacity()) };
         let sent = announced.and_then(|()| self.check_eviction(rest)).and_then(|()| self.send(instruction));
         sent.inspect_err(|_| self.count_refusal())
     }
 
     fn check_eviction(&self, down_to: usize) -> Result<(), Refusal> {
-        match self.books.table.last_to_evict(down_to) {
+        match self.state.table.last_to_evict(down_to) {
             Some(last) if last >= self.first_pinned() => Err(Refusal::Pinned),
             _ => Ok(()),
         }

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
+use super::common::{Common, INSERT_BITS};
 use super::generalise::{Outline, generalise};
-use super::{Common, INSERT_BITS};
 use crate::compact::bits::Count;
-use crate::compact::books::{Draft, Fit};
+use crate::compact::encoder_state::{Draft, Fit};
 use crate::compact::literal;
 use crate::compact::pattern::Pattern;
 use crate::compact::table::{Column, Entry, VARIANTS};

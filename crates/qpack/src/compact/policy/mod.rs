@@ -1,28 +1,27 @@
 //! Decides what goes into the compact table, and what each block uses of it.
 //!
-//! Sizes here are in bits. No decision can break agreement: the [books](super::books) check each
+//! Sizes here are in bits. No decision can break agreement: the [encoder state](super::encoder_state) checks each
 //! change, and the [writer](super::write) each choice.
 
+mod common;
 mod generalise;
 mod learner;
 mod residents;
 mod shapes;
 mod words;
 
+use self::common::{Common, INSERT_BITS, literal_bits};
 use self::learner::Learner;
-use self::residents::Residents;
 use self::shapes::Shapes;
 use self::words::Words;
-use super::alphabet::Alphabet;
-use super::books::{Draft, Fit};
+use super::encoder_state::{Draft, Fit};
 use super::pattern::Pattern;
 use super::table::{Column, Entry, Stored, VARIANTS};
 use super::write::{Choice, Plan};
 use crate::Sensitivity;
 use crate::index::Absolute;
-use crate::planning::forecast::{History, Moment, Usage};
+use crate::planning::forecast::Usage;
 use crate::planning::names::{Name, Names};
-use crate::planning::risk::Offer;
 
 #[derive(Debug, Default)]
 pub(super) struct Policy {
@@ -30,16 +29,6 @@ pub(super) struct Policy {
     common: Common,
     words: Words,
     shapes: Shapes,
-}
-
-/// What every part of the policy works with.
-#[derive(Debug, Default)]
-struct Common {
-    moment: Moment,
-    history: History,
-    residents: Residents,
-    /// The unacknowledged entries that the current block could use.
-    offers: Vec<Offer>,
 }
 
 /// Where one name lives in the table, and what is being learned about its values.
@@ -59,8 +48,6 @@ struct Fits {
     pending: Option<Fit>,
 }
 
-/// About what an insert costs beside its contents.
-const INSERT_BITS: usize = 24;
 /// About what it costs a block to name a variant that its template does not.
 const VARIANT_BITS: usize = 5;
 
@@ -134,12 +121,6 @@ impl Policy {
             bolder.push(fit);
         }
         Choice { column, fit: fits.acknowledged }
-    }
-}
-
-impl Common {
-    fn offer(&mut self, index: Absolute, saving_bits: usize) {
-        self.offers.push(Offer { index, saving: saving_bits.div_ceil(8) });
     }
 }
 
@@ -253,9 +234,4 @@ impl Fits {
         self.pending
             .take_if(|pending| self.acknowledged.as_ref().is_some_and(|fit| fit.bits() <= pending.bits()));
     }
-}
-
-/// An estimate that spares cutting the text into pieces.
-fn literal_bits(text: &[u8]) -> usize {
-    Alphabet::Text.bits(text).min(6 * text.len()) + 8
 }

@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut, Range};
 
-use crate::compact::books::Draft;
+use crate::compact::encoder_state::Draft;
 use crate::compact::table::{Column, Entry, Slot, Stored};
 use crate::index::{Absolute, InsertCount};
 use crate::planning::forecast::{Habits, Moment, Usage};

@@ -4,9 +4,9 @@ use std::hash::{Hash, Hasher};
 
 use rustc_hash::{FxHashMap, FxHasher};
 
-use super::{Common, INSERT_BITS};
+use super::common::{Common, INSERT_BITS};
 use crate::compact::bits::Count;
-use crate::compact::books::Draft;
+use crate::compact::encoder_state::Draft;
 use crate::compact::header::TEMPLATES;
 use crate::compact::layout::{self, LITERAL, Line, MAX_TEMPLATE_LINES};
 use crate::compact::table::{Column, Entry, Forecast, Stored, Template};

@@ -1,8 +1,8 @@
 //! Inserts that make the contents of a hole cheap: words, such as the trace ID of a burst, and
 //! minting keys.
 
-use super::{Common, INSERT_BITS};
-use crate::compact::books::{Draft, Fit};
+use super::common::{Common, INSERT_BITS};
+use crate::compact::encoder_state::{Draft, Fit};
 use crate::compact::id::{Echoes, FIRST_COUNTER_SCALE};
 use crate::compact::pattern::{Content, Hole, MIN_WORD_BYTES, Pattern};
 use crate::compact::table::{Column, Entry, Stored, VARIANTS};

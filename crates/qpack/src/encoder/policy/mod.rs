@@ -8,7 +8,7 @@ mod ring;
 mod thrifty;
 mod upkeep;
 
-pub use super::books::Draft;
+pub use super::state::Draft;
 use crate::Field;
 pub use crate::index::Absolute;
 pub use crate::planning::Refusal;
