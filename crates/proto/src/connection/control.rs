@@ -2,8 +2,9 @@
 
 use std::time::Instant;
 
+use super::ids::stream_id;
 use super::peer_streams::critical;
-use super::{Connection, request, stream_id};
+use super::{Connection, request};
 use crate::error::{Code, ConnectionError};
 use crate::frame::{self, FrameReader, Incoming};
 use crate::priority::Priority;

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use super::Connection;
 use super::request::{Phase, Request};
-use super::{Connection, earliest};
 use crate::config::Timeouts;
 use crate::error::{Cause, ConnectionError, Failure};
 use crate::quic::StreamId;
@@ -328,4 +328,8 @@ impl Connection {
     fn silence_deadline(&self) -> Option<Instant> {
         self.silence_began()?.max(self.liveness.silence_checked_to).checked_add(self.silence_limit())
     }
+}
+
+pub(super) fn earliest(times: impl IntoIterator<Item = Option<Instant>>) -> Option<Instant> {
+    times.into_iter().flatten().min()
 }

@@ -3,6 +3,8 @@
 //! The sibling files add one duty each to [`Connection`].
 
 mod control;
+mod event;
+mod ids;
 mod liveness;
 mod memory;
 mod our_streams;
@@ -23,7 +25,8 @@ use std::time::Instant;
 use rustc_hash::FxHashMap;
 
 use self::control::Control;
-use self::liveness::Liveness;
+pub use self::event::Event;
+use self::liveness::{Liveness, earliest};
 use self::our_streams::OurStreams;
 use self::peer_streams::PeerStreams;
 pub use self::receive::Recv;
@@ -31,11 +34,11 @@ use self::request::Request;
 pub use self::send::{HeaderBytes, Sent};
 use self::shutdown::Shutdown;
 use crate::config::Config;
-use crate::error::{ConnectionError, Failure};
+use crate::error::ConnectionError;
 use crate::priority::{Burst, Priority};
-use crate::quic::{self, Dir, EcnCodepoint, FourTuple, Quic, StreamEvent, StreamId, Transmit, VarInt};
+use crate::qpack;
+use crate::quic::{self, Dir, EcnCodepoint, FourTuple, Quic, StreamEvent, StreamId, Transmit};
 use crate::settings::Settings;
-use crate::{Field, qpack};
 
 /// One end of an HTTP/3 connection.
 ///
@@ -77,58 +80,6 @@ pub struct Connection {
     unacknowledged_since: Option<Instant>,
     blocked_streams_peak: usize,
     decoder_bytes_peak: usize,
-}
-
-/// Something that the application should act on.
-#[derive(Debug)]
-pub enum Event {
-    /// The handshake is done and the peer's SETTINGS have been read.
-    Connected,
-    /// A request that met [`SendError::Blocked`](crate::SendError::Blocked) may be tried again.
-    Ready,
-    /// A request, or the final response to one. It is well formed.
-    Head {
-        /// The request's stream.
-        id: StreamId,
-        /// The exact list that the peer encoded, pseudo-headers first.
-        fields: Vec<Field>,
-        /// Whether the message is known to end here, so that [`Connection::recv`] is not needed.
-        end: bool,
-        /// Whether the block had to wait for table inserts.
-        blocked: bool,
-        /// Whether someone is taken to be waiting for this request: by its priority, or with none, because
-        /// it is a POST or no part of a burst.
-        interactive: bool,
-    },
-    /// A bulk request has been rejected unread, as [`Connection::refuse_bulk_until`] allows.
-    Refused,
-    /// A 1xx response.
-    Interim {
-        /// The request's stream.
-        id: StreamId,
-        /// The response's fields.
-        fields: Vec<Field>,
-    },
-    /// [`Connection::recv`] may have something after [`Recv::Pending`].
-    Readable(StreamId),
-    /// [`Connection::can_send`] has turned true.
-    Writable(StreamId),
-    /// The server wants no more of the request's body. Its response may still come.
-    SendStopped(StreamId),
-    /// The request is over. This comes at most once, and never after the application's own cancellation.
-    Failed {
-        /// The request's stream.
-        id: StreamId,
-        /// Why, and whether it may have run.
-        failure: Failure,
-    },
-    /// The server takes no new requests. Open ones go on.
-    GoingAway,
-    /// The connection is over, and each open request has had its [`Event::Failed`].
-    ///
-    /// The exceptions are a response whose head was delivered and an upload that has been answered:
-    /// [`Connection::recv`] still gives what had arrived, and then its end or the failure.
-    Closed(ConnectionError),
 }
 
 /// What a connection has done so far.
@@ -357,16 +308,4 @@ impl fmt::Debug for Connection {
             .field("closed", &self.closed)
             .finish_non_exhaustive()
     }
-}
-
-fn earliest(times: impl IntoIterator<Item = Option<Instant>>) -> Option<Instant> {
-    times.into_iter().flatten().min()
-}
-
-fn qpack_id(id: StreamId) -> qpack::StreamId {
-    qpack::StreamId(id.into())
-}
-
-fn stream_id(id: u64) -> StreamId {
-    VarInt::from_u64(id).expect("the ID came from a varint").into()
 }

@@ -2,7 +2,8 @@
 
 use std::time::Instant;
 
-use super::{Connection, stream_id};
+use super::Connection;
+use super::ids::stream_id;
 use crate::error::{Code, ConnectionError};
 use crate::frame::{
     CONTROL_STREAM, DECODER_STREAM, ENCODER_STREAM, Halt, Incoming, PUSH_STREAM, Source, VarintReader,

@@ -7,10 +7,11 @@ use std::time::Instant;
 
 use bytes::Bytes;
 
+use super::ids::qpack_id;
 use super::request::{Inbound, Phase, Request};
 use super::send::{HeaderBytes, raw_size};
 use super::urgency::Urgency;
-use super::{Connection, Event, qpack_id};
+use super::{Connection, Event};
 use crate::error::{Cause, Code, ConnectionError, Failure};
 use crate::frame::{self, Frame, Halt, Incoming};
 use crate::message::{self, Head, Malformed};

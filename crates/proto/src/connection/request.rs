@@ -5,8 +5,9 @@ use std::time::Instant;
 
 use bytes::Bytes;
 
+use super::ids::qpack_id;
 use super::outbox::Outbox;
-use super::{Connection, Event, qpack_id};
+use super::{Connection, Event};
 use crate::config::Timeouts;
 use crate::error::{Cause, Code, Failure};
 use crate::frame::FrameReader;

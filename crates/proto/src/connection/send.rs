@@ -5,9 +5,10 @@ use std::time::Instant;
 
 use bytes::Bytes;
 
+use super::ids::qpack_id;
 use super::request::{Phase, Request};
 use super::urgency::Urgency;
-use super::{Connection, Event, qpack_id};
+use super::{Connection, Event};
 use crate::config::Timeouts;
 use crate::error::SendError;
 use crate::message::{self, Head};
@@ -179,11 +180,6 @@ impl Connection {
     /// This is true of a stream that has ended, so that the next send reports that.
     pub fn can_send(&self, id: StreamId) -> bool {
         self.requests.get(&id).is_none_or(|request| request.outbound.outbox.is_empty())
-    }
-
-    /// Whether a request has yet to be answered, and has not been cancelled. Server only.
-    pub fn awaits_response(&self, id: StreamId) -> bool {
-        self.requests.get(&id).is_some_and(|request| request.outbound.phase == Phase::Head)
     }
 
     /// Hands new room to the streams that were waiting for it, in the order in which QUIC woke them.
