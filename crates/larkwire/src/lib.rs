@@ -14,6 +14,7 @@ mod driver;
 mod error;
 mod message;
 mod probe;
+mod shedding;
 
 pub use larkwire_proto as proto;
 pub use larkwire_proto::{Field, HeaderBytes, Sensitivity, Timeouts};

@@ -20,7 +20,8 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::TaskTracker;
 
 pub(crate) use self::body::read_body;
-use self::streaming::Reply;
+pub(crate) use self::stored::MAX_STORED_BYTES;
+use self::streaming::{Answer, Reply};
 use crate::backend::Delivery;
 use crate::buffer::Buffer;
 use crate::config::host_name;
@@ -30,12 +31,9 @@ use crate::metrics::{Metrics, Step};
 use crate::refusal::Refusal;
 use crate::routes::Route;
 
-/// The largest response that can be replayed, headers included.
-pub(crate) const MAX_STORED_BYTES: usize = 64 * 1024;
 /// How many requests may wait for the ledger, or for an earlier attempt, at once.
 const MAX_CLAIMING: usize = 8192;
 
-type Answer = Result<Response<Body>, Refusal>;
 type Buffered = Result<Response<Buffer>, Refusal>;
 
 pub(crate) struct Payments {

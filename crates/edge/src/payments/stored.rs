@@ -8,6 +8,9 @@ use larkwire::payment::{VERDICT, Verdict};
 use super::coding;
 use crate::buffer::Buffer;
 
+/// The largest response that can be replayed, headers included.
+pub(crate) const MAX_STORED_BYTES: usize = 64 * 1024;
+
 /// Parts the headers from the trailers. No field can have this name.
 const TRAILERS: &[u8] = b":trailers";
 /// The largest body that is decoded for a retry that cannot read its coding.

@@ -15,10 +15,12 @@ use larkwire::{Body, Error, ErrorKind, Outcome};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{Answer, MAX_STORED_BYTES};
+use super::stored::MAX_STORED_BYTES;
 use crate::buffer::Buffer;
 use crate::headers;
 use crate::refusal::Refusal;
+
+pub(super) type Answer = Result<Response<Body>, Refusal>;
 
 /// A body of unknown length that is still growing this long after its head is a stream, whatever its type.
 const STREAM_AGE: Duration = Duration::from_secs(1);

@@ -67,7 +67,6 @@ pub use self::metrics::{Attempts, Meter, Metrics, Stats};
 #[cfg(feature = "opentelemetry")]
 pub use self::otel::MintedIds;
 #[cfg(feature = "server")]
-pub(crate) use self::overload::SHEDDING;
 use self::payments::Prepared;
 pub use self::payments::{Keyed, Status, Unkeyed};
 pub use self::proxy::ProxyRefused;

@@ -6,16 +6,14 @@
 
 use std::time::Duration;
 
+use http::HeaderMap;
 use http::request::Parts;
-use http::{HeaderMap, HeaderName};
 use larkwire_proto::Priority;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use crate::shedding::SHEDDING;
 use crate::{Error, ErrorKind, Outcome};
-
-/// The header that a server adds to its responses while it turns most bursts away for want of time.
-pub(crate) const SHEDDING: HeaderName = HeaderName::from_static("larkwire-shedding");
 
 /// For how long after a warning the edge is taken to be overloaded.
 const BUSY_FOR: Duration = Duration::from_secs(5);

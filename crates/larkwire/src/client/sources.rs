@@ -13,9 +13,9 @@ use http::{HeaderMap, Response, StatusCode};
 use http_body::{Body as _, Frame};
 
 use super::link::Link;
-use super::overload::SHEDDING;
 use super::upload::REPLAY_LIMIT;
 use crate::payment::VERDICT;
+use crate::shedding::SHEDDING;
 use crate::{Body, Error, ErrorKind, Outcome};
 
 pub(super) struct Sources {

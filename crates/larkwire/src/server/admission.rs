@@ -9,12 +9,12 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::Stats;
-use super::exchange::Exchange;
-use super::memory::{Account, Budget, Hold};
+use super::admitted::Exchange;
+use super::memory::{Account, Hold, MemoryBudget};
 use super::request_queue::{Class, Part, RequestQueue};
 use super::stats::Tally;
-use crate::client::SHEDDING;
 use crate::driver;
+use crate::shedding::SHEDDING;
 
 /// A map that is flung about cancels whole screens of tiles, so the allowance is wide: this many at once...
 const CANCEL_BURST: u32 = 1000;
@@ -31,7 +31,7 @@ const OVERLOADED: Duration = Duration::from_millis(250);
 /// one after another, and must not share cache lines.
 #[repr(align(128))]
 pub(super) struct Share {
-    pub(super) budget: Arc<Budget>,
+    pub(super) budget: Arc<MemoryBudget>,
     pub(super) queue: Mutex<RequestQueue<Waiter>>,
     /// Asks the worker for a round.
     pub(super) round_wanted: AtomicWaker,
@@ -56,7 +56,7 @@ pub(super) struct Standing {
 }
 
 impl Share {
-    pub(super) fn new(budget: Budget) -> Self {
+    pub(super) fn new(budget: MemoryBudget) -> Self {
         Self {
             budget: Arc::new(budget),
             queue: Mutex::new(RequestQueue::new()),

@@ -17,11 +17,11 @@ use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
 use super::admission::Share;
+use super::admitted::Exchange;
 use super::batching::Batching;
 use super::cid::EdgeIds;
-use super::exchange::Exchange;
 use super::heads::Mapped;
-use super::memory::{self, Budget};
+use super::memory::{self, MemoryBudget};
 use super::sockets::{self, Sockets};
 use super::steering::Steering;
 use super::worker::{Parts, Worker};
@@ -189,7 +189,7 @@ impl Builder {
                 endpoint: Endpoint::new(options, Some(settings.quic_tls.clone()))
                     .map_err(io::Error::other)?,
                 common: common.clone(),
-                share: Arc::new(Share::new(Budget::new(budget, self.connection_memory))),
+                share: Arc::new(Share::new(MemoryBudget::new(budget, self.connection_memory))),
                 steering,
                 siblings: siblings.clone(),
                 strays,

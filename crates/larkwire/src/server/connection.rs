@@ -6,7 +6,7 @@ use std::time::Instant;
 use larkwire_proto::{Field, StreamId};
 
 use super::admission::{Share, Standing};
-use super::exchange::{Exchange, Responder};
+use super::admitted::{Exchange, Responder};
 use super::memory::Account;
 use super::request_queue::Class;
 use super::{Peer, Protocol};

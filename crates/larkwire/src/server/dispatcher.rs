@@ -6,9 +6,9 @@ use std::task::{Context, Waker};
 use std::time::Instant;
 
 use super::admission::{Share, Waiter};
+use super::admitted::Exchange;
 use super::batching::Batching;
 use super::connection::Connection;
-use super::exchange::Exchange;
 use super::request_queue::{Class, RequestQueue, Turn};
 use super::tasks::Tasks;
 use crate::driver::{self, Notice, Owner, Phase, Session, State};

@@ -11,26 +11,11 @@ use larkwire_proto::Timeouts;
 use tower_service::Service;
 
 use super::admission::Share;
+use super::admitted::{Exchange, Responder};
 use super::heads::Mapped;
-use super::memory::Hold;
 use super::{Allowance, Interim, Peer, Rejected, heads};
 use crate::driver::{Head, Receiver, Sender};
 use crate::{Body, BoxError};
-
-/// A request that has been admitted.
-pub(super) struct Exchange {
-    pub(super) head: Head,
-    pub(super) peer: Peer,
-    /// Absent if the request has no body.
-    pub(super) receiver: Option<Receiver>,
-    pub(super) responder: Responder,
-}
-
-/// What is left of an [`Exchange`] once the service has its request.
-pub(super) struct Responder {
-    pub(super) sender: Sender,
-    pub(super) hold: Hold,
-}
 
 /// A call to a service.
 enum Call<S, F> {

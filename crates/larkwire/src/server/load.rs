@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::memory::Budget;
+use super::memory::MemoryBudget;
 use crate::probe::Load;
 
 /// The least time over which processor time is averaged.
@@ -20,7 +20,7 @@ impl LoadGauge {
     }
 
     /// The greater of the shares of its time and of its memory that the worker uses.
-    pub(super) fn read(&mut self, now: Instant, budget: &Budget) -> Load {
+    pub(super) fn read(&mut self, now: Instant, budget: &MemoryBudget) -> Load {
         if let Some((then, used_then)) = self.reading.filter(|(then, _)| now >= *then + PERIOD)
             && let Some(used) = thread_time()
         {

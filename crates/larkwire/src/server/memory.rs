@@ -30,7 +30,7 @@ const SILENT: Duration = Duration::from_secs(10);
 /// One worker's memory. Only that worker changes it, unless a service moves a [`Hold`] to another thread.
 #[derive(Debug)]
 #[repr(align(128))]
-pub(super) struct Budget {
+pub(super) struct MemoryBudget {
     limit: usize,
     connection_limit: usize,
     used: AtomicUsize,
@@ -40,7 +40,7 @@ pub(super) struct Budget {
     leaving: AtomicUsize,
 }
 
-/// How full a [`Budget`] may get, in percent.
+/// How full a [`MemoryBudget`] may get, in percent.
 #[derive(Clone, Copy)]
 pub(super) enum Level {
     /// Past this, a new connection needs a silent one to make way.
@@ -53,14 +53,14 @@ pub(super) enum Level {
     Interactive = 95,
 }
 
-/// What one connection holds of a [`Budget`].
+/// What one connection holds of a [`MemoryBudget`].
 #[derive(Debug)]
 pub(super) struct Account {
-    budget: Arc<Budget>,
+    budget: Arc<MemoryBudget>,
     fixed: usize,
     /// What the transport held when it was last looked at.
     buffers: AtomicUsize,
-    /// Its part of [`Budget::leaving`].
+    /// Its part of [`MemoryBudget::leaving`].
     leaving: AtomicUsize,
     /// The [`Hold`]s of bulk requests, and of interactive ones.
     requests: [AtomicUsize; 2],
@@ -81,7 +81,7 @@ pub(super) struct Holder<T> {
     pub(super) silent_for: Duration,
 }
 
-impl Budget {
+impl MemoryBudget {
     pub(super) fn new(limit: usize, connection_limit: usize) -> Self {
         let connection_limit = connection_limit.max(LEAST_CONNECTION_LIMIT);
         Self { limit, connection_limit, used: 0.into(), fixed: 0.into(), leaving: 0.into() }
@@ -249,8 +249,8 @@ mod tests {
     const MIB: usize = 1 << 20;
     const REQUEST_BYTES: usize = 8 * KIB;
 
-    fn budget(limit: usize) -> Arc<Budget> {
-        Arc::new(Budget::new(limit, DEFAULT_CONNECTION_LIMIT))
+    fn budget(limit: usize) -> Arc<MemoryBudget> {
+        Arc::new(MemoryBudget::new(limit, DEFAULT_CONNECTION_LIMIT))
     }
 
     fn reserve_all(account: &Arc<Account>, interactive: bool) -> Vec<Hold> {
@@ -270,7 +270,7 @@ mod tests {
 
     #[test]
     fn a_connection_keeps_to_its_own_limit_in_a_large_budget() {
-        let account = Arc::new(Budget::new(1 << 30, 2 * MIB)).open(64 * KIB).unwrap();
+        let account = Arc::new(MemoryBudget::new(1 << 30, 2 * MIB)).open(64 * KIB).unwrap();
         let _holds = (reserve_all(&account, false), reserve_all(&account, true));
         account.set_buffers(account.share() / 4);
         assert!((2 * MIB - 64 * KIB..=2 * MIB).contains(&account.bytes()), "{}", account.bytes());

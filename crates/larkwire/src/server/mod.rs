@@ -19,6 +19,7 @@
 //! cancels or goes. Work that must finish regardless, or that runs for long without waiting, belongs in a task of its own.
 
 mod admission;
+mod admitted;
 mod allowance;
 mod batching;
 mod builder;
@@ -26,6 +27,7 @@ mod cid;
 mod connection;
 mod dispatcher;
 mod exchange;
+mod extensions;
 mod handshake_queue;
 mod heads;
 mod http2_body;
@@ -56,6 +58,7 @@ use tokio_util::task::TaskTracker;
 use self::admission::Share;
 pub use self::allowance::Allowance;
 pub use self::builder::{Builder, Listener};
+pub use self::extensions::{Peer, Protocol, Rejected};
 use self::heads::Mapped;
 pub use self::http2_body::send_http2_body;
 pub use self::interim::Interim;
@@ -72,32 +75,6 @@ pub struct Server {
     shares: Vec<Arc<Share>>,
     threads: Vec<JoinHandle<()>>,
 }
-
-/// A request extension: who sent the request, and how.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Peer {
-    /// The client's address when the request arrived. A phone's can change between requests.
-    pub addr: SocketAddr,
-    /// The protocol that the request came over.
-    pub protocol: Protocol,
-}
-
-/// A version of HTTP.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Protocol {
-    /// HTTP/3 over QUIC.
-    Http3,
-    /// HTTP/2 over TLS.
-    Http2,
-    /// HTTP/1.1 or 1.0 over TLS.
-    Http1,
-}
-
-/// A response extension by which a service vouches that it did not process the request.
-///
-/// Over HTTP/3 the client gets `H3_REQUEST_REJECTED` instead of the response. Over TCP it gets the response.
-#[derive(Clone, Copy, Debug)]
-pub struct Rejected;
 
 /// What all workers of a server see. None of it is touched for a packet or a request.
 struct Common {
@@ -182,13 +159,6 @@ impl Drop for Server {
 impl fmt::Debug for Server {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Server").field("addr", &self.common.addr).finish_non_exhaustive()
-    }
-}
-
-impl Peer {
-    /// A dual-stack socket reports IPv4 clients in IPv6 form, which no one downstream expects.
-    fn new(addr: SocketAddr, protocol: Protocol) -> Self {
-        Self { addr: SocketAddr::new(addr.ip().to_canonical(), addr.port()), protocol }
     }
 }
 

@@ -14,10 +14,10 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::Common;
 use super::admission::Share;
+use super::admitted::Exchange;
 use super::batching::Batching;
 use super::connection::Connection;
 use super::dispatcher::Dispatcher;
-use super::exchange::Exchange;
 use super::handshake_queue::{Decision, HandshakeQueue};
 use super::load::LoadGauge;
 use super::memory::{self, Holder, Level};

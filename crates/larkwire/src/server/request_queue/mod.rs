@@ -43,8 +43,8 @@ const AFTERMATH: Duration = Duration::from_secs(1);
 /// is hopeless. The queue swings, and one long wait in a slight overload is no reason to leave rides without repair.
 const RECENT_BURSTS: f32 = 100.0;
 const HOPELESS: f32 = 0.05;
-const BULK_PATIENCE: Duration = Duration::from_secs(8);
-const INTERACTIVE_PATIENCE: Duration = Duration::from_secs(10);
+const BULK_TIMEOUT: Duration = Duration::from_secs(8);
+const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One worker's waiting requests.
 pub(super) struct RequestQueue<T> {
@@ -126,7 +126,7 @@ impl<T> RequestQueue<T> {
             self.refused_share = 0.0;
             return true;
         }
-        let has_room = self.packets < SWAMPED_PACKETS && self.pace * (self.len() as u32) < BULK_PATIENCE;
+        let has_room = self.packets < SWAMPED_PACKETS && self.pace * (self.len() as u32) < BULK_TIMEOUT;
         let chance = match part {
             _ if !has_room => 0.0,
             Part::First => self.chance(now),
@@ -175,10 +175,10 @@ impl<T> RequestQueue<T> {
 
     /// The next request whose wait ends in this round.
     pub(super) fn next(&mut self, now: Instant) -> Option<Turn<T>> {
-        for (class, patience) in [(Class::Interactive, INTERACTIVE_PATIENCE), (Class::Bulk, BULK_PATIENCE)] {
+        for (class, timeout) in [(Class::Interactive, INTERACTIVE_TIMEOUT), (Class::Bulk, BULK_TIMEOUT)] {
             let Some(first) = self.lines[class as usize].front() else { continue };
             let lag = now.saturating_duration_since(first.since);
-            if lag < patience && !self.spend(class) {
+            if lag < timeout && !self.spend(class) {
                 continue;
             }
             let Waiting { request, place, .. } = self.lines[class as usize].pop_front()?;
@@ -187,7 +187,7 @@ impl<T> RequestQueue<T> {
                 // Requests start a round's worth at a time, so even the first in line waits for that many.
                 self.pace = lag / place.next_multiple_of(BULK_STARTS) as u32;
             }
-            if lag < patience {
+            if lag < timeout {
                 return Some(Turn::Start(request));
             }
             self.on_shed(now, 0.0);

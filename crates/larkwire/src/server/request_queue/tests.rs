@@ -32,8 +32,8 @@ fn when_no_round_ends_bulk_requests_are_turned_away_first() {
     let now = Instant::now();
     let mut queue = queue_of(now, [600, 600]);
     assert_eq!(round(&mut queue, now, 1).len(), BULK_STARTS + INTERACTIVE_STARTS);
-    for (interactive, starts, patience) in [(false, BULK_STARTS, 8), (true, INTERACTIVE_STARTS, 10)] {
-        let end = now + Duration::from_secs(patience);
+    for (interactive, starts, timeout) in [(false, BULK_STARTS, 8), (true, INTERACTIVE_STARTS, 10)] {
+        let end = now + Duration::from_secs(timeout);
         assert_eq!(queue.next(end - Duration::from_millis(1)), None);
         let turns: Vec<_> = std::iter::from_fn(|| queue.next(end)).collect();
         assert_eq!(turns.len(), 600 - starts);

@@ -19,7 +19,8 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use tower_service::Service;
 
-use super::{Front, rewrite};
+use super::front::Front;
+use super::rewrite;
 use crate::payment::{self, Verdict};
 use crate::server::admission::Standing;
 use crate::server::memory::{Account, Hold};

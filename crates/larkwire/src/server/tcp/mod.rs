@@ -1,6 +1,7 @@
 //! HTTP/2 and HTTP/1.1 over TLS, for networks that block UDP.
 
 mod client;
+mod front;
 mod http1;
 mod http2;
 mod lingering;
@@ -20,14 +21,13 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
-use tokio_util::task::task_tracker::TaskTrackerToken;
 use tower_service::Service;
 
 use self::client::Client;
+pub(super) use self::front::Front;
 use self::lingering::Lingering;
-use super::admission::Share;
 use super::memory::Account;
-use super::{Common, Peer, Protocol};
+use super::{Peer, Protocol};
 use crate::{Body, BoxError};
 
 /// TLS records, the buffers of hyper or h2, and the header tables.
@@ -37,24 +37,11 @@ const BUFFER_BYTES: usize = 32 * 1024;
 
 type Stream = TlsStream<Lingering>;
 
-/// One worker's TCP side.
-pub(super) struct Front<S> {
-    common: Arc<Common>,
-    share: Arc<Share>,
-    service: S,
-    /// Every connection holds the front, so a drain waits for them all.
-    _serving: TaskTrackerToken,
-}
-
 impl<S, B> Front<S>
 where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
 {
-    pub(super) fn new(common: Arc<Common>, share: Arc<Share>, service: S) -> Self {
-        Self { _serving: common.serving.token(), common, share, service }
-    }
-
     /// Accepts connections until the server drains.
     pub(super) async fn accept(self, listener: TcpListener) {
         let front = Rc::new(self);

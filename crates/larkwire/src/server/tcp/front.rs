@@ -1,0 +1,23 @@
+//! What one worker's TCP connections share.
+
+use std::sync::Arc;
+
+use tokio_util::task::task_tracker::TaskTrackerToken;
+
+use crate::server::Common;
+use crate::server::admission::Share;
+
+/// One worker's TCP side.
+pub(in crate::server) struct Front<S> {
+    pub(super) common: Arc<Common>,
+    pub(super) share: Arc<Share>,
+    pub(super) service: S,
+    /// Every connection holds the front, so a drain waits for them all.
+    _serving: TaskTrackerToken,
+}
+
+impl<S> Front<S> {
+    pub(in crate::server) fn new(common: Arc<Common>, share: Arc<Share>, service: S) -> Self {
+        Self { _serving: common.serving.token(), common, share, service }
+    }
+}
