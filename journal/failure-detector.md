@@ -20,7 +20,7 @@ Three round trips of 135 ms and the wait for a late answer already come to 0.59 
 | A hello after RTT + 200 ms, again and again | 0.93-0.95 | 115 hellos in a silence of 8 s | The old way |
 | A probe, and a hello if that is answered | 0.94-0.98 | Nothing at the edges, and no hello in a stall | Kept for links that have stalled |
 | A ping, on a standby that every phone keeps | 0.53-0.54 | Twice the handshakes and connections, on clean links too | No |
-| **A hello at the first suspicion, kept as the standby** | 0.53-0.55 | On `city`, 36 to 42 of 100 phones have one after 30 s. None on a clean link | Chosen |
+| **A hello at the first suspicion, kept as the standby** | 0.53-0.55 | On `city`, 32 to 42 of 100 phones have one after 30 s. None on a clean link | Chosen |
 
 The second and third rows were a few lines' change to the fourth, and were measured at the fourth step below. A standby ends at
 its idle timeout, unless suspicions keep pinging it, so on `city` most phones will have one in time. That memory is the price of the target.
@@ -31,7 +31,7 @@ its idle timeout, unless suspicions keep pinging it, so on `city` most phones wi
 | --- | --- |
 | Suspect at RTT + 45 ms, dial once, and move when two later pings are overdue | 0.66-0.70 |
 | Pings at 0, 2 and 6 ms. The hello is sent twice, and a repeated hello has the edge repeat its flight. Silence counts from the oldest packet that the last ACK came too early for | 0.54-0.56 |
-| Suspect no sooner than a round trip after the first open request, and dial 20 ms later. Needless dials fell from 98 to 29-51 | 0.56-0.69 |
+| Suspect no sooner than a round trip after the first open request, and dial 20 ms later (now 30). Needless dials fell from 98 to 29-51 | 0.56-0.69 |
 | A third hello, 32 ms after the first | 0.55-0.60 |
 | On a link that has stalled, probe first and keep no standby | 0.55-0.80 |
 | Count as stalls only the silences in which a request was open | 0.53-0.55 |
