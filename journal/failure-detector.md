@@ -31,7 +31,7 @@ its idle timeout, unless suspicions keep pinging it, so on `city` most phones wi
 | --- | --- |
 | Suspect at RTT + 45 ms, dial once, and move when two later pings are overdue | 0.66-0.70 |
 | Pings at 0, 2 and 6 ms. The hello is sent twice, and a repeated hello has the edge repeat its flight. Silence counts from the oldest packet that the last ACK came too early for | 0.54-0.56 |
-| Suspect no sooner than a round trip after the first open request, and dial 20 ms later (now 30). Needless dials fell from 98 to 29-51 | 0.56-0.69 |
+| Suspect no sooner than a round trip after the first open request, and dial 20 ms later (now 25). Needless dials fell from 98 to 29-51 | 0.56-0.69 |
 | A third hello, 32 ms after the first | 0.55-0.60 |
 | On a link that has stalled, probe first and keep no standby | 0.55-0.80 |
 | Count as stalls only the silences in which a request was open | 0.53-0.55 |

@@ -36,11 +36,11 @@ const EVIDENCE_LIFETIME: Duration = Duration::from_millis(1500);
 /// The least time between two hellos that are sent on suspicion alone.
 const BLIND_DIAL_INTERVAL: Duration = Duration::from_secs(30);
 /// When that hello leaves. Most suspicions are over by then, and its answer is still in time for the pings'.
-const FIRST_HELLO: Duration = Duration::from_millis(30);
+const FIRST_HELLO: Duration = Duration::from_millis(25);
 /// When probes join it, in case its edge has failed too.
 const FIRST_PROBE: Duration = Duration::from_millis(50);
 /// A packet that leaves so soon after a burst begins counts as leaving beside it.
-const BESIDE: Duration = Duration::from_millis(85);
+const BESIDE: Duration = Duration::from_millis(120);
 /// A silence this long, and longer than the link's stalls, may be the fault of the socket or of UDP.
 const LONG_SILENCE: Duration = Duration::from_secs(1);
 
