@@ -14,6 +14,7 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [short-lived-values](short-lived-values.md) | How is a value compressed that is gone before its insert is acknowledged? |
 | [held-header-blocks](held-header-blocks.md) | Where does a blocked header block wait, and who pays for it? |
 | [quic-engine](quic-engine.md) | Why is QUIC our own, and what did that gain? |
+| [quic-audit](quic-audit.md) | How was the engine tested against a hostile peer, and what did that find? |
 | [congestion-control](congestion-control.md) | How fast may a sender go when loss is not congestion? |
 | [radio-links](radio-links.md) | What does a sender do on a link that swings and stalls? |
 | [scheduling](scheduling.md) | In what order do streams leave? |

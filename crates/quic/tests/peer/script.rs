@@ -625,7 +625,11 @@ impl Run {
         assert!(memory.unacked <= config.buffer_bytes() - config.receive_bytes());
         let unread = (memory.unread / 8 * 14).min(config.receive_bytes());
         let parity = if quic.takes_parity() { PARITY_BYTES } else { 0 };
-        let bound = FIXED_BYTES + parity + unread + memory.unacked + memory.streams * STREAM_STATE_BYTES;
+        // The record of sent packets grows by up to 2 * 184 bytes for each 256 that are held, and shrinks only when idle.
+        let written: u64 = self.streams.values().map(|stream| stream.written).sum();
+        let record = written.min(config.send_buffer.into()) as usize * 3 / 2;
+        let bound =
+            FIXED_BYTES + record + parity + unread + memory.unacked + memory.streams * STREAM_STATE_BYTES;
         let held = self.rig.weigh();
         assert!(held <= bound, "{held} bytes are held for {memory:?}");
     }
