@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use crate::stream::{CONTROL_BUFFER_BYTES, assembler_bytes};
+use crate::stream::assembler_bytes;
+
+/// What control streams may hold together, beside the send buffer.
+pub(crate) const CONTROL_BUFFER_BYTES: u64 = 32 * 1024;
 
 const KIB: u32 = 1024;
 const MIB: u32 = 1024 * KIB;

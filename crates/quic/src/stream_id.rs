@@ -4,6 +4,13 @@ use std::fmt;
 
 use crate::coding::VarInt;
 
+/// One half of a stream, as this end sees it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Half {
+    Sending,
+    Receiving,
+}
+
 /// An end of a connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Side {

@@ -117,3 +117,8 @@ operators! {
     Mul mul(a: u64, b: Span) -> Span = b * a;
     Div div(a: Span, b: u64) -> Span = Span(a.0 / b);
 }
+
+/// The time between two moments, for arithmetic on rates.
+pub(crate) fn seconds(from: Time, to: Time) -> f64 {
+    (to - from).as_secs_f64()
+}

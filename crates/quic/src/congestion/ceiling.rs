@@ -1,8 +1,6 @@
 //! The limit on the sending rate after loss or an ECN mark has shown congestion without a queue.
 
-use crate::time::Time;
-
-use super::seconds;
+use crate::time::{Time, seconds};
 
 /// Steps from backing off to being back at the level. A step is a busy round trip, or three seconds.
 const STEPS_TO_LEVEL: f64 = 12.0;

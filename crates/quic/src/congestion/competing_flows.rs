@@ -4,10 +4,9 @@
 //! queue persists, the sender drains: it halves its rate for a while. If the queue was its own, it is
 //! then gone. If not, the sender runs Cubic's window beside its own law, until two later drains find no queue.
 
-use crate::time::{Span, Time};
+use crate::time::{Span, Time, seconds};
 
 use super::delay::Delay;
-use super::seconds;
 
 /// How many round trips a queue must last before the sender drains.
 const QUEUED_ROUNDS: u32 = 4;

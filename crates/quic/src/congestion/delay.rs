@@ -3,8 +3,10 @@
 //! With the peer's timestamps the way out is measured alone, so a slow way back does not pass for a queue.
 //! Without them the round trip stands in for it. Times are in seconds.
 
-use super::seconds;
-use crate::time::{Span, Time};
+use crate::time::{Span, Time, seconds};
+
+/// In seconds. It keeps rates finite on a link with no delay.
+pub(super) const MIN_RTT: f64 = 0.000_05;
 
 /// Steps between samples, to the jitter that a busy link adds to a delay.
 const STEPS_IN_JITTER: f64 = 2.5;

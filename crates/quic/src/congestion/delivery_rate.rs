@@ -1,8 +1,11 @@
 //! Measures how fast packets pass the bottleneck.
 
+use super::Sent;
 use super::delay::{Delay, Trip};
-use super::{Sent, seconds};
-use crate::time::{Span, Time};
+use crate::time::{Span, Time, seconds};
+
+/// In bytes a second.
+pub(super) const MIN_RATE: f64 = 4_000.0;
 
 /// The share of a round trip over which the rate is averaged.
 const MEMORY: f64 = 0.55;

@@ -1,9 +1,10 @@
 //! Turns acknowledgements and losses into what is known of the path.
 
 use super::ceiling::Ceiling;
-use super::delivery_rate::Sample;
-use super::{Controller, Load, MIN_RATE, MIN_RTT, Sent, seconds};
-use crate::time::{Span, Time};
+use super::delay::MIN_RTT;
+use super::delivery_rate::{MIN_RATE, Sample};
+use super::{Controller, Load, Sent};
+use crate::time::{Span, Time, seconds};
 
 /// More of a queueing link's packets lost than this, beyond the radio's share, were dropped before they passed.
 const MOST_LOST_AFTER_PASSING: f64 = 0.2;

@@ -24,8 +24,8 @@ mod volatility;
 
 use self::ceiling::Ceiling;
 use self::competing_flows::CompetingFlows;
-use self::delay::Delay;
-use self::delivery_rate::Sampler;
+use self::delay::{Delay, MIN_RTT};
+use self::delivery_rate::{MIN_RATE, Sampler};
 pub(crate) use self::loss::LossCount;
 use self::loss::LossTest;
 use self::measuring::Round;
@@ -33,7 +33,7 @@ use self::pacer::Pacer;
 use self::sent::Load;
 pub(crate) use self::sent::Sent;
 use self::volatility::Volatility;
-use crate::time::{Span, Time};
+use crate::time::{Span, Time, seconds};
 
 /// The round trip assumed before the first sample.
 pub(crate) const INITIAL_RTT: Span = Span::from_millis(150);
@@ -43,14 +43,10 @@ const RATE_LIFETIME: Span = Span::from_secs(60);
 const OVERFLOW_MEMORY: Span = Span::from_secs(5);
 /// Seconds past its turn after which a packet starts a new train.
 const PAUSE: f64 = 0.015;
-/// In seconds. It keeps rates finite on a link with no delay.
-const MIN_RTT: f64 = 0.000_05;
 /// In seconds. On a shorter path, the peer's delay of its acknowledgements sets how soon the sender can react.
 const MIN_ROUND: f64 = 0.05;
 /// In seconds. On a path with a longer round trip, some margins grow in proportion.
 const FAR: f64 = 0.16;
-/// In bytes a second.
-const MIN_RATE: f64 = 4_000.0;
 /// The round trips by which an acknowledgement is overdue in a stall. On a link that has had none, a run of losses
 /// is the likelier cause, so the first takes longer to believe.
 const STALL_ROUNDS: f64 = 0.4;
@@ -307,8 +303,4 @@ impl Controller {
         self.on_idle();
         self.steer(now);
     }
-}
-
-fn seconds(from: Time, to: Time) -> f64 {
-    (to - from).as_secs_f64()
 }

@@ -1,6 +1,7 @@
 //! Turns what has been measured into a sending rate, a window and a burst size.
 
-use super::{Controller, FAR, MIN_RATE};
+use super::delivery_rate::MIN_RATE;
+use super::{Controller, FAR};
 use crate::time::Time;
 
 /// The pace until the link has been measured, in initial windows a round trip (RFC 9002 section 7.7).

@@ -3,8 +3,7 @@
 //! A link that swings needs a longer queue, or it idles whenever it speeds up. And where stalls of a second set
 //! the slowest waits, a tenth of a second of queue adds little to them. On a steady link both come to nothing.
 
-use super::seconds;
-use crate::time::Time;
+use crate::time::{Time, seconds};
 
 /// How many changes of the rate are averaged, and what is assumed before the first.
 const CHANGES_KEPT: f64 = 9.0;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rustls::quic::{KeyChange, Keys, Suite};
 use rustls::{AlertDescription, Error, HandshakeType, PeerMisbehaved};
 
-use super::{Peer, Quic};
+use super::Quic;
 use crate::ack::MIN_ACK_DELAY;
 use crate::cid::{ACTIVE_IDS, ConnectionId, LocalId, ResetToken};
 use crate::config::Config;
@@ -20,6 +20,13 @@ use crate::stream::TooFragmented;
 use crate::stream_id::Side;
 use crate::time::{Span, Time};
 use crate::transport_parameters::TransportParameters;
+
+/// What is kept of the peer's transport parameters.
+pub(super) struct Peer {
+    pub(super) max_ack_delay: Span,
+    pub(super) ack_delay_exponent: u8,
+    pub(super) takes_ack_frequency: bool,
+}
 
 /// How far ahead of what TLS has read a CRYPTO frame may reach (RFC 9000 section 7.5).
 const CRYPTO_BUFFER_BYTES: u64 = 16 * 1024;

@@ -19,8 +19,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use self::close::State;
-use self::handshake::Handshake;
 pub(crate) use self::handshake::Setup;
+use self::handshake::{Handshake, Peer};
 use self::migration::Migration;
 pub use self::stats::{FrameCounts, Memory, Stats};
 use self::timers::Timers;
@@ -101,13 +101,6 @@ pub struct Quic {
     /// The stream ranges sent since this was last emptied, if someone wants them.
     sent_log: Option<Vec<StreamRange>>,
     qlog: Qlog,
-}
-
-/// What is kept of the peer's transport parameters.
-struct Peer {
-    max_ack_delay: Span,
-    ack_delay_exponent: u8,
-    takes_ack_frequency: bool,
 }
 
 /// Something that the application should act on.

@@ -126,9 +126,9 @@ impl Quic {
             self.controller.on_woken(now, due);
         }
         self.poll_quick_probe();
-        let has_company = self.timers.pings || self.are_copies_due();
+        let can_coalesce = self.timers.pings || self.are_copies_due();
         let has_lingered = self.streams.linger_until().is_some_and(|until| until <= now);
-        let has_work = has_company || has_lingered || self.has_control() || self.streams.has_waiting();
+        let has_work = can_coalesce || has_lingered || self.has_control() || self.streams.has_waiting();
         let is_ring_full =
             self.space.sent.len() >= FEW_PACKETS + (self.streams.held() / BYTES_PER_PACKET) as usize;
         let mut room = match (has_work || self.repair.has_tail()) && !is_ring_full {
@@ -138,8 +138,9 @@ impl Quic {
         if room.bulk > 0 && self.is_stalled() {
             room.bulk = 0;
         }
-        self.streams
-            .release_lingering(now, |it| has_company || it.has_urgent() || it.has_waiting() && room.bulk > 0);
+        self.streams.release_lingering(now, |it| {
+            can_coalesce || it.has_urgent() || it.has_waiting() && room.bulk > 0
+        });
         if self.repair.has_tail() && room.bulk > 0 && !self.streams.has_waiting() {
             let (controller, streams, ack_timeout) = (&self.controller, &self.streams, self.ack_timeout());
             let link = Conditions {

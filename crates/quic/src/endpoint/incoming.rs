@@ -7,7 +7,7 @@ use std::time::Instant;
 use rustls::quic::{ServerConnection, Version};
 
 use super::token::{RetryState, Token};
-use super::{ConnectionHandle, DatagramEvent, Endpoint};
+use super::{ConnectionHandle, Endpoint};
 use crate::cid::ConnectionId;
 use crate::coding::put_varints;
 use crate::config::Config;
@@ -21,6 +21,17 @@ use crate::packet::{self, Header, Kind, SpaceId, VERSION};
 use crate::packet_builder::{HeaderFields, PacketBuilder};
 use crate::path::{FourTuple, Transmit};
 use crate::stream_id::Side;
+
+/// What is to be done with a datagram.
+#[derive(Debug)]
+pub enum DatagramEvent {
+    /// Give it to this connection's [`Quic::handle_datagram`].
+    Connection(ConnectionHandle),
+    /// It asks for a new connection.
+    NewConnection(Incoming),
+    /// Send this answer, which was appended to the buffer.
+    Response(Transmit),
+}
 
 /// How many attempts may await a decision. More are dropped, and their clients send them again.
 const MAX_WAITING: usize = 8192;

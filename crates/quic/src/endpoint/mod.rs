@@ -18,7 +18,7 @@ use rustls::pki_types::ServerName;
 use rustls::quic::{ClientConnection, Suite, Version};
 
 use self::incoming::Waiting;
-pub use self::incoming::{AcceptError, Incoming};
+pub use self::incoming::{AcceptError, DatagramEvent, Incoming};
 pub use self::routes::ConnectionHandle;
 use self::routes::{Route, Routes};
 pub use self::token::TokenCache;
@@ -29,7 +29,7 @@ use crate::connection::{Quic, Setup};
 use crate::ecn::EcnCodepoint;
 use crate::mtu::BASE_MTU;
 use crate::packet::{self, FIXED_BIT, Header, Kind, LONG_FORM, MIN_RESET_BYTES, VERSION};
-use crate::path::{FourTuple, Transmit};
+use crate::path::FourTuple;
 use crate::stream_id::Side;
 
 /// A stateless reset this long passes for a packet with any connection ID (RFC 9000 section 10.3).
@@ -67,17 +67,6 @@ pub struct EndpointOptions {
     /// Makes a run repeat exactly, given an Ed25519 certificate. For simulation only: the keys and
     /// connection IDs that are left out become guessable.
     pub seed: Option<u64>,
-}
-
-/// What is to be done with a datagram.
-#[derive(Debug)]
-pub enum DatagramEvent {
-    /// Give it to this connection's [`Quic::handle_datagram`].
-    Connection(ConnectionHandle),
-    /// It asks for a new connection.
-    NewConnection(Incoming),
-    /// Send this answer, which was appended to the buffer.
-    Response(Transmit),
 }
 
 /// A TLS configuration that QUIC cannot use.

@@ -6,18 +6,18 @@ const SHARE: f64 = 0.25;
 const BURST_BYTES: f64 = 24.0 * 1024.0;
 
 #[derive(Debug)]
-pub(super) struct Budget {
+pub(super) struct CopyBudget {
     bytes: f64,
     filled_at: Time,
 }
 
-impl Default for Budget {
+impl Default for CopyBudget {
     fn default() -> Self {
         Self { bytes: BURST_BYTES, filled_at: Time::START }
     }
 }
 
-impl Budget {
+impl CopyBudget {
     pub(super) fn refill(&mut self, now: Time, link_rate: f64) {
         let elapsed = now - std::mem::replace(&mut self.filled_at, now);
         self.bytes = (self.bytes + SHARE * link_rate * elapsed.as_secs_f64()).min(BURST_BYTES);

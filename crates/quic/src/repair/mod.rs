@@ -10,7 +10,7 @@ mod plan;
 
 use std::collections::vec_deque;
 
-use self::budget::Budget;
+use self::budget::CopyBudget;
 use self::copies::{Copies, Plan};
 pub(crate) use self::parity::Decoder;
 use self::parity::{MAX_BLOCK_PACKETS, protect};
@@ -53,7 +53,7 @@ pub(crate) struct Repair {
     burst_since: Option<Time>,
     /// Bytes of bulk data sent for the first time since the last parity.
     uncovered: u64,
-    budget: Budget,
+    budget: CopyBudget,
     radio: Radio,
 }
 
@@ -99,7 +99,7 @@ impl Repair {
             parity: Vec::new(),
             burst_since: None,
             uncovered: 0,
-            budget: Budget::default(),
+            budget: CopyBudget::default(),
             radio: Radio::default(),
         }
     }

@@ -1,10 +1,11 @@
 //! Writes the frames that give credit, ask for it, and end streams early. Each says what holds as it leaves.
 
-use super::{Half, Streams};
+use super::Streams;
 use crate::coding::put_varints;
 use crate::frame::{self, Content, Role, StreamControl};
 use crate::packet_builder::PacketBuilder;
 use crate::scheduler::Care;
+use crate::stream_id::Half;
 use crate::time::{Span, Time};
 
 impl StreamControl {

@@ -5,6 +5,7 @@
 
 mod assembler;
 mod control;
+mod event;
 mod receive;
 mod room;
 mod send;
@@ -15,58 +16,25 @@ mod transmit;
 use std::collections::VecDeque;
 
 pub(crate) use self::assembler::{Assembler, TooFragmented, assembler_bytes};
+pub use self::event::StreamEvent;
 pub use self::receive::ReadError;
 use self::receive::RecvStream;
-pub(crate) use self::room::CONTROL_BUFFER_BYTES;
 use self::room::Writers;
 use self::send::SendStream;
 pub use self::send::WriteError;
 pub(crate) use self::send_buffer::SendBuffer;
 use self::table::{Stream, Table};
 use self::transmit::Schedule;
-use crate::coding::VarInt;
 use crate::config::Config;
 use crate::error::{TransportError, TransportErrorCode as Code, ensure};
 use crate::flow_control::{ReceiveWindow, StreamCredit};
 use crate::frame::{Pending, StreamControl};
-use crate::stream_id::{Dir, Side, StreamId};
+use crate::stream_id::{Dir, Half, Side, StreamId};
 use crate::time::Time;
 use crate::transport_parameters::TransportParameters;
 
 /// The most memory that an open stream takes, apart from its data.
 pub const STREAM_STATE_BYTES: usize = size_of::<Stream>() + 512;
-
-/// Something that happened to a stream.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum StreamEvent {
-    /// The peer has opened streams. Accept them all, and read each, since no other event tells of its first bytes.
-    Opened {
-        /// Their direction.
-        dir: Dir,
-    },
-    /// More of a stream, its end or its reset has arrived.
-    Readable {
-        /// The stream.
-        id: StreamId,
-    },
-    /// A stream that refused a write has room again.
-    Writable {
-        /// The stream.
-        id: StreamId,
-    },
-    /// The peer wants no more of a stream, whose sending half has been reset.
-    Stopped {
-        /// The stream.
-        id: StreamId,
-        /// The peer's code.
-        error_code: VarInt,
-    },
-    /// A stream can be opened again.
-    Available {
-        /// Its direction.
-        dir: Dir,
-    },
-}
 
 #[derive(Debug)]
 pub(crate) struct Streams {
@@ -98,13 +66,6 @@ struct Allowance {
     blocked: bool,
     /// A [`StreamEvent::Available`] is waiting to be polled.
     has_event: bool,
-}
-
-/// One half of a stream, as this end sees it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Half {
-    Sending,
-    Receiving,
 }
 
 impl Streams {

@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 
-use super::{Assembler, Half, StreamEvent, Streams, TooFragmented};
+use super::{Assembler, StreamEvent, Streams, TooFragmented};
 use crate::coding::VarInt;
 use crate::error::{TransportError, TransportErrorCode as Code, ensure};
 use crate::flow_control::{BYTES_PART, ReceiveWindow, is_worth_announcing};
 use crate::frame::{StreamControl, StreamRange};
-use crate::stream_id::StreamId;
+use crate::stream_id::{Half, StreamId};
 use crate::time::Time;
 
 /// Why a read gave no bytes.

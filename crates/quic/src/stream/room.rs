@@ -2,11 +2,10 @@
 
 use super::Streams;
 use super::send::SendStream;
+use crate::config::CONTROL_BUFFER_BYTES;
 use crate::scheduler::{Deficit, Lane, Rank};
 use crate::stream_id::StreamId;
 
-/// What control streams may hold together, beside the send buffer.
-pub(crate) const CONTROL_BUFFER_BYTES: u64 = 32 * 1024;
 /// The send buffer of a path that is not fast. It holds a burst of responses whole, so that they can be sorted.
 const USUAL_BUFFER_BYTES: u64 = 1024 * 1024;
 /// The most that one stream may have waiting on such a path, so that a download cannot keep others out of the buffer.

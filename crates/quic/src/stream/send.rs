@@ -4,13 +4,13 @@
 
 use bytes::Bytes;
 
-use super::{Half, SendBuffer, StreamEvent, Streams};
+use super::{SendBuffer, StreamEvent, Streams};
 use crate::coding::VarInt;
 use crate::error::TransportError;
 use crate::frame::{StreamControl, StreamRange};
 use crate::range_set::RangeSet;
 use crate::scheduler::{Class, Lane, Place, Queue, Rank, Seat, Turn};
-use crate::stream_id::StreamId;
+use crate::stream_id::{Half, StreamId};
 use crate::time::Time;
 
 /// The most that a stream sends before others of its level have a turn.

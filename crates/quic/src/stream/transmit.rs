@@ -61,7 +61,7 @@ impl Streams {
 
     /// Lets lingering streams go, if they have waited long enough or another packet is about to leave.
     #[inline]
-    pub(crate) fn release_lingering(&mut self, now: Time, has_company: impl FnOnce(&Self) -> bool) {
+    pub(crate) fn release_lingering(&mut self, now: Time, can_coalesce: impl FnOnce(&Self) -> bool) {
         if self.schedule.lingering.is_empty() {
             return;
         }
@@ -70,7 +70,7 @@ impl Streams {
         });
         let latest = now + if pressing { LINGER } else { LONG_LINGER };
         let until = self.schedule.linger_until.map_or(latest, |until| until.min(latest));
-        self.schedule.linger_until = (until > now && !has_company(self)).then_some(until);
+        self.schedule.linger_until = (until > now && !can_coalesce(self)).then_some(until);
         while let Some(id) = self.schedule.lingering.pop_if(|_| self.schedule.linger_until.is_none()) {
             self.enqueue(id);
         }
