@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
-use super::within;
+use super::waiting::within;
 use crate::backend::{self, Backend};
 
 /// The start of every path that the edges route here.

@@ -6,67 +6,43 @@
 
 mod fault;
 mod gate;
+mod options;
 mod probe;
 mod relay;
 mod rig;
 mod scenes;
 mod store;
 mod summary;
+mod waiting;
 mod witness;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use clap::ValueEnum;
 use larkwire_ledger::operator::{State, Unsettled};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
 pub use self::fault::Fault;
 use self::gate::Hold;
+pub use self::options::Options;
 use self::probe::{Probe, Probes};
 use self::rig::Rig;
 pub use self::store::Ledger;
 pub use self::summary::{Summary, Timing};
+use self::waiting::{eventually, within};
 use self::witness::{Blow, Witness};
 use crate::fleet::{self, Fleet};
 use crate::history::{self, Purpose, Writer};
 use crate::link::LinkSpec;
 use crate::workload::{Generator, Kind, Workload};
 
-/// How long a campaign waits for anything that must happen before it calls the system stuck.
-const PATIENCE: Duration = Duration::from_secs(150);
-const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// The load runs alone for this long before the first fault, to show that nothing is left in doubt without one.
 const CALM: Duration = Duration::from_secs(5);
 /// The load has no end of its own: it is stopped after the last fault.
 const LOAD_TIME: Duration = Duration::from_secs(7 * 86_400);
 const PAYMENT_GAP: Duration = Duration::from_secs(1);
-
-/// What a campaign does.
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// The `larkwire` binary.
-    pub program: PathBuf,
-    /// An empty folder for logs, histories and data.
-    pub folder: PathBuf,
-    /// The ledger to start.
-    pub ledger: Ledger,
-    /// The libfaketime library, for setting a process's clock.
-    pub faketime: Option<PathBuf>,
-    /// The kinds of fault to deal. Empty means all that the other options allow.
-    pub kinds: Vec<Fault>,
-    /// How many faults to deal. Each kind comes at least once, however few this is.
-    pub faults: usize,
-    /// The pause after each recovery. With none, requests that one fault delayed are often caught by the next.
-    pub rest: Duration,
-    /// How many phones carry the load. Each makes a payment a second, besides the rides and tiles of rush hour.
-    pub phones: u32,
-    /// Decides the faults, their order and lengths, the load and the links.
-    pub seed: u64,
-}
 
 /// Everything that a scene works with.
 struct Campaign {
@@ -121,28 +97,6 @@ pub async fn run(options: &Options, announce: impl Fn(usize, usize, Fault)) -> a
     Ok(Summary::new(&campaign, load.epoch(), &in_doubt, report, findings, problems))
 }
 
-impl Options {
-    fn allowed_kinds(&self) -> anyhow::Result<Vec<Fault>> {
-        let lacks = |fault: Fault| match (fault, &self.ledger) {
-            (_, Ledger::Sqlite { .. }) if fault.needs_cluster() => Some("--cluster"),
-            (Fault::LedgerFull, Ledger::Sqlite { small_disk: None }) => Some("--small-disk"),
-            (Fault::EdgeClock, _) if self.faketime.is_none() => Some("--faketime"),
-            _ => None,
-        };
-        if self.kinds.is_empty() {
-            return Ok(Fault::value_variants()
-                .iter()
-                .copied()
-                .filter(|&fault| lacks(fault).is_none())
-                .collect());
-        }
-        for &fault in &self.kinds {
-            ensure!(lacks(fault).is_none(), "the fault {fault} needs {}", lacks(fault).unwrap_or_default());
-        }
-        Ok(self.kinds.clone())
-    }
-}
-
 impl Campaign {
     fn start_load(&self, options: &Options, history: Arc<Writer>) -> anyhow::Result<Fleet> {
         let rush_hour = Generator::new(Kind::RushHour, options.phones, LOAD_TIME, options.seed);
@@ -184,22 +138,4 @@ impl Campaign {
         };
         eventually("the last payments to end", list).await
     }
-}
-
-/// Tries until `attempt` succeeds.
-async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        match within(what, attempt()).await? {
-            Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_PERIOD).await,
-            result => return result.with_context(|| format!("waited {PATIENCE:?} for {what}")),
-        }
-    }
-}
-
-async fn within<T>(what: &str, future: impl Future<Output = T>) -> anyhow::Result<T> {
-    tokio::time::timeout(PATIENCE, future)
-        .await
-        .ok()
-        .with_context(|| format!("waited {PATIENCE:?} for {what}"))
 }

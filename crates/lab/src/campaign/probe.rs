@@ -11,8 +11,8 @@ use larkwire::payment::{self, Handle, Verdict};
 use larkwire_ledger::Key;
 use tokio::task::JoinHandle;
 
-use super::eventually;
 use super::gate::{Gate, Gatehouse, Hold};
+use super::waiting::eventually;
 use crate::fleet::{Cuts, Finished, Handling, Phone, Target, Tower};
 use crate::history::{Outcome, Purpose, Writer};
 use crate::link::LinkSpec;

@@ -10,10 +10,11 @@ use larkwire::tls::ClientTls;
 use nix::sys::signal::Signal;
 use tokio::process::Command;
 
+use super::Options;
 use super::gate::{self, Gatehouse};
 use super::relay::Relay;
 use super::store::Store;
-use super::{Options, within};
+use super::waiting::within;
 use crate::backend::Backend;
 use crate::fleet::{Cuts, Target};
 use crate::history::{Role, Writer};

@@ -9,7 +9,7 @@ use larkwire_ledger::operator::Operator;
 use tokio::process::Command;
 
 use super::relay::Relay;
-use super::{PATIENCE, eventually};
+use super::waiting::{STUCK_AFTER, eventually};
 
 /// The largest file system that a campaign will fill.
 const MAX_DISK_BYTES: u64 = 1 << 30;
@@ -118,7 +118,7 @@ impl Store {
             return Ok(Stall::Network(relay.clone()));
         };
         let connection = rusqlite::Connection::open(path)?;
-        connection.busy_timeout(PATIENCE)?;
+        connection.busy_timeout(STUCK_AFTER)?;
         connection.execute_batch("BEGIN IMMEDIATE")?;
         Ok(Stall::Lock { _holder: connection })
     }

@@ -8,6 +8,7 @@
 mod args;
 mod bottleneck;
 mod channel;
+mod direction;
 mod loss;
 mod radio;
 mod relay;
@@ -22,9 +23,10 @@ use std::time::{Duration, Instant};
 
 pub use self::args::{LinkArgs, Preset};
 pub(crate) use self::channel::Channel;
+pub use self::direction::Direction;
 pub use self::radio::Radio;
 pub use self::relay::{Relay, RelayStats};
-pub use self::spec::{Direction, LinkSpec, LossRuns, Outage, Policer, RateChange, Rates};
+pub use self::spec::{LinkSpec, LossRuns, Outage, Policer, RateChange, Rates};
 pub use self::trace::Trace;
 
 /// How much longer than its neighbours a reordered packet is held.

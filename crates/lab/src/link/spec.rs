@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Radio, Trace};
+use super::{Direction, Radio, Trace};
 
 /// A radio's queue is deep, and keeps every packet through a stall.
 pub(super) const RADIO_QUEUE_BYTES: u64 = 1_000_000;
@@ -49,15 +49,6 @@ pub struct LinkSpec {
     pub outages: Vec<Outage>,
     /// Decides every random event.
     pub seed: u64,
-}
-
-/// Which way a packet travels.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, clap::ValueEnum)]
-pub enum Direction {
-    /// From the phone.
-    Up,
-    /// To the phone.
-    Down,
 }
 
 /// The mean length of a run of losses. Lengths are memoryless (geometric or exponential).

@@ -3,6 +3,7 @@
 mod alarm;
 mod phones;
 mod port;
+mod shared;
 #[cfg(test)]
 mod tests;
 mod worker;
@@ -10,17 +11,16 @@ mod worker;
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
-use std::time::Instant;
 
-use serde::{Deserialize, Serialize};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::phones::Phones;
+pub use self::shared::RelayStats;
+use self::shared::Shared;
 use self::worker::Worker;
-use super::{LinkSpec, LinkStats};
+use super::LinkSpec;
 
 /// A running relay. Dropping it stops it.
 ///
@@ -34,33 +34,6 @@ pub struct Relay {
     address: SocketAddr,
     workers: Vec<JoinHandle<RelayStats>>,
     stop: DropGuard,
-}
-
-/// What a relay carried, and how faithfully.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct RelayStats {
-    /// Client addresses seen.
-    pub clients: u64,
-    /// What clients sent.
-    pub up: LinkStats,
-    /// What the server sent.
-    pub down: LinkStats,
-    /// Packets dropped for not fitting an MTU of 1,500 bytes, which are not counted above.
-    pub oversized: u64,
-    /// The median of how long after their time packets left, in the worst thread.
-    pub late_p50_ms: f64,
-    /// The 99th percentile of the same.
-    pub late_p99_ms: f64,
-}
-
-/// What all of a relay's threads have in common.
-struct Shared {
-    server: SocketAddr,
-    spec: Arc<LinkSpec>,
-    /// When the first packet came. Outages and rate changes count from it.
-    epoch: OnceLock<Instant>,
-    clients_seen: AtomicU32,
-    phones: Phones,
 }
 
 impl Relay {

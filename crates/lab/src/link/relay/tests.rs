@@ -1,6 +1,6 @@
 use std::collections::HashSet;
 use std::net::UdpSocket;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::*;
 use crate::link::Rates;

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::alarm::Alarm;
 use super::phones::{self, Channels};
 use super::port::{self, Batch, Facing, Port};
-use super::{RelayStats, Shared};
+use super::shared::{RelayStats, Shared};
 use crate::link::{Channel, Direction, Fate};
 
 /// What an MTU of 1,500 bytes leaves for UDP over IPv4. Loopback alone would carry 64 KiB.

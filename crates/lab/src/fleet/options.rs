@@ -1,0 +1,128 @@
+//! A fleet's settings, and what it tells its caller.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use larkwire::Timeouts;
+use larkwire::client::{self, Client};
+use larkwire::tls::ClientTls;
+
+use super::{Cuts, Finished, Phone};
+use crate::history::{self};
+use crate::link::LinkSpec;
+use crate::workload::WARM_UP;
+use crate::workload::{Request, Workload};
+
+/// The servers that phones talk to.
+#[derive(Clone)]
+pub struct Target {
+    /// Each is `HOST:PORT`.
+    pub edges: Vec<String>,
+    /// The name on their certificate, and the host of every request.
+    pub server_name: String,
+    /// The roots to trust.
+    pub tls: ClientTls,
+}
+
+impl Target {
+    /// The settings of one phone's client. It resumes no other phone's TLS sessions.
+    pub fn client(&self) -> client::Builder {
+        let builder = Client::builder().server_name(&self.server_name).tls(self.tls.clone().fresh_sessions());
+        self.edges.iter().fold(builder.timeouts(Timeouts::default()), client::Builder::edge)
+    }
+
+    /// A phone on a client built from [`Target::client`].
+    pub fn phone(
+        &self,
+        number: u32,
+        client: client::Builder,
+        history: Option<Arc<history::Writer>>,
+    ) -> anyhow::Result<Phone> {
+        let client = client.build()?;
+        let authority = self.server_name.parse().context("the server name is not a host name")?;
+        Ok(Phone { number, client, authority, history })
+    }
+}
+
+/// What a fleet does.
+#[derive(Clone)]
+pub struct Options {
+    /// Where it sends.
+    pub target: Target,
+    /// What it sends.
+    pub workload: Workload,
+    /// The link that each phone gets a copy of. With none, packets go straight out.
+    pub link: Option<Arc<LinkSpec>>,
+    /// Keep to standard HTTP/3.
+    pub standard: bool,
+    /// Swap the workload's request and trace IDs for minted ones.
+    pub mint_ids: bool,
+    /// The time over which phones connect beforehand. With zero, each connects for its first request.
+    pub warm_up: Duration,
+    /// At the end, send every payment again from its handle.
+    pub audit: bool,
+    /// The phones that send each POST and PATCH as a payment, under a key that the client draws and can steer.
+    pub client_keys: fn(u32) -> bool,
+    /// Where to record every call. Start it with [`history_role`](super::history_role).
+    pub history: Option<Arc<history::Writer>>,
+    /// How many threads run the phones.
+    pub threads: usize,
+    /// The most real sockets to open.
+    pub sockets: usize,
+    /// Lets the caller cut phones off from edges while they run.
+    pub cuts: Arc<Cuts>,
+    /// Told of each of the workload's requests as it ends.
+    pub observer: Option<Arc<Observer>>,
+}
+
+impl Options {
+    /// Runs `workload` on one thread, with no link and no history.
+    pub fn new(target: Target, workload: Workload) -> Self {
+        Self {
+            target,
+            workload,
+            link: None,
+            standard: false,
+            mint_ids: false,
+            warm_up: WARM_UP,
+            audit: false,
+            client_keys: |_| false,
+            history: None,
+            threads: 1,
+            sockets: 512,
+            cuts: Arc::default(),
+            observer: None,
+        }
+    }
+}
+
+/// See [`Options::observer`].
+pub type Observer = dyn Fn(&Observation<'_>) + Send + Sync;
+
+/// One of the workload's requests, just as it has ended.
+#[derive(Clone, Copy, Debug)]
+pub struct Observation<'a> {
+    /// The request.
+    pub request: &'a Request,
+    /// When it was due.
+    pub due: Instant,
+    /// How it ended.
+    pub finished: &'a Finished,
+    /// The edge that its phone was connected to when it began.
+    pub first_edge: Option<SocketAddr>,
+    /// The edge that its phone is connected to now.
+    pub last_edge: Option<SocketAddr>,
+}
+
+/// Counts of requests so far.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    /// Those that have started.
+    pub sent: u64,
+    /// Those that got the right answer.
+    pub answered: u64,
+    /// Those that failed or got a wrong one.
+    pub failed: u64,
+}
