@@ -56,7 +56,7 @@ machines' second part. A start in between was lost, because inputs that still fa
 
 The edges include rustls and the peer. The last two fixes came during the second part, so they have had only a replay of the 194 failing inputs.
 
-Four of those passed the script's bound on memory by up to 20 kB. The bound was a guess of 400 KiB, and the record of sent packets also grows with
+Four of those passed the script's bound on memory by under 50 kB. The bound was a guess of 400 KiB, and the record of sent packets also grows with
 the bytes held, so the script now allows for that.
 
 ## Left alone
