@@ -132,3 +132,6 @@ starts a drain, and it takes two clear drains to end the Cubic mode. Over buffer
   idles whenever the uplink stalls, and peers with no window limit do not.
 - The first round trip of a burst on a calm link: interactive p99 stays at 1.5 to 1.8 times the floor there.
 - A transfer needs 1.5 s to reach 300 Mbit/s at 100 ms, so 300 MB average 259 Mbit/s down and 238 up.
+- On `rural` interactive p99 sits where one request in a hundred loses every copy, so it swings by seed. Over six seeds it is 647 ms
+  against 0.1.0's 601, and tile p99 is 5,099 against 4,855. The old controller on the new engine has 644 and 5,235. It was 678 while
+  an overtaken packet was taken back from the losses but not from their runs, which made runs seem short and copies too few.

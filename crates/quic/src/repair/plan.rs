@@ -172,7 +172,8 @@ impl Radio {
             // It was counted as lost, but had only been overtaken.
             let found = self.heard.lost.min(1.0);
             self.heard.lost -= found;
-            self.heard.runs = self.heard.runs.min(self.heard.lost);
+            // Most often it was a run by itself. Left in, that would make the real runs seem shorter.
+            self.heard.runs = (self.heard.runs - found).max(self.heard.lost.min(1.0));
             return;
         };
         // What went missing before the first packet did so on another path, or in the handshake.
