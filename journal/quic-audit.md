@@ -59,7 +59,7 @@ The edges include rustls and the peer. The last two fixes came during the second
 Four of those passed the script's bound on memory by under 50 kB. The bound was a guess of 400 KiB, and the record of sent packets also grows with
 the bytes held, so the script now allows for that.
 
-## Left alone
+## Charged afterwards
 
-The record of sent packets is bounded, but `Quic::memory` does not report it, so the edge's budget does not see it. A hostile peer can take it to
-about 400 KiB, and 1.5 bytes more for each that is unacknowledged. Charging it would change when fast downloads are evicted, which needs its own measurement.
+The record of sent packets was bounded, but the edge's budget did not see it until `Quic::memory` reported it. A hostile peer can take it to
+about 400 KiB, and 1.5 bytes more for each that is unacknowledged.

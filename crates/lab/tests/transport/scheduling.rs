@@ -101,14 +101,27 @@ fn two_hundred_requests_can_be_in_flight_at_300_ms() {
 
 #[test]
 fn the_send_buffer_holds_against_a_peer_that_stops_acknowledging() {
+    const SEND_BUFFER: usize = 480 * 1024;
     let mut net = warm(LinkSpec::clean());
+    net.server().set_send_buffer(SEND_BUFFER);
     for _ in 0..90 {
         net.ask(0, Ask::download(1_000_000));
     }
     net.run(ms(300));
     net.meddler = Some(Box::new(|_, _, _| crate::net::Meddle::Drop));
     net.run(secs(5));
-    assert!(net.server().memory().unacked <= Config::server().send_buffer as usize);
+    assert!((SEND_BUFFER / 2..=SEND_BUFFER).contains(&net.server().memory().unacked));
+}
+
+#[test]
+fn the_record_of_packets_in_flight_is_reported_until_they_are_settled() {
+    let mut net = warm(LinkSpec::clean());
+    let download = net.ask(0, Ask::download(1_000_000));
+    net.run(ms(500));
+    assert!(net.server().memory().sent_packets > 4096);
+    net.finish(download);
+    net.run(secs(2));
+    assert_eq!(net.server().memory().sent_packets, 0);
 }
 
 #[test]

@@ -18,7 +18,7 @@ impl Connection {
     pub fn buffered_bytes(&self) -> usize {
         let quic = self.quic.memory();
         // A peer can cut its data into fragments that take nearly twice their size.
-        let data = self.held + self.queued + quic.unacked + 2 * quic.unread;
+        let data = self.held + self.queued + quic.unacked + quic.sent_packets + 2 * quic.unread;
         data + quic.streams.saturating_sub(CRITICAL_STREAMS) * quic::STREAM_STATE_BYTES
     }
 

@@ -53,6 +53,8 @@ pub struct Memory {
     pub credit: usize,
     /// Open streams, each of up to [`STREAM_STATE_BYTES`](crate::STREAM_STATE_BYTES).
     pub streams: usize,
+    /// What the record of packets in flight takes.
+    pub sent_packets: usize,
 }
 
 impl Quic {
@@ -68,6 +70,7 @@ impl Quic {
             unread: self.streams.window().unread() as usize,
             credit: self.streams.window().credit() as usize,
             streams: self.streams.len(),
+            sent_packets: self.space.sent.burst_bytes(),
         }
     }
 }

@@ -17,6 +17,8 @@ const MAX_RANGES: usize = 32;
 /// such packets, and the peer can ask for any number of them.
 const SHORT_RING: usize = 512;
 const FRAMES_PER_PACKET: usize = 4;
+/// The room that each ring keeps while nothing is in flight.
+const IDLE_ENTRIES: usize = 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct SentPackets {
@@ -254,8 +256,14 @@ impl SentPackets {
 
     /// Gives back the room that a burst took, since most connections are idle most of the time.
     pub(crate) fn shrink(&mut self) {
-        self.packets.shrink_to(8);
-        self.frames.shrink_to(8);
+        self.packets.shrink_to(IDLE_ENTRIES);
+        self.frames.shrink_to(IDLE_ENTRIES);
+    }
+
+    /// The memory that it takes beyond an idle connection's.
+    pub(crate) fn burst_bytes(&self) -> usize {
+        self.packets.capacity().saturating_sub(IDLE_ENTRIES) * size_of::<SentPacket>()
+            + self.frames.capacity().saturating_sub(IDLE_ENTRIES) * size_of::<SentFrame>()
     }
 
     fn land(&mut self, index: usize, status: Status) {
