@@ -109,7 +109,7 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
         "pressure": Scene(tight, suspensions, Habits(phones=40, rest=4, floods=True), ("suspended",)),
         "losses": Scene(Setup(CITY), losses, Habits(own_keys=False), ("forgetful",)),
         "expiry": Scene(Setup(CITY, retention="10s"), edges, Habits(own_keys=False), ("forgetful",)),
-        "crowd": Scene(Setup(ROUGH, relayed=True), storm, Habits(phones=300, rest=8)),
+        "crowd": Scene(Setup(ROUGH, relayed=True), storm, Habits(phones=200, rest=10)),
         "shard-nodes": Scene(Setup(CITY, 3), nodes("kill", "pause", "cut"), GENTLE, ("ledger-only",)),
         "shard-disks": Scene(
             Setup(CITY, 3), nodes("old-disk", "empty-disk", "old-disk-late"), GENTLE, ("ledger-only",)

@@ -16,6 +16,8 @@ from system import PATIENCE, Programs, System, die_with_parent
 
 # After one of these reasons, asking again changes nothing.
 FINAL = ("in_doubt", "completed", "wrong_ledger", "too_old", "may_be_lost", "taken", "mismatch")
+# Past this many open requests no more begin, so that a busy machine lowers the load and piles up no orders.
+MOST_OPEN = 3000
 
 
 @dataclass(frozen=True)
@@ -68,6 +70,7 @@ class Phones:
     def __init__(self, child: asyncio.subprocess.Process) -> None:
         self.child = child
         self.waiting: dict[str, tuple[Send, asyncio.Event]] = {}
+        self.open = 0
         self.listener = asyncio.create_task(self.listen())
 
     @staticmethod
@@ -94,8 +97,10 @@ class Phones:
         send = Send(replace(order, body=hashlib.sha256(order.body.encode("latin-1")).hexdigest()), time.time())
         self.waiting[order.send] = send, (ended := asyncio.Event())
         self.child.stdin.write(json.dumps(vars(order)).encode() + b"\n")
+        self.open += 1
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(ended.wait(), PATIENCE)
+        self.open -= 1
         return send
 
 
@@ -125,7 +130,8 @@ class Workload:
 
     async def repeat(self, habit: Callable[[int], Coroutine[Any, Any, None]], phone: int, gap: float) -> None:
         while await asyncio.sleep(self.random.uniform(0, 2 * gap), True) and self.going:
-            self.tasks.create_task(habit(phone))
+            if sum(process.open for process in self.processes) < MOST_OPEN:
+                self.tasks.create_task(habit(phone))
 
     async def send(self, order: Order) -> Send:
         name = f"s{next(self.numbers)}"

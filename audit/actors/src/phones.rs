@@ -1,7 +1,7 @@
 //! Phones on the real client. Each line of standard input is an order, and each line of output its ending.
 
 use std::collections::HashMap;
-use std::io::Write;
+use std::sync::mpsc::{Sender, channel};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,6 +37,9 @@ struct Order {
 pub(crate) async fn obey(root: &str, edges: &str) -> Result<(), BoxError> {
     let root = std::fs::read(root)?;
     let mut phones = HashMap::new();
+    // A full pipe must not stop the phones' timers.
+    let (endings, to_print) = channel::<Value>();
+    std::thread::spawn(move || to_print.iter().for_each(|ending| println!("{ending}")));
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     while let Some(line) = lines.next_line().await? {
         let order: Order = serde_json::from_str(&line)?;
@@ -46,12 +49,12 @@ pub(crate) async fn obey(root: &str, edges: &str) -> Result<(), BoxError> {
             let builder = builder.standard(order.phone % 5 == 4);
             edges.split(',').fold(builder, |builder, edge| builder.edge(edge)).build().expect("a client")
         });
-        tokio::spawn(carry_out(client.clone(), order));
+        tokio::spawn(carry_out(client.clone(), order, endings.clone()));
     }
     Ok(())
 }
 
-async fn carry_out(client: Client, order: Order) {
+async fn carry_out(client: Client, order: Order, endings: Sender<Value>) {
     let mut ending = json!({ "send": order.send });
     let limit = order.cancel_after.map_or(Duration::MAX, Duration::from_secs_f64);
     match timeout(limit, exchange(&client, &order, &mut ending)).await {
@@ -65,7 +68,7 @@ async fn carry_out(client: Client, order: Order) {
         }
         Err(_) => ending["outcome"] = "Cancelled".into(),
     }
-    writeln!(std::io::stdout(), "{ending}").ok();
+    endings.send(ending).ok();
 }
 
 async fn exchange(client: &Client, order: &Order, ending: &mut Value) -> Result<(), Error> {
