@@ -1,7 +1,7 @@
 # The edge's data path
 
 **Problem.** The aim is half of nginx's CPU for each request. At 00a40c0 it was 1.0 to 1.5 times, and tuning had found nothing over 15%
-([edge-cpu.md](edge-cpu.md)). With the new QUIC engine and this path it is about three quarters, so the aim is still missed.
+([edge-cpu.md](edge-cpu.md)). With the new QUIC engine and this path it is 0.64 to 0.85 with our client, so the aim is still missed.
 docs/performance.md has the figures.
 
 **Method.** Variants ran at the same time on a quiet 8-core virtual machine, one worker each, and swapped cores three times a second. Like variants
@@ -74,6 +74,9 @@ A peak is now sat out for 5 s, or until 40,000 requests wait.
 
 **Turns were too long.** With a full socket a turn took 4,096 datagrams, and meanwhile saw no backend's answer. Rides' p99 at twice the peak was 1,250 ms on 8 cores.
 A turn now takes 256, and the queue is told how many have come since the socket was last empty.
+
+**Workers shared cache lines.** Their budgets, routes and pools were allocated one after another, and are written for every request. They are now aligned, but that did not close the gap:
+eight workers over eight edges was 0.81 before, and 0.74 and 0.91 after. One guess, not tested, is the benchmark itself, where each worker wakes all 24 of the phones' threads and a separate edge only its own three.
 
 **Wrong guesses.** We expected tasks and locks to be the cost above QUIC, and they were about 3%. We expected a 5 ms interval to add 5 ms to the p99, and it added 25.
 A stalled response seemed to keep its chunk through a short tail. It was the piece read with its head, which waited uncounted.

@@ -35,4 +35,5 @@ of 80%. Dropping the packets instead was considered, but they also carry the ack
   now have room above the level for closing.
 - **Thirty uploads still timed out with memory to spare.** Blocked writers were woken shortest first, so they ran one after another and the last ten
   never began. They now take turns.
-- **A phone that has gone is pinged, and a ping counted as contact.** Silence is now measured from the first packet that went unanswered.
+- **A phone that has gone is pinged, and a ping counted as contact.** Silence is now measured from the first packet that went unanswered. With a request open
+  only that counts, since a live event stream can be quiet for longer.

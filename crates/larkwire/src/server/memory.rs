@@ -24,7 +24,7 @@ const LEAST_CONNECTION_LIMIT: usize = 2 * KIB * KIB;
 const LEAST_SEND_BUFFER: usize = 16 * KIB;
 const LEAST_RECEIVE_BUFFER: usize = 128 * KIB;
 const LEAST_INTERACTIVE: usize = 64 * KIB;
-/// A connection with an open request is pinged twice in this time, so one that is silent has no use for us.
+/// A connection that has been silent for this long loses only a handshake, or has most likely gone.
 const SILENT: Duration = Duration::from_secs(10);
 
 /// One worker's memory. Only that worker changes it, unless a service moves a [`Hold`] to another thread.

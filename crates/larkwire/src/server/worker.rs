@@ -210,7 +210,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         let holders = self.dispatcher.connections().map(|Connection { session, standing, .. }| Holder {
             connection: (session.handle, standing.account.clone()),
             bytes: standing.account.bytes(),
-            silent_for: now.saturating_duration_since(session.lock().h3.silent_since()),
+            silent_for: now.saturating_duration_since(session.lock().h3.silent_since().unwrap_or(now)),
         });
         // Each search visits every connection, so it frees enough for a while.
         let bytes = budget.excess(level, wanted + budget.limit() / 16).saturating_sub(budget.leaving());

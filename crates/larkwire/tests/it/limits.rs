@@ -232,3 +232,26 @@ async fn when_all_peers_use_all_their_credit_the_largest_are_closed_and_the_budg
     assert!((1..greedy.len() as u64).contains(&site.server.stats().evicted_connections));
     fetch(&modest, get("/modest")).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_event_stream_does_not_count_as_silent() {
+    let (service, mut requests) = by_hand();
+    let site = Site::with(service, |builder| builder.memory_budget(4 * MIB));
+    let listener = site.connect().await;
+    let response = tokio::spawn(listener.send(get("/")));
+    let (feed, body) = fed_body();
+    requests.recv().await.unwrap().1.send(Response::new(body)).unwrap();
+    let events = tokio::spawn(response.await.unwrap().unwrap().into_body().bytes(usize::MAX));
+    sleep(SECOND).await;
+    let mut others = Vec::new();
+    while let Ok(phone) = site.try_connect().await {
+        others.push(phone);
+    }
+    for _ in 0..24 {
+        sleep(SECOND).await;
+        others.extend(site.try_connect().await);
+    }
+    assert!(site.server.stats().evicted_connections > 0);
+    drop(feed);
+    events.await.unwrap().unwrap();
+}

@@ -2,8 +2,8 @@
 
 use std::time::Instant;
 
-use super::Connection;
 use super::our_streams::MAX_QUEUED_INSTRUCTIONS;
+use super::{Connection, earliest};
 use crate::config::Config;
 use crate::quic;
 
@@ -34,10 +34,11 @@ impl Connection {
         self.quic.set_receive_limit((receive / 2).min(configured as usize));
     }
 
-    /// Since when the peer has sent nothing, or acknowledged nothing that it should have.
-    pub fn silent_since(&self) -> Instant {
-        let contact = self.liveness.last_contact();
-        self.quic.unanswered_since().map_or(contact, |since| since.min(contact))
+    /// Since when the peer has left a packet unanswered or, with no request open, has sent nothing. An open request
+    /// may be quiet for long, and pings find out whether its peer is still there.
+    pub fn silent_since(&self) -> Option<Instant> {
+        let idle_since = self.requests.is_empty().then(|| self.quic.heard_at());
+        earliest([idle_since, self.quic.unanswered_since()])
     }
 }
 
