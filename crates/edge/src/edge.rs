@@ -38,7 +38,7 @@ pub struct Edge {
 /// Why an edge could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
-    /// The phones' address is taken or not allowed, or a worker cannot be started.
+    /// The clients' address is taken or not allowed, or a worker cannot be started.
     #[error(transparent)]
     Serve(io::Error),
     /// The admin address is taken or not allowed.
@@ -84,7 +84,7 @@ impl Edge {
         Ok(Self { running, admin_addr, started_with: config, _tasks: tasks })
     }
 
-    /// The address that phones connect to.
+    /// The address that clients connect to.
     pub fn local_addr(&self) -> SocketAddr {
         self.running.server.local_addr()
     }
@@ -104,7 +104,7 @@ impl Edge {
         self.started_with.needing_restart(config)
     }
 
-    /// Sends phones elsewhere with GOAWAY and gives their requests `drain_timeout` to end. Then it waits
+    /// Sends clients elsewhere with GOAWAY and gives their requests `drain_timeout` to end. Then it waits
     /// for every payment in flight, whose route's timeouts bound it, and for the ledger.
     pub async fn drain(&self) {
         let Running { server, payments, draining, .. } = &*self.running;

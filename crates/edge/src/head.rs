@@ -24,7 +24,7 @@ pub(crate) struct Head {
     raw_target: Option<Box<RawTarget>>,
     /// Present if the client asks for a WebSocket.
     pub(crate) upgrade: Option<Upgrade>,
-    /// The length that the phone declared. Framing is left out of the lines, as each connection adds its own.
+    /// The length that the client declared. Framing is left out of the lines, as each connection adds its own.
     pub(crate) length: Option<u64>,
     pub(crate) takes_trailers: bool,
     pub(crate) interim: Option<Interim>,

@@ -52,12 +52,12 @@ impl Removed {
     }
 }
 
-/// Drops what a phone may not tell a backend.
+/// Drops what a client may not tell a backend.
 pub(crate) fn clean_request_trailers(trailers: &mut HeaderMap) {
     Removed::from_request(trailers).clean_trailers(trailers);
 }
 
-/// Drops what a backend may not tell a phone, and returns the rule for the trailers.
+/// Drops what a backend may not tell a client, and returns the rule for the trailers.
 pub(crate) fn clean_response(response: &mut Response<()>) -> Removed {
     let (status, headers) = (response.status(), response.headers_mut());
     let mut removed = Removed::new(headers, false);

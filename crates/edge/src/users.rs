@@ -1,6 +1,6 @@
 //! Finds the verified user that a key belongs to.
 //!
-//! The edge trusts nothing that a phone merely says, so the user's ID comes from a signed JSON Web Token.
+//! The edge trusts nothing that a client merely says, so the user's ID comes from a signed JSON Web Token.
 
 use std::path::{Path, PathBuf};
 

@@ -19,7 +19,7 @@ pub struct Key {
 }
 
 impl Key {
-    /// The shortest key that belongs to no user. Shorter ones would collide among many phones.
+    /// The shortest key that belongs to no user. Shorter ones would collide among many clients.
     pub const MIN_BYTES: usize = 16;
     /// The longest key, host or user.
     pub const MAX_BYTES: usize = 255;

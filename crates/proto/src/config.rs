@@ -70,7 +70,7 @@ impl Config {
             flood_table_bytes: 0,
             // Often enough for a NAT mapping. Each ping wakes the phone's radio.
             ping_interval: Duration::from_secs(25),
-            // Whether to sit out a tunnel is the phone's decision, so the edge is the more patient end.
+            // Whether to sit out a tunnel is the client's decision, so the edge is the more patient end.
             silence_limit: Duration::from_secs(60),
             ..client
         }

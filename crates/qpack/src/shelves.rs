@@ -4,7 +4,7 @@ use std::ops::{Index, IndexMut};
 
 /// A list that grows `N` default items at a time, and never moves them.
 ///
-/// An edge keeps several lists for each phone. A `Vec` would leave up to half of its room unused, and would
+/// An edge keeps several lists for each client. A `Vec` would leave up to half of its room unused, and would
 /// grow into the allocator's sizes for response bodies, where one survivor keeps a page of them resident.
 #[derive(Debug, Default)]
 pub(crate) struct Shelves<T, const N: usize>(Vec<Box<[T; N]>>);

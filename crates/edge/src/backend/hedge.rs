@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-/// Below this a hedge gains a phone nothing that it would notice.
+/// Below this a hedge gains a client nothing that it would notice.
 const LEAST_DELAY_US: u32 = 50_000;
 const FIRST_DELAY_US: u32 = 100_000;
 const MOST_DELAY_US: u32 = 2_000_000;

@@ -27,7 +27,7 @@ use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;
 
-/// The most that is read ahead of a slow phone.
+/// The most that is read ahead of a slow client.
 pub(super) const WINDOW_BYTES: u32 = 32 * 1024;
 /// The least that RFC 9113 section 6.5.2 recommends a server to allow. More requests get another connection.
 const STREAMS: u32 = 100;
@@ -163,7 +163,7 @@ impl Stream {
         };
         self.body.flow_control().release_capacity(data.len())?;
         self.remaining = self.remaining.map(|remaining| remaining.saturating_sub(data.len() as u64));
-        // A chunk is kept until the phone acknowledges it, and would keep h2's read buffer with it.
+        // A chunk is kept until the client acknowledges it, and would keep h2's read buffer with it.
         Poll::Ready(Ok(Some(Frame::data(Bytes::copy_from_slice(&data)))))
     }
 

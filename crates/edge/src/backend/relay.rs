@@ -1,4 +1,4 @@
-//! A response body on its way from a backend, read only as fast as the phone takes it.
+//! A response body on its way from a backend, read only as fast as the client takes it.
 //!
 //! A backend may answer before it has read the request. The rest of the request then still goes to it, and a client
 //! that is uploading sees a success end only once it has.
@@ -95,7 +95,7 @@ pub(super) fn response(
         rest,
         late_upload: None,
     };
-    // Most bodies arrive with their head. Those free the connection now, whatever the phone does.
+    // Most bodies arrive with their head. Those free the connection now, whatever the client does.
     let early = relay.poll_backend(&mut Context::from_waker(Waker::noop()));
     let late_upload = relay.late_upload.take_if(|_| status == StatusCode::NO_CONTENT);
     let is_whole = relay.is_end_stream();

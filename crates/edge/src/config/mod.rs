@@ -169,7 +169,7 @@ impl Source<'_> {
         })
     }
 
-    /// Workers split the budget, and one whose share holds no connection would turn every phone away.
+    /// Workers split the budget, and one whose share holds no connection would turn every client away.
     fn check_memory(&self, file: &File) -> Result<(), ConfigError> {
         let Some(budget) = &file.memory_budget else { return Ok(()) };
         let (size, workers) = (*budget.as_ref(), file.worker_count());

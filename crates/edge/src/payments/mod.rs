@@ -38,7 +38,7 @@ type Buffered = Result<Response<Buffer>, Refusal>;
 
 pub(crate) struct Payments {
     pub(crate) ledger: Ledger,
-    /// A payment runs as a task of its own, so that it finishes even if the phone has gone.
+    /// A payment runs as a task of its own, so that it finishes even if the client has gone.
     pub(crate) tasks: TaskTracker,
     claiming: Semaphore,
     metrics: Arc<Metrics>,
@@ -52,7 +52,7 @@ pub(crate) struct Keyed {
     formats: HeaderMap,
 }
 
-/// The parts of a phone's handle that cleaning takes out of the request.
+/// The parts of a client's handle that cleaning takes out of the request.
 pub(crate) struct Proof {
     secret: Option<HeaderValue>,
     stamp: Option<Stamp>,
@@ -257,7 +257,7 @@ async fn forward(head: &Head, body: Buffer, route: &Route, is_repeat: bool, repl
     reply.collect(response, *route.rules.body_timeout).await.map_or_else(Forwarded::Unknown, Forwarded::Ran)
 }
 
-/// A phone gets a response only after the ledger has it, so that every later answer agrees.
+/// A client gets a response only after the ledger has it, so that every later answer agrees.
 async fn store(claim: Claim, response: Response<Buffer>) -> Buffered {
     let committed = match response.body().is_whole() {
         true => claim.complete(&stored::from_response(&response)).await,

@@ -1,4 +1,4 @@
-//! Moves a phone to an edge that is nearer or less loaded, while it is in use.
+//! Moves a client to an edge that is nearer or less loaded, while it is in use.
 //!
 //! A *survey* probes a sample of the edges together with the current one. The probes share the radio's queue, so
 //! the differences between their round trips are the edges' own.
@@ -65,7 +65,7 @@ async fn choose(context: &Context, edges: &Mutex<Edges>, link: &Link) -> Option<
     };
     let open: Vec<_> = found.into_iter().filter(|(echo, _)| may_go(echo)).collect();
     let nearest = open.iter().map(|(_, lead)| *lead).max()?.max(0);
-    // The less loaded of two random ones, so that phones do not all rush to one edge. The sample is in random order.
+    // The less loaded of two random ones, so that clients do not all rush to one edge. The sample is in random order.
     let near = sample.iter().filter_map(|target| open.iter().find(|(echo, _)| echo.edge == target.address));
     let (echo, _) =
         near.filter(|(_, lead)| *lead >= nearest - NEAR_MS).take(2).min_by_key(|(echo, _)| echo.load)?;
@@ -121,12 +121,12 @@ fn lead(own: &Echo, other: &Echo) -> i32 {
     own.rtt.as_millis() as i32 - other.rtt.as_millis() as i32
 }
 
-/// Whether nearness is worth `other`'s load. Phones that an edge sheds for its load must not come straight back.
+/// Whether nearness is worth `other`'s load. Clients that an edge sheds for its load must not come straight back.
 fn has_room(own: &Echo, other: &Echo) -> bool {
     own.load.zip(other.load).is_none_or(|(own, other)| other.0 < 90 || other <= own)
 }
 
-/// The share of an edge's phones that would even the two loads out, were all of them to compare now.
+/// The share of an edge's clients that would even the two loads out, were all of them to compare now.
 fn share_to_move(own: Option<Load>, other: Option<Load>) -> f64 {
     let (least, gap) = LOAD_TO_LEAVE;
     match own.zip(other) {

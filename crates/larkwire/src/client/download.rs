@@ -1,6 +1,6 @@
 //! A response body that outlives its edge.
 //!
-//! A tile's head arrives long before its last byte, so most requests that a dying edge catches have already
+//! A download's head arrives long before its last byte, so most requests that a dying edge catches have already
 //! been handed to the app. Such a request is sent again, and goes on where it stopped if the new response matches.
 //! The first stays open until then, since an edge that is only suspected may yet finish it.
 

@@ -60,7 +60,7 @@ async fn ping_until_heard(link: &Link) {
 /// Decides that the edge is dead, for the responses that nothing could replace. It never returns.
 ///
 /// Silence alone is too little. It may be a tunnel, so other edges must answer. Or the edge may be waiting to
-/// validate the phone's new address, which takes seconds if its challenges are lost, so probes must fail too.
+/// validate the client's new address, which takes seconds if its challenges are lost, so probes must fail too.
 async fn find_dead(context: &Context, edges: &Mutex<Edges>, link: &Link, has_failed: bool) {
     let (mut prober, own, mut rounds) = (Prober::new(context.quic.network.clone()), link.target.address, 0);
     loop {

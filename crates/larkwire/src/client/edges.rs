@@ -109,7 +109,7 @@ impl Health {
 
 /// A route's edges, and what is known of them.
 ///
-/// Their order starts random, which spreads phones over equal edges with no coordination.
+/// Their order starts random, which spreads clients over equal edges with no coordination.
 pub(super) struct Edges {
     list: Vec<Edge>,
     health: HashMap<SocketAddr, Health>,
@@ -271,7 +271,7 @@ impl Edges {
 
     /// Every address, best first, but with IPv6 and IPv4 taking turns (RFC 8305 section 4).
     ///
-    /// Edges that have failed come last, with the one that the phone is `leaving`, and before them the others of
+    /// Edges that have failed come last, with the one that the client is `leaving`, and before them the others of
     /// their zones. Near ones come before unknown and far ones.
     pub(super) fn targets(&self, leaving: Option<&Target>) -> Vec<Target> {
         let is_avoided = |target: &Target| Some(target) == leaving || self.health(target).is_avoided();

@@ -29,7 +29,7 @@ use crate::{Error, ErrorKind, Outcome};
 const QUIC_HEAD_START: Duration = Duration::from_millis(400);
 /// How long TCP races alone where QUIC's handshakes succeed and nothing after them does.
 const TCP_HEAD_START: Duration = Duration::from_secs(1);
-/// How long known addresses wait for the lookups, lest the name that resolves first get every phone.
+/// How long known addresses wait for the lookups, lest the name that resolves first get every client.
 const RESOLUTION_DELAY: Duration = Duration::from_millis(50);
 /// How many names are looked up at once.
 const LOOKUPS: usize = 8;
@@ -47,7 +47,7 @@ const FIRST_PROBE: Duration = Duration::from_millis(150);
 const SECOND_PROBE: Duration = Duration::from_millis(30);
 /// Short enough that the end of a tunnel is noticed in time, though several probes are lost.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
-/// After this long it is no tunnel, and a fleet of phones must not swamp its edges: both waits become the second.
+/// After this long it is no tunnel, and a fleet of clients must not swamp its edges: both waits become the second.
 const LONG_OUTAGE: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(6)];
 /// How long after an echo a dial that is under way may still finish, before another is started.
 const ECHO_MARGIN: Duration = Duration::from_millis(60);

@@ -203,7 +203,7 @@ impl Link {
         self.abandoned.cancelled().await;
     }
 
-    /// Waits until the edge is dead as far as a phone can tell.
+    /// Waits until the edge is dead as far as a client can tell.
     pub(super) async fn is_found_dead(&self) {
         _ = self.is_dead.subscribe().wait_for(|is_dead| *is_dead).await;
     }

@@ -1,4 +1,4 @@
-//! Keeps the requests that an overloaded edge would turn away in the phone.
+//! Keeps the requests that an overloaded edge would turn away in the client.
 //!
 //! An edge has to decode a request to reject it, and at twice its capacity that alone takes all of its time.
 //! So once it has shed a bulk request, or says that it is shedding those of others, each burst of them sends a
@@ -111,7 +111,7 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
     const ROUND_TRIP: Duration = Duration::from_millis(100);
 
-    /// Asks for 40 tiles. Returns how many were sent, how many answered, and how long it all took.
+    /// Asks for 40 bulk responses. Returns how many were sent, how many answered, and how long it all took.
     async fn burst(overload: &Overload, edge_sheds: bool, delay: Duration) -> (usize, usize, Duration) {
         sleep(SECOND).await;
         let (began, sent) = (Instant::now(), Cell::new(0));
@@ -142,7 +142,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_slow_scout_does_not_hold_the_others_for_long() {
+    async fn a_slow_probe_does_not_hold_the_others_for_long() {
         let overload = Overload::default();
         burst(&overload, true, ROUND_TRIP).await;
         assert_eq!(burst(&overload, false, 20 * SECOND).await, (40, 40, 20 * SECOND + TIMEOUT));

@@ -96,7 +96,7 @@ impl Routes {
 /// A set of edges that can stand in for each other.
 ///
 /// Requests use the main channel. Those that its edge turns away try a detour to another edge, which becomes
-/// the main channel only if it serves them. So a phone leaves an edge that has lost its backends, but stays
+/// the main channel only if it serves them. So a client leaves an edge that has lost its backends, but stays
 /// where it is when the whole fleet has lost its ledger.
 pub(super) struct Route {
     pub(super) context: Arc<Context>,

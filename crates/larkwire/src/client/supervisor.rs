@@ -195,7 +195,7 @@ impl Supervisor {
         }
     }
 
-    /// Dials only while a request waits. So the phones of a draining edge return as they next need to, which
+    /// Dials only while a request waits. So the clients of a draining edge return as they next need to, which
     /// spreads their handshakes.
     async fn connect(&mut self) {
         while self.shared.wanted_until().is_none() {

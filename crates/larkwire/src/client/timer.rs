@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
 
-/// Spreads a wait by a quarter either way, so that phones which failed together do not return together.
+/// Spreads a wait by a quarter either way, so that clients which failed together do not return together.
 pub(super) fn jittered(wait: Duration) -> Duration {
     wait.mul_f64(rand::random_range(0.75..1.25))
 }

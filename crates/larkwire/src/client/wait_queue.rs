@@ -1,6 +1,6 @@
 //! Wakes the requests that wait for a link in the order in which they should be sent.
 //!
-//! After an outage a phone can have seconds of downloads waiting, and an edge serves them in the order of their
+//! After an outage a client can have seconds of downloads waiting, and an edge serves them in the order of their
 //! streams. A turn is only the order of waking, so a request that nobody polls holds up no other.
 
 use std::collections::BTreeMap;

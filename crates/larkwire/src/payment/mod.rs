@@ -45,7 +45,7 @@ pub const QUERY: HeaderName = HeaderName::from_static("larkwire-query");
 pub const VERDICT: HeaderName = HeaderName::from_static("larkwire-verdict");
 
 /// The shortest secret that an edge takes, and the shortest key unless the route names its user. Shorter
-/// ones would collide among many phones.
+/// ones would collide among many clients.
 pub const MIN_KEY_BYTES: usize = 16;
 /// The longest key or secret that an edge takes.
 pub const MAX_KEY_BYTES: usize = 255;

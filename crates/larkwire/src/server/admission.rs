@@ -16,7 +16,7 @@ use super::stats::Tally;
 use crate::driver;
 use crate::shedding::SHEDDING;
 
-/// A map that is flung about cancels whole screens of tiles, so the allowance is wide: this many at once...
+/// A view that is flung about cancels whole bursts of requests, so the allowance is wide: this many at once...
 const CANCEL_BURST: u32 = 1000;
 /// ...and then one in each of these.
 const CANCEL_INTERVAL: Duration = Duration::from_millis(5);

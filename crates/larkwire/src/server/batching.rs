@@ -1,4 +1,4 @@
-//! Lets work gather, so that a worker with many busy phones takes it in batches.
+//! Lets work gather, so that a worker with many busy clients takes it in batches.
 //!
 //! A worker that wakes for each packet spends most of its time waking: on system calls, on interrupts to the
 //! cores of its backends, and on caches that have gone cold. So, like a network card that moderates its

@@ -1,7 +1,7 @@
 //! Which worker a packet belongs to, as a keyed hash of its connection ID.
 //!
 //! One rule covers the ID that a client makes up for its first packets and all that the server issues later,
-//! so a phone keeps its worker whatever its address. On Linux the kernel computes the same hash to pick a
+//! so a client keeps its worker whatever its address. On Linux the kernel computes the same hash to pick a
 //! socket. A packet that reaches the wrong worker all the same is passed on.
 
 use crate::net;
@@ -76,7 +76,7 @@ mod tests {
     use crate::{Body, ConnectOptions, Connection, Server};
 
     #[tokio::test]
-    async fn a_phone_is_served_although_each_of_its_packets_reaches_the_wrong_worker() {
+    async fn a_client_is_served_although_each_of_its_packets_reaches_the_wrong_worker() {
         let made = rcgen::generate_simple_self_signed(["edge.test".to_owned()]).unwrap();
         let (certificate, key) = (made.cert.pem(), made.signing_key.serialize_pem());
         let tls = ServerTls::from_pem(certificate.as_bytes(), key.as_bytes()).unwrap();

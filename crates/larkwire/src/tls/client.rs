@@ -78,7 +78,7 @@ impl ClientTls {
         self
     }
 
-    /// The same trust with no tickets, as another phone would have.
+    /// The same trust with no tickets, as another client would have.
     #[must_use]
     pub fn fresh_sessions(&self) -> Self {
         let mut config = ClientConfig::clone(&self.config);

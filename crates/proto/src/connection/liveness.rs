@@ -289,7 +289,7 @@ impl Connection {
         }
         let mut limit = self.config.handshake_limit;
         if self.is_server() && self.quic.has_peer_answered() {
-            // The address is no forgery. A stock client doubles its wait after each loss, and may already have
+            // The address is no forgery. A third-party client doubles its wait after each loss, and may already have
             // sent requests, which would all fail.
             limit = limit.max(self.config.silence_limit);
         }

@@ -164,7 +164,7 @@ impl Connection {
         } else {
             self.stop_sending(id);
         }
-        // Also for a forgotten request: a cancelled tile may lie whole in QUIC's send buffer.
+        // Also for a forgotten request: a cancelled response may lie whole in QUIC's send buffer.
         self.quic.reset(id, answer.into());
     }
 
@@ -220,7 +220,7 @@ impl Connection {
         self.queued -= request.outbound.queued;
         self.release_withheld(request.family);
         if self.requests.is_empty() {
-            // Most phones are idle most of the time, so a burst's memory must not outlive it.
+            // Most clients are idle most of the time, so a burst's memory must not outlive it.
             self.requests.shrink_to(2);
             self.events.shrink_to(4);
             self.unread_heads = VecDeque::new();

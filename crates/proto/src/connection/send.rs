@@ -116,7 +116,7 @@ impl Connection {
         } else {
             request.outbound.length = head.body_length(request.head_only).after(0, end)?;
             request.outbound.size = if end { Some(0) } else { request.outbound.length.0 };
-            // The backend knows its response better than the phone did (RFC 9218 section 8).
+            // The backend knows its response better than the client did (RFC 9218 section 8).
             request.priority =
                 head.priority.as_ref().map_or(request.priority, |field| request.priority.merge(field));
             if !request.interactive && request.outbound.size.is_none() {

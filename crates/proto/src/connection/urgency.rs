@@ -6,7 +6,7 @@ use super::{Connection, Event};
 use crate::message::Head;
 use crate::priority::{Burst, Family, Priority};
 
-/// Rides that an outage has bunched look like a burst, so this many siblings may use the kept streams.
+/// Interactive requests that an outage has bunched look like a burst, so this many siblings may use the kept streams.
 const BUNCH: usize = 16;
 
 /// Whether someone is taken to be waiting for a request.
@@ -28,7 +28,7 @@ impl Connection {
         let family = Family::of(head.method, head.path);
         let is_crowd = || family.is_crowd(self.requests.values().filter_map(|request| request.family));
         let is_bulk = match head.method {
-            // Payments made together are no screen of tiles. But a client's many uploads must leave it streams.
+            // Payments made together are no bulk burst. But a client's many uploads must leave it streams.
             b"POST" => !self.is_server() && is_crowd(),
             _ => burst.includes(now, family) || is_crowd(),
         };

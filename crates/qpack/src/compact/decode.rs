@@ -68,7 +68,7 @@ impl<'a> Decoding<'a> {
     }
 
     /// Texts are copied out of the table. Sharing them would take a reference count for each entry, which on
-    /// an edge costs memory for every phone and a cache miss for every field.
+    /// an edge costs memory for every client and a cache miss for every field.
     #[inline]
     fn field(&mut self, line: Line) -> Result<(Text, Text), Fault> {
         let Some(column) = line.column else { return Ok((self.literal()?, self.literal()?)) };

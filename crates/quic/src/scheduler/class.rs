@@ -58,7 +58,7 @@ pub(crate) enum Lane {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Care {
     Urgent,
-    /// Cheap, and something waits on it: a tile's request, or credit.
+    /// Cheap, and something waits on it: a download's request, or credit.
     Modest,
     /// Only sent again when its acknowledgement is overdue.
     Overdue,

@@ -18,7 +18,7 @@ pub(crate) struct Waves {
     current: u64,
     streams: u8,
     joined_at: Option<Time>,
-    /// The wave's first stream carries bulk data. If not, it may be a straggler whose packet was lost.
+    /// The wave's first stream carries bulk data. If not, it may be a late one whose packet was lost.
     begins_with_bulk: bool,
     /// The highest seat that has had a bulk message.
     furthest: u8,

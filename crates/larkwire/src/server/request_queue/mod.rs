@@ -40,7 +40,7 @@ const STRAIN: Duration = Duration::from_millis(100);
 /// For how long after it has turned a request away a worker counts as shedding.
 const AFTERMATH: Duration = Duration::from_secs(1);
 /// A worker is overwhelmed when it has turned away most of about this many bursts, or at once when a burst's chance
-/// is hopeless. The queue swings, and one long wait in a slight overload is no reason to leave rides without repair.
+/// is hopeless. The queue swings, and one long wait in a slight overload is no reason to leave requests without repair.
 const RECENT_BURSTS: f32 = 100.0;
 const HOPELESS: f32 = 0.05;
 const BULK_TIMEOUT: Duration = Duration::from_secs(8);
@@ -207,7 +207,7 @@ impl<T> RequestQueue<T> {
     }
 
     /// Whether the worker is overwhelmed, or late with its packets for longer than a burst explains. A queue of
-    /// requests, or a little shedding, delays no packet, and is no reason to leave rides without repair.
+    /// requests, or a little shedding, delays no packet, and is no reason to leave interactive ones without repair.
     pub(super) fn is_strained(&self, now: Instant) -> bool {
         self.is_overwhelmed(now) || (self.packets >= BEHIND_PACKETS && self.has_stood(now, STRAIN))
     }

@@ -38,7 +38,7 @@ where
     let section_limit = client.config.headers.section_bytes;
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(STREAMS)
-        // Behind a lost segment, a screen of tiles can arrive together with its cancellations, and h2 would end
+        // Behind a lost segment, a burst of requests can arrive together with its cancellations, and h2 would end
         // the connection at 20. `Standing` is what limits a client that only cancels.
         .max_pending_accept_reset_streams(STREAMS as usize)
         .max_header_list_size(section_limit.try_into()?)

@@ -54,7 +54,7 @@ where
                     sleep(Duration::from_millis(100)).await;
                 }
             }
-            // A crowd of handshakes takes turns with the phones already here.
+            // A crowd of handshakes takes turns with the clients already here.
             tokio::task::yield_now().await;
         }
     }
