@@ -179,7 +179,8 @@ async fn every_response_has_one_date() {
         let headers = answer.await.unwrap().headers;
         assert_eq!(headers.get_all("date").iter().map(|date| date == old).collect::<Vec<_>>(), [is_kept]);
     }
-    assert!(site.ask(get("/../refused")).await.headers.contains_key("date"));
+    let refusal = site.ask(get("/../refused")).await;
+    assert_eq!((refusal.status, refusal.headers.get_all("date").iter().count()), (400, 1));
 }
 
 #[tokio::test]

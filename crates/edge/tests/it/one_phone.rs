@@ -2,8 +2,11 @@
 
 use futures_util::future::join_all;
 use http_body::Frame;
+use larkwire::Outcome;
 
-use crate::support::{KEY, PAID, Site, channel, eventually, get, payment, request, soon, tile};
+use crate::support::{
+    KEY, Mock, PAID, Site, channel, eventually, get, one_route, payment, request, soon, tile,
+};
 
 #[tokio::test]
 async fn a_screen_of_tiles_waits_for_the_backend_only_once() {
@@ -66,7 +69,20 @@ async fn the_largest_payment_fits_after_the_phone_has_been_given_all_of_its_stre
 
 #[tokio::test]
 async fn many_uploads_that_send_in_any_order_are_all_served() {
-    let (site, mut backend) = Site::with_mock("head_timeout = '1h'").await;
+    assert_eq!(rejected_of_170_uploads("").await, 0);
+}
+
+#[tokio::test]
+async fn with_the_least_memory_uploads_in_any_order_are_served_or_rejected_and_none_hangs() {
+    let rejected = rejected_of_170_uploads("[http3]\nconnection_memory = '2MiB'\n").await;
+    // Half of the limit is for bulk requests, and holds more than 20 of these.
+    assert!(rejected <= 150, "{rejected} were rejected");
+}
+
+/// The last ones write first.
+async fn rejected_of_170_uploads(settings: &str) -> usize {
+    let mut backend = Mock::start();
+    let site = Site::start(&format!("{settings}{}", one_route(&[&backend.url], "head_timeout = '1h'"))).await;
     backend.always("");
     let (senders, responses): (Vec<_>, Vec<_>) = (0..170)
         .map(|_| {
@@ -78,11 +94,21 @@ async fn many_uploads_that_send_in_any_order_are_all_served() {
         })
         .unzip();
     for sender in senders.into_iter().rev() {
-        sender.send(Frame::data(vec![b'u'; 20_000].into())).unwrap();
+        // One that has been rejected already takes no body.
+        sender.send(Frame::data(vec![b'u'; 20_000].into())).ok();
         tokio::task::yield_now().await;
     }
-    let ends = soon("the end of every upload", join_all(responses)).await;
-    assert!(ends.into_iter().all(|end| end.unwrap().unwrap().status() == 200));
+    let mut rejected = 0;
+    for end in soon("the end of every upload", join_all(responses)).await {
+        match end.unwrap() {
+            Ok(response) => assert_eq!(response.status(), 200),
+            Err(error) => {
+                assert_eq!(error.outcome(), Outcome::NotProcessed);
+                rejected += 1;
+            }
+        }
+    }
+    rejected
 }
 
 #[tokio::test]

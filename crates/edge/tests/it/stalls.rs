@@ -18,12 +18,14 @@ use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use larkwire::Body;
-use tokio::net::TcpListener;
+use tokio::net::TcpSocket;
 
 use crate::support::{Answer, Mock, Site, eventually, one_route, request, soon};
 
 const PIECE: Bytes = Bytes::from_static(&[b'm'; 16 * 1024]);
 const PIECES: usize = 32;
+/// More requests than a connection has streams, so that some wait for one throughout.
+const STALLED: usize = 1200;
 /// Too long to count as small by its size alone.
 const RECEIPT_BYTES: usize = 3000;
 /// More than is kept for it in either direction.
@@ -71,7 +73,7 @@ async fn rides_pass(stall: Stall) {
     let (url, asked) = backend(stall.scheme).await;
     let site = Site::start(&one_route(&[&url], "head_timeout = '1h'\nbody_timeout = '1h'")).await;
     let mut stalled = Vec::new();
-    for n in 0..600 {
+    for n in 0..STALLED {
         stalled.push(site.open(request(
             "GET",
             &format!("/api/v1/maps/{}/{n}", stall.folder),
@@ -105,7 +107,7 @@ async fn rides_pass(stall: Stall) {
     // An outage bunches rides, so that they look like a burst.
     let bunched = join_all((0..24).map(|_| site.send(request("PUT", "/api/v1/rides/7", &[], "here"))));
     assert!(soon("bunched rides", bunched).await.into_iter().all(|ride| ride.unwrap().body.len() == 400));
-    assert!(asked.load(SeqCst) >= 200, "{asked:?} responses were stalled");
+    assert!((200..STALLED).contains(&asked.load(SeqCst)), "{asked:?} responses were stalled");
 
     // Nothing was turned away or cut off to make room.
     assert!(site.admin("/metrics").await.contains("larkwire_shed_bulk_total 0"));
@@ -118,7 +120,11 @@ async fn rides_pass(stall: Stall) {
 
 /// Serves rides, payments and maps, and counts the last.
 async fn backend(scheme: &'static str) -> (String, Arc<AtomicUsize>) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    // The default queue is shorter than the burst. The kernel then falls back on SYN cookies, and resets a
+    // connection whose first segment it has dropped.
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let listener = socket.listen(2 * STALLED as u32).unwrap();
     let (url, asked) =
         (format!("{scheme}://{}", listener.local_addr().unwrap()), Arc::<AtomicUsize>::default());
     let count = asked.clone();

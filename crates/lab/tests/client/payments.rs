@@ -114,6 +114,12 @@ async fn a_running_payment_is_asked_for_again_as_told_until_the_deadline() {
     let error = phone.fetch(post()).await.unwrap().unwrap_err();
     assert_eq!((error.outcome(), world.seen().len()), (Outcome::OutcomeUnknown, 5));
     assert!(started.elapsed() <= Duration::from_secs(30));
+
+    // With no limit from the app, the deadline is 75 s.
+    let started = Instant::now();
+    let error = world.phone().fetch(post()).await.unwrap().unwrap_err();
+    assert_eq!((error.outcome(), world.seen().len()), (Outcome::OutcomeUnknown, 5 + 11));
+    assert!(started.elapsed() <= Duration::from_secs(75));
 }
 
 #[tokio::test(start_paused = true)]
