@@ -266,10 +266,10 @@ fn invite_body(head: &Parts) {
 async fn read_if_small(head: &Head, body: Body, is_stream: bool, route: &Route) -> Result<Body, Refusal> {
     let surely_small = !is_stream && (head.length.is_some() || head.method.is_safe());
     let wait = if is_stream { MESSAGES_WAIT } else { SMALL_BODY_WAIT };
-    let patience = if surely_small { *route.rules.body_timeout } else { wait };
+    let time_limit = if surely_small { *route.rules.body_timeout } else { wait };
     let mut buffer = Buffer::new(body);
     buffer.data.reserve_exact(head.length.map_or(0, |length| length as usize));
-    match timeout(patience, buffer.fill(SMALL_BODY_BYTES)).await {
+    match timeout(time_limit, buffer.fill(SMALL_BODY_BYTES)).await {
         Ok(Err(_)) => Err(Refusal::BAD_BODY),
         Err(_) if surely_small => Err(Refusal::SLOW_BODY),
         _ => Ok(buffer.into()),

@@ -12,22 +12,22 @@ mod health;
 mod hedge;
 mod http1;
 mod http2;
+mod monitor;
 mod outlier;
 mod pool;
 mod relay;
 mod transport;
 mod upload;
 mod upstream;
-mod watch;
 
 use http::Response;
 use larkwire::Body;
 
 use self::call::Call;
 pub(crate) use self::health::Health;
+pub(crate) use self::monitor::start;
 pub(crate) use self::pool::{Delivery, Pool};
 pub(crate) use self::upstream::Upstream;
-pub(crate) use self::watch::start;
 use crate::config::RouteSettings;
 use crate::head::Head;
 use crate::refusal::Refusal;

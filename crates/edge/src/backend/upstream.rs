@@ -22,7 +22,7 @@ use crate::progress::Progress;
 /// How long a request waits for a file descriptor.
 const SHORTAGE_LIMIT: Duration = Duration::from_secs(1);
 
-/// Only its worker touches an upstream, apart from the watcher's looks, so its locks are free.
+/// Only its worker touches an upstream, apart from the monitor's looks, so its locks are free.
 #[repr(align(128))]
 pub(crate) struct Upstream {
     pub(crate) backend: Arc<Backend>,
@@ -39,7 +39,7 @@ pub(crate) struct Upstream {
     dialing: tokio::sync::Mutex<()>,
 }
 
-/// What has happened since the watcher's last look.
+/// What has happened since the monitor's last look.
 #[derive(Default)]
 pub(super) struct Record {
     pub(super) sample: Sample,

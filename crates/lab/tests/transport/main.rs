@@ -10,5 +10,5 @@ mod radio;
 mod recovery;
 mod resets;
 mod scheduling;
-mod stock;
 mod tail;
+mod third_party;

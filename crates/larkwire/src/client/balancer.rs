@@ -19,7 +19,7 @@ use crate::probe::Load;
 /// How many edges a survey takes in, beside the current one.
 const SAMPLE: usize = MAX_TARGETS - 1;
 /// How much longer than the current edge the others may take to answer.
-const PATIENCE: Duration = Duration::from_millis(400);
+const PROBE_WAIT: Duration = Duration::from_millis(400);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 /// How many more surveys must not contradict the first, and how many of them must agree with it.
 const CONFIRMATIONS: (u32, u32) = (4, 2);
@@ -95,7 +95,7 @@ async fn survey(prober: &mut Prober, link: &Link, others: &[Target]) -> Option<(
             }
         }
     };
-    _ = timeout(link.rtt() + PATIENCE, hear_all).await;
+    _ = timeout(link.rtt() + PROBE_WAIT, hear_all).await;
     let own = echoes.swap_remove(has(&echoes, own)?);
     Some((own, echoes))
 }

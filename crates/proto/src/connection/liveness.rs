@@ -24,7 +24,7 @@ const LONGEST_PING_INTERVAL: Duration = Duration::from_secs(20);
 /// A client's requests outlast this many times the link's longest recent stall...
 const STALLS_OUTLASTED: u32 = 8;
 /// ...up to this many silence limits.
-const MAX_PATIENCE: u32 = 3;
+const MAX_SILENCE_FACTOR: u32 = 3;
 /// How long a stall is remembered.
 const STALL_MEMORY: Duration = Duration::from_secs(300);
 /// After this many silence limits a client's connection ends, however young its requests are.
@@ -186,7 +186,7 @@ impl Connection {
     /// How long a request may wait in silence. A radio that has stalled for a second or more may well stall for ten.
     pub fn silence_limit(&self) -> Duration {
         let limit = self.config.silence_limit;
-        (self.longest_stall() * STALLS_OUTLASTED).clamp(limit, limit.saturating_mul(MAX_PATIENCE))
+        (self.longest_stall() * STALLS_OUTLASTED).clamp(limit, limit.saturating_mul(MAX_SILENCE_FACTOR))
     }
 
     /// A datagram has been taken in. Before it, the peer had owed an answer since `unanswered_since`.
