@@ -47,6 +47,10 @@ Wrong guesses:
   own edge covers a whole burst of pings, so a single loss hid them all. That gave 5 needless moves in 20 phone-minutes. Now a late answer
   only starts a new burst, and the other edge must answer again. That left 0 to 3.
 
+On real sockets (`bench/failover.py`, six runs each) the old detector gave 0.95-0.99 s but for one run in which requests failed, and this one 0.55-0.66, with three runs over 0.6. The slowest 1% are mostly
+phones whose handshake needed another round trip, so p99 jumps when a few more do. We guessed that the answer to the third hello came just too late to count as prompt, and allowed it 35 ms
+more. Five runs then gave 0.55-0.57 s and one 0.65, which is too few to be sure of the cause.
+
 With a backend that takes 100 ms, p99 is 0.73-0.75 s, down from 1.16. An edge that dies after acknowledging a request owes nothing, so
 the client pings 100 ms later, and the rest follows from there. That case **misses** 0.6 s. We did not try pinging beside every request.
 
