@@ -6,7 +6,8 @@ use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use super::file::MAX_BODY_BYTES;
+/// The largest request or response body that a workload may name. Bodies are built in memory.
+pub(super) const MAX_BODY_BYTES: u64 = 1 << 30;
 
 /// Checks a response body chunk by chunk, without keeping it.
 #[derive(Debug, Clone)]

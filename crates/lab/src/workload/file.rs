@@ -9,12 +9,10 @@ use std::time::Duration;
 use http::uri::PathAndQuery;
 use http::{HeaderName, HeaderValue, Method};
 
+use super::body::MAX_BODY_BYTES;
 use super::line::{Header, Line};
 use super::recorded::Builder;
 use super::{Request, Source, Workload};
-
-/// The largest request or response body that a workload may name. Bodies are built in memory.
-pub(super) const MAX_BODY_BYTES: u64 = 1 << 30;
 
 /// Why a workload could not be read.
 #[derive(Debug, thiserror::Error)]
