@@ -61,7 +61,7 @@ class Cluster:
             raise ClusterError(f"{folder} holds no cluster; start one with `up`") from None
 
     def save(self) -> None:
-        write_private(self.folder / "cluster.json", asdict(self.settings))
+        write_private(self.folder / "cluster.json", json.dumps(asdict(self.settings), indent=2))
 
     def nodes(self) -> list["Node"]:
         return [Node(self, index) for index in range(len(self.settings.hosts))]
@@ -271,8 +271,8 @@ class Member:
 
     def write_settings(self) -> None:
         self.conf.mkdir(exist_ok=True)
-        shutil.copy(HERE / "patroni.yml", self.conf / "1-ledger.yml")
-        write_private(self.conf / "2-node.yml", self.settings())
+        write_private(self.conf / "1-ledger.yml", (HERE / "patroni.yml").read_text())
+        write_private(self.conf / "2-node.yml", json.dumps(self.settings(), indent=2))
 
     def settings(self) -> dict[str, Any]:
         node, settings = self.node, self.node.cluster.settings
@@ -343,6 +343,10 @@ def remove(folder: Path) -> None:
         shutil.rmtree(folder)
 
 
-def write_private(path: Path, content: dict[str, Any]) -> None:
+def write_private(path: Path, content: str) -> None:
+    """It is synced, so that a node can be started again after a power cut."""
     path.touch(mode=0o600)
-    path.write_text(json.dumps(content, indent=2))
+    with path.open("w") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())

@@ -13,9 +13,10 @@ bootstrap:
     - data-checksums
   # Patroni unsets synchronous_standby_names on standbys, and sets it again as it promotes one. That takes effect
   # only once the checkpointer is free, and edges take no payments until then. So the setting gets a default that
-  # no standby matches, in a file that every node inherits.
+  # no standby matches, in a file that every node inherits. Unsynced, a power cut could leave it unreadable.
   post_bootstrap: >-
-    psql -Xc "COPY (VALUES ('synchronous_standby_names = nobody')) TO PROGRAM 'cat >> postgresql.base.conf'"
+    psql -Xc "COPY (VALUES ('synchronous_standby_names = nobody')) TO PROGRAM
+    'cat >> postgresql.base.conf && sync postgresql.base.conf'"
   dcs:
     # A commit waits for any one standby, even while there is none.
     synchronous_mode: quorum
