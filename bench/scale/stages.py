@@ -20,7 +20,7 @@ USER = {
     "cryptography": r"\bring|aes|gcm|rustls",
     "QPACK": "qpack",
     "QUIC": "noq|quic",
-    "HTTP/3": "larkwire_h3|larkwire_proto",
+    "HTTP/3": "larkwire_h3|larkwire_h3",
     "proxy": "larkwire_edge|http|prometheus",
     "server and driver": "larkwire",
     "tokio": "tokio|mio",

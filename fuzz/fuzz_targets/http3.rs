@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use larkwire_h3::quic::{Dir, Quic};
+use larkwire_h3::{Config, Connection, Event, Recv};
 use larkwire_lab::link::LinkSpec;
 use larkwire_lab::sim::{Pair, Site};
-use larkwire_proto::quic::{Dir, Quic};
-use larkwire_proto::{Config, Connection, Event, Recv};
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 
 #[derive(Debug, Arbitrary)]

@@ -5,8 +5,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use http::StatusCode;
-use larkwire_proto::quic;
-use larkwire_proto::{Cause, ConnectionError, Failure, SendError};
+use larkwire_h3::quic;
+use larkwire_h3::{Cause, ConnectionError, Failure, SendError};
 
 use crate::payment::Handle;
 

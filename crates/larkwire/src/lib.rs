@@ -16,8 +16,8 @@ mod message;
 mod probe;
 mod shedding;
 
-pub use larkwire_proto as proto;
-pub use larkwire_proto::{Field, HeaderBytes, Sensitivity, Timeouts};
+pub use larkwire_h3 as proto;
+pub use larkwire_h3::{Field, HeaderBytes, Sensitivity, Timeouts};
 
 pub use self::body::Body;
 pub use self::client::Client;

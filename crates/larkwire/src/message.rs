@@ -7,7 +7,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use http::header::{self, HeaderMap, HeaderName, HeaderValue};
 use http::uri::PathAndQuery;
 use http::{Method, Response, StatusCode, Version, request};
-use larkwire_proto::{Field, Sensitivity};
+use larkwire_h3::{Field, Sensitivity};
 use rustc_hash::FxBuildHasher;
 
 use crate::BoxError;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use larkwire_proto::Priority;
+use larkwire_h3::Priority;
 
 use super::health::{Backend, Health};
 use super::hedge::Hedges;

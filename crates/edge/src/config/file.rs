@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use http::StatusCode;
-use larkwire_proto as proto;
+use larkwire_h3 as proto;
 use serde::Deserialize;
 use toml::Spanned;
 

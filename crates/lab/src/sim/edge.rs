@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use larkwire_proto::{Connection, Event, Field, Recv, StreamId};
+use larkwire_h3::{Connection, Event, Field, Recv, StreamId};
 use rustc_hash::FxHashMap;
 
 use crate::workload::{Workload, right_body};

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
-use larkwire_proto::Config;
+use larkwire_h3::Config;
 
 pub use self::pair::{Node, Pair};
 pub use self::site::Site;

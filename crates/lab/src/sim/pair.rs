@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::BytesMut;
-use larkwire_proto::quic::{ConnectionHandle, DatagramEvent, Endpoint, FourTuple, Quic, Transmit};
-use larkwire_proto::{Config, Connection};
+use larkwire_h3::quic::{ConnectionHandle, DatagramEvent, Endpoint, FourTuple, Quic, Transmit};
+use larkwire_h3::{Config, Connection};
 
 use super::site::{self, Site, TLS};
 use crate::link::{Direction, Link, LinkSpec};

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
 
-use larkwire_proto::quic::{Endpoint, EndpointOptions};
+use larkwire_h3::quic::{Endpoint, EndpointOptions};
 
 use super::Tls;
 use crate::workload::SERVER_NAME;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::iter::Peekable;
 use std::time::{Duration, Instant};
 
-use larkwire_proto::{Connection, Event, Failure, Field, HeaderBytes, Recv, SendError, StreamId, Timeouts};
+use larkwire_h3::{Connection, Event, Failure, Field, HeaderBytes, Recv, SendError, StreamId, Timeouts};
 use larkwire_qpack::Minter;
 use rustc_hash::FxHashMap;
 

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use larkwire_h3::quic::{Dir, Quic};
+use larkwire_h3::{Code, Config, Connection};
 use larkwire_lab::link::{LinkSpec, Rates};
 use larkwire_lab::sim::{Pair, Simulation, Site};
 use larkwire_lab::workload::{Generator, Kind, Workload};
-use larkwire_proto::quic::{Dir, Quic};
-use larkwire_proto::{Code, Config, Connection};
 
 use crate::harness::*;
 

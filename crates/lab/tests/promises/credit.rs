@@ -1,10 +1,10 @@
 //! Flow control and cancellation cannot wedge the table or grow a queue without bound.
 
+use larkwire_h3::quic::{Dir, Quic, Side};
+use larkwire_h3::{Code, Config, Connection, StreamId, qpack};
 use larkwire_lab::link::LinkSpec;
 use larkwire_lab::sim::{Pair, Simulation};
 use larkwire_lab::workload::{Generator, Kind, Workload};
-use larkwire_proto::quic::{Dir, Quic, Side};
-use larkwire_proto::{Code, Config, Connection, StreamId, qpack};
 
 use crate::harness::*;
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use larkwire_h3::quic::{Dir, Quic};
+use larkwire_h3::{Cause, Code, Config, Connection, ConnectionError, Recv, Timeouts};
 use larkwire_lab::link::LinkSpec;
 use larkwire_lab::sim::Pair;
-use larkwire_proto::quic::{Dir, Quic};
-use larkwire_proto::{Cause, Code, Config, Connection, ConnectionError, Recv, Timeouts};
 
 use crate::harness::*;
 

@@ -1,11 +1,9 @@
 //! Well-behaved requests and responses.
 
+use larkwire_h3::{Cause, Code, Config, Event, Malformed, Priority, Recv, SendError, Sensitivity, Timeouts};
 use larkwire_lab::link::LinkSpec;
 use larkwire_lab::sim::{Pair, Simulation};
 use larkwire_lab::workload::{Generator, Kind, Workload};
-use larkwire_proto::{
-    Cause, Code, Config, Event, Malformed, Priority, Recv, SendError, Sensitivity, Timeouts,
-};
 
 use crate::harness::*;
 

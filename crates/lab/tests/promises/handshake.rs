@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use larkwire_h3::quic::{Dir, FrameCounts, Quic};
+use larkwire_h3::{Config, ConnectionError, Event};
 use larkwire_lab::link::{Direction, LinkSpec};
 use larkwire_lab::sim::{Pair, Site};
-use larkwire_proto::quic::{Dir, FrameCounts, Quic};
-use larkwire_proto::{Config, ConnectionError, Event};
 
 use crate::harness::*;
 

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use larkwire_h3::quic::{self, Dir, Quic, ReadError};
+use larkwire_h3::{Code, Config, Connection, Event, Failure, Field, Recv, StreamId, Timeouts, qpack};
 use larkwire_lab::link::LinkSpec;
 use larkwire_lab::sim::{Node, Pair, Site};
-use larkwire_proto::quic::{self, Dir, Quic, ReadError};
-use larkwire_proto::{Code, Config, Connection, Event, Failure, Field, Recv, StreamId, Timeouts, qpack};
 
 pub(crate) const DATA: u64 = 0;
 pub(crate) const HEADERS: u64 = 1;

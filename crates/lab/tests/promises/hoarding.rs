@@ -1,8 +1,8 @@
 //! Partial header blocks and unread bodies take bounded memory, and cannot wedge a connection.
 
+use larkwire_h3::quic::{Dir, Quic};
+use larkwire_h3::{Code, Config, Connection};
 use larkwire_lab::sim::Pair;
-use larkwire_proto::quic::{Dir, Quic};
-use larkwire_proto::{Code, Config, Connection};
 
 use crate::harness::*;
 

@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use larkwire_h3::StreamId;
+use larkwire_h3::quic::{Dir, Side};
 use larkwire_lab::link::{Direction, LinkSpec};
 use larkwire_lab::report::{Ending, LinkBytes};
 use larkwire_lab::sim::{Ended, Simulation, Trip};
 use larkwire_lab::workload::{Class, Generator, Kind, Request, Workload};
-use larkwire_proto::StreamId;
-use larkwire_proto::quic::{Dir, Side};
 use serde_json::json;
 
 use crate::harness::SECOND;

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use larkwire_h3::quic::{self, Class, Dir, Quic, Side, StreamEvent};
+use larkwire_h3::{Config, Connection, Field, StreamId, Timeouts, qpack};
 use larkwire_lab::link::{LinkSpec, Rates};
 use larkwire_lab::sim::Pair;
 use larkwire_lab::workload::{Generator, Kind, Workload};
-use larkwire_proto::quic::{self, Class, Dir, Quic, Side, StreamEvent};
-use larkwire_proto::{Config, Connection, Field, StreamId, Timeouts, qpack};
 use rustc_hash::FxHashMap;
 
 use crate::harness::*;

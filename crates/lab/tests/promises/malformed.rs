@@ -1,9 +1,9 @@
 //! Malformed input ends its stream or its connection with the RFC's code, and never panics.
 
+use larkwire_h3::quic::{Dir, Quic};
+use larkwire_h3::{Cause, Code, Connection, Event, Recv};
 use larkwire_lab::link::Direction;
 use larkwire_lab::sim::Pair;
-use larkwire_proto::quic::{Dir, Quic};
-use larkwire_proto::{Cause, Code, Connection, Event, Recv};
 use proptest::collection::vec;
 use proptest::prelude::*;
 

@@ -1,9 +1,9 @@
 //! Draining loses no request.
 
+use larkwire_h3::quic::{Dir, Quic};
+use larkwire_h3::{Config, Connection, Event, Recv, SendError, Timeouts};
 use larkwire_lab::link::LinkSpec;
 use larkwire_lab::sim::Pair;
-use larkwire_proto::quic::{Dir, Quic};
-use larkwire_proto::{Config, Connection, Event, Recv, SendError, Timeouts};
 
 use crate::harness::*;
 

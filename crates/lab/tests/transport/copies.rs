@@ -5,10 +5,10 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use larkwire_h3::quic::StreamRange;
 use larkwire_lab::link::{Direction, LinkSpec};
 use larkwire_lab::sim::Simulation;
 use larkwire_lab::workload::{Generator, Kind, Workload};
-use larkwire_proto::quic::StreamRange;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 

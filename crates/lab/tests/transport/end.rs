@@ -6,11 +6,11 @@ use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
-use larkwire_lab::sim::Tls;
-use larkwire_proto::quic::{
+use larkwire_h3::quic::{
     Class, Config, ConnectionError, ConnectionHandle, DatagramEvent, Dir, Endpoint, EndpointOptions, Event,
     FourTuple, Quic, ReadError, StreamEvent, StreamId, VarInt,
 };
+use larkwire_lab::sim::Tls;
 use noq_proto as noq;
 use noq_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 

@@ -6,8 +6,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
+use larkwire_h3::quic::{Config, ConnectionError, Event, Quic, ReadError, StreamEvent, StreamId};
 use larkwire_lab::link::{Direction, Fate, Link, LinkSpec};
-use larkwire_proto::quic::{Config, ConnectionError, Event, Quic, ReadError, StreamEvent, StreamId};
 
 use crate::end::{End, Stack};
 

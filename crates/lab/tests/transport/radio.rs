@@ -1,9 +1,9 @@
 //! Links whose rate swings and stalls, and links that are very fast. `--nocapture` shows the figures.
 
+use larkwire_h3::quic::Config;
 use larkwire_lab::link::{Direction, LinkSpec, Radio, RateChange, Rates};
 use larkwire_lab::sim::Simulation;
 use larkwire_lab::workload::{Generator, Kind, Workload};
-use larkwire_proto::quic::Config;
 
 use crate::end::Stack;
 use crate::net::{Ask, Net, ms, secs};

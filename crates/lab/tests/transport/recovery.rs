@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use larkwire_h3::quic::Config;
 use larkwire_lab::link::{Direction, LinkSpec, Outage};
-use larkwire_proto::quic::Config;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 

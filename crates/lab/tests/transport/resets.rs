@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use bytes::BytesMut;
+use larkwire_h3::quic::{DatagramEvent, FourTuple};
 use larkwire_lab::link::{Direction, LinkSpec};
-use larkwire_proto::quic::{DatagramEvent, FourTuple};
 
 use crate::end::End;
 use crate::net::{Ask, Meddle, Net, address, ms, secs};

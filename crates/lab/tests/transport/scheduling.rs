@@ -1,7 +1,7 @@
 //! Who goes first, and that nobody waits for ever.
 
+use larkwire_h3::quic::Config;
 use larkwire_lab::link::{LinkSpec, Rates};
-use larkwire_proto::quic::Config;
 
 use crate::end::Stack;
 use crate::net::{Ask, Net, ms, percentile, secs};

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use larkwire_h3::quic::Config;
 use larkwire_lab::link::{Direction, LinkSpec};
 use larkwire_lab::report::Report;
 use larkwire_lab::sim::Simulation;
 use larkwire_lab::workload::{Generator, Kind, Workload};
-use larkwire_proto::quic::Config;
 
 use crate::end::Stack;
 use crate::net::{Ask, Meddle, Net, ms, percentile, secs};

@@ -1,7 +1,7 @@
 //! What the edge does for a client that is noq as it comes.
 
+use larkwire_h3::quic::Config;
 use larkwire_lab::link::{Direction, LinkSpec};
-use larkwire_proto::quic::Config;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkwire_proto::Config;
-use larkwire_proto::qpack::Minter;
+use larkwire_h3::Config;
+use larkwire_h3::qpack::Minter;
 use rustls::pki_types::ServerName;
 
 use super::context::Context;

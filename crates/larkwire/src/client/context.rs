@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use larkwire_proto::qpack::Minter;
+use larkwire_h3::qpack::Minter;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 

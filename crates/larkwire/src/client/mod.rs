@@ -57,7 +57,7 @@ use std::task::{Context, Poll};
 
 use futures_util::future::BoxFuture;
 use http::{Request, Response};
-pub use larkwire_proto::qpack::Minter;
+pub use larkwire_h3::qpack::Minter;
 use tokio::time::Instant;
 
 pub use self::builder::{BuildError, Builder};

@@ -1,6 +1,6 @@
 //! Minted IDs for the OpenTelemetry SDK.
 
-use larkwire_proto::qpack::Minter;
+use larkwire_h3::qpack::Minter;
 use opentelemetry::{SpanId, TraceId};
 use opentelemetry_sdk::trace::IdGenerator;
 

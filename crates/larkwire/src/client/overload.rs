@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use http::HeaderMap;
 use http::request::Parts;
-use larkwire_proto::Priority;
+use larkwire_h3::Priority;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 

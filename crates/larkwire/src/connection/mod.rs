@@ -12,7 +12,7 @@ use std::{fmt, io};
 
 use http::request::Parts;
 use http::{Request, Response};
-use larkwire_proto::{Stats, Timeouts};
+use larkwire_h3::{Stats, Timeouts};
 
 pub use self::options::ConnectOptions;
 use self::task::Link;
@@ -40,7 +40,7 @@ impl Connection {
             Phase::Open | Phase::GoingAway => Some(Ok(())),
             Phase::Closed(error) => Some(Err(Error::from(error.clone()))),
         });
-        let timed_out = || Err(larkwire_proto::ConnectionError::HandshakeTimeout.into());
+        let timed_out = || Err(larkwire_h3::ConnectionError::HandshakeTimeout.into());
         match Deadline::after(options.handshake_timeout).bound(handshake).await.unwrap_or_else(timed_out) {
             Ok(()) => Ok(connection),
             Err(error) => {

@@ -6,7 +6,7 @@ use std::pin::pin;
 use http::request::Parts;
 use http::{Method, Response, StatusCode, header};
 use http_body::Body as _;
-use larkwire_proto::{HeaderBytes, Timeouts};
+use larkwire_h3::{HeaderBytes, Timeouts};
 
 use super::task::Link;
 use super::waiting::Unsent;

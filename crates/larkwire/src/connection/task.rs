@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
-use larkwire_proto::quic::{ConnectionIdGenerator, Endpoint, EndpointOptions, LocalId};
+use larkwire_h3::quic::{ConnectionIdGenerator, Endpoint, EndpointOptions, LocalId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -85,7 +85,7 @@ fn dial(
     let now = driver::now();
     let (handle, quic) =
         endpoint.connect(now, &options.protocol.quic, options.tls.config(&[tls::H3]), remote, name)?;
-    let mut h3 = larkwire_proto::Connection::new(quic, options.protocol.clone(), now);
+    let mut h3 = larkwire_h3::Connection::new(quic, options.protocol.clone(), now);
     if let Some(minter) = &options.minter {
         h3.set_minter(minter.clone());
     }
@@ -109,7 +109,7 @@ impl Future for Task {
     type Output = ();
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
-        larkwire_proto::prefetch(&*self);
+        larkwire_h3::prefetch(&*self);
         let Self { driver, announcer } = self.get_mut();
         let Announcer { session, control } = &*announcer;
         if let Some(socket) = control.next_socket.lock().take() {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use larkwire_proto::{Field, HeaderBytes, SendError, Timeouts};
+use larkwire_h3::{Field, HeaderBytes, SendError, Timeouts};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout;

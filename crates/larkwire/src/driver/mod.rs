@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use larkwire_proto::quic::{ConnectionHandle, DatagramEvent, Endpoint, Incoming};
+use larkwire_h3::quic::{ConnectionHandle, DatagramEvent, Endpoint, Incoming};
 use parking_lot::MutexGuard;
 use tokio::time::Sleep;
 
@@ -125,11 +125,7 @@ impl Driver {
     }
 
     /// Starts to drive a connection that the endpoint has just made.
-    pub(crate) fn insert(
-        &mut self,
-        handle: ConnectionHandle,
-        h3: larkwire_proto::Connection,
-    ) -> Arc<Session> {
+    pub(crate) fn insert(&mut self, handle: ConnectionHandle, h3: larkwire_h3::Connection) -> Arc<Session> {
         let session = Arc::new(Session::new(handle, h3, self.woken.clone()));
         let entries = &mut self.router.entries;
         if entries.len() <= handle.0 {
@@ -192,7 +188,7 @@ impl Driver {
             if let Some(next) =
                 self.router.ready.front().and_then(|next| self.router.entries[next.0].as_ref())
             {
-                larkwire_proto::prefetch(&*next.session);
+                larkwire_h3::prefetch(&*next.session);
             }
             self.visit(cx, handle, false, owner);
         }
@@ -350,7 +346,7 @@ impl Router {
         self.outbox.buffer().extend_from_slice(contents);
         let (destination, src_ip, size) = (to.remote, to.local_ip, contents.len());
         self.outbox.push(
-            larkwire_proto::quic::Transmit { destination, ecn: None, size, segment_size: None, src_ip },
+            larkwire_h3::quic::Transmit { destination, ecn: None, size, segment_size: None, src_ip },
             None,
         );
     }

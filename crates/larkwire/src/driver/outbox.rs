@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::task::{Context, Poll};
 
-use larkwire_proto::quic::{self, ConnectionHandle};
+use larkwire_h3::quic::{self, ConnectionHandle};
 
 use crate::net::{EcnCodepoint, Socket, Transmit};
 

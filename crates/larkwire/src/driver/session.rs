@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Instant;
 
-use larkwire_proto::quic::ConnectionHandle;
-use larkwire_proto::{ConnectionError, Event, Field, StreamId};
+use larkwire_h3::quic::ConnectionHandle;
+use larkwire_h3::{ConnectionError, Event, Field, StreamId};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 
@@ -24,7 +24,7 @@ pub(crate) struct Session {
 }
 
 pub(crate) struct State {
-    pub(crate) h3: larkwire_proto::Connection,
+    pub(crate) h3: larkwire_h3::Connection,
     pub(crate) phase: Phase,
     /// A slot lives as long as either half of its stream is held.
     pub(super) slots: FxHashMap<StreamId, Slot>,
@@ -83,7 +83,7 @@ pub(crate) enum Notice {
 impl Session {
     pub(super) fn new(
         handle: ConnectionHandle,
-        h3: larkwire_proto::Connection,
+        h3: larkwire_h3::Connection,
         woken: Arc<WakeQueue<ConnectionHandle>>,
     ) -> Self {
         let state = State {
@@ -103,7 +103,7 @@ impl Session {
 
     /// The same after a wait, in which a busy worker has lost the connection from the processor's cache.
     pub(super) fn lock_cold(&self) -> MutexGuard<'_, State> {
-        larkwire_proto::prefetch(self);
+        larkwire_h3::prefetch(self);
         let state = self.lock();
         state.h3.quic().prefetch();
         state

@@ -6,7 +6,7 @@ use std::task::{Context, Poll, Waker, ready};
 
 use bytes::Bytes;
 use http_body::{Body, Frame, SizeHint};
-use larkwire_proto::{Recv, SendError, StreamId};
+use larkwire_h3::{Recv, SendError, StreamId};
 
 use super::session::Slot;
 use super::{Head, Session, State};

@@ -10,7 +10,7 @@ use std::num::NonZeroUsize;
 use std::task::{Context, Poll};
 
 use bytes::BytesMut;
-use larkwire_proto::quic;
+use larkwire_h3::quic;
 pub use noq_udp::{EcnCodepoint, Transmit};
 
 pub use self::udp::{Udp, UdpSocket};

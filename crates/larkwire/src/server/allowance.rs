@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use larkwire_proto::StreamId;
+use larkwire_h3::StreamId;
 
 use super::memory::{Account, Hold};
 use crate::driver::Session;

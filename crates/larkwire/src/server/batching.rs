@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use larkwire_proto::quic::ConnectionHandle;
+use larkwire_h3::quic::ConnectionHandle;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 

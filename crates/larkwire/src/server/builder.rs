@@ -7,8 +7,8 @@ use std::{io, thread};
 
 use bytes::Bytes;
 use http::{Request, Response};
-use larkwire_proto::Config;
-use larkwire_proto::quic::{Endpoint, EndpointOptions};
+use larkwire_h3::Config;
+use larkwire_h3::quic::{Endpoint, EndpointOptions};
 use parking_lot::Mutex;
 use tokio::runtime::LocalOptions;
 use tokio::sync::mpsc;

@@ -5,7 +5,7 @@
 //! nonce of 5 and four-pass encryption. It has no field for the worker. Instead a worker counts through nonces
 //! until the encrypted ID happens to [steer](super::steering) to itself.
 
-use larkwire_proto::quic::{ConnectionIdGenerator, LocalId};
+use larkwire_h3::quic::{ConnectionIdGenerator, LocalId};
 use ring::aead::quic::{AES_128, HeaderProtectionKey};
 
 use super::steering::Steering;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use larkwire_proto::{Field, StreamId};
+use larkwire_h3::{Field, StreamId};
 
 use super::admission::{Share, Standing};
 use super::admitted::{Exchange, Responder};

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode, header};
-use larkwire_proto::Timeouts;
+use larkwire_h3::Timeouts;
 use tower_service::Service;
 
 use super::admission::Share;
@@ -134,7 +134,7 @@ fn send_head<B: http_body::Body>(sender: &mut Sender, response: Response<B>, is_
     let fields = heads::response_fields(&head, body.size_hint().exact().filter(|_| !bodiless));
     match sender.send_response(&fields, end) {
         Ok(()) => (!end).then_some(body),
-        Err(larkwire_proto::SendError::Closed) => None,
+        Err(larkwire_h3::SendError::Closed) => None,
         Err(error) => {
             tracing::warn!(%error, "a service's response cannot be sent");
             None

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use larkwire_proto::quic::Incoming;
+use larkwire_h3::quic::Incoming;
 
 /// How many attempts may wait or be in their handshake before a new one must prove its address.
 const UNPROVEN: usize = 1024;

@@ -3,7 +3,7 @@
 use std::sync::Weak;
 
 use http::Response;
-use larkwire_proto::StreamId;
+use larkwire_h3::StreamId;
 use tokio::sync::mpsc;
 
 use super::heads;

@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use larkwire_proto::Connection;
+use larkwire_h3::Connection;
 
 const KIB: usize = 1024;
 pub(super) const DEFAULT_CONNECTION_LIMIT: usize = 128 * KIB * KIB;

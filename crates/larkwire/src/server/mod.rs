@@ -50,7 +50,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{fmt, thread};
 
-use larkwire_proto::Config;
+use larkwire_h3::Config;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;

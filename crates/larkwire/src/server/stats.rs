@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkwire_proto::HeaderBytes;
+use larkwire_h3::HeaderBytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -99,7 +99,7 @@ impl Tally {
     }
 
     /// Moves a connection's totals to the worker's, in one step so that no counter ever goes down.
-    pub(super) fn retire(&self, session: &Session, last: &larkwire_proto::Stats) {
+    pub(super) fn retire(&self, session: &Session, last: &larkwire_h3::Stats) {
         let mut counts = self.0.lock();
         counts.live.remove(&session.handle.0);
         counts.stats.add_connection(last);
@@ -124,7 +124,7 @@ impl Tally {
 }
 
 impl Stats {
-    fn add_connection(&mut self, connection: &larkwire_proto::Stats) {
+    fn add_connection(&mut self, connection: &larkwire_h3::Stats) {
         self.add_worker(&Self {
             header_bytes: connection.header_bytes,
             received_header_bytes: connection.received_header_bytes,

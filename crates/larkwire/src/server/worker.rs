@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use larkwire_proto::quic::{Endpoint, Incoming};
+use larkwire_h3::quic::{Endpoint, Incoming};
 use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -280,7 +280,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         }
         match endpoint.accept(incoming, now, &settings.protocol.quic, outbox.buffer()) {
             Ok((handle, quic)) => {
-                let h3 = larkwire_proto::Connection::new(quic, settings.protocol, now);
+                let h3 = larkwire_h3::Connection::new(quic, settings.protocol, now);
                 self.dispatcher.insert(Connection::new(self.driver.insert(handle, h3), account, now));
             }
             Err(error) => {

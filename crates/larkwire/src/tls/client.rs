@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use larkwire_proto::quic::TokenCache;
+use larkwire_h3::quic::TokenCache;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::{ClientConfig, KeyLogFile, RootCertStore};
 

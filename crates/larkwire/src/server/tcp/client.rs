@@ -14,7 +14,7 @@ use http::uri::Authority;
 use http::{Request, Response, StatusCode};
 use http_body::{Frame, SizeHint};
 use http_body_util::{Either, Empty};
-use larkwire_proto::{Config, Priority, Timeouts};
+use larkwire_h3::{Config, Priority, Timeouts};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tower_service::Service;

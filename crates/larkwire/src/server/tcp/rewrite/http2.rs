@@ -3,7 +3,7 @@
 //! A path cannot be changed in place, since the client's table would then differ from h2's.
 
 use bytes::BytesMut;
-use larkwire_proto::qpack::hpack::{Decoder, put_literal};
+use larkwire_h3::qpack::hpack::{Decoder, put_literal};
 
 use super::{RAW_TARGET, Rewrite, Step};
 use crate::server::target;
