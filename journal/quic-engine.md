@@ -5,7 +5,7 @@ limits were kept twice, and each incoming packet was parsed three times. Where t
 in a packet that noq then dropped as a duplicate. It also needed a fake controller, a forged transport parameter, a false clock and a detour through
 port 0. No library has a hook for sending a frame early or for a new frame, and those are this product's own idea.
 
-a7fb390 is the last commit on noq. The tap's 4,200 lines went, and its policies (controller, scheduler, repair plan) were carried over unchanged
+17b716e is the last commit on noq. The tap's 4,200 lines went, and its policies (controller, scheduler, repair plan) were carried over unchanged
 at first, so that the engine could be judged alone.
 
 ## What it is
