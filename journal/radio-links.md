@@ -136,5 +136,4 @@ starts a drain, and it takes two clear drains to end the Cubic mode. Over buffer
 - On `rural` interactive p99 sits where one request in a hundred loses every copy, so it swings by seed. Over six seeds it is 647 ms
   against 0.1.0's 601, and tile p99 is 5,099 against 4,855. The old controller on the new engine has 644 and 5,235. It was 678 while
   an overtaken packet was taken back from the losses but not from their runs, which made runs seem short and copies too few.
-- Behind a test's policer, with ACKs batched every 20 ms, the sender was seen at 2.7 times the link's rate, where the old one stayed
-  under 2. The cause has not been looked for.
+- On real sockets, with three seeds not used for tuning, `rural` came out the other way: 541 ms against 590. On `city`, p99.9 went from 341 to 443 ms, which we have not traced.
