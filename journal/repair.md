@@ -181,6 +181,20 @@ Connect and one answer on `city`, p99 of 500: stock noq 5.4 s, ours 0.72 s, a st
 a stock server 1.4 s. A hello is replayed only after 170 ms, so a clean link pays nothing. At first each probe timeout
 began a new round of replays, and a phone dialling a dead edge sent 390 packets in 25 s. Now there is one round.
 
+After that round, one datagram for each timeout gave a client twelve tries in a handshake's 10 s. The test of 7,500 hoarding peers found a phone that never
+connected: a run of losses took its uplink for 8 s, and the edge had no amplification credit left to outlast the downlink's. Each timeout now sends a second
+datagram 40 ms later, as RFC 9002 section 6.2.4 allows. Over 240,000 other phones in virtual time, until the server's handshake is complete:
+
+| Link | Datagrams a timeout | p99, ms | p99.9, ms | Not done in 10 s | Mean bytes |
+| --- | --- | --- | --- | --- | --- |
+| `city` | one | 661 | 2,334 | 24 | 4,890 |
+| | two | 661 | 1,496 | 1 | 4,897 |
+| `rural` | one | 2,685 | never | 860 | 11,634 |
+| | two | 2,041 | 8,683 | 222 | 11,682 |
+
+The first version did this for every handshake. That broke the limit on hellos sent into a stalled link, so urgent handshakes, and those without repair, keep to one.
+Not tried: a shorter cap on the back-off, and answering every repeated hello with the flight. The lone ACK that it gets now can cost a whole flight's credit.
+
 ## What repair found in noq
 
 - It keeps a whole packet for each unread frame, duplicates too, so copies broke the memory bound. The tap now cuts out

@@ -66,3 +66,20 @@ fn an_address_that_may_be_forged_gets_ten_seconds_and_no_handshake_gets_over_a_m
         assert!(has_given_up(&mut pair));
     }
 }
+
+#[test]
+fn a_handshake_outlasts_fourteen_lost_datagrams_in_a_row() {
+    let link = Arc::new(LinkSpec::clean());
+    let mut pair: Pair =
+        Pair::new(&Site::new(1), &link, 0, Config::client(), Config::server(), Instant::now());
+    let mut sent = 0;
+    pair.saboteur = Some(Box::new(move |direction, _| {
+        sent += u32::from(direction == Direction::Up);
+        direction == Direction::Up && sent <= 14
+    }));
+    pair.dial();
+    run(&mut pair, 9 * SECOND);
+    let id = send(&mut pair, &request("GET", &[]), true);
+    run(&mut pair, SECOND);
+    assert_eq!(heads(pair.server()), [(id, request("GET", &[]))]);
+}

@@ -34,6 +34,8 @@ const CRYPTO_BUFFER_BYTES: u64 = 16 * 1024;
 const HELLO_GAPS: &[u16] = &[170, 40, 80, 160, 320];
 /// The same for [`Config::urgent_handshake`], at both ends: two copies at once, and few for a stalled link to hold.
 const URGENT_HELLO_GAPS: [&[u16]; 2] = [&[8, 24, 150, 320], &[0, 24, 130, 160, 320]];
+/// A probe's second datagram (RFC 9002 section 6.2.4). An urgent handshake has none, as its link may have stalled.
+const PROBE_GAPS: &[u16] = &[40];
 /// The client's Finished is a few dozen bytes, and every request waits behind it.
 const FINISHED_GAPS: &[u16] = &[4, 12, 32, 120, 40, 80, 160];
 
@@ -74,6 +76,8 @@ pub(super) struct Handshake {
     /// What is left of repair's timetable for the present flight, and whether it has just called for a resend.
     pub(super) gaps: &'static [u16],
     pub(super) is_repairing: bool,
+    /// The timetable that each probe timeout starts.
+    pub(super) probe_gaps: &'static [u16],
     /// The most that the handshake's packets may have in flight (RFC 9002 section 7.2).
     pub(super) window: u64,
 }
@@ -151,6 +155,7 @@ impl Quic {
                 (true, true) => URGENT_HELLO_GAPS[0],
             },
             is_repairing: false,
+            probe_gaps: if config.repair && !config.urgent_handshake { PROBE_GAPS } else { &[] },
             window: config.initial_window.into(),
         }));
         self.write_tls().expect("no keys come before the peer is heard");

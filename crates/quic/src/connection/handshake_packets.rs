@@ -209,6 +209,7 @@ impl Quic {
         handshake.is_repairing = handshake.gaps.split_off_first().is_some();
         handshake.sent_at = self.now;
         if !handshake.is_repairing {
+            handshake.gaps = handshake.probe_gaps;
             self.timers.back_off();
         }
         let mut levels: Vec<_> = handshake.levels.iter_mut().flatten().collect();
