@@ -114,7 +114,7 @@ async fn rides_pass(stall: Stall) {
     let begun = stalled
         .into_iter()
         .take(8)
-        .map(async |response| Answer::read(response.await.unwrap().unwrap()).await.body.len());
+        .map(|response| async { Answer::read(response.await.unwrap().unwrap()).await.body.len() });
     assert_eq!(soon("the first responses", join_all(begun)).await, [PIECES * PIECE.len(); 8]);
 }
 
