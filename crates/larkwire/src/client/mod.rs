@@ -66,7 +66,6 @@ pub use self::edges::SavedState;
 pub use self::metrics::{Attempts, Meter, Metrics, Stats};
 #[cfg(feature = "opentelemetry")]
 pub use self::otel::MintedIds;
-#[cfg(feature = "server")]
 use self::payments::Prepared;
 pub use self::payments::{Keyed, Status, Unkeyed};
 pub use self::proxy::ProxyRefused;
