@@ -10,6 +10,7 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | --- | --- |
 | [baseline](baseline.md) | What are later versions measured against? |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | What did the first release measure? |
+| [figures-after-the-rebuild](figures-after-the-rebuild.md) | What did each part measure as it was rebuilt, with its breakdowns? |
 | [qpack-policy](qpack-policy.md) | What does the standard encoder insert, and how does it keep room? |
 | [compact-blocks](compact-blocks.md) | How do 1.5 kB of headers become a few dozen bytes? |
 | [short-lived-values](short-lived-values.md) | How is a value compressed that is gone before its insert is acknowledged? |
