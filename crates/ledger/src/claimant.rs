@@ -18,7 +18,7 @@ pub struct Claimant {
     /// Its process ID there.
     pub pid: u32,
     /// Only Linux gives these.
-    origin: Option<Origin>,
+    incarnation: Option<Incarnation>,
 }
 
 /// What this machine's kernel says of a [`Claimant`].
@@ -34,7 +34,7 @@ pub enum Presence {
 
 /// Process IDs are reused, and mean something only within one boot and one namespace.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Origin {
+struct Incarnation {
     boot: String,
     /// The time namespace counts too, since it shifts the start times that a reader sees.
     namespaces: String,
@@ -44,13 +44,13 @@ struct Origin {
 static THIS_PROCESS: LazyLock<Claimant> = LazyLock::new(|| Claimant {
     machine: gethostname().unwrap_or_default().to_string_lossy().into_owned(),
     pid: std::process::id(),
-    origin: Origin::of_this_process(),
+    incarnation: Incarnation::of_this_process(),
 });
 
 impl Claimant {
     /// Asks the kernel whether the process still exists.
     pub fn presence(&self) -> Presence {
-        let (Some(theirs), Some(ours)) = (&self.origin, &THIS_PROCESS.origin) else {
+        let (Some(theirs), Some(ours)) = (&self.incarnation, &THIS_PROCESS.incarnation) else {
             return Presence::Unknown;
         };
         if theirs.boot != ours.boot || theirs.namespaces != ours.namespaces {
@@ -69,7 +69,7 @@ impl Claimant {
     /// Given that it ran on this machine, whether that was before a reboot. A container can have a boot
     /// ID of its own, so all else has to match.
     pub(crate) fn ran_before_reboot(&self) -> bool {
-        self.origin.as_ref().zip(THIS_PROCESS.origin.as_ref()).is_some_and(|(theirs, ours)| {
+        self.incarnation.as_ref().zip(THIS_PROCESS.incarnation.as_ref()).is_some_and(|(theirs, ours)| {
             theirs.boot != ours.boot
                 && theirs.namespaces == ours.namespaces
                 && self.machine == THIS_PROCESS.machine
@@ -81,7 +81,7 @@ impl Claimant {
     }
 }
 
-impl Origin {
+impl Incarnation {
     fn of_this_process() -> Option<Self> {
         let pid = std::process::id();
         // A /proc that was mounted for another namespace describes other processes.
@@ -118,30 +118,32 @@ impl Stat {
 mod tests {
     use super::*;
 
-    fn altered(change: impl FnOnce(&mut Origin)) -> Claimant {
+    fn altered(change: impl FnOnce(&mut Incarnation)) -> Claimant {
         let mut claimant = Claimant::this_process();
-        change(claimant.origin.as_mut().unwrap());
+        change(claimant.incarnation.as_mut().unwrap());
         claimant
     }
 
     #[test]
     fn a_reused_process_id_is_not_taken_for_the_claimant() {
         assert_eq!(Claimant::this_process().presence(), Presence::Alive);
-        assert_eq!(altered(|origin| origin.started -= 1).presence(), Presence::Gone);
+        assert_eq!(altered(|incarnation| incarnation.started -= 1).presence(), Presence::Gone);
     }
 
     #[test]
     fn a_container_with_its_own_boot_id_is_not_taken_for_a_reboot() {
-        assert!(altered(|origin| origin.boot.push('x')).ran_before_reboot());
-        let contained = altered(|origin| {
-            [&mut origin.boot, &mut origin.namespaces].into_iter().for_each(|id| id.push('x'))
+        assert!(altered(|incarnation| incarnation.boot.push('x')).ran_before_reboot());
+        let contained = altered(|incarnation| {
+            [&mut incarnation.boot, &mut incarnation.namespaces].into_iter().for_each(|id| id.push('x'))
         });
         assert!(!contained.ran_before_reboot() && !Claimant::this_process().ran_before_reboot());
     }
 
     #[test]
     fn nothing_is_known_of_another_machine_or_container() {
-        for mut claimant in [altered(|origin| origin.boot.push('x')), altered(|o| o.namespaces.push('x'))] {
+        for mut claimant in
+            [altered(|incarnation| incarnation.boot.push('x')), altered(|o| o.namespaces.push('x'))]
+        {
             claimant.pid = i32::MAX.cast_unsigned();
             assert_eq!(claimant.presence(), Presence::Unknown);
         }

@@ -20,7 +20,7 @@ use crate::{Error, Options};
 
 /// A gatherer commits a session's batches one after another, but the second can make its way there
 /// meanwhile. On other routes a batch is over by the time that it has been sent.
-const MAX_FLIGHTS: usize = 2;
+const MAX_IN_FLIGHT: usize = 2;
 /// The pause after the first failed batch. It doubles up to [`LAST_RETRY`].
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const LAST_RETRY: Duration = Duration::from_millis(500);
@@ -72,7 +72,7 @@ impl Driver {
             session,
             inbox,
             queue: VecDeque::new(),
-            flights: VecDeque::new(),
+            in_flight: VecDeque::new(),
             health: driver.health.clone(),
             options,
             next_upkeep: Instant::now() + HEARTBEAT.mul_f64(rand::random()),
@@ -156,7 +156,7 @@ struct Worker {
     session: Session,
     inbox: mpsc::UnboundedReceiver<Job>,
     queue: VecDeque<Job>,
-    flights: VecDeque<Flight>,
+    in_flight: VecDeque<SentBatch>,
     health: Arc<Mutex<Health>>,
     options: Options,
     next_upkeep: Instant,
@@ -165,7 +165,7 @@ struct Worker {
 }
 
 /// A batch that has been sent.
-struct Flight {
+struct SentBatch {
     jobs: Vec<Job>,
     /// Whether upkeep was due, and if so the operation that follows the jobs' for it.
     upkeep: Option<Option<Op>>,
@@ -190,18 +190,18 @@ impl Worker {
         }
     }
 
-    /// Returns the reply to the oldest flight, or nothing when no work can come any more.
+    /// Returns the reply to the oldest batch in flight, or nothing when no work can come any more.
     async fn send_until_a_reply(&mut self) -> Option<Reply> {
         loop {
-            let (is_idle, has_room) = (self.flights.is_empty(), self.flights.len() < MAX_FLIGHTS);
-            let oldest = OptionFuture::from(self.flights.front_mut().map(|flight| &mut flight.reply));
+            let (is_idle, has_room) = (self.in_flight.is_empty(), self.in_flight.len() < MAX_IN_FLIGHT);
+            let oldest = OptionFuture::from(self.in_flight.front_mut().map(|batch| &mut batch.reply));
             tokio::select! {
                 biased;
                 Some(reply) = oldest => return Some(reply),
                 () = async {}, if has_room && !self.queue.is_empty() => {}
                 job = self.inbox.recv(), if has_room => match job {
                     Some(job) => self.queue.push_back(job),
-                    None => return Some((&mut self.flights.front_mut()?.reply).await),
+                    None => return Some((&mut self.in_flight.front_mut()?.reply).await),
                 },
                 () = sleep_until(self.next_upkeep), if is_idle => {}
             }
@@ -217,26 +217,26 @@ impl Worker {
         let count = batch_len(self.queue.iter().map(|job| std::slice::from_ref(&job.op)));
         let jobs: Vec<Job> = self.queue.drain(..count).collect();
         let upkeep_is_due =
-            Instant::now() >= self.next_upkeep && self.flights.iter().all(|flight| flight.upkeep.is_none());
+            Instant::now() >= self.next_upkeep && self.in_flight.iter().all(|batch| batch.upkeep.is_none());
         let upkeep = upkeep_is_due.then(|| self.upkeep.take());
         let ops: Vec<Op> = jobs.iter().map(|job| job.op.clone()).chain(upkeep.clone().flatten()).collect();
 
         self.health.lock().waiting_since.get_or_insert_with(std::time::Instant::now);
         let reply = self.session.send(&ops).await.boxed();
-        self.flights.push_back(Flight { jobs, upkeep, reply });
+        self.in_flight.push_back(SentBatch { jobs, upkeep, reply });
     }
 
-    /// Ends the oldest flight. If it failed, the work of every flight goes back to the head of the queue.
+    /// Ends the oldest batch in flight. If it failed, the work of them all goes back to the head of the queue.
     fn conclude(&mut self, reply: Reply) -> Result<(), Error> {
         let result = self.session.conclude(reply);
         self.report(result.as_ref().map(|(view, _)| *view));
         let (view, outcomes) = result.inspect_err(|_| {
-            let unanswered = self.flights.drain(..).flat_map(|flight| flight.jobs);
+            let unanswered = self.in_flight.drain(..).flat_map(|batch| batch.jobs);
             self.queue = unanswered.chain(self.queue.drain(..)).collect();
         })?;
 
-        let Flight { jobs, upkeep, .. } = self.flights.pop_front().expect("the reply is a flight's");
-        if !self.flights.is_empty() {
+        let SentBatch { jobs, upkeep, .. } = self.in_flight.pop_front().expect("the reply is a sent batch's");
+        if !self.in_flight.is_empty() {
             self.health.lock().waiting_since = Some(std::time::Instant::now());
         }
         if let Some(op) = upkeep {

@@ -8,9 +8,9 @@ use std::time::Duration;
 use futures_util::future::{join, join_all, try_join_all};
 use tokio::time::sleep;
 
-use crate::address::{Address, Search};
 use crate::claim::Hold;
 use crate::driver::{Driver, IfLate};
+use crate::lookup::{Address, Lookup};
 use crate::shards::{Layout, SLOTS, Shards};
 use crate::store::{Op, Outcome};
 use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Response, Stamp, Status};
@@ -89,8 +89,8 @@ impl Ledger {
         reclaim: Reclaim,
     ) -> Result<Decision, Error> {
         let claim = self.shards.by_layout(|layout| async move {
-            let search = self.search(&layout, attempt, Some(payment));
-            search.claim(&search.addresses(origin), reclaim).await
+            let lookup = self.lookup(&layout, attempt, Some(payment));
+            lookup.claim(&lookup.addresses(origin), reclaim).await
         });
         tokio::select! {
             biased;
@@ -102,8 +102,8 @@ impl Ledger {
     /// Says what became of a payment, without claiming its key.
     pub async fn status(&self, attempt: &Attempt) -> Result<Status, Error> {
         let status = |layout: Arc<Layout>| async move {
-            let search = self.search(&layout, attempt, None);
-            search.status(&search.addresses(Origin::Caller)).await
+            let lookup = self.lookup(&layout, attempt, None);
+            lookup.status(&lookup.addresses(Origin::Caller)).await
         };
         self.shards.by_layout(status).await
     }
@@ -116,7 +116,7 @@ impl Ledger {
         payment: &Payment,
         redirect: &Response,
     ) -> Result<(), Error> {
-        let addresses = self.search(&*self.shards.layout()?, attempt, None).redirect_addresses(payment);
+        let addresses = self.lookup(&*self.shards.layout()?, attempt, None).redirect_addresses(payment);
         let Address { shard, ref key, id, .. } = addresses[0];
         let driver = &self.shards.drivers[shard];
         let (hold, claim) = Hold::draft(driver, (id, key), &attempt.caller, payment, None);
@@ -131,8 +131,8 @@ impl Ledger {
     /// The redirect that this caller got for `payment`, if any.
     pub async fn redirect(&self, attempt: &Attempt, payment: &Payment) -> Result<Option<Response>, Error> {
         let status = |layout: Arc<Layout>| async move {
-            let search = self.search(&layout, attempt, Some(payment));
-            search.status(&search.redirect_addresses(payment)).await
+            let lookup = self.lookup(&layout, attempt, Some(payment));
+            lookup.status(&lookup.redirect_addresses(payment)).await
         };
         match self.shards.by_layout(status).await? {
             Status::Completed(redirect) => Ok(Some(redirect)),
@@ -151,13 +151,13 @@ impl Ledger {
         join_all(self.shards.drivers.iter().map(Driver::flush)).await.into_iter().collect()
     }
 
-    fn search<'a>(
+    fn lookup<'a>(
         &'a self,
         layout: &'a Layout,
         attempt: &'a Attempt,
         payment: Option<&'a Payment>,
-    ) -> Search<'a> {
-        Search { drivers: &self.shards.drivers, layout, attempt, payment }
+    ) -> Lookup<'a> {
+        Lookup { drivers: &self.shards.drivers, layout, attempt, payment }
     }
 
     /// Returns once another key would be taken sooner than the attempt's.

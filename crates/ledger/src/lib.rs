@@ -30,7 +30,6 @@
 //! The stores, SQLite and PostgreSQL, only compare and swap opaque records. What a record means is
 //! decided once, above them. A ledger can be spread over several: see [`Growth`].
 
-mod address;
 mod attempt;
 mod claim;
 mod claimant;
@@ -42,6 +41,7 @@ mod finding;
 mod hash;
 mod key;
 mod ledger;
+mod lookup;
 pub mod operator;
 mod options;
 mod payment;
@@ -54,6 +54,7 @@ mod token;
 pub use attempt::{Attempt, Response};
 pub use claim::Claim;
 pub use clock::Stamp;
+pub use decision::{Decision, Origin, Reclaim};
 pub use error::Error;
 pub use finding::Status;
 pub use key::{Key, KeyError};
@@ -63,5 +64,3 @@ pub use payment::Payment;
 pub use seal::Caller;
 pub use shards::{Growth, SLOTS, Share};
 pub use store::{Gatherer, check_location, join_locations};
-
-pub use decision::{Decision, Origin, Reclaim};

@@ -7,9 +7,9 @@ use crate::clock::{self, Clock, View};
 use crate::driver::Driver;
 use crate::{Error, Stamp};
 
-/// Why a search came to no end.
+/// Why a lookup came to no end.
 pub(crate) enum Halt {
-    /// A shard has changed since the layout was made, so the search has to start again.
+    /// A shard has changed since the layout was made, so the lookup has to start again.
     Outdated,
     Failed(Error),
 }

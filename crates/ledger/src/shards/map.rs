@@ -4,9 +4,10 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
 use crate::clock::{self, View};
 use crate::key::KeyId;
+use crate::store::Session;
+use crate::{Error, record};
 
 /// How many slots the keys hash to, whatever the number of shards.
 pub const SLOTS: usize = 1024;
@@ -53,6 +54,19 @@ pub(crate) struct Slot {
 pub(crate) struct Membership {
     pub(crate) index: usize,
     pub(crate) map: Map,
+}
+
+impl Membership {
+    /// A store's identity, and its membership if it has one.
+    pub(super) async fn read(session: &mut Session) -> Result<(i64, Option<Self>), Error> {
+        let (identity, bytes) = session.read_map().await?;
+        Ok((identity, bytes.map(|bytes| record::decode(&bytes)).transpose()?))
+    }
+
+    /// Returns whether the store still had the `previous` version, and so took this one.
+    pub(super) async fn write(&self, session: &mut Session, previous: i64) -> Result<bool, Error> {
+        session.write_map(previous, self.map.version, &record::encode(self)).await
+    }
 }
 
 impl Map {

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 pub use self::growth::{Growth, Share};
 use self::layout::Member;
 pub(crate) use self::layout::{Halt, Layout};
-pub(crate) use self::map::Membership;
+use self::map::Membership;
 pub use self::map::SLOTS;
 pub(crate) use self::stores::Stores;
 use crate::clock::View;
@@ -163,7 +163,7 @@ impl Shards {
 
     async fn read_map(&self, shard: usize) -> Result<(), Error> {
         let mut session = Session::new(locations(&self.location)[shard], IfMissing::Fail)?;
-        let (identity, membership) = session.read_map().await?;
+        let (identity, membership) = Membership::read(&mut session).await?;
         let member = Member { identity, membership };
         let is_current = self.drivers[shard].view().is_some_and(|view| member.is_as_in(&view));
         self.learn(shard, member);

@@ -30,7 +30,7 @@ impl Stores {
                 Err(Error::Unavailable(_)) => session.commit(&[]).await,
                 result => result,
             }?;
-            members.push(session.read_map().await?.1);
+            members.push(Membership::read(&mut session).await?.1);
             sessions.push(session);
         }
         let map = Map::agreed(&members.iter().map(Option::as_ref).collect::<Vec<_>>())?.cloned();
@@ -78,7 +78,7 @@ impl Stores {
             let previous = member.as_ref().map_or(0, |member| member.map.version);
             if previous < map.version && index < map.shards.len() {
                 let membership = Membership { index, map: map.clone() };
-                if !session.write_map(previous, &membership).await? && index == 0 {
+                if !membership.write(session, previous).await? && index == 0 {
                     return Err(Error::Unavailable(
                         "another process is changing the shard map; try again".into(),
                     ));

@@ -51,6 +51,8 @@ const STANDBYS: &str = "
     UNION ALL SELECT format('the slot %L awaits a standby', slot_name)
         FROM pg_get_replication_slots() WHERE slot_type = 'physical' AND NOT temporary AND NOT active
 ";
+/// Processes that start together take turns to create tables. The lock's number spells "larkwire".
+pub(super) const LOCK_SCHEMA: &str = "PERFORM pg_advisory_xact_lock(x'6c61726b77697265'::bigint)";
 const WAITS_FOR_STANDBY: &str = "current_setting('synchronous_standby_names') <> ''";
 
 const LEDGER_EXISTS: &str =
@@ -264,10 +266,9 @@ async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<(), Erro
         return Err(Error::Unavailable("no edge has created the ledger yet".into()));
     }
     if !exists {
-        // Edges that start together take turns. The lock's number spells "larkwire".
         let create = format!(
             "DO $create$ BEGIN
-                PERFORM pg_advisory_xact_lock(x'6c61726b77697265'::bigint);
+                {LOCK_SCHEMA};
                 IF NOT {LEDGER_EXISTS} THEN
                     {schema}
                     INSERT INTO larkwire.ledger VALUES ({FORMAT}, {identity}, larkwire.wall(), larkwire.wall(), 0, 0);
@@ -291,7 +292,7 @@ async fn add(client: &Client, table: &str, sql: &str) -> Result<(), Error> {
     let add = format!(
         "DO $add$ BEGIN
             IF {missing} THEN
-                PERFORM pg_advisory_xact_lock(x'6c61726b77697265'::bigint);
+                {LOCK_SCHEMA};
             END IF;
             IF {missing} THEN
                 PERFORM set_config('role', tableowner, true) FROM pg_tables

@@ -11,21 +11,18 @@ use tokio_postgres::types::Type;
 
 use super::link::{Credential, Link};
 use crate::Error;
-use crate::store::postgres::connection::Connection;
+use crate::store::postgres::connection::{Connection, LOCK_SCHEMA};
 
 /// The table is no part of the ledger's format. Being unlogged keeps its keys out of the WAL, standbys and
 /// base backups, and row security keeps them from roles that may read every table.
 const CREATE: &str = "
-    DO $$ BEGIN
-        PERFORM pg_advisory_xact_lock(x'6c61726b77697265'::bigint);
-        IF NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'gatherers') THEN
-            CREATE UNLOGGED TABLE larkwire.gatherers (
-                address text, certificate bytea, key bytea, pid integer, backend_start timestamptz
-            );
-            ALTER TABLE larkwire.gatherers ENABLE ROW LEVEL SECURITY;
-        END IF;
-        DELETE FROM larkwire.gatherers WHERE pid NOT IN (SELECT pid FROM pg_stat_activity);
-    END $$
+    IF NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'gatherers') THEN
+        CREATE UNLOGGED TABLE larkwire.gatherers (
+            address text, certificate bytea, key bytea, pid integer, backend_start timestamptz
+        );
+        ALTER TABLE larkwire.gatherers ENABLE ROW LEVEL SECURITY;
+    END IF;
+    DELETE FROM larkwire.gatherers WHERE pid NOT IN (SELECT pid FROM pg_stat_activity);
 ";
 const THIS_CONNECTION: &str = "SELECT pid, backend_start FROM pg_stat_activity WHERE pid = pg_backend_pid()";
 /// A server that logs statements logs their parameters too, but not what is copied.
@@ -80,7 +77,7 @@ pub(super) async fn announce(
     address: SocketAddr,
     credential: &Credential,
 ) -> Result<(), Error> {
-    primary.query(CREATE, &[]).await?;
+    primary.query(&format!("DO $$ BEGIN {LOCK_SCHEMA}; {CREATE} END $$"), &[]).await?;
     let this = primary.query(THIS_CONNECTION, &[]).await?.pop().ok_or(Error::Damaged)?;
     let (pid, started): (i32, SystemTime) = (this.get("pid"), this.get("backend_start"));
     let types = [Type::TEXT, Type::BYTEA, Type::BYTEA, Type::INT4, Type::TIMESTAMPTZ];

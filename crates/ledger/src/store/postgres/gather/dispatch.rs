@@ -64,8 +64,8 @@ mod tests {
 
     use super::*;
     use crate::key::KeyId;
+    use crate::store::batch::{Header, KeyOp, MAX_BATCH_OPS};
     use crate::store::postgres::gather::Batch;
-    use crate::store::{Header, KeyOp, MAX_BATCH_OPS};
 
     const READ: Op = Op::Key(KeyId([0; 16]), KeyOp::Read);
 

@@ -12,7 +12,7 @@ use crate::store::{KeyOp, Op, Outcome, Row};
 use crate::{Attempt, Claim, Decision, Error, Key, Origin, Payment, Reclaim, Status};
 
 /// One attempt, under one layout.
-pub(crate) struct Search<'a> {
+pub(crate) struct Lookup<'a> {
     pub(crate) drivers: &'a [Driver],
     pub(crate) layout: &'a Layout,
     pub(crate) attempt: &'a Attempt,
@@ -46,7 +46,7 @@ struct Visit {
     was_outrun: bool,
 }
 
-impl Search<'_> {
+impl Lookup<'_> {
     /// Every attempt claims the bare key. While 0.1.0 edges are about, one in quotes also claims the key as it came.
     pub(crate) fn addresses(&self, origin: Origin) -> Vec<Address> {
         let (mut spellings, key) = (self.attempt.key.spellings(), &self.attempt.key);

@@ -1,0 +1,45 @@
+//! Where a ledger is kept: a file's path, a PostgreSQL URL, or a list with one for each shard.
+
+use crate::Error;
+
+/// Makes one location of several shards' own.
+pub fn join_locations(shards: impl IntoIterator<Item: AsRef<str>>) -> Option<String> {
+    let shards: Vec<String> = shards.into_iter().map(|shard| shard.as_ref().into()).collect();
+    (!shards.is_empty()).then(|| shards.join("\n"))
+}
+
+/// Each shard's location. They are on lines of their own, and URLs may also be parted by spaces.
+pub(crate) fn locations(location: &str) -> Vec<&str> {
+    let mut locations = Vec::new();
+    for mut line in location.lines().filter(|line| !line.trim().is_empty()) {
+        let next_url = |line: &str| {
+            line.match_indices([' ', '\t']).find(|(at, _)| is_postgres(&line[at + 1..])).map(|it| it.0)
+        };
+        while let Some(at) = next_url(line).filter(|_| is_postgres(line)) {
+            locations.push(line[..at].trim_end());
+            line = &line[at + 1..];
+        }
+        locations.push(if is_postgres(line) { line.trim_end() } else { line });
+    }
+    if locations.is_empty() { vec![location] } else { locations }
+}
+
+/// Refuses what is neither a PostgreSQL URL nor plainly a file's path, or a list of those.
+///
+/// Taken as a path, a mistyped URL would give each edge a ledger of its own.
+pub fn check_location(location: &str) -> Result<(), Error> {
+    locations(location).into_iter().try_for_each(check_one_location)
+}
+
+pub(super) fn check_one_location(location: &str) -> Result<(), Error> {
+    let doubtful = location.is_empty() || location.starts_with(['~', '$']) || location.contains([':', '=']);
+    let is_path = !doubtful || (location.starts_with(['/', '.']) && !location.contains("://"));
+    if is_postgres(location) || is_path {
+        return Ok(());
+    }
+    Err(Error::Unusable("write a postgres:// URL or a file's plain path".into()))
+}
+
+pub(super) fn is_postgres(location: &str) -> bool {
+    location.starts_with("postgres://") || location.starts_with("postgresql://")
+}
