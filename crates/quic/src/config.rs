@@ -2,11 +2,6 @@
 
 use std::time::Duration;
 
-use crate::stream::assembler_bytes;
-
-/// What control streams may hold together, beside the send buffer.
-pub(crate) const CONTROL_BUFFER_BYTES: u64 = 32 * 1024;
-
 const KIB: u32 = 1024;
 const MIB: u32 = 1024 * KIB;
 
@@ -76,18 +71,5 @@ impl Config {
             #[cfg(feature = "qlog")]
             qlog_dir: None,
         }
-    }
-
-    /// The most memory that unread stream data takes up, however the peer cuts it into fragments.
-    pub fn receive_bytes(&self) -> usize {
-        assembler_bytes(self.connection_window.max(self.receive_limit) as usize)
-    }
-
-    /// The most memory that stream data takes up, in both directions together.
-    pub fn buffer_bytes(&self) -> usize {
-        self.receive_bytes()
-            + self.send_buffer as usize
-            + self.send_buffer as usize / 32
-            + CONTROL_BUFFER_BYTES as usize
     }
 }

@@ -15,7 +15,7 @@ const BYTES_PER_GAP: usize = 512;
 
 /// The most memory that `unread` bytes take: a quarter more that is read, a quarter of that as room to grow, and
 /// the list of gaps.
-pub(crate) fn assembler_bytes(unread: usize) -> usize {
+pub(super) fn assembler_bytes(unread: usize) -> usize {
     unread / 8 * 14
 }
 

@@ -6,6 +6,7 @@
 mod assembler;
 mod control;
 mod event;
+mod memory;
 mod receive;
 mod room;
 mod send;
@@ -15,7 +16,7 @@ mod transmit;
 
 use std::collections::VecDeque;
 
-pub(crate) use self::assembler::{Assembler, TooFragmented, assembler_bytes};
+pub(crate) use self::assembler::{Assembler, TooFragmented};
 pub use self::event::StreamEvent;
 pub use self::receive::ReadError;
 use self::receive::RecvStream;

@@ -1,8 +1,8 @@
 //! How much of the send buffer and of the peer's credit each writer may take, and which to wake.
 
 use super::Streams;
+use super::memory::CONTROL_BUFFER_BYTES;
 use super::send::SendStream;
-use crate::config::CONTROL_BUFFER_BYTES;
 use crate::scheduler::{Deficit, Lane, Rank};
 use crate::stream_id::StreamId;
 
