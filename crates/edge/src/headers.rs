@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::time::SystemTime;
 
-use http::header::{ACCEPT, CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, DATE, TE, TRANSFER_ENCODING, UPGRADE};
+use http::header::{CONNECTION, CONTENT_LENGTH, DATE, TE, TRANSFER_ENCODING, UPGRADE};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 
 /// The fields of one message that stop at the edge.
@@ -96,24 +96,10 @@ pub(crate) fn takes_trailers(headers: &HeaderMap) -> bool {
     list(headers, TE).any(|item| item.eq_ignore_ascii_case(b"trailers"))
 }
 
-/// Whether the body is a series of messages, which must pass at once and may pause for long.
-pub(crate) fn is_stream(headers: &HeaderMap) -> bool {
-    is_event_stream(headers) || type_starts_with(headers, b"application/grpc")
-}
-
-/// Whether a request is answered with such a series.
-pub(crate) fn asks_for_stream(headers: &HeaderMap) -> bool {
-    is_stream(headers) || list(headers, ACCEPT).any(|kind| kind.eq_ignore_ascii_case(b"text/event-stream"))
-}
-
 /// Whether a request asks to switch to WebSocket (RFC 6455 section 4.1). No other protocol is let through, since
 /// one such as `h2c` would carry requests past the routes.
 pub(crate) fn is_websocket(headers: &HeaderMap) -> bool {
     only(headers, UPGRADE).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"websocket"))
-}
-
-pub(crate) fn is_event_stream(headers: &HeaderMap) -> bool {
-    type_starts_with(headers, b"text/event-stream")
 }
 
 /// The value of a field that appears exactly once.
@@ -148,11 +134,6 @@ fn trim(value: &mut HeaderValue) {
         trimmed.set_sensitive(value.is_sensitive());
         *value = trimmed;
     }
-}
-
-fn type_starts_with(headers: &HeaderMap, kind: &[u8]) -> bool {
-    let start = headers.get(CONTENT_TYPE).and_then(|value| value.as_bytes().trim_ascii().get(..kind.len()));
-    start.is_some_and(|start| start.eq_ignore_ascii_case(kind))
 }
 
 /// RFC 9110 section 7.6.1.

@@ -27,7 +27,7 @@ struct Gauge {
     ended: AtomicBool,
 }
 
-struct Watched(Body, Arc<Gauge>);
+struct Gauged(Body, Arc<Gauge>);
 
 impl Progress {
     pub(crate) fn watch(body: Body) -> (Body, Self) {
@@ -35,7 +35,7 @@ impl Progress {
             return (body, Self(None));
         }
         let gauge = Arc::<Gauge>::default();
-        (Body::new(Watched(body, gauge.clone())), Self(Some(gauge)))
+        (Body::new(Gauged(body, gauge.clone())), Self(Some(gauge)))
     }
 
     /// Whether the body comes from a client as it is read.
@@ -75,7 +75,7 @@ impl Progress {
     }
 }
 
-impl http_body::Body for Watched {
+impl http_body::Body for Gauged {
     type Data = Bytes;
     type Error = Error;
 
@@ -102,7 +102,7 @@ impl http_body::Body for Watched {
     }
 }
 
-impl Drop for Watched {
+impl Drop for Gauged {
     fn drop(&mut self) {
         self.1.ended.store(true, Relaxed);
     }

@@ -15,6 +15,7 @@ use http::{Method, Request, Response, StatusCode, Uri};
 use http_body::Body as _;
 use larkwire::Body;
 use larkwire::payment::{KEY, QUERY, Query, STAMP, Verdict};
+use larkwire::semantics;
 use larkwire::server::{Interim, Peer};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -26,15 +27,13 @@ use crate::headers;
 use crate::metrics::Metrics;
 use crate::payments::{self, Keyed, Payments, Proof};
 use crate::progress::Progress;
-use crate::refusal::Refusal;
+use crate::refusal::{Answer, Refusal};
 use crate::routes::{Route, Routes};
 
 /// How long a body of unknown length may take to turn out small, before it is streamed.
 const SMALL_BODY_WAIT: Duration = Duration::from_millis(100);
 /// The same for a series of messages. Most are gRPC calls of one, which can then share a backend's connection.
 const MESSAGES_WAIT: Duration = Duration::from_millis(5);
-
-type Answer = Result<Response<Body>, Refusal>;
 
 #[derive(Clone)]
 pub(crate) struct Proxy(Rc<Worker>);
@@ -107,7 +106,7 @@ impl tower_service::Service<Request<Body>> for Proxy {
                 Box::pin(async move { visit.end(visit.worker.pay(keyed, head, body, route).await) })
             }
             Ok((Job::Forward(head), route)) => {
-                let is_stream = headers::is_stream(&parts.headers);
+                let is_stream = semantics::is_stream(&parts.headers);
                 Box::pin(async move { visit.end(forward(&head, body, is_stream, &route).await) })
             }
         }

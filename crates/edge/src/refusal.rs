@@ -5,6 +5,9 @@ use http::{HeaderValue, Response, StatusCode};
 use larkwire::Body;
 use larkwire::payment::{VERDICT, Verdict};
 
+/// What a client is told.
+pub(crate) type Answer = Result<Response<Body>, Refusal>;
+
 /// Why a request gets no response from a backend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Refusal {

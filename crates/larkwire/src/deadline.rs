@@ -1,6 +1,6 @@
 //! Time limits that let what has already arrived be read first.
 //!
-//! A phone suspends its apps. On waking, every timer that has passed fires before any socket is read, although the
+//! A mobile system suspends its apps. On waking, every timer that has passed fires before any socket is read, although the
 //! answer may have lain there all along. So a limit that is found to have passed is put off by as long as it was
 //! missed, up to [`GRACE`].
 
@@ -60,7 +60,7 @@ impl Future for Deadline {
     }
 }
 
-/// Gives hyper's keep-alive the same patience.
+/// Gives hyper's keep-alive the same grace.
 pub(crate) struct Deadlines;
 
 impl hyper::rt::Sleep for Deadline {}

@@ -3,6 +3,8 @@
 pub mod client;
 pub mod net;
 pub mod payment;
+#[doc(hidden)]
+pub mod semantics;
 #[cfg(feature = "server")]
 pub mod server;
 pub mod tls;

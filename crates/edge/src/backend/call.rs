@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use http::{Response, StatusCode};
 use larkwire::Body;
 use larkwire::payment::KEY;
+use larkwire::semantics;
 use tokio::time::{sleep, timeout};
 
 use super::connection::Connection;
@@ -24,7 +25,6 @@ use super::upstream::{PoolKey, Slot};
 use super::{descriptors, relay};
 use crate::config::RouteSettings;
 use crate::head::Head;
-use crate::headers;
 use crate::progress::Progress;
 use crate::refusal::Refusal;
 
@@ -213,7 +213,10 @@ impl Call<'_> {
         let backend = attempt.slot.backend();
         let (is_stream, has_key) = {
             let fields = self.head.header_map();
-            (headers::asks_for_stream(&fields) && self.delivery != Delivery::Keyed, fields.contains_key(KEY))
+            (
+                semantics::asks_for_stream(&fields) && self.delivery != Delivery::Keyed,
+                fields.contains_key(KEY),
+            )
         };
         let copy = copy.filter(|_| !has_key);
         let (mut hedge, mut hedged_at) = (None, Instant::now());

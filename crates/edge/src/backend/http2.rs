@@ -13,8 +13,9 @@ use h2::client::{self, SendRequest};
 use h2::{Ping, PingPong, Reason, RecvStream};
 use http::header::CONTENT_LENGTH;
 use http::uri::Scheme;
-use http::{Method, Request, Response, StatusCode, Uri};
+use http::{Method, Request, Response, Uri};
 use http_body::Frame;
+use larkwire::semantics;
 use larkwire::server::send_http2_body;
 use larkwire::{Body, BoxError};
 use tokio::sync::oneshot;
@@ -22,7 +23,8 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::http1::MAX_HEAD_BYTES;
-use super::transport::{Io, Lingering, SendError};
+use super::lingering::Lingering;
+use super::transport::{Io, SendError};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;
@@ -125,8 +127,7 @@ impl Http2 {
             head.pass_on_interim(interim?);
         }
         let (response, body) = response.await?.into_parts();
-        let bodiless = head.method == Method::HEAD
-            || matches!(response.status, StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED);
+        let bodiless = semantics::is_bodiless(head.method == Method::HEAD, response.status);
         let remaining = if bodiless { Some(0) } else { headers::content_length(&response.headers) };
         Ok((Response::from_parts(response, ()), Stream { body, remaining, upload }))
     }

@@ -12,6 +12,7 @@ mod health;
 mod hedge;
 mod http1;
 mod http2;
+mod lingering;
 mod monitor;
 mod outlier;
 mod pool;

@@ -24,7 +24,7 @@ const TRIAL_OFFER: Duration = Duration::from_millis(300);
 /// How long a trial's result is waited for. Its client may have cancelled it.
 const TRIAL_LIMIT: Duration = Duration::from_secs(2);
 
-struct Watched {
+struct Monitored {
     backend: Arc<Backend>,
     upstreams: Vec<Weak<Upstream>>,
     /// Since when it has owed an answer and given none.
@@ -45,14 +45,17 @@ pub(crate) fn start(
         let upstreams: Vec<_> = (0..workers).map(|_| Arc::new(Upstream::new(backend.clone()))).collect();
         upstreams.iter().for_each(descriptors::register);
         let weak = upstreams.iter().map(Arc::downgrade).collect();
-        (Watched { backend, upstreams: weak, silent_since: None, probe: None, trial_since: None }, upstreams)
+        (
+            Monitored { backend, upstreams: weak, silent_since: None, probe: None, trial_since: None },
+            upstreams,
+        )
     };
     let (watched, upstreams) = pool.settings.backends.iter().map(member).unzip();
     tokio::spawn(watch(watched));
     upstreams
 }
 
-async fn watch(mut pool: Vec<Watched>) {
+async fn watch(mut pool: Vec<Monitored>) {
     let mut outliers = Outliers::new(pool.len());
     for look in 0.. {
         if pool.iter().flat_map(|it| &it.upstreams).all(|upstream| upstream.strong_count() == 0) {
@@ -75,7 +78,7 @@ async fn watch(mut pool: Vec<Watched>) {
     }
 }
 
-impl Watched {
+impl Monitored {
     /// Gathers what the workers have seen, and starts a probe if one is due.
     fn look(&mut self, now: Instant, has_peer: bool, sweep: bool) -> Sample {
         let (mut sample, mut heard, mut waiting) = (Sample::default(), false, false);

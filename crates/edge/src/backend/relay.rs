@@ -13,6 +13,7 @@ use futures_util::future::BoxFuture;
 use http::header::{CONNECTION, UPGRADE};
 use http::{HeaderValue, Response, StatusCode};
 use http_body::{Body as HttpBody, Frame, SizeHint};
+use larkwire::semantics;
 use larkwire::server::{Allowance, Hold};
 use larkwire::{Body, BoxError, Timeouts};
 use tokio::time::{Sleep, sleep};
@@ -75,9 +76,9 @@ pub(super) fn response(
         let fields = [(CONNECTION, "upgrade"), (UPGRADE, "websocket")];
         response.headers_mut().extend(fields.map(|(name, value)| (name, HeaderValue::from_static(value))));
     }
-    let is_stream = is_tunnel || headers::is_stream(response.headers());
+    let is_stream = is_tunnel || semantics::is_stream(response.headers());
     let rest = match status.as_u16() {
-        200..=299 | 302 | 303 if progress.is_streamed() && !headers::is_stream(&request.header_map()) => {
+        200..=299 | 302 | 303 if progress.is_streamed() && !semantics::is_stream(&request.header_map()) => {
             Rest::Awaited
         }
         200..=299 | 302 | 303 => Rest::Sent,

@@ -4,31 +4,30 @@ mod body;
 mod canonical;
 mod coding;
 mod credentials;
+mod keyed;
 mod stored;
 mod streaming;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE};
-use http::{HeaderMap, HeaderValue, Response, StatusCode};
+use http::{HeaderMap, Response, StatusCode};
 use larkwire::Body;
-use larkwire::payment::{self, Drawn, LedgerId, Slots, Stamp, Verdict};
-use larkwire_ledger::{Attempt, Claim, Decision, Error, Key, Ledger, Origin, Payment, Reclaim, Status};
+use larkwire::payment::{self, LedgerId, Slots, Stamp, Verdict};
+use larkwire_ledger::{Claim, Decision, Error, Ledger, Payment, Reclaim, Status};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::TaskTracker;
 
 pub(crate) use self::body::read_body;
+pub(crate) use self::keyed::{Keyed, Proof};
 pub(crate) use self::stored::MAX_STORED_BYTES;
-use self::streaming::{Answer, Reply};
+use self::streaming::Reply;
 use crate::backend::Delivery;
 use crate::buffer::Buffer;
-use crate::config::host_name;
 use crate::head::Head;
-use crate::headers;
 use crate::metrics::{Metrics, Step};
-use crate::refusal::Refusal;
+use crate::refusal::{Answer, Refusal};
 use crate::routes::Route;
 
 /// How many requests may wait for the ledger, or for an earlier attempt, at once.
@@ -42,68 +41,6 @@ pub(crate) struct Payments {
     pub(crate) tasks: TaskTracker,
     claiming: Semaphore,
     metrics: Arc<Metrics>,
-}
-
-/// A payment or a question about one.
-pub(crate) struct Keyed {
-    attempt: Attempt,
-    origin: Origin,
-    /// The headers that say how its body is written, and how a replay may be.
-    formats: HeaderMap,
-}
-
-/// The parts of a client's handle that cleaning takes out of the request.
-pub(crate) struct Proof {
-    secret: Option<HeaderValue>,
-    stamp: Option<Stamp>,
-    drawn: Option<Drawn>,
-}
-
-impl Proof {
-    pub(crate) fn read(headers: &HeaderMap) -> Result<Self, Refusal> {
-        let secret = headers::only(headers, payment::SECRET);
-        let fits =
-            |secret: &&HeaderValue| (payment::MIN_KEY_BYTES..=payment::MAX_KEY_BYTES).contains(&secret.len());
-        let proof = Self {
-            secret: secret.filter(fits).cloned(),
-            stamp: Stamp::from_headers(headers),
-            drawn: Drawn::from_headers(headers),
-        };
-        // Ignoring a stamp that cannot be read would let a forgotten payment run again.
-        let whole = proof.secret.is_some() == headers.contains_key(payment::SECRET)
-            && proof.stamp.is_some() == headers.contains_key(payment::STAMP);
-        whole.then_some(proof).ok_or(Refusal::BAD_HANDLE)
-    }
-
-    /// Says which payment a cleaned request is, and who asks.
-    pub(crate) fn into_keyed(self, head: &Head, route: &Route) -> Result<Box<Keyed>, Refusal> {
-        let headers = head.header_map();
-        let text = headers::only(&headers, payment::KEY).ok_or(Refusal::BAD_KEY)?;
-        let host = host_name(head.uri.authority().ok_or(Refusal::BAD_HOST)?);
-        let user = route.users.as_ref().map(|users| users.verify(&headers).ok_or(Refusal::BAD_TOKEN));
-        let key = Key::new(host, user.transpose()?.as_deref().map(str::as_bytes), text.as_bytes());
-        let attempt = Attempt {
-            key: key.map_err(|_| Refusal::BAD_KEY)?,
-            caller: credentials::caller(
-                &headers,
-                &route.rules,
-                self.secret.as_ref().map(HeaderValue::as_bytes),
-            ),
-            stamp: self
-                .stamp
-                .map(|stamp| larkwire_ledger::Stamp { ledger: stamp.ledger.get(), time: stamp.time }),
-        };
-        let formats = headers
-            .iter()
-            .filter(|(name, _)| [ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE].contains(name));
-        let formats = formats.map(|(name, value)| (name.clone(), value.clone())).collect();
-        let origin = match self.drawn {
-            None => Origin::Caller,
-            Some(Drawn::Fixed) => Origin::Drawn,
-            Some(Drawn::Steerable) => Origin::Steerable,
-        };
-        Ok(Box::new(Keyed { attempt, origin, formats }))
-    }
 }
 
 impl Payments {

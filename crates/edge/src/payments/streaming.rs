@@ -11,16 +11,14 @@ use http::Response;
 use http::header::CONTENT_TYPE;
 use http_body::Body as _;
 use http_body_util::{BodyStream, StreamBody};
+use larkwire::semantics;
 use larkwire::{Body, Error, ErrorKind, Outcome};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::stored::MAX_STORED_BYTES;
 use crate::buffer::Buffer;
-use crate::headers;
-use crate::refusal::Refusal;
-
-pub(super) type Answer = Result<Response<Body>, Refusal>;
+use crate::refusal::{Answer, Refusal};
 
 /// A body of unknown length that is still growing this long after its head is a stream, whatever its type.
 const STREAM_AGE: Duration = Duration::from_secs(1);
@@ -49,7 +47,7 @@ impl Reply {
     ) -> Result<Response<Buffer>, Refusal> {
         let may_stream = response.body().size_hint().exact().is_none();
         let mut response = response.map(Buffer::new);
-        if headers::is_event_stream(response.headers()) {
+        if semantics::is_event_stream(response.headers()) {
             return Ok(response);
         }
         let began = Instant::now();

@@ -1,18 +1,13 @@
-//! Arithmetic on waits.
+//! Exponential back-off, and jitter.
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep_until};
+/// The first of two pauses, doubled so many `times`, but no longer than the second.
+pub(super) fn doubled([first, longest]: [Duration; 2], times: u32) -> Duration {
+    longest.min(first * 2u32.pow(times.min(16)))
+}
 
 /// Spreads a wait by a quarter either way, so that clients which failed together do not return together.
 pub(super) fn jittered(wait: Duration) -> Duration {
     wait.mul_f64(rand::random_range(0.75..1.25))
-}
-
-/// Waits until `time`, or for ever if there is none.
-pub(super) async fn at(time: Option<Instant>) {
-    match time {
-        Some(time) => sleep_until(time).await,
-        None => std::future::pending().await,
-    }
 }

@@ -8,9 +8,10 @@ use larkwire_h3::qpack::Minter;
 use rustls::pki_types::ServerName;
 
 use super::context::Context;
-use super::edges::{Edge, SavedState};
+use super::edges::Edge;
 use super::proxy::{Proxy, ProxyRefused};
 use super::route::Routes;
+use super::saved_state::SavedState;
 use super::tcp;
 use crate::net::Network;
 use crate::tls::{self, ClientTls};

@@ -12,7 +12,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use http::Response;
-use http::header::CONTENT_TYPE;
 use http_body::{Body as _, Frame, SizeHint};
 use tokio::time::Instant;
 use tokio_util::sync::ReusableBoxFuture;
@@ -25,6 +24,7 @@ use super::retry::left_behind;
 use super::sources::{Identity, Read, Sources, changed};
 use crate::deadline::{Deadline, after};
 use crate::payment::{Handle, Verdict};
+use crate::semantics;
 use crate::{Body, Error, ErrorKind, Outcome};
 
 type Next = Option<Result<Frame<Bytes>, Error>>;
@@ -37,10 +37,7 @@ pub(super) async fn fetch(mut call: Call) -> Result<Response<Body>, Error> {
         meter.finish();
         return Ok(response);
     }
-    let is_event_stream = response
-        .headers()
-        .get(CONTENT_TYPE)
-        .is_some_and(|kind| kind.as_bytes().starts_with(b"text/event-stream"));
+    let is_event_stream = semantics::is_event_stream(response.headers());
     let is_refusal = Verdict::from_headers(response.headers()) == Some(Verdict::Invalid);
     let identity = Identity::of(&response);
     Ok(response.map(|body| {

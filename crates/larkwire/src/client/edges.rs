@@ -6,13 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use serde::{Deserialize, Serialize};
-
 use tokio::time::Instant;
 
+use super::backoff::{doubled, jittered};
 use super::host::Host;
 use super::prober::Echo;
-use super::timer::jittered;
+use super::saved_state::{SavedEdges, SavedState};
 use crate::probe::Load;
 
 /// Edges whose round trips differ by no more are equally near.
@@ -21,43 +20,10 @@ pub(super) const NEAR_MS: i32 = 20;
 pub(super) const WORTH_A_MOVE_MS: i32 = 30;
 /// How long a name is not looked up again.
 pub(super) const LOOKUP_LIFETIME: Duration = Duration::from_secs(5);
-/// How long an edge that has failed is avoided, with its zone. It doubles each time, up to 16 times this.
-const QUARANTINE: Duration = Duration::from_secs(30);
+/// How long an edge that has failed is avoided, with its zone. It doubles from the first of these to the second.
+const QUARANTINES: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(480)];
 /// The mean pause between surveys doubles from the first of these to the second.
 const SURVEY_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(120)];
-
-/// What a client has learned about its edges: their addresses, which one worked, and whether UDP did.
-///
-/// It saves the next start a DNS lookup, a dial to a dead edge and the wait before TCP. It holds no secret
-/// and no TLS ticket: rustls 0.23 gives no way to write a ticket out or read one in, so the first handshake
-/// of a process is always a full one. That takes the same single round trip, but carries the certificates.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct SavedState(Versioned);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-enum Versioned {
-    V1(Vec<SavedEdges>),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct SavedEdges {
-    addresses: Vec<(String, SocketAddr)>,
-    udp_blocked: bool,
-}
-
-impl Default for Versioned {
-    fn default() -> Self {
-        Self::V1(Vec::new())
-    }
-}
-
-impl SavedState {
-    pub(super) fn new(routes: Vec<SavedEdges>) -> Self {
-        Self(Versioned::V1(routes))
-    }
-}
 
 /// One address of one host.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -135,8 +101,7 @@ impl Edges {
             next_survey: Instant::now(),
             survey_pause: SURVEY_PAUSES[0],
         };
-        let Versioned::V1(routes) = &saved.0;
-        routes.iter().for_each(|route| edges.restore(route));
+        saved.routes().iter().for_each(|route| edges.restore(route));
         edges
     }
 
@@ -249,7 +214,7 @@ impl Edges {
         self.reorder(target, |is_target| is_target);
         let health = self.health.entry(target.address).or_default();
         if !health.is_avoided() {
-            let quarantine = QUARANTINE * 2u32.pow(health.failures.min(4));
+            let quarantine = doubled(QUARANTINES, health.failures);
             (health.failures, health.avoided_until) =
                 (health.failures + 1, Some(Instant::now() + quarantine));
             // It may be the nearest, and well again by then.

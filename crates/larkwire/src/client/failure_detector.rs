@@ -1,6 +1,6 @@
-//! Tells a dead edge from a radio that has stalled. From the phone, both are silence.
+//! Tells a dead edge from a radio that has stalled. From the client, both are silence.
 //!
-//! All of a phone's packets share one queue each way, so time alone proves nothing, but order does: an edge has
+//! All of a client's packets share one queue each way, so time alone proves nothing, but order does: an edge has
 //! failed if another answers a packet, and it does not answer the pings that left beside that one. In a stall
 //! nothing answers, and when it ends the edge is heard first, with its requests and header tables intact.
 //!
@@ -31,7 +31,7 @@ const LISTENING: (u32, Duration, Duration) = (32, Duration::from_millis(5), Dura
 const UNANSWERED_PINGS: u32 = 3;
 /// A ping is acknowledged at once, so it is overdue this much sooner than other packets.
 const ACK_DELAY: Duration = Duration::from_millis(20);
-/// How long a burst waits for another edge to answer. The phone may have entered another tunnel since.
+/// How long a burst waits for another edge to answer. The client may have entered another tunnel since.
 const EVIDENCE_LIFETIME: Duration = Duration::from_millis(1500);
 /// The least time between two hellos that are sent on suspicion alone.
 const BLIND_DIAL_INTERVAL: Duration = Duration::from_secs(30);

@@ -16,12 +16,12 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use super::backoff::{doubled, jittered};
 use super::context::Context;
 use super::edges::{Edges, LOOKUP_LIFETIME, Target};
 use super::host::Host;
 use super::link::{Link, Transport};
 use super::prober::{Echo, Prober};
-use super::timer::{at, jittered};
 use crate::probe::Load;
 use crate::{Error, ErrorKind, Outcome};
 
@@ -342,7 +342,7 @@ impl HappyEyeballs {
         let earlier = self.blind_dials[transport as usize];
         self.blind_dials[transport as usize] += 1;
         self.blind_dials_left -= u32::from(transport == Transport::Quic);
-        let pause = MAX_STAGGER[usize::from(!answers_probes)].min(STAGGER * 2u32.pow(earlier.min(8)));
+        let pause = doubled([STAGGER, MAX_STAGGER[usize::from(!answers_probes)]], earlier);
         self.schedule(transport, Instant::now() + jittered(self.slowed(pause)));
         self.dial(transport, target);
         None
@@ -373,11 +373,11 @@ impl HappyEyeballs {
         tracing::debug!(%address, ?transport, %error, "a dial failed");
         tried.untrusted = error.kind() == ErrorKind::Tls;
         // An edge that answers in order to refuse is overloaded or draining, and more dials would add to its
-        // load. Silence, or a socket error, is most likely the phone's own network, and may end at any moment.
+        // load. Silence, or a socket error, is most likely the client's own network, and may end at any moment.
         let is_refusal = !matches!(error.kind(), ErrorKind::Connect | ErrorKind::Silent | ErrorKind::Timeout);
         if is_refusal {
-            let pause = STAGGER * 2u32.pow(tried.refusals.min(8));
-            tried.not_before = Some(now + jittered(pause.min(MAX_REFUSAL_PAUSE)));
+            let pause = doubled([STAGGER, MAX_REFUSAL_PAUSE], tried.refusals);
+            tried.not_before = Some(now + jittered(pause));
             tried.refusals += 1;
             self.content_until = now;
         }
@@ -440,5 +440,13 @@ impl HappyEyeballs {
 
     fn tried(&self, transport: Transport, address: SocketAddr) -> Tried {
         self.tried.get(&(transport, address)).copied().unwrap_or_default()
+    }
+}
+
+/// Waits until `time`, or for ever if there is none.
+async fn at(time: Option<Instant>) {
+    match time {
+        Some(time) => sleep_until(time).await,
+        None => std::future::pending().await,
     }
 }

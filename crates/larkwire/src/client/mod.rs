@@ -3,8 +3,8 @@
 //! ```no_run
 //! # async fn run() -> Result<(), larkwire::BoxError> {
 //! let client = larkwire::Client::builder().edge("edge1.example.com").edge("edge2.example.com").build()?;
-//! let response = client.send(http::Request::get("https://api.example.com/rides/7").body(())?).await?;
-//! let ride = response.into_body().bytes(1 << 20).await?;
+//! let response = client.send(http::Request::get("https://api.example.com/orders/7").body(())?).await?;
+//! let order = response.into_body().bytes(1 << 20).await?;
 //! # Ok(()) }
 //! ```
 //!
@@ -19,6 +19,7 @@
 // `supervisor` keeps one `link` alive. It replaces it with the winner of `happy_eyeballs` among the known `edges`
 // when the `failure_detector` or the `balancer` says so.
 mod announcement;
+mod backoff;
 mod balancer;
 mod builder;
 mod call;
@@ -43,11 +44,11 @@ mod prober;
 mod proxy;
 mod retry;
 mod route;
+mod saved_state;
 mod sources;
 mod supervisor;
 mod tcp;
 mod timeouts;
-mod timer;
 mod upload;
 mod wait_queue;
 
@@ -62,7 +63,6 @@ use tokio::time::Instant;
 
 pub use self::builder::{BuildError, Builder};
 use self::call::Call;
-pub use self::edges::SavedState;
 pub use self::metrics::{Attempts, Meter, Metrics, Stats};
 #[cfg(feature = "opentelemetry")]
 pub use self::otel::MintedIds;
@@ -70,6 +70,7 @@ use self::payments::Prepared;
 pub use self::payments::{Keyed, Status, Unkeyed};
 pub use self::proxy::ProxyRefused;
 use self::route::Routes;
+pub use self::saved_state::SavedState;
 pub use self::upload::REPLAY_LIMIT;
 use crate::payment::{self, Handle};
 use crate::{Body, BoxError, Connection, Error, ErrorKind, Outcome};
@@ -154,7 +155,7 @@ impl Client {
         route.main().link(channel::Need::answering_by(deadline)).await.map(drop)
     }
 
-    /// Tells the client that the phone is on another network, as when Wi-Fi gives way to cellular.
+    /// Tells the client that the device is on another network, as when Wi-Fi gives way to cellular.
     ///
     /// Connections move to a new socket with their requests. Without this call the client recovers by itself,
     /// but only after noticing the silence.

@@ -12,10 +12,10 @@ use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::backoff::{doubled, jittered};
 use super::context::Context;
 use super::edges::Edges;
 use super::link::{Link, Transport};
-use super::timer::jittered;
 use crate::{Body, Connection, Timeouts};
 
 /// So many periods in a row must be slow.
@@ -36,15 +36,15 @@ pub(super) async fn find_faster_tcp(context: &Context, edges: &Mutex<Edges>, lin
     let Some(connection) = link.quic().filter(|_| context.tcp.is_some()) else {
         return std::future::pending().await;
     };
-    let [mut pause, longest] = PAUSES;
+    let mut tries = 0;
     loop {
         let rate = slow_rate(link, connection).await;
         if let Some(tcp) = trial(context, link, connection, rate).await {
             edges.lock().udp_slow_until = Some(Instant::now() + jittered(TCP_SPELL));
             return tcp;
         }
-        sleep(jittered(pause)).await;
-        pause = longest.min(pause * 2);
+        sleep(jittered(doubled(PAUSES, tries))).await;
+        tries += 1;
     }
 }
 

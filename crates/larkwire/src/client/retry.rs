@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use http::Response;
 
+use super::backoff::{doubled, jittered};
 use super::link::Link;
-use super::timer::jittered;
 use crate::deadline::Deadline;
 use crate::{Body, Error, ErrorKind, Outcome};
 
@@ -66,18 +66,17 @@ pub(super) struct RetryPolicy {
 impl RetryPolicy {
     /// Counts a failure, and returns how long to pause, or `None` to give up.
     pub(super) fn pause_for(&mut self, remedy: Remedy, is_patient: bool) -> Option<Duration> {
-        let [first, longest] = REFUSAL_PAUSES;
         let at_least = match remedy {
             Remedy::None => return None,
             Remedy::Resend => {
                 self.lost_links += 1;
                 return (self.lost_links <= MAX_LOST_LINKS).then_some(Duration::ZERO);
             }
-            Remedy::AskAgain(at_least) => return Some(at_least + jittered(first)),
+            Remedy::AskAgain(at_least) => return Some(at_least + jittered(REFUSAL_PAUSES[0])),
             Remedy::BackOff(at_least) => at_least,
             Remedy::Shed => Duration::ZERO,
         };
-        let pause = longest.min(first * 2u32.pow(self.refusals.min(8)));
+        let pause = doubled(REFUSAL_PAUSES, self.refusals);
         self.refusals += 1;
         (self.refusals <= MAX_REFUSALS || is_patient).then(|| at_least + jittered(pause))
     }

@@ -9,10 +9,11 @@ use tokio::sync::Notify;
 
 use super::channel::Channel;
 use super::context::Context;
-use super::edges::{Edge, Edges, SavedState, Target};
+use super::edges::{Edge, Edges, Target};
 use super::host::Host;
 use super::link::Link;
 use super::retry::RetryBudget;
+use super::saved_state::SavedState;
 use crate::{Connection, Error, ErrorKind, Outcome};
 
 /// How many hosts a client without edges stays connected to.

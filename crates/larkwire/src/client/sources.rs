@@ -15,6 +15,7 @@ use http_body::{Body as _, Frame};
 use super::link::Link;
 use super::upload::REPLAY_LIMIT;
 use crate::payment::VERDICT;
+use crate::semantics;
 use crate::shedding::SHEDDING;
 use crate::{Body, Error, ErrorKind, Outcome};
 
@@ -66,7 +67,7 @@ impl Identity {
         for name in [DATE, AGE, ALT_SVC, SHEDDING, VERDICT] {
             headers.remove(name);
         }
-        let length = headers.remove(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
+        let length = headers.remove(CONTENT_LENGTH).as_ref().and_then(semantics::number);
         Self { status: response.status(), headers, length }
     }
 

@@ -8,12 +8,12 @@ use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use super::backoff::{doubled, jittered};
 use super::context::Context;
 use super::edges::{Edges, Target};
 use super::failure_detector::{FailureDetector, Standby};
 use super::happy_eyeballs::{HappyEyeballs, Progress};
 use super::link::{Link, PING_INTERVAL};
-use super::timer::jittered;
 use super::wait_queue::WaitQueue;
 use super::{balancer, draining, policing};
 use crate::{Connection, Error, ErrorKind};
@@ -150,15 +150,15 @@ impl Shared {
             sleep_until(until).await;
             link.is_used().await;
         }
-        let [mut pause, longest] = UPGRADE_PAUSES;
+        let mut tries = 0;
         loop {
             if let Ok(link) = timeout(UPGRADE_WINDOW, self.race().without_tcp().winner()).await
                 && keeps_answering(&link).await
             {
                 return link;
             }
-            sleep(jittered(pause)).await;
-            pause = longest.min(pause * 2);
+            sleep(jittered(doubled(UPGRADE_PAUSES, tries))).await;
+            tries += 1;
             link.is_used().await;
         }
     }

@@ -6,21 +6,35 @@
 use std::time::Duration;
 
 use http::HeaderMap;
-use http::header::{ACCEPT, CONTENT_TYPE};
 
 use crate::Timeouts;
 use crate::payment::KEY;
+use crate::semantics::asks_for_stream;
 
 pub(super) const ORDINARY: Duration = Duration::from_secs(75);
 const STREAM: Duration = Duration::from_secs(3600 + 15);
 
 /// A series of messages may pause for long, also before its first.
 pub(super) fn default_for(headers: &HeaderMap) -> Timeouts {
-    let names = |name, kind: &str| {
-        let start = headers.get(name).and_then(|value| value.as_bytes().get(..kind.len()));
-        start.is_some_and(|start| start.eq_ignore_ascii_case(kind.as_bytes()))
-    };
-    let is_stream = names(CONTENT_TYPE, "application/grpc") || names(ACCEPT, "text/event-stream");
-    let limit = if is_stream && !headers.contains_key(KEY) { STREAM } else { ORDINARY };
+    let limit = if asks_for_stream(headers) && !headers.contains_key(KEY) { STREAM } else { ORDINARY };
     Timeouts { head: limit, body_stall: limit }
+}
+
+#[cfg(test)]
+mod tests {
+    use http::header::ACCEPT;
+
+    use super::*;
+
+    #[test]
+    fn an_event_stream_gets_its_long_limit_wherever_accept_lists_it() {
+        let limit =
+            |accept: &str| default_for(&HeaderMap::from_iter([(ACCEPT, accept.parse().unwrap())])).body_stall;
+        for accept in
+            ["text/event-stream", "application/json, text/event-stream", "*/*,Text/Event-Stream;q=0.9"]
+        {
+            assert_eq!(limit(accept), STREAM, "{accept}");
+        }
+        assert_eq!(limit("application/json, */*"), ORDINARY);
+    }
 }

@@ -15,7 +15,7 @@ use http::{Request, Response};
 use larkwire_h3::{Stats, Timeouts};
 
 pub use self::options::ConnectOptions;
-use self::task::Link;
+use self::task::Shared;
 use crate::deadline::Deadline;
 use crate::driver::{self, Phase, State};
 use crate::{Body, Error, ErrorKind, Outcome};
@@ -25,7 +25,7 @@ use crate::{Body, Error, ErrorKind, Outcome};
 ///
 /// Clones share the connection. It closes once every clone, request and body has been dropped.
 #[derive(Clone)]
-pub struct Connection(Arc<Link>);
+pub struct Connection(Arc<Shared>);
 
 impl Connection {
     /// Connects to `remote`, which must prove that it is `server_name`. Needs a tokio runtime.
@@ -34,7 +34,7 @@ impl Connection {
         server_name: &str,
         options: &ConnectOptions,
     ) -> Result<Self, Error> {
-        let connection = Self(Arc::new(Link::start(remote, server_name, options)?));
+        let connection = Self(Arc::new(Shared::start(remote, server_name, options)?));
         let handshake = connection.wait_for(|state| match &state.phase {
             Phase::Handshaking => None,
             Phase::Open | Phase::GoingAway => Some(Ok(())),

@@ -26,7 +26,7 @@ pub struct ConnectOptions {
 }
 
 impl ConnectOptions {
-    /// A phone's defaults, over real UDP.
+    /// A client's defaults, over real UDP.
     pub fn new(tls: ClientTls) -> Self {
         let protocol = Arc::new(Config::client());
         Self {

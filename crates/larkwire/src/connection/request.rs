@@ -8,12 +8,12 @@ use http::{Method, Response, StatusCode, header};
 use http_body::Body as _;
 use larkwire_h3::{HeaderBytes, Timeouts};
 
-use super::task::Link;
+use super::task::Shared;
 use super::waiting::Unsent;
 use crate::driver::{self, Receiver};
 use crate::{Body, Error, ErrorKind, Outcome, message};
 
-impl Link {
+impl Shared {
     pub(super) async fn exchange(
         &self,
         head: &Parts,

@@ -18,7 +18,7 @@ use crate::net::{Network, Socket};
 use crate::{BoxError, Error, ErrorKind, Outcome, tls};
 
 /// What the clones of a [`Connection`](super::Connection) share. Dropping it lets the task wind down.
-pub(super) struct Link {
+pub(super) struct Shared {
     pub(super) session: Arc<Session>,
     pub(super) control: Arc<Control>,
     pub(super) remote: SocketAddr,
@@ -26,7 +26,7 @@ pub(super) struct Link {
     network: Arc<dyn Network>,
 }
 
-/// What passes between a [`Link`] and its task.
+/// What passes between a [`Shared`] and its task.
 #[derive(Default)]
 pub(super) struct Control {
     /// Notified when the phase changes.
@@ -38,7 +38,7 @@ pub(super) struct Control {
     abandoned: AtomicBool,
 }
 
-impl Link {
+impl Shared {
     /// Opens a socket and starts the handshake.
     pub(super) fn start(
         remote: SocketAddr,
@@ -65,7 +65,7 @@ impl Link {
     }
 }
 
-impl Drop for Link {
+impl Drop for Shared {
     fn drop(&mut self) {
         self.control.abandoned.store(true, Ordering::Relaxed);
         self.session.wake_driver();

@@ -122,7 +122,7 @@ fn poll_send(
         segment_size: transmit.segment_size,
         src_ip: transmit.src_ip,
     };
-    // A phone between networks cannot send for a while. That is loss, which QUIC already handles.
+    // A client between networks cannot send for a while. That is loss, which QUIC already handles.
     socket.poll_send(cx, &transmit).map(|result| {
         if let Err(error) = result {
             tracing::debug!(%error, to = %transmit.destination, "a packet was not sent");

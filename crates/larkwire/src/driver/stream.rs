@@ -10,6 +10,7 @@ use larkwire_h3::{Recv, SendError, StreamId};
 
 use super::session::Slot;
 use super::{Head, Session, State};
+use crate::semantics;
 use crate::{BoxError, Error, ErrorKind, Outcome, message};
 
 /// Reads the peer's message. Dropped early, it cancels a response, or declines the rest of a request.
@@ -57,7 +58,7 @@ impl Receiver {
 
     /// The body that follows a head, which declared this `content-length`.
     pub(crate) fn into_body(mut self, length: Option<&http::HeaderValue>) -> crate::Body {
-        self.remaining = length.and_then(|length| length.to_str().ok()?.parse().ok());
+        self.remaining = length.and_then(semantics::number);
         crate::Body::new(self)
     }
 }

@@ -11,7 +11,7 @@
 //! 4. A sharded ledger says which [`Slots`] work. While no attempt can have run and the app holds no
 //!    copy of the handle, the client may swap a key of its own for one that hashes to them.
 //!
-//! The phone's clock takes no part, so it may be wrong or jump.
+//! The client's clock takes no part, so it may be wrong or jump.
 
 mod drawn;
 mod handle;

@@ -30,7 +30,7 @@ const OVERLOADED: Duration = Duration::from_millis(250);
 /// A worker's memory, time and counters, which its HTTP/3 and TCP connections draw on alike. All workers' are made
 /// one after another, and must not share cache lines.
 #[repr(align(128))]
-pub(super) struct Share {
+pub(super) struct Resources {
     pub(super) budget: Arc<MemoryBudget>,
     pub(super) queue: Mutex<RequestQueue<Waiter>>,
     /// Asks the worker for a round.
@@ -45,8 +45,8 @@ pub(super) enum Waiter {
     Tcp(oneshot::Sender<()>),
 }
 
-/// What one connection has had of a [`Share`].
-pub(super) struct Standing {
+/// What one connection has had of its worker's [`Resources`].
+pub(super) struct Quota {
     pub(super) account: Arc<Account>,
     /// When the connection will have paid off its cancellations.
     cancels_paid_at: Instant,
@@ -55,7 +55,7 @@ pub(super) struct Standing {
     burst_is_let_in: bool,
 }
 
-impl Share {
+impl Resources {
     pub(super) fn new(budget: MemoryBudget) -> Self {
         Self {
             budget: Arc::new(budget),
@@ -65,7 +65,7 @@ impl Share {
         }
     }
 
-    /// Finds the time for a request over TCP that has been [admitted](Standing::admit).
+    /// Finds the time for a request over TCP that has been [admitted](Quota::admit).
     pub(super) async fn take_turn(&self, class: Class) -> bool {
         if self.queue.lock().try_start(class) {
             self.tally.count(|stats| stats.requests += 1);
@@ -105,7 +105,7 @@ impl Share {
     }
 }
 
-impl Standing {
+impl Quota {
     pub(super) fn new(account: Arc<Account>, now: Instant) -> Self {
         Self { account, cancels_paid_at: now, burst_ends: now, burst_is_let_in: true }
     }
@@ -113,20 +113,20 @@ impl Standing {
     /// Finds `bytes` of memory for a request, which holds them until it ends.
     pub(super) fn admit(
         &mut self,
-        share: &Share,
+        resources: &Resources,
         now: Instant,
         bytes: usize,
         interactive: bool,
     ) -> Option<(Hold, Class)> {
         // Stream limits do not bound the work of a peer that resets each request as soon as it has begun.
         if self.cancels_paid_at > now + CANCEL_BURST * CANCEL_INTERVAL {
-            share.tally.count(|stats| stats.shed_resetting += 1);
+            resources.tally.count(|stats| stats.shed_resetting += 1);
             return None;
         }
-        let class = if interactive { Some(Class::Interactive) } else { self.find_room(share, now) };
+        let class = if interactive { Some(Class::Interactive) } else { self.find_room(resources, now) };
         let admitted = class.and_then(|class| Some((self.account.reserve(bytes, interactive)?, class)));
         if admitted.is_none() {
-            share.count_shed(interactive);
+            resources.count_shed(interactive);
         }
         admitted
     }
@@ -142,12 +142,12 @@ impl Standing {
     }
 
     /// A burst is let in or turned away whole, since its answers or its rejections then share packets.
-    fn find_room(&mut self, share: &Share, now: Instant) -> Option<Class> {
+    fn find_room(&mut self, resources: &Resources, now: Instant) -> Option<Class> {
         if now < self.burst_ends {
-            return (self.burst_is_let_in && share.queue.lock().lets_in(now, Part::Rest))
+            return (self.burst_is_let_in && resources.queue.lock().lets_in(now, Part::Rest))
                 .then_some(Class::Bulk);
         }
-        self.burst_is_let_in = share.queue.lock().lets_in(now, Part::First);
+        self.burst_is_let_in = resources.queue.lock().lets_in(now, Part::First);
         self.burst_ends = now + if self.burst_is_let_in { BURST } else { REFUSED_BURST };
         self.burst_is_let_in.then_some(Class::Probe)
     }

@@ -14,30 +14,30 @@ use rustc_hash::FxHashSet;
 
 /// How many connections must be active within a `WINDOW`. With fewer there is little to gather, and one of them
 /// may be waiting on each answer in turn.
-const CROWD: usize = 100;
-/// A phone that only pans a map is silent for seconds between its bursts.
+const MANY: usize = 100;
+/// An active client can be silent for seconds between its bursts.
 const WINDOW: Duration = Duration::from_secs(4);
 /// A request waits for up to two of these: once as it arrives, and once as its backend answers.
 const BEAT: Duration = Duration::from_millis(2);
 
-/// Watches for a crowd, from inside the worker.
+/// Counts active connections, from inside the worker.
 pub(super) struct Batching {
     since: Instant,
     active: FxHashSet<ConnectionHandle>,
-    crowded_until: Arc<Mutex<Instant>>,
+    batches_until: Arc<Mutex<Instant>>,
 }
 
 impl Batching {
     pub(super) fn new(now: Instant) -> Self {
-        Self { since: now, active: FxHashSet::default(), crowded_until: Arc::new(Mutex::new(now)) }
+        Self { since: now, active: FxHashSet::default(), batches_until: Arc::new(Mutex::new(now)) }
     }
 
     /// What the worker's runtime calls when it has nothing left to run.
     pub(super) fn rest(&self) -> impl Fn() + Send + Sync + use<> {
-        let (crowded_until, began) = (self.crowded_until.clone(), Mutex::new(self.since));
+        let (batches_until, began) = (self.batches_until.clone(), Mutex::new(self.since));
         move || {
             let (mut began, now) = (began.lock(), Instant::now());
-            if now < *crowded_until.lock() {
+            if now < *batches_until.lock() {
                 thread::sleep(BEAT.saturating_sub(now - *began));
             }
             *began = Instant::now();
@@ -49,9 +49,9 @@ impl Batching {
             self.since = now;
             self.active.clear();
         }
-        if self.active.len() < CROWD && self.active.insert(connection) && self.active.len() == CROWD {
+        if self.active.len() < MANY && self.active.insert(connection) && self.active.len() == MANY {
             // That lasts until the next window has been counted.
-            *self.crowded_until.lock() = self.since + 2 * WINDOW;
+            *self.batches_until.lock() = self.since + 2 * WINDOW;
         }
     }
 }
@@ -65,7 +65,7 @@ mod tests {
         let visit = |count| {
             *now += Duration::from_millis(1);
             batching.on_visit(*now, ConnectionHandle(count % connections));
-            *now < *batching.crowded_until.lock()
+            *now < *batching.batches_until.lock()
         };
         (0..1000 * seconds).map(visit).collect()
     }
@@ -74,9 +74,9 @@ mod tests {
     fn a_crowd_is_many_connections_that_are_active_and_not_a_few_that_are_busy() {
         let mut now = Instant::now();
         let mut batching = Batching::new(now);
-        assert!(!run(&mut batching, &mut now, CROWD - 1, 12).contains(&true));
-        assert!(!run(&mut batching, &mut now, CROWD, 12)[CROWD..].contains(&false));
-        assert!(now + 2 * WINDOW >= *batching.crowded_until.lock());
+        assert!(!run(&mut batching, &mut now, MANY - 1, 12).contains(&true));
+        assert!(!run(&mut batching, &mut now, MANY, 12)[MANY..].contains(&false));
+        assert!(now + 2 * WINDOW >= *batching.batches_until.lock());
         assert!(!run(&mut batching, &mut now, 1, 12)[8000..].contains(&true));
     }
 }

@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower_service::Service;
 
-use super::admission::Share;
+use super::admission::Resources;
 use super::admitted::Exchange;
 use super::batching::Batching;
 use super::cid::EdgeIds;
@@ -147,8 +147,8 @@ impl Builder {
     {
         let (server, mut parts) = self.workers(1).assemble(addr, Steering::new(1))?;
         let parts = parts.remove(0);
-        let (mapped, share) = (parts.common.mapped, parts.share.clone());
-        let start = move |exchange: Exchange| exchange.start(service.clone(), mapped, share.clone());
+        let (mapped, resources) = (parts.common.mapped, parts.resources.clone());
+        let start = move |exchange: Exchange| exchange.start(service.clone(), mapped, resources.clone());
         tokio::spawn(Worker::new(parts, socket, None, start).run());
         Ok(server)
     }
@@ -189,7 +189,7 @@ impl Builder {
                 endpoint: Endpoint::new(options, Some(settings.quic_tls.clone()))
                     .map_err(io::Error::other)?,
                 common: common.clone(),
-                share: Arc::new(Share::new(MemoryBudget::new(budget, self.connection_memory))),
+                resources: Arc::new(Resources::new(MemoryBudget::new(budget, self.connection_memory))),
                 steering,
                 siblings: siblings.clone(),
                 strays,
@@ -197,8 +197,8 @@ impl Builder {
             })
         };
         let parts: Vec<Parts> = strays.into_iter().enumerate().map(part).collect::<io::Result<_>>()?;
-        let shares = parts.iter().map(|parts| parts.share.clone()).collect();
-        Ok((Server { common, shares, threads: Vec::new() }, parts))
+        let workers = parts.iter().map(|parts| parts.resources.clone()).collect();
+        Ok((Server { common, workers, threads: Vec::new() }, parts))
     }
 }
 
@@ -262,11 +262,11 @@ where
     let result = runtime.block_on(async {
         let service = make(parts.index);
         if let Some(listener) = sockets.tcp {
-            let front = tcp::Front::new(parts.common.clone(), parts.share.clone(), service.clone());
+            let front = tcp::Front::new(parts.common.clone(), parts.resources.clone(), service.clone());
             tokio::task::spawn_local(front.accept(tokio::net::TcpListener::from_std(listener)?));
         }
-        let (mapped, share) = (parts.common.mapped, parts.share.clone());
-        let start = move |exchange: Exchange| exchange.start(service.clone(), mapped, share.clone());
+        let (mapped, resources) = (parts.common.mapped, parts.resources.clone());
+        let start = move |exchange: Exchange| exchange.start(service.clone(), mapped, resources.clone());
         let worker = Worker::new(parts, Box::new(UdpSocket::new(sockets.udp)?), Some(batching), start);
         started();
         // As a task the worker takes its turn with the service's tasks. The future in `block_on` would not.

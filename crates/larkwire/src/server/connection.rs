@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use larkwire_h3::{Field, StreamId};
 
-use super::admission::{Share, Standing};
+use super::admission::{Quota, Resources};
 use super::admitted::{Exchange, Responder};
 use super::memory::Account;
 use super::request_queue::Class;
@@ -22,27 +22,27 @@ const STREAMED_BYTES: usize = 32 * 1024;
 pub(super) struct Connection {
     pub(super) session: Arc<Session>,
     pub(super) handshaking: bool,
-    pub(super) standing: Standing,
+    pub(super) quota: Quota,
 }
 
 impl Connection {
     pub(super) fn new(session: Arc<Session>, account: Arc<Account>, now: Instant) -> Self {
         session.lock().h3.decode_on_demand();
-        Self { session, handshaking: true, standing: Standing::new(account, now) }
+        Self { session, handshaking: true, quota: Quota::new(account, now) }
     }
 
     /// Finds the memory for a request and its place in the queue, or rejects it as not processed.
     pub(super) fn admit(
         &mut self,
-        share: &Share,
+        resources: &Resources,
         state: &mut State,
         now: Instant,
         id: StreamId,
         head: Head,
     ) -> Option<(Exchange, Class)> {
-        let admitted = self.standing.admit(share, now, cost(&head), head.interactive);
+        let admitted = self.quota.admit(resources, now, cost(&head), head.interactive);
         let Some((hold, class)) = admitted else {
-            if let Some(until) = self.standing.refuses_bulk_until() {
+            if let Some(until) = self.quota.refuses_bulk_until() {
                 state.h3.refuse_bulk_until(until);
             }
             state.h3.reject(id);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Instant;
 
-use super::admission::{Share, Waiter};
+use super::admission::{Resources, Waiter};
 use super::admitted::Exchange;
 use super::batching::Batching;
 use super::connection::Connection;
@@ -14,7 +14,7 @@ use super::tasks::Tasks;
 use crate::driver::{self, Notice, Owner, Phase, Session, State};
 
 pub(super) struct Dispatcher<S, F> {
-    share: Arc<Share>,
+    resources: Arc<Resources>,
     /// By their handles.
     connections: Vec<Option<Connection>>,
     count: usize,
@@ -31,9 +31,9 @@ pub(super) struct Dispatcher<S, F> {
 }
 
 impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
-    pub(super) fn new(share: Arc<Share>, batching: Option<Batching>, start: S) -> Self {
+    pub(super) fn new(resources: Arc<Resources>, batching: Option<Batching>, start: S) -> Self {
         Self {
-            share,
+            resources,
             connections: Vec::new(),
             count: 0,
             handshaking: 0,
@@ -51,7 +51,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
         if self.connections.len() <= index {
             self.connections.resize_with(index + 1, || None);
         }
-        self.share.tally.register(&connection.session);
+        self.resources.tally.register(&connection.session);
         self.connections[index] = Some(connection);
         (self.count, self.handshaking) = (self.count + 1, self.handshaking + 1);
     }
@@ -73,21 +73,21 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
     /// without a pause. Says whether the worker is strained.
     pub(super) fn begin_round(&mut self, now: Instant, backlog: usize) -> bool {
         self.tasks.poll_woken();
-        let mut queue = self.share.queue.lock();
+        let mut queue = self.resources.queue.lock();
         queue.begin_round(backlog);
         (self.now, self.strained) = (now, queue.is_strained(now));
         drop(queue);
-        while let Some(turn) = { self.share.queue.lock().next(now) } {
+        while let Some(turn) = { self.resources.queue.lock().next(now) } {
             match turn {
                 Turn::Start(Waiter::Http3(exchange)) => self.start(exchange),
                 Turn::Start(Waiter::Tcp(start)) => {
-                    self.share.tally.count(|stats| stats.requests += u64::from(start.send(()).is_ok()));
+                    self.resources.tally.count(|stats| stats.requests += u64::from(start.send(()).is_ok()));
                 }
                 Turn::Shed { request, interactive } => {
                     if let Waiter::Http3(mut exchange) = request {
                         exchange.responder.sender.reject();
                     }
-                    self.share.count_shed(interactive);
+                    self.resources.count_shed(interactive);
                 }
             }
         }
@@ -102,8 +102,8 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
 
     /// Has `worker` woken when there is more to do, and says `false` if there is already.
     pub(super) fn park(&self, worker: &Waker) -> bool {
-        self.share.round_wanted.register(worker);
-        self.tasks.park(worker) && !self.share.queue.lock().is_busy()
+        self.resources.round_wanted.register(worker);
+        self.tasks.park(worker) && !self.resources.queue.lock().is_busy()
     }
 
     /// A request that has been cancelled by now never reaches the service.
@@ -111,7 +111,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
         if exchange.responder.sender.poll_stopped(&mut Context::from_waker(Waker::noop())).is_ready() {
             return;
         }
-        self.share.tally.count(|stats| stats.requests += 1);
+        self.resources.tally.count(|stats| stats.requests += 1);
         // A panic has been printed, and has reset the request's stream.
         if let Ok(Some(future)) = catch_unwind(AssertUnwindSafe(|| (self.start)(exchange))) {
             self.tasks.start(future);
@@ -121,30 +121,30 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
 
 impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Owner for Dispatcher<S, F> {
     fn notice(&mut self, session: &Arc<Session>, state: &mut State, notice: Notice) {
-        let (share, now) = (&self.share, self.now);
+        let (resources, now) = (&self.resources, self.now);
         let Some(Some(connection)) = self.connections.get_mut(session.handle.0) else { return };
         if connection.handshaking {
             let closed = matches!(state.phase, Phase::Closed(_)) || state.h3.quic().is_closed();
             if closed || !state.h3.quic().is_handshaking() {
                 connection.handshaking = false;
                 self.handshaking -= 1;
-                share.tally.count(|stats| stats.handshakes += u64::from(!closed));
+                resources.tally.count(|stats| stats.handshakes += u64::from(!closed));
             }
         }
         match notice {
-            Notice::Request(id, head) => self.admitted = connection.admit(share, state, now, id, head),
-            Notice::Refused => share.count_shed(false),
-            Notice::Failed => connection.standing.on_cancel(now),
+            Notice::Request(id, head) => self.admitted = connection.admit(resources, state, now, id, head),
+            Notice::Refused => resources.count_shed(false),
+            Notice::Failed => connection.quota.on_cancel(now),
             Notice::Advanced => {
-                connection.standing.account.settle(&mut state.h3);
+                connection.quota.account.settle(&mut state.h3);
                 // A late acknowledgement is then the worker's own doing, and copies would make it later.
                 state.h3.quic_mut().pause_repair(self.strained);
                 self.batching.iter_mut().for_each(|batching| batching.on_visit(now, session.handle));
             }
             Notice::Status => {}
             Notice::Gone => {
-                share.tally.retire(session, &state.h3.stats());
-                share.tally.count(|stats| stats.panics += u64::from(state.wrecked));
+                resources.tally.retire(session, &state.h3.stats());
+                resources.tally.count(|stats| stats.panics += u64::from(state.wrecked));
                 self.connections[session.handle.0] = None;
                 self.count -= 1;
             }
@@ -153,7 +153,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Owner for Dispatch
 
     fn after_request(&mut self) {
         let Some((exchange, class)) = self.admitted.take() else { return };
-        let mut queue = self.share.queue.lock();
+        let mut queue = self.resources.queue.lock();
         if queue.try_start(class) {
             drop(queue);
             self.start(exchange);
@@ -166,6 +166,6 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Owner for Dispatch
 impl<S, F> Drop for Dispatcher<S, F> {
     /// The queue outlives the worker, for its statistics.
     fn drop(&mut self) {
-        let _waiting = std::mem::replace(&mut *self.share.queue.lock(), RequestQueue::new());
+        let _waiting = std::mem::replace(&mut *self.resources.queue.lock(), RequestQueue::new());
     }
 }

@@ -10,11 +10,12 @@ use http::{Method, Request, Response, StatusCode, header};
 use larkwire_h3::Timeouts;
 use tower_service::Service;
 
-use super::admission::Share;
+use super::admission::Resources;
 use super::admitted::{Exchange, Responder};
 use super::heads::Mapped;
 use super::{Allowance, Interim, Peer, Rejected, heads};
 use crate::driver::{Head, Receiver, Sender};
+use crate::semantics;
 use crate::{Body, BoxError};
 
 /// A call to a service.
@@ -31,7 +32,7 @@ impl Exchange {
         self,
         mut service: S,
         mapped: Mapped,
-        share: Arc<Share>,
+        resources: Arc<Resources>,
     ) -> Option<impl Future<Output = ()> + use<S, B>>
     where
         S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>>,
@@ -64,7 +65,7 @@ impl Exchange {
             let settle = |sender: &Sender| hold.account().settle(&mut sender.session().0.lock().h3);
             let body = (unless_stopped(sender, pin!(response)).await)
                 .and_then(|response| succeeded(response.map_err(Into::into)))
-                .map(|response| share.warn_if_shedding(response))
+                .map(|response| resources.warn_if_shedding(response))
                 .and_then(|response| send_head(sender, response, is_head));
             let Some(body) = body else { return };
             let mut body = pin!(body);
@@ -128,8 +129,7 @@ fn send_head<B: http_body::Body>(sender: &mut Sender, response: Response<B>, is_
         let (session, id) = sender.session();
         session.update(|state, now| state.h3.set_timeouts(now, id, timeouts));
     }
-    // RFC 9110 section 6.4.1
-    let bodiless = is_head || matches!(head.status, StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED);
+    let bodiless = semantics::is_bodiless(is_head, head.status);
     let end = bodiless || body.is_end_stream();
     let fields = heads::response_fields(&head, body.size_hint().exact().filter(|_| !bodiless));
     match sender.send_response(&fields, end) {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 /// A request extension: who sent the request, and how.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Peer {
-    /// The client's address when the request arrived. A phone's can change between requests.
+    /// The client's address when the request arrived. It can change between requests.
     pub addr: SocketAddr,
     /// The protocol that the request came over.
     pub protocol: Protocol,

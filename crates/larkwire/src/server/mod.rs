@@ -55,7 +55,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use self::admission::Share;
+use self::admission::Resources;
 pub use self::allowance::Allowance;
 pub use self::builder::{Builder, Listener};
 pub use self::extensions::{Peer, Protocol, Rejected};
@@ -72,7 +72,7 @@ use crate::tls::{self, ServerTls};
 #[must_use = "dropping a server stops it"]
 pub struct Server {
     common: Arc<Common>,
-    shares: Vec<Arc<Share>>,
+    workers: Vec<Arc<Resources>>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -125,8 +125,8 @@ impl Server {
     /// Totals over all workers. It visits every connection, on the caller's thread.
     pub fn stats(&self) -> Stats {
         let mut stats = Stats::default();
-        for share in &self.shares {
-            share.add_to(&mut stats);
+        for resources in &self.workers {
+            resources.add_to(&mut stats);
         }
         stats
     }

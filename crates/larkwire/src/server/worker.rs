@@ -13,7 +13,7 @@ use tokio::task::coop::unconstrained;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::Common;
-use super::admission::Share;
+use super::admission::Resources;
 use super::admitted::Exchange;
 use super::batching::Batching;
 use super::connection::Connection;
@@ -40,7 +40,7 @@ pub(super) struct Parts {
     pub(super) index: usize,
     pub(super) endpoint: Endpoint,
     pub(super) common: Arc<Common>,
-    pub(super) share: Arc<Share>,
+    pub(super) resources: Arc<Resources>,
     pub(super) steering: Steering,
     /// Where each worker takes the packets that reached another.
     pub(super) siblings: Arc<[mpsc::Sender<Datagram>]>,
@@ -53,7 +53,7 @@ pub(super) struct Worker<S, F> {
     driver: Driver,
     dispatcher: Dispatcher<S, F>,
     common: Arc<Common>,
-    share: Arc<Share>,
+    resources: Arc<Resources>,
     steering: Steering,
     siblings: Arc<[mpsc::Sender<Datagram>]>,
     strays: mpsc::Receiver<Datagram>,
@@ -74,16 +74,16 @@ pub(super) struct Worker<S, F> {
 impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
     /// `start` begins a request, and returns what is left to do for it.
     pub(super) fn new(parts: Parts, socket: Box<dyn Socket>, batching: Option<Batching>, start: S) -> Self {
-        let Parts { index, endpoint, common, share, steering, siblings, strays, serving } = parts;
+        let Parts { index, endpoint, common, resources, steering, siblings, strays, serving } = parts;
         let tls = common.settings.lock().quic_tls.clone();
         Self {
             index,
             driver: Driver::new(endpoint, socket),
             load: LoadGauge::new(driver::now(), batching.is_some()),
-            dispatcher: Dispatcher::new(share.clone(), batching, start),
-            handshakes: HandshakeQueue::new(share.budget.limit()),
+            dispatcher: Dispatcher::new(resources.clone(), batching, start),
+            handshakes: HandshakeQueue::new(resources.budget.limit()),
             common,
-            share,
+            resources,
             steering,
             siblings,
             strays,
@@ -157,8 +157,11 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             let now = driver::now();
             let mut count = self.driver.receive(cx, |router, origin, payload| {
                 if let Some(ids) = probe::read_request(payload) {
-                    let load =
-                        if self.draining { Load::DRAINING } else { self.load.read(now, &self.share.budget) };
+                    let load = if self.draining {
+                        Load::DRAINING
+                    } else {
+                        self.load.read(now, &self.resources.budget)
+                    };
                     return router.reply(origin, &probe::answer(ids, load));
                 }
                 // Here, another worker's packet would be answered with a valid reset.
@@ -166,7 +169,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
                 if owner == self.index {
                     self.arrivals.extend(router.route(now, origin, payload));
                 } else {
-                    self.share.tally.count(|stats| stats.stray_packets += 1);
+                    self.resources.tally.count(|stats| stats.stray_packets += 1);
                     let _ = self.siblings[owner].try_send(origin.datagram(payload));
                 }
             });
@@ -179,7 +182,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             for incoming in std::mem::take(&mut self.arrivals) {
                 let handshaking = self.dispatcher.handshaking();
                 if let Some(decision) =
-                    self.handshakes.push(now, incoming, handshaking, self.share.is_overloaded())
+                    self.handshakes.push(now, incoming, handshaking, self.resources.is_overloaded())
                 {
                     self.carry_out(cx, now, decision);
                 }
@@ -198,7 +201,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
 
     /// Closes connections if `wanted` more bytes would pass `level`. Only a breach closes any that are not silent.
     fn make_room(&mut self, cx: &mut Context<'_>, level: Level, wanted: usize) {
-        let (budget, is_breach) = (&self.share.budget, matches!(level, Level::Breach));
+        let (budget, is_breach) = (&self.resources.budget, matches!(level, Level::Breach));
         if budget.excess(level, wanted) <= budget.leaving() {
             return;
         }
@@ -207,9 +210,9 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             return;
         }
         self.next_sweep = now + SWEEP_GAP;
-        let holders = self.dispatcher.connections().map(|Connection { session, standing, .. }| Holder {
-            connection: (session.handle, standing.account.clone()),
-            bytes: standing.account.bytes(),
+        let holders = self.dispatcher.connections().map(|Connection { session, quota, .. }| Holder {
+            connection: (session.handle, quota.account.clone()),
+            bytes: quota.account.bytes(),
             silent_for: now.saturating_duration_since(session.lock().h3.silent_since().unwrap_or(now)),
         });
         // Each search visits every connection, so it frees enough for a while.
@@ -217,7 +220,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         for (handle, account) in memory::choose_victims(holders.collect(), bytes, is_breach) {
             self.driver.evict(cx, handle, &mut self.dispatcher);
             account.evict();
-            self.share.tally.count(|stats| stats.evicted_connections += 1);
+            self.resources.tally.count(|stats| stats.evicted_connections += 1);
         }
         // Their requests hold what is left of them.
         self.dispatcher.run_requests();
@@ -245,31 +248,31 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         let Router { endpoint, outbox, .. } = &mut self.driver.router;
         match decision {
             Decision::Accept(incoming) => {
-                self.make_room(cx, Level::Connections, CONNECTION_BYTES + self.share.budget.limit() / 32);
+                self.make_room(cx, Level::Connections, CONNECTION_BYTES + self.resources.budget.limit() / 32);
                 // This reads a stranger's first packets, which must not be able to stop the worker.
                 if catch_unwind(AssertUnwindSafe(|| self.accept(now, incoming))).is_err() {
-                    self.share.tally.count(|stats| stats.panics += 1);
+                    self.resources.tally.count(|stats| stats.panics += 1);
                 }
             }
             Decision::Retry(incoming) => {
                 if let Some(retry) = endpoint.retry(incoming, now, outbox.buffer()) {
                     outbox.push(retry, None);
-                    self.share.tally.count(|stats| stats.retries += 1);
+                    self.resources.tally.count(|stats| stats.retries += 1);
                 }
             }
             Decision::Ignore(incoming) => {
                 endpoint.ignore(incoming);
-                self.share.tally.count(|stats| stats.refused_connections += 1);
+                self.resources.tally.count(|stats| stats.refused_connections += 1);
             }
         }
     }
 
     fn accept(&mut self, now: Instant, incoming: Incoming) {
         let Router { endpoint, outbox, .. } = &mut self.driver.router;
-        let Some(account) = self.share.budget.open(CONNECTION_BYTES).filter(|_| !self.draining) else {
+        let Some(account) = self.resources.budget.open(CONNECTION_BYTES).filter(|_| !self.draining) else {
             let refusal = endpoint.refuse(incoming, outbox.buffer());
             refusal.into_iter().for_each(|refusal| outbox.push(refusal, None));
-            return self.share.tally.count(|stats| stats.refused_connections += 1);
+            return self.resources.tally.count(|stats| stats.refused_connections += 1);
         };
         let settings = self.common.settings.lock().clone();
         if !Arc::ptr_eq(&self.tls, &settings.quic_tls) {

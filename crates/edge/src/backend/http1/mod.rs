@@ -30,11 +30,11 @@ use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;
 
-/// A read is as large as the phone has room for, within these limits. The least finds the end of a body, and
+/// A read is as large as the client has room for, within these limits. The least finds the end of a body, and
 /// leaves something to wait with until there is room.
 const LEAST_READ_BYTES: usize = 512;
 const MOST_READ_BYTES: usize = 16 * 1024;
-/// Where the phone's room is not known.
+/// Where the client's room is not known.
 const BLIND_READ_BYTES: usize = 8 * 1024;
 /// How long after a backend's close its reset may come: a round trip, and what a busy host adds.
 const RESET_WAIT: Duration = Duration::from_millis(250);

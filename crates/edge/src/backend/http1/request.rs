@@ -147,7 +147,7 @@ impl Writer {
             }
             let frame = match Pin::new(body).poll_frame(cx) {
                 Poll::Ready(frame) => frame,
-                // The backend has all of the request, whenever the phone's stream ends.
+                // The backend has all of the request, whenever the client's stream ends.
                 Poll::Pending if matches!(self.framing, Framing::Length(0)) => None,
                 Poll::Pending => break,
             };

@@ -136,7 +136,7 @@ impl Reader {
             self.last |= has_coding || has_length && headers::content_length(headers) != Some(0);
             Part::Nothing
         } else if has_coding {
-            // The edge offers no other coding, and could not tell a phone of one.
+            // The edge offers no other coding, and could not tell a client of one.
             let coding = headers::only(headers, TRANSFER_ENCODING).filter(|_| !is_old);
             coding
                 .filter(|it| it.as_bytes().eq_ignore_ascii_case(b"chunked"))

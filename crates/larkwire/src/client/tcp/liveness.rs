@@ -64,13 +64,13 @@ impl Drop for OpenRequest {
 }
 
 /// A TCP stream that reports each sign of life.
-pub(super) struct Watched {
+pub(super) struct WatchedStream {
     stream: TcpStream,
     liveness: Arc<Liveness>,
     was_full: bool,
 }
 
-impl Watched {
+impl WatchedStream {
     pub(super) fn new(stream: TcpStream, liveness: Arc<Liveness>) -> Self {
         Self { stream, liveness, was_full: false }
     }
@@ -80,7 +80,7 @@ impl Watched {
     }
 }
 
-impl AsyncRead for Watched {
+impl AsyncRead for WatchedStream {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -92,7 +92,7 @@ impl AsyncRead for Watched {
     }
 }
 
-impl AsyncWrite for Watched {
+impl AsyncWrite for WatchedStream {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write(cx, buf);
         // Room in a buffer that was full was made by acknowledgements. A slow upload may bring no other news.

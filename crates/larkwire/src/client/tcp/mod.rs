@@ -23,7 +23,7 @@ use tokio_rustls::client::TlsStream;
 use tokio_util::sync::CancellationToken;
 
 use self::errors::{from_unsent, unsent};
-use self::liveness::{Liveness, PING_AFTER, Watched, WatchedBody};
+use self::liveness::{Liveness, PING_AFTER, WatchedBody, WatchedStream};
 use crate::deadline::{Deadline, Deadlines, after};
 use crate::{Body, Error, ErrorKind, Outcome, Timeouts};
 
@@ -55,7 +55,7 @@ struct Dialer {
     liveness: Arc<Liveness>,
 }
 
-type Stream = TlsStream<Watched>;
+type Stream = TlsStream<WatchedStream>;
 
 impl Tcp {
     pub(super) async fn connect(
@@ -188,7 +188,7 @@ impl Dialer {
             stream.set_nodelay(true)?;
             #[cfg(any(target_os = "android", target_os = "linux"))]
             socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-            self.tls.connect(self.name.clone(), Watched::new(stream, self.liveness.clone())).await
+            self.tls.connect(self.name.clone(), WatchedStream::new(stream, self.liveness.clone())).await
         };
         let dialled = Deadline::after(self.limit).bound(dial).await;
         dialled.unwrap_or_else(|| Err(std::io::ErrorKind::TimedOut.into())).map_err(|error| {

@@ -22,7 +22,7 @@ use tower_service::Service;
 use super::front::Front;
 use super::rewrite;
 use crate::payment::{self, Verdict};
-use crate::server::admission::Standing;
+use crate::server::admission::Quota;
 use crate::server::memory::{Account, Hold};
 use crate::server::request_queue::Class;
 use crate::server::{Allowance, Peer, heads};
@@ -34,11 +34,11 @@ const FIELD_BYTES: usize = 256;
 
 pub(super) type ResponseBody<B> = Either<Running<B>, Empty<Bytes>>;
 
-pub(super) struct Client<S> {
+pub(super) struct TcpConnection<S> {
     front: Rc<Front<S>>,
     pub(super) config: Config,
     peer: Peer,
-    standing: RefCell<Standing>,
+    quota: RefCell<Quota>,
     /// Each running request holds a receiver, and its start counts as a change.
     running: watch::Sender<()>,
 }
@@ -59,10 +59,10 @@ pin_project_lite::pin_project! {
     }
 }
 
-impl<S> Client<S> {
+impl<S> TcpConnection<S> {
     pub(super) fn new(front: Rc<Front<S>>, config: Config, peer: Peer, account: Arc<Account>) -> Self {
-        let standing = RefCell::new(Standing::new(account, driver::now()));
-        Self { front, config, peer, standing, running: watch::Sender::new(()) }
+        let quota = RefCell::new(Quota::new(account, driver::now()));
+        Self { front, config, peer, quota, running: watch::Sender::new(()) }
     }
 
     /// `None` if the server is too busy. Up to `window` bytes of the request's body may arrive unread.
@@ -73,7 +73,7 @@ impl<S> Client<S> {
             .unwrap_or(!request.method().is_safe());
         let bytes = REQUEST_BYTES + request.headers().len() * FIELD_BYTES + window;
         let (hold, class) =
-            self.standing.borrow_mut().admit(&self.front.share, driver::now(), bytes, interactive)?;
+            self.quota.borrow_mut().admit(&self.front.resources, driver::now(), bytes, interactive)?;
         Some(Rc::new(Admission { hold, class, _presence: self.running.subscribe() }))
     }
 
@@ -87,7 +87,7 @@ impl<S> Client<S> {
     {
         let alt_svc = alt_svc(&request);
         let mut response = if let Some(admission) = admission
-            && self.front.share.take_turn(admission.class).await
+            && self.front.resources.take_turn(admission.class).await
         {
             rewrite::restore(&mut request);
             request.extensions_mut().insert(self.peer);
@@ -110,7 +110,7 @@ impl<S> Client<S> {
 
     /// Counts a request that the client cancelled before its answer.
     pub(super) fn on_cancel(&self) {
-        self.standing.borrow_mut().on_cancel(driver::now());
+        self.quota.borrow_mut().on_cancel(driver::now());
     }
 
     /// How long the client may take nothing of this response.

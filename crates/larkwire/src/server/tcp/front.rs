@@ -5,19 +5,19 @@ use std::sync::Arc;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::server::Common;
-use crate::server::admission::Share;
+use crate::server::admission::Resources;
 
 /// One worker's TCP side.
 pub(in crate::server) struct Front<S> {
     pub(super) common: Arc<Common>,
-    pub(super) share: Arc<Share>,
+    pub(super) resources: Arc<Resources>,
     pub(super) service: S,
     /// Every connection holds the front, so a drain waits for them all.
     _serving: TaskTrackerToken,
 }
 
 impl<S> Front<S> {
-    pub(in crate::server) fn new(common: Arc<Common>, share: Arc<Share>, service: S) -> Self {
-        Self { _serving: common.serving.token(), common, share, service }
+    pub(in crate::server) fn new(common: Arc<Common>, resources: Arc<Resources>, service: S) -> Self {
+        Self { _serving: common.serving.token(), common, resources, service }
     }
 }

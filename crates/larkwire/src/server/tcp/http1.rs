@@ -19,9 +19,9 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
-use super::client::{Client, ResponseBody};
+use super::connection::{ResponseBody, TcpConnection};
 use super::rewrite::{self, MAX_FIELDS, Rewritten};
-use super::watchdog::Watched;
+use super::watchdog::Watchdog;
 use super::{BUFFER_BYTES, Stream};
 use crate::server::Upgrade;
 use crate::{Body, BoxError};
@@ -29,9 +29,9 @@ use crate::{Body, BoxError};
 const STALLED: &str = "the client stopped reading a response";
 
 /// The two directions of a connection that has switched protocols.
-type Tunnel<B> = (Watched<ResponseBody<B>>, mpsc::Sender<Bytes>);
+type Tunnel<B> = (Watchdog<ResponseBody<B>>, mpsc::Sender<Bytes>);
 
-pub(super) async fn serve<S, B>(client: Rc<Client<S>>, stream: Stream) -> Result<(), BoxError>
+pub(super) async fn serve<S, B>(client: Rc<TcpConnection<S>>, stream: Stream) -> Result<(), BoxError>
 where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
@@ -66,11 +66,11 @@ where
 }
 
 async fn answer<S, B>(
-    client: &Client<S>,
+    client: &TcpConnection<S>,
     request: Request<Incoming>,
     stalled: &CancellationToken,
     tunnel: &RefCell<Option<Tunnel<B>>>,
-) -> Result<Response<Either<Watched<ResponseBody<B>>, Empty<Bytes>>>, BoxError>
+) -> Result<Response<Either<Watchdog<ResponseBody<B>>, Empty<Bytes>>>, BoxError>
 where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
@@ -91,7 +91,7 @@ where
     let admission = client.admit(&request, 0);
     let response = client.answer(request, admission).await?;
     let limit = client.stall_limit(&response);
-    let response = response.map(|body| Watched::new(body, limit, stalled.clone()));
+    let response = response.map(|body| Watchdog::new(body, limit, stalled.clone()));
     Ok(match incoming.filter(|_| response.status() == StatusCode::SWITCHING_PROTOCOLS) {
         Some(incoming) => response.map(|body| {
             tunnel.replace(Some((body, incoming)));

@@ -9,15 +9,16 @@ use bytes::Bytes;
 use h2::server::SendResponse;
 use h2::{Reason, RecvStream};
 use http::header::{CONTENT_LENGTH, DATE};
-use http::{HeaderValue, Method, Request, Response, StatusCode};
+use http::{HeaderValue, Method, Request, Response};
 use http_body::Body as _;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tower_service::Service;
 
-use super::client::{Admission, Client};
+use super::connection::{Admission, TcpConnection};
 use super::rewrite::{self, Rewritten, STEPS_PER_TURN};
 use super::{BUFFER_BYTES, Stream, upload};
+use crate::semantics;
 use crate::server::{Interim, send_http2_body};
 use crate::{Body, BoxError, message};
 
@@ -30,7 +31,7 @@ const SHORT_FRAME_BYTES: usize = 32 * STEPS_PER_TURN * 256;
 /// Further 1xx responses to one request are left out, since flow control does not hold them back.
 const MAX_INTERIM: usize = 8;
 
-pub(super) async fn serve<S, B>(client: Rc<Client<S>>, stream: Stream) -> Result<(), BoxError>
+pub(super) async fn serve<S, B>(client: Rc<TcpConnection<S>>, stream: Stream) -> Result<(), BoxError>
 where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
@@ -39,7 +40,7 @@ where
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(STREAMS)
         // Behind a lost segment, a burst of requests can arrive together with its cancellations, and h2 would end
-        // the connection at 20. `Standing` is what limits a client that only cancels.
+        // the connection at 20. `Quota` is what limits a client that only cancels.
         .max_pending_accept_reset_streams(STREAMS as usize)
         .max_header_list_size(section_limit.try_into()?)
         .initial_connection_window_size(2 * STREAMS * STREAM_WINDOW_BYTES)
@@ -69,13 +70,16 @@ where
     }
 }
 
-async fn exchange<S, B>(client: Rc<Client<S>>, request: Request<RecvStream>, mut respond: SendResponse<Bytes>)
-where
+async fn exchange<S, B>(
+    client: Rc<TcpConnection<S>>,
+    request: Request<RecvStream>,
+    mut respond: SendResponse<Bytes>,
+) where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
 {
     let (head, stream) = request.into_parts();
-    let length = head.headers.get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
+    let length = head.headers.get(CONTENT_LENGTH).and_then(semantics::number);
     let (body, receive) = upload::start(stream, length);
     let window = body.size_hint().upper().unwrap_or(u64::MAX).min(STREAM_WINDOW_BYTES.into());
     let request = Request::from_parts(head, body);
@@ -92,7 +96,7 @@ where
 }
 
 async fn answer<S, B>(
-    client: &Client<S>,
+    client: &TcpConnection<S>,
     mut request: Request<Body>,
     admission: Option<Rc<Admission>>,
     respond: &mut SendResponse<Bytes>,
@@ -127,8 +131,7 @@ where
     if head.status.is_informational() {
         return Err("a service's final response cannot be a 1xx".into());
     }
-    // RFC 9110 section 6.4.1
-    let bodiless = is_head || matches!(head.status, StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED);
+    let bodiless = semantics::is_bodiless(is_head, head.status);
     message::remove_hop_by_hop(&mut head.headers);
     if let Some(length) = body.size_hint().exact().filter(|_| !bodiless) {
         head.headers.entry(CONTENT_LENGTH).or_insert(length.into());

@@ -1,6 +1,7 @@
 //! HTTP/2 and HTTP/1.1 over TLS, for networks that block UDP.
 
-mod client;
+mod connection;
+mod forward;
 mod front;
 mod http1;
 mod http2;
@@ -23,7 +24,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tower_service::Service;
 
-use self::client::Client;
+use self::connection::TcpConnection;
 pub(super) use self::front::Front;
 use self::lingering::Lingering;
 use super::memory::Account;
@@ -60,15 +61,15 @@ where
     }
 
     async fn connection(self: Rc<Self>, stream: TcpStream, addr: SocketAddr) {
-        let Some(account) = self.share.budget.open(CONNECTION_BYTES) else {
-            return self.share.tally.count(|stats| stats.refused_connections += 1);
+        let Some(account) = self.resources.budget.open(CONNECTION_BYTES) else {
+            return self.resources.tally.count(|stats| stats.refused_connections += 1);
         };
-        self.share.tally.count(|stats| stats.tcp_connections += 1);
+        self.resources.tally.count(|stats| stats.tcp_connections += 1);
         let closing = self.common.closing.child_token();
         if let Some(Err(error)) = closing.run_until_cancelled(self.serve(stream, addr, account)).await {
             tracing::debug!(%error, %addr, "a TCP connection failed");
         }
-        self.share.tally.count(|stats| stats.tcp_connections -= 1);
+        self.resources.tally.count(|stats| stats.tcp_connections -= 1);
     }
 
     async fn serve(
@@ -86,10 +87,15 @@ where
         let handshake = TlsAcceptor::from(settings.tcp_tls.clone())
             .accept(Lingering::new(stream, config.handshake_limit));
         let stream = timeout(config.handshake_limit, handshake).await??;
-        self.share.tally.count(|stats| stats.handshakes += 1);
+        self.resources.tally.count(|stats| stats.handshakes += 1);
 
         let client = |protocol| {
-            Rc::new(Client::new(self.clone(), Config::clone(config), Peer::new(addr, protocol), account))
+            Rc::new(TcpConnection::new(
+                self.clone(),
+                Config::clone(config),
+                Peer::new(addr, protocol),
+                account,
+            ))
         };
         // Boxed, or each would carry the room for the other.
         match stream.get_ref().1.alpn_protocol() {

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pin_project_lite::pin_project! {
-    pub(super) struct Watched<B> {
+    pub(super) struct Watchdog<B> {
         #[pin]
         body: B,
         // Set while it is hyper's turn to ask, and clear while the body itself is being waited for.
@@ -21,7 +21,7 @@ pin_project_lite::pin_project! {
     }
 }
 
-impl<B> Watched<B> {
+impl<B> Watchdog<B> {
     /// Cancels `stalled` once nothing has been asked of `body` for `limit`.
     pub(super) fn new(body: B, limit: Duration, stalled: CancellationToken) -> Self {
         let unasked_since = Rc::new(Cell::new(Some(Instant::now())));
@@ -38,7 +38,7 @@ impl<B> Watched<B> {
     }
 }
 
-impl<B: Body> Body for Watched<B> {
+impl<B: Body> Body for Watchdog<B> {
     type Data = B::Data;
     type Error = B::Error;
 

@@ -1,0 +1,56 @@
+//! How an HTTP/2 connection to a backend closes.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Sleep, sleep};
+
+use super::descriptors;
+use super::transport::{Io, LATE_UPLOAD};
+
+/// An HTTP/2 connection's socket, which ends only by being dropped. If it were shut down first, the backend's own
+/// close could overtake the reset, and the port would be held for a minute.
+///
+/// A backend may answer an upload before it has read it, and would lose the rest with the connection. So after
+/// one, the GOAWAY is followed by a wait for the backend to close.
+pub(super) struct Lingering {
+    io: Io,
+    linger: Arc<AtomicBool>,
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl Lingering {
+    pub(super) fn new(io: Io, linger: Arc<AtomicBool>) -> Self {
+        Self { io, linger, timer: None }
+    }
+}
+
+impl AsyncRead for Lingering {
+    larkwire::forward_io!(reads to io);
+}
+
+impl AsyncWrite for Lingering {
+    larkwire::forward_io!(writes to io);
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let Self { io, linger, timer } = self.get_mut();
+        ready!(Pin::new(&mut *io).poll_flush(cx))?;
+        while linger.load(Relaxed)
+            && !descriptors::are_scarce()
+            && timer.get_or_insert_with(|| Box::pin(sleep(LATE_UPLOAD))).as_mut().poll(cx).is_pending()
+        {
+            let mut discarded = [0; 512];
+            let mut discarded = ReadBuf::new(&mut discarded);
+            ready!(Pin::new(&mut *io).poll_read(cx, &mut discarded))?;
+            if discarded.filled().is_empty() {
+                break;
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+}

@@ -1,0 +1,207 @@
+//! Checks settings against each other, reads the files that they name, and gives each error its line.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytesize::ByteSize;
+use larkwire::tls::{ClientTls, ServerTls};
+use toml::Spanned;
+
+use super::values::Location;
+use super::{Config, ConfigError, File, PoolConfig, PoolSettings, RouteConfig, RouteSettings};
+use crate::users::Users;
+
+/// Where settings came from, to resolve their paths and to place their errors.
+pub(super) struct Source<'a> {
+    /// Empty for flags.
+    pub(super) name: &'a str,
+    pub(super) text: &'a str,
+    pub(super) folder: &'a Path,
+    /// Overrides the setting.
+    pub(super) ledger: Option<String>,
+}
+
+impl Source<'_> {
+    pub(super) fn parse(&self) -> Result<Config, ConfigError> {
+        self.check(toml::from_str(self.text).map_err(|error| self.error(error.span(), error.message()))?)
+    }
+
+    pub(super) fn check(&self, file: File) -> Result<Config, ConfigError> {
+        let listen = file.listen.ok_or_else(|| self.missing("listen = \"0.0.0.0:443\""))?;
+        let pools = (file.pool.iter())
+            .map(|(name, pool)| Ok((name.clone(), self.pool(pool)?)))
+            .collect::<Result<_, _>>()?;
+        let routes = self.routes(&file)?;
+        self.check_memory(&file)?;
+        if let Some(dir) = file.qlog_dir.as_ref().filter(|_| !cfg!(feature = "qlog")) {
+            let advice = "this build cannot write traces: build it with `--features qlog`";
+            return Err(self.error(Some(dir.span()), advice.to_owned()));
+        }
+        let qlog_dir =
+            file.qlog_dir.as_ref().map(|dir| self.read(dir, |it| fs::read_dir(it).map(|_| it.into())));
+        Ok(Config {
+            listen,
+            tls: self.tls(&file)?,
+            ledger: self.ledger(&file)?,
+            qlog_dir: qlog_dir.transpose()?,
+            pools,
+            routes,
+            settings: file,
+        })
+    }
+
+    /// Workers split the budget, and one whose share holds no connection would turn every client away.
+    fn check_memory(&self, file: &File) -> Result<(), ConfigError> {
+        let Some(budget) = &file.memory_budget else { return Ok(()) };
+        let (size, workers) = (*budget.as_ref(), file.worker_count());
+        if size < ByteSize::mib(workers as u64) {
+            let cause =
+                format!("{size} is under 1 MiB for each worker ({workers}): write a size such as \"2GiB\"");
+            return Err(self.error(Some(budget.span()), cause));
+        }
+        Ok(())
+    }
+
+    fn tls(&self, file: &File) -> Result<ServerTls, ConfigError> {
+        let cert = file.cert.as_ref().ok_or_else(|| self.missing("cert = \"cert.pem\""))?;
+        let key = file.key.as_ref().ok_or_else(|| self.missing("key = \"key.pem\""))?;
+        let mut tls = self.certificate(cert, key, ServerTls::from_pem)?;
+        for more in &file.certificate {
+            tls = self.certificate(&more.cert, &more.key, |chain, key| tls.with_certificate(chain, key))?;
+        }
+        if let Some(path) = &file.secret_file {
+            let secret = self.read(path, |path| fs::read(path))?;
+            if secret.len() < 32 {
+                return Err(self.error(Some(path.span()), "the secret needs at least 32 random bytes"));
+            }
+            tls = tls.with_secret(&secret);
+        }
+        Ok(if file.key_log { tls.with_key_log() } else { tls })
+    }
+
+    fn certificate(
+        &self,
+        cert: &Spanned<PathBuf>,
+        key: &Spanned<PathBuf>,
+        load: impl FnOnce(&[u8], &[u8]) -> Result<ServerTls, larkwire::tls::Error>,
+    ) -> Result<ServerTls, ConfigError> {
+        let key_pem = self.read(key, |path| fs::read(path))?;
+        load(&self.read(cert, |path| fs::read(path))?, &key_pem).map_err(|error| {
+            let (cert_path, key_path) = (cert.as_ref().display(), key.as_ref().display());
+            self.error(Some(cert.span()), format!("cannot use {cert_path} with {key_path}: {error}"))
+        })
+    }
+
+    fn ledger(&self, file: &File) -> Result<String, ConfigError> {
+        if let Some(ledger) = &self.ledger {
+            let checked = Location::try_from(ledger.clone());
+            return checked.map(|it| it.0).map_err(|cause| ConfigError(format!("the ledger: {cause}")));
+        }
+        let text = |path: PathBuf| {
+            path.into_os_string()
+                .into_string()
+                .map_err(|_| self.error(None, "the ledger's path is not UTF-8"))
+        };
+        let Some(shards) = &file.ledger else {
+            let missing = || self.error(None, "this user has no state folder, so name a ledger");
+            return text(larkwire_ledger::default_path().ok_or_else(missing)?);
+        };
+        let place = |shard: &Location| {
+            if shard.contains("://") { Ok(shard.0.clone()) } else { text(self.folder.join(&shard.0)) }
+        };
+        let shards = shards.0.iter().map(place).collect::<Result<Vec<_>, _>>()?;
+        Ok(larkwire_ledger::join_locations(shards).unwrap_or_default())
+    }
+
+    fn pool(&self, pool: &Spanned<PoolSettings>) -> Result<PoolConfig, ConfigError> {
+        let settings = pool.as_ref().clone();
+        if settings.backends.is_empty() {
+            return Err(self.error(Some(pool.span()), "add `backends = [\"http://HOST:PORT\"]` to this pool"));
+        }
+        let tls = match (settings.backends.iter().any(|url| url.tls), &settings.ca) {
+            (false, None) => None,
+            (false, Some(ca)) => {
+                return Err(
+                    self.error(Some(ca.span()), "no backend of this pool uses TLS (https:// or h2://)")
+                );
+            }
+            (true, Some(ca)) => Some(self.read(ca, |path| ClientTls::from_pem_file(path))?),
+            (true, None) => {
+                Some(ClientTls::platform().map_err(|error| self.error(Some(pool.span()), error))?)
+            }
+        };
+        Ok(PoolConfig { settings, tls })
+    }
+
+    fn routes(&self, file: &File) -> Result<Vec<RouteConfig>, ConfigError> {
+        if file.route.is_empty() {
+            return Err(self.missing("[[route]]"));
+        }
+        let mut seen = BTreeMap::new();
+        let check = |route: &Spanned<RouteSettings>| {
+            let settings = route.as_ref().clone();
+            let place = (settings.host.clone().map(|host| host.0), settings.path.to_ascii_lowercase());
+            if let Some(first) = seen.insert(place, self.line(route.span().start)) {
+                let cause = format!("the route on line {first} has the same host and path");
+                return Err(self.error(Some(route.span()), cause));
+            }
+            let users = (settings.user.as_ref())
+                .map(|user| self.read(&user.jwks, |path| Users::load(path, user).map(Arc::new)))
+                .transpose()?;
+            Ok(RouteConfig { pool: self.pool_of(route, file)?, settings, users })
+        };
+        file.route.iter().map(check).collect()
+    }
+
+    fn pool_of(&self, route: &Spanned<RouteSettings>, file: &File) -> Result<String, ConfigError> {
+        let names: Vec<&str> = file.pool.keys().map(String::as_str).collect();
+        match (&route.as_ref().pool, &names[..]) {
+            (_, []) => Err(self.missing("[pool.NAME]")),
+            (None, [only]) => Ok((*only).to_owned()),
+            (Some(name), _) if file.pool.contains_key(name.as_ref()) => Ok(name.as_ref().clone()),
+            (name, _) => {
+                let span = name.as_ref().map_or(route.span(), Spanned::span);
+                Err(self.error(Some(span), format!("name one of the pools: {}", names.join(", "))))
+            }
+        }
+    }
+
+    fn read<T, E: Display>(
+        &self,
+        setting: &Spanned<PathBuf>,
+        read: impl FnOnce(&Path) -> Result<T, E>,
+    ) -> Result<T, ConfigError> {
+        let path = self.folder.join(setting.as_ref());
+        read(&path).map_err(|error| {
+            self.error(Some(setting.span()), format!("cannot read {}: {error}", path.display()))
+        })
+    }
+
+    fn missing(&self, example: &str) -> ConfigError {
+        self.error(None, format!("a setting is missing: add `{example}`"))
+    }
+
+    /// Names the setting but never quotes its line, which may hold the ledger's password.
+    fn error(&self, span: Option<Range<usize>>, cause: impl Display) -> ConfigError {
+        ConfigError(match span {
+            _ if self.name.is_empty() => cause.to_string(),
+            None => format!("{}: {cause}", self.name),
+            Some(span) => {
+                let line = self.line(span.start);
+                let setting = (self.text.lines().nth(line - 1))
+                    .and_then(|text| Some(text.split_once('=')?.0.trim()))
+                    .filter(|name| name.chars().all(|it| it.is_alphanumeric() || "_.-".contains(it)))
+                    .map_or_else(String::new, |name| format!(" `{name}`:"));
+                format!("{}, line {line}:{setting} {cause}", self.name)
+            }
+        })
+    }
+
+    fn line(&self, offset: usize) -> usize {
+        1 + self.text.bytes().take(offset).filter(|&byte| byte == b'\n').count()
+    }
+}

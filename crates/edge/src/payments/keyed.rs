@@ -1,0 +1,75 @@
+//! Reads from a request which payment it is, and who asks.
+
+use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE};
+use http::{HeaderMap, HeaderValue};
+use larkwire::payment::{self, Drawn, Stamp};
+use larkwire_ledger::{Attempt, Key, Origin};
+
+use super::credentials;
+use crate::config::host_name;
+use crate::head::Head;
+use crate::headers;
+use crate::refusal::Refusal;
+use crate::routes::Route;
+
+/// A payment or a question about one.
+pub(crate) struct Keyed {
+    pub(super) attempt: Attempt,
+    pub(super) origin: Origin,
+    /// The headers that say how its body is written, and how a replay may be.
+    pub(super) formats: HeaderMap,
+}
+
+/// The parts of a client's handle that cleaning takes out of the request.
+pub(crate) struct Proof {
+    secret: Option<HeaderValue>,
+    stamp: Option<Stamp>,
+    drawn: Option<Drawn>,
+}
+
+impl Proof {
+    pub(crate) fn read(headers: &HeaderMap) -> Result<Self, Refusal> {
+        let secret = headers::only(headers, payment::SECRET);
+        let fits =
+            |secret: &&HeaderValue| (payment::MIN_KEY_BYTES..=payment::MAX_KEY_BYTES).contains(&secret.len());
+        let proof = Self {
+            secret: secret.filter(fits).cloned(),
+            stamp: Stamp::from_headers(headers),
+            drawn: Drawn::from_headers(headers),
+        };
+        // Ignoring a stamp that cannot be read would let a forgotten payment run again.
+        let whole = proof.secret.is_some() == headers.contains_key(payment::SECRET)
+            && proof.stamp.is_some() == headers.contains_key(payment::STAMP);
+        whole.then_some(proof).ok_or(Refusal::BAD_HANDLE)
+    }
+
+    /// Says which payment a cleaned request is, and who asks.
+    pub(crate) fn into_keyed(self, head: &Head, route: &Route) -> Result<Box<Keyed>, Refusal> {
+        let headers = head.header_map();
+        let text = headers::only(&headers, payment::KEY).ok_or(Refusal::BAD_KEY)?;
+        let host = host_name(head.uri.authority().ok_or(Refusal::BAD_HOST)?);
+        let user = route.users.as_ref().map(|users| users.verify(&headers).ok_or(Refusal::BAD_TOKEN));
+        let key = Key::new(host, user.transpose()?.as_deref().map(str::as_bytes), text.as_bytes());
+        let attempt = Attempt {
+            key: key.map_err(|_| Refusal::BAD_KEY)?,
+            caller: credentials::caller(
+                &headers,
+                &route.rules,
+                self.secret.as_ref().map(HeaderValue::as_bytes),
+            ),
+            stamp: self
+                .stamp
+                .map(|stamp| larkwire_ledger::Stamp { ledger: stamp.ledger.get(), time: stamp.time }),
+        };
+        let formats = headers
+            .iter()
+            .filter(|(name, _)| [ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE].contains(name));
+        let formats = formats.map(|(name, value)| (name.clone(), value.clone())).collect();
+        let origin = match self.drawn {
+            None => Origin::Caller,
+            Some(Drawn::Fixed) => Origin::Drawn,
+            Some(Drawn::Steerable) => Origin::Steerable,
+        };
+        Ok(Box::new(Keyed { attempt, origin, formats }))
+    }
+}
