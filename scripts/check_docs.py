@@ -2,19 +2,14 @@
 """Checks that the links of every Markdown file lead somewhere, and that the tests it names exist."""
 
 import re
-import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
+from repository import ROOT, tracked
+
 # The journal is history, so it may name tests that are gone.
 TEST_LISTS = ["docs/guarantees.md", "crates/qpack/known-faults.md"]
-
-
-def tracked(pattern: str) -> list[Path]:
-    command = ["git", "ls-files", "--cached", "--others", "--exclude-standard", pattern]
-    return [ROOT / name for name in subprocess.check_output(command, cwd=ROOT, text=True).splitlines()]
 
 
 def prose(page: Path) -> str:
