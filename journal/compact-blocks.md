@@ -153,3 +153,22 @@ a third forecast values and keep room in the table, which is what the flood need
 Encoding takes about half of ls-qpack's time and decoding about the same as its. A decoded field owns its name and value, which costs
 four atomic operations where ls-qpack copies into the caller's buffer. On fb-req, one short connection on which it never stops
 learning, the compact codec takes 2.2 times as long as ls-qpack.
+
+### A third attempt
+
+A phone's QPACK seemed to have risen from 39,000 instructions a request in 0.1.0 to 55,000. It had not. That count went by the names of functions, and
+in 0.1.0 a third of the encoder was compiled into functions that are named after the standard library's iterators. `bench/phone.py` now gives such functions
+to their callers, and both builds took 56,000.
+
+The profile still showed waste in compact blocks. On 20 phones' lists, both ends, with the same bytes on eight workloads:
+
+| Change | Instructions a list saved, about |
+| --- | --- |
+| Delimiters in a table of 256 flags, in place of a search of a short string for each byte | 4,900 |
+| A name remembers the constant that it last matched, and entries are found again by cell and not by slot | 4,000 |
+| A list that is just what its template forecasts is not aligned with it, four times over | 2,100 |
+| All of them, with smaller things | from 65,500 to 53,000. Time went from 0.96-1.02 of ls-qpack's to 0.83-0.86 |
+
+Standard blocks stayed at 0.56 to 0.58. Huffman coding in one pass with no branch for the flush, and no allocations when an insert is refused, changed
+neither the instructions (31,100) nor the time, and were dropped. By perf, about a fifth of that codec's time is the first touch of its input, which is not in the
+cache, and another fifth is reference counts.

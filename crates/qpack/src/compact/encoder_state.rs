@@ -5,8 +5,8 @@ use std::ops::Range;
 use super::header::COUNT_REACH;
 use super::id::IdForm;
 use super::instruction;
-use super::pattern::{Content, Hole};
-use super::table::{Column, Entry, Slot, Stored, Table};
+use super::pattern::{Content, Hole, Pattern};
+use super::table::{Column, Entry, Handle, Slot, Stored, Table};
 use crate::field::same;
 use crate::index::{Absolute, InsertCount};
 use crate::planning::Refusal;
@@ -35,7 +35,7 @@ pub(super) struct Pins {
     pub(super) required: InsertCount,
 }
 
-/// Proof that a field's value fits an entry. Only [`Draft::fit`] makes one.
+/// Proof that a field's value fits an entry. Only [`Draft::fit`] and [`Draft::fit_constant`] make one.
 #[derive(Debug, Clone)]
 pub(super) struct Fit {
     position: usize,
@@ -104,6 +104,10 @@ impl Fit {
         self.cell.into()
     }
 
+    pub(super) fn handle(&self) -> Handle {
+        Handle { index: self.index, cell: self.cell }
+    }
+
     /// The size of the holes' contents, spelled in full.
     pub(super) fn bits(&self) -> usize {
         self.bits
@@ -138,7 +142,7 @@ impl<'a> Draft<'a> {
             let bits = if !wanted(stored) {
                 continue;
             } else if pattern.is_constant() {
-                (same(&pattern.text, &field.value) && field.is_indexable(false)).then_some(0)
+                is_constant_of(pattern, field).then_some(0)
             } else if field.sensitivity == Sensitivity::Normal {
                 pattern.capture(&field.value, contents)
             } else {
@@ -152,6 +156,17 @@ impl<'a> Draft<'a> {
                 None => contents.truncate(start),
             }
         }
+    }
+
+    /// Tries a field's value on one entry, if that is a constant.
+    #[inline]
+    pub(super) fn fit_constant(&self, position: usize, handle: Handle) -> Option<Fit> {
+        let &Stored { entry: Entry::Value(ref pattern), slot, index, cell } = self.table().find(handle)?
+        else {
+            return None;
+        };
+        let fit = Fit { position, slot, index, cell, bits: 0, contents: 0..0 };
+        is_constant_of(pattern, self.field(position)).then_some(fit)
     }
 
     #[inline]
@@ -233,4 +248,9 @@ impl<'a> Draft<'a> {
     fn is_held(&self, slot: Slot) -> bool {
         self.table().get(slot).is_some_and(|stored| !self.is_evictable(stored, self.pinned_cells()))
     }
+}
+
+#[inline]
+fn is_constant_of(pattern: &Pattern, field: &Field) -> bool {
+    pattern.is_constant() && same(&pattern.text, &field.value) && field.is_indexable(false)
 }

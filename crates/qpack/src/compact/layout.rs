@@ -42,6 +42,10 @@ pub(super) fn write_listed(lines: &[Line], out: &mut impl Sink) {
 /// Writes the edits that turn `template` into `lines`, then the variants of its open lines.
 #[inline]
 pub(super) fn write_edits(template: &[Forecast], lines: &[Line], out: &mut impl Sink) {
+    if is_forecast(template, lines) {
+        out.flag(false);
+        return template.iter().zip(lines).for_each(|(&forecast, &line)| confirm(forecast, line, out));
+    }
     let mut next = 0;
     align(template, lines, |at, step| {
         let (code, bits) = match step {
@@ -65,13 +69,37 @@ pub(super) fn write_edits(template: &[Forecast], lines: &[Line], out: &mut impl 
     });
     out.flag(false);
     align(template, lines, |_, step| {
-        if let Step::Kept(Forecast { open: true, variant, .. }, line) = step {
-            out.flag(line.variant != variant);
-            if line.variant != variant {
-                out.golomb(line.variant.into(), 1);
-            }
+        if let Step::Kept(forecast, line) = step {
+            confirm(forecast, line, out);
         }
     });
+}
+
+/// Whether there are no edits, as in most blocks. That is quicker to see than to align the two.
+#[inline]
+fn is_forecast(template: &[Forecast], lines: &[Line]) -> bool {
+    template.len() == lines.len()
+        && template.iter().zip(lines).all(|(forecast, line)| {
+            forecast.pairs_with(line) && (forecast.open || forecast.variant == line.variant)
+        })
+}
+
+/// Writes the variant of a line, if it is open.
+#[inline]
+fn confirm(forecast: Forecast, line: Line, out: &mut impl Sink) {
+    if forecast.open {
+        out.flag(line.variant != forecast.variant);
+        if line.variant != forecast.variant {
+            out.golomb(line.variant.into(), 1);
+        }
+    }
+}
+
+impl Forecast {
+    #[inline]
+    fn pairs_with(&self, line: &Line) -> bool {
+        Some(self.column) == line.column && !line.never_index
+    }
 }
 
 /// Reads the lines of a block. [`Fault::EntryTooLarge`] if there are more than `limit`.
@@ -210,8 +238,7 @@ fn align(template: &[Forecast], lines: &[Line], mut visit: impl FnMut(usize, Ste
     const LOOKAHEAD: usize = 4;
     let mut at = 0;
     for &line in lines {
-        let pairs = |forecast: &Forecast| Some(forecast.column) == line.column && !line.never_index;
-        match template[at..].iter().take(LOOKAHEAD).position(pairs) {
+        match template[at..].iter().take(LOOKAHEAD).position(|forecast| forecast.pairs_with(&line)) {
             Some(skipped) => {
                 (at..at + skipped).for_each(|at| visit(at, Step::Absent));
                 visit(at + skipped, Step::Kept(template[at + skipped], line));

@@ -7,7 +7,7 @@ use super::id::{Echoes, FIRST_COUNTER_SCALE, IdForm, NEXT_COUNTER_SCALE, Origin}
 use super::layout::{self, LITERAL, Line};
 use super::literal;
 use super::pattern::{Content, Hole};
-use super::table::{Column, Entry, Slot, Stored};
+use super::table::{Column, Entry, Handle, Slot, Stored};
 use crate::Sensitivity;
 use crate::field::same;
 use crate::index::InsertCount;
@@ -27,7 +27,8 @@ pub(super) struct Plan {
 
 #[derive(Debug, Clone, Default)]
 pub(super) struct Choice {
-    pub(super) column: Option<Column>,
+    /// With the entry that holds its name.
+    pub(super) column: Option<(Column, Handle)>,
     pub(super) fit: Option<Fit>,
 }
 
@@ -145,22 +146,24 @@ impl<'a> Uses<'a, '_> {
         plan.lines.clear();
         for (position, (field, choice)) in self.draft.message.fields.iter().zip(&mut plan.choices).enumerate()
         {
-            choice.column = choice.column.filter(|column| {
-                let named =
-                    |stored: &&Stored| matches!(&stored.entry, Entry::Name(name) if same(name, &field.name));
-                table.get(column.name()).filter(named).is_some_and(|stored| self.take(stored))
+            choice.column = choice.column.filter(|&(column, name)| {
+                table.find(name).is_some_and(|stored| {
+                    stored.slot == column.name()
+                        && matches!(&stored.entry, Entry::Name(name) if same(name, &field.name))
+                        && self.take(stored)
+                })
             });
+            let column = choice.column.map(|(column, _)| column);
             let valid = choice.fit.as_ref().is_some_and(|fit| {
-                let stored = table.get(fit.slot()).filter(|stored| stored.index == fit.index());
                 fit.position() == position
-                    && Some(fit.slot().column) == choice.column
-                    && stored.is_some_and(|stored| self.take(stored))
+                    && Some(fit.slot().column) == column
+                    && table.find(fit.handle()).is_some_and(|stored| self.take(stored))
             });
             if !valid {
                 choice.fit = None;
             }
             plan.lines.push(Line {
-                column: choice.column,
+                column,
                 variant: choice.fit.as_ref().map_or(LITERAL, |fit| fit.slot().variant),
                 never_index: field.sensitivity == Sensitivity::NeverIndex,
             });
@@ -169,6 +172,7 @@ impl<'a> Uses<'a, '_> {
 
     fn settle_holes(&mut self, plan: &mut Plan) {
         let (draft, mut echoes) = (self.draft, Echoes::default());
+        plan.sources.reserve(plan.choices.len());
         for fit in plan.choices.iter().filter_map(|choice| choice.fit.as_ref()) {
             let value = &draft.field(fit.position()).value;
             for content in draft.contents(fit) {

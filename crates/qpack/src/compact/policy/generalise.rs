@@ -26,9 +26,38 @@ pub(super) fn generalise(values: &[&[u8]]) -> Option<Pattern> {
         .then(|| Pattern { holes: holes.into(), ..Pattern::constant(&text) })
 }
 
-const DELIMITERS: [&[u8]; 6] = [b"?&", b";, \"", b"=", b"/", b":|.", b"-_+~%"];
+static DELIMITERS: [ByteSet; 6] = [
+    ByteSet::of(b"?&"),
+    ByteSet::of(b";, \""),
+    ByteSet::of(b"="),
+    ByteSet::of(b"/"),
+    ByteSet::of(b":|."),
+    ByteSet::of(b"-_+~%"),
+];
 /// How many of the levels above cannot occur inside base64.
 const HARD_LEVELS: usize = 3;
+
+static TOKEN_ENDS: ByteSet = ByteSet::of(b"?&;, =");
+static WORD_BYTES: ByteSet = ByteSet::of(b"abcdefghijklmnopqrstuvwxyz-_.");
+
+/// Every byte of every sample is tested against several of these, which takes one load each.
+struct ByteSet([bool; 256]);
+
+impl ByteSet {
+    const fn of(mut bytes: &[u8]) -> Self {
+        let mut members = [false; 256];
+        while let [byte, rest @ ..] = bytes {
+            members[*byte as usize] = true;
+            bytes = rest;
+        }
+        Self(members)
+    }
+
+    #[inline]
+    fn contains(&self, byte: &u8) -> bool {
+        self.0[usize::from(*byte)]
+    }
+}
 
 /// Tells which values are likely to share a pattern.
 #[derive(Debug, Clone, Copy)]
@@ -41,16 +70,14 @@ impl Outline {
     pub(super) fn of(value: &[u8]) -> Self {
         let (mut delimiters, mut words) = (FxHasher::default(), FxHasher::default());
         let is_date = Format::HttpDate.parse(value).is_some();
-        for token in value.split_inclusive(|byte| b"?&;, =".contains(byte)).filter(|_| !is_date) {
+        for token in value.split_inclusive(|byte| TOKEN_ENDS.contains(byte)).filter(|_| !is_date) {
             let blob = is_blob(token.strip_suffix(b"=").unwrap_or(token));
             for part in token.split_inclusive(|&byte| byte == b'/' && !blob) {
+                let last = &part[part.len() - 1];
                 let (word, delimiter) =
-                    part.split_at(part.len() - usize::from(b"?&;, =/".contains(&part[part.len() - 1])));
+                    part.split_at(part.len() - usize::from(*last == b'/' || TOKEN_ENDS.contains(last)));
                 delimiters.write(if blob && delimiter == b"/" { b"" } else { delimiter });
-                word.iter()
-                    .all(|byte| byte.is_ascii_lowercase() || b"-_.".contains(byte))
-                    .then_some(word)
-                    .hash(&mut words);
+                word.iter().all(|byte| WORD_BYTES.contains(byte)).then_some(word).hash(&mut words);
             }
         }
         Self { delimiters: delimiters.finish(), words: words.finish() }
@@ -84,8 +111,8 @@ struct Builder {
 type Tokens<'a, 'b> = &'a [&'b [u8]];
 
 impl Builder {
-    fn cut(&mut self, tokens: Tokens<'_, '_>, levels: &[&[u8]]) {
-        if !tokens.iter().any(|token| token.iter().any(u8::is_ascii_digit)) && all_same(tokens.iter()) {
+    fn cut(&mut self, tokens: Tokens<'_, '_>, levels: &[ByteSet]) {
+        if all_same(tokens.iter()) && !tokens[0].iter().any(u8::is_ascii_digit) {
             return self.text.extend_from_slice(tokens[0]);
         }
         let soft = levels.len() <= DELIMITERS.len() - HARD_LEVELS;
@@ -98,15 +125,18 @@ impl Builder {
         }
         let is_delimiter = |byte: &u8| delimiters.contains(byte);
         let marks = |token| <[u8]>::iter(token).copied().filter(is_delimiter);
-        if !tokens.iter().all(|&token| marks(token).eq(marks(tokens[0]))) {
+        let first_marks: Vec<_> = marks(tokens[0]).collect();
+        if !tokens[1..].iter().all(|&token| marks(token).eq(first_marks.iter().copied())) {
             return self.middle(tokens);
-        } else if marks(tokens[0]).next().is_none() {
+        } else if first_marks.is_empty() {
             return self.cut(tokens, finer);
         }
         let mut parts: Vec<_> = tokens.iter().map(|token| token.split(is_delimiter)).collect();
         let mut secret = false;
-        for mark in marks(tokens[0]).map(Some).chain([None]) {
-            let part: Vec<_> = parts.iter_mut().filter_map(Iterator::next).collect();
+        let mut part = Vec::with_capacity(tokens.len());
+        for mark in first_marks.into_iter().map(Some).chain([None]) {
+            part.clear();
+            part.extend(parts.iter_mut().filter_map(Iterator::next));
             if secret {
                 self.opaque(&part)
             } else {
@@ -118,7 +148,7 @@ impl Builder {
     }
 
     /// Takes tokens that are identifiers or numbers, or that start with a time.
-    fn typed(&mut self, tokens: Tokens<'_, '_>, levels: &[&[u8]], soft: bool) -> bool {
+    fn typed(&mut self, tokens: Tokens<'_, '_>, levels: &[ByteSet], soft: bool) -> bool {
         if let Some(numbers) = parse_whole(tokens, Format::HttpDate) {
             self.number(Format::HttpDate, &numbers);
         } else if !soft {

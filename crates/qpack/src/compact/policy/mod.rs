@@ -16,10 +16,9 @@ use self::shapes::Shapes;
 use self::words::Words;
 use super::encoder_state::{Draft, Fit};
 use super::pattern::Pattern;
-use super::table::{Column, Entry, Stored, VARIANTS};
+use super::table::{Column, Entry, Handle, Stored, VARIANTS};
 use super::write::{Choice, Plan};
 use crate::Sensitivity;
-use crate::index::Absolute;
 use crate::planning::forecast::Usage;
 use crate::planning::names::{Name, Names};
 
@@ -34,8 +33,10 @@ pub(super) struct Policy {
 /// Where one name lives in the table, and what is being learned about its values.
 #[derive(Debug, Default)]
 struct Home {
-    /// The column that holds the name, and the insert that put it there.
-    column: Option<(Column, Absolute)>,
+    /// The entry that holds the name.
+    name: Option<Handle>,
+    /// The acknowledged constant that its last value was. Most fields never change, and need no search.
+    constant: Option<Handle>,
     usage: Option<Usage>,
     learner: Learner,
 }
@@ -59,7 +60,10 @@ impl Policy {
         self.words.start_block();
         self.names.start_list(|home| home.stored(draft).is_some());
         let mut bolder = Vec::new();
-        let choices = (0..fields).map(|position| self.choose(position, draft, &mut bolder)).collect();
+        let mut choices = Vec::with_capacity(fields);
+        for position in 0..fields {
+            choices.push(self.choose(position, draft, &mut bolder));
+        }
         let reach = risk.reach(&std::mem::take(&mut self.common.offers));
         let mut plan = Plan { choices, reach, ..Plan::default() };
         for fit in bolder {
@@ -81,20 +85,44 @@ impl Policy {
         let (field, common) = (draft.field(position), &mut self.common);
         let name = self.names.next(&field.name);
         let column = name.state.settle(&field.name, draft, common);
-        let Some(home) = column.filter(|_| field.is_indexable(name.credential)) else {
+        let Some((home, _)) = column.filter(|_| field.is_indexable(name.credential)) else {
             return Choice { column, fit: None };
         };
+        if let Some(fit) = name.state.constant.and_then(|handle| draft.fit_constant(position, handle))
+            && let resident = &mut common.residents[fit.cell()]
+            && fit.slot().column == home
+            && resident.is_usable(draft.risk.known_received, common.moment)
+        {
+            resident.usage.repeat(common.moment, &mut name.habits);
+            return Choice { column, fit: Some(fit) };
+        }
+        Choice { column, fit: name.search(position, home, draft, common, &mut self.words, bolder) }
+    }
+}
 
-        let mut fits = Fits::default();
+impl Name<Home> {
+    /// Tries every entry of the name's column, and inserts a better one if that should pay.
+    #[inline(never)]
+    fn search(
+        &mut self,
+        position: usize,
+        home: Column,
+        draft: &mut Draft<'_>,
+        common: &mut Common,
+        words: &mut Words,
+        bolder: &mut Vec<Fit>,
+    ) -> Option<Fit> {
+        let (field, mut fits) = (draft.field(position), Fits::default());
         fits.try_entries(position, home, true, draft, common);
+        self.state.constant = fits.acknowledged.as_ref().map(Fit::handle);
         if let Some(fit) = fits.best() {
-            common.residents[fit.cell()].usage.repeat(common.moment, &mut name.habits);
+            common.residents[fit.cell()].usage.repeat(common.moment, &mut self.habits);
             if fits.pending.is_none() {
-                return Choice { column, fit: fits.acknowledged };
+                return fits.acknowledged;
             }
         }
         let is_new = fits.best().is_none();
-        let public = !name.credential && field.sensitivity == Sensitivity::Normal;
+        let public = !self.credential && field.sensitivity == Sensitivity::Normal;
         if public {
             fits.try_entries(position, home, false, draft, common);
         }
@@ -103,12 +131,12 @@ impl Policy {
             let full_bits = fits.best().map_or(literal_bits, Fit::bits);
             let spared = fits.best().map_or(0, |fit| {
                 common.residents[fit.cell()].usage.touch(common.moment);
-                self.words.consider(fit, draft, common)
+                words.consider(fit, draft, common)
             });
-            if name.admit_whole(position, home, full_bits - spared, fits.best().is_some(), draft, common) {
+            if self.admit_whole(position, home, full_bits - spared, fits.best().is_some(), draft, common) {
                 fits.try_entries(position, home, true, draft, common);
             } else if public
-                && name.state.learner.consider(position, home, fits.best(), full_bits, draft, common)
+                && self.state.learner.consider(position, home, fits.best(), full_bits, draft, common)
             {
                 fits.try_entries(position, home, false, draft, common);
             }
@@ -120,52 +148,9 @@ impl Policy {
             fits.acknowledged.iter().for_each(|fit| common.residents[fit.cell()].usage.touch(common.moment));
             bolder.push(fit);
         }
-        Choice { column, fit: fits.acknowledged }
-    }
-}
-
-impl Home {
-    #[inline]
-    fn stored<'a>(&self, draft: &'a Draft<'_>) -> Option<&'a Stored> {
-        let (column, index) = self.column?;
-        draft.table().get(column.name()).filter(|stored| stored.index == index)
+        fits.acknowledged
     }
 
-    /// The name's column, which it is given if it has none and deserves one.
-    #[inline]
-    fn settle(&mut self, name: &[u8], draft: &mut Draft<'_>, common: &mut Common) -> Option<Column> {
-        let first_sight = self.usage.is_none();
-        let usage = self.usage.get_or_insert(Usage::since(common.moment, 1.0));
-        usage.touch(common.moment);
-        let usage = *usage;
-        if self.stored(draft).is_none() {
-            // Most names stay, so while there is room they need not prove it.
-            if first_sight && draft.table().free_bytes() < draft.table().capacity() / 8 {
-                return None;
-            }
-            let column = common.residents.vacant_column(draft, common.moment)?;
-            let entry = Entry::name(name);
-            let stored = common.residents.admit(
-                column,
-                0..1,
-                entry,
-                literal_bits(name),
-                usage,
-                common.moment,
-                draft,
-            )?;
-            self.column = Some((column, stored.index));
-        }
-        let stored = self.stored(draft)?;
-        common.residents[stored.cell.into()].usage = usage;
-        if !draft.risk.known_received.includes(stored.index) {
-            common.offer(stored.index, literal_bits(name));
-        }
-        Some(stored.slot.column)
-    }
-}
-
-impl Name<Home> {
     /// Inserts the value as it is, if it is forecast to come often enough. It takes `bits` now.
     #[inline]
     fn admit_whole(
@@ -199,6 +184,48 @@ impl Name<Home> {
             draft.stats.literal_fallbacks += u64::from(!admitted && !fitted);
             admitted
         }
+    }
+}
+
+impl Home {
+    #[inline]
+    fn stored<'a>(&self, draft: &'a Draft<'_>) -> Option<&'a Stored> {
+        draft.table().find(self.name?)
+    }
+
+    /// The name's column and entry, which it is given if it has none and deserves one.
+    #[inline]
+    fn settle(
+        &mut self,
+        name: &[u8],
+        draft: &mut Draft<'_>,
+        common: &mut Common,
+    ) -> Option<(Column, Handle)> {
+        let first_sight = self.usage.is_none();
+        let usage = self.usage.get_or_insert(Usage::since(common.moment, 1.0));
+        usage.touch(common.moment);
+        let usage = *usage;
+        let stored = match self.stored(draft) {
+            Some(stored) => stored,
+            // Most names stay, so while there is room they need not prove it.
+            None if first_sight && draft.table().free_bytes() < draft.table().capacity() / 8 => return None,
+            None => {
+                self.name = Some(Self::admit(name, usage, draft, common)?);
+                self.stored(draft)?
+            }
+        };
+        common.residents[stored.cell.into()].usage = usage;
+        if !draft.risk.known_received.includes(stored.index) {
+            common.offer(stored.index, literal_bits(name));
+        }
+        Some((stored.slot.column, stored.handle()))
+    }
+
+    #[cold]
+    fn admit(name: &[u8], usage: Usage, draft: &mut Draft<'_>, common: &mut Common) -> Option<Handle> {
+        let column = common.residents.vacant_column(draft, common.moment)?;
+        let (entry, saving) = (Entry::name(name), literal_bits(name));
+        common.residents.admit(column, 0..1, entry, saving, usage, common.moment, draft).map(Stored::handle)
     }
 }
 

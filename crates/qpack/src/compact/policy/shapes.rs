@@ -55,9 +55,10 @@ impl Shapes {
     pub(super) fn choose(&mut self, plan: &mut Plan, draft: &mut Draft<'_>, common: &mut Common) {
         let mut hasher = FxHasher::default();
         plan.lines.extend(plan.choices.iter().map(|choice| {
-            choice.column.hash(&mut hasher);
+            let column = choice.column.map(|(column, _)| column);
+            column.hash(&mut hasher);
             let variant = choice.fit.as_ref().map_or(LITERAL, |fit| fit.slot().variant);
-            Line { column: choice.column, variant, never_index: false }
+            Line { column, variant, never_index: false }
         }));
         if self.0.len() >= MAX_SHAPES {
             self.0.retain(|_, shape| shape.usage.idle(common.moment) < MAX_SHAPES as u32 / 2);
