@@ -52,18 +52,21 @@ add_baseline() {
         mv "$dir/source/target/release/larkwire" "$dir/"
         rm -r "$dir/source"
     fi
-    programs+=(--baseline "$dir/larkwire")
+    baseline=$dir/larkwire
+    programs+=(--baseline "$baseline")
 }
 
 pack() {
     mkdir -p "$1"
     install --strip "$root/target/release/larkwire" "$root"/bench/target/release/{compare,quiche-peer} "$1/"
-    rm -rf "$1"/{nginx,caddy}
+    rm -rf "$1"/{nginx,caddy,baseline}
+    [[ -z ${baseline:-} ]] || install --strip "$baseline" "$1/baseline"
     cp -a "$peers"/{nginx,caddy} "$1/"
     cat >"$1/run" <<'END'
 #!/usr/bin/env bash
 dir=$(dirname "$(realpath "$0")")
 ulimit -n "$(ulimit -Hn)"
+[[ ! -e $dir/baseline || " $* " == *" --baseline"[\ =]* ]] || set -- --baseline "$dir/baseline" "$@"
 exec "$dir/compare" run --larkwire "$dir/larkwire" --quiche "$dir/quiche-peer" \
     --nginx "$dir/nginx/bin/nginx" --caddy "$dir/caddy/bin/caddy" "$@"
 END
@@ -81,6 +84,7 @@ programs+=(--quiche "$root/bench/target/release/quiche-peer")
 add_nginx >&2
 add_caddy >&2
 if [[ ${1:-} == --pack ]]; then
+    add_baseline
     pack "${2:?--pack needs a folder}"
     exit
 fi

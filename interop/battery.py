@@ -3,12 +3,13 @@
 Run it with the PATH that run.sh sets. The packets are counted as they are sent, at each end of the link.
 """
 
+import argparse
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
-from peers import Request, Stage
+from peers import PROGRAMS, Request, Stage
 from rig import HOST, Rig
 from wire import Wire
 
@@ -17,9 +18,9 @@ LINKS = {"lossless": ["--link=city", "--loss-percent=0", "--reorder-percent=0"],
 EDGES = {"help": "", "standard": "[http3]\nstandard = true"}
 
 
-def count(link: str, edge: str, seed: int) -> str:
+def count(server: str, link: str, edge: str, seed: int) -> str:
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder, ExitStack() as cleanup:
-        stage = Stage(Rig(Path(folder), cleanup), "chromium", "larkwire")
+        stage = Stage(Rig(Path(folder), cleanup), "chromium", server)
         far = stage.serve((Request(400, at_ms=1000 * second) for second in range(SECONDS)), EDGES[edge])
         near = cleanup.enter_context(Wire(HOST, stage.rig.link(far.port, [*LINKS[link], f"--seed={seed}"])))
         near.delay_s = near.loss = far.delay_s = far.loss = 0
@@ -30,6 +31,10 @@ def count(link: str, edge: str, seed: int) -> str:
 
 
 if __name__ == "__main__":
-    cases = [(link, edge, seed) for link in LINKS for edge in EDGES for seed in range(1, RUNS + 1)]
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--server", choices=PROGRAMS, default="larkwire", help="released is the program in $RELEASED")
+    parser.add_argument("--seed", type=int, default=1, help="the first run's")
+    args = parser.parse_args()
+    cases = [(link, edge, args.seed + run) for link in LINKS for edge in EDGES for run in range(RUNS)]
     with ThreadPoolExecutor(len(cases)) as pool:
-        print(*pool.map(lambda case: count(*case), cases), sep="\n")
+        print(*pool.map(lambda case: count(args.server, *case), cases), sep="\n")
