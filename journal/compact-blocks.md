@@ -162,7 +162,7 @@ to their callers, and both builds took 56,000.
 
 The profile still showed waste in compact blocks. On 20 phones' lists, both ends, with the same bytes on eight workloads:
 
-| Change | Instructions a list saved, about |
+| Change | Instructions a list saved, read from one profile of them all |
 | --- | --- |
 | Delimiters in a table of 256 flags, in place of a search of a short string for each byte | 4,900 |
 | A name remembers the constant that it last matched, and entries are found again by cell and not by slot | 4,000 |

@@ -41,8 +41,10 @@ enum Command {
     ServeNginx(external::Args),
     /// Caddy as an HTTP/3 reverse proxy
     ServeCaddy(external::Args),
-    /// Prints the built-in rush hour as a workload file
+    /// Prints a built-in workload as a file, for builds and peers that lack it
     WriteWorkload {
+        #[arg(long, default_value = "rush-hour")]
+        kind: Kind,
         #[arg(long, default_value_t = 100)]
         phones: u32,
         #[arg(long, default_value_t = 40)]
@@ -63,8 +65,8 @@ async fn main() -> anyhow::Result<ExitCode> {
         Command::ServeQuinn { args, tuning } => quinn_peer::server::run(args, tuning).await?,
         Command::ServeNginx(args) => external::nginx(args).await?,
         Command::ServeCaddy(args) => external::caddy(args).await?,
-        Command::WriteWorkload { phones, seconds, seed } => {
-            let generator = Generator::new(Kind::RushHour, phones, Duration::from_secs(seconds), seed);
+        Command::WriteWorkload { kind, phones, seconds, seed } => {
+            let generator = Generator::new(kind, phones, Duration::from_secs(seconds), seed);
             Workload::generated(generator).write(BufWriter::new(stdout()))?;
         }
     }
