@@ -36,6 +36,8 @@ const LOOK_AGAIN: (Duration, Duration) = (Duration::from_millis(50), Duration::f
 const FIRST_LOOK: Duration = Duration::from_millis(250);
 /// A hedge that takes this long too is given up, unless the first backend is out. It is most likely a long poll.
 const HEDGE_LIMIT: Duration = Duration::from_secs(2);
+/// Servers keep an idle connection for longer than this by default: gunicorn for 2 s, Node and uvicorn for 5 s.
+const NO_IDLE_TIMEOUT_YET: Duration = Duration::from_secs(1);
 
 pub(super) struct Call<'a> {
     pub(super) pool: &'a Pool,
@@ -164,12 +166,18 @@ impl Call<'_> {
             .flatten();
         let expect = endpoint
             .map_or(Expect::No, |endpoint| backend.endpoints.expect(endpoint, self.rules.head_timeout()));
-        // A backend may close an idle HTTP/1.1 connection just as a request is written to it, which looks the same
-        // as a crash while running it. A new connection has no such race, and nor has a body that is held back.
-        let fresh = fresh || head.upgrade.is_some() || only_once && !matches!(expect, Expect::Hold(_));
+        // A backend may close an idle HTTP/1.1 connection just as a request is written to it, which can look the same
+        // as a crash while running it. Only a TLS handshake costs enough to risk that, and only with the body held back.
+        let is_tls = backend.dialer.url.tls;
+        let idle_limit = match expect {
+            _ if fresh || head.upgrade.is_some() => Some(Duration::ZERO),
+            _ if !only_once => None,
+            Expect::Hold(_) if is_tls => Some(NO_IDLE_TIMEOUT_YET),
+            _ => Some(Duration::ZERO),
+        };
         let key = PoolKey { keyed, upload: upload.if_large() };
         let connection =
-            connection.insert(attempt.slot.connect(fresh, &key).await.map_err(SendError::Unconnected)?);
+            connection.insert(attempt.slot.connect(idle_limit, &key).await.map_err(SendError::Unconnected)?);
         attempt.sent.set(Some(Instant::now()));
         let response = connection.send(head, upload.next(), expect).await?;
         if let Connection::Http1(connection) = connection {
@@ -184,7 +192,7 @@ impl Call<'_> {
                 }
             }
             // A request that needed a connection of its own leaves none behind, or idle ones would pile up.
-            if only_once && !connection.has_continued() {
+            if only_once && !(is_tls && connection.has_continued()) {
                 connection.use_once();
             }
         }

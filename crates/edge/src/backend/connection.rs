@@ -45,9 +45,10 @@ impl Dialer {
 
     pub(super) async fn dial(&self) -> io::Result<Connection> {
         let open = async {
-            let io = self.open_io().await?;
+            let tcp = TcpStream::connect((self.url.host(), self.url.port())).await?;
+            let (peer, io) = (tcp.peer_addr()?, self.set_up(tcp).await?);
             if !self.url.http2 {
-                return Ok(Connection::Http1(Box::new(Http1::new(io))));
+                return Ok(Connection::Http1(Box::new(Http1::new(io, peer))));
             }
             let scheme = if self.url.tls { Scheme::HTTPS } else { Scheme::HTTP };
             Ok(Connection::Http2(Http2::open(io, scheme).await.map_err(io::Error::other)?, None))
@@ -55,8 +56,7 @@ impl Dialer {
         tokio::time::timeout(self.timeout, open).await?
     }
 
-    async fn open_io(&self) -> io::Result<Io> {
-        let tcp = TcpStream::connect((self.url.host(), self.url.port())).await?;
+    async fn set_up(&self, tcp: TcpStream) -> io::Result<Io> {
         tcp.set_nodelay(true)?;
         // After a plain close the kernel would go on sending a request that the edge has given up, perhaps
         // until an operator has settled it as not run. It would also hold the port for a minute.

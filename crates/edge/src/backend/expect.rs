@@ -1,7 +1,7 @@
 //! Learns which of a backend's endpoints ask for a request's body before they act.
 //!
-//! For those the edge holds a body back until `100 Continue`. A connection that is reset before then has run nothing,
-//! so it can be a used one, and a restart leaves nothing in doubt. A body held back from any other endpoint would
+//! For those the edge holds a body back until `100 Continue`. A backend that closes with the head unread has run nothing,
+//! so a restart leaves nothing in doubt. A body held back from any other endpoint would
 //! prove nothing, since a handler may act on the head alone.
 
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};

@@ -208,14 +208,19 @@ impl Slot {
         &self.upstream.backend
     }
 
-    /// `fresh` rules out a used HTTP/1.1 connection. HTTP/2 says which requests it never processed.
-    pub(super) async fn connect(&self, fresh: bool, key: &PoolKey) -> io::Result<Connection> {
-        let pooled = match (self.upstream.backend.dialer.url.http2, fresh) {
-            (true, _) => self.upstream.share(key),
-            (false, false) => {
-                self.upstream.idle.lock().pop().map(|(connection, _)| Connection::Http1(connection))
-            }
-            (false, true) => None,
+    /// A used HTTP/1.1 connection must have been idle for less than `idle_limit`. HTTP/2 says which requests it
+    /// never processed.
+    pub(super) async fn connect(
+        &self,
+        idle_limit: Option<Duration>,
+        key: &PoolKey,
+    ) -> io::Result<Connection> {
+        let pooled = if self.upstream.backend.dialer.url.http2 {
+            self.upstream.share(key)
+        } else {
+            let is_recent =
+                |(_, used): &mut (_, Instant)| idle_limit.is_none_or(|limit| used.elapsed() < limit);
+            self.upstream.idle.lock().pop_if(is_recent).map(|(connection, _)| Connection::Http1(connection))
         };
         match pooled {
             Some(connection) => Ok(connection),

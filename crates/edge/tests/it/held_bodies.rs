@@ -1,10 +1,14 @@
 //! `expect: 100-continue`, as proof that a payment has not run.
 
+use std::time::Duration;
+
 use http::Request;
 use larkwire::Body;
-use larkwire::payment::Verdict::Unknown;
+use larkwire::payment::Verdict::{Unavailable, Unknown};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
-use crate::support::{Exchange, Mock, PAID, Site, request};
+use crate::support::{Exchange, Mock, PAID, Site, acceptor, folder, one_route, request};
 
 const CONTINUE: &str = "HTTP/1.1 100 Continue\r\n\r\n";
 
@@ -31,15 +35,60 @@ async fn taught(rules: &str) -> (Site, Mock) {
     (site, backend)
 }
 
+async fn with_tls_mock() -> (Site, Mock) {
+    let (folder, backend) = (folder(), Mock::start());
+    let (tls, plain) = (acceptor(folder.path(), b"http/1.1"), backend.url.replace("http://", ""));
+    let front = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("https://{}", front.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((tcp, _)) = front.accept().await {
+            let (mut edge, mut backend) =
+                (tls.accept(tcp).await.unwrap(), TcpStream::connect(&plain).await.unwrap());
+            tokio::spawn(async move { copy_bidirectional(&mut edge, &mut backend).await });
+        }
+    });
+    let rules = "pool.ca = 'cert.pem'\npool.server_name = 'localhost'";
+    (Site::start_in(folder, &one_route(&[&url], rules)).await, backend)
+}
+
 #[tokio::test]
-async fn a_payment_reuses_a_connection_and_survives_its_reset() {
+async fn a_payment_that_a_stopping_backend_resets_has_not_run() {
+    let (site, mut backend) = taught("").await;
+    let (answer, closing) = (site.send(pay("/rides/2/pay", 1)), backend.next().await);
+    backend.stop_listening();
+    closing.reset();
+    assert_eq!(answer.await.unwrap().gist(), (503, Some(Unavailable)));
+}
+
+/// It may be a relay's, sent after the head has reached a handler that needs no body.
+#[tokio::test]
+async fn a_reset_from_a_port_that_stays_open_leaves_doubt() {
     let (site, mut backend) = taught("").await;
     let answer = site.send(pay("/rides/2/pay", 1));
-    let closing = backend.next().await;
-    assert!(closing.reused);
-    closing.reset();
-    invite_and_pay(backend.next().await).await;
-    assert_eq!(answer.await.unwrap().gist(), (201, None));
+    backend.next().await.reset();
+    assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), 2));
+}
+
+#[tokio::test]
+async fn a_payment_takes_a_used_connection_only_to_save_a_tls_handshake() {
+    let (site, mut backend) = taught("").await;
+    let _answer = site.send(pay("/rides/2/pay", 1));
+    assert!(!backend.next().await.reused);
+
+    let (site, mut backend) = with_tls_mock().await;
+    let mut reused = Vec::new();
+    for n in 0..10 {
+        let (answer, exchange) = (site.send(pay("/pay", n)), backend.next().await);
+        reused.push(exchange.reused);
+        invite_and_pay(exchange).await;
+        assert_eq!(answer.await.unwrap().gist(), (201, None));
+    }
+    assert!(reused.contains(&true));
+
+    // The backend's idle timeout may be near.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let _answer = site.send(pay("/pay", 10));
+    assert!(!backend.next().await.reused);
 }
 
 /// A handler that reads its body only sometimes may have acted on the head, and crashed.
@@ -47,7 +96,9 @@ async fn a_payment_reuses_a_connection_and_survives_its_reset() {
 async fn a_close_after_the_head_was_read_leaves_doubt_though_the_body_was_never_sent() {
     let (site, mut backend) = taught("").await;
     let answer = site.send(pay("/rides/2/pay", 1));
-    assert_eq!(backend.next().await.shut_down().await, b"");
+    let exchange = backend.next().await;
+    backend.stop_listening();
+    assert_eq!(exchange.shut_down().await, b"");
     assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), 2));
 }
 
@@ -56,7 +107,10 @@ async fn once_the_backend_has_said_anything_a_close_leaves_doubt() {
     for said in [CONTINUE, "H"] {
         let (site, mut backend) = taught("").await;
         let answer = site.send(pay("/rides/2/pay", 1));
-        backend.next().await.write(said).await;
+        let mut exchange = backend.next().await;
+        exchange.write(said).await;
+        backend.stop_listening();
+        exchange.reset();
         assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), 2));
     }
 }
@@ -66,7 +120,10 @@ async fn once_the_backend_has_said_anything_a_close_leaves_doubt() {
 async fn a_close_proves_nothing_at_an_endpoint_that_was_never_seen_to_ask() {
     let (site, mut backend) = taught("").await;
     let answer = site.send(pay("/rides/2/refund", 1));
-    assert!(!backend.next().await.reused);
+    let exchange = backend.next().await;
+    assert!(!exchange.reused);
+    backend.stop_listening();
+    exchange.reset();
     assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), 2));
 }
 

@@ -1,21 +1,19 @@
 //! HTTP/2 and TLS backends.
 
-use std::path::Path;
-
 use bytes::Bytes;
 use h2::server::SendResponse;
 use h2::{Reason, RecvStream};
 use http::{HeaderMap, Request, Response};
 use http_body::Frame;
 use larkwire::payment::Verdict::{Unavailable, Unknown};
-use larkwire::tls::ServerTls;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::support::{
-    Answer, Site, channel, client_tls, eventually, folder, get, next_data, one_route, payment, request, soon,
+    Answer, Site, acceptor, channel, client_tls, eventually, folder, get, next_data, one_route, payment,
+    request, soon,
 };
 
 type Stream = (Request<RecvStream>, SendResponse<Bytes>);
@@ -72,10 +70,6 @@ async fn serve(io: impl AsyncRead + AsyncWrite + Unpin, limit: u32, streams: mps
 
 fn ok((_request, mut respond): Stream) {
     respond.send_response(Response::new(()), true).unwrap();
-}
-
-fn acceptor(folder: &Path, alpn: &[u8]) -> TlsAcceptor {
-    ServerTls::from_pem_files(folder.join("cert.pem"), folder.join("key.pem")).unwrap().config(&[alpn]).into()
 }
 
 #[tokio::test]

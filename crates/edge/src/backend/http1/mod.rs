@@ -5,9 +5,11 @@
 
 mod request;
 mod response;
+mod unread;
 
 use std::future::poll_fn;
 use std::mem::MaybeUninit;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -36,11 +38,10 @@ const LEAST_READ_BYTES: usize = 512;
 const MOST_READ_BYTES: usize = 16 * 1024;
 /// Where the client's room is not known.
 const BLIND_READ_BYTES: usize = 8 * 1024;
-/// How long after a backend's close its reset may come: a round trip, and what a busy host adds.
-const RESET_WAIT: Duration = Duration::from_millis(250);
 
 pub(super) struct Http1 {
     io: Io,
+    peer: SocketAddr,
     reader: Reader,
     /// The rest of a request that did not go out at once. Its response may begin before it ends.
     writer: Option<Box<Writer>>,
@@ -68,9 +69,10 @@ enum Invitation {
 }
 
 impl Http1 {
-    pub(super) fn new(io: Io) -> Self {
+    pub(super) fn new(io: Io, peer: SocketAddr) -> Self {
         Self {
             io,
+            peer,
             reader: Reader::default(),
             writer: None,
             last: false,
@@ -101,7 +103,7 @@ impl Http1 {
         .await;
         let has_failed_unasked =
             matches!((&outcome, &self.invitation), (Err(SendError::Failed(_)), Invitation::Awaited(_)));
-        if has_failed_unasked && Box::pin(is_reset(self.tcp())).await {
+        if has_failed_unasked && Box::pin(unread::was_head_unread(self.tcp(), self.peer)).await {
             return Err(SendError::NotProcessed(self.writer.take().and_then(|it| it.into_body())));
         }
         outcome
@@ -296,20 +298,4 @@ impl Http1 {
             Err(WriteError::Body(error)) => Err(error),
         })
     }
-}
-
-/// Whether a connection that the backend has closed ends in a reset, as it does if what we sent was left unread or came
-/// too late (RFC 9293 section 3.6.1). A backend that read the head may have acted on it alone, and then crashed.
-async fn is_reset(tcp: &TcpStream) -> bool {
-    let mut waited = Duration::ZERO;
-    // A socket that has only had a FIN is still connected.
-    while tcp.peer_addr().is_ok() {
-        if waited >= RESET_WAIT {
-            return false;
-        }
-        let step = waited.max(Duration::from_millis(1));
-        sleep(step).await;
-        waited += step;
-    }
-    true
 }

@@ -20,6 +20,7 @@ pub(crate) struct Mock {
     pub(crate) url: String,
     exchanges: mpsc::UnboundedReceiver<Exchange>,
     shared: Arc<Shared>,
+    listener: socket2::Socket,
 }
 
 struct Shared {
@@ -48,7 +49,8 @@ impl Vacancy {
         let listener = self.socket.listen(128).unwrap();
         let (sender, exchanges) = mpsc::unbounded_channel();
         let shared = Arc::new(Shared { exchanges: sender, requests: 0.into(), healthy: true.into() });
-        let mock = Mock { url: self.url, exchanges, shared: shared.clone() };
+        let twin = socket2::SockRef::from(&listener).try_clone().unwrap();
+        let mock = Mock { url: self.url, exchanges, shared: shared.clone(), listener: twin };
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
                 tokio::spawn(read_head(BufReader::new(stream), false, shared.clone()));
@@ -65,6 +67,11 @@ impl Mock {
 
     pub(crate) async fn next(&mut self) -> Exchange {
         soon("a request at the backend", self.exchanges.recv()).await.unwrap()
+    }
+
+    /// From now on its port refuses connections.
+    pub(crate) fn stop_listening(&self) {
+        self.listener.shutdown(std::net::Shutdown::Both).unwrap();
     }
 
     /// Answers every request from now on with `text`.

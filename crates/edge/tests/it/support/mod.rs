@@ -13,7 +13,7 @@ use http::{HeaderMap, Request, Response};
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
 use larkwire::payment::Verdict;
-use larkwire::tls::ClientTls;
+use larkwire::tls::{ClientTls, ServerTls};
 use larkwire::{Body, ConnectOptions, Connection};
 use larkwire_edge::{Config, Edge};
 use tempfile::TempDir;
@@ -21,7 +21,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
-use tokio_rustls::TlsConnector;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 pub(crate) use self::mock::{Exchange, Mock, Vacancy};
 
@@ -241,6 +241,10 @@ pub(crate) async fn soon<T>(what: &str, future: impl Future<Output = T>) -> T {
     tokio::time::timeout(Duration::from_secs(60), future)
         .await
         .unwrap_or_else(|_| panic!("never saw: {what}"))
+}
+
+pub(crate) fn acceptor(folder: &Path, alpn: &[u8]) -> TlsAcceptor {
+    ServerTls::from_pem_files(folder.join("cert.pem"), folder.join("key.pem")).unwrap().config(&[alpn]).into()
 }
 
 pub(crate) fn client_tls(folder: &Path) -> ClientTls {
