@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use larkwire::Server;
+use larkwire::payment::KeyRule;
 use larkwire::server::Listener;
 use larkwire_ledger::Ledger;
 use parking_lot::Mutex;
@@ -73,11 +74,19 @@ impl Edge {
             let (workers, payments, metrics) = (workers.clone(), payments.clone(), metrics.clone());
             move |worker: usize| Proxy::new(workers[worker].clone(), payments.clone(), metrics.clone())
         };
-        let server = (bind(&config, count, payments.settings()))
+        let key_rules = key_rules(&config);
+        let server = (bind(&config, count, [payments.settings(), key_rules.clone()].concat()))
             .and_then(|listener| listener.serve_each(make_proxy))
             .map_err(StartError::Serve)?;
 
-        let running = Arc::new(Running { server, workers, payments, metrics, draining: false.into() });
+        let running = Arc::new(Running {
+            server,
+            workers,
+            payments,
+            metrics,
+            key_rules: key_rules.into(),
+            draining: false.into(),
+        });
         let mut tasks = JoinSet::new();
         tasks.spawn(admin::serve(admin, running.clone()));
         tasks.spawn(announce_stamps(running.clone()));
@@ -101,6 +110,8 @@ impl Edge {
     pub fn reload(&self, config: &Config) -> Vec<&'static str> {
         self.running.server.set_tls(config.tls.clone());
         install_routes(config, &self.running.workers, &self.running.metrics);
+        *self.running.key_rules.lock() = key_rules(config);
+        self.running.announce();
         self.started_with.needing_restart(config)
     }
 
@@ -118,7 +129,7 @@ impl Edge {
     }
 }
 
-fn bind(config: &Config, workers: usize, ledger_settings: Vec<(u64, u64)>) -> io::Result<Listener> {
+fn bind(config: &Config, workers: usize, announced: Vec<(u64, u64)>) -> io::Result<Listener> {
     let settings = &config.settings;
     #[cfg_attr(not(feature = "qlog"), expect(unused_mut))]
     let mut protocol = settings.http3.protocol();
@@ -130,7 +141,7 @@ fn bind(config: &Config, workers: usize, ledger_settings: Vec<(u64, u64)>) -> io
         .protocol(protocol)
         .connection_memory(settings.http3.connection_memory())
         .map_only(Head::is_looked_up)
-        .extra_settings(ledger_settings);
+        .extra_settings(announced);
     if let Some(budget) = &settings.memory_budget {
         builder = builder.memory_budget(budget.as_ref().as_u64().try_into().unwrap_or(usize::MAX));
     }
@@ -157,10 +168,20 @@ fn install_routes(config: &Config, workers: &[Arc<Mutex<Live>>], metrics: &Metri
     }
 }
 
+/// The HTTP/3 settings that say which routes require a key.
+fn key_rules(config: &Config) -> Vec<(u64, u64)> {
+    let rules = config.routes.iter().map(|route| KeyRule {
+        host: route.settings.host.as_ref().map(|host| host.as_str()),
+        prefix: &route.settings.path,
+        requires_key: route.settings.require_key,
+    });
+    KeyRule::to_settings(&rules.collect::<Vec<_>>())
+}
+
 /// Keeps the stamp in the SETTINGS of new connections fresh.
 async fn announce_stamps(edge: Arc<Running>) {
     loop {
-        edge.server.set_extra_settings(edge.payments.settings());
+        edge.announce();
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }

@@ -15,5 +15,15 @@ pub(crate) struct Running {
     pub(crate) workers: Vec<Arc<Mutex<Live>>>,
     pub(crate) payments: Arc<Payments>,
     pub(crate) metrics: Arc<Metrics>,
+    /// As HTTP/3 settings.
+    pub(crate) key_rules: Mutex<Vec<(u64, u64)>>,
     pub(crate) draining: AtomicBool,
+}
+
+impl Running {
+    /// Gives new connections today's stamp and rules in their SETTINGS.
+    pub(crate) fn announce(&self) {
+        let key_rules = self.key_rules.lock();
+        self.server.set_extra_settings([&self.payments.settings()[..], &key_rules].concat());
+    }
 }

@@ -2,11 +2,11 @@
 
 use http::{Request, Response};
 use larkwire::client::{Attempts, Keyed, REPLAY_LIMIT, Status, Unkeyed};
-use larkwire::payment::Handle;
+use larkwire::payment::{Handle, MAX_KEY_RULES};
 use larkwire::{Body, Client, Error, Outcome};
 use tokio::task::JoinHandle;
 
-use crate::support::{Answer, Mock, PAID, Site, channel, next_data, one_route, request, with};
+use crate::support::{Answer, Mock, PAID, Site, channel, config, next_data, one_route, request, with};
 
 fn post(path: &str) -> Request<Body> {
     request("POST", path, &[], "10 EUR")
@@ -55,10 +55,28 @@ async fn the_answer_to_an_ordinary_post_streams() {
 }
 
 #[tokio::test]
+async fn the_first_attempt_at_a_route_that_requires_a_key_has_one() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let routes = one_route(&[&backend.url], "") + "[[route]]\npath = '/rides'\nrequire_key = true";
+    site.edge.reload(&config(site.folder.path(), &routes));
+    for site in [site, Site::start(&routes).await] {
+        for (path, is_keyed) in [("/rides/7/pay", true), ("/login", false)] {
+            let response = send(&site.client(), post(path));
+            let exchange = backend.next().await;
+            assert_eq!(key_in(exchange.lines()).is_some(), is_keyed);
+            exchange.respond(PAID).await;
+            assert_eq!(response.await.unwrap().unwrap().extensions().get(), Some(&Attempts(1)));
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_route_that_requires_a_key_gets_one_from_the_client_which_remembers_that() {
     let mut backend = Mock::start();
+    // They are too many to announce.
+    let others = (0..MAX_KEY_RULES).map(|n| format!("\n[[route]]\npath = '/{n}'\nrequire_key = true"));
     let routes = one_route(&[&backend.url], "") + "[[route]]\npath = '/rides'\nrequire_key = true";
-    let site = Site::start(&routes).await;
+    let site = Site::start(&(routes + &others.collect::<String>())).await;
     let client = site.client();
     for (path, attempts, is_keyed) in
         [("/rides/7/pay", 2, true), ("/rides/8/pay", 1, true), ("/login", 1, false)]

@@ -261,6 +261,9 @@ impl Call {
     }
 
     async fn attempt(&mut self, link: &Link, hedges: &Hedges) -> Result<Response<Body>, Failure> {
+        if self.takes_key && self.handle.is_none() && link.requires_key(&self.head.uri) {
+            self.handle = Some(Handle::new(None));
+        }
         if self.handle.is_some() {
             Box::pin(self.check_ledger(link)).await?;
         }
@@ -429,7 +432,7 @@ impl Call {
         Err(Failure { error: Box::pin(edge_error(outcome, response)).await, remedy })
     }
 
-    /// The edge knows which routes are for payments, and says so by refusing a request that has no key.
+    /// An edge that has not announced a route for payments says so by refusing a request that has no key.
     async fn key_if_required(&mut self, refusal: Response<Body>) -> Result<Response<Body>, Failure> {
         let error = match payments::unless_key_is_required(refusal, self.deadline).await {
             Ok(Some(refusal)) => return Ok(refusal),

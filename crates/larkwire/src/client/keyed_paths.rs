@@ -1,4 +1,6 @@
 //! The paths at which an edge has asked for a key, so that only the first payment to each spends a round trip on that.
+//!
+//! They serve where no [rule](crate::payment::KeyRule) was announced, as over TCP.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use http::request::Parts;
-use http::{Request, Response};
+use http::{Request, Response, Uri};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
@@ -19,6 +19,7 @@ use super::context::Context;
 use super::edges::Target;
 use super::overload::{self, Overload};
 use super::tcp::Tcp;
+use crate::payment::KeyRule;
 use crate::{Body, Connection, Error, Timeouts};
 
 /// How much later than a round trip an answer may be, for delayed acknowledgements and jitter.
@@ -139,6 +140,14 @@ impl Link {
         self.overload.hear(response.headers());
         self.has_served.store(true, Relaxed);
         Ok(response)
+    }
+
+    /// Whether the edge has announced that it refuses a POST to `uri` without a key.
+    pub(super) fn requires_key(&self, uri: &Uri) -> bool {
+        match &self.wire {
+            Wire::Quic(connection) => KeyRule::is_required(|id| connection.peer_setting(id), uri),
+            Wire::Tcp(_) => false,
+        }
     }
 
     /// Notes a request that has no effect and no body.

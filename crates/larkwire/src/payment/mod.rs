@@ -15,6 +15,7 @@
 
 mod drawn;
 mod handle;
+mod key_rule;
 mod query;
 mod slots;
 mod stamp;
@@ -24,6 +25,7 @@ use http::HeaderName;
 
 pub use self::drawn::Drawn;
 pub use self::handle::Handle;
+pub use self::key_rule::{KeyRule, MAX_KEY_RULES, SETTING_KEY_RULES};
 pub use self::query::Query;
 pub use self::slots::Slots;
 pub use self::stamp::{LedgerId, Stamp};
