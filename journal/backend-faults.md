@@ -24,6 +24,25 @@ PUT and DELETE are not hedged. A frozen backend that thaws would apply an old po
 
 Latency is a geometric mean of waits clamped to 10 ms and 2 s, so long polls do not decide it. In simulation, equal backends with 3% or 50% errors, with two modes of latency or with long polls were out under 1% of the time.
 
+### Healthy backends were ejected
+
+Under mixed traffic, equal backends were sometimes ejected as slow. The first simulation gave every backend the same number of requests, and could not show it. One that picks the backend
+with the fewest waiting, as the pool does, showed three causes. Each row adds one change.
+
+| Change | Equal backends out, at worst | Slow for 10% of the run: out, at worst |
+| --- | --- | --- |
+| None. When all failed at once for a fifth of the time, all but one were out for 78% of it | | |
+| Take in every backend's look before judging any. That case falls to 0 | 8.6% | 81% |
+| Count answers by octave of wait, and eject only for an octave that the peer seldom has | 0 | 72% |
+| A backend that has just come in is no measure for others | 0 | 25% |
+
+The second cause is selection: a backend that holds one slow request more than its peers gets none of the quick ones, so its mean is that of the slow requests alone. Counts over equal times are immune.
+We first counted all answers "at least this slow". That let a backend with 600 ms added stay in for 63% of the time, when a tenth of all requests took 1.6 s anyway.
+The third is survival: a backend that has just returned has finished only its quick requests, so it ejected its peers, and they ejected it in turn.
+Comparing waits for each endpoint was left alone, since one endpoint can have both kinds of request.
+
+### Returning
+
 Readmitting by a timer would fail most of a tick's requests each time, which by our arithmetic is about 2% at 1,000 a second. So a backend gets single trial requests, safe ones if there are any, since a hedge hides their failure.
 
 Workers only add to counters of their own. One task for each pool sums them every 100 ms, so 32 workers learn as fast as one.

@@ -28,8 +28,26 @@ We checked that Node 20 writes its 100 before it calls the handler: one that kil
 run again elsewhere. A process that dies after reading all that was sent closes with a FIN, and one that never read it with a reset. So now the close must also be a reset, which may
 follow a crossing FIN by up to 250 ms. Neither proof is enough alone, and each covers the other's hole.
 
-**What remains** takes both holes at once: a handler that acts without its body, and something between that resets the connection after the head has passed and before a 100 has.
-`expect_continue = false` rules that out.
+**A reset from whom?** Both holes can open at once: a handler that acts without its body, and a relay or firewall that resets the connection after the head has passed and before a 100 has.
+The payment then ran twice. So a reset now counts only with one of two signs that it was the backend's own close:
+
+| Sign | Covers | Why a relay that broke the connection does not give it |
+| --- | --- | --- |
+| A FIN came first, and the head was never acknowledged (`EPIPE` and `SIOCOUTQ`) | An idle close that crosses the request | It has acknowledged what it passed on |
+| The same address refuses connections within 1.5 s | The accept queue and idle connections of a server that stops | It goes on accepting |
+
+An idle close that finds the head already in its buffer gives neither sign. So payments to plain backends take a new connection again, which is cheap, and those to TLS backends
+take a used one only within a second of its last use. A server that restarts behind a listener that stays open can leave a payment to a TLS backend in doubt, where it used to be retried.
+
+| Option | Why not |
+| --- | --- |
+| Never retry after the head has left | It needs no assumption at all, and gives up the table's first row. No proof can do both: a relay that passes the head on, says nothing, stops listening and resets looks exactly like gunicorn's accept queue |
+| Hold the body a while after the 100, to see whether the handler answers without it | It misses a handler that acts first and reads later, or only sometimes |
+| Hold back the head's last byte until the server is known to have accepted | Nothing shows that. A second connection behind it deadlocks a server with one worker |
+| A harmless request pipelined ahead, whose `connection: close` disowns the payment | Twice the requests, and gunicorn's plain workers take one request a connection |
+
+**What remains** is that first row's relay, in front of a handler that acts on an incomplete request. A relay that is merely killed closes with a FIN, unless it has set `SO_LINGER` to zero.
+`expect_continue = false` rules it out.
 A server that leaves out the 100 when the body has already come is never learnt, and keeps the old behaviour.
 
 **A wrong guess.** The body first waited 5 s at most. On a machine so loaded that gunicorn's queue was longer than that, bodies went out unasked, and ten restarts left 3,120 of

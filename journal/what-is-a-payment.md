@@ -19,6 +19,11 @@ The route asks with the refusal that it already had: 400 `no_key` proves that no
 within the call. That also works against a 0.1.0 edge, whose routes all ask by default. It costs one round trip, once an hour for each
 shape of path. Segments with a digit count as alike, so `/rides/7/pay` teaches `/rides/8/pay`. A wrong guess only adds a key.
 
+**That was not enough.** Most phones pay less than once an hour, so every unmarked payment met that round trip. If the edge died in it, the payment ended as unknown with no handle,
+where 0.1.0 would have recovered it. We had turned the third option down because the client cannot match routes exactly, but it need not: a wrong guess adds a key, or meets the refusal.
+So an edge now announces a 29-bit hash of each route that bears on keys, and the first attempt has its key. The limit is 12 routes, since quiche fails on SETTINGS of over 256 bytes.
+TCP and edges past the limit keep the refusal. Asking a second edge afterwards whether the route requires a key would be unsound: during a change of settings the first may have run it.
+
 A payment that nobody marked is still safe: it is sent once, and ends as unknown if the answer is lost. What it loses is recovery, which
 is why the upgrade step is to set `require_key` first.
 

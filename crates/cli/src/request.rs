@@ -65,7 +65,7 @@ pub(crate) struct Args {
     /// Add no idempotency key, even if the route requires one
     #[arg(long, conflicts_with = "handle")]
     no_key: bool,
-    /// How long to wait for the response's head, and for a stalled body [default: 30]
+    /// How long to wait for the response's head, and for a stalled body [default: 75]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
     /// Never fall back to TCP

@@ -65,14 +65,18 @@ async fn watch(mut pool: Vec<Monitored>) {
             descriptors::close_idle();
         }
         let now = Instant::now();
+        let has_peer = |pool: &[Monitored], index| {
+            pool.iter().enumerate().any(|(at, it)| at != index && it.backend.health() == Health::Up)
+        };
+        let mut looks = Vec::with_capacity(pool.len());
         for index in 0..pool.len() {
-            let has_peer =
-                pool.iter().enumerate().any(|(at, it)| at != index && it.backend.health() == Health::Up);
-            let watched = &mut pool[index];
-            let sample = watched.look(now, has_peer, look % SWEEP_EVERY_LOOKS == 0);
-            let is_alive = watched.backend.health() <= Health::Ejected;
-            let standing = outliers.judge(now, index, sample, is_alive);
-            watched.apply(now, standing, has_peer, &sample);
+            let has_peer = has_peer(&pool, index);
+            let sample = pool[index].look(now, has_peer, look % SWEEP_EVERY_LOOKS == 0);
+            looks.push((sample, pool[index].backend.health() <= Health::Ejected));
+        }
+        for (index, standing) in outliers.judge(now, &looks).into_iter().enumerate() {
+            let has_peer = has_peer(&pool, index);
+            pool[index].apply(now, standing, has_peer, &looks[index].0);
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }

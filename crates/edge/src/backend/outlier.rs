@@ -2,6 +2,7 @@
 //!
 //! It has no I/O and no clock. Each judgement is a comparison with a peer that is in, so one always stays.
 
+use std::f64::consts::LN_2;
 use std::ops::AddAssign;
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,10 @@ const KEPT_REQUESTS: f64 = 20.0;
 const LEAST_REQUESTS: f64 = 3.0;
 /// Waits are compared by their geometric mean within these bounds, so that long polls do not decide it.
 const WAIT_MS: (f64, f64) = (10.0, 2000.0);
+/// Waits are also counted by octave within those bounds.
+const OCTAVES: usize = 8;
+/// Those counts span about this many looks, however busy a backend is.
+const SPAN_LOOKS: u32 = 100;
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 /// A backend that is ejected again within this time is left out for longer.
@@ -26,7 +31,12 @@ pub(super) struct Sample {
     waits: f64,
     log_sum: f64,
     log_squares: f64,
+    by_wait: Histogram,
 }
+
+/// How many answers came after each length of wait.
+#[derive(Clone, Copy, Default)]
+struct Histogram([f64; OCTAVES]);
 
 /// A backend's place in its pool.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +59,10 @@ pub(super) struct Outliers(Vec<Member>);
 #[derive(Clone, Default)]
 struct Member {
     recent: Sample,
+    /// Over the same time for every member, so that counts can be compared.
+    by_wait: Histogram,
+    /// How many looks it has been in for, up to [`SPAN_LOOKS`].
+    seniority: u32,
     /// Whether it passes its probes. One that does not is no measure for others.
     is_alive: bool,
     ejection: Option<Ejection>,
@@ -72,7 +86,10 @@ impl Sample {
     pub(super) fn add_wait(&mut self, waited: Duration) {
         let ms = waited.as_secs_f64() * 1000.0;
         let log = if ms <= WAIT_MS.0 { 0.0 } else { (ms.min(WAIT_MS.1) / WAIT_MS.0).ln() };
-        *self += Self { errors: 0.0, waits: 1.0, log_sum: log, log_squares: log * log };
+        self.waits += 1.0;
+        self.log_sum += log;
+        self.log_squares += log * log;
+        self.by_wait.0[Histogram::octave(log)] += 1.0;
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -126,6 +143,17 @@ impl AddAssign for Sample {
         self.waits += other.waits;
         self.log_sum += other.log_sum;
         self.log_squares += other.log_squares;
+        self.by_wait.add(&other.by_wait);
+    }
+}
+
+impl Histogram {
+    fn octave(log: f64) -> usize {
+        ((log / LN_2) as usize).min(OCTAVES - 1)
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(count, more)| *count += more);
     }
 }
 
@@ -134,28 +162,33 @@ impl Outliers {
         Self(vec![Member::default(); backends])
     }
 
-    /// Takes in what has happened at backend `index` since the last look, which should be 100 ms ago.
-    pub(super) fn judge(&mut self, now: Instant, index: usize, sample: Sample, is_alive: bool) -> Standing {
-        let reliable = self.good_peer(index, Sample::requests, Sample::error_rate);
-        let quick = self.good_peer(index, |peer| peer.waits, Sample::mean_log);
+    /// Takes in what has happened at each backend since the last look, which should be 100 ms ago, and whether it is alive.
+    pub(super) fn judge(&mut self, now: Instant, looks: &[(Sample, bool)]) -> Vec<Standing> {
+        // All are brought up to date first, or a change that strikes all would eject those that are judged early.
+        for (member, &(sample, is_alive)) in self.0.iter_mut().zip(looks) {
+            member.record(sample, is_alive);
+        }
+        looks.iter().enumerate().map(|(index, (sample, _))| self.judge_one(now, index, sample)).collect()
+    }
+
+    fn judge_one(&mut self, now: Instant, index: usize, sample: &Sample) -> Standing {
+        let has_requests = |peer: &Member| peer.recent.requests() >= LEAST_REQUESTS;
+        let reliable = self.good_peer(index, has_requests, Sample::error_rate).map(|peer| peer.recent);
+        // One that has just come in looks quick, as only its quick answers have arrived.
+        let seniority = self.0.iter().map(|member| member.seniority).max();
+        let has_waits =
+            |peer: &Member| peer.recent.waits >= LEAST_REQUESTS && Some(peer.seniority) == seniority;
+        let quick = self.good_peer(index, has_waits, Sample::mean_log).cloned();
         // Slow backends still carry load, which the rest may not be able to take over.
         let can_spare = self.0.iter().filter(|member| member.is_in()).count() * 2 > self.0.len();
         let member = &mut self.0[index];
-        member.is_alive = is_alive;
         if member.ejection.is_some() {
-            let failed = sample.errors > 0.0 || quick.is_some_and(|peer| sample.is_slower_than(&peer));
+            let failed = sample.errors > 0.0 || quick.is_some_and(|peer| peer.is_seldom_as_slow_as(sample));
             member.on_trial(now, (!sample.is_empty()).then_some(!failed));
-        } else if is_alive {
-            member.recent.decay();
-            member.recent += sample;
-            if reliable.is_some_and(|peer| member.recent.fails_more_than(&peer)) {
-                member.eject(now, Cause::Errors);
-            } else if can_spare && quick.is_some_and(|peer| member.recent.is_surely_slower_than(&peer)) {
-                member.eject(now, Cause::Latency);
-            }
-        } else {
-            // Its probes decide, and it returns with a clean record.
-            member.recent = Sample::default();
+        } else if reliable.is_some_and(|peer| member.recent.fails_more_than(&peer)) {
+            member.eject(now, Cause::Errors);
+        } else if can_spare && quick.is_some_and(|peer| member.lags(&peer)) {
+            member.eject(now, Cause::Latency);
         }
         member.ejection.map_or(Standing::In, |Ejection { cause, next_trial, .. }| {
             if now < next_trial { Standing::Out(cause) } else { Standing::Trial(cause) }
@@ -166,14 +199,13 @@ impl Outliers {
     fn good_peer(
         &self,
         index: usize,
-        count: fn(&Sample) -> f64,
+        is_known: impl Fn(&Member) -> bool,
         measure: fn(&Sample) -> f64,
-    ) -> Option<Sample> {
+    ) -> Option<&Member> {
         let peers = self.0.iter().enumerate().filter(|&(at, member)| at != index && member.is_in());
-        let mut peers: Vec<_> =
-            peers.map(|(_, member)| member.recent).filter(|peer| count(peer) >= LEAST_REQUESTS).collect();
+        let mut peers: Vec<_> = peers.map(|(_, member)| member).filter(|peer| is_known(peer)).collect();
         let rank = peers.len().checked_sub(1)? / 4;
-        Some(*peers.select_nth_unstable_by(rank, |a, b| measure(a).total_cmp(&measure(b))).1)
+        Some(*peers.select_nth_unstable_by(rank, |a, b| measure(&a.recent).total_cmp(&measure(&b.recent))).1)
     }
 }
 
@@ -182,11 +214,38 @@ impl Member {
         self.is_alive && self.ejection.is_none()
     }
 
+    fn record(&mut self, sample: Sample, is_alive: bool) {
+        self.is_alive = is_alive;
+        if self.is_in() {
+            self.recent.decay();
+            self.recent += sample;
+            self.by_wait.0.iter_mut().for_each(|count| *count -= *count / f64::from(SPAN_LOOKS));
+            self.by_wait.add(&sample.by_wait);
+            self.seniority = SPAN_LOOKS.min(self.seniority + 1);
+        } else {
+            // Its probes or its trials decide, and it returns with a clean record.
+            (self.recent, self.by_wait, self.seniority) = Default::default();
+        }
+    }
+
+    /// Means alone would mislead. Requests go to the backend with the fewest waiting, so one that holds a slow request
+    /// more than its peers gets none of the quick ones. But its peers then give as many slow answers as it does.
+    fn lags(&self, peer: &Self) -> bool {
+        let mut slow = Histogram::octave(self.recent.mean_log())..OCTAVES;
+        self.recent.is_surely_slower_than(&peer.recent)
+            && slow.any(|octave| self.by_wait.0[octave] > 2.0 * peer.by_wait.0[octave] + 4.0)
+    }
+
+    /// A trial may happen to be one of the requests that are slow everywhere.
+    fn is_seldom_as_slow_as(&self, trial: &Sample) -> bool {
+        let alike = self.by_wait.0[Histogram::octave(trial.mean_log())];
+        trial.is_slower_than(&self.recent) && alike < 0.05 * self.by_wait.0.iter().sum::<f64>()
+    }
+
     fn eject(&mut self, now: Instant, cause: Cause) {
         let relapse = self.returned.filter(|&(at, _)| now - at < RELAPSE);
         let pause = relapse.map_or(FIRST_PAUSE, |(_, pause)| longer(pause));
         self.ejection = Some(Ejection { cause, pause, next_trial: now + pause, passed: 0 });
-        self.recent = Sample::default();
     }
 
     /// What ends during a pause was sent before the ejection, and counts for nothing.

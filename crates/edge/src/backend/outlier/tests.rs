@@ -1,5 +1,10 @@
 use super::*;
 
+fn roll(seed: &mut u64, sides: u64) -> u64 {
+    *seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+    (*seed >> 33) % sides
+}
+
 /// Plays `looks` of 100 ms. `serve` gives a request's wait in ms, or `None` for an error, from the backend, the
 /// look and a random number under 100. Returns which backends were in after each look.
 fn play(
@@ -11,7 +16,8 @@ fn play(
     let (start, mut outliers, mut seed) = (Instant::now(), Outliers::new(backends), 1_u64);
     let mut standings = vec![Standing::In; backends];
     let look = |look| {
-        for (index, standing) in standings.iter_mut().enumerate() {
+        let mut looks = Vec::new();
+        for (index, standing) in standings.iter().enumerate() {
             let mut sample = Sample::default();
             let requests = match standing {
                 Standing::In => per_look,
@@ -19,14 +25,14 @@ fn play(
                 Standing::Out(_) => 0,
             };
             for _ in 0..requests {
-                seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
-                match serve(index, look, (seed >> 33) % 100) {
+                match serve(index, look, roll(&mut seed, 100)) {
                     Some(ms) => sample.add_wait(Duration::from_millis(ms)),
                     None => sample.add_error(),
                 }
             }
-            *standing = outliers.judge(start + Duration::from_millis(100) * look, index, sample, true);
+            looks.push((sample, true));
         }
+        standings = outliers.judge(start + Duration::from_millis(100) * look, &looks);
         standings.iter().map(|&standing| standing == Standing::In).collect()
     };
     (0..looks).map(look).collect()
@@ -74,6 +80,100 @@ fn equal_backends_stay_in_whatever_the_traffic() {
             let ins = play(backends, per_look, 3000, |_, _, dice| serve(dice)).concat();
             let out = ins.iter().filter(|&&is_in| !is_in).count();
             assert!(out * 100 < ins.len(), "mix {mix}, {backends} backends, {per_look} a look: {out}");
+        }
+    }
+}
+
+/// Apps ask for one kind of thing at a time, so a pool's waits and errors come in bursts.
+#[test]
+fn equal_backends_stay_in_when_all_change_at_once() {
+    let phases: [fn(u32, u64) -> Option<u64>; 4] = [
+        |look, _| Some(if look % 50 < 40 { 2 } else { 800 }),
+        |look, dice| Some(if look % 7 == 0 { 300 + dice } else { 3 }),
+        |look, dice| Some(if dice < u64::from(look % 100) { 400 } else { 5 }),
+        |look, _| (look % 100 < 80).then_some(5),
+    ];
+    for (phase, serve) in phases.into_iter().enumerate() {
+        for (backends, per_look) in [(2, 1), (3, 10), (3, 300), (10, 50)] {
+            let ins = play(backends, per_look, 3000, |_, look, dice| serve(look, dice)).concat();
+            let out = ins.iter().filter(|&&is_in| !is_in).count();
+            assert!(out * 100 < ins.len(), "phase {phase}, {backends} backends, {per_look} a look: {out}");
+        }
+    }
+}
+
+/// Plays 5 minutes in which each request goes to the backend that has the fewest waiting, as in a pool. `serve` gives
+/// a request's wait in ms from the backend, the second and a random number under 100. Returns each backend's share
+/// of the time out.
+fn share_out(backends: usize, per_second: u64, serve: impl Fn(usize, u64, u64) -> u64) -> Vec<f64> {
+    const MS: u64 = 300_000;
+    let (start, mut outliers, mut seed) = (Instant::now(), Outliers::new(backends), 1);
+    let (mut standings, mut samples) = (vec![Standing::In; backends], vec![Sample::default(); backends]);
+    let (mut waiting, mut out) = (vec![Vec::<(u64, u64)>::new(); backends], vec![0.0; backends]);
+    let mut turn = 0;
+    for now in 0..MS {
+        for _ in 0..per_second / 1000 + u64::from(roll(&mut seed, 1000) < per_second % 1000) {
+            turn += 1;
+            let trial = (0..backends).find(|&at| {
+                matches!(standings[at], Standing::Trial(_)) && waiting[at].iter().all(|it| now - it.0 > 2000)
+            });
+            let best = (turn..turn + backends).map(|at| at % backends);
+            let at =
+                trial.or(best.min_by_key(|&at| (standings[at] != Standing::In, waiting[at].len()))).unwrap();
+            if let Standing::Trial(cause) = standings[at] {
+                standings[at] = Standing::Out(cause);
+            }
+            waiting[at].push((now, serve(at, now / 1000, roll(&mut seed, 100))));
+        }
+        for (waiting, sample) in waiting.iter_mut().zip(&mut samples) {
+            let answered = waiting.extract_if(.., |&mut (sent, wait)| sent + wait <= now);
+            answered.for_each(|(_, wait)| sample.add_wait(Duration::from_millis(wait)));
+        }
+        if now % 100 == 0 {
+            let looks: Vec<_> = samples.iter_mut().map(|sample| (std::mem::take(sample), true)).collect();
+            standings = outliers.judge(start + Duration::from_millis(now), &looks);
+            for (out, standing) in out.iter_mut().zip(&standings) {
+                *out += f64::from(*standing != Standing::In) * 100.0 / MS as f64;
+            }
+        }
+    }
+    out
+}
+
+const MIXES: [fn(u64, u64) -> u64; 5] = [
+    |_, dice| if dice < 50 { 1 } else { 500 },
+    |_, dice| if dice < 90 { 2 } else { 1000 + dice * 7 },
+    |_, dice| if dice < 80 { 20 + dice / 8 } else { 300 },
+    |_, dice| if dice < 97 { 3 } else { 25_000 },
+    |second, dice| if second % 10 == 0 && dice < 60 { 1500 } else { 4 },
+];
+
+/// A backend that holds one slow request more than its peers gets none of the quick ones.
+#[test]
+fn equal_backends_stay_in_though_quick_requests_go_to_the_idlest() {
+    for (mix, serve) in MIXES.into_iter().enumerate() {
+        for (backends, per_second) in [(2, 10), (3, 50), (3, 500), (8, 200), (8, 2000)] {
+            let out = share_out(backends, per_second, |_, second, dice| serve(second, dice));
+            assert!(out.iter().all(|&out| out < 0.002), "mix {mix}, {per_second} a second: {out:?}");
+        }
+    }
+}
+
+#[test]
+fn under_mixed_traffic_a_slow_backend_is_mostly_out_and_then_returns() {
+    for (mix, serve) in MIXES.into_iter().enumerate() {
+        for (backends, per_second) in [(3, 50), (3, 500), (8, 2000)] {
+            let out = |slow_until| {
+                share_out(backends, per_second, |at, second, dice| {
+                    let wait = serve(second, dice);
+                    if at == 0 && second < slow_until { wait * 4 + 600 } else { wait }
+                })[0]
+            };
+            let (always, for_a_tenth) = (out(300), out(30));
+            assert!(
+                always > 0.95 && for_a_tenth < 0.3,
+                "mix {mix}, {per_second} a second: {always}, {for_a_tenth}"
+            );
         }
     }
 }
