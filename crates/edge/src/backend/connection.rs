@@ -1,6 +1,7 @@
 //! One connection to a backend, in either protocol.
 
 use std::io;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use super::expect::Expect;
-use super::http1::Http1;
+use super::http1::{Http1, Peer, Refusals};
 use super::http2::{Http2, Stream, WINDOW_BYTES};
 use super::transport::{Io, SendError};
 use crate::config::{BackendUrl, PoolConfig};
@@ -26,6 +27,7 @@ pub(super) struct Dialer {
     pub(super) url: BackendUrl,
     tls: Option<(TlsConnector, String)>,
     pub(super) timeout: Duration,
+    refusals: Arc<Refusals>,
 }
 
 /// The right to send one request, and then the source of its response's body.
@@ -40,14 +42,15 @@ impl Dialer {
             let name = pool.settings.server_name.as_ref().map_or(url.host(), |name| name.as_str());
             (tls.config(&[if url.http2 { b"h2" } else { b"http/1.1" }]).into(), name.to_owned())
         });
-        Self { url: url.clone(), tls, timeout: *pool.settings.connect_timeout }
+        Self { url: url.clone(), tls, timeout: *pool.settings.connect_timeout, refusals: Arc::default() }
     }
 
     pub(super) async fn dial(&self) -> io::Result<Connection> {
         let open = async {
             let tcp = TcpStream::connect((self.url.host(), self.url.port())).await?;
-            let (peer, io) = (tcp.peer_addr()?, self.set_up(tcp).await?);
+            let (address, io) = (tcp.peer_addr()?, self.set_up(tcp).await?);
             if !self.url.http2 {
+                let peer = Peer { address, refusals: self.refusals.clone() };
                 return Ok(Connection::Http1(Box::new(Http1::new(io, peer))));
             }
             let scheme = if self.url.tls { Scheme::HTTPS } else { Scheme::HTTP };

@@ -9,10 +9,9 @@ mod unread;
 
 use std::future::poll_fn;
 use std::mem::MaybeUninit;
-use std::net::SocketAddr;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http::{Method, Response, StatusCode};
@@ -26,6 +25,7 @@ use tokio::time::{Sleep, sleep};
 use self::request::{WriteError, Writer};
 pub(super) use self::response::MAX_HEAD_BYTES;
 use self::response::Reader;
+pub(super) use self::unread::{Peer, Refusals};
 use super::expect::Expect;
 use super::transport::{Io, SendError};
 use crate::buffer::SMALL_BODY_BYTES;
@@ -41,7 +41,7 @@ const BLIND_READ_BYTES: usize = 8 * 1024;
 
 pub(super) struct Http1 {
     io: Io,
-    peer: SocketAddr,
+    peer: Peer,
     reader: Reader,
     /// The rest of a request that did not go out at once. Its response may begin before it ends.
     writer: Option<Box<Writer>>,
@@ -61,15 +61,15 @@ enum Invitation {
     Unasked,
     /// The body did not wait.
     Asked,
-    /// The body waits, until the timer at most, and nothing has been received.
-    Awaited(Pin<Box<Sleep>>),
+    /// The body has waited since then, until the timer at most, and nothing has been received.
+    Awaited(Instant, Pin<Box<Sleep>>),
     /// It waited, and no answer came.
     Overdue,
     Given,
 }
 
 impl Http1 {
-    pub(super) fn new(io: Io, peer: SocketAddr) -> Self {
+    pub(super) fn new(io: Io, peer: Peer) -> Self {
         Self {
             io,
             peer,
@@ -101,9 +101,9 @@ impl Http1 {
             self.poll_head(cx, head).map_err(SendError::Failed)
         })
         .await;
-        let has_failed_unasked =
-            matches!((&outcome, &self.invitation), (Err(SendError::Failed(_)), Invitation::Awaited(_)));
-        if has_failed_unasked && Box::pin(unread::was_head_unread(self.tcp(), self.peer)).await {
+        if let (Err(SendError::Failed(_)), &Invitation::Awaited(sent, _)) = (&outcome, &self.invitation)
+            && Box::pin(self.peer.left_head_unread(self.tcp(), sent)).await
+        {
             return Err(SendError::NotProcessed(self.writer.take().and_then(|it| it.into_body())));
         }
         outcome
@@ -195,7 +195,7 @@ impl Http1 {
         self.invitation = match expect {
             Expect::No => Invitation::Unasked,
             Expect::Ask => Invitation::Asked,
-            Expect::Hold(limit) => Invitation::Awaited(Box::pin(sleep(limit))),
+            Expect::Hold(limit) => Invitation::Awaited(Instant::now(), Box::pin(sleep(limit))),
         };
         self.is_large = body.as_bytes().is_none_or(|bytes| bytes.len() > SMALL_BODY_BYTES);
         let mut writer = Writer::new(head, body, expect);
@@ -209,7 +209,7 @@ impl Http1 {
         loop {
             self.write_on(cx)?;
             if self.poll_read(cx, request.allowance.as_ref())?.is_pending() {
-                let Invitation::Awaited(timer) = &mut self.invitation else { return Poll::Pending };
+                let Invitation::Awaited(_, timer) = &mut self.invitation else { return Poll::Pending };
                 ready!(timer.as_mut().poll(cx));
                 self.stop_waiting(Invitation::Overdue);
                 self.set_gentle(false);
@@ -243,7 +243,7 @@ impl Http1 {
     }
 
     fn stop_waiting(&mut self, outcome: Invitation) {
-        if let Invitation::Awaited(_) = self.invitation {
+        if let Invitation::Awaited(..) = self.invitation {
             self.invitation = outcome;
             self.writer.iter_mut().for_each(|writer| writer.release_body());
         }
