@@ -175,7 +175,7 @@ impl Builder {
             stopping: CancellationToken::new(),
             serving: TaskTracker::new(),
         });
-        let budget = self.memory_budget.unwrap_or_else(memory::default_budget) / self.workers;
+        let budget = self.memory_budget.unwrap_or_else(super::machine::default_budget) / self.workers;
         let (siblings, strays): (Vec<_>, Vec<_>) =
             (0..self.workers.get()).map(|_| mpsc::channel(STRAY_PACKETS)).unzip();
         let siblings: Arc<[_]> = siblings.into();

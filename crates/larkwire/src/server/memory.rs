@@ -227,21 +227,6 @@ pub(super) fn choose_victims<T>(mut holders: Vec<Holder<T>>, bytes: usize, live_
     holders.into_iter().take_while(is_needed).map(|holder| holder.connection).collect()
 }
 
-/// Three quarters of the memory of the machine or the container, or 4 GiB where that cannot be read.
-pub(super) fn default_budget() -> usize {
-    let read = |path: &str| std::fs::read_to_string(path).ok();
-    let machine = read("/proc/meminfo").and_then(|text| {
-        let kib = text.strip_prefix("MemTotal:")?.split_whitespace().next()?;
-        kib.parse::<usize>().ok()?.checked_mul(KIB)
-    });
-    let group =
-        read("/proc/self/cgroup").and_then(|text| Some(text.lines().last()?.strip_prefix("0::")?.to_owned()));
-    let limits = std::path::Path::new(group.as_deref().unwrap_or("/")).ancestors().filter_map(|group| {
-        read(&format!("/sys/fs/cgroup{}/memory.max", group.display()))?.trim().parse::<usize>().ok()
-    });
-    limits.chain(machine).min().map_or(u32::MAX as usize, |bytes| bytes / 4 * 3)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

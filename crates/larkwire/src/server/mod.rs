@@ -33,6 +33,7 @@ mod heads;
 mod http2_body;
 mod interim;
 mod load;
+mod machine;
 mod memory;
 mod request_queue;
 mod sockets;
