@@ -35,7 +35,7 @@ pub struct Config {
 }
 
 impl Config {
-    /// Defaults for a phone.
+    /// Defaults for a client.
     pub fn client() -> Self {
         Self {
             quic: quic::Config::client(),
@@ -68,7 +68,7 @@ impl Config {
                 compact: true,
             },
             flood_table_bytes: 0,
-            // Often enough for a NAT mapping. Each ping wakes the phone's radio.
+            // Often enough for a NAT mapping. Each ping wakes the client's radio.
             ping_interval: Duration::from_secs(25),
             // Whether to sit out a tunnel is the client's decision, so the edge is the more patient end.
             silence_limit: Duration::from_secs(60),

@@ -5,6 +5,7 @@
 //!
 //! [`quic`] is the transport: it schedules, paces and repairs. A [`Connection`] speaks HTTP/3 (RFC 9114) over it.
 
+mod burst;
 mod config;
 mod connection;
 mod error;

@@ -1,10 +1,6 @@
-//! How urgent a message is: said in RFC 9218's terms, or guessed when the app says nothing.
+//! The priority of a message, and the field that says it (RFC 9218).
 
 use std::borrow::Cow;
-use std::hash::{Hash, Hasher};
-use std::time::{Duration, Instant};
-
-use rustc_hash::FxHasher;
 
 /// The priority of a response (RFC 9218 section 4).
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -67,54 +63,6 @@ impl Priority {
     }
 }
 
-/// What sibling requests, such as map tiles, have in common: their method, and their path but for the segments
-/// that look like an ID or a file's name.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) struct Family(u32);
-
-impl Family {
-    const CROWD: usize = 8;
-
-    pub(crate) fn of(method: &[u8], path: &[u8]) -> Self {
-        let mut hasher = FxHasher::default();
-        method.hash(&mut hasher);
-        for segment in path.split(|&byte| byte == b'?').next().unwrap_or_default().split(|&byte| byte == b'/')
-        {
-            let varies = segment.iter().any(|&byte| byte.is_ascii_digit() || byte == b'.');
-            (!varies).then_some(segment).hash(&mut hasher);
-        }
-        Self(hasher.finish() as u32)
-    }
-
-    /// Whether many of the `open` requests are its own. That shows a burst that a slow uplink or app has spread out.
-    /// A few among a flood of others are no crowd.
-    pub(crate) fn is_crowd(self, open: impl Iterator<Item = Self>) -> bool {
-        let (own, all) = open.fold((0, 0), |(own, all), family| (own + usize::from(family == self), all + 1));
-        own >= Self::CROWD.max(all / Self::CROWD)
-    }
-}
-
-/// Spots a burst of siblings among requests that carry no priority.
-#[derive(Debug, Default, Clone, Copy)]
-pub(crate) struct Burst {
-    last: Option<(Family, Instant)>,
-    length: u32,
-}
-
-impl Burst {
-    const GAP: Duration = Duration::from_millis(10);
-    /// A screen's few API calls start together too, and those are interactive.
-    const MIN_LENGTH: u32 = 4;
-
-    /// Records a request, and says whether it is part of a burst.
-    pub(crate) fn includes(&mut self, now: Instant, family: Family) -> bool {
-        let sibling = self.last.is_some_and(|(last, at)| last == family && now <= at + Self::GAP);
-        self.length = if sibling { self.length.saturating_add(1) } else { 1 };
-        self.last = Some((family, now));
-        self.length >= Self::MIN_LENGTH
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -137,38 +85,5 @@ mod tests {
         for field in ["u=8", "u=-1", "u=\"1\"", "u=1,,", "i=1", ""] {
             assert_eq!(parse(field), (None, false), "{field}");
         }
-    }
-
-    #[test]
-    fn a_burst_needs_several_siblings_close_together() {
-        let (mut burst, now) = (Burst::default(), Instant::now());
-        let mut includes = |at, n| burst.includes(at, Family::of(b"GET", format!("/tiles/{n}").as_bytes()));
-        let seen: Vec<_> = (0..5).map(|n| includes(now, n)).collect();
-        assert_eq!(seen, [false, false, false, true, true]);
-        assert!(!includes(now + Duration::from_secs(1), 9));
-    }
-
-    #[test]
-    fn requests_that_come_singly_are_a_burst_once_many_are_open() {
-        let (tile, ride) = (Family::of(b"GET", b"/tiles/1"), Family::of(b"GET", b"/rides/1"));
-        let includes = |family: Family, open| family.is_crowd(vec![tile; open].into_iter());
-        assert_eq!([includes(tile, 7), includes(tile, 8), includes(ride, 8)], [false, true, false]);
-    }
-
-    #[test]
-    fn tiles_are_one_family_and_the_rides_beside_them_another() {
-        for (path, sibling, other) in [
-            ("/api/v1/tiles/16/3/4.mvt", "/api/v1/tiles/15/9/9.mvt", "/api/v1/rides/a7/b/c"),
-            ("/app/tiles/16/3/4.mvt", "/app/tiles/15/9/9.mvt", "/app/rides/a7?from=/1/2"),
-            ("/app/packs/1/data", "/app/packs/2/data", "/app/rides/7/position"),
-            ("/static/app.js", "/static/app.css", "/static/config"),
-            ("/img/a7f/thumb", "/img/c01/thumb", "/rides/a7/eta"),
-            ("/tile?x=1", "/tile?x=2/3", "/ride"),
-        ] {
-            let [path, sibling, other] =
-                [path, sibling, other].map(|path| Family::of(b"GET", path.as_bytes()));
-            assert!(path == sibling && path != other);
-        }
-        assert_ne!(Family::of(b"GET", b"/rides/7"), Family::of(b"PUT", b"/rides/7"));
     }
 }

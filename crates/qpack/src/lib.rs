@@ -10,7 +10,7 @@
 //! let (mut encoder, mut decoder) = (Encoder::new(4096), Decoder::new(limits));
 //! encoder.set_peer_limits(limits);
 //!
-//! let list = [Field::new(":path", "/tiles/1"), Field::new("x-device", "Pixel 9")];
+//! let list = [Field::new(":path", "/items/1"), Field::new("x-device", "Pixel 9")];
 //! let (mut block, mut inserts, mut acks) = (Vec::new(), Vec::new(), Vec::new());
 //! encoder.encode(StreamId(0), &list, Hints::default(), &mut block, &mut inserts);
 //!

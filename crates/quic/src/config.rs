@@ -39,7 +39,7 @@ pub struct Config {
 }
 
 impl Config {
-    /// The defaults for a phone, which has few connections and can afford wide windows.
+    /// The defaults for a client, which has few connections and can afford wide windows.
     pub fn client() -> Self {
         Self {
             bidi_streams: 0,

@@ -2,9 +2,9 @@
 
 use rustls::quic::{HeaderProtectionKey, Keys, PacketKey, PacketKeySet, Secrets, Suite, Version};
 
-use crate::cache::prefetch;
 use crate::error::{TransportError, TransportErrorCode as Code, ensure};
 use crate::packet::{self, KEY_PHASE, LONG_FORM, TAG_BYTES};
+use crate::prefetch::prefetch;
 use crate::stream_id::Side;
 use crate::time::{Span, Time};
 

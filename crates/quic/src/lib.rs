@@ -8,7 +8,6 @@
 #![forbid(unsafe_code)]
 
 mod ack;
-mod cache;
 mod cid;
 mod coding;
 mod config;
@@ -24,6 +23,7 @@ mod mtu;
 mod packet;
 mod packet_builder;
 mod path;
+mod prefetch;
 #[cfg_attr(not(feature = "qlog"), path = "qlog_off.rs")]
 mod qlog;
 mod random;
@@ -40,7 +40,6 @@ mod third_party;
 mod time;
 mod transport_parameters;
 
-pub use cache::prefetch;
 pub use cid::{ConnectionIdGenerator, LocalId};
 pub use coding::{Reader, VarInt, put_varint};
 pub use config::Config;
@@ -53,6 +52,7 @@ pub use endpoint::{
 pub use error::{ApplicationClose, ConnectionClose, ConnectionError, TransportError, TransportErrorCode};
 pub use frame::StreamRange;
 pub use path::{FourTuple, Transmit};
+pub use prefetch::prefetch;
 pub use scheduler::Class;
 pub use stream::{ReadError, STREAM_STATE_BYTES, StreamEvent, WriteError};
 pub use stream_id::{Dir, Side, StreamId};

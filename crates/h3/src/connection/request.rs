@@ -8,11 +8,12 @@ use bytes::Bytes;
 use super::ids::qpack_id;
 use super::outbox::Outbox;
 use super::{Connection, Event};
+use crate::burst::Family;
 use crate::config::Timeouts;
 use crate::error::{Cause, Code, Failure};
 use crate::frame::FrameReader;
 use crate::message::BodyLength;
-use crate::priority::{Family, Priority};
+use crate::priority::Priority;
 use crate::qpack;
 use crate::quic::{Class, StreamId};
 
@@ -100,8 +101,8 @@ impl Inbound {
     }
 }
 
-pub(super) fn class(priority: Priority, size: Option<u64>, in_crowd: bool) -> Class {
-    Class::Message { urgency: priority.urgency, incremental: priority.incremental, size, in_crowd }
+pub(super) fn class(priority: Priority, size: Option<u64>, in_burst: bool) -> Class {
+    Class::Message { urgency: priority.urgency, incremental: priority.incremental, size, in_burst }
 }
 
 impl Connection {

@@ -3,8 +3,9 @@
 use std::time::Instant;
 
 use super::{Connection, Event};
+use crate::burst::{Burst, Family};
 use crate::message::Head;
-use crate::priority::{Burst, Family, Priority};
+use crate::priority::Priority;
 
 /// Interactive requests that an outage has bunched look like a burst, so this many siblings may use the kept streams.
 const BUNCH: usize = 16;
@@ -26,11 +27,11 @@ impl Connection {
             return Urgency { interactive, family: None, burst };
         }
         let family = Family::of(head.method, head.path);
-        let is_crowd = || family.is_crowd(self.requests.values().filter_map(|request| request.family));
+        let has_many = || family.has_many_among(self.requests.values().filter_map(|request| request.family));
         let is_bulk = match head.method {
             // Payments made together are no bulk burst. But a client's many uploads must leave it streams.
-            b"POST" => !self.is_server() && is_crowd(),
-            _ => burst.includes(now, family) || is_crowd(),
+            b"POST" => !self.is_server() && has_many(),
+            _ => burst.includes(now, family) || has_many(),
         };
         Urgency { interactive: !is_bulk, family: Some(family), burst }
     }

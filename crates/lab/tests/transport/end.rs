@@ -203,7 +203,7 @@ impl End {
         if let Some(quic) = self.quic() {
             quic.classify(
                 id,
-                Class::Message { urgency, incremental: false, size: Some(size), in_crowd: false },
+                Class::Message { urgency, incremental: false, size: Some(size), in_burst: false },
             );
         }
     }

@@ -139,6 +139,11 @@ impl Quic {
     pub(super) fn start_handshake(&mut self, config: &Config, setup: Setup) {
         self.local_ids.issue(setup.local_id, setup.reset_token);
         self.peer_ids.current = setup.original_destination;
+        let (gaps, probe_gaps): (&[u16], &[u16]) = match (config.repair, config.urgent_handshake) {
+            (false, _) => (&[], &[]),
+            (true, false) => (HELLO_GAPS, PROBE_GAPS),
+            (true, true) => (URGENT_HELLO_GAPS[0], &[]),
+        };
         self.handshake = Some(Box::new(Handshake {
             levels: [Level::new(SpaceId::Initial, setup.initial_keys()), None],
             setup,
@@ -149,13 +154,9 @@ impl Quic {
             is_validated_by_peer: self.side.is_server(),
             early: Vec::new(),
             sent_at: self.now,
-            gaps: match (config.repair, config.urgent_handshake) {
-                (false, _) => &[],
-                (true, false) => HELLO_GAPS,
-                (true, true) => URGENT_HELLO_GAPS[0],
-            },
+            gaps,
             is_repairing: false,
-            probe_gaps: if config.repair && !config.urgent_handshake { PROBE_GAPS } else { &[] },
+            probe_gaps,
             window: config.initial_window.into(),
         }));
         self.write_tls().expect("no keys come before the peer is heard");

@@ -305,7 +305,7 @@ impl Quic {
         let (now, mtu, alone) = (self.now, self.mtu.current(), packet.is_alone);
         let is_rationed = alone && self.has_third_party_client() && self.is_confirmed();
         let mut max_copies = if is_rationed { self.prompter.copies_allowed() } else { u8::MAX };
-        // Nobody has just asked for what a server pushes, and each copy would keep the phone's radio awake.
+        // Nobody has just asked for what a server pushes, and each copy would keep the client's radio awake.
         if self.side.is_server() && !self.repair.has_lost() && self.timers.is_peer_at_rest(now) {
             max_copies = 0;
         }

@@ -12,9 +12,9 @@ use crate::cid::{ConnectionId, LocalId, ResetToken};
 
 /// How long a retired ID is spared a stateless reset: longer than a cellular uplink's queue.
 ///
-/// When a phone changes address, it retires its ID on the new path while packets that bear it are still queued on
+/// When a client changes address, it retires its ID on the new path while packets that bear it are still queued on
 /// the old one. A reset for those can end the live connection, since some clients go on honouring a retired token.
-const STRAGGLE: Duration = Duration::from_secs(2);
+const RETIRED_GRACE: Duration = Duration::from_secs(2);
 /// How many of a connection's retired IDs are remembered for that.
 const RETIRED_IDS: usize = 4;
 
@@ -89,7 +89,7 @@ impl Routes {
     pub(super) fn retire_id(&mut self, now: Instant, handle: ConnectionHandle, id: &[u8]) {
         let entry = &mut self.entries[handle.0];
         for id in entry.ids.extract_if(.., |live| live == id) {
-            self.by_id.insert(u64::from_le_bytes(id), Route::Retired(now + STRAGGLE));
+            self.by_id.insert(u64::from_le_bytes(id), Route::Retired(now + RETIRED_GRACE));
             entry.retired.push(id);
         }
         for id in entry.retired.drain(..entry.retired.len().saturating_sub(RETIRED_IDS)) {

@@ -2,11 +2,11 @@
 
 use std::collections::{VecDeque, vec_deque};
 
-use crate::cache::prefetch_ends;
 use crate::congestion::Sent;
 use crate::error::{TransportError, TransportErrorCode as Code, ensure};
 use crate::frame::{Ack, Content, Role, SentFrame};
 use crate::packet_builder::Draft;
+use crate::prefetch::prefetch_ends;
 use crate::time::{Span, Time};
 
 /// RFC 9002 section 6.1.1.

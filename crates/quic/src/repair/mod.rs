@@ -5,6 +5,7 @@
 mod budget;
 mod copies;
 mod fades;
+mod losses;
 mod parity;
 mod plan;
 
@@ -12,9 +13,10 @@ use std::collections::vec_deque;
 
 use self::budget::CopyBudget;
 use self::copies::{Copies, Plan};
+use self::losses::{Losses, Radio};
 pub(crate) use self::parity::Decoder;
 use self::parity::{MAX_BLOCK_PACKETS, protect};
-use self::plan::{Losses, Radio, Traffic, Volley};
+use self::plan::{Traffic, Volley};
 use crate::ack::Arrival;
 use crate::congestion::Controller;
 use crate::frame::{Content, Role, SentFrame};

@@ -20,7 +20,7 @@ pub enum Class {
         /// The length of the body, where known.
         size: Option<u64>,
         /// It is one of many alike with no urgency, so however small it is, it gets fewer copies than a lone one.
-        in_crowd: bool,
+        in_burst: bool,
     },
 }
 
@@ -68,7 +68,7 @@ pub(crate) enum Care {
 
 impl Class {
     pub(crate) const DEFAULT: Self =
-        Self::Message { urgency: None, incremental: false, size: None, in_crowd: false };
+        Self::Message { urgency: None, incremental: false, size: None, in_burst: false };
 
     /// `written` counts every byte of the stream, `head` those of its head, and `held` those not yet acknowledged.
     /// A stream of unknown length is judged by the last, so each event of an event stream is a small message.
@@ -88,8 +88,8 @@ impl Class {
         let (small, is_bodiless) =
             (size <= SMALL_BYTES, size == 0 && matches!(self, Self::Message { size: Some(0), .. }));
         if urgency < DEFAULT_URGENCY && size <= EXPRESS_BYTES || urgency == DEFAULT_URGENCY && small {
-            let in_crowd = matches!(self, Self::Message { urgency: None, in_crowd: true, .. });
-            return rank(1 + urgency, Lane::Express, if in_crowd { Care::Modest } else { Care::Urgent });
+            let in_burst = matches!(self, Self::Message { urgency: None, in_burst: true, .. });
+            return rank(1 + urgency, Lane::Express, if in_burst { Care::Modest } else { Care::Urgent });
         }
         if is_bodiless {
             // A request's priority is its response's. The head alone costs bulk data next to nothing.

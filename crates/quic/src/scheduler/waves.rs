@@ -1,4 +1,4 @@
-//! Groups streams that were opened together, such as the tiles of one map view.
+//! Groups streams that were opened together, such as the images of one page.
 
 use crate::time::{Span, Time};
 

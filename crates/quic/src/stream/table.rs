@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use super::receive::RecvStream;
 use super::send::SendStream;
-use crate::cache::prefetch;
+use crate::prefetch::prefetch;
 use crate::stream_id::StreamId;
 
 /// Each half is dropped once it is over, and the stream with the last.

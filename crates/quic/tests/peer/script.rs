@@ -557,7 +557,7 @@ impl Run {
             208..228 => {
                 let urgency = Some(input.below(9) as u8).filter(|urgency| *urgency < 8);
                 let size = input.one_in(2).then(|| input.number(20));
-                let message = Class::Message { urgency, incremental: input.one_in(2), size, in_crowd: false };
+                let message = Class::Message { urgency, incremental: input.one_in(2), size, in_burst: false };
                 let feedback = Class::Feedback { pressing: input.one_in(2) };
                 let class = input.pick(&[message, message, Class::Control, feedback]);
                 // An application does not turn a message into a control stream, or back.
