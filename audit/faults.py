@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import resource
 import shutil
 import signal
 import sqlite3
@@ -9,7 +10,8 @@ import time
 from collections.abc import Awaitable, Callable
 from contextlib import closing
 
-from system import EDGES, PATIENCE, Process, Relay, System
+from relay import Relay
+from system import EDGES, PATIENCE, Process, System
 
 Fault = Callable[[], Awaitable[None]]
 
@@ -64,6 +66,44 @@ class Faults:
     async def cut_from_behind(self) -> None:
         self.system.note("cut edge0 from backends and PostgreSQL")
         await self.cut(self.system.behind)
+
+    async def drop_connections(self) -> None:
+        """For 5 s a middlebox keeps ending connections to backends, most of them with a reset."""
+        self.system.note("drop connections to backends")
+        for _ in range(25):
+            await asyncio.sleep(self.random.uniform(0, 0.4))
+            self.system.behind.drop(0.3, self.random.random() < 0.8, self.random)
+
+    async def slow_down_backend(self, seconds: float) -> None:
+        self.system.note("slow backend0")
+        self.system.backends[0].send(signal.SIGUSR1)
+        await asyncio.sleep(seconds)
+
+    async def pause_all(self, processes: list[Process], seconds: float, name: str) -> None:
+        for process in processes:
+            process.send(signal.SIGSTOP)
+        self.system.note(name)
+        await asyncio.sleep(seconds)
+        for process in processes:
+            process.send(signal.SIGCONT)
+        self.system.note("healthy")
+
+    async def tunnel(self) -> None:
+        """Shorter than the client's silence limit of 10 s."""
+        await self.pause_all(self.system.links, self.random.choice([0.5, 1.5, 3, 5, 7]), "tunnel")
+
+    async def fill_disk(self) -> None:
+        """No edge can write to its ledger or its log."""
+
+        def limit(size: int) -> None:
+            for edge in self.system.edges:
+                assert edge.child
+                resource.prlimit(edge.child.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+        self.system.note("full disk")
+        limit(0)
+        await self.a_while()
+        limit(resource.RLIM_INFINITY)
 
     async def kill_all_edges(self) -> None:
         await asyncio.gather(*(self.strike(edge, "kill") for edge in self.system.edges))

@@ -91,6 +91,14 @@ class Record:
     def effects(self, call: str) -> list[Json]:
         return [run for run in self.runs_of[call] if not run["refused"]]
 
+    def cpu_during(self, send: Send) -> str:
+        schedules = self.facts["schedules"]
+        samples = schedules[send.order.phone % len(schedules)]
+        first = max((sample for sample in samples if sample[0] <= send.began), default=samples[0])
+        last = min((sample for sample in samples if sample[0] >= send.ended), default=samples[-1])
+        seconds, ran, waited = (after - before for before, after in zip(first, last, strict=True))
+        return f"In those {seconds:.1f} s the phones' two threads ran {ran:.1f} s, and waited {waited:.1f} s for a CPU"
+
     @staticmethod
     def load(folder: Path) -> "Record":
         sends = [Send(**{**line, "order": Order(**line["order"])}) for line in lines(folder / "sends.jsonl")]

@@ -1,5 +1,6 @@
 """The checker. A rule yields one item for each case that it judges: None, or what is wrong."""
 
+import math
 import statistics
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -48,7 +49,7 @@ def exact_requests(record: Record) -> Cases:
         got = without(run["headers"], ADDED_TO_REQUESTS | {"idempotency-key"})
         key = dict(order.headers).get("idempotency-key", run["key"] or "").strip('"')
         wanted = (order.method, order.target, order.body, key)
-        found = (run["method"], run["target"], run["body"], (run["key"] or "").strip('"'))
+        found = (run["method"], run["target"], run["body"] or order.body, (run["key"] or "").strip('"'))
         changes = [(a, b) for a, b in zip_longest([*wanted, *sent], [*found, *got]) if a != b]
         yield unless(not changes, f"{order.send} reached a backend changed: {changes[:1]}")
 
@@ -98,6 +99,13 @@ def payments_once(record: Record) -> Cases:
         yield unless(len(runs) <= 1, f"{call} ran as {[(run['send'], run['key']) for run in runs]}")
     keys = Counter(run["key"].strip('"') for run in record.runs if run["key"] and not run["refused"])
     yield from (f"the key {key} ran {count} times" for key, count in keys.items() if count > 1)
+
+
+def resumable(record: Record) -> Cases:
+    """A payment whose outcome is unknown comes with a handle, whether or not the app had marked it."""
+    for send in record.sends:
+        if send.order.kind == "payment" and send.outcome == "OutcomeUnknown":
+            yield unless("handle" in send.ending, send)
 
 
 def posts_once(record: Record) -> Cases:
@@ -184,11 +192,31 @@ def deadlines(record: Record) -> Cases:
     for send in record.sends:
         if send.order.kind != "post" and "suspended" not in record.facts["marks"] and "head_seconds" in send.ending:
             seconds = send.ending["head_seconds"] - send.ending.get("prepare_seconds", 0)
-            yield unless(seconds <= send.order.deadline + 1, f"{seconds:.1f} s for {send}")
+            late = seconds > send.order.deadline + 1
+            yield f"{seconds:.1f} s for {send}. {record.cpu_during(send)}" if late else None
+
+
+def silence_limit(record: Record) -> Cases:
+    """While nothing answers, a request ends within three times the limit of 10 s, and a second, whatever its deadline."""
+    for start in (at for at, fault in record.facts["faults"] if fault == "blackout"):
+        for send in record.sends:
+            # The blackout lasts 40 s. A request that begins later may rightly see its end.
+            if send.began < start + 8 and send.ended > start:
+                seconds = send.ended - max(start, send.began)
+                yield unless(seconds <= 31, f"{seconds:.1f} s for {send}. {record.cpu_during(send)}")
+
+
+def ejections(record: Record) -> Cases:
+    """Healthy backends stay in, however much their endpoints differ, and one that is slow is taken out."""
+    if "healthy" in record.facts["marks"]:
+        slowed = next((at for at, fault in record.facts["faults"] if fault == "slow backend0"), math.inf)
+        rightly = [at > slowed and backend == 0 for at, backend, _ in record.facts["ejections"]]
+        yield unless(any(rightly) or slowed == math.inf, "the slow backend stayed in")
+        yield from map(unless, rightly, record.facts["ejections"])
 
 
 def nothing_fails(record: Record) -> Cases:
-    """Restarts and an upgrade fail no request, and a fault of the ledger none but payments."""
+    """Restarts, tunnels and an upgrade fail no request, the ledger none but payments, and one edge's loss no read."""
     marks = record.facts["marks"]
     for send in record.sends:
         if send.order.deadline < DEADLINE:
@@ -198,6 +226,9 @@ def nothing_fails(record: Record) -> Cases:
             yield unless(send.outcome == "Response", send)
         elif send.order.kind in ("tile", "ride", "post") and {"calm", "ledger-only"} & set(marks):
             yield unless(send.answered, send)
+        # A response that differs from run to run cannot go on from another edge, once its head has come.
+        elif send.order.kind in ("tile", "ride") and "failover" in marks:
+            yield unless(send.answered or "status" in send.ending, send)
 
 
 def payments_resume(record: Record) -> Cases:
@@ -216,6 +247,7 @@ CORRECTNESS: list[Rule] = [
     one_ending,
     not_processed_is_true,
     payments_once,
+    resumable,
     posts_once,
     replays,
     absent_is_true,
@@ -227,4 +259,4 @@ CORRECTNESS: list[Rule] = [
     survival,
 ]
 # A busy machine can break these, so they do not decide the exit code.
-TIMING: list[Rule] = [deadlines, nothing_fails, payments_resume]
+TIMING: list[Rule] = [deadlines, silence_limit, nothing_fails, payments_resume, ejections]

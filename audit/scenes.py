@@ -1,6 +1,7 @@
 """Each scene's system, phones and faults, and how one is played."""
 
 import asyncio
+import contextlib
 import signal
 from collections.abc import Awaitable, Callable
 from dataclasses import asdict, dataclass, field
@@ -8,7 +9,7 @@ from pathlib import Path
 
 import record
 from faults import Faults
-from system import Programs, Setup, System
+from system import EDGES, Programs, Setup, System
 from workload import Habits, Phones, Workload
 
 SECONDS = 100
@@ -27,7 +28,8 @@ class Scene:
     habits: Habits = field(default_factory=Habits)
     # What else is promised here. `calm`: nothing fails. `ledger-only`: only the ledger is struck.
     # `forgetful`: the ledger loses commits, so replays are not promised. `compression`: headers shrink to a tenth.
-    # `suspended`: phones are, so deadlines are not promised.
+    # `suspended`: phones are, so deadlines are not promised. `failover`: an edge is always left, so no read fails.
+    # `healthy`: backends are, until one is slowed.
     marks: tuple[str, ...] = ()
 
 
@@ -76,6 +78,44 @@ async def losses(faults: Faults, _: Workload) -> None:
     await asyncio.sleep(10)
 
 
+def resets(faults: Faults, _: Workload) -> Awaitable[object]:
+    return faults.deal(SECONDS, faults.drop_connections)
+
+
+def one_edge(faults: Faults, _: Workload) -> Awaitable[object]:
+    return faults.deal(SECONDS, *faults.of_edges())
+
+
+def tunnels(faults: Faults, _: Workload) -> Awaitable[object]:
+    return faults.deal(SECONDS, faults.tunnel, *faults.of(faults.system.links, "crash"))
+
+
+def full_disk(faults: Faults, _: Workload) -> Awaitable[object]:
+    return faults.deal(SECONDS, faults.fill_disk)
+
+
+async def blackouts(faults: Faults, _: Workload) -> None:
+    for processes in (faults.system.edges, faults.system.links):
+        await asyncio.sleep(10)
+        await faults.pause_all(processes, 40, "blackout")
+    await asyncio.sleep(10)
+
+
+async def slow_backend(faults: Faults, _: Workload) -> None:
+    await asyncio.sleep(80)
+    await faults.slow_down_backend(30)
+
+
+async def hasty_operator(faults: Faults, workload: Workload) -> None:
+    """The operator does not wait for the faults to end, so some doubts are those of an edge that will wake."""
+    strikes = asyncio.create_task(faults.deal(SECONDS, *faults.of(faults.system.edges, "pause", "pause", "crash")))
+    while not strikes.done():
+        with contextlib.suppress(RuntimeError):  # The ledger may refuse, or be locked by a paused edge.
+            await workload.reconcile()
+        await asyncio.sleep(0.5)
+    await strikes
+
+
 def upgrade(crashes: bool) -> Script:
     async def script(faults: Faults, workload: Workload) -> None:
         await asyncio.sleep(15)
@@ -102,22 +142,30 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
     return {
         "steady": Scene(Setup(STEADY), restarts, GENTLE, ("calm", "compression")),
         "edges": Scene(Setup(CITY), edges),
-        "backends": Scene(Setup("--link fading", relayed=True), backends),
-        "tcp": Scene(Setup(None, relayed=True), storm),
-        "driving": Scene(Setup(cellular("att-driving-2016", "driving"), relayed=True), storm, sparse),
-        "subway": Scene(Setup(cellular("subway-a", "subway"), relayed=True), storm, sparse),
+        "backends": Scene(Setup("--link fading", relayed=1), backends),
+        "tcp": Scene(Setup(None, relayed=1), storm),
+        "driving": Scene(Setup(cellular("att-driving-2016", "driving"), relayed=1), storm, sparse),
+        "subway": Scene(Setup(cellular("subway-a", "subway"), relayed=1), storm, sparse),
         "pressure": Scene(tight, suspensions, Habits(phones=40, rest=4, floods=True), ("suspended",)),
         "losses": Scene(Setup(CITY), losses, Habits(own_keys=False), ("forgetful",)),
         "expiry": Scene(Setup(CITY, retention="10s"), edges, Habits(own_keys=False), ("forgetful",)),
-        "crowd": Scene(Setup(ROUGH, relayed=True), storm, Habits(phones=200, rest=10)),
+        "crowd": Scene(Setup(ROUGH, relayed=1), storm, Habits(phones=200, rest=10)),
         "shard-nodes": Scene(Setup(CITY, 3), nodes("kill", "pause", "cut"), GENTLE, ("ledger-only",)),
         "shard-disks": Scene(
             Setup(CITY, 3), nodes("old-disk", "empty-disk", "old-disk-late"), GENTLE, ("ledger-only",)
         ),
-        "shard-storm": Scene(Setup(cellular("verizon-lte", "walking"), 3, relayed=True), storm),
+        "shard-storm": Scene(Setup(cellular("verizon-lte", "walking"), 3, relayed=1), storm),
         "gatherers": Scene(Setup(CITY, 1, gatherers=True), gatherers, GENTLE, ("ledger-only",)),
         "upgrade-sqlite": Scene(Setup(STEADY, released=True), upgrade(False), GENTLE, ("calm",)),
         "upgrade-shards": Scene(Setup(CITY, 3, released=True), upgrade(True)),
+        "resets": Scene(Setup(CITY, relayed=EDGES), resets, Habits(eager=True)),
+        "unmarked": Scene(Setup(CITY), edges, Habits(unmarked=True)),
+        "endpoints": Scene(Setup(CITY), slow_backend, Habits(mishaps=False, slow_endpoints=True), ("calm", "healthy")),
+        "one-edge": Scene(Setup(CITY), one_edge, GENTLE, ("failover",)),
+        "tunnels": Scene(Setup(CITY), tunnels, Habits(mishaps=False, rest=2), ("calm", "healthy")),
+        "blackout": Scene(Setup(CITY), blackouts, Habits(rest=2, deadline=120)),
+        "full-disk": Scene(Setup(CITY), full_disk, GENTLE, ("ledger-only", "healthy")),
+        "operator": Scene(Setup(CITY), hasty_operator),
     }
 
 
@@ -143,6 +191,7 @@ async def play(scene: Scene, folder: Path, new: Programs, released: Programs, se
         facts["stopped_by"] = repr(error)
     finally:
         facts |= system.facts()
+        facts["schedules"] = [phones.schedule for phones in workload.processes]
         facts["crashed"]["phones"] = any(phones.child.returncode is not None for phones in workload.processes)
         await system.stop()
         for phones in workload.processes:

@@ -59,6 +59,20 @@ def dawdle(record: Record) -> None:
         send.ended += 46
 
 
+def black_out(record: Record) -> None:
+    ride = answered(record, "ride")
+    record.facts["faults"].append([ride.began, "blackout"])
+    ride.ended += 32
+
+
+def eject(record: Record) -> None:
+    record.facts.update(marks=["healthy"], faults=[[1, "slow backend0"]], ejections=[[2, 0, "slow"], [2, 1, "slow"]])
+
+
+def lose_handle(record: Record) -> None:
+    answered(record, "payment").endings = [{"outcome": "OutcomeUnknown"}]
+
+
 def peak(name: str) -> Seed:
     return lambda record: record.facts["peaks"].update({name: 1e12})
 
@@ -78,6 +92,7 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.not_processed_is_true, "it had run", lambda r: ask_after(r, "resume", {"outcome": "NotProcessed"})),
     (rules.payments_once, "under two keys", lambda r: r.runs.append(run_of(r, "payment") | {"key": "steered"})),
     (rules.payments_once, "a key twice", lambda r: r.runs.append(run_of(r, "payment") | {"call": "other"})),
+    (rules.resumable, "no handle", lose_handle),
     (rules.posts_once, "a hedged POST", lambda r: r.runs.append(run_of(r, "post"))),
     (rules.replays, "a payment forgotten", forget),
     (rules.absent_is_true, "it ran", lambda r: ask_after(r, "status", {"outcome": "StatusAbsent"})),
@@ -88,6 +103,8 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.quiet_logs, "a token", lambda r: r.facts["leaked"].update(edge0=True)),
     (rules.survival, "a panic", lambda r: r.facts["crashed"].update(edge0=True)),
     (rules.deadlines, "2 s late", lambda r: answered(r, "ride").ending.update(head_seconds=32)),
+    (rules.silence_limit, "32 s", black_out),
+    (rules.ejections, "a healthy backend", eject),
     (rules.nothing_fails, "a ride fails", lambda r: answered(r, "ride").ending.update(outcome="OutcomeUnknown")),
     (rules.payments_resume, "46 s", dawdle),
 ]

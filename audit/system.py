@@ -5,15 +5,18 @@ import contextlib
 import ctypes
 import json
 import os
+import re
 import secrets
 import signal
 import time
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
 
 from record import Json
+from relay import Relay
 
 CLUSTER = Path(__file__).resolve().parent.parent / "crates/ledger/cluster/cluster"
 PR_SET_PDEATHSIG = 1
@@ -21,7 +24,7 @@ LIBC = ctypes.CDLL(None)
 # No step takes this long, even on a busy machine.
 PATIENCE = 180
 EDGES, BACKENDS = 3, 3
-EDGE, LINK, ADMIN, BACKEND, GATHERER, RELAY = 21001, 21002, 21003, 21004, 21005, 21010
+EDGE, LINK, ADMIN, BACKEND, GATHERER = 21001, 21002, 21003, 21004, 21005
 
 
 @dataclass(frozen=True)
@@ -32,6 +35,12 @@ class Programs:
 
 def die_with_parent() -> None:
     LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def set_up_child() -> None:
+    die_with_parent()
+    # A write past the limit on a file's size then only fails, as on a full disk.
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
 
 
 async def run(*command: str | Path) -> str:
@@ -52,7 +61,7 @@ class Process:
     async def start(self) -> None:
         with self.log.open("ab") as log:
             self.child = await asyncio.create_subprocess_exec(
-                *self.command, stdout=log, stderr=log, preexec_fn=die_with_parent
+                *self.command, stdout=log, stderr=log, preexec_fn=set_up_child
             )
         async with asyncio.timeout(PATIENCE):
             while self.listens:
@@ -78,34 +87,6 @@ class Process:
         await asyncio.wait_for(child.wait(), PATIENCE)
 
 
-class Relay:
-    """Passes TCP on. While it is cut it holds the bytes back, and they arrive late."""
-
-    def __init__(self) -> None:
-        self.open = asyncio.Event()
-        self.open.set()
-        self.ports = 0
-
-    async def add(self, host: str, to: str, port: int | None = None) -> str:
-        async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
-                await self.open.wait()
-                far_reader, far_writer = await asyncio.open_connection(*to.split(":"))
-                await asyncio.gather(self.pump(reader, far_writer), self.pump(far_reader, writer))
-
-        self.ports += 1
-        port = port or RELAY + self.ports
-        await asyncio.start_server(serve, host, port)
-        return f"{host}:{port}"
-
-    async def pump(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.closing(writer), contextlib.suppress(OSError):
-            while data := await reader.read(1 << 16):
-                await self.open.wait()
-                writer.write(data)
-                await writer.drain()
-
-
 @dataclass(frozen=True)
 class Setup:
     # Flags for `larkwire link`. With none, UDP is blocked and phones use TCP.
@@ -113,8 +94,8 @@ class Setup:
     # With none, the ledger is on SQLite.
     shards: int = 0
     gatherers: bool = False
-    # The first edge reaches backends and PostgreSQL through a relay that can be cut.
-    relayed: bool = False
+    # So many edges reach backends and PostgreSQL through a relay.
+    relayed: int = 0
     released: bool = False
     retention: str = "24h"
     memory_mib: int = 1024
@@ -195,7 +176,7 @@ class System:
         setup, host = self.setup, self.host(index)
         backends = [f"{self.host(backend)}:{BACKEND}" for backend in range(BACKENDS)]
         ledger = self.ledger[: self.shards_in_use]
-        if setup.relayed and index == 0:
+        if index < setup.relayed:
             backends = [await self.behind.add(host, backend) for backend in backends]
             for shard, url in enumerate(ledger if setup.shards else []):
                 account, hosts, database = split_url(url)
@@ -256,6 +237,8 @@ class System:
         logs = {process.name: process.log.read_text(errors="replace") for process in self.processes()}
         return {
             "faults": self.faults,
+            "seed": self.seed,
+            "ejections": [found for edge in self.edges for found in ejections(logs[edge.name])],
             "peaks": self.peaks,
             "totals": totals,
             "crashed": {p.name: p.has_died() or "panicked" in logs[p.name] for p in self.processes()},
@@ -269,6 +252,12 @@ class System:
         if (self.folder / "cluster/cluster.json").exists():
             await self.cluster("down")
             await run("rm", "-rf", *self.folder.glob("cluster/node*/*/"))
+
+
+def ejections(log: str) -> list[tuple[float, int, str]]:
+    """When, which backend and why."""
+    found = re.findall(r'^(\S+) .* a backend was ejected backend=".*?(\d):\d+" cause="(.*?)"', log, re.MULTILINE)
+    return [(datetime.fromisoformat(at).timestamp(), int(backend), cause) for at, backend, cause in found]
 
 
 def split_url(url: str) -> tuple[str, list[str], str]:

@@ -9,6 +9,7 @@ import random
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import asdict, dataclass, replace
+from pathlib import Path
 from typing import Any
 
 from record import DEADLINE, Fields, Order, Send, load_runs
@@ -38,6 +39,8 @@ class Plan:
     gap: int = 0
     # The body breaks off halfway.
     broken: int = 0
+    # The handler acts on the head alone. With 1 it never reads the request's body, and with 2 only after its wait.
+    eager: int = 0
 
 
 @dataclass(frozen=True)
@@ -50,6 +53,13 @@ class Habits:
     # Apps choose keys too. Unlike handles, those do not protect against a ledger that forgets.
     own_keys: bool = True
     floods: bool = False
+    # Some handlers of payments and posts act before they read the body.
+    eager: bool = False
+    # No payment is marked as one, and most go to a path that their phone has not used.
+    unmarked: bool = False
+    # Phones call endpoints that take from 20 ms to 3 s, too.
+    slow_endpoints: bool = False
+    deadline: float = DEADLINE
 
 
 @dataclass
@@ -72,6 +82,9 @@ class Phones:
         self.waiting: dict[str, tuple[Send, asyncio.Event]] = {}
         self.open = 0
         self.listener = asyncio.create_task(self.listen())
+        # The time, and the seconds that the runtime's threads have run and have waited for a CPU until then.
+        self.schedule: list[tuple[float, float, float]] = []
+        self.witness = asyncio.create_task(self.watch())
 
     @staticmethod
     async def start(system: System, programs: Programs) -> "Phones":
@@ -82,6 +95,17 @@ class Phones:
                 *command, stdin=pipe, stdout=pipe, stderr=log, limit=1 << 22, preexec_fn=die_with_parent
             )
         return Phones(child)
+
+    async def watch(self) -> None:
+        """The kernel's account tells a client that was late from one that was given no CPU."""
+        threads: dict[Path, list[str]] = {}
+        while await asyncio.sleep(0.25, True):
+            for thread in Path(f"/proc/{self.child.pid}/task").glob("*"):
+                with contextlib.suppress(OSError):
+                    if (thread / "comm").read_text().startswith("tokio"):
+                        threads[thread] = (thread / "schedstat").read_text().split()
+            ran, waited = (sum(int(times[column]) for times in threads.values()) / 1e9 for column in (0, 1))
+            self.schedule.append((round(time.time(), 2), round(ran, 3), round(waited, 3)))
 
     async def listen(self) -> None:
         assert self.child.stdout
@@ -122,6 +146,8 @@ class Workload:
         habits = [(self.tiles, 5.0), (self.ride, 0.6), (self.post, 1.0), (self.pay, 0.5)]
         if self.habits.floods:
             habits += [(self.flood, 8.0), (self.hoard, 15.0)]
+        if self.habits.slow_endpoints:
+            habits += [(self.search, 0.5)]
         async with self.tasks:
             for phone, (habit, gap) in itertools.product(range(self.habits.phones), habits):
                 self.tasks.create_task(self.repeat(habit, phone, gap * self.habits.rest))
@@ -168,7 +194,7 @@ class Workload:
             headers.append(["x-real-ip", "192.0.2.1"])
         target = f"/{draw.choice(['http', 'h2c'])}/{path}?q=SECRET%2f{draw.randrange(100):03}"
         # A short deadline can fall at any step of an attempt, where the outcome is hardest to tell.
-        deadline = draw.uniform(0.05, 2.5) if self.chance(15) else DEADLINE
+        deadline = draw.uniform(0.05, 2.5) if self.chance(15) else self.habits.deadline
         order = Order(call, kind, phone, method, target, headers, deadline=deadline)
         return replace(order, cancel_after=draw.uniform(0, 0.6)) if self.mishap(3) else order
 
@@ -203,10 +229,20 @@ class Workload:
         plan = Plan(self.random.randint(0, 900), straggle=700 * self.chance(12))
         await self.send(self.order("ride", phone, "GET", f"rides/{phone}", plan, ["priority", "u=1"]))
 
+    async def search(self, phone: int) -> None:
+        """Each endpoint is as slow on every backend. A phone may call one several times at once."""
+        name, wait = self.random.choice([("places", 20), ("places", 20), ("quotes", 200), ("routes", 1000)])
+        for _ in range(self.random.choice([1] * 8 + [6, 25])):
+            plan = Plan(500, wait=min(3000, int(wait * self.random.lognormvariate(0, 0.6))))
+            self.tasks.create_task(self.send(self.order("ride", phone, "GET", name, plan)))
+
+    def eagerness(self) -> int:
+        return self.random.choice([0, 0, 1, 2]) if self.habits.eager else 0
+
     async def post(self, phone: int) -> None:
         """With no key, a POST must never be repeated, however late it is or whatever its status."""
         status = self.random.choice([200, 200, 201, 502, 503])
-        plan = Plan(200, status, wait=self.random.randrange(300), straggle=700)
+        plan = Plan(200, status, wait=self.random.randrange(300), straggle=700, eager=self.eagerness())
         order = self.order("post", phone, self.random.choice(["POST", "POST", "PATCH", "PUT"]), "notes", plan)
         size = self.random.choice([0, 100, 100, 100, 3000, 5000, 40000])
         await self.send(replace(order, body=self.text(size), verb="stream" if self.chance(15) else "send"))
@@ -230,17 +266,20 @@ class Workload:
     async def pay(self, phone: int) -> None:
         draw = self.random
         style = draw.choice(["route", "keyed", "prepare", *["own", "own"] * self.habits.own_keys])
+        path = "pay"
+        if self.habits.unmarked:
+            style, path = "route", "pay/" + "".join(draw.choices("abcdefgh", k=2))
         key = self.text(32) if style == "own" else None
         status = draw.choice([201, 201, 201, 402, 500, 503])
         plan = Plan(draw.randint(20, 3000), status, chunked=int(self.chance(30)), wait=draw.randrange(400))
-        plan = replace(plan, broken=int(self.mishap(1)))
-        order = self.order("payment", phone, "POST", "pay", plan, *([["idempotency-key", key]] if key else []))
+        plan = replace(plan, broken=int(self.mishap(1)), eager=self.eagerness())
+        order = self.order("payment", phone, "POST", path, plan, *([["idempotency-key", key]] if key else []))
         body = json.dumps({"ride": draw.randrange(1000), "cents": draw.randrange(9999)})
         order = replace(order, body=body, verb=style if style in ("keyed", "prepare") else "send")
         # An edge of 0.1.0 does not record an `x-api-key`, so there only a handle can prove its owner.
         provable = self.modern or "authorization" in dict(order.headers)
         order = order if provable or not key else replace(order, verb="prepare")
-        patient = replace(order, cancel_after=None, deadline=DEADLINE)
+        patient = replace(order, cancel_after=None, deadline=self.habits.deadline)
         payment = Payment(patient, key=key, modern=self.modern, provable=provable)
         self.payments.append(payment)
 
@@ -307,20 +346,27 @@ class Workload:
         await asyncio.gather(*map(ask, payments))
 
     async def settle_doubts(self) -> tuple[int, int]:
-        """Does what docs/ledger.md tells an operator to do. Returns the doubts before and after."""
-        system = self.system
+        """Returns the doubts before and after."""
         await asyncio.sleep(8)  # A claim is in doubt once its edge has been silent for 6 s.
+        if not (doubts := await self.reconcile()):
+            return 0, 0
+        left = len((await self.system.operate("list", "--json")).splitlines())
+        await self.sweep("settled", [p for p in self.payments if p.last and not p.last.answered])
+        return doubts, left
+
+    async def reconcile(self) -> int:
+        """Does what docs/ledger.md tells an operator to do. Returns how many doubts were listed."""
+        system = self.system
         listed, records = system.folder / "doubts.json", system.folder / "ran.json"
         listed.write_text(await system.operate("list", "--json"))
         keys = {json.loads(line)["key"] for line in listed.read_text().splitlines()}
         if not keys:
-            return 0, 0
+            return 0
+        await asyncio.sleep(2)  # For requests that are still on their way to a backend.
         ran = {run["key"].strip('"') for run in load_runs(system.folder) if run["key"] and not run["refused"]}
         records.write_text("".join(json.dumps({"key": key}) + "\n" for key in ran))
         await system.operate("reconcile", records, "--rest-did-not-run", listed)
-        left = len((await system.operate("list", "--json")).splitlines())
-        await self.sweep("settled", [p for p in self.payments if p.last and not p.last.answered])
-        return len(keys), left
+        return len(keys)
 
 
 def is_open(payment: Payment) -> bool:

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::Write;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
@@ -28,16 +29,23 @@ use crate::record::{fields, sha256};
 
 const PIECE: usize = 4000;
 
-/// Serves until SIGTERM, and then finishes what it has begun.
+static IS_SLOW: AtomicBool = AtomicBool::new(false);
+
+/// Serves until SIGTERM, and then finishes what it has begun. After SIGUSR1 it takes five times as long, and 100 ms more.
 pub(crate) async fn serve(address: &str, record: &str) -> Result<(), BoxError> {
     let record = Arc::new(File::options().create(true).append(true).open(record)?);
     let mut stop = signal(SignalKind::terminate())?;
+    let mut slow_down = signal(SignalKind::user_defined1())?;
     let listener = TcpListener::bind(address).await?;
     let open = GracefulShutdown::new();
     loop {
         let socket = tokio::select! {
             accepted = listener.accept() => accepted?.0,
             _ = stop.recv() => break,
+            _ = slow_down.recv() => {
+                IS_SLOW.store(true, Relaxed);
+                continue;
+            }
         };
         socket.set_nodelay(true).ok();
         let record = record.clone();
@@ -55,7 +63,10 @@ async fn answer(request: Request<Incoming>, record: Arc<File>) -> Result<Respons
     let (head, body) = request.into_parts();
     let Some(plan) = head.headers.get("x-plan") else { return Ok(Response::new(Body::empty())) };
     let plan: HashMap<String, u64> = serde_json::from_slice(plan.as_bytes())?;
-    let received = body.collect().await?.to_bytes();
+    let (received, unread) = match plan["eager"] {
+        0 => (Some(sha256(&body.collect().await?.to_bytes())), None),
+        _ => (None, Some(body)),
+    };
 
     let mut hasher = DefaultHasher::new();
     head.headers.get("x-call").hash(&mut hasher);
@@ -87,12 +98,16 @@ async fn answer(request: Request<Incoming>, record: Arc<File>) -> Result<Respons
         "at": SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64(),
         "call": text("x-call"), "send": text("x-send"), "key": text("idempotency-key"), "refused": refused,
         "method": head.method.as_str(), "target": head.uri.path_and_query().map(|target| target.as_str()),
-        "headers": fields(&head.headers), "body": sha256(&received), "broken": plan["broken"] == 1,
+        "headers": fields(&head.headers), "body": received, "broken": plan["broken"] == 1,
         "answer": { "status": response.status().as_u16(), "headers": fields(response.headers()), "body": sha256(&body) },
     });
     (&*record).write_all(format!("{line}\n").as_bytes())?;
 
-    sleep(Duration::from_millis(plan["wait"] + if run % 4 == 0 { plan["straggle"] } else { 0 })).await;
+    let wait = plan["wait"] + if run % 4 == 0 { plan["straggle"] } else { 0 };
+    sleep(Duration::from_millis(if IS_SLOW.load(Relaxed) { 5 * wait + 100 } else { wait })).await;
+    if let Some(body) = unread.filter(|_| plan["eager"] == 2) {
+        body.collect().await?;
+    }
     let mut pieces: Vec<Result<_, BoxError>> =
         body.chunks(PIECE).map(|piece| Ok(Frame::data(Bytes::copy_from_slice(piece)))).collect();
     if plan["broken"] == 1 {
