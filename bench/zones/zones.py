@@ -17,6 +17,7 @@ import os
 import shutil
 import subprocess
 import time
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import pairwise
@@ -30,6 +31,7 @@ WARM_UP_S = 20
 CAUGHT_MS = 5_000
 # About as long as a shard takes to fail over.
 OUTAGE_MS = 20_000
+SLOW_MS = 1_500
 
 
 @dataclass(frozen=True)
@@ -54,12 +56,14 @@ def main() -> None:
     parser.add_argument("--tls", type=Path, help="a folder with cert.pem and key.pem, for the name localhost")
     parser.add_argument("--ledger", metavar="URLS")
     parser.add_argument("--edges", default="", metavar="ZONE=HOST:PORT,...")
+    parser.add_argument("--zone", help="this edge's. Ledger nodes name theirs with `up --set larkwire.zone=ZONE`")
     parser.add_argument("--lost", metavar="ZONE", help="for `report`")
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--phones", type=int, default=7500)
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--rate-percent", type=int, default=12)
     parser.add_argument("--tile-percent", type=int, default=20)
+    parser.add_argument("--payment-gap-ms", type=int, default=180_000)
     parser.add_argument("--seconds", type=int, default=35)
     args = parser.parse_args()
     args.folder.mkdir(parents=True, exist_ok=True)
@@ -71,7 +75,8 @@ def edge(args: argparse.Namespace) -> None:
     backend = ["backend", "--listen=127.0.0.1:8080", "--threads=1", f"--history={args.folder}/backend.jsonl"]
     serve = ["edge", "--listen=0.0.0.0:4433", "--backend=http://127.0.0.1:8080", f"--workers={args.workers}"]
     serve += [f"--cert={args.tls}/cert.pem", f"--key={args.tls}/key.pem", f"--ledger={args.ledger}"]
-    servers = [subprocess.Popen([args.larkwire, *command]) for command in (backend, serve)]
+    env = os.environ | ({"LARKWIRE_ZONE": args.zone} if args.zone else {})
+    servers = [subprocess.Popen([args.larkwire, *command], env=env) for command in (backend, serve)]
     try:
         with (args.folder / "cpu.csv").open("w", buffering=1) as samples:
             while not (args.folder / "stop").exists():
@@ -97,7 +102,7 @@ def phones(args: argparse.Namespace) -> None:
         "warm-up-seconds": WARM_UP_S,
         "rate-percent": args.rate_percent,
         "tile-percent": args.tile_percent,
-        "payment-gap-ms": 180_000,
+        "payment-gap-ms": args.payment_gap_ms,
         "history": args.folder / "phones.jsonl",
         "waits": args.folder / "waits.csv",
     }
@@ -145,6 +150,8 @@ def report(args: argparse.Namespace) -> None:
     busy = sorted(busy_share(path, start + CAUGHT_MS, start + OUTAGE_MS) for path in args.folder.glob("*/cpu.csv"))
     figures = {
         **{name: sum(fleet[name] for fleet in fleets) for name in ("requests", "failed", "wrong", "unfinished")},
+        "failures": sum((Counter(fleet["failures"]) for fleet in fleets), Counter()),
+        "failed_payments": sum(not wait.answered for wait in payments),
         "started_late": sum(fleet["counters"].get("requests_started_late", 0) for fleet in fleets),
         "survivors_busy": round(median(busy[len(lost) :]), 2),
         "failures_spread_ms": max(failed_at.values()) - start,
@@ -154,6 +161,7 @@ def report(args: argparse.Namespace) -> None:
         "longest_gap_ms": max(after - before for before, after in pairwise([start, *paid, start + OUTAGE_MS])),
         "new_payments": percentiles(new),
         "new_payments_at_survivors": percentiles([wait for wait in new if wait.first_edge not in lost]),
+        "slow_payments": percentiles([wait for wait in payments if wait.took > SLOW_MS]),
         "payments": findings["payments"],
         "violations": len(violations),
         "first_violations": violations[:3],
