@@ -114,3 +114,20 @@ async fn tls_secrets_and_traces_are_written_only_on_request() {
         assert_eq!(fs::read_dir(site.stage.file("traces")).unwrap().next().is_some(), traced);
     }
 }
+
+#[tokio::test]
+async fn an_edge_warns_of_a_shard_that_has_not_joined_but_not_while_it_sets_up_new_ones() {
+    let site = Site::new().await;
+    let edge_on = |shards: &[&str]| {
+        let mut command = site.configure("", "");
+        shards.iter().for_each(|name| _ = command.arg("--ledger").arg(site.stage.file(name)));
+        command
+    };
+    let mut edge = site.stage.serve("edge", &mut edge_on(&["a.db", "b.db", "c.db"])).await.unwrap();
+    site.request(&edge, "/bytes/1", &["-X", "POST", "-d", "x", "--keyed"]).await;
+    assert!(!site.log().contains("WARN"), "{}", site.log());
+    edge.kill().await.unwrap();
+
+    let _edge = site.stage.serve("edge", &mut edge_on(&["a.db", "b.db", "d.db"])).await.unwrap();
+    site.logged("shard 2 has not joined").await;
+}

@@ -48,6 +48,20 @@ struct State {
     is_asking: Vec<bool>,
     has_tried_to_join: bool,
     layout: Result<Arc<Layout>, Error>,
+    /// When the layout's error is to be logged, unless it has ended by then.
+    warn_at: Option<Instant>,
+    has_warned: bool,
+}
+
+impl State {
+    fn warn_if_due(&mut self) {
+        if let Err(error) = &self.layout
+            && self.warn_at.take_if(|at| *at <= Instant::now()).is_some()
+        {
+            tracing::warn!("no payment can run: {error}");
+            self.has_warned = true;
+        }
+    }
 }
 
 impl Shards {
@@ -61,6 +75,8 @@ impl Shards {
             is_asking: vec![false; drivers.len() + 1],
             has_tried_to_join: false,
             layout,
+            warn_at: None,
+            has_warned: false,
         });
         let shards = Arc::new(Self { drivers, location: location.into(), state });
         let deadline = Instant::now() + options.timeout;
@@ -91,6 +107,7 @@ impl Shards {
         {
             self.in_background(&mut state, views.len(), async |shards| shards.join_if_new().await);
         }
+        state.warn_if_due();
         let layout = state.layout.clone()?;
         drop(state);
         layout.keep_in_step(&self.drivers, &views);
@@ -177,15 +194,20 @@ impl Shards {
     fn learn(&self, shard: usize, member: Member) {
         let mut state = self.state.lock();
         state.members[shard] = Some(member);
-        let layout = Layout::new(&state.members, self.drivers[0].options.retention).map(Arc::new);
-        match (layout.as_ref().err(), state.layout.as_ref().err()) {
-            (Some(error), previous) if previous != Some(error) => {
-                tracing::warn!("no payment can run: {error}")
+        let Options { retention, timeout, .. } = self.drivers[0].options;
+        let layout = Layout::new(&state.members, retention).map(Arc::new);
+        match (layout.as_ref().err(), state.layout.clone().err().as_ref()) {
+            (error, previous) if error == previous => {}
+            // Shards get a map one after another, so every join passes through this.
+            (Some(Error::Unavailable(_)), _) => state.warn_at = Some(Instant::now() + timeout),
+            (Some(_), _) => state.warn_at = Some(Instant::now()),
+            (None, _) if std::mem::take(&mut state.has_warned) => {
+                tracing::info!("the shards agree on their map")
             }
-            (None, Some(_)) => tracing::info!("the shards agree on their map"),
-            _ => {}
+            (None, _) => {}
         }
         state.layout = layout;
+        state.warn_if_due();
     }
 
     async fn join_if_new(&self) -> Result<(), Error> {
