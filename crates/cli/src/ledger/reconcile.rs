@@ -91,10 +91,17 @@ impl Args {
             by_key.entry(claim.key.text()).or_default().push(index);
         }
         let (mut evidence, mut count): (Vec<_>, _) = (doubts.iter().map(|_| Evidence::None).collect(), 0);
+        let mut has_lookalike: HashMap<_, _> =
+            by_key.keys().map(|key| (letters_and_digits(key), false)).collect();
         records::read(&self.records, |record| {
             count += 1;
-            let same_key = by_key.get(&Key::bare_text(record.key.as_bytes())[..]).into_iter().flatten();
-            let fitting: Vec<_> = same_key.filter(|&&index| fits(&record, &doubts[index].key)).collect();
+            let key = Key::bare_text(record.key.as_bytes());
+            let Some(same_key) = by_key.get(&key[..]) else {
+                has_lookalike.entry(letters_and_digits(&key)).and_modify(|has| *has = true);
+                return;
+            };
+            let fitting: Vec<_> =
+                same_key.iter().filter(|&&index| fits(&record, &doubts[index].key)).collect();
             for &&index in &fitting {
                 let new = match &record.ran {
                     _ if record.user.is_none() && doubts[index].key.user().is_some() => {
@@ -118,7 +125,12 @@ impl Args {
                 if matches!(evidence, Evidence::None)
                     && claim_json(claim).as_object().is_some_and(|it| listed.contains(&name(it)))
                 {
-                    *evidence = Evidence::DidNotRun;
+                    *evidence = match has_lookalike[&letters_and_digits(claim.key.text())] {
+                        true => Evidence::Unclear(
+                            "a record has its key in another case or with other punctuation",
+                        ),
+                        false => Evidence::DidNotRun,
+                    };
                 }
             }
         }
@@ -157,6 +169,11 @@ impl Evidence {
             Self::Ran(_) => 3,
         }
     }
+}
+
+/// What is left of a key in an export that changes its case, drops its dashes or puts marks around it.
+fn letters_and_digits(key: &[u8]) -> Vec<u8> {
+    key.iter().filter(|byte| byte.is_ascii_alphanumeric()).map(u8::to_ascii_lowercase).collect()
 }
 
 /// A backend sees the host as the client wrote it, with any port or final dot.

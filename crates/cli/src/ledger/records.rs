@@ -5,8 +5,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use larkwire_ledger::Response;
 use larkwire_ledger::operator::Resolution;
+use larkwire_ledger::{Key, Response};
 use serde_json::{Map, Value};
 
 use super::{parse_header, ran_with};
@@ -131,11 +131,17 @@ impl Record {
             ran_with(Response { status, headers: headers.collect::<Result<_>>()?, body: Bytes::from(body) })
         };
         let ran = text(fields, "body").map_or(Ok(Resolution::RanUnstored(status)), response)?;
-        Ok(Self {
-            key: KEY_COLUMNS.into_iter().find_map(word).context("it has no `key` or `idempotency_key`")?,
-            host: word("host"),
-            user: word("user"),
-            ran: has_run.then_some(ran),
-        })
+        let key = KEY_COLUMNS.into_iter().find_map(word).context("it has no `key` or `idempotency_key`")?;
+        // It would match no doubt, and the payment that it speaks of could be freed as one that did not run.
+        ensure!(
+            !key.contains(char::is_control),
+            "its key {key:?} has a control character; export the keys as plain text"
+        );
+        ensure!(
+            Key::bare_text(key.as_bytes()).len() <= Key::MAX_BYTES,
+            "its key is over {} bytes",
+            Key::MAX_BYTES
+        );
+        Ok(Self { key, host: word("host"), user: word("user"), ran: has_run.then_some(ran) })
     }
 }

@@ -81,6 +81,9 @@ async fn one_command_settles_many_doubts_from_the_backends_records() {
     for (content, cause) in [
         (format!("key,status\n{},201\n{},paid\n", key(0), key(1)).into_bytes(), "line 3: `status`"),
         (format!("key,ran\n{},yes\n{},\n", key(0), key(1)).into_bytes(), "`ran`"),
+        (format!("key\n{}\0\n", key(0)).into_bytes(), "line 2: its key"),
+        (format!("key\n\x1b[32m{}\x1b[0m\n", key(0)).into_bytes(), "control character"),
+        (format!("key\n{}\n", key(0).repeat(7)).into_bytes(), "over 255 bytes"),
         (format!("id,cents\n{},740\n", key(0)).into_bytes(), "no column"),
         (format!("{{\"key\":\"{}\"}}\n{{\"key\":", key(0)).into_bytes(), "EOF"),
         ("\u{feff}key\n".encode_utf16().flat_map(u16::to_le_bytes).collect(), "UTF-16"),
@@ -123,6 +126,12 @@ async fn one_command_settles_many_doubts_from_the_backends_records() {
     doubt("rides.example", 6).await;
     doubt("rides.example", 300).await;
     assert!(!run(&["reconcile", &file("empty", b""), "--rest-did-not-run", &list]).await.0);
+    let mangled =
+        [key(7).to_uppercase(), key(8).replace('-', ""), format!("'{}\u{200b}", key(10))].join("\n");
+    let (succeeded, output) =
+        run(&["reconcile", &file("mangled", mangled.as_bytes()), "--rest-did-not-run", &list, "--dry-run"])
+            .await;
+    assert!(!succeeded && output.matches("in another case").count() == 3, "{output}");
     let keys = file("keys.txt", (100..250).map(|n| key(n) + "\n").collect::<String>().as_bytes());
     assert!(run(&["reconcile", &keys, "--rest-did-not-run", &list]).await.0);
     let expected = [Status::Absent, Status::Unstored { status: 200 }, Status::InDoubt, Status::InDoubt];
