@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use super::scenes::BLACKOUT;
 use super::witness::{Blow, Sighting};
-use super::{Campaign, Fault};
+use super::{Campaign, Fault, gate};
 use crate::history::{Findings, millis};
 use crate::report::{Marker, Report, grouped};
 
@@ -86,11 +86,15 @@ impl Summary {
     fn account_for_doubt(&mut self, claims: &[Unsettled], blows: &[Blow], sightings: &[Sighting]) {
         let payments: HashMap<_, _> =
             sightings.iter().filter_map(|seen| Some((seen.key.as_deref()?, seen))).collect();
-        for claim in claims {
-            let Some(seen) = payments.get(claim.key.text()) else { continue };
+        // Scenes judge their own probes.
+        for claim in claims.iter().filter(|claim| !claim.request.contains(gate::PREFIX)) {
+            // A key that its client has swapped for another can be left behind only by an edge that was struck.
+            let seen = payments.get(claim.key.text());
             let explains = |blow: &&Blow| {
                 let is_its_node = blow.edge.is_none_or(|(_, process)| process == claim.claimant.pid);
-                blow.touches(seen) && is_its_node && !blow.fault.is_planned()
+                seen.map_or(blow.edge.is_some(), |seen| blow.touches(seen))
+                    && is_its_node
+                    && !blow.fault.is_planned()
             };
             // A payment can be open across several faults. The likeliest cause is the one nearest its edge.
             let distance = |blow: &&Blow| (blow.edge.is_none(), blow.fault.strikes_ledger());

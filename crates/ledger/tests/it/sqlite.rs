@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use larkwire_ledger::operator::Operator;
-use larkwire_ledger::{Attempt, Error, Ledger, Options, Reclaim, Status};
+use larkwire_ledger::{Attempt, Decision, Error, Ledger, Options, Reclaim, Status};
 use rusqlite::Connection;
 
 use crate::support::*;
@@ -92,6 +92,11 @@ async fn a_damaged_record_is_an_error_and_its_key_stays_taken() {
             Some(Error::Damaged)
         );
     }
+    *record.iter_mut().nth_back(16).unwrap() ^= 1;
+    *record.last_mut().unwrap() ^= 1;
+    db.execute("UPDATE settled SET record = ?", [record]).unwrap();
+    let decision = ledger.claim(&attempt("a"), &payment(), Reclaim::InDoubt).await;
+    assert!(!matches!(decision, Ok(Decision::Claimed(_))), "a damaged fingerprint freed the key");
 }
 
 #[tokio::test]

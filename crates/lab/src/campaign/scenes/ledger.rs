@@ -6,6 +6,7 @@ use anyhow::ensure;
 use rand::RngExt;
 
 use crate::campaign::store::{Ballast, NODES, Store};
+use crate::campaign::waiting::within;
 use crate::campaign::{Campaign, Fault, eventually};
 
 /// A payment that takes this long shows that a full disk has taken effect.
@@ -162,13 +163,19 @@ impl Campaign {
 
     /// Waits until every shard commits, and the load has had a payment confirmed that began after that.
     async fn every_shard_resumes(&self) -> anyhow::Result<()> {
-        eventually("every shard to answer", async || Ok(self.rig.store.operator().await?.list().await?))
-            .await?;
-        let since = Instant::now();
-        eventually("payments to resume", async || {
-            ensure!(self.witness.last_payment().is_some_and(|(due, _)| due > since), "none was confirmed");
-            Ok(())
-        })
-        .await
+        let resume = async {
+            eventually("every shard to answer", async || Ok(self.rig.store.operator().await?.list().await?))
+                .await?;
+            let since = Instant::now();
+            eventually("payments to resume", async || {
+                ensure!(
+                    self.witness.last_payment().is_some_and(|(due, _)| due > since),
+                    "none was confirmed"
+                );
+                Ok(())
+            })
+            .await
+        };
+        within("every shard to resume", Box::pin(resume)).await?
     }
 }
