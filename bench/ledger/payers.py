@@ -80,7 +80,7 @@ class WholeEdges:
     def pay_once(self) -> None:
         url = f"https://{self.addresses[0].replace('127.0.0.1', 'localhost')}/bytes/{self.args.response_bytes}"
         output(self.args.larkwire, "request", url, "--ca", self.certificate, "-X", "POST", "-d", "x",
-               "--keyed", "-H", "authorization: Bearer x")  # fmt: skip
+               "-H", f"idempotency-key: {uuid.uuid4()}", "-H", "authorization: Bearer x")  # fmt: skip
 
     def pay(self, start: float) -> dict[str, Any]:
         """Afterwards the phones send every payment again, and the histories are checked."""
