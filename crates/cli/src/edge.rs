@@ -38,6 +38,10 @@ pub(crate) struct Args {
     /// file in the user's state folder]
     #[arg(long, value_name = "FILE_OR_POSTGRES_URL", env = "LARKWIRE_LEDGER", hide_env_values = true)]
     ledger: Vec<String>,
+    /// This edge's zone, as ledger servers name theirs in `larkwire.zone`. Clients then draw keys whose shard is led
+    /// from another. It overrides the config file
+    #[arg(long, value_name = "NAME", env = "LARKWIRE_ZONE")]
+    zone: Option<String>,
     /// Threads that serve requests [default: one for each core]
     #[arg(long, value_name = "N")]
     workers: Option<NonZeroU16>,
@@ -90,17 +94,18 @@ fn reload(args: &Args, edge: &Edge) {
 impl Args {
     fn load(&self) -> anyhow::Result<Config> {
         let ledger = larkwire_ledger::join_locations(&self.ledger);
-        if let Some(path) = &self.config {
-            return Ok(Config::load(path, ledger)?);
-        }
-        Ok(Config::from_flags(Flags {
-            listen: self.listen.context("--listen is missing")?,
-            backends: self.backend.clone(),
-            cert: self.cert.clone().context("--cert is missing")?,
-            key: self.key.clone().context("--key is missing")?,
-            ledger,
-            workers: self.workers,
-            admin: self.admin,
-        })?)
+        let config = match &self.config {
+            Some(path) => Config::load(path, ledger),
+            None => Config::from_flags(Flags {
+                listen: self.listen.context("--listen is missing")?,
+                backends: self.backend.clone(),
+                cert: self.cert.clone().context("--cert is missing")?,
+                key: self.key.clone().context("--key is missing")?,
+                ledger,
+                workers: self.workers,
+                admin: self.admin,
+            }),
+        };
+        Ok(config?.in_zone(self.zone.clone()))
     }
 }

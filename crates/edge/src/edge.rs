@@ -60,7 +60,8 @@ impl Edge {
             ..Default::default()
         };
         let metrics = Arc::new(Metrics::new());
-        let payments = Arc::new(Payments::new(Ledger::open(&config.ledger, options).await?, metrics.clone()));
+        let ledger = Ledger::open(&config.ledger, options).await?.in_zone(settings.zone.as_deref());
+        let payments = Arc::new(Payments::new(ledger, metrics.clone()));
 
         let admin_failed = |error| StartError::Admin(settings.admin, error);
         let admin = TcpListener::bind(settings.admin).await.map_err(admin_failed)?;

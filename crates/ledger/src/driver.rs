@@ -55,6 +55,8 @@ struct Job {
 #[derive(Default)]
 struct Health {
     view: Option<View>,
+    /// Where the server that gave it is.
+    zone: Option<Arc<str>>,
     /// When the oldest batch since the last success was sent.
     waiting_since: Option<std::time::Instant>,
     failure: Option<Error>,
@@ -90,6 +92,10 @@ impl Driver {
 
     pub(crate) fn view(&self) -> Option<View> {
         self.health.lock().view
+    }
+
+    pub(crate) fn is_led_from(&self, zone: &str) -> bool {
+        self.health.lock().zone.as_deref() == Some(zone)
     }
 
     /// Fails once the store has been out of reach for a whole timeout, so that new work need not wait.
@@ -269,7 +275,10 @@ impl Worker {
         let mut health = self.health.lock();
         let previous = health.failure.take();
         match result {
-            Ok(view) => *health = Health { view: Some(view), pace: health.pace, ..Health::default() },
+            Ok(view) => {
+                let (zone, pace) = (self.session.zone(), health.pace);
+                *health = Health { view: Some(view), zone, pace, ..Health::default() };
+            }
             Err(error) => health.failure = Some(error.clone()),
         }
         drop(health);

@@ -22,6 +22,7 @@ const STEERING_PERIOD: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub struct Ledger {
     shards: Arc<Shards>,
+    zone: Option<Arc<str>>,
 }
 
 impl Ledger {
@@ -39,7 +40,14 @@ impl Ledger {
                 "the retention must be 1 s or more, and the timeout above zero".into(),
             ));
         }
-        Ok(Self { shards: Shards::open(location, options).await? })
+        Ok(Self { shards: Shards::open(location, options).await?, zone: None })
+    }
+
+    /// Says which zone this process is in, for [`preferred_slots`](Self::preferred_slots). A PostgreSQL server names
+    /// its own in the setting `larkwire.zone`.
+    #[must_use]
+    pub fn in_zone(self, zone: Option<&str>) -> Self {
+        Self { zone: zone.map(Arc::from), ..self }
     }
 
     /// The stamp to announce. It is `None` until a store has been reached.
@@ -65,6 +73,23 @@ impl Ledger {
     pub fn open_slots(&self) -> Option<impl Fn(usize) -> bool + use<>> {
         let (layout, ready) = self.shards.readiness()?;
         Some(move |slot| layout.is_open(slot, &ready))
+    }
+
+    /// Tells whether new keys are best drawn from a slot: one that is [open](Self::open_slots), and led from
+    /// another zone than this process's if there are such.
+    ///
+    /// A payment that was sent to a lost edge may have run, so it cannot take another key. It would wait for a
+    /// failover if its shard's primary had been lost with that edge.
+    pub fn preferred_slots(&self) -> Option<impl Fn(usize) -> bool + use<>> {
+        let (layout, ready) = self.shards.readiness()?;
+        let is_near = |driver: &Driver| self.zone.as_deref().is_some_and(|zone| driver.is_led_from(zone));
+        let apart: Vec<_> = ready
+            .iter()
+            .zip(&self.shards.drivers)
+            .map(|(&is_ready, driver)| is_ready && !is_near(driver))
+            .collect();
+        let preferred = if (0..SLOTS).any(|slot| layout.is_open(slot, &apart)) { apart } else { ready };
+        Some(move |slot| layout.is_open(slot, &preferred))
     }
 
     /// Claims the attempt's key for `payment`, or says why not.

@@ -108,6 +108,13 @@ impl Config {
         Source { name: "", text: "", folder: Path::new(""), ledger: flags.ledger }.check(file)
     }
 
+    /// Puts the edge in `zone`, if there is one, whatever its file says.
+    #[must_use]
+    pub fn in_zone(mut self, zone: Option<String>) -> Self {
+        self.settings.zone = zone.or(self.settings.zone);
+        self
+    }
+
     /// The names of the settings that differ in `new` and that a reload cannot apply.
     pub(crate) fn needing_restart(&self, new: &Self) -> Vec<&'static str> {
         let (a, b) = (&self.settings, &new.settings);
@@ -116,6 +123,7 @@ impl Config {
             ("ledger", self.ledger != new.ledger),
             ("qlog_dir", self.qlog_dir != new.qlog_dir),
             ("key_retention", a.key_retention != b.key_retention),
+            ("zone", a.zone != b.zone),
             ("admin", a.admin != b.admin),
             ("workers", a.workers != b.workers),
             ("edge_id", a.edge_id != b.edge_id),

@@ -59,14 +59,17 @@ impl Payments {
         let mut settings = Stamp::to_settings(self.stamp());
         let shards = self.ledger.shards_available().len() as u64;
         settings.extend((shards > 1).then_some((payment::SETTING_LEDGER_SHARDS, shards)));
+        settings.extend(self.slots().into_iter().flat_map(Slots::to_settings));
         settings
     }
 
-    /// Tells a client which keys would be taken now, if the ledger is sharded.
+    /// Tells a client which slots to draw keys from, if the ledger is sharded.
     pub(crate) fn add_slots(&self, response: &mut HeaderMap) {
-        response.extend(
-            self.ledger.open_slots().map(|is_open| (payment::SLOTS, Slots::matching(is_open).into())),
-        );
+        response.extend(self.slots().map(|slots| (payment::SLOTS, slots.into())));
+    }
+
+    fn slots(&self) -> Option<Slots> {
+        self.ledger.preferred_slots().map(Slots::matching)
     }
 
     /// Says what became of a payment, without running it.

@@ -103,3 +103,25 @@ async fn preparing_asks_a_sharded_ledger_which_slots_work() {
     let handle = world.phone().client.prepare(&mut post()).await.unwrap();
     assert!(one_slot().take(handle.key()) && world.seen()[0].1.headers.contains_key(QUERY));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_caught_at_a_lost_edge_has_a_key_from_the_slots_in_that_edges_settings() {
+    let began = Instant::now();
+    let mut world = World::new(2, move |visit: Visit, request| async move {
+        match visit.earlier {
+            0 => slowly(visit, request).await,
+            _ => answer(&request, one_slot(), began),
+        }
+    });
+    let settings =
+        [Stamp::to_settings(Some(stamp(1))), vec![(SETTING_LEDGER_SHARDS, 3)], one_slot().to_settings()];
+    (0..2).for_each(|edge| world.server(edge).set_extra_settings(settings.concat()));
+    let phone = world.connected_phone().await;
+    pass(120_000).await;
+    let caught = phone.fetch(post());
+    pass(500).await;
+    world.kill(phone.edge());
+    caught.await.unwrap().unwrap();
+    assert!(world.seen().len() == 2 && keys_seen(&world).len() == 1);
+    assert!(one_slot().take(&world.seen()[0].1.headers[KEY]));
+}

@@ -1,14 +1,9 @@
 //! What a server said about its ledger, and when.
 
-use std::time::Duration;
-
 use http::HeaderMap;
 use tokio::time::Instant;
 
 use crate::payment::{self, Slots, Stamp};
-
-/// How long keys are steered by one list of slots. Shards come back, and nothing announces that.
-const SLOTS_LIFE: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
 pub(super) struct Announcement {
@@ -16,8 +11,8 @@ pub(super) struct Announcement {
     pub(super) stamp: Option<Stamp>,
     pub(super) heard: Instant,
     pub(super) is_sharded: bool,
-    /// The slots that could take a new key, and when.
-    slots: Option<(Slots, Instant)>,
+    /// The slots to draw keys from. An outdated list costs a refusal at worst, which brings a new one, as every stamp does.
+    slots: Option<Slots>,
 }
 
 impl Announcement {
@@ -29,8 +24,12 @@ impl Announcement {
     pub(super) fn from_settings(setting: impl Fn(u64) -> Option<u64>) -> Option<Self> {
         let stamp = Stamp::from_settings(&setting);
         let is_sharded = setting(payment::SETTING_LEDGER_SHARDS).is_some_and(|shards| shards > 1);
-        (stamp.is_some() || setting(payment::SETTING_LEDGER_ID).is_none())
-            .then(|| Self { is_sharded, ..Self::new(stamp) })
+        let slots = Slots::from_settings(&setting);
+        (stamp.is_some() || setting(payment::SETTING_LEDGER_ID).is_none()).then(|| Self {
+            is_sharded,
+            slots,
+            ..Self::new(stamp)
+        })
     }
 
     pub(super) fn renewed(self) -> Self {
@@ -43,13 +42,12 @@ impl Announcement {
             (self.stamp, self.heard) = (Some(stamp), Instant::now());
         }
         if let Some(slots) = Slots::from_headers(headers) {
-            (self.is_sharded, self.slots) = (true, Some((slots, Instant::now())));
+            (self.is_sharded, self.slots) = (true, Some(slots));
         }
     }
 
     /// The slots to draw a key from, if any are known to work.
     pub(super) fn open_slots(&self) -> Option<Slots> {
-        let (slots, heard) = self.slots?;
-        (heard.elapsed() < SLOTS_LIFE && !slots.is_empty()).then_some(slots)
+        self.slots.filter(|slots| !slots.is_empty())
     }
 }

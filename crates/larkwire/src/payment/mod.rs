@@ -8,7 +8,7 @@
 //!    Every attempt carries the same three.
 //! 3. The ledger runs a key that it does not know only if the stamp is its own and is newer than
 //!    every record it has expired. Otherwise an earlier attempt may have run and been forgotten.
-//! 4. A sharded ledger says which [`Slots`] work. While no attempt can have run and the app holds no
+//! 4. A sharded ledger's edge names the [`Slots`] to draw keys from. While no attempt can have run and the app holds no
 //!    copy of the handle, the client may swap a key of its own for one that hashes to them.
 //!
 //! The client's clock takes no part, so it may be wrong or jump.
@@ -39,7 +39,7 @@ pub const SECRET: HeaderName = HeaderName::from_static("larkwire-secret");
 pub const STAMP: HeaderName = HeaderName::from_static("larkwire-stamp");
 /// Request header: [`Drawn`].
 pub const DRAWN: HeaderName = HeaderName::from_static("larkwire-drawn");
-/// Response header, from an edge whose ledger is sharded: the [`Slots`] that can take a new key.
+/// Response header, from an edge whose ledger is sharded: the [`Slots`] to draw new keys from.
 pub const SLOTS: HeaderName = HeaderName::from_static("larkwire-slots");
 /// Request header: a [`Query`].
 pub const QUERY: HeaderName = HeaderName::from_static("larkwire-query");
@@ -59,6 +59,9 @@ pub const SETTING_LEDGER_ID: u64 = 0x1a4c_1d01;
 pub const SETTING_LEDGER_TIME: u64 = 0x1a4c_1d02;
 /// The HTTP/3 setting that holds the number of the ledger's shards, if there are several.
 pub const SETTING_LEDGER_SHARDS: u64 = 0x1a4c_1d03;
+/// The first of the consecutive HTTP/3 settings that hold the [`Slots`] to draw new keys from. Each is a range of
+/// slots to avoid: 1,024 times the first, plus the last.
+pub const SETTING_AVOIDED_SLOTS: u64 = 0x1a4c_1d10;
 
 /// Text that is not a stored [`Handle`] or a [`Stamp`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -113,9 +116,31 @@ mod tests {
     }
 
     #[test]
+    fn settings_carry_slots_and_never_leave_one_out() {
+        let through_settings = |slots: Slots| {
+            let settings = slots.to_settings();
+            Slots::from_settings(|id| {
+                settings.iter().find(|setting| setting.0 == id).map(|setting| setting.1)
+            })
+        };
+        assert_eq!(through_settings(Slots::matching(|_| true)), None);
+        for slots in
+            [0..1, 1023..1024, 341..683, 1..1023].map(|open| Slots::matching(|slot| open.contains(&slot)))
+        {
+            assert_eq!(through_settings(slots), Some(slots));
+        }
+        let scattered = Slots::matching(|slot| slot % 2 == 0 && slot < 1000);
+        assert_eq!(
+            through_settings(scattered),
+            Some(Slots::matching(|slot| slot < 999 && (slot % 2 == 0 || slot > 14)))
+        );
+    }
+
+    #[test]
     fn the_settings_are_not_reserved_for_greasing() {
         // RFC 9114 section 7.2.4.1
         let settings = [SETTING_LEDGER_ID, SETTING_LEDGER_TIME, SETTING_LEDGER_SHARDS];
-        assert!(settings.iter().all(|id| (id - 0x21) % 0x1f != 0));
+        let avoided = Slots::matching(|slot| slot % 2 == 0).to_settings().into_iter().map(|(id, _)| id);
+        assert!(settings.into_iter().chain(avoided).all(|id| (id - 0x21) % 0x1f != 0));
     }
 }

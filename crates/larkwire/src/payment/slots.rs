@@ -1,11 +1,15 @@
-//! Which keys a sharded ledger can take right now.
+//! Which keys a sharded ledger had best be given right now.
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::{HeaderMap, HeaderValue};
 use ring::digest::{SHA256, digest};
 
-use super::SLOTS;
+use super::{SETTING_AVOIDED_SLOTS, SLOTS};
+
+/// The most ranges that settings carry, at 8 bytes each. A ledger of three shards needs one or two, and quiche refuses
+/// a SETTINGS frame of over 256 bytes.
+const MAX_RANGES: u64 = 8;
 
 /// A set of slots. Every key hashes to one slot, and the ledger keeps each slot on one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,15 +38,36 @@ impl Slots {
         URL_SAFE_NO_PAD.decode(headers.get(SLOTS)?).ok()?.try_into().ok().map(Self)
     }
 
+    /// Reads a server's HTTP/3 settings, given a function that looks one up. `None` if they rule out no slot.
+    pub fn from_settings(setting: impl Fn(u64) -> Option<u64>) -> Option<Self> {
+        let values = (SETTING_AVOIDED_SLOTS..SETTING_AVOIDED_SLOTS + MAX_RANGES).map_while(setting);
+        let avoided: Vec<_> =
+            values.map(|value| value / Self::COUNT as u64..=value % Self::COUNT as u64).collect();
+        (!avoided.is_empty())
+            .then(|| Self::matching(|slot| !avoided.iter().any(|range| range.contains(&(slot as u64)))))
+    }
+
+    /// The HTTP/3 settings that rule out the other slots, or the longest ranges of them.
+    pub fn to_settings(self) -> Vec<(u64, u64)> {
+        let avoided: Vec<_> = (0..Self::COUNT).filter(|&slot| !self.contains(slot)).collect();
+        let mut ranges: Vec<_> = avoided.chunk_by(|before, after| before + 1 == *after).collect();
+        ranges.sort_by_key(|range| std::cmp::Reverse(range.len()));
+        let values = ranges.iter().map(|range| (range[0] * Self::COUNT + range[range.len() - 1]) as u64);
+        (SETTING_AVOIDED_SLOTS..SETTING_AVOIDED_SLOTS + MAX_RANGES).zip(values).collect()
+    }
+
     /// Whether `key` hashes to one of these slots.
     pub fn take(&self, key: &HeaderValue) -> bool {
-        let slot = Self::of(key.as_bytes());
-        self.0[slot / 8] & 0x80 >> (slot % 8) != 0
+        self.contains(Self::of(key.as_bytes()))
     }
 
     /// Whether there is no slot in the set.
     pub fn is_empty(&self) -> bool {
         self.0.iter().all(|&bits| bits == 0)
+    }
+
+    fn contains(&self, slot: usize) -> bool {
+        self.0[slot / 8] & 0x80 >> (slot % 8) != 0
     }
 }
 

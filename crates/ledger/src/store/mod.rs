@@ -18,6 +18,7 @@ mod sqlite;
 
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::sync::Arc;
 
 use futures_util::FutureExt;
 use futures_util::future::ready;
@@ -179,6 +180,14 @@ impl Session {
             Store::Postgres(store) => store.fence(fence).await,
         }?;
         self.commit(&[]).await.map(drop)
+    }
+
+    /// The zone that the store's primary is in, if it names one.
+    pub(crate) fn zone(&self) -> Option<Arc<str>> {
+        match &self.store {
+            Store::Sqlite(_) => None,
+            Store::Postgres(store) => store.zone(),
+        }
     }
 
     /// Whether every process that uses the store runs on this machine.

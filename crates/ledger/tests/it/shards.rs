@@ -350,3 +350,32 @@ async fn an_edge_does_not_shard_a_ledger_that_is_in_use() {
     }
     pay(&alone, &attempt("b")).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn new_keys_are_drawn_from_shards_that_are_led_from_other_zones_while_one_of_those_works() {
+    let servers = ["larkwire.zone=a", "larkwire.zone=b", "port=15432"].map(|zone| Postgres::start(&[zone]));
+    let stores = servers.each_ref().map(Postgres::url);
+    join(&stores).await;
+    let anywhere = open(&list(&stores)).await;
+    let edge = anywhere.clone().in_zone(Some("a"));
+    let prefers = async |edge: &Ledger, shards: [bool; 3]| {
+        let is_so = async || {
+            edge.preferred_slots().is_some_and(|is_preferred| [0, 512, 1023].map(is_preferred) == shards)
+        };
+        until(&format!("it prefers {shards:?}"), is_so).await;
+    };
+    prefers(&anywhere, [true, true, true]).await;
+    prefers(&edge, [false, true, true]).await;
+    for n in 0..KEYS {
+        let attempt = Attempt { stamp: edge.stamp(), ..numbered(n) };
+        pay(&edge, &attempt).await;
+    }
+
+    servers[1].crash();
+    prefers(&edge, [false, false, true]).await;
+    servers[2].crash();
+    prefers(&edge, [true, false, false]).await;
+    servers[1].run(&["larkwire.zone=a"]);
+    prefers(&edge, [true, true, false]).await;
+}

@@ -75,6 +75,7 @@ pub(super) struct Facts {
     pub(super) waits_for_standby: bool,
     /// Any one of [`STANDBYS`].
     pub(super) standby: Option<String>,
+    zone: Option<String>,
     version: i32,
     synchronous_commit: String,
 }
@@ -84,6 +85,8 @@ pub(super) struct Connection {
     pub(super) server: usize,
     /// Whether commits waited for a standby when it was opened. Every commit checks that this is still right.
     pub(super) replicated: bool,
+    /// The server's setting `larkwire.zone`.
+    pub(super) zone: Option<Arc<str>>,
     /// The call of `larkwire.apply` on one batch.
     pub(super) apply: Statement,
     login: Login,
@@ -117,7 +120,8 @@ impl Login {
     pub(super) async fn facts(&self) -> Result<Facts, Error> {
         let sql = format!(
             "SELECT pg_is_in_recovery(), {WAITS_FOR_STANDBY}, ({STANDBYS} LIMIT 1),
-                current_setting('server_version_num')::integer, current_setting('synchronous_commit')"
+                current_setting('server_version_num')::integer, current_setting('synchronous_commit'),
+                current_setting('larkwire.zone', true)"
         );
         let row =
             self.client.query_typed(&sql, &[]).await.map_err(query_error)?.pop().ok_or(Error::Damaged)?;
@@ -127,6 +131,7 @@ impl Login {
             standby: row.get(2),
             version: row.get(3),
             synchronous_commit: row.get(4),
+            zone: row.get(5),
         })
     }
 
@@ -145,7 +150,8 @@ impl Login {
         let apply = self.client.prepare(&apply).await.map_err(query_error)?;
         // Warnings so far were about logging in or creating tables. The first batch's commit covers those.
         self.warning.lock().take();
-        Ok(Connection { server: self.server, replicated, apply, login: self })
+        let zone = facts.zone.as_deref().map(Arc::from);
+        Ok(Connection { server: self.server, replicated, zone, apply, login: self })
     }
 }
 

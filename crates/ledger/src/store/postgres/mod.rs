@@ -54,6 +54,10 @@ impl Postgres {
         Ok(pending)
     }
 
+    pub(super) fn zone(&self) -> Option<Arc<str>> {
+        self.servers.zone.clone()
+    }
+
     pub(super) fn disconnect(&mut self) {
         self.route = None;
     }

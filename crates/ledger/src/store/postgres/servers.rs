@@ -1,5 +1,6 @@
 //! Finds the primary among a ledger's servers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -29,6 +30,8 @@ pub(super) struct Servers {
     if_missing: IfMissing,
     /// The one that was connected last, which another search is likely to be fleeing from.
     pub(super) suspect: Option<usize>,
+    /// The zone of the primary that was found last.
+    pub(super) zone: Option<Arc<str>>,
     /// While there is no primary, the logins at standbys are kept, and they outlast a promotion. A fleet that
     /// logged in afresh for every look would take cores from the other shards on those machines.
     standbys: Vec<Mutex<Option<Login>>>,
@@ -40,12 +43,12 @@ impl Servers {
     pub(super) fn new(url: &str, if_missing: IfMissing) -> Result<Self, Error> {
         let target = Target::parse(url)?;
         let standbys = target.servers.iter().map(|_| Mutex::default()).collect();
-        Ok(Self { target, if_missing, suspect: None, standbys, unsafe_standby: Mutex::default() })
+        Ok(Self { target, if_missing, suspect: None, zone: None, standbys, unsafe_standby: Mutex::default() })
     }
 
     pub(super) async fn connect_to_primary(&mut self) -> Result<Connection, Error> {
         let connection = self.find_primary().await?;
-        self.suspect = Some(connection.server);
+        (self.suspect, self.zone) = (Some(connection.server), connection.zone.clone());
         if connection.replicated {
             see_a_commit_wait(&connection, self.connect(connection.server)).await?;
         }
