@@ -3,6 +3,7 @@
 #
 # It needs Debian 12 or later. The peers go in target/interop, but for Chromium, which is installed system-wide
 # if it is missing. QIFS_DIR is a checkout of github.com/qpackers/qifs, and WORKLOAD a file for the stock client.
+# Without them it looks in ../shared, for qifs/qifs.tar.xz and workloads/rush_hour.py, and else does without.
 # RELEASED is a build of the released `larkwire`. The peers in bench/ need cmake and libclang.
 set -euo pipefail
 

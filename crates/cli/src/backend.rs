@@ -62,7 +62,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
             backend::listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
         let history = args.history.map(|path| history::Writer::create(&path, Role::Backend)).transpose()?;
         let backend = Arc::new(Backend::new(workload, history).with_payment_time(payment_time));
-        println!("listening on {}", listener.local_addr()?);
+        process::announce(listener.local_addr()?);
         let draining = CancellationToken::new();
         let serving = tokio::spawn(backend.clone().serve(listener, runtimes, draining.clone()));
         loop {

@@ -42,7 +42,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         .with_context(|| format!("cannot relay from {}", args.listen))?;
     process::runtime()?.block_on(async {
         let stopped = stop_signal()?;
-        println!("listening on {}", relay.local_addr());
+        process::announce(relay.local_addr());
         stopped.await;
         anyhow::Ok(())
     })?;

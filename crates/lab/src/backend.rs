@@ -38,7 +38,7 @@ pub const EXECUTION: HeaderName = HeaderName::from_static("x-execution");
 /// Answers with a JSON object that maps each key to how often it was executed.
 pub const EXECUTIONS_PATH: &str = "/_backend/executions";
 
-/// An edge opens a fresh connection for each payment, so they arrive in bursts.
+/// An edge's connections arrive in bursts.
 const BACKLOG: u32 = 4096;
 const HTTP2_STREAMS: u32 = 10_000;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);

@@ -29,6 +29,7 @@
 //!
 //! [RFC 9204]: https://www.rfc-editor.org/rfc/rfc9204
 
+mod chunked_list;
 mod compact;
 mod decoder;
 mod encoder;
@@ -40,7 +41,6 @@ mod limits;
 mod list;
 mod minter;
 mod planning;
-mod shelves;
 mod static_table;
 mod table;
 mod wire;

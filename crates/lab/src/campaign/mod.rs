@@ -13,8 +13,8 @@ mod rig;
 mod scenes;
 mod store;
 mod summary;
+mod timeline;
 mod waiting;
-mod witness;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -31,8 +31,8 @@ use self::probe::{Probe, Probes};
 use self::rig::Rig;
 pub use self::store::Ledger;
 pub use self::summary::{Summary, Timing};
+use self::timeline::{Blow, Timeline};
 use self::waiting::{eventually, within};
-use self::witness::{Blow, Witness};
 use crate::fleet::{self, Fleet};
 use crate::history::{self, Purpose, Writer};
 use crate::link::LinkSpec;
@@ -48,7 +48,7 @@ const PAYMENT_GAP: Duration = Duration::from_secs(1);
 struct Campaign {
     rig: Rig,
     probes: Probes,
-    witness: Arc<Witness>,
+    timeline: Arc<Timeline>,
     rng: Xoshiro256PlusPlus,
     played: Vec<Fault>,
     blows: Vec<Blow>,
@@ -70,8 +70,8 @@ pub async fn run(options: &Options, announce: impl Fn(usize, usize, Fault)) -> a
     let history = Arc::new(Writer::create(&path, fleet::history_role())?);
     rig.histories.push(path);
     let probes = Probes::new(rig.target.clone(), rig.gatehouse.clone(), history.clone());
-    let (witness, played, blows, confirmed, recoveries) = Default::default();
-    let mut campaign = Campaign { rig, probes, witness, rng, played, blows, confirmed, recoveries };
+    let (timeline, played, blows, confirmed, recoveries) = Default::default();
+    let mut campaign = Campaign { rig, probes, timeline, rng, played, blows, confirmed, recoveries };
     campaign.mend().await?;
 
     let mut load = campaign.start_load(options, history)?;
@@ -101,7 +101,7 @@ impl Campaign {
     fn start_load(&self, options: &Options, history: Arc<Writer>) -> anyhow::Result<Fleet> {
         let rush_hour = Generator::new(Kind::RushHour, options.phones, LOAD_TIME, options.seed);
         let workload = Workload::generated(Generator { payment_gap: PAYMENT_GAP, ..rush_hour });
-        let witness = self.witness.clone();
+        let timeline = self.timeline.clone();
         Fleet::start(fleet::Options {
             link: Some(Arc::new(LinkSpec { seed: options.seed, ..LinkSpec::city() })),
             audit: true,
@@ -109,7 +109,7 @@ impl Campaign {
             history: Some(history),
             threads: (options.phones as usize).div_ceil(fleet::PHONES_PER_THREAD),
             cuts: self.rig.cuts.clone(),
-            observer: Some(Arc::new(move |observation| witness.note(observation))),
+            observer: Some(Arc::new(move |observation| timeline.note(observation))),
             ..fleet::Options::new(self.rig.target.clone(), workload)
         })
     }

@@ -8,7 +8,7 @@ use larkwire_ledger::operator::Unsettled;
 use serde::Serialize;
 
 use super::scenes::BLACKOUT;
-use super::witness::{Blow, Sighting};
+use super::timeline::{Blow, Sighting};
 use super::{Campaign, Fault, gate};
 use crate::history::{Findings, millis};
 use crate::report::{Marker, Report, grouped};
@@ -64,7 +64,7 @@ impl Summary {
         findings: Findings,
         problems: Vec<String>,
     ) -> Self {
-        let (blows, sightings) = (&campaign.blows, campaign.witness.sightings());
+        let (blows, sightings) = (&campaign.blows, campaign.timeline.sightings());
         let marker =
             |blow: &Blow| Marker { at_ms: millis(blow.struck - epoch), label: blow.fault.to_string() };
         load.markers.extend(blows.iter().map(marker));

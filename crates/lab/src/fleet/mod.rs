@@ -5,8 +5,8 @@
 
 mod options;
 mod phone;
-mod shift;
 mod tower;
+mod worker;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -19,8 +19,8 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::options::{Observation, Observer, Options, Progress, Target};
 pub use self::phone::{Finished, Handling, Phone};
-use self::shift::Tally;
 pub use self::tower::{Cuts, Tower};
+use self::worker::Tally;
 use crate::history::{self, Role, millis};
 use crate::report::Report;
 
@@ -52,11 +52,11 @@ impl Fleet {
         let threads = options.threads.clamp(1, phones.len());
         let options = Arc::new(Options { threads, ..options });
 
-        let epoch = Instant::now() + options.warm_up.max(shift::SET_UP);
+        let epoch = Instant::now() + options.warm_up.max(worker::SET_UP);
         let mut fleet =
             Self { options, epoch, stop: CancellationToken::new(), tallies: vec![], threads: vec![] };
         for thread in 0..threads {
-            let shift = shift::Shift {
+            let worker = worker::Worker {
                 options: fleet.options.clone(),
                 phones: phones.iter().copied().skip(thread).step_by(threads).collect(),
                 swapper: swapper.clone(),
@@ -65,9 +65,11 @@ impl Fleet {
                 tally: Arc::default(),
             };
             let (done, ended) = oneshot::channel();
-            fleet.tallies.push(shift.tally.clone());
+            fleet.tallies.push(worker.tally.clone());
             fleet.threads.push(ended);
-            std::thread::Builder::new().name(format!("phones-{thread}")).spawn(|| done.send(shift.work()))?;
+            std::thread::Builder::new()
+                .name(format!("phones-{thread}"))
+                .spawn(|| done.send(worker.work()))?;
         }
         Ok(fleet)
     }

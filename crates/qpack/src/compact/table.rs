@@ -8,9 +8,9 @@ use std::borrow::Cow;
 
 use super::pattern::{Hole, Pattern};
 use crate::Fault;
+use crate::chunked_list::ChunkedList;
 use crate::index::{Absolute, InsertCount};
 use crate::minter::Key;
-use crate::shelves::Shelves;
 use crate::static_table::StaticIndex;
 
 /// The most entries that a table holds, whatever its capacity.
@@ -135,8 +135,8 @@ pub(crate) struct Table {
 }
 
 /// Eight cells fill an allocation of 448 bytes, and seven rows one of 256.
-type Cells = Shelves<Option<Stored>, 8>;
-type Rows = Shelves<Row, 7>;
+type Cells = ChunkedList<Option<Stored>, 8>;
+type Rows = ChunkedList<Row, 7>;
 
 pub(super) type Template = Box<[Forecast]>;
 

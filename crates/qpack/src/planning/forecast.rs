@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 
-use crate::shelves::Shelves;
+use crate::chunked_list::ChunkedList;
 
 /// How quickly the expected pause follows a longer one, and a shorter one. What matters is the
 /// pause between bursts, not the many short ones inside them.
@@ -235,7 +235,7 @@ impl Stage {
 #[derive(Debug, Default)]
 pub(crate) struct History {
     /// A power of two of them.
-    sets: Shelves<[(u32, Usage); WAYS], FEWEST_SETS>,
+    sets: ChunkedList<[(u32, Usage); WAYS], FEWEST_SETS>,
 }
 
 const WAYS: usize = 4;

@@ -108,7 +108,7 @@ impl Campaign {
                     cluster.node("fill", primary).await?;
                     let has_moved = cluster.primary(0).await? != primary;
                     ensure!(
-                        has_moved || self.witness.longest_payment_since(since) > STANDSTILL,
+                        has_moved || self.timeline.longest_payment_since(since) > STANDSTILL,
                         "they go on"
                     );
                     Ok(())
@@ -153,7 +153,7 @@ impl Campaign {
     async fn payments_stop(&self) -> anyhow::Result<()> {
         eventually("a full disk to stop payments", async || {
             ensure!(
-                self.witness.last_payment().is_none_or(|(_, ended)| ended.elapsed() > STANDSTILL),
+                self.timeline.last_payment().is_none_or(|(_, ended)| ended.elapsed() > STANDSTILL),
                 "they go on"
             );
             Ok(())
@@ -169,7 +169,7 @@ impl Campaign {
             let since = Instant::now();
             eventually("payments to resume", async || {
                 ensure!(
-                    self.witness.last_payment().is_some_and(|(due, _)| due > since),
+                    self.timeline.last_payment().is_some_and(|(due, _)| due > since),
                     "none was confirmed"
                 );
                 Ok(())

@@ -14,7 +14,7 @@ use rand::RngExt;
 
 use self::ledger::{Disk, Return};
 pub(super) use self::nodes::BLACKOUT;
-use super::witness::Blow;
+use super::timeline::Blow;
 use super::{Campaign, Fault};
 use crate::link::Direction::{Down, Up};
 

@@ -106,6 +106,6 @@ impl Campaign {
 
     /// Phones do not return to an edge that they have left, so an edge drawn at random would often be idle.
     fn busiest_edge(&self) -> usize {
-        (0..EDGES).max_by_key(|&index| self.witness.traffic(self.rig.edges[index].node.address)).unwrap_or(0)
+        (0..EDGES).max_by_key(|&index| self.timeline.traffic(self.rig.edges[index].node.address)).unwrap_or(0)
     }
 }

@@ -2,11 +2,11 @@
 
 use std::ops::{Index, IndexMut, Range};
 
+use crate::chunked_list::ChunkedList;
 use crate::compact::encoder_state::Draft;
 use crate::compact::table::{Column, Entry, Slot, Stored};
 use crate::index::{Absolute, InsertCount};
 use crate::planning::forecast::{Habits, Moment, Usage};
-use crate::shelves::Shelves;
 
 /// The bits that an insert must save for each byte of table that it takes, beyond its own cost.
 const RENT: f32 = 1.75;
@@ -19,7 +19,7 @@ const SPENT: f32 = 0.012;
 
 /// What the policy knows about each entry, by its cell.
 #[derive(Debug, Default)]
-pub(super) struct Residents(Shelves<Resident, 7>);
+pub(super) struct Residents(ChunkedList<Resident, 7>);
 
 #[derive(Debug, Default)]
 pub(super) struct Resident {

@@ -33,7 +33,7 @@ const AUDIT_WIDTH: usize = 2;
 /// The audit begins evenly over this time, so that it is no burst.
 const AUDIT_RAMP: Duration = Duration::from_secs(2);
 
-pub(super) struct Shift {
+pub(super) struct Worker {
     pub(super) options: Arc<Options>,
     pub(super) phones: Vec<u32>,
     pub(super) swapper: Option<IdSwapper>,
@@ -70,7 +70,7 @@ struct Open<'a> {
     ending: Ending,
 }
 
-impl Shift {
+impl Worker {
     /// Runs the phones to the end, on this thread.
     pub(super) fn work(self) -> anyhow::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -7,9 +7,9 @@ use std::ops::{Index, IndexMut};
 /// An edge keeps several lists for each client. A `Vec` would leave up to half of its room unused, and would
 /// grow into the allocator's sizes for response bodies, where one survivor keeps a page of them resident.
 #[derive(Debug, Default)]
-pub(crate) struct Shelves<T, const N: usize>(Vec<Box<[T; N]>>);
+pub(crate) struct ChunkedList<T, const N: usize>(Vec<Box<[T; N]>>);
 
-impl<T: Default, const N: usize> Shelves<T, N> {
+impl<T: Default, const N: usize> ChunkedList<T, N> {
     /// How many items there are: a multiple of `N`.
     pub(crate) fn len(&self) -> usize {
         N * self.0.len()
@@ -24,7 +24,7 @@ impl<T: Default, const N: usize> Shelves<T, N> {
 
     #[inline]
     pub(crate) fn get(&self, at: usize) -> Option<&T> {
-        self.0.get(at / N).map(|shelf| &shelf[at % N])
+        self.0.get(at / N).map(|chunk| &chunk[at % N])
     }
 
     /// The heap that `len` items take at most, apart from what they own.
@@ -33,7 +33,7 @@ impl<T: Default, const N: usize> Shelves<T, N> {
     }
 }
 
-impl<T, const N: usize> Index<usize> for Shelves<T, N> {
+impl<T, const N: usize> Index<usize> for ChunkedList<T, N> {
     type Output = T;
 
     #[inline]
@@ -42,7 +42,7 @@ impl<T, const N: usize> Index<usize> for Shelves<T, N> {
     }
 }
 
-impl<T, const N: usize> IndexMut<usize> for Shelves<T, N> {
+impl<T, const N: usize> IndexMut<usize> for ChunkedList<T, N> {
     #[inline]
     fn index_mut(&mut self, at: usize) -> &mut T {
         &mut self.0[at / N][at % N]

@@ -16,7 +16,7 @@ const RECENT: usize = 300;
 
 /// Keeps a note of every request of the load, in the order in which they ended.
 #[derive(Default)]
-pub(super) struct Witness(Mutex<Vec<Sighting>>);
+pub(super) struct Timeline(Mutex<Vec<Sighting>>);
 
 pub(super) struct Sighting {
     pub(super) due: Instant,
@@ -44,7 +44,7 @@ pub(super) struct Blow {
     pub(super) edge: Option<(SocketAddr, u32)>,
 }
 
-impl Witness {
+impl Timeline {
     pub(super) fn note(&self, observation: &Observation<'_>) {
         let Observation { request, due, finished, first_edge, last_edge } = *observation;
         let own_key = request.header(payment::KEY.as_str()).cloned();
