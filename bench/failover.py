@@ -15,6 +15,8 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
+from servers import make_certificate
+
 WARM_UP = 5
 FAULT_MS = 10_000
 COUNTED_MS = range(FAULT_MS - 200, FAULT_MS + 5000)
@@ -34,11 +36,7 @@ def prepare(folder: Path, workload: Path) -> None:
                 request["class"] = "other"
             if request["at_ms"] < COUNTED_MS.stop:
                 print(json.dumps(request), file=kept)
-    key = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem"
-    names = f"-subj /CN={NAME} -addext subjectAltName=DNS:{NAME} -addext basicConstraints=CA:FALSE"
-    subprocess.run(
-        f"openssl req -x509 {key} {names} -out cert.pem".split(), cwd=folder, check=True, capture_output=True
-    )
+    make_certificate(folder, NAME)
 
 
 def run(folder: Path, larkwire: Path, edge_larkwire: Path, fault: signal.Signals) -> str:

@@ -6,7 +6,6 @@ completes TCP's handshake at once, so the relay adds that round trip before it p
 """
 
 import asyncio
-import re
 import socket
 import statistics
 import subprocess
@@ -16,6 +15,8 @@ import time
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
+
+from servers import make_certificate, serve
 
 ROUND_TRIP = 0.120
 REQUESTS = {
@@ -37,18 +38,6 @@ async def relay(edge_port: int, reader: asyncio.StreamReader, writer: asyncio.St
     await asyncio.sleep(ROUND_TRIP)
     from_edge, to_edge = await asyncio.open_connection("127.0.0.1", edge_port)
     await asyncio.gather(carry(reader, to_edge), carry(from_edge, writer))
-
-
-def serve(stack: ExitStack, folder: Path, command: list[str]) -> int:
-    """Starts a server that lasts as long as `stack`, and returns its port."""
-    server = stack.enter_context(
-        subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
-    )
-    stack.callback(server.terminate)
-    address = server.stdout and re.search(r"127\.0\.0\.1:(\d+)", server.stdout.readline())
-    if not address:
-        sys.exit(f"{' '.join(command)} did not start")
-    return int(address[1])
 
 
 async def measure(larkwire: str, folder: Path, edge_port: int, runs: int) -> None:
@@ -78,11 +67,7 @@ def main() -> None:
     larkwire, runs = str(Path(sys.argv[1]).resolve()), int(sys.argv[2]) if len(sys.argv) == 3 else 11
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        certificate = (
-            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost -keyout key.pem "
-            "-out cert.pem -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE"
-        )
-        subprocess.run(certificate.split(), cwd=folder, check=True, capture_output=True)
+        make_certificate(folder, "localhost")
         backend_port = serve(stack, folder, [larkwire, "backend", "--listen", "127.0.0.1:0"])
         edge = "edge --listen 127.0.0.1:0 --admin 127.0.0.1:0 --cert cert.pem --key key.pem --ledger ledger.db"
         edge_port = serve(stack, folder, [larkwire, *edge.split(), "--backend", f"http://127.0.0.1:{backend_port}"])

@@ -14,7 +14,7 @@ from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 
-from fallback import serve
+from servers import make_certificate, serve
 
 # Instructions go to the part of the innermost function that has one. So the standard library, the allocator and the
 # ciphers count for their callers, whether or not the compiler inlined them. Early releases had noq for QUIC.
@@ -41,9 +41,7 @@ def instructions(profile: Path) -> Counter[str]:
 def run(program: str, args: argparse.Namespace, seed: int) -> dict[str, float]:
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        make = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -out cert.pem"
-        names = "-subj /CN=api.test -addext subjectAltName=DNS:api.test -addext basicConstraints=CA:FALSE"
-        subprocess.run(f"{make} {names}".split(), cwd=folder, check=True, capture_output=True)
+        make_certificate(folder, "api.test")
 
         def start(program: str, role: str, *flags: str) -> str:
             return f"127.0.0.1:{serve(stack, folder, [program, role, '--listen=127.0.0.1:0', *flags])}"
