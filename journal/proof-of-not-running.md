@@ -36,6 +36,10 @@ The payment then ran twice. So a reset now counts only with one of two signs tha
 | A FIN came first, and the head was never acknowledged (`EPIPE` and `SIOCOUTQ`) | An idle close that crosses the request | It has acknowledged what it passed on |
 | The same address refuses connections within 1.5 s | The accept queue and idle connections of a server that stops | It goes on accepting |
 
+At first each request watched the port for itself. Under overload that left 1,361 of 40,000 in doubt, since connections that had overflowed the listen queue heard their reset seconds later, from the next
+server. Now one refusal speaks for every request sent before it. Most of the rest had had their bodies released after 20 s with the head still unacknowledged, which could gain nothing, so those wait on.
+A backend that is too overloaded to answer within `head_timeout` still leaves doubts.
+
 An idle close that finds the head already in its buffer gives neither sign. So payments to plain backends take a new connection again, which is cheap, and those to TLS backends
 take a used one only within a second of its last use. A server that restarts behind a listener that stays open can leave a payment to a TLS backend in doubt, where it used to be retried.
 

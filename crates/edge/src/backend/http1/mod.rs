@@ -102,7 +102,7 @@ impl Http1 {
         })
         .await;
         if let (Err(SendError::Failed(_)), &Invitation::Awaited(sent, _)) = (&outcome, &self.invitation)
-            && Box::pin(self.peer.left_head_unread(self.tcp(), sent)).await
+            && Box::pin(self.peer.left_head_unread(tcp_of(&self.io), sent)).await
         {
             return Err(SendError::NotProcessed(self.writer.take().and_then(|it| it.into_body())));
         }
@@ -211,8 +211,13 @@ impl Http1 {
             if self.poll_read(cx, request.allowance.as_ref())?.is_pending() {
                 let Invitation::Awaited(_, timer) = &mut self.invitation else { return Poll::Pending };
                 ready!(timer.as_mut().poll(cx));
-                self.stop_waiting(Invitation::Overdue);
-                self.set_gentle(false);
+                // A backend whose listen queue has overflowed has yet to get the head, so it cannot have asked.
+                if unread::is_unacknowledged(tcp_of(&self.io)) {
+                    timer.set(sleep(Duration::from_secs(1)));
+                } else {
+                    self.stop_waiting(Invitation::Overdue);
+                    self.set_gentle(false);
+                }
                 continue;
             }
             // Whatever has come, the backend has read the head, and may read the body even after it has answered.
@@ -254,14 +259,7 @@ impl Http1 {
             return;
         }
         // It fails only on a socket that has already ended.
-        let _ = socket2::SockRef::from(self.tcp()).set_linger((!is_gentle).then_some(Duration::ZERO));
-    }
-
-    fn tcp(&self) -> &TcpStream {
-        match &self.io {
-            Io::Left(tcp) => tcp,
-            Io::Right(tls) => tls.get_ref().0,
-        }
+        let _ = socket2::SockRef::from(tcp_of(&self.io)).set_linger((!is_gentle).then_some(Duration::ZERO));
     }
 
     fn poll_read(
@@ -297,5 +295,40 @@ impl Http1 {
             Ok(()) | Err(WriteError::Socket) => Ok(()),
             Err(WriteError::Body(error)) => Err(error),
         })
+    }
+}
+
+fn tcp_of(io: &Io) -> &TcpStream {
+    match io {
+        Io::Left(tcp) => tcp,
+        Io::Right(tls) => tls.get_ref().0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::net::TcpSocket;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_body_is_held_for_as_long_as_the_backend_has_not_taken_the_head() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(1).unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, listener) = (socket.local_addr().unwrap(), socket.listen(1).unwrap());
+        let tcp = TcpStream::connect(address).await.unwrap();
+        let mut connection = Http1::new(Io::Left(tcp), Peer { address, refusals: Arc::default() });
+        let head =
+            Head::bare(Method::POST, format!("https://api.test/{}", "x".repeat(8000)).parse().unwrap());
+        let stop = async {
+            sleep(Duration::from_millis(200)).await;
+            drop(listener);
+        };
+        let (sent, ()) =
+            tokio::join!(connection.send(&head, "10 EUR".into(), Expect::Hold(Duration::ZERO)), stop);
+        assert!(matches!(sent, Err(SendError::NotProcessed(Some(_)))));
     }
 }

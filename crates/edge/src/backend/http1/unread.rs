@@ -88,16 +88,16 @@ fn close_crossed_the_head(tcp: &TcpStream) -> bool {
     // A reset leaves this error only if it follows a FIN.
     let had_fin =
         tcp.take_error().is_ok_and(|error| error.is_some_and(|it| it.kind() == ErrorKind::BrokenPipe));
-    had_fin && unacknowledged_bytes(tcp).is_ok_and(|bytes| bytes > 0)
+    had_fin && is_unacknowledged(tcp)
 }
 
-/// `SIOCOUTQ` in tcp(7).
+/// Whether the peer's TCP has yet to take all that was written (`SIOCOUTQ` in tcp(7)).
 #[expect(unsafe_code, reason = "no library offers this ioctl")]
-fn unacknowledged_bytes(tcp: &TcpStream) -> nix::Result<nix::libc::c_int> {
+pub(super) fn is_unacknowledged(tcp: &TcpStream) -> bool {
     nix::ioctl_read_bad!(output_queue, nix::libc::TIOCOUTQ, nix::libc::c_int);
     let mut bytes = 0;
     // SAFETY: the descriptor is open, and the call writes one `int`.
-    unsafe { output_queue(tcp.as_raw_fd(), &raw mut bytes) }.map(|_| bytes)
+    unsafe { output_queue(tcp.as_raw_fd(), &raw mut bytes) }.is_ok() && bytes > 0
 }
 
 #[cfg(test)]
