@@ -140,9 +140,11 @@ fn bind(config: &Config, workers: usize, announced: Vec<(u64, u64)>) -> io::Resu
         .workers(workers)
         .tcp(settings.tcp)
         .protocol(protocol)
-        .connection_memory(settings.http3.connection_memory())
         .map_only(Head::is_looked_up)
         .extra_settings(announced);
+    if let Some(bytes) = settings.http3.connection_memory() {
+        builder = builder.connection_memory(bytes);
+    }
     if let Some(budget) = &settings.memory_budget {
         builder = builder.memory_budget(budget.as_ref().as_u64().try_into().unwrap_or(usize::MAX));
     }

@@ -114,8 +114,8 @@ pub(crate) struct Http3Settings {
 }
 
 impl Http3Settings {
-    pub(crate) fn connection_memory(&self) -> usize {
-        self.connection_memory.unwrap_or(ByteSize::mib(128)).as_u64().min(u32::MAX.into()) as usize
+    pub(crate) fn connection_memory(&self) -> Option<usize> {
+        self.connection_memory.map(|size| size.as_u64().min(u32::MAX.into()) as usize)
     }
 
     pub(crate) fn protocol(&self) -> proto::Config {

@@ -1,11 +1,13 @@
 //! One request, through as many attempts as are safe.
 
+mod ledger;
+mod verdicts;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::header::RETRY_AFTER;
 use http::request::Parts;
-use http::{HeaderValue, Method, Request, Response, StatusCode};
+use http::{HeaderValue, Method, Request, Response};
 use http_body::Body as _;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -16,12 +18,12 @@ use super::link::{Link, PING_TIME};
 use super::metrics::{Attempts, Meter, Metrics, raw_size};
 use super::overload;
 use super::payments::{self, Prepared};
-use super::retry::{Failure, Remedy, RetryPolicy, edge_error, left_behind};
+use super::retry::{Failure, Remedy, RetryPolicy, left_behind};
 use super::route::{Route, Routes};
 use super::upload::{REPLAY_LIMIT, Upload};
 use super::wait_queue::Rank;
 use crate::deadline::{Deadline, after};
-use crate::payment::{self, Drawn, Handle, Stamp, Verdict};
+use crate::payment::{self, Drawn, Handle};
 use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts};
 
 /// How long a refused request waits for another edge before it asks the first again.
@@ -335,119 +337,6 @@ impl Call {
             }
             sleep(PING_TIME).await;
         }
-    }
-
-    /// Fits the handle to the ledger while that is still safe, and after that keeps it from servers with no ledger.
-    async fn check_ledger(&mut self, link: &Link) -> Result<(), Failure> {
-        let stamp = self.stamp_of(link, false).await?;
-        if self.should_redraw(link) {
-            self.handle = Some(Handle::within(payments::open_slots(link), stamp));
-        } else if self.may_restamp() {
-            self.handle = self.handle.take().map(|handle| handle.restamped(stamp));
-        } else if stamp.is_none() && self.handle.as_ref().and_then(Handle::stamp).is_some() {
-            let cause = format!("{} keeps no ledger, so it could run the request twice", link.target.address);
-            let error = Error::new(Outcome::NotProcessed, ErrorKind::Rejected, cause);
-            return Err(Failure { error, remedy: Remedy::BackOff(Duration::ZERO) });
-        }
-        Ok(())
-    }
-
-    fn may_restamp(&self) -> bool {
-        !self.handle_is_shared && !self.may_have_run
-    }
-
-    /// A new key is a new payment, so the old one must be known to nobody and must never run.
-    fn should_redraw(&self, link: &Link) -> bool {
-        let is_shut_out =
-            |handle: &Handle| payments::open_slots(link).is_some_and(|open| !open.take(handle.key()));
-        self.key_is_drawn && self.may_restamp() && self.handle.as_ref().is_some_and(is_shut_out)
-    }
-
-    async fn stamp_of(&mut self, link: &Link, with_slots: bool) -> Result<Option<Stamp>, Failure> {
-        let (uri, timeouts) = (&self.head.uri, self.remaining());
-        let ask = async {
-            match with_slots {
-                true => payments::stamp_and_slots_of(link, uri, timeouts).await,
-                false => payments::stamp_of(link, uri, timeouts).await,
-            }
-        };
-        let stamp = tokio::select! {
-            biased;
-            stamp = ask => stamp,
-            () = link.abandoned() => Err(left_behind().with_outcome(Outcome::NotProcessed)),
-        };
-        stamp.map_err(|error| Failure::on(link, error))
-    }
-
-    /// Sorts the responses that are for the app from the verdicts that are for the client.
-    async fn judge(&mut self, link: &Link, response: Response<Body>) -> Result<Response<Body>, Failure> {
-        use Outcome::{NotProcessed, OutcomeUnknown};
-
-        let Some(verdict) = Verdict::from_headers(response.headers()) else { return Ok(response) };
-        let retry_after =
-            response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
-        let retry_after = Duration::from_secs(retry_after.map_or(0, |seconds: u32| seconds.into()));
-        payments::hear(link, &response);
-        let status = response.status();
-        self.awaits_shard = response.headers().contains_key(payment::SLOTS);
-        let (outcome, remedy) = match verdict {
-            Verdict::Unavailable if self.awaits_shard && self.should_redraw(link) => {
-                (NotProcessed, Remedy::Resend)
-            }
-            Verdict::Unavailable => (NotProcessed, Remedy::BackOff(retry_after)),
-            _ if self.head.headers.contains_key(payment::QUERY) => return Ok(response),
-            Verdict::Stale => {
-                // A fixed stamp may yet suit another edge, but no amount of waiting makes it suit this one.
-                let worth_trying = self.may_restamp() || self.policy.refusals == 0;
-                (NotProcessed, if worth_trying { Remedy::BackOff(Duration::ZERO) } else { Remedy::None })
-            }
-            Verdict::Running => (OutcomeUnknown, Remedy::AskAgain(retry_after)),
-            // It ran, but a 410 would read as a failure, and the app might pay again.
-            Verdict::Completed => (OutcomeUnknown, Remedy::None),
-            Verdict::Unknown if self.handle.is_some() => (OutcomeUnknown, Remedy::None),
-            // One backend may be stuck. After two the request itself is slow, and more copies only add load.
-            Verdict::Unknown if status == StatusCode::GATEWAY_TIMEOUT && self.policy.refusals > 0 => {
-                (OutcomeUnknown, Remedy::None)
-            }
-            Verdict::Unknown => (OutcomeUnknown, Remedy::BackOff(retry_after)),
-            // An app that knows the key can follow a redirect with it.
-            Verdict::Invalid if status.is_redirection() && (self.handle_is_shared || !self.key_is_drawn) => {
-                return Ok(response);
-            }
-            // A 4xx would read as "it did not run", which holds for this attempt only.
-            Verdict::Invalid | Verdict::Mismatch | Verdict::Taken
-                if self.may_have_run && !self.head.method.is_safe() =>
-            {
-                (NotProcessed, Remedy::None)
-            }
-            Verdict::Invalid
-                if status == StatusCode::BAD_REQUEST && self.takes_key && self.handle.is_none() =>
-            {
-                return Box::pin(self.key_if_required(response)).await;
-            }
-            Verdict::Invalid | Verdict::Mismatch | Verdict::Taken | Verdict::Replayed | Verdict::Absent => {
-                return Ok(response);
-            }
-        };
-        Err(Failure { error: Box::pin(edge_error(outcome, response)).await, remedy })
-    }
-
-    /// An edge that has not announced a route for payments says so by refusing a request that has no key.
-    async fn key_if_required(&mut self, refusal: Response<Body>) -> Result<Response<Body>, Failure> {
-        let error = match payments::unless_key_is_required(refusal, self.deadline).await {
-            Ok(Some(refusal)) => return Ok(refusal),
-            Ok(None) => {
-                self.route.context.keyed_paths.insert(&self.head.uri);
-                self.handle = Some(Handle::new(None));
-                Error::new(
-                    Outcome::NotProcessed,
-                    ErrorKind::Rejected,
-                    "the route requires an idempotency key",
-                )
-            }
-            Err(error) => error,
-        };
-        Err(Failure { error, remedy: Remedy::Resend })
     }
 
     /// Waits until it is time for the next attempt, or fails if there is to be none.

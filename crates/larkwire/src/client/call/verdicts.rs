@@ -1,0 +1,90 @@
+//! What each of an edge's verdicts means for a request's next attempt.
+
+use std::time::Duration;
+
+use http::header::RETRY_AFTER;
+use http::{Response, StatusCode};
+
+use super::Call;
+use crate::client::link::Link;
+use crate::client::payments;
+use crate::client::retry::{Failure, Remedy, edge_error};
+use crate::payment::{self, Handle, Verdict};
+use crate::{Body, Error, ErrorKind, Outcome};
+
+impl Call {
+    /// Sorts the responses that are for the app from the verdicts that are for the client.
+    pub(super) async fn judge(
+        &mut self,
+        link: &Link,
+        response: Response<Body>,
+    ) -> Result<Response<Body>, Failure> {
+        use Outcome::{NotProcessed, OutcomeUnknown};
+
+        let Some(verdict) = Verdict::from_headers(response.headers()) else { return Ok(response) };
+        let retry_after =
+            response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let retry_after = Duration::from_secs(retry_after.map_or(0, |seconds: u32| seconds.into()));
+        payments::hear(link, &response);
+        let status = response.status();
+        self.awaits_shard = response.headers().contains_key(payment::SLOTS);
+        let (outcome, remedy) = match verdict {
+            Verdict::Unavailable if self.awaits_shard && self.should_redraw(link) => {
+                (NotProcessed, Remedy::Resend)
+            }
+            Verdict::Unavailable => (NotProcessed, Remedy::BackOff(retry_after)),
+            _ if self.head.headers.contains_key(payment::QUERY) => return Ok(response),
+            Verdict::Stale => {
+                // A fixed stamp may yet suit another edge, but no amount of waiting makes it suit this one.
+                let worth_trying = self.may_restamp() || self.policy.refusals == 0;
+                (NotProcessed, if worth_trying { Remedy::BackOff(Duration::ZERO) } else { Remedy::None })
+            }
+            Verdict::Running => (OutcomeUnknown, Remedy::AskAgain(retry_after)),
+            // It ran, but a 410 would read as a failure, and the app might pay again.
+            Verdict::Completed => (OutcomeUnknown, Remedy::None),
+            Verdict::Unknown if self.handle.is_some() => (OutcomeUnknown, Remedy::None),
+            // One backend may be stuck. After two the request itself is slow, and more copies only add load.
+            Verdict::Unknown if status == StatusCode::GATEWAY_TIMEOUT && self.policy.refusals > 0 => {
+                (OutcomeUnknown, Remedy::None)
+            }
+            Verdict::Unknown => (OutcomeUnknown, Remedy::BackOff(retry_after)),
+            // An app that knows the key can follow a redirect with it.
+            Verdict::Invalid if status.is_redirection() && (self.handle_is_shared || !self.key_is_drawn) => {
+                return Ok(response);
+            }
+            // A 4xx would read as "it did not run", which holds for this attempt only.
+            Verdict::Invalid | Verdict::Mismatch | Verdict::Taken
+                if self.may_have_run && !self.head.method.is_safe() =>
+            {
+                (NotProcessed, Remedy::None)
+            }
+            Verdict::Invalid
+                if status == StatusCode::BAD_REQUEST && self.takes_key && self.handle.is_none() =>
+            {
+                return Box::pin(self.key_if_required(response)).await;
+            }
+            Verdict::Invalid | Verdict::Mismatch | Verdict::Taken | Verdict::Replayed | Verdict::Absent => {
+                return Ok(response);
+            }
+        };
+        Err(Failure { error: Box::pin(edge_error(outcome, response)).await, remedy })
+    }
+
+    /// An edge that has not announced a route for payments says so by refusing a request that has no key.
+    async fn key_if_required(&mut self, refusal: Response<Body>) -> Result<Response<Body>, Failure> {
+        let error = match payments::unless_key_is_required(refusal, self.deadline).await {
+            Ok(Some(refusal)) => return Ok(refusal),
+            Ok(None) => {
+                self.route.context.keyed_paths.insert(&self.head.uri);
+                self.handle = Some(Handle::new(None));
+                Error::new(
+                    Outcome::NotProcessed,
+                    ErrorKind::Rejected,
+                    "the route requires an idempotency key",
+                )
+            }
+            Err(error) => error,
+        };
+        Err(Failure { error, remedy: Remedy::Resend })
+    }
+}
