@@ -74,6 +74,10 @@ class Faults:
             await asyncio.sleep(self.random.uniform(0, 0.4))
             self.system.behind.drop(0.3, self.random.random() < 0.8, self.random)
 
+    async def reject_connections(self) -> None:
+        self.system.note("reject connections to backends")
+        await self.system.behind.reject(self.random.choice([0.05, 0.3, 1]))
+
     async def slow_down_backend(self, seconds: float) -> None:
         self.system.note("slow backend0")
         self.system.backends[0].send(signal.SIGUSR1)

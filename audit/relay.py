@@ -5,6 +5,8 @@ import contextlib
 import random
 import socket
 import struct
+from collections.abc import Awaitable, Callable
+from functools import partial
 
 FIRST_PORT = 21010
 
@@ -17,6 +19,7 @@ class Relay:
         self.open.set()
         self.ports = 0
         self.callers: set[asyncio.StreamWriter] = set()
+        self.listeners: dict[Callable[[], Awaitable[asyncio.Server]], asyncio.Server] = {}
 
     async def add(self, host: str, to: str, port: int | None = None) -> str:
         async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -29,7 +32,8 @@ class Relay:
 
         self.ports += 1
         port = port or FIRST_PORT + self.ports
-        await asyncio.start_server(serve, host, port)
+        listen = partial(asyncio.start_server, serve, host, port)
+        self.listeners[listen] = await listen()
         return f"{host}:{port}"
 
     async def pump(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -38,6 +42,15 @@ class Relay:
                 await self.open.wait()
                 writer.write(data)
                 await writer.drain()
+
+    async def reject(self, seconds: float) -> None:
+        """Resets every connection and refuses new ones, as a firewall's rule or a relay that restarts does."""
+        for server in self.listeners.values():
+            server.close()
+        self.drop(1, True, random.Random())
+        await asyncio.sleep(seconds)
+        for listen in self.listeners:
+            self.listeners[listen] = await listen()
 
     def drop(self, share: float, reset: bool, draw: random.Random) -> None:
         """Ends some of the connections, whatever is under way on them, with a reset or a plain close."""

@@ -82,6 +82,10 @@ def resets(faults: Faults, _: Workload) -> Awaitable[object]:
     return faults.deal(SECONDS, faults.drop_connections)
 
 
+def rejections(faults: Faults, _: Workload) -> Awaitable[object]:
+    return faults.deal(SECONDS, faults.reject_connections, *faults.of(faults.system.backends, "crash", "restart"))
+
+
 def one_edge(faults: Faults, _: Workload) -> Awaitable[object]:
     return faults.deal(SECONDS, *faults.of_edges())
 
@@ -166,6 +170,8 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
         "blackout": Scene(Setup(CITY), blackouts, Habits(rest=2, deadline=120)),
         "full-disk": Scene(Setup(CITY), full_disk, GENTLE, ("ledger-only", "healthy")),
         "operator": Scene(Setup(CITY), hasty_operator),
+        "rejections": Scene(Setup(CITY, relayed=2), rejections, Habits(eager=True)),
+        "unmarked-tcp": Scene(Setup(None), edges, Habits(unmarked=True)),
     }
 
 

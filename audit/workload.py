@@ -236,13 +236,14 @@ class Workload:
             plan = Plan(500, wait=min(3000, int(wait * self.random.lognormvariate(0, 0.6))))
             self.tasks.create_task(self.send(self.order("ride", phone, "GET", name, plan)))
 
-    def eagerness(self) -> int:
-        return self.random.choice([0, 0, 1, 2]) if self.habits.eager else 0
+    def eagerness(self, status: int) -> int:
+        """One success with the body unread would teach the edge, for good, to trust the endpoint no more."""
+        return self.random.choice([0, 1 if status >= 400 else 2]) if self.habits.eager else 0
 
     async def post(self, phone: int) -> None:
         """With no key, a POST must never be repeated, however late it is or whatever its status."""
         status = self.random.choice([200, 200, 201, 502, 503])
-        plan = Plan(200, status, wait=self.random.randrange(300), straggle=700, eager=self.eagerness())
+        plan = Plan(200, status, wait=self.random.randrange(300), straggle=700, eager=self.eagerness(status))
         order = self.order("post", phone, self.random.choice(["POST", "POST", "PATCH", "PUT"]), "notes", plan)
         size = self.random.choice([0, 100, 100, 100, 3000, 5000, 40000])
         await self.send(replace(order, body=self.text(size), verb="stream" if self.chance(15) else "send"))
@@ -272,7 +273,7 @@ class Workload:
         key = self.text(32) if style == "own" else None
         status = draw.choice([201, 201, 201, 402, 500, 503])
         plan = Plan(draw.randint(20, 3000), status, chunked=int(self.chance(30)), wait=draw.randrange(400))
-        plan = replace(plan, broken=int(self.mishap(1)), eager=self.eagerness())
+        plan = replace(plan, broken=int(self.mishap(1)), eager=self.eagerness(status))
         order = self.order("payment", phone, "POST", path, plan, *([["idempotency-key", key]] if key else []))
         body = json.dumps({"ride": draw.randrange(1000), "cents": draw.randrange(9999)})
         order = replace(order, body=body, verb=style if style in ("keyed", "prepare") else "send")
