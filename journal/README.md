@@ -60,3 +60,4 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [okhttp](okhttp.md) | Where in OkHttp does Larkwire go, and how does one call pay once? |
 | [phone-trust](phone-trust.md) | What does a pin prove, and what becomes of a proxy or a P-521 root? |
 | [python-exit](python-exit.md) | Why did Python abort at exit? |
+| [design-reading](design-reading.md) | What does a new maintainer stumble on? |
