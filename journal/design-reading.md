@@ -37,7 +37,7 @@ found by reading.
 ## Names and jobs
 
 Eight files had two jobs and were split: the ledger's `store`, the edge's `config`, `payments` and `transport`, the client's
-`call` and `edges`, HTTP/3's `priority` and QUIC's `repair/plan`. Seven were renamed for what they do, such as `cache.rs` to
+`call` and `edges`, HTTP/3's `priority` and QUIC's `repair/plan`. Seven more were renamed for what they do, such as `cache.rs` to
 `prefetch.rs` and `address.rs` to `lookup.rs`. Types that shared a name with another, such as `Link` and `Watched`, were
 renamed. `Lane` means one, and no type is called `Budget`. The protocol crates, the library, the edge and the ledger no longer
 speak of phones, rides or tiles in their source. The lab and the bindings do, since that is what they are about.
