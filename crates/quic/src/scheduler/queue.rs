@@ -94,6 +94,14 @@ impl Queue {
         self.waiting.range(first..self.position((level, place, id))).map(|(.., id)| *id)
     }
 
+    /// The earliest wave in which a message of the least urgent level waits for its first turn.
+    pub(crate) fn oldest_wave(&self) -> Option<u64> {
+        let (level, ..) = *self.waiting.back()?;
+        let (_, place, _) =
+            self.waiting.get(self.position((level, Place { wave: 1, order: 0 }, StreamId(0))))?;
+        (place.order <= u64::from(u32::MAX)).then_some(place.wave)
+    }
+
     /// The stream to serve. Lower levels take their share in portions of `portion` bytes.
     pub(crate) fn next(&self, portion: u64) -> Option<Next> {
         let first @ &(level, ..) = self.waiting.front()?;

@@ -6,13 +6,17 @@ use crate::time::{Span, Time};
 const GAP: Span = Span::from_millis(50);
 /// The most streams in a wave, which bounds how many can pass a long message.
 const MAX_STREAMS: u8 = 128;
+/// Once a wave has waited this long, more is asked for than the link can carry, and serving in turn would make
+/// every message late. So the newest wave stays open, up to a limit, and only its longest messages are.
+const OVERLOAD_AFTER: Span = Span::from_secs(3);
+const LONGEST_WAVE: Span = Span::from_secs(30);
 /// How many streams lead a wave, and the longest message that may go with them.
-const VANGUARD_STREAMS: u8 = 8;
+const VANGUARD_STREAMS: u8 = 4;
 const VANGUARD_MESSAGE_BYTES: u64 = 16 * 1024;
 /// A wave is well under way once it has a message for this seat.
-const UNDER_WAY_STREAMS: u8 = 3 * VANGUARD_STREAMS;
+const UNDER_WAY_STREAMS: u8 = 24;
 
-/// Numbers the waves, in the order in which they began.
+/// Numbers each wave by the microsecond in which it began.
 #[derive(Debug, Default)]
 pub(crate) struct Waves {
     current: u64,
@@ -32,13 +36,19 @@ pub(crate) struct Seat {
 }
 
 impl Waves {
-    /// Seats a stream that is opened now.
-    pub(crate) fn join(&mut self, now: Time) -> Seat {
-        if self.joined_at.is_none_or(|at| now - at > GAP) || self.streams == MAX_STREAMS {
-            *self = Self { current: self.current + 1, ..Self::default() };
+    /// Seats a stream that is opened now, when the wave `oldest` still has data waiting.
+    pub(crate) fn join(&mut self, now: Time, oldest: Option<u64>) -> Seat {
+        let clock = (now - Time::START).as_micros();
+        let age = |wave: u64| Span::from_micros(clock.saturating_sub(wave));
+        let has_ended = match oldest.is_some_and(|wave| age(wave) > OVERLOAD_AFTER) {
+            true => age(self.current) > LONGEST_WAVE,
+            false => self.joined_at.is_none_or(|at| now - at > GAP) || self.streams >= MAX_STREAMS,
+        };
+        if has_ended {
+            *self = Self { current: clock.max(self.current + 1), ..Self::default() };
         }
         self.joined_at = Some(now);
-        self.streams += 1;
+        self.streams = self.streams.saturating_add(1);
         Seat { wave: self.current, number: self.streams - 1 }
     }
 

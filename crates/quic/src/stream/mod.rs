@@ -220,7 +220,9 @@ impl Streams {
     fn insert(&mut self, now: Time, id: StreamId) {
         let (is_ours, is_bidi) = (id.initiator() == self.side, id.dir() == Dir::Bi);
         let credit = if is_ours { self.first_credit.1[id.dir() as usize] } else { self.first_credit.0 };
-        let send = (is_ours || is_bidi).then(|| SendStream::new(credit, self.schedule.waves.join(now)));
+        let Schedule { waves, queue, .. } = &mut self.schedule;
+        let send =
+            (is_ours || is_bidi).then(|| SendStream::new(credit, waves.join(now, queue.oldest_wave())));
         let recv = (!is_ours || is_bidi).then(|| RecvStream::new(self.window.first_stream_size()));
         self.sending += usize::from(send.is_some());
         self.table.insert(id, Stream { send, recv });
