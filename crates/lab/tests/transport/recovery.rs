@@ -51,6 +51,16 @@ fn handshakes_survive_heavy_loss_and_long_delays() {
 }
 
 #[test]
+fn a_handshake_outlasts_a_run_of_18_lost_hellos_within_10_s() {
+    let (mut net, mut hellos) = (Net::with_phone(LinkSpec::clean()), 0);
+    net.meddler = Some(Box::new(move |direction, _, _| {
+        hellos += u32::from(direction == Direction::Up);
+        if hellos <= 18 { Meddle::Drop } else { Meddle::Pass }
+    }));
+    assert!(net.time(Ask::RIDE) < secs(10));
+}
+
+#[test]
 fn replays_keep_to_the_amplification_limit() {
     let mut net = Net::with_phone(LinkSpec::clean());
     let bytes = Rc::new([Cell::new(0), Cell::new(0)]);

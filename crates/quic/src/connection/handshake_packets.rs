@@ -23,6 +23,8 @@ const EARLY_BYTES: usize = 32 * 1024;
 /// The longest that a handshake's probe timeout backs off to, unless the round trip is longer. The application
 /// bounds a handshake, and within that bound a lossy link needs its tries.
 const LONGEST_PROBE_TIMEOUT: Span = Span::from_secs(2);
+/// The same with repair, unless the handshake is urgent, since then the link may have stalled.
+const LONGEST_REPAIRED_TIMEOUT: Span = Span::from_millis(1300);
 
 impl Quic {
     /// Takes in a packet that has no packet number. Returns whether it had an effect.
@@ -189,7 +191,9 @@ impl Quic {
         let handshake = self.handshake.as_ref()?;
         let spaces = || handshake.levels.iter().flatten().map(|level| &level.space.sent);
         let is_waiting = !handshake.is_validated_by_peer || spaces().any(|sent| !sent.is_idle());
-        let timeout = self.timers.backed_off(self.rtt.probe_timeout(), LONGEST_PROBE_TIMEOUT);
+        let longest =
+            if handshake.probe_gaps.is_empty() { LONGEST_PROBE_TIMEOUT } else { LONGEST_REPAIRED_TIMEOUT };
+        let timeout = self.timers.backed_off(self.rtt.probe_timeout(), longest);
         let wait =
             handshake.gaps.first().map_or(timeout, |gap| timeout.min(Span::from_millis((*gap).into())));
         let can_send = self.path.allow(BASE_MTU.into()) == usize::from(BASE_MTU);
@@ -315,7 +319,7 @@ impl Quic {
             return None;
         }
         if has_ack {
-            level.space.received.on_sent(numbers.0);
+            level.space.received.on_sent(self.now, numbers.0);
             self.stats.sent_frames.acks += 1;
         }
         Some(packet.finish())
