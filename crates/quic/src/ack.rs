@@ -28,8 +28,9 @@ pub(crate) struct ReceivedPackets {
     due: Option<Time>,
     /// The ack-eliciting packets since the last one did.
     waiting: u64,
-    /// `next` as of that frame.
+    /// `next` as of that frame, and when it left.
     reported: u64,
+    reported_at: Time,
     /// The peer knows the fates of all below this, so they are left out (RFC 9000 section 13.2.4).
     floor: u64,
     /// A packet of ours whose acknowledgement would raise the floor, and to what.
@@ -69,6 +70,7 @@ impl ReceivedPackets {
             due: None,
             waiting: 0,
             reported: 0,
+            reported_at: Time::START,
             floor: 0,
             raiser: None,
             refused: 0,
@@ -149,6 +151,11 @@ impl ReceivedPackets {
         self.due
     }
 
+    /// When the next leaves at the soonest, if they are to be as few as the promised delay allows.
+    pub(crate) fn thinned_due(&self) -> Time {
+        self.reported_at + self.policy.max_delay
+    }
+
     /// Appends an ACK frame of at most `room` bytes, if there is anything to acknowledge and it fits.
     pub(crate) fn write(&self, now: Time, room: usize, out: &mut Vec<u8>) -> bool {
         let Some(largest) = self.next.checked_sub(1) else { return false };
@@ -185,8 +192,8 @@ impl ReceivedPackets {
     }
 
     /// What [`Self::write`] wrote has left in packet `number`.
-    pub(crate) fn on_sent(&mut self, number: u64) {
-        (self.due, self.waiting, self.reported) = (None, 0, self.next);
+    pub(crate) fn on_sent(&mut self, now: Time, number: u64) {
+        (self.due, self.waiting, self.reported, self.reported_at) = (None, 0, self.next, now);
         self.raiser.get_or_insert((number, self.next));
     }
 

@@ -6,7 +6,7 @@ use larkwire_lab::sim::Simulation;
 use larkwire_lab::workload::{Generator, Kind, Workload};
 
 use crate::end::Stack;
-use crate::net::{Ask, Net, ms, secs};
+use crate::net::{Ask, Net, ms, percentile, secs};
 
 /// `city`, with one direction all but stopped from 10 s to 14 s.
 fn stalling(direction: Direction) -> LinkSpec {
@@ -54,6 +54,55 @@ fn a_stalled_uplink_is_not_filled_with_copies_or_tile_requests() {
     assert!(queued < 5 * 2 * (Ask::RIDE.up + 100) + 1_000, "{queued}");
     net.run(secs(3));
     assert!(net.flows[0].exchanges.iter().all(|exchange| exchange.wait.is_some()));
+}
+
+#[test]
+fn a_crawling_uplink_is_not_filled_with_copies() {
+    let rates = Rates { up_kbit: 16, ..LinkSpec::city().rates };
+    let link = LinkSpec { rates, queue_bytes: Some(1_000_000), ..LinkSpec::city() };
+    let mut waits = Vec::new();
+    for seed in 1..=5 {
+        let mut net = Net::with_phone(LinkSpec { seed, ..link.clone() });
+        net.time(Ask::RIDE);
+        net.run(secs(10));
+        for second in 0..60 {
+            if second % 10 == 9 {
+                (0..20).for_each(|_| _ = net.ask(0, Ask { urgency: Some(5), ..Ask::download(1_000) }));
+                net.run(ms(200));
+            }
+            net.ask(0, Ask::RIDE);
+            net.run(secs(1));
+        }
+        net.run(secs(30));
+        waits.extend(net.flows[0].waits(|ask| ask.urgency.is_none()));
+    }
+    let p95 = percentile(waits, 0.95);
+    println!("rides on an uplink of 2 kB/s: p95 {p95:.0?}");
+    assert!(p95 < ms(900), "{p95:?}");
+}
+
+#[test]
+fn a_run_of_losses_is_not_taken_for_a_stall() {
+    let workload = Workload::generated(Generator::new(Kind::RushHour, 200, secs(40), 1));
+    let p999 = Simulation::new(workload, LinkSpec::city()).run().interactive_ms.p999;
+    println!("interactive p99.9 on `city`: {p999:.0} ms");
+    assert!(p999 < 380.0, "{p999}");
+}
+
+#[test]
+fn under_lasting_overload_only_the_longest_messages_are_late() {
+    let rates = Rates { down_kbit: 400, ..LinkSpec::clean().rates };
+    let mut net = Net::with_phone(LinkSpec { rates, ..LinkSpec::clean() });
+    for _ in 0..20 {
+        for down in [2_000, 2_000, 2_000, 2_000, 2_000, 2_000, 30_000, 30_000, 30_000] {
+            net.ask(0, Ask { urgency: Some(5), ..Ask::download(down) });
+        }
+        net.run(secs(1));
+    }
+    net.run(secs(40));
+    assert!(net.flows[0].exchanges.iter().all(|exchange| exchange.wait.is_some()));
+    let worst = percentile(net.flows[0].waits(|ask| ask.down == 2_000), 1.0);
+    assert!(worst < secs(8), "{worst:?}");
 }
 
 #[test]

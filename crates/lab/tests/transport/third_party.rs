@@ -50,6 +50,12 @@ fn pings_stop_soon_after_the_last_request() {
     for _ in 0..100 {
         net.time(RIDE);
     }
+    let [_, answered] = packets(&net);
+    net.run(secs(10));
+    let quiet = packets(&net);
+    assert!(quiet[1] - answered < 150, "{answered} and then {quiet:?}");
+    net.run(secs(15));
+    assert_eq!(packets(&net), quiet);
     // Only a busy client earns a steady beat.
     (0..60)
         .map(|_| net.ask(0, Ask::RIDE))

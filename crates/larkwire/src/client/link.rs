@@ -262,7 +262,7 @@ impl Link {
     }
 
     pub(super) fn is_prone_to_stalls(&self) -> bool {
-        self.longest_stall() > STALL_SLACK[0]
+        self.longest_stall() > STALL_SLACK[0] || self.quic().is_some_and(Connection::is_erratic)
     }
 
     /// Whether it has been silent for as long as a request may wait.

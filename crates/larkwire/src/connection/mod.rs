@@ -136,6 +136,11 @@ impl Connection {
         self.0.session.lock().h3.longest_stall()
     }
 
+    /// Whether the path has of late kept packets for long, and then delivered them.
+    pub(crate) fn is_erratic(&self) -> bool {
+        self.0.session.lock().h3.quic().is_erratic()
+    }
+
     /// How long a request may wait in silence on this link.
     pub(crate) fn silence_limit(&self) -> Duration {
         self.0.session.lock().h3.silence_limit()

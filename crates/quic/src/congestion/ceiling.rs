@@ -4,6 +4,10 @@ use crate::time::{Time, seconds};
 
 /// Steps from backing off to being back at the level. A step is a busy round trip, or three seconds.
 const STEPS_TO_LEVEL: f64 = 12.0;
+/// A round trip of fewer seconds than this is only part of a step, or the climb would outrun the evidence of loss.
+const LEAST_STEP: f64 = 0.1;
+/// Fewer than three packets show only that a policer had saved up for them.
+const LEAST_MEASURED_BYTES: u64 = 3600;
 
 /// Starts below the rate that was being delivered, lingers just under it, and then climbs ever faster, in the
 /// shape of Cubic's curve (RFC 9438).
@@ -20,20 +24,20 @@ pub(super) struct Ceiling {
     since: Time,
     /// What has arrived since, of the packets that were already under way.
     late_bytes: u64,
-    rounds: u32,
+    rounds: f64,
     steps: f64,
 }
 
 impl Ceiling {
-    pub(super) fn new(now: Time, rate: f64, lost_share: f64, strikes: u8) -> Self {
+    pub(super) fn new(now: Time, rate: f64, cut: f64, strikes: u8) -> Self {
         Self {
             delivered: 0.0,
-            level: rate * (1.0 - lost_share.min(0.5)),
+            level: rate * (1.0 - cut),
             failed: rate,
             strikes,
             since: now,
             late_bytes: 0,
-            rounds: 0,
+            rounds: 0.0,
             steps: 0.0,
         }
     }
@@ -45,6 +49,9 @@ impl Ceiling {
     /// Takes in the `recent` rate of delivery. Loss makes that swing, so the mean since backing off replaces it
     /// once it spans `enough` seconds.
     pub(super) fn measure(&mut self, now: Time, recent: f64, enough: f64, radio_loss: f64) {
+        if self.late_bytes < LEAST_MEASURED_BYTES {
+            return;
+        }
         let span = seconds(self.since, now);
         let delivered = if span > enough { self.late_bytes as f64 / span } else { recent };
         self.delivered = delivered;
@@ -52,9 +59,9 @@ impl Ceiling {
         self.level = (delivered / (1.0 - radio_loss.min(0.1))).min(self.failed.max(delivered));
     }
 
-    pub(super) fn on_round(&mut self, now: Time, busy: bool) {
-        self.rounds += u32::from(busy);
-        self.steps = f64::from(self.rounds) + seconds(self.since, now) / 3.0;
+    pub(super) fn on_round(&mut self, now: Time, busy_for: f64) {
+        self.rounds += (busy_for / LEAST_STEP).min(1.0);
+        self.steps = self.rounds + seconds(self.since, now) / 3.0;
     }
 
     pub(super) fn rate(&self) -> f64 {
@@ -79,6 +86,7 @@ mod tests {
     #[test]
     fn what_was_delivered_outweighs_a_low_estimate() {
         let mut ceiling = Ceiling::new(Time::START, 1_400.0, 0.2, 0);
+        (0..3).for_each(|_| ceiling.on_acked(1200));
         ceiling.measure(Time::START, 800_000.0, 0.1, 0.08);
         assert!((600_000.0..800_000.0).contains(&ceiling.rate()), "{ceiling:?}");
     }

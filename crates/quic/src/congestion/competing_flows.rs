@@ -183,6 +183,11 @@ impl CompetingFlows {
         self.queued_rounds > 0 || self.is_warned || self.rival.is_some() || self.yielding_since.is_some()
     }
 
+    /// Whether a short queue has outlasted a drain, with no sign of whose it is.
+    pub(super) fn is_yielding(&self) -> bool {
+        self.yielding_since.is_some()
+    }
+
     /// The window that Cubic would have, in packets, while there is a rival.
     pub(super) fn cubic_packets(&self, now: Time, path: &Delay) -> Option<f64> {
         self.rival.as_ref().map(|rival| rival.cubic.packets(now, path))

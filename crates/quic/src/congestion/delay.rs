@@ -154,6 +154,10 @@ impl Delay {
         (self.rtt() - self.base_rtt() - self.queue()).max(0.0)
     }
 
+    pub(super) fn min_rtt(&self) -> f64 {
+        self.min_rtt
+    }
+
     pub(super) fn rtt(&self) -> f64 {
         self.round_trip.smoothed
     }

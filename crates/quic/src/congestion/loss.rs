@@ -9,6 +9,9 @@ const EVIDENCE: f64 = 6.0;
 /// More loss in a round trip than this, over the radio's, in this many runs, is no fade.
 const FLOOD_SHARE: f64 = 0.3;
 const FADE_RUNS: f64 = 6.0;
+/// No radio that is of any use loses more than this share for long. An outage does, but in fewer runs than this.
+const SWAMPED_SHARE: f64 = 0.5;
+const SWAMPED_RUNS: f64 = 3.0;
 
 /// How the link loses packets.
 #[derive(Debug, Clone, Copy, Default)]
@@ -88,7 +91,12 @@ impl LossTest {
 
     /// Whether the last loss was part of a run too long for a full buffer to have caused.
     pub(super) fn in_fade(&self) -> bool {
-        self.run > if self.round.runs < FADE_RUNS { 8 } else { 32 }
+        self.run > if self.round.runs < FADE_RUNS { 8 } else { 32 } && !self.is_swamped()
+    }
+
+    /// Whether the link takes only a small part of what is sent. A slow policer then drops runs as long as any fade's.
+    pub(super) fn is_swamped(&self) -> bool {
+        self.share() > SWAMPED_SHARE && self.all.runs >= SWAMPED_RUNS
     }
 
     /// The share of packets that the radio loses, at the least.
@@ -114,8 +122,8 @@ impl LossTest {
         let usual = (self.all.lost - self.round.lost) / (self.all.packets + 200.0);
         let share = FLOOD_SHARE + self.radio_share().max(usual).min(0.2);
         let heavy = self.round.lost >= 16.0 && self.round.lost > share * self.round.packets;
-        heavy
-            && (self.round.runs >= FADE_RUNS || self.round.runs >= 3.0 && self.last_round_share > share + 0.1)
+        let goes_on = self.round.runs >= 3.0 && self.last_round_share > share + 0.1;
+        heavy && (self.round.runs >= FADE_RUNS || goes_on || self.is_swamped())
     }
 
     fn count(&mut self, sent: &Sent, lost: f64, runs: f64) {

@@ -8,6 +8,9 @@ use crate::time::{Span, Time, seconds};
 
 /// More of a queueing link's packets lost than this, beyond the radio's share, were dropped before they passed.
 const MOST_LOST_AFTER_PASSING: f64 = 0.2;
+/// The most of the rate that backing off takes away, until what is delivered has been measured.
+const MOST_CUT: f64 = 0.5;
+const MOST_CUT_WHEN_SWAMPED: f64 = 0.9;
 /// A flow that starts to load a path this soon has had no chance to see it empty.
 const JOINING: Span = Span::from_secs(3);
 /// It makes way if it gets less than so many initial windows a round trip, which may be only a share of the link.
@@ -73,7 +76,10 @@ impl Controller {
             self.competitors.on_delay(now, newest.at, trip.delay, &mut self.delay, self.mtu as f64);
             self.round.least_delay = self.round.least_delay.min(trip.delay);
             let packet_time = self.mtu as f64 / self.rate();
-            self.volatility.on_stall(now, trip.leap - ACKED_TOGETHER * packet_time);
+            self.volatility.stall.add(now, trip.leap - ACKED_TOGETHER * packet_time);
+            if newest.alone || !newest.busy {
+                self.volatility.wait.add(now, trip.waited);
+            }
             if let Some(sample) =
                 self.sampler.on_ack(newest, trip, &self.delay, self.round_time(), packet_time)
             {
@@ -170,7 +176,8 @@ impl Controller {
         let round = std::mem::replace(&mut self.round, Round::new(now));
         self.loss.end_round();
         if let Some(ceiling) = &mut self.ceiling {
-            ceiling.on_round(now, round.best_rate.is_some());
+            let busy_for = if round.best_rate.is_some() { seconds(round.from, now) } else { 0.0 };
+            ceiling.on_round(now, busy_for);
             if !ceiling.is_gentle() {
                 self.loss.end_trial(true);
             }
@@ -202,17 +209,19 @@ impl Controller {
         // No later rate may be measured across packets that were dropped.
         self.train = self.train.wrapping_add(1);
         // One ceiling may have been set too high. When the next loses as much, the loss is the radio's.
+        let is_swamped = self.loss.is_swamped();
         let strikes = self
             .ceiling
             .as_ref()
-            .filter(|old| old.is_gentle())
+            .filter(|old| old.is_gentle() && !is_swamped)
             .map_or(0, |old| old.strikes.saturating_add(1));
         self.loss.end_trial(strikes > 1);
         if strikes > 1 {
             self.ceiling = None;
         } else if self.delay.queue() < self.delay.long_queue() {
             // Where a long queue shows the congestion too, steering by delay is enough, and follows a change sooner.
-            self.ceiling = Some(Ceiling::new(now, self.rate(), self.loss.round_share(), strikes));
+            let cut = self.loss.round_share().min(if is_swamped { MOST_CUT_WHEN_SWAMPED } else { MOST_CUT });
+            self.ceiling = Some(Ceiling::new(now, self.rate(), cut, strikes));
         }
         self.steer(now);
     }

@@ -267,15 +267,29 @@ impl Controller {
     /// Whether a packet that left at `oldest` is so overdue that the link must have stalled, or slowed to a crawl.
     pub(crate) fn is_stalled(&self, now: Time, oldest: Time) -> bool {
         let overdue = seconds(oldest, now) - self.delay.base_rtt() - self.own_queue(now, self.rate());
-        let has_stalled = self.volatility.stall(now) > self.round_time();
         let first = FIRST_STALL_ROUNDS * (self.round_time() / FAR).max(1.0);
-        let rounds = if has_stalled { STALL_ROUNDS } else { first };
+        let rounds = if self.has_stalled(now) { STALL_ROUNDS } else { first };
         overdue.min(seconds(self.flowed_at, now)) > rounds * self.round_time()
+    }
+
+    /// Whether that packet is a round trip overdue, as it is behind a queue that a crawling link hardly drains.
+    pub(crate) fn is_backed_up(&self, now: Time, oldest: Time) -> bool {
+        seconds(oldest, now) > self.delay.min_rtt() + self.least_round_time() && self.is_erratic(now)
+    }
+
+    /// Whether the link has stalled of late, if only briefly.
+    pub(crate) fn has_stalled(&self, now: Time) -> bool {
+        self.volatility.stall.at(now) > self.round_time()
+    }
+
+    /// Whether the link has kept packets waiting of late for longer than a loss would have.
+    pub(crate) fn is_erratic(&self, now: Time) -> bool {
+        self.volatility.wait.at(now) > self.least_round_time() || self.is_prone_to_stalls(now)
     }
 
     /// Whether the link has had a long stall of late.
     pub(crate) fn is_prone_to_stalls(&self, now: Time) -> bool {
-        self.volatility.stall(now) > LONG_STALL_ROUNDS * self.round_time()
+        self.volatility.stall.at(now) > LONG_STALL_ROUNDS * self.round_time()
     }
 
     /// The loss that more packets would not make worse. At a congested link that excludes the sender's own.
@@ -287,6 +301,11 @@ impl Controller {
         self.ceiling.is_some()
     }
 
+    /// Whether a link that drops has been sent all that it can take for now.
+    pub(crate) fn is_at_ceiling(&self, now: Time) -> bool {
+        self.is_congested() && self.pacer.next_burst() > now
+    }
+
     fn has_overflowed(&self, now: Time) -> bool {
         self.backed_off_at.is_some_and(|at| now - at < OVERFLOW_MEMORY)
     }
@@ -294,6 +313,11 @@ impl Controller {
     /// The seconds from a change of pace until its effect is known.
     fn round_time(&self) -> f64 {
         self.delay.base_rtt().max(MIN_ROUND)
+    }
+
+    /// The same without jitter, which a crawling link's waits pass for.
+    fn least_round_time(&self) -> f64 {
+        self.delay.min_rtt().max(MIN_ROUND)
     }
 
     fn forget_rate(&mut self, now: Time) {

@@ -8,10 +8,13 @@ use crate::time::Time;
 const FIRST_PACE: f64 = 1.72;
 /// The round trips in which to close the gap between the queue and its target, and the limits of the gain for that.
 const STEERING_ROUNDS: f64 = 0.5;
-const LEAST_GAIN: f64 = 0.5;
+const LEAST_GAIN: f64 = 0.65;
 const MOST_GAIN: f64 = 1.8;
 /// The packets that each flow aims to add to the target queue.
 const OWN_PACKETS: f64 = 2.0;
+/// The target queues to add while another flow keeps a short queue. If that is a rival in a short buffer, some of
+/// the overflow is then ours, and shows it for one.
+const STAND: f64 = 2.5;
 /// After this many busy round trips with no queue the link must have become faster. Each further one adds to the gain.
 const PROBE_AFTER_ROUNDS: f64 = 2.0;
 const PROBE_STEP: f64 = 0.3;
@@ -49,7 +52,9 @@ impl Controller {
         let (mut pace, mut window) = match self.rate {
             None => (FIRST_PACE * self.initial_window as f64 / base, self.proven_window as f64),
             Some(rate) => {
-                let target = self.own_queue(now, rate);
+                let stand =
+                    if self.competitors.is_yielding() { STAND * self.delay.target_queue() } else { 0.0 };
+                let target = self.own_queue(now, rate) + stand;
                 let gain = 1.0 + (target - self.queue_ahead) / (STEERING_ROUNDS * self.round_time());
                 let (gain, probe) = (gain.clamp(LEAST_GAIN, MOST_GAIN), self.probe_gain());
                 let late = WINDOW_SLACK * (base / FAR).max(1.0)

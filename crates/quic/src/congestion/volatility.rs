@@ -30,8 +30,28 @@ pub(super) struct Volatility {
     /// The mean change of the rate's logarithm in a round trip, and how many went into it.
     change: f64,
     changes: f64,
-    /// The longest recent stall, either way, and when it ended.
-    stall: Option<(f64, Time)>,
+    /// The longest recent stall, either way.
+    pub(super) stall: Peak,
+    /// The longest recent wait on the way out, of a packet that was no part of a load. It also shows a link that
+    /// slows to a crawl by degrees, and never stops.
+    pub(super) wait: Peak,
+}
+
+/// The longest of some recent times, and when it was seen.
+#[derive(Debug, Default)]
+pub(super) struct Peak(Option<(f64, Time)>);
+
+impl Peak {
+    pub(super) fn add(&mut self, now: Time, length: f64) {
+        if length > self.at(now) {
+            self.0 = Some((length, now));
+        }
+    }
+
+    /// In seconds, less for each second since.
+    pub(super) fn at(&self, now: Time) -> f64 {
+        self.0.map_or(0.0, |(length, at)| length / (1.0 + seconds(at, now) / STALL_MEMORY))
+    }
 }
 
 impl Volatility {
@@ -51,15 +71,9 @@ impl Volatility {
         }
     }
 
-    pub(super) fn on_stall(&mut self, now: Time, length: f64) {
-        if length > self.stall(now) {
-            self.stall = Some((length, now));
-        }
-    }
-
     /// The seconds of queue to keep beyond a steady link's.
     pub(super) fn extra_queue(&self, now: Time) -> f64 {
-        (QUEUE_PER_SWING * self.swing() + QUEUE_PER_STALL * self.stall(now)).min(MAX_EXTRA_QUEUE)
+        (QUEUE_PER_SWING * self.swing() + QUEUE_PER_STALL * self.stall.at(now)).min(MAX_EXTRA_QUEUE)
     }
 
     /// The share of a rate that can still be counted on, `idle` seconds after it was measured. A burst's first
@@ -70,10 +84,5 @@ impl Volatility {
 
     fn swing(&self) -> f64 {
         ((self.change * self.changes + FIRST_CHANGE) / (self.changes + 1.0) - NOISE).max(0.0)
-    }
-
-    /// The length of the longest recent stall, less for each second since.
-    pub(super) fn stall(&self, now: Time) -> f64 {
-        self.stall.map_or(0.0, |(length, at)| length / (1.0 + seconds(at, now) / STALL_MEMORY))
     }
 }

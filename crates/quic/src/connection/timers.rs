@@ -21,6 +21,8 @@ const NUDGES_FOR_REQUEST: u8 = 14;
 const TIMEOUTS_WITH_DATA: u8 = 2;
 /// The probe timeout backs off to this, or to a quarter of the silence.
 const LONGEST_PROBE_TIMEOUT: Span = Span::from_secs(2);
+/// On a link that has had no stall, this many unanswered packets are more likely lost than held.
+const LIKELY_RUN: u32 = 10;
 
 #[derive(Debug)]
 pub(super) struct Timers {
@@ -188,6 +190,11 @@ impl Quic {
         self.clock.instant(self.timers.answered_at)
     }
 
+    /// Whether the path has of late kept packets for a round trip or more, and then delivered them.
+    pub fn is_erratic(&self) -> bool {
+        self.controller.is_erratic(self.now)
+    }
+
     /// When a genuine packet last came.
     pub fn heard_at(&self) -> Instant {
         self.clock.instant(self.timers.heard_at)
@@ -211,6 +218,25 @@ impl Quic {
     /// Whether the link has stalled. A radio keeps all that it is given meanwhile, in front of whatever comes next.
     pub(super) fn is_stalled(&self) -> bool {
         self.space.sent.oldest().is_some_and(|oldest| self.controller.is_stalled(self.now, oldest.at))
+    }
+
+    /// Whether it has stalled, and has not just begun a run of losses, in which copies are needed most.
+    pub(super) fn is_surely_stalled(&self) -> bool {
+        (self.space.sent.packets_in_flight() > LIKELY_RUN || self.controller.has_stalled(self.now))
+            && self.is_stalled()
+    }
+
+    /// When an ACK frame must leave. Those that queue in a phone's uplink arrive together, and only hold up requests.
+    pub(super) fn ack_due(&self) -> Option<Time> {
+        let received = &self.space.received;
+        let due = received.due()?;
+        let is_backed_up = self.side.is_client()
+            && self
+                .space
+                .sent
+                .oldest()
+                .is_some_and(|oldest| self.controller.is_backed_up(self.now, oldest.at));
+        Some(if is_backed_up { due.max(received.thinned_due()) } else { due })
     }
 
     /// A 1-RTT packet has come. If that ends an outage, one acknowledged packet will show that the rest were lost.
@@ -271,8 +297,8 @@ impl Quic {
         self.timers.back_off();
         (self.timers.pings, self.space.sent.timed_from) = (true, Some(self.now));
         if self.timers.timeouts <= TIMEOUTS_WITH_DATA {
-            if self.controller.is_prone_to_stalls(self.now) {
-                // The data is most likely in the radio's queue. If not, the answer to the PING will show it.
+            if self.controller.is_prone_to_stalls(self.now) || self.controller.is_at_ceiling(self.now) {
+                // The data is most likely in the radio's queue, or would be dropped. The PING's answer will show a loss.
                 return;
             }
             self.timers.probes = 2;

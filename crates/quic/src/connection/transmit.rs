@@ -150,7 +150,7 @@ impl Quic {
                 mtu: self.mtu.current(),
                 ack_timeout,
                 alone: false,
-                stalled: self.is_stalled(),
+                stalled: self.is_surely_stalled(),
                 max_copies: u8::MAX,
             };
             self.repair.cover_tail(&self.space.sent, link);
@@ -168,13 +168,12 @@ impl Quic {
     ) -> Option<ShortDraft> {
         let (now, mtu, is_probe) = (self.now, u64::from(self.mtu.current()), self.timers.probes > 0);
         let (urgent, bulk) = (is_probe || room.urgent >= mtu, is_probe || room.bulk >= mtu);
-        let (ack_at, pings, prompts) =
-            (self.space.received.due(), self.timers.pings, self.prompter.is_due(now));
+        let (ack_at, pings, prompts) = (self.ack_due(), self.timers.pings, self.prompter.is_due(now));
         let (is_ack_due, has_control) = (ack_at.is_some_and(|at| at <= now), self.has_control());
         let has_urgent = urgent && self.streams.has_urgent();
         // Copies go first, but never take the last of the room from what they would copy.
         let has_copies = urgent && self.are_copies_due() && (room.urgent >= 2 * mtu || !has_urgent);
-        let stalled = has_copies && self.is_stalled();
+        let are_late = has_copies && (self.controller.is_erratic(now) || self.is_surely_stalled());
         let has_bulk = bulk && (self.streams.has_waiting() || self.repair.has_parity());
         if !(is_ack_due || pings || prompts || urgent && has_control || has_urgent || has_copies || has_bulk)
         {
@@ -214,7 +213,7 @@ impl Quic {
         let mut repair_bytes = 0;
         if has_copies {
             repair_bytes +=
-                self.repair.put_copies(now, self.controller.rate(), stalled, &mut self.streams, &mut packet);
+                self.repair.put_copies(now, self.controller.rate(), are_late, &mut self.streams, &mut packet);
         }
         let room_for_data = packet.room();
         if urgent {
@@ -258,7 +257,7 @@ impl Quic {
         draft.seal(keys.local(), out);
         self.stats.sent_packets += 1;
         if packet.has_ack {
-            self.space.received.on_sent(draft.number);
+            self.space.received.on_sent(now, draft.number);
             self.stats.sent_frames.acks += 1;
         }
         if ecn.is_some() {
@@ -319,7 +318,7 @@ impl Quic {
                 ack_timeout,
                 alone,
                 max_copies,
-                stalled: self.is_stalled(),
+                stalled: self.is_surely_stalled(),
             },
         );
     }
@@ -374,7 +373,7 @@ impl Quic {
         let times = [
             self.timers.data_at,
             copies_at,
-            self.space.received.due(),
+            self.ack_due(),
             self.streams.linger_until(),
             self.quick_probe_at(),
             self.prompter.ping_at(),

@@ -137,6 +137,10 @@ impl SentPackets {
         self.bytes_in_flight
     }
 
+    pub(crate) fn packets_in_flight(&self) -> u32 {
+        self.in_flight
+    }
+
     pub(crate) fn is_idle(&self) -> bool {
         self.in_flight == 0
     }

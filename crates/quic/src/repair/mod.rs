@@ -77,10 +77,10 @@ pub(crate) struct Conditions<'a> {
 }
 
 impl Conditions<'_> {
-    /// A copy saves one round trip at best. Where the link stalls for many, it mostly stands in the way of the
-    /// next request.
+    /// A copy saves one round trip at best. Where the link keeps packets for longer, it mostly stands in the way of
+    /// the next request.
     fn affordable_copies(&self, care: Care) -> u8 {
-        let most = match (self.stalled, self.controller.is_prone_to_stalls(self.now)) {
+        let most = match (self.stalled, self.controller.is_erratic(self.now)) {
             (false, false) => u8::MAX,
             _ if care != Care::Urgent => 0,
             (true, _) => COPIES_IN_A_STALL,
@@ -189,19 +189,20 @@ impl Repair {
         }
     }
 
-    /// Writes the copies that are due, and returns their length.
+    /// Writes the copies that are due, and returns their length. If packets `are_late`, an overdue one is most likely
+    /// still in the link's queue, and gets none.
     pub(crate) fn put_copies(
         &mut self,
         now: Time,
         rate: f64,
-        stalled: bool,
+        are_late: bool,
         streams: &mut Streams,
         packet: &mut PacketBuilder<'_>,
     ) -> usize {
         let (before, link_is_free) = (packet.room(), !streams.has_waiting());
         self.budget.refill(now, rate);
         self.copies.put(now, streams, packet, |care, len, is_overdue| {
-            !(stalled && is_overdue)
+            !(are_late && is_overdue)
                 && (care != Care::Bulk || link_is_free)
                 && self.budget.spend(len, care == Care::Urgent)
         });
