@@ -29,29 +29,26 @@ run again elsewhere. A process that dies after reading all that was sent closes 
 follow a crossing FIN by up to 250 ms. Neither proof is enough alone, and each covers the other's hole.
 
 **A reset from whom?** Both holes can open at once: a handler that acts without its body, and a relay or firewall that resets the connection after the head has passed and before a 100 has.
-The payment then ran twice. So a reset now counts only with one of two signs that it was the backend's own close:
+The audit's scene `resets` ran 8 of 1,848 payments two to four times.
 
-| Sign | Covers | Why a relay that broke the connection does not give it |
-| --- | --- | --- |
-| A FIN came first, and the head was never acknowledged (`EPIPE` and `SIOCOUTQ`) | An idle close that crosses the request | It has acknowledged what it passed on |
-| The same address refuses connections within 1.5 s | The accept queue and idle connections of a server that stops | It goes on accepting |
+The first cure counted a reset only if the port then refused connections, as it does when a server stops and does not when a relay breaks one connection (dcfcf7f). It kept restarts free of doubt, and
+`resets` passed. We guessed that what remained was too exotic to matter. The audit then made the middlebox refuse connections for a moment too, as a firewall's `REJECT` rule does, and 4 of 1,990 payments ran twice.
 
-At first each request watched the port for itself. Under overload that left 1,361 of 40,000 in doubt, since connections that had overflowed the listen queue heard their reset seconds later, from the next
-server. Now one refusal speaks for every request sent before it. Most of the rest had had their bodies released after 20 s with the head still unacknowledged, which could gain nothing, so those wait on.
-A backend that is too overloaded to answer within `head_timeout` still leaves doubts.
-
-An idle close that finds the head already in its buffer gives neither sign. So payments to plain backends take a new connection again, which is cheap, and those to TLS backends
-take a used one only within a second of its last use. A server that restarts behind a listener that stays open can leave a payment to a TLS backend in doubt, where it used to be retried.
+No sign can do both jobs. A middlebox that passes the head on, says nothing and resets looks exactly like gunicorn's accept queue, so the edge can tell them apart only by knowing something about the handler.
 
 | Option | Why not |
 | --- | --- |
-| Never retry after the head has left | It needs no assumption at all, and gives up the table's first row. No proof can do both: a relay that passes the head on, says nothing, stops listening and resets looks exactly like gunicorn's accept queue |
-| Hold the body a while after the 100, to see whether the handler answers without it | It misses a handler that acts first and reads later, or only sometimes |
+| Learn that, by holding the body a while after the 100 | It misses a handler that acts first and reads later, or only sometimes |
 | Hold back the head's last byte until the server is known to have accepted | Nothing shows that. A second connection behind it deadlocks a server with one worker |
 | A harmless request pipelined ahead, whose `connection: close` disowns the payment | Twice the requests, and gunicorn's plain workers take one request a connection |
+| "The head was never acknowledged" | A firewall that loses its state drops the acknowledgement and resets the retransmission |
+| **The operator says it: `backend_reads_body_first`** | Chosen. Any end of the connection is then proof while the body is held, and connections are reused |
 
-**What remains** is that first row's relay, in front of a handler that acts on an incomplete request. A relay that is merely killed closes with a FIN, unless it has set `SO_LINGER` to zero.
-`expect_continue = false` rules it out.
+By default the edge assumes nothing of handlers. Its one proof is that the backend's FIN came first, the head was never acknowledged, and a reset followed (`EPIPE` and `SIOCOUTQ`): an idle close that
+crossed the request. A payment to a plain backend takes a new connection, and one to a TLS backend reuses one only within a second of its last use. **The price is that a graceful restart can leave
+a few payments in doubt by default**, as in 0.1.0. A doubt costs an operator's time, and the alternative was a second charge.
+
+A body is also held for as long as the head is unacknowledged. Behind an overflowed listen queue, 3,700 of 40,000 bodies had gone out unasked after 20 s, and were in doubt when the reset came.
 A server that leaves out the 100 when the body has already come is never learnt, and keeps the old behaviour.
 
 **A wrong guess.** The body first waited 5 s at most. On a machine so loaded that gunicorn's queue was longer than that, bodies went out unasked, and ten restarts left 3,120 of

@@ -22,7 +22,8 @@ shape of path. Segments with a digit count as alike, so `/rides/7/pay` teaches `
 **That was not enough.** Most phones pay less than once an hour, so every unmarked payment met that round trip. If the edge died in it, the payment ended as unknown with no handle,
 where 0.1.0 would have recovered it. We had turned the third option down because the client cannot match routes exactly, but it need not: a wrong guess adds a key, or meets the refusal.
 So an edge now announces a 29-bit hash of each route that bears on keys, and the first attempt has its key. The limit is 12 routes, since quiche fails on SETTINGS of over 256 bytes.
-TCP and edges past the limit keep the refusal. Asking a second edge afterwards whether the route requires a key would be unsound: during a change of settings the first may have run it.
+Over TCP and past the limit, the client first asks with an `OPTIONS` query, once an hour for each shape of path. That costs an ordinary POST a round trip there, where keying it
+would tie it to the ledger. Before these changes the audit's scene `unmarked` ended 38 payments with no handle, 17 of them by a short deadline. Asking a second edge afterwards whether the route requires a key would be unsound: during a change of settings the first may have run it.
 
 A payment that nobody marked is still safe: it is sent once, and ends as unknown if the answer is lost. What it loses is recovery, which
 is why the upgrade step is to set `require_key` first.

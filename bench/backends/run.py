@@ -39,8 +39,8 @@ SERVERS = {
 class Site:
     """An edge, its backends and a fleet, which all end with `stack`."""
 
-    def __init__(self, stack: ExitStack, program: str, workers: int) -> None:
-        self.stack, self.program, self.workers = stack, program, workers
+    def __init__(self, stack: ExitStack, program: str, workers: int, rules: str) -> None:
+        self.stack, self.program, self.workers, self.rules = stack, program, workers, rules
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
         self.cert, self.key, self.keys = (self.folder / name for name in ["cert.pem", "key.pem", "keys"])
         make = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=api.test"
@@ -78,7 +78,7 @@ class Site:
         urls = [f"{'https' if tls else 'http'}://127.0.0.1:{port}" for port in ports]
         (self.folder / "edge.toml").write_text(
             f"listen = '127.0.0.1:0'\ncert = 'cert.pem'\nkey = 'key.pem'\nledger = 'ledger.db'\n"
-            f"workers = {self.workers}\n[[route]]\nrequire_key = false\n[pool.api]\nbackends = {urls}\n"
+            f"workers = {self.workers}\n[[route]]\n{self.rules}\n[pool.api]\nbackends = {urls}\n"
             + ("ca = 'cert.pem'\nserver_name = 'api.test'" if tls else "")
         )
         port, admin = ports_of(self.spawn(self.program, "edge", "--config", self.folder / "edge.toml"))
@@ -203,12 +203,14 @@ def main() -> None:
     cases = "healthy, paused, cut-off, failing, restart:SERVER or rate:SERVER, where SERVER is " + ", ".join(SERVERS)
     parser.add_argument("cases", nargs="+", help=cases)
     parser.add_argument("--workers", type=int, default=4, help="the edge's")
+    parser.add_argument("--reads-body-first", action="store_true", help="set the route's backend_reads_body_first")
     args = parser.parse_args()
+    rules = "require_key = false" + "\nbackend_reads_body_first = true" * args.reads_body_first
     if socket.if_nameindex() == [(1, "lo")]:
         shell("ip link set lo up")
     for case in args.cases:
         with ExitStack() as stack:
-            site = Site(stack, args.program, args.workers)
+            site = Site(stack, args.program, args.workers, rules)
             match case.split(":"):
                 case ["healthy" | "paused" | "cut-off"]:
                     report = lose_one_of_two(site, case)

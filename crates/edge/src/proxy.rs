@@ -94,8 +94,14 @@ impl tower_service::Service<Request<Body>> for Proxy {
         };
         let logged = access_log.then(|| Box::new((peer, parts.method.clone(), parts.uri.clone())));
         let visit = Visit { worker, started, route: route.as_ref().ok().cloned(), logged };
-        if query(&parts) == Some(Query::Stamp) {
-            return Box::pin(ready(visit.end(visit.worker.stamp())));
+        match query(&parts) {
+            Some(Query::Stamp) => return Box::pin(ready(visit.end(visit.worker.stamp()))),
+            Some(Query::Key) => {
+                let answer =
+                    |route: Arc<Route>| (!route.rules.require_key).then(no_content).ok_or(Refusal::NO_KEY);
+                return Box::pin(ready(visit.end(route.and_then(answer))));
+            }
+            Some(Query::Status) | None => {}
         }
         match route.and_then(|route| Ok((prepare(&parts, &body, &peer, &route)?, route))) {
             Err(refusal) => Box::pin(ready(visit.end(Err(refusal)))),
@@ -152,8 +158,7 @@ impl Worker {
     }
 
     fn stamp(&self) -> Answer {
-        let mut response = Response::new(Body::empty());
-        *response.status_mut() = StatusCode::NO_CONTENT;
+        let mut response = no_content();
         response.headers_mut().insert(STAMP, self.payments.stamp().ok_or(Refusal::LEDGER_DOWN)?.into());
         self.payments.add_slots(response.headers_mut());
         Ok(response)
@@ -171,6 +176,12 @@ impl Worker {
         }
         response
     }
+}
+
+fn no_content() -> Response<Body> {
+    let mut response = Response::new(Body::empty());
+    *response.status_mut() = StatusCode::NO_CONTENT;
+    response
 }
 
 /// Checks a request against its route's rules, and cleans its head.

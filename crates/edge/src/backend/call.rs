@@ -164,15 +164,14 @@ impl Call<'_> {
         let endpoint = (keyed || only_once && backend.dialer.url.tls)
             .then(|| backend.endpoint(head).filter(|_| !upload.is_empty()))
             .flatten();
-        let expect = endpoint
-            .map_or(Expect::No, |endpoint| backend.endpoints.expect(endpoint, self.rules.head_timeout()));
+        let expect = endpoint.map_or(Expect::No, |endpoint| backend.endpoints.expect(endpoint, self.rules));
         // A backend may close an idle HTTP/1.1 connection just as a request is written to it, which can look the same
-        // as a crash while running it. Only a TLS handshake costs enough to risk that, and only with the body held back.
-        let is_tls = backend.dialer.url.tls;
+        // as a crash while running it. Unless a held body rules that out, only a TLS handshake costs enough to risk it.
+        let may_reuse = backend.dialer.url.tls || self.rules.backend_reads_body_first;
         let idle_limit = match expect {
             _ if fresh || head.upgrade.is_some() => Some(Duration::ZERO),
             _ if !only_once => None,
-            Expect::Hold(_) if is_tls => Some(NO_IDLE_TIMEOUT_YET),
+            Expect::Hold { .. } if may_reuse => Some(NO_IDLE_TIMEOUT_YET),
             _ => Some(Duration::ZERO),
         };
         let key = PoolKey { keyed, upload: upload.if_large() };
@@ -192,7 +191,7 @@ impl Call<'_> {
                 }
             }
             // A request that needed a connection of its own leaves none behind, or idle ones would pile up.
-            if only_once && !(is_tls && connection.has_continued()) {
+            if only_once && !(may_reuse && connection.has_continued()) {
                 connection.use_once();
             }
         }

@@ -1,7 +1,6 @@
 //! One connection to a backend, in either protocol.
 
 use std::io;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -16,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use super::expect::Expect;
-use super::http1::{Http1, Peer, Refusals};
+use super::http1::Http1;
 use super::http2::{Http2, Stream, WINDOW_BYTES};
 use super::transport::{Io, SendError};
 use crate::config::{BackendUrl, PoolConfig};
@@ -27,7 +26,6 @@ pub(super) struct Dialer {
     pub(super) url: BackendUrl,
     tls: Option<(TlsConnector, String)>,
     pub(super) timeout: Duration,
-    refusals: Arc<Refusals>,
 }
 
 /// The right to send one request, and then the source of its response's body.
@@ -42,16 +40,14 @@ impl Dialer {
             let name = pool.settings.server_name.as_ref().map_or(url.host(), |name| name.as_str());
             (tls.config(&[if url.http2 { b"h2" } else { b"http/1.1" }]).into(), name.to_owned())
         });
-        Self { url: url.clone(), tls, timeout: *pool.settings.connect_timeout, refusals: Arc::default() }
+        Self { url: url.clone(), tls, timeout: *pool.settings.connect_timeout }
     }
 
     pub(super) async fn dial(&self) -> io::Result<Connection> {
         let open = async {
-            let tcp = TcpStream::connect((self.url.host(), self.url.port())).await?;
-            let (address, io) = (tcp.peer_addr()?, self.set_up(tcp).await?);
+            let io = self.open_io().await?;
             if !self.url.http2 {
-                let peer = Peer { address, refusals: self.refusals.clone() };
-                return Ok(Connection::Http1(Box::new(Http1::new(io, peer))));
+                return Ok(Connection::Http1(Box::new(Http1::new(io))));
             }
             let scheme = if self.url.tls { Scheme::HTTPS } else { Scheme::HTTP };
             Ok(Connection::Http2(Http2::open(io, scheme).await.map_err(io::Error::other)?, None))
@@ -59,7 +55,8 @@ impl Dialer {
         tokio::time::timeout(self.timeout, open).await?
     }
 
-    async fn set_up(&self, tcp: TcpStream) -> io::Result<Io> {
+    async fn open_io(&self) -> io::Result<Io> {
+        let tcp = TcpStream::connect((self.url.host(), self.url.port())).await?;
         tcp.set_nodelay(true)?;
         // After a plain close the kernel would go on sending a request that the edge has given up, perhaps
         // until an operator has settled it as not run. It would also hold the port for a minute.

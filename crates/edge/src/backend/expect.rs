@@ -1,8 +1,6 @@
-//! Learns which of a backend's endpoints ask for a request's body before they act.
+//! Learns which of a backend's endpoints answer `expect: 100-continue`, so that a body can wait for that.
 //!
-//! For those the edge holds a body back until `100 Continue`. A backend that closes with the head unread has run nothing,
-//! so a restart leaves nothing in doubt. A body held back from any other endpoint would
-//! prove nothing, since a handler may act on the head alone.
+//! A request whose body never left has not run if its handler needs the body, or if the head never arrived.
 
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,6 +9,8 @@ use std::time::Duration;
 
 use http::{Method, StatusCode, Uri};
 
+use crate::config::RouteSettings;
+
 /// How one request uses `expect: 100-continue` (RFC 9110 section 10.1.1).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Expect {
@@ -18,8 +18,8 @@ pub(super) enum Expect {
     No,
     /// It is sent, and the body follows at once. That costs no wait if the backend ignores it.
     Ask,
-    /// The body waits for the answer, for this long at most.
-    Hold(Duration),
+    /// The body waits for the answer, for `limit` at most. If it `is_needed`, no handler acts without it.
+    Hold { limit: Duration, is_needed: bool },
 }
 
 /// What is known of one backend. An endpoint that loses its place to another is learnt again.
@@ -53,11 +53,11 @@ impl Endpoints {
 
     /// The wait has to outlast the queue of a backend that is overloaded, and to leave one that has stopped asking
     /// the time to answer.
-    pub(super) fn expect(&self, endpoint: Endpoint, head_timeout: Duration) -> Expect {
+    pub(super) fn expect(&self, endpoint: Endpoint, rules: &RouteSettings) -> Expect {
         match self.place(endpoint).load(Relaxed) ^ endpoint.0 {
             _ if self.refuses.load(Relaxed) => Expect::No,
             0 => Expect::No,
-            1 => Expect::Hold(head_timeout / 3),
+            1 => Expect::Hold { limit: rules.head_timeout() / 3, is_needed: rules.backend_reads_body_first },
             _ => Expect::Ask,
         }
     }

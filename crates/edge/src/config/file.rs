@@ -175,6 +175,10 @@ pub(crate) struct RouteSettings {
     pub(crate) require_key: bool,
     pub(crate) refused_statuses: Vec<RefusedStatus>,
     pub(crate) backend_deduplicates: bool,
+    /// Lets a request whose body was still held go to another backend, so that a graceful restart leaves no payment in
+    /// doubt. It is off because a handler that acts on the head alone would run twice after a reset on the way. Turn it
+    /// on where handlers parse the body before they act. See `journal/proof-of-not-running.md`.
+    pub(crate) backend_reads_body_first: bool,
     pub(crate) credential_headers: Option<Vec<Header>>,
     pub(crate) credential_cookies: Option<Vec<String>>,
     pub(crate) running_wait: Span,
@@ -206,6 +210,7 @@ impl Default for RouteSettings {
             require_key: false,
             refused_statuses: NOT_APPLIED.map(RefusedStatus).into(),
             backend_deduplicates: false,
+            backend_reads_body_first: false,
             credential_headers: None,
             credential_cookies: None,
             running_wait: Span::secs(5),

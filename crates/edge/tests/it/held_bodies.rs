@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use http::Request;
 use larkwire::Body;
-use larkwire::payment::Verdict::{Unavailable, Unknown};
+use larkwire::payment::Verdict::Unknown;
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::support::{Exchange, Mock, PAID, Site, acceptor, folder, one_route, request};
 
 const CONTINUE: &str = "HTTP/1.1 100 Continue\r\n\r\n";
+const NEEDS_BODY: &str = "backend_reads_body_first = true";
 
 fn pay(path: &str, n: u32) -> Request<Body> {
     request("POST", path, &[("idempotency-key", &format!("the-key-of-payment-{n}"))], "10 EUR")
@@ -52,25 +53,33 @@ async fn with_tls_mock() -> (Site, Mock) {
 }
 
 #[tokio::test]
-async fn a_payment_that_a_stopping_backend_resets_has_not_run() {
-    let (site, mut backend) = taught("").await;
-    let (answer, closing) = (site.send(pay("/rides/2/pay", 1)), backend.next().await);
-    backend.stop_listening();
-    closing.reset();
-    assert_eq!(answer.await.unwrap().gist(), (503, Some(Unavailable)));
+async fn where_handlers_need_the_body_a_payment_reuses_a_connection_and_survives_its_end() {
+    for end in [Exchange::reset, drop] {
+        let (site, mut backend) = taught(NEEDS_BODY).await;
+        let (answer, closing) = (site.send(pay("/rides/2/pay", 1)), backend.next().await);
+        assert!(closing.reused);
+        end(closing);
+        invite_and_pay(backend.next().await).await;
+        assert_eq!(answer.await.unwrap().gist(), (201, None));
+    }
 }
 
-/// It may be a relay's, sent after the head has reached a handler that needs no body.
+/// It may be a firewall's, sent after the head has reached a handler that needs no body.
 #[tokio::test]
-async fn a_reset_from_a_port_that_stays_open_leaves_doubt() {
-    let (site, mut backend) = taught("").await;
-    let answer = site.send(pay("/rides/2/pay", 1));
-    backend.next().await.reset();
-    assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), 2));
+async fn otherwise_a_reset_leaves_doubt_even_if_the_port_has_closed() {
+    for closes in [false, true] {
+        let (site, mut backend) = taught("").await;
+        let (answer, exchange) = (site.send(pay("/rides/2/pay", 1)), backend.next().await);
+        if closes {
+            backend.stop_listening();
+        }
+        exchange.reset();
+        assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), 2));
+    }
 }
 
 #[tokio::test]
-async fn a_payment_takes_a_used_connection_only_to_save_a_tls_handshake() {
+async fn otherwise_a_payment_takes_a_used_connection_only_to_save_a_tls_handshake() {
     let (site, mut backend) = taught("").await;
     let _answer = site.send(pay("/rides/2/pay", 1));
     assert!(!backend.next().await.reused);
@@ -97,7 +106,6 @@ async fn a_close_after_the_head_was_read_leaves_doubt_though_the_body_was_never_
     let (site, mut backend) = taught("").await;
     let answer = site.send(pay("/rides/2/pay", 1));
     let exchange = backend.next().await;
-    backend.stop_listening();
     assert_eq!(exchange.shut_down().await, b"");
     assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), 2));
 }
@@ -105,31 +113,29 @@ async fn a_close_after_the_head_was_read_leaves_doubt_though_the_body_was_never_
 #[tokio::test]
 async fn once_the_backend_has_said_anything_a_close_leaves_doubt() {
     for said in [CONTINUE, "H"] {
-        let (site, mut backend) = taught("").await;
+        let (site, mut backend) = taught(NEEDS_BODY).await;
         let answer = site.send(pay("/rides/2/pay", 1));
         let mut exchange = backend.next().await;
         exchange.write(said).await;
-        backend.stop_listening();
         exchange.reset();
         assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), 2));
     }
 }
 
-/// Its handler may act on the head alone.
+/// Its body has gone with the head.
 #[tokio::test]
 async fn a_close_proves_nothing_at_an_endpoint_that_was_never_seen_to_ask() {
-    let (site, mut backend) = taught("").await;
+    let (site, mut backend) = taught(NEEDS_BODY).await;
     let answer = site.send(pay("/rides/2/refund", 1));
     let exchange = backend.next().await;
     assert!(!exchange.reused);
-    backend.stop_listening();
     exchange.reset();
     assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), 2));
 }
 
 #[tokio::test]
 async fn an_endpoint_that_succeeds_without_asking_gets_its_body_and_is_not_trusted_again() {
-    let (site, mut backend) = taught("").await;
+    let (site, mut backend) = taught(NEEDS_BODY).await;
     let (answer, mut exchange) = (site.send(pay("/rides/2/pay", 1)), backend.next().await);
     exchange.write(PAID).await;
     assert_eq!(exchange.body().await, b"10 EUR");
@@ -143,7 +149,7 @@ async fn an_endpoint_that_succeeds_without_asking_gets_its_body_and_is_not_trust
 
 #[tokio::test]
 async fn a_backend_that_stops_asking_gets_the_body_anyway_and_a_close_then_leaves_doubt() {
-    let (site, mut backend) = taught("head_timeout = '15s'").await;
+    let (site, mut backend) = taught(&format!("{NEEDS_BODY}\nhead_timeout = '15s'")).await;
     let answer = site.send(pay("/rides/2/pay", 1));
     assert_eq!(backend.next().await.body().await, b"10 EUR");
     assert_eq!((answer.await.unwrap().gist(), backend.requests()), ((502, Some(Unknown)), 2));

@@ -59,7 +59,9 @@ async fn the_first_attempt_at_a_route_that_requires_a_key_has_one() {
     let (site, mut backend) = Site::with_mock("").await;
     let routes = one_route(&[&backend.url], "") + "[[route]]\npath = '/rides'\nrequire_key = true";
     site.edge.reload(&config(site.folder.path(), &routes));
-    for site in [site, Site::start(&routes).await] {
+    let too_many_to_announce: String =
+        (0..MAX_KEY_RULES).map(|n| format!("\n[[route]]\npath = '/{n}'\nrequire_key = true")).collect();
+    for site in [site, Site::start(&routes).await, Site::start(&(routes + &too_many_to_announce)).await] {
         for (path, is_keyed) in [("/rides/7/pay", true), ("/login", false)] {
             let response = send(&site.client(), post(path));
             let exchange = backend.next().await;
@@ -73,11 +75,13 @@ async fn the_first_attempt_at_a_route_that_requires_a_key_has_one() {
 #[tokio::test]
 async fn a_route_that_requires_a_key_gets_one_from_the_client_which_remembers_that() {
     let mut backend = Mock::start();
-    // They are too many to announce.
-    let others = (0..MAX_KEY_RULES).map(|n| format!("\n[[route]]\npath = '/{n}'\nrequire_key = true"));
-    let routes = one_route(&[&backend.url], "") + "[[route]]\npath = '/rides'\nrequire_key = true";
-    let site = Site::start(&(routes + &others.collect::<String>())).await;
+    let routes = one_route(&[&backend.url], "");
+    let site = Site::start(&routes).await;
+    // The client has connected before the route requires a key, so it has not been told.
     let client = site.client();
+    client.send(request("GET", "/a/../b", &[], "")).await.unwrap();
+    site.edge
+        .reload(&config(site.folder.path(), &(routes + "[[route]]\npath = '/rides'\nrequire_key = true")));
     for (path, attempts, is_keyed) in
         [("/rides/7/pay", 2, true), ("/rides/8/pay", 1, true), ("/login", 1, false)]
     {

@@ -142,11 +142,11 @@ impl Link {
         Ok(response)
     }
 
-    /// Whether the edge has announced that it refuses a POST to `uri` without a key.
-    pub(super) fn requires_key(&self, uri: &Uri) -> bool {
+    /// Whether the server refuses a POST to `uri` without a key, if it has said.
+    pub(super) fn requires_key(&self, uri: &Uri) -> Option<bool> {
         match &self.wire {
             Wire::Quic(connection) => KeyRule::is_required(|id| connection.peer_setting(id), uri),
-            Wire::Tcp(_) => false,
+            Wire::Tcp(_) => None,
         }
     }
 

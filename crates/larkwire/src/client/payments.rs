@@ -12,6 +12,7 @@ use super::announcement::Announcement;
 use super::link::Link;
 use super::retry::edge_error;
 use super::upload::REPLAY_LIMIT;
+use crate::deadline::after;
 use crate::payment::{self, Handle, Query, Slots, Stamp, Verdict};
 use crate::{Body, Error, Outcome, Timeouts};
 
@@ -109,8 +110,8 @@ impl Prepared {
     }
 }
 
-/// The handle of a request for which the app has prepared none, if it is a payment.
-pub(super) fn implicit_handle(head: &Parts, is_required: bool) -> Option<Handle> {
+/// The handle of a request for which the app has prepared none, if the app has marked it as a payment.
+pub(super) fn implicit_handle(head: &Parts) -> Option<Handle> {
     if head.method.is_safe() {
         return None;
     }
@@ -118,7 +119,7 @@ pub(super) fn implicit_handle(head: &Parts, is_required: bool) -> Option<Handle>
         return Some(Handle::with_key(key.clone(), None));
     }
     let is_marked = head.extensions.get::<Keyed>().is_some() && head.extensions.get::<Unkeyed>().is_none();
-    (is_marked || is_required).then(|| Handle::new(None))
+    is_marked.then(|| Handle::new(None))
 }
 
 /// An edge reads a keyed request whole, so a stream or an upload gets no key that the app has not asked for.
@@ -179,11 +180,7 @@ pub(super) async fn stamp_of(link: &Link, uri: &Uri, timeouts: Timeouts) -> Resu
 }
 
 async fn ask(link: Link, uri: Uri, timeouts: Timeouts) -> Result<Option<Stamp>, Error> {
-    let (mut query, body) = Request::new(Body::empty()).into_parts();
-    (query.method, query.uri) = (Query::METHOD, uri);
-    query.headers.insert(payment::QUERY, Query::Stamp.into());
-    let answer =
-        link.send(&query, body, timeouts).await.map_err(|error| error.with_outcome(Outcome::NotProcessed))?;
+    let answer = send_query(&link, Query::Stamp, uri, timeouts).await?;
     if Verdict::from_headers(answer.headers()).is_some() {
         return Err(edge_error(Outcome::NotProcessed, answer).await);
     }
@@ -193,4 +190,27 @@ async fn ask(link: Link, uri: Uri, timeouts: Timeouts) -> Result<Option<Stamp>, 
         hear(&link, &answer);
     }
     Ok(stamp)
+}
+
+/// Whether the server behind `link` would refuse a POST to `uri` for want of a key.
+pub(super) async fn ask_if_key_is_required(link: &Link, uri: Uri, timeouts: Timeouts) -> Result<bool, Error> {
+    let deadline = after(Instant::now(), timeouts.head);
+    let answer = send_query(link, Query::Key, uri, timeouts).await?;
+    match Verdict::from_headers(answer.headers()) {
+        Some(Verdict::Invalid) => Ok(unless_key_is_required(answer, deadline).await?.is_none()),
+        Some(_) => Err(edge_error(Outcome::NotProcessed, answer).await),
+        None => Ok(false),
+    }
+}
+
+async fn send_query(
+    link: &Link,
+    query: Query,
+    uri: Uri,
+    timeouts: Timeouts,
+) -> Result<Response<Body>, Error> {
+    let (mut head, body) = Request::new(Body::empty()).into_parts();
+    (head.method, head.uri) = (Query::METHOD, uri);
+    head.headers.insert(payment::QUERY, query.into());
+    link.send(&head, body, timeouts).await.map_err(|error| error.with_outcome(Outcome::NotProcessed))
 }

@@ -1,6 +1,6 @@
 //! Which routes require a key, as an edge announces it in HTTP/3 SETTINGS.
 //!
-//! It is only a hint. A client that lacks it sends no key, is refused, and sends one.
+//! It is only a hint. A client that lacks it sends [`Query::Key`](super::Query::Key).
 
 use http::Uri;
 use ring::digest::{Context, SHA256};
@@ -9,6 +9,8 @@ use ring::digest::{Context, SHA256};
 pub const SETTING_KEY_RULES: u64 = 0x1a4c_1e01;
 /// quiche refuses SETTINGS of over 256 bytes, and each rule takes 8.
 pub const MAX_KEY_RULES: usize = 12;
+/// Stands alone in place of the rules.
+const TOO_MANY: u64 = 1 << 30;
 
 /// Whether the requests under a route require a key.
 #[derive(Clone, Copy, Debug)]
@@ -22,7 +24,7 @@ pub struct KeyRule<'a> {
 }
 
 impl KeyRule<'_> {
-    /// The settings for an edge with these routes. There are none if more than [`MAX_KEY_RULES`] matter.
+    /// The settings for an edge with these routes.
     pub fn to_settings(rules: &[Self]) -> Vec<(u64, u64)> {
         let matters = |rule: &&Self| {
             rule.requires_key || rules.iter().any(|other| other.requires_key && rule.overrides(other))
@@ -30,23 +32,24 @@ impl KeyRule<'_> {
         let values =
             rules.iter().filter(matters).map(|it| name(it.host, it.prefix) << 1 | u64::from(it.requires_key));
         let settings: Vec<_> = (SETTING_KEY_RULES..).zip(values).collect();
-        if settings.len() <= MAX_KEY_RULES { settings } else { Vec::new() }
+        if settings.len() <= MAX_KEY_RULES { settings } else { vec![(SETTING_KEY_RULES, TOO_MANY)] }
     }
 
-    /// Whether the edge that sent these settings would ask a request to `uri` for a key.
-    pub fn is_required(setting: impl Fn(u64) -> Option<u64>, uri: &Uri) -> bool {
+    /// Whether the edge that sent these settings would ask a request to `uri` for a key, or `None` if more than
+    /// [`MAX_KEY_RULES`] of its routes bear on that.
+    pub fn is_required(setting: impl Fn(u64) -> Option<u64>, uri: &Uri) -> Option<bool> {
         let values: Vec<_> = (SETTING_KEY_RULES..).take(MAX_KEY_RULES).map_while(setting).collect();
-        if values.is_empty() {
-            return false;
+        match values[..] {
+            [] => return Some(false),
+            [TOO_MANY] => return None,
+            _ => {}
         }
         let path = uri.path();
         let prefixes = || [path].into_iter().chain(path.rmatch_indices('/').map(|(at, _)| &path[..at]));
         let hosts = [uri.host().map(|host| host.trim_end_matches('.')), None];
         let names = hosts.into_iter().flat_map(|host| prefixes().map(move |prefix| name(host, prefix)));
-        names
-            .filter_map(|name| values.iter().find(|&value| value >> 1 == name))
-            .next()
-            .is_some_and(|it| it & 1 == 1)
+        let mut rules = names.filter_map(|name| values.iter().find(|&value| value >> 1 == name));
+        Some(rules.next().is_some_and(|rule| rule & 1 == 1))
     }
 
     /// Whether some requests that fit `other` go by this rule.
@@ -75,7 +78,7 @@ fn name(host: Option<&str>, prefix: &str) -> u64 {
 mod tests {
     use super::*;
 
-    fn is_required(rules: &[KeyRule<'_>], uri: &str) -> bool {
+    fn is_required(rules: &[KeyRule<'_>], uri: &str) -> Option<bool> {
         let settings = KeyRule::to_settings(rules);
         KeyRule::is_required(|id| settings.iter().find(|it| it.0 == id).map(|it| it.1), &uri.parse().unwrap())
     }
@@ -91,17 +94,17 @@ mod tests {
         ]
         .map(|(host, prefix, requires_key)| KeyRule { host, prefix, requires_key });
         for uri in ["api.test/pay", "api.test/pay/7/x?y", "bank.test/pay/", "BANK.test.:8443/v2/x"] {
-            assert!(is_required(&rules, &format!("https://{uri}")), "{uri}");
+            assert_eq!(is_required(&rules, &format!("https://{uri}")), Some(true), "{uri}");
         }
         for uri in ["api.test/", "api.test/payroll", "api.test/pay/quote/7", "old.test/pay", "api.test/v2"] {
-            assert!(!is_required(&rules, &format!("https://{uri}")), "{uri}");
+            assert_eq!(is_required(&rules, &format!("https://{uri}")), Some(false), "{uri}");
         }
     }
 
     #[test]
     fn only_routes_that_bear_on_keys_count_towards_the_limit() {
         let prefixes: Vec<_> = (0..100).map(|n| format!("/{n}")).collect();
-        for (keyed, announced) in [(0, 0), (MAX_KEY_RULES, MAX_KEY_RULES), (MAX_KEY_RULES + 1, 0)] {
+        for (keyed, announced) in [(0, 0), (MAX_KEY_RULES, MAX_KEY_RULES), (MAX_KEY_RULES + 1, 1)] {
             let rules = prefixes.iter().enumerate().map(|(n, prefix)| KeyRule {
                 host: None,
                 prefix,

@@ -14,6 +14,8 @@ pub enum Query {
     /// Asks what became of a payment without running it. It goes to the payment's URL with the
     /// payment's handle. The answer always has a [`Verdict`](super::Verdict).
     Status,
+    /// Asks whether a POST to this URL requires a key. If so, an edge refuses the query as it would the POST.
+    Key,
 }
 
 impl Query {
@@ -23,7 +25,7 @@ impl Query {
     /// Reads the [`QUERY`] header, if it is there and known.
     pub fn from_headers(headers: &HeaderMap) -> Option<Self> {
         let value = headers.get(QUERY)?;
-        [Self::Stamp, Self::Status].into_iter().find(|query| value == query.as_str())
+        [Self::Stamp, Self::Status, Self::Key].into_iter().find(|query| value == query.as_str())
     }
 
     /// The value of the [`QUERY`] header.
@@ -31,6 +33,7 @@ impl Query {
         match self {
             Self::Stamp => "stamp",
             Self::Status => "status",
+            Self::Key => "key",
         }
     }
 }

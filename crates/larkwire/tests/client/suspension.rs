@@ -7,6 +7,7 @@ use bytes::Bytes;
 use http::{Request, Response};
 use http_body::Frame;
 use http_body_util::StreamBody;
+use larkwire::client::Unkeyed;
 use larkwire::proto::Config;
 use larkwire::tls::ServerTls;
 use larkwire::{Body, Client, Server, Timeouts};
@@ -36,7 +37,7 @@ async fn app((edge, root, over_tcp): (String, String, bool)) {
     let builder = builder.config(Config { silence_limit: LIMIT, ..Config::client() }).tcp_fallback(over_tcp);
     let client = builder.timeouts(Timeouts { head: LIMIT, body_stall: LIMIT }).build().unwrap();
     // Nothing can repeat it, so only its first answer will do.
-    let request = Request::post("https://api.test/").body("12.50").unwrap();
+    let request = Request::post("https://api.test/").extension(Unkeyed).body("12.50").unwrap();
     let body = client.send(request).await.unwrap().into_body().bytes(BODY_BYTES).await.unwrap();
     assert_eq!(body.len(), BODY_BYTES);
 }

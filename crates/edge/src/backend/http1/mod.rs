@@ -11,7 +11,7 @@ use std::future::poll_fn;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Method, Response, StatusCode};
@@ -25,7 +25,6 @@ use tokio::time::{Sleep, sleep};
 use self::request::{WriteError, Writer};
 pub(super) use self::response::MAX_HEAD_BYTES;
 use self::response::Reader;
-pub(super) use self::unread::{Peer, Refusals};
 use super::expect::Expect;
 use super::transport::{Io, SendError};
 use crate::buffer::SMALL_BODY_BYTES;
@@ -41,7 +40,6 @@ const BLIND_READ_BYTES: usize = 8 * 1024;
 
 pub(super) struct Http1 {
     io: Io,
-    peer: Peer,
     reader: Reader,
     /// The rest of a request that did not go out at once. Its response may begin before it ends.
     writer: Option<Box<Writer>>,
@@ -61,18 +59,17 @@ enum Invitation {
     Unasked,
     /// The body did not wait.
     Asked,
-    /// The body has waited since then, until the timer at most, and nothing has been received.
-    Awaited(Instant, Pin<Box<Sleep>>),
+    /// The body waits, until the timer at most, and nothing has been received.
+    Awaited(Pin<Box<Sleep>>),
     /// It waited, and no answer came.
     Overdue,
     Given,
 }
 
 impl Http1 {
-    pub(super) fn new(io: Io, peer: Peer) -> Self {
+    pub(super) fn new(io: Io) -> Self {
         Self {
             io,
-            peer,
             reader: Reader::default(),
             writer: None,
             last: false,
@@ -101,8 +98,9 @@ impl Http1 {
             self.poll_head(cx, head).map_err(SendError::Failed)
         })
         .await;
-        if let (Err(SendError::Failed(_)), &Invitation::Awaited(sent, _)) = (&outcome, &self.invitation)
-            && Box::pin(self.peer.left_head_unread(tcp_of(&self.io), sent)).await
+        if let (Err(SendError::Failed(_)), Invitation::Awaited(_)) = (&outcome, &self.invitation)
+            && (matches!(expect, Expect::Hold { is_needed: true, .. })
+                || Box::pin(unread::close_crossed_the_write(tcp_of(&self.io))).await)
         {
             return Err(SendError::NotProcessed(self.writer.take().and_then(|it| it.into_body())));
         }
@@ -195,7 +193,7 @@ impl Http1 {
         self.invitation = match expect {
             Expect::No => Invitation::Unasked,
             Expect::Ask => Invitation::Asked,
-            Expect::Hold(limit) => Invitation::Awaited(Instant::now(), Box::pin(sleep(limit))),
+            Expect::Hold { limit, .. } => Invitation::Awaited(Box::pin(sleep(limit))),
         };
         self.is_large = body.as_bytes().is_none_or(|bytes| bytes.len() > SMALL_BODY_BYTES);
         let mut writer = Writer::new(head, body, expect);
@@ -209,7 +207,7 @@ impl Http1 {
         loop {
             self.write_on(cx)?;
             if self.poll_read(cx, request.allowance.as_ref())?.is_pending() {
-                let Invitation::Awaited(_, timer) = &mut self.invitation else { return Poll::Pending };
+                let Invitation::Awaited(timer) = &mut self.invitation else { return Poll::Pending };
                 ready!(timer.as_mut().poll(cx));
                 // A backend whose listen queue has overflowed has yet to get the head, so it cannot have asked.
                 if unread::is_unacknowledged(tcp_of(&self.io)) {
@@ -248,7 +246,7 @@ impl Http1 {
     }
 
     fn stop_waiting(&mut self, outcome: Invitation) {
-        if let Invitation::Awaited(..) = self.invitation {
+        if let Invitation::Awaited(_) = self.invitation {
             self.invitation = outcome;
             self.writer.iter_mut().for_each(|writer| writer.release_body());
         }
@@ -307,8 +305,6 @@ fn tcp_of(io: &Io) -> &TcpStream {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tokio::net::TcpSocket;
 
     use super::*;
@@ -320,15 +316,15 @@ mod tests {
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (address, listener) = (socket.local_addr().unwrap(), socket.listen(1).unwrap());
         let tcp = TcpStream::connect(address).await.unwrap();
-        let mut connection = Http1::new(Io::Left(tcp), Peer { address, refusals: Arc::default() });
+        let mut connection = Http1::new(Io::Left(tcp));
         let head =
             Head::bare(Method::POST, format!("https://api.test/{}", "x".repeat(8000)).parse().unwrap());
+        let hold = Expect::Hold { limit: Duration::ZERO, is_needed: true };
         let stop = async {
             sleep(Duration::from_millis(200)).await;
             drop(listener);
         };
-        let (sent, ()) =
-            tokio::join!(connection.send(&head, "10 EUR".into(), Expect::Hold(Duration::ZERO)), stop);
+        let (sent, ()) = tokio::join!(connection.send(&head, "10 EUR".into(), hold), stop);
         assert!(matches!(sent, Err(SendError::NotProcessed(Some(_)))));
     }
 }

@@ -93,7 +93,7 @@ impl Writer {
         }
         let framing = length.map_or(Framing::Chunked, Framing::Length);
         let body = (whole != Some(0)).then_some(body);
-        Self { out, data: Bytes::new(), body, framing, is_held: matches!(expect, Expect::Hold(_)) }
+        Self { out, data: Bytes::new(), body, framing, is_held: matches!(expect, Expect::Hold { .. }) }
     }
 
     /// Passes on what a client sends after a switch of protocols.

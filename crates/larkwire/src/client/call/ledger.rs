@@ -44,11 +44,31 @@ impl Call {
                 false => payments::stamp_of(link, uri, timeouts).await,
             }
         };
-        let stamp = tokio::select! {
-            biased;
-            stamp = ask => stamp,
-            () = link.abandoned() => Err(left_behind().with_outcome(Outcome::NotProcessed)),
-        };
-        stamp.map_err(|error| Failure::on(link, error))
+        unless_abandoned(link, ask).await
     }
+
+    /// Found out before the first attempt, since one that goes without a key and gets no answer cannot be resumed.
+    pub(super) async fn requires_key(&mut self, link: &Link) -> Result<bool, Failure> {
+        let (uri, paths) = (&self.head.uri, &self.route.context.keyed_paths);
+        Ok(match (link.requires_key(uri), paths.requires_key(uri)) {
+            (Some(true), _) | (_, Some(true)) => true,
+            // A server that the app has not named as an edge is sent nothing that the app did not ask for.
+            (None, None) if self.is_to_edges => {
+                let ask = Box::pin(payments::ask_if_key_is_required(link, uri.clone(), self.remaining()));
+                let requires_key = unless_abandoned(link, ask).await?;
+                paths.insert(uri, requires_key);
+                requires_key
+            }
+            _ => false,
+        })
+    }
+}
+
+async fn unless_abandoned<T>(link: &Link, ask: impl Future<Output = Result<T, Error>>) -> Result<T, Failure> {
+    let answer = tokio::select! {
+        biased;
+        answer = ask => answer,
+        () = link.abandoned() => Err(left_behind().with_outcome(Outcome::NotProcessed)),
+    };
+    answer.map_err(|error| Failure::on(link, error))
 }

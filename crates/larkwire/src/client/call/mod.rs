@@ -40,6 +40,7 @@ pub(super) struct Call {
     key_is_drawn: bool,
     /// It is given a key if its route turns out to require one.
     takes_key: bool,
+    is_to_edges: bool,
     /// The key's shard is down. Another takes over within a request's deadline, so that is worth waiting for.
     awaits_shard: bool,
     /// Some attempt may have run. Nothing clears this: a later "not processed" is about that attempt alone.
@@ -87,8 +88,7 @@ impl Call {
         call.handle_is_shared = handle.is_some();
         call.key_is_drawn = key_is_drawn;
         call.takes_key = payments::takes_key(&call.head, &body);
-        let is_required = call.takes_key && routes.context().keyed_paths.contains(&call.head.uri);
-        call.handle = handle.or_else(|| payments::implicit_handle(&call.head, is_required));
+        call.handle = handle.or_else(|| payments::implicit_handle(&call.head));
         call.body = Upload::new(body);
         Ok(call)
     }
@@ -114,6 +114,7 @@ impl Call {
             handle_is_shared: false,
             key_is_drawn: false,
             takes_key: false,
+            is_to_edges: routes.to_edges().is_some(),
             awaits_shard: false,
             may_have_run: false,
             timeouts,
@@ -263,7 +264,7 @@ impl Call {
     }
 
     async fn attempt(&mut self, link: &Link, hedges: &Hedges) -> Result<Response<Body>, Failure> {
-        if self.takes_key && self.handle.is_none() && link.requires_key(&self.head.uri) {
+        if self.takes_key && self.handle.is_none() && self.requires_key(link).await? {
             self.handle = Some(Handle::new(None));
         }
         if self.handle.is_some() {

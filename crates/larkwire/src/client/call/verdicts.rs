@@ -75,7 +75,7 @@ impl Call {
         let error = match payments::unless_key_is_required(refusal, self.deadline).await {
             Ok(Some(refusal)) => return Ok(refusal),
             Ok(None) => {
-                self.route.context.keyed_paths.insert(&self.head.uri);
+                self.route.context.keyed_paths.insert(&self.head.uri, true);
                 self.handle = Some(Handle::new(None));
                 Error::new(
                     Outcome::NotProcessed,
