@@ -150,7 +150,7 @@ impl FrameReader {
             if is_defined(frame.kind) {
                 return Ok(frame);
             }
-            self.piece(source)?;
+            self.piece(source, usize::MAX)?;
         }
     }
 
@@ -170,11 +170,11 @@ impl FrameReader {
         Ok(Frame { kind, length })
     }
 
-    /// The next piece of the front frame's payload. It is empty only if the frame is.
-    pub(crate) fn piece(&mut self, source: &mut impl Source) -> Result<Bytes, Halt> {
+    /// The next piece of the front frame's payload, of at most `max` bytes. It is empty only if the frame is.
+    pub(crate) fn piece(&mut self, source: &mut impl Source, max: usize) -> Result<Bytes, Halt> {
         let piece = match self.remaining {
             0 => Bytes::new(),
-            remaining => source.read(remaining.min(PIECE_BYTES) as usize).map_err(inside_frame)?,
+            remaining => source.read(max.min(remaining.min(PIECE_BYTES) as usize)).map_err(inside_frame)?,
         };
         self.remaining -= piece.len() as u64;
         if self.remaining == 0 {
@@ -186,7 +186,7 @@ impl FrameReader {
     /// The front frame's whole payload. The caller has checked its length against a limit.
     pub(crate) fn payload(&mut self, source: &mut impl Source) -> Result<Bytes, Halt> {
         loop {
-            let piece = self.piece(source)?;
+            let piece = self.piece(source, usize::MAX)?;
             let last = self.kind.is_none();
             if last && self.gathered.is_empty() {
                 return Ok(piece);

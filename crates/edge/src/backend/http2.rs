@@ -33,6 +33,8 @@ use crate::headers;
 pub(super) const WINDOW_BYTES: u32 = 32 * 1024;
 /// The least that RFC 9113 section 6.5.2 recommends a server to allow. More requests get another connection.
 const STREAMS: u32 = 100;
+/// How much of an upload may wait for the socket. The least that a streamed request is charged covers it.
+const SEND_BUFFER_BYTES: usize = 8 * 1024;
 /// h2 charges each short frame that lies unread up to 256 bytes, and ends the connection past this. The windows
 /// bound them anyway, and this lets every stream fill its own with messages of 16 bytes.
 const SHORT_FRAME_BYTES: usize = (STREAMS * (WINDOW_BYTES / 16) * 256) as usize;
@@ -67,7 +69,7 @@ impl Http2 {
         let (sender, mut connection) = client::Builder::new()
             .enable_push(false)
             .max_header_list_size(MAX_HEAD_BYTES as u32)
-            .max_send_buffer_size(WINDOW_BYTES as usize)
+            .max_send_buffer_size(SEND_BUFFER_BYTES)
             .initial_window_size(WINDOW_BYTES)
             .initial_connection_window_size(2 * STREAMS * WINDOW_BYTES)
             .data_frame_budget(SHORT_FRAME_BYTES)

@@ -75,8 +75,8 @@ async fn many_uploads_that_send_in_any_order_are_all_served() {
 #[tokio::test]
 async fn with_the_least_memory_uploads_in_any_order_are_served_or_rejected_and_none_hangs() {
     let rejected = rejected_of_170_uploads("[http3]\nconnection_memory = '2MiB'\n").await;
-    // Half of the limit is for bulk requests, and holds more than 20 of these.
-    assert!(rejected <= 150, "{rejected} were rejected");
+    // Half of the limit is for bulk requests, and holds more than 60 of these.
+    assert!(rejected < 110, "{rejected} were rejected");
 }
 
 /// The last ones write first.

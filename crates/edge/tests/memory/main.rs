@@ -33,6 +33,7 @@ async fn no_connection_makes_the_edge_hold_more_than_its_limit() {
         ("stalled responses", measure(stalled_responses).await),
         ("long heads", measure(long_heads).await),
         ("uploads", measure(uploads).await),
+        ("streamed uploads", measure(streamed_uploads).await),
     ];
     println!("{peaks:?}");
     // The lower limit shows that the meter sees the edge.
@@ -66,6 +67,13 @@ async fn long_heads(scene: &mut Scene, phone: &Connection) {
 /// The backend answers none of 300 requests with bodies.
 async fn uploads(scene: &mut Scene, phone: &Connection) {
     let tiles = scene.send(phone, 300, |n| tile(n, "PUT", "", vec![b'u'; 4000])).await;
+    ride(phone).await;
+    scene.finish(tiles).await;
+}
+
+/// The same with bodies that pass in pieces.
+async fn streamed_uploads(scene: &mut Scene, phone: &Connection) {
+    let tiles = scene.send(phone, 300, |n| tile(n, "PUT", "", vec![b'u'; 40_000])).await;
     ride(phone).await;
     scene.finish(tiles).await;
 }

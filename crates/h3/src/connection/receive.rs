@@ -47,12 +47,17 @@ enum Stop {
 impl Connection {
     /// Takes the next part of the message whose [`Event::Head`] has been delivered.
     pub fn recv(&mut self, now: Instant, id: StreamId) -> Recv {
+        self.recv_at_most(now, id, usize::MAX)
+    }
+
+    /// The same, with a piece of the body cut to `max` bytes, or to one if that is zero.
+    pub fn recv_at_most(&mut self, now: Instant, id: StreamId, max: usize) -> Recv {
         let phase = self.requests.get(&id).map(|request| request.inbound.phase);
         if !matches!(phase, Some(Phase::Body | Phase::End)) {
             let cause = self.closed.clone().map_or(Cause::Ended, Cause::Connection);
             return Recv::Failed(Failure::unknown(cause));
         }
-        let result = match self.read_body(id) {
+        let result = match self.read_body(id, max.max(1)) {
             Ok(part) => Ok(part),
             Err(stop) => self.on_stop(now, id, stop).map_err(|error| self.terminate(now, error)),
         };
@@ -198,7 +203,7 @@ impl Connection {
         }
     }
 
-    fn read_body(&mut self, id: StreamId) -> Result<Recv, Stop> {
+    fn read_body(&mut self, id: StreamId, max: usize) -> Result<Recv, Stop> {
         loop {
             let inbound = &self.request(id).inbound;
             let (phase, length) = (inbound.phase, inbound.length);
@@ -207,7 +212,7 @@ impl Connection {
             match (next, phase) {
                 (Ok(frame::DATA), Phase::Body) => {
                     let inbound = &mut self.requests.get_mut(&id).expect(OPEN).inbound;
-                    let piece = inbound.frames.piece(&mut Incoming(&mut self.quic, id))?;
+                    let piece = inbound.frames.piece(&mut Incoming(&mut self.quic, id), max)?;
                     inbound.length = length.after(piece.len(), false)?;
                     if !piece.is_empty() {
                         return Ok(Recv::Body(piece));

@@ -18,6 +18,8 @@ pub(crate) struct Receiver {
     stream: Stream,
     /// What `content-length` says is still to come.
     remaining: Option<u64>,
+    /// The most of the body that is handed out at once.
+    piece_bytes: usize,
 }
 
 /// Writes our message. Dropped early, it resets the stream, so the peer never takes a part for the whole.
@@ -38,7 +40,14 @@ struct Stream {
 
 impl Receiver {
     pub(crate) fn new(session: &Arc<Session>, state: &mut State, id: StreamId) -> Self {
-        Self { stream: Stream::new(session, state, id), remaining: None }
+        Self { stream: Stream::new(session, state, id), remaining: None, piece_bytes: usize::MAX }
+    }
+
+    /// Hands the body out in pieces of at most `bytes`.
+    #[cfg(feature = "server")]
+    pub(crate) fn in_pieces_of(mut self, bytes: usize) -> Self {
+        self.piece_bytes = bytes;
+        self
     }
 
     /// Waits for the final response.
@@ -68,7 +77,7 @@ impl Body for Receiver {
     type Error = Error;
 
     fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
-        let Self { stream, remaining } = self.get_mut();
+        let Self { stream, remaining, piece_bytes } = self.get_mut();
         if stream.finished {
             return Poll::Ready(None);
         }
@@ -77,7 +86,7 @@ impl Body for Receiver {
             if let Some(failure) = &slot.failure {
                 return Err(failure.clone());
             }
-            let received = state.h3.recv(now, stream.id);
+            let received = state.h3.recv_at_most(now, stream.id, *piece_bytes);
             if matches!(received, Recv::Pending) {
                 register(&mut stream.slot(state).reader, cx);
             }

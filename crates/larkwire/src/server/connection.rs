@@ -16,8 +16,8 @@ use crate::driver::{Head, Receiver, Sender, Session, State};
 const REQUEST_BYTES: usize = 4096;
 /// A service may read a body of this size whole.
 const SMALL_BODY_BYTES: usize = 4096;
-/// Of a longer one it may hold a piece, and a copy of that on its way on.
-const STREAMED_BYTES: usize = 32 * 1024;
+/// Of a longer one it may hold a piece, and on the way on a copy of that, or this much if it is more.
+const GATHERED_BYTES: usize = 8 * 1024;
 
 pub(super) struct Connection {
     pub(super) session: Arc<Session>,
@@ -40,7 +40,8 @@ impl Connection {
         id: StreamId,
         head: Head,
     ) -> Option<(Exchange, Class)> {
-        let admitted = self.quota.admit(resources, now, cost(&head), head.interactive);
+        let piece = self.quota.account.piece_bytes();
+        let admitted = self.quota.admit(resources, now, cost(&head, piece), head.interactive);
         let Some((hold, class)) = admitted else {
             if let Some(until) = self.quota.refuses_bulk_until() {
                 state.h3.refuse_bulk_until(until);
@@ -50,7 +51,7 @@ impl Connection {
         };
         let exchange = Exchange {
             peer: Peer::new(state.h3.quic().remote_address(), Protocol::Http3),
-            receiver: (!head.end).then(|| Receiver::new(&self.session, state, id)),
+            receiver: (!head.end).then(|| Receiver::new(&self.session, state, id).in_pieces_of(piece)),
             responder: Responder { sender: Sender::new(&self.session, state, id), hold },
             head,
         };
@@ -59,13 +60,13 @@ impl Connection {
 }
 
 /// What a request is taken to hold while it runs.
-fn cost(head: &Head) -> usize {
+fn cost(head: &Head, piece: usize) -> usize {
     let list: usize = head.fields.iter().map(|it| it.name.len() + it.value.len() + size_of::<Field>()).sum();
     let length = || {
         let field = head.fields.iter().find(|field| field.name == "content-length")?;
         str::from_utf8(&field.value).ok()?.parse().ok()
     };
-    let body =
-        if head.end { 0 } else { length().filter(|&it| it <= SMALL_BODY_BYTES).unwrap_or(STREAMED_BYTES) };
+    let streamed = piece + piece.max(GATHERED_BYTES);
+    let body = if head.end { 0 } else { length().filter(|&it| it <= SMALL_BODY_BYTES).unwrap_or(streamed) };
     REQUEST_BYTES + list + body
 }

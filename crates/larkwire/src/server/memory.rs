@@ -159,6 +159,12 @@ impl Account {
         (self.share() / 16).max(LEAST_SEND_BUFFER).saturating_sub(h3.queued_bytes())
     }
 
+    /// The size of the pieces in which a new request's body is to be read. Short ones take more system calls, but
+    /// let more uploads into a small share.
+    pub(super) fn piece_bytes(&self) -> usize {
+        (self.share() / 1024).clamp(2 * KIB, 16 * KIB)
+    }
+
     /// All that the connection holds.
     pub(super) fn bytes(&self) -> usize {
         self.fixed

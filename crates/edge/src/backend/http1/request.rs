@@ -22,6 +22,8 @@ const NO_TRAILERS: [HeaderName; 6] = [AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYP
 
 /// How much is gathered for one write, and so held while the backend does not read.
 const STEP_BYTES: usize = 16 * 1024;
+/// With this much gathered no further piece is taken from the body, so short pieces make a short buffer.
+const ENOUGH_BYTES: usize = 6 * 1024;
 const CHUNK_FRAMING_BYTES: usize = 8;
 
 thread_local! {
@@ -144,6 +146,9 @@ impl Writer {
                 let piece = self.data.split_to(self.data.len().min(room));
                 self.put_data(&piece)?;
                 continue;
+            }
+            if self.out.len() >= ENOUGH_BYTES && !matches!(self.framing, Framing::Length(0)) {
+                break;
             }
             let frame = match Pin::new(body).poll_frame(cx) {
                 Poll::Ready(frame) => frame,
