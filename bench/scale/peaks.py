@@ -51,9 +51,9 @@ def scaling(rig: Rig, args: Namespace) -> None:
     """The peak of 1 to 8 workers, under a load that rises past it, and of 8 edges of 1 worker that run at once."""
     sizes = [1, args.workers] if args.workers else [1, 2, 4, 8]
 
-    def peak_near(each: float, shares: tuple[float, float], workers: int, cpus: Cpus) -> Peak:
+    def peak_near(each: float, shares: tuple[float, float], workers: int, cpus: Cpus, kind: str = "edge") -> Peak:
         rates = shares[0] * each * workers, shares[1] * each * workers
-        return find_peak(rig, cpus, workers, Traffic(), rates, args.seconds or 10)
+        return find_peak(rig, cpus, workers, Traffic(), rates, args.seconds or 10, kind)
 
     def show(name: object, peak: Peak) -> None:
         row(name, peak, f"{peak.answers / peaks[0].answers:.2f}", f"{peak.busy:.0%}")
@@ -65,7 +65,9 @@ def scaling(rig: Rig, args: Namespace) -> None:
         each = peaks[0].answers if peaks else args.capacity
         peaks.append(peak_near(each, NEAR if peaks else (0.5, 1.5), workers, cpus))
         show(workers, peaks[-1])
-    # Separate processes share only the machine, so they show how well the machine itself scales.
+    # These differ from the workers only in being processes: each wakes all threads of the phones and of the backend.
+    show(f"{workers} edges of 1, one fleet", peak_near(each, NEAR, workers, cpus, "edges"))
+    # These share only the machine, so they show how well the machine itself scales.
     apart = cpus.side_by_side(CORES_A_WORKER, lambda cpus, _: peak_near(each, NEAR, 1, cpus), range(workers))
     total, busy = sum(peak.answers for peak in apart), statistics.mean(peak.busy for peak in apart)
     show(f"{workers} edges of 1", Peak(total, busy, all(peak.passed for peak in apart)))
@@ -105,18 +107,21 @@ def overload(rig: Rig, args: Namespace) -> None:
         row(*trial(Traffic(client, link)))
 
 
-def find_peak(rig: Rig, cpus: Cpus, workers: int, traffic: Traffic, rates: tuple[float, float], seconds: int) -> Peak:
+def find_peak(
+    rig: Rig, cpus: Cpus, workers: int, traffic: Traffic, rates: tuple[float, float], seconds: int, kind: str = "edge"
+) -> Peak:
     """Raises the load evenly from the first rate to the second."""
     low, high = rates
-    with rig.site("edge", workers, cpus) as site:
+    with rig.site(kind, workers, cpus) as site:
         groups = offer(site, traffic, low, seconds, 0) + offer(site, traffic, high - low, seconds, seconds - PEAK_S)
         samples = []
         for second in range(seconds + 1):
             groups[0].wait_until(WARM_UPS[traffic.client] + second)
-            samples.append(site.proxy.sample())
+            samples.append([proxy.sample() for proxy in site.proxies])
         counts = answers_by_second([group.report() for group in groups])
     answers, at = max((statistics.mean(counts[at : at + PEAK_S]), at) for at in range(seconds - PEAK_S + 1))
-    return Peak(answers, samples[at + PEAK_S].cores_since(samples[at]) / workers, passed=answers < 0.9 * high)
+    cores = sum(end.cores_since(start) for start, end in zip(samples[at], samples[at + PEAK_S], strict=True))
+    return Peak(answers, cores / workers, passed=answers < 0.9 * high)
 
 
 def offer(site: Site, traffic: Traffic, rate: float, seconds: int, ramp_s: int) -> list[Phones]:

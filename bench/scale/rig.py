@@ -103,8 +103,9 @@ class Phones:
 class Rig:
     """The programs, the CPUs, and a scratch folder with a certificate."""
 
-    def __init__(self, larkwire: Path, compare: Path, peers: Path, scratch: Path, perf: Path | None) -> None:
-        self.larkwire, self.compare, self.scratch, self.perf = larkwire, compare, scratch, perf
+    def __init__(self, larkwire: Path, lab: Path, compare: Path, peers: Path, scratch: Path, perf: Path | None) -> None:
+        """`larkwire` runs the edge and the phones, and `lab` the backend and the relays."""
+        self.larkwire, self.lab, self.compare, self.scratch, self.perf = larkwire, lab, compare, scratch, perf
         self.nginx, self.haproxy = (peers / name / "bin" / name for name in ("nginx", "haproxy"))
         self.cpus = Cpus.ours()
         self.cert, self.key = scratch / "cert.pem", scratch / "key.pem"
@@ -116,7 +117,7 @@ class Rig:
 
     @contextlib.contextmanager
     def site(self, kind: str, workers: int, cpus: Cpus, pinned: bool = True) -> Iterator["Site"]:
-        """Runs `edge`, `nginx` or `haproxy`, with a core for each worker if pinned. All that it starts ends here."""
+        """Runs `edge`, `edges`, `nginx` or `haproxy`, with a core for each worker if pinned, until the block ends."""
         with contextlib.ExitStack() as running:
             yield Site(self, running, kind, workers, *(cpus.set_aside(workers) if pinned else (cpus, cpus)))
 
@@ -133,20 +134,27 @@ class Rig:
 
 
 class Site:
-    """A proxy on some CPUs, and its backend and phones on others."""
+    """A proxy on some CPUs, and its backend and phones on others. Of the kind `edges`, each worker is a process."""
 
     def __init__(self, rig: Rig, running: contextlib.ExitStack, kind: str, workers: int, own: Cpus, rest: Cpus) -> None:
         self.rig, self.running, self.rest = rig, running, rest
-        self.backend = self.serve(rest, rig.larkwire, "backend", "--threads", min(8, 1 + workers))
-        flags = ["--cert", rig.cert, "--key", rig.key, "--workers", workers]
+        self.backend = self.serve(rest, rig.lab, "backend", "--threads", min(8, 1 + workers))
+        identity = ["--cert", rig.cert, "--key", rig.key]
+
+        def edge(cpus: Cpus, workers: int) -> Server:
+            flags = ["--workers", workers, "--backend", f"http://{self.backend.address}"]
+            return self.serve(cpus, rig.larkwire, "edge", *identity, *flags, "--ledger", rig.new_file("db"))
+
         if kind == "edge":
-            flags += ["--backend", f"http://{self.backend.address}", "--ledger", rig.new_file("db")]
-            self.proxy = self.serve(own, rig.larkwire, "edge", *flags)
+            self.proxies = [edge(own, workers)]
+        elif kind == "edges":
+            self.proxies = [edge(Cpus((core,)), 1) for core in own.cores]
         elif kind == "haproxy":
-            self.proxy = self.haproxy(own, workers)
+            self.proxies = [self.haproxy(own, workers)]
         else:
-            flags += ["--program", rig.nginx, "--backend", self.backend.address]
-            self.proxy = self.serve(own, rig.compare, "serve-nginx", *flags)
+            flags = ["--workers", workers, "--program", rig.nginx, "--backend", self.backend.address]
+            self.proxies = [self.serve(own, rig.compare, "serve-nginx", *identity, *flags)]
+        self.proxy = self.proxies[0]
         if rig.perf and kind == "edge":
             self.profile(rig.perf)
 
@@ -168,11 +176,12 @@ class Site:
         return Server(process.pid, address, address)
 
     def fleet(self, *flags: object) -> Phones:
-        return self.phones([self.rig.larkwire, "fleet"], self.proxy, flags)
+        others = [word for proxy in self.proxies[1:] for word in ("--edge", proxy.address)]
+        return self.phones([self.rig.larkwire, "fleet", *others], self.proxy, flags)
 
     def stock(self, *flags: object, link: str = "none") -> Phones:
         """The h3 crate on quinn, behind a relay if there is a link."""
-        relay = [self.rig.larkwire, "link", "--to", self.proxy.address, *link_flags(link)]
+        relay = [self.rig.lab, "link", "--to", self.proxy.address, *link_flags(link)]
         server = self.serve(self.rest, *relay) if link_flags(link) else self.proxy
         return self.phones([self.rig.compare, "replay-stock"], server, flags)
 
@@ -203,7 +212,7 @@ class Site:
         stderr = subprocess.DEVNULL if command[1] == "serve-nginx" else None
         process = self.running.enter_context(subprocess.Popen(words, stdout=stdout, stderr=stderr, text=True, env=env))
         # An edge would drain, and a fleet wait for its requests. nginx needs to stop its workers.
-        self.running.callback(process.kill if command[0] == self.rig.larkwire else process.terminate)
+        self.running.callback(process.kill if command[0] in (self.rig.larkwire, self.rig.lab) else process.terminate)
         return process
 
 

@@ -26,7 +26,9 @@ def main() -> None:
         description=__doc__, epilog=scenarios, formatter_class=argparse.RawTextHelpFormatter
     )
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
-    parser.add_argument("--larkwire", type=Path, default=root / "target/release/larkwire")
+    built = root / "target/release/larkwire"
+    parser.add_argument("--larkwire", type=Path, default=built, help="the edge and the phones, such as another release")
+    parser.add_argument("--lab", type=Path, default=built, help="the backend and the relays")
     parser.add_argument("--compare", type=Path, default=root / "bench/target/release/compare")
     parser.add_argument("--peers", type=Path, default=root / "bench/target/peers")
     parser.add_argument("--perf", type=Path, help="profile the edge into this file (for a single trial)")
@@ -44,7 +46,7 @@ def main() -> None:
     parser.add_argument("--links", nargs="+", help="presets, or none for bare loopback")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
-        programs = args.larkwire.absolute(), args.compare.absolute(), args.peers.absolute()
+        programs = args.larkwire.absolute(), args.lab.absolute(), args.compare.absolute(), args.peers.absolute()
         rig = Rig(*programs, Path(scratch), args.perf)
         for name in args.scenarios:
             SCENARIOS[name](rig, args)
