@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use self::code::{Points, SHARD_BYTES, Shard, Subsets};
 use crate::coding::{Reader, put_varint};
 use crate::frame::{PARITY, StreamRange};
+use crate::prefetch::prefetch;
 use crate::time::{Span, Time};
 
 /// The widest span of packet numbers that one block covers.
@@ -37,6 +38,11 @@ pub(crate) fn protect(sources: &[(u64, Vec<u8>)], losses: usize, room: usize) ->
 
     let (mut parity, mut known) = (vec![[0; SHARD_BYTES]; count], Subsets::default());
     for column in 0..block.width {
+        // A column takes one line from each of many packets, which the processor cannot foresee.
+        sources
+            .iter()
+            .filter_map(|(_, frames)| frames.get((column + 2) * SHARD_BYTES - 1))
+            .for_each(prefetch);
         known.load(sources.len(), |at| shard(&sources[at].1, column));
         for (shard, weights) in parity.iter_mut().skip(column).step_by(block.width).zip(&rows) {
             *shard = known.weigh(weights);
