@@ -268,7 +268,12 @@ impl Http1 {
         if let Io::Left(tcp) = &self.io {
             ready!(tcp.poll_read_ready(cx))?;
         }
-        let room = allowance.map_or(BLIND_READ_BYTES, Allowance::sendable);
+        self.read(cx, allowance.map_or(BLIND_READ_BYTES, Allowance::sendable))
+    }
+
+    /// Inlined, its buffer would make every poll of a request touch four more pages of the stack.
+    #[inline(never)]
+    fn read(&mut self, cx: &mut Context<'_>, room: usize) -> Poll<Result<(), BoxError>> {
         let mut bytes = [MaybeUninit::uninit(); MOST_READ_BYTES];
         let mut bytes = ReadBuf::uninit(&mut bytes[..room.clamp(LEAST_READ_BYTES, MOST_READ_BYTES)]);
         ready!(Pin::new(&mut self.io).poll_read(cx, &mut bytes))?;

@@ -14,6 +14,8 @@ use crate::headers;
 /// The longest head, and the longest trailers.
 pub(in crate::backend) const MAX_HEAD_BYTES: usize = 64 * 1024;
 const MAX_FIELDS: usize = 1000;
+/// Room for more is not kept on the stack, where each of its pages would be touched for every response.
+const USUAL_FIELDS: usize = 64;
 /// A chunk's size with its extensions.
 const MAX_CHUNK_LINE_BYTES: usize = 1024;
 
@@ -75,11 +77,18 @@ impl Reader {
     pub(super) fn head(&mut self) -> Result<Option<Response<()>>, BoxError> {
         let Part::Head { bodiless } = self.next else { return Err("no response is due".into()) };
         let (mut parsed, mut fields) =
-            (httparse::Response::new(&mut []), [MaybeUninit::uninit(); MAX_FIELDS]);
+            (httparse::Response::new(&mut []), [MaybeUninit::uninit(); USUAL_FIELDS]);
+        let (mut config, mut more_fields) = (ParserConfig::default(), Vec::new());
         // A proxy must remove such spaces (RFC 9112 section 5.1).
-        let status = ParserConfig::default()
-            .allow_spaces_after_header_name_in_responses(true)
-            .parse_response_with_uninit_headers(&mut parsed, &self.unread, &mut fields)?;
+        config.allow_spaces_after_header_name_in_responses(true);
+        let mut parse = |fields| config.parse_response_with_uninit_headers(&mut parsed, &self.unread, fields);
+        let status = match parse(&mut fields) {
+            Err(httparse::Error::TooManyHeaders) => {
+                more_fields.resize(MAX_FIELDS, MaybeUninit::uninit());
+                parse(&mut more_fields)
+            }
+            status => status,
+        }?;
         let Some(length) = self.limited(status, MAX_HEAD_BYTES)? else { return Ok(None) };
         let mut response = Response::new(());
         *response.status_mut() = StatusCode::from_u16(parsed.code.unwrap_or_default())?;
@@ -200,7 +209,7 @@ impl Reader {
     }
 
     fn trailers(&mut self) -> Result<Option<Frame<Bytes>>, BoxError> {
-        let mut fields = [httparse::EMPTY_HEADER; MAX_FIELDS];
+        let mut fields = vec![httparse::EMPTY_HEADER; MAX_FIELDS];
         let (status, fields) = match httparse::parse_headers(&self.unread, &mut fields)? {
             Status::Complete((length, fields)) => (Status::Complete(length), fields),
             Status::Partial => (Status::Partial, &[][..]),
