@@ -60,14 +60,13 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     raise_open_file_limit();
-    allocator::keep_sweeping()?;
     process::runtime()?.block_on(serve(&args, config))
 }
 
 async fn serve(args: &Args, config: Config) -> anyhow::Result<ExitCode> {
     let mut stop = pin!(stop_signal()?);
     let mut hangup = signal(SignalKind::hangup())?;
-    let edge = Edge::start(config).await?;
+    let edge = Edge::start_with(config, allocator::prepare_worker).await?;
     process::announce(format_args!("{} admin {}", edge.local_addr(), edge.admin_addr()));
     loop {
         tokio::select! {

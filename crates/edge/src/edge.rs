@@ -53,6 +53,11 @@ pub enum StartError {
 impl Edge {
     /// Opens the ledger, binds the addresses and starts serving.
     pub async fn start(config: Config) -> Result<Self, StartError> {
+        Self::start_with(config, || ()).await
+    }
+
+    /// The same, and calls `prepare` on each worker's thread, inside its runtime, before that serves.
+    pub async fn start_with(config: Config, prepare: fn()) -> Result<Self, StartError> {
         let settings = &config.settings;
         let options = larkwire_ledger::Options {
             retention: *settings.key_retention,
@@ -73,7 +78,10 @@ impl Edge {
 
         let make_proxy = {
             let (workers, payments, metrics) = (workers.clone(), payments.clone(), metrics.clone());
-            move |worker: usize| Proxy::new(workers[worker].clone(), payments.clone(), metrics.clone())
+            move |worker: usize| {
+                prepare();
+                Proxy::new(workers[worker].clone(), payments.clone(), metrics.clone())
+            }
         };
         let key_rules = key_rules(&config);
         let server = (bind(&config, count, [payments.settings(), key_rules.clone()].concat()))
