@@ -86,6 +86,10 @@ def rejections(faults: Faults, _: Workload) -> Awaitable[object]:
     return faults.deal(SECONDS, faults.reject_connections, *faults.of(faults.system.backends, "crash", "restart"))
 
 
+def middlebox(faults: Faults, workload: Workload) -> Awaitable[object]:
+    return asyncio.gather(resets(faults, workload), rejections(faults, workload))
+
+
 def one_edge(faults: Faults, _: Workload) -> Awaitable[object]:
     return faults.deal(SECONDS, *faults.of_edges())
 
@@ -144,7 +148,7 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
     sparse = Habits(rest=2)
     tight = Setup(CITY, memory_mib=6, connection_mib=2, blocked_streams=4, table_bytes=4096)
     return {
-        "steady": Scene(Setup(STEADY), restarts, GENTLE, ("calm", "compression")),
+        "steady": Scene(Setup(STEADY, reads_first=True), restarts, GENTLE, ("calm", "compression")),
         "edges": Scene(Setup(CITY), edges),
         "backends": Scene(Setup("--link fading", relayed=1), backends),
         "tcp": Scene(Setup(None, relayed=1), storm),
@@ -172,6 +176,7 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
         "operator": Scene(Setup(CITY), hasty_operator),
         "rejections": Scene(Setup(CITY, relayed=2), rejections, Habits(eager=True)),
         "unmarked-tcp": Scene(Setup(None), edges, Habits(unmarked=True)),
+        "reads-first": Scene(Setup(CITY, relayed=2, reads_first=True), middlebox),
     }
 
 

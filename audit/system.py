@@ -97,6 +97,8 @@ class Setup:
     # So many edges reach backends and PostgreSQL through a relay.
     relayed: int = 0
     released: bool = False
+    # Routes declare `backend_reads_body_first`.
+    reads_first: bool = False
     retention: str = "24h"
     memory_mib: int = 1024
     connection_mib: int = 128
@@ -197,9 +199,10 @@ class System:
         """
         for pool in ("http", "h2c"):
             text += f"pool.{pool}.backends = {json.dumps([f'{pool}://{backend}' for backend in backends])}\n"
+        trust = "backend_reads_body_first = true\n" * setup.reads_first
         for pool in ("http", "h2c"):
-            text += f'[[route]]\npath = "/{pool}"\npool = "{pool}"\nrequire_key = false\n'
-            text += f'[[route]]\npath = "/{pool}/pay"\npool = "{pool}"\nrequire_key = true\n'
+            text += f'[[route]]\npath = "/{pool}"\npool = "{pool}"\nrequire_key = false\n{trust}'
+            text += f'[[route]]\npath = "/{pool}/pay"\npool = "{pool}"\nrequire_key = true\n{trust}'
         (self.folder / f"edge{index}.toml").write_text(text)
 
     async def watch(self) -> None:
