@@ -20,7 +20,7 @@ def serve(stack: ExitStack, folder: Path, command: list[str]) -> int:
     server = stack.enter_context(
         subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
     )
-    stack.callback(server.terminate)
+    stack.callback(server.kill)
     address = server.stdout and re.search(r"127\.0\.0\.1:(\d+)", server.stdout.readline())
     if not address:
         sys.exit(f"{' '.join(command)} did not start")
