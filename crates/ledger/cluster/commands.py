@@ -62,6 +62,7 @@ def parser() -> argparse.ArgumentParser:
     start.add_argument("--direct", action="store_true", help="no relay on loopback: faster, but no `cut`")
     start.add_argument("--disk-mb", type=int, help="keep each node on a tmpfs of this size a shard (needs root)")
     start.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a PostgreSQL setting")
+    start.add_argument("--tag", action="append", default=[], metavar="NAME=VALUE", help="a Patroni tag")
     start.add_argument("--owner", type=int, metavar="PID", help="stop the cluster when this process exits")
     down_verb = verbs.add_parser("down", help="kill all that `up` started here")
     down_verb.add_argument("--after", type=int, metavar="PID", help="first wait for this process to exit")
@@ -131,16 +132,17 @@ def create(folder: Path, args: argparse.Namespace) -> Cluster:
         hosts, local = [f"{network}.{10 + index}" for index in range(3)], [0, 1, 2]
     if password and not (password.isascii() and password.isalnum()):
         raise ClusterError("LARKWIRE_CLUSTER_PASSWORD may hold only letters and digits")
-    if not all("=" in setting for setting in args.set):
-        raise ClusterError("--set takes NAME=VALUE")
+    if not all("=" in setting for setting in args.set + args.tag):
+        raise ClusterError("--set and --tag take NAME=VALUE")
     folder.mkdir(parents=True, exist_ok=True)
     if USER:
         folder.chmod(folder.stat().st_mode | 0o011)
         if subprocess.run(["test", "-x", folder], user=USER, check=False).returncode != 0:
             raise ClusterError(f"the user {USER} cannot reach {folder}; choose a folder under /tmp or /var/tmp")
     relayed = not (args.hosts or args.direct)
-    parameters = dict(setting.split("=", 1) for setting in args.set)
-    settings = Settings(hosts, local, args.shards, password or secrets.token_hex(12), relayed, args.disk_mb, parameters)
+    parameters, tags = (dict(pair.split("=", 1) for pair in pairs) for pairs in (args.set, args.tag))
+    password = password or secrets.token_hex(12)
+    settings = Settings(hosts, local, args.shards, password, relayed, args.disk_mb, parameters, tags)
     cluster = Cluster(folder, settings)
     cluster.save()
     return cluster

@@ -13,7 +13,7 @@ import subprocess
 import time
 import urllib.request
 from collections.abc import Callable
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -46,6 +46,7 @@ class Settings:
     relayed: bool
     disk_mb: int | None
     parameters: dict[str, str]
+    tags: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -287,7 +288,7 @@ class Member:
         return {
             "scope": self.own("larkwire"),
             "name": node.name,
-            "tags": {"failover_priority": 2 if preferred else 1},
+            "tags": {"failover_priority": 2 if preferred else 1, **settings.tags},
             "etcd3": {"hosts": [f"{host}:{ETCD}" for host in etcd_hosts], "use_proxies": True},
             # Patroni takes some parameters only from here.
             "bootstrap": {"dcs": {"postgresql": {"parameters": settings.parameters}}},

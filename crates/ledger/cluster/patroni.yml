@@ -23,7 +23,8 @@ bootstrap:
     synchronous_mode_strict: true
     check_timeline: true
 
-    # A lost primary is replaced about `ttl` seconds later. Keep loop_wait + 2 * retry_timeout <= ttl.
+    # The longest that a lost primary keeps its lease. `larkwire-guard` ends it after 3 s if the standbys agree.
+    # Keep loop_wait + 2 * retry_timeout <= ttl.
     ttl: 20
     loop_wait: 1
     retry_timeout: 8

@@ -1,12 +1,11 @@
 //! Nodes that are killed, paused, cut off or full, under Patroni.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use larkwire_ledger::Options;
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
 
 use crate::support::*;
 
@@ -54,6 +53,38 @@ async fn a_primary_that_is_cut_off_is_replaced_and_rejoins() {
 
 #[tokio::test]
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn standbys_end_a_primarys_lease_only_if_none_of_them_hears_it() {
+    const ENDED: &str = "ending the lease";
+    let run = Run::start(&[]).await;
+    let [primary, standbys @ ..] = run.roles().await;
+    let has_been_ended = || standbys.iter().any(|standby| run.log_of(standby).contains(ENDED));
+
+    // The standbys can reach neither the primary's PostgreSQL nor its Patroni, but WAL still flows.
+    let admin = run.admin(&primary).await;
+    let file = run.folder.path().join(format!("node{primary}/disk/data/pg_hba.conf"));
+    let rules = std::fs::read_to_string(&file).unwrap();
+    let set_rules = async |rules: &str| {
+        std::fs::write(&file, rules).unwrap();
+        admin.batch_execute("SELECT pg_reload_conf()").await.unwrap();
+    };
+    set_rules(&format!("host postgres all all reject\n{rules}")).await;
+    let patroni = run.patroni_of(&primary);
+    kill(patroni, Signal::SIGSTOP).unwrap();
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    set_rules(&rules).await;
+    kill(patroni, Signal::SIGCONT).unwrap();
+    assert!(!has_been_ended());
+
+    run.until_healthy().await;
+    run.survive(&["cut", &primary]).await;
+    assert!(has_been_ended());
+    run.survive(&["heal", &primary]).await;
+    run.until_healthy().await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
 async fn a_deposed_primary_that_nobody_demotes_is_left_and_answers_nothing() {
     let run = Run::start(&[]).await;
     let primary = run.ask("primary").await;
@@ -61,11 +92,7 @@ async fn a_deposed_primary_that_nobody_demotes_is_left_and_answers_nothing() {
     let loyal = open_with(&old_url, Options::default()).await;
 
     // With only its Patroni stopped, PostgreSQL goes on as a primary after its successor has taken over.
-    let keeper =
-        std::fs::read_to_string(run.folder.path().join(format!("node{primary}/patroni.pid"))).unwrap();
-    let keeper = keeper.split(' ').next().unwrap();
-    let children = std::fs::read_to_string(format!("/proc/{keeper}/task/{keeper}/children")).unwrap();
-    kill(Pid::from_raw(children.split(' ').next().unwrap().parse().unwrap()), Signal::SIGSTOP).unwrap();
+    kill(run.patroni_of(&primary), Signal::SIGSTOP).unwrap();
     let paused = Instant::now();
     until("it is deposed", async || run.try_cluster(&["primary"]).await.is_ok_and(|new| new != primary))
         .await;

@@ -10,7 +10,7 @@ const NO_PROOF: &str = "no proof yet";
 #[tokio::test]
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
 async fn a_primary_that_returns_within_its_lease_with_an_old_or_an_empty_disk_follows() {
-    let run = Run::start(&[]).await;
+    let run = Run::start(&["--tag=larkwire_primary_timeout=60"]).await;
     for fault in ["restore", "wipe"] {
         let primary = run.ask("primary").await;
         spoil(&run, &primary, fault).await;

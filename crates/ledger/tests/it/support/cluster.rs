@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use larkwire_ledger::operator::Operator;
 use larkwire_ledger::{Attempt, Decision, Ledger, Options, Reclaim, Stamp, Status};
+use nix::unistd::Pid;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -79,6 +80,14 @@ impl Run {
 
     pub(crate) fn has_confirmed_one_begun_after(&self, time: Instant) -> bool {
         self.load.confirmed.lock().iter().any(|&begun| begun > time)
+    }
+
+    pub(crate) fn patroni_of(&self, node: &str) -> Pid {
+        let keeper =
+            std::fs::read_to_string(self.folder.path().join(format!("node{node}/patroni.pid"))).unwrap();
+        let keeper = keeper.split(' ').next().unwrap();
+        let children = std::fs::read_to_string(format!("/proc/{keeper}/task/{keeper}/children")).unwrap();
+        Pid::from_raw(children.split(' ').next().unwrap().parse().unwrap())
     }
 
     pub(crate) fn log_of(&self, node: &str) -> String {
