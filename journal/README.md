@@ -47,6 +47,7 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [ledger-shards](ledger-shards.md) | How does a ledger grow and fail in parts, under one stamp? |
 | [ledger-store](ledger-store.md) | How does one set of rules hold on both SQLite and PostgreSQL? |
 | [ledger-failover](ledger-failover.md) | How did Patroni lose commits, and what prevents it? |
+| [ledger-early-failover](ledger-early-failover.md) | Must a shard wait 20 s for a lost primary's lease? |
 | [ledger-old-disks](ledger-old-disks.md) | What keeps a node with an old disk from leading, and what if commits are lost anyway? |
 | [ledger-scale](ledger-scale.md) | Can one primary serve 400 edges? |
 | [ledger-commit-cost](ledger-commit-cost.md) | Why do 10,000 payments a second wait so long? |

@@ -42,6 +42,23 @@ and 400 whole edges with their phones overloaded it: requests with no key took s
 
 Not tried: one call of `larkwire.apply` for a whole transaction, with set-based statements. A payment costs PostgreSQL 0.5 ms, so that could save cores, but not round trips.
 
+## What the rig allows
+
+Later runs of 400 whole edges, 12 s each unless on four machines, on 8-core machines 3 ms apart. Ranges are over the payers' machines, in ms. Nothing here was kept.
+
+| Payments a second | Payers' machines | Gatherers | Added p50 | Added p99 | Commits a second, each shard |
+| --- | --- | --- | --- | --- | --- |
+| 10,000 | 4 | as shipped | 23 to 46 | 23 to 69 | 780 to 1,220 |
+| 10,000, three runs | 8 | as shipped | 31 to 35, 27 to 36, 25 to 28 | 77 to 84, 57 to 64, 57 to 62 | 850 in the first |
+| 10,000, no expiry | 8 | 24 connections, transactions 2.5 ms apart | 29, 31 | 68, 71 | 330 |
+| 1,000, no expiry | 8 | as shipped | 15, 16 | 29, 30 | 640 |
+| 10,000, 0.1.0 on one shard | 8 | as shipped | 84, 85 | 168, 170 | 710 |
+
+- **Four machines of payers were too few.** They were over 80% busy, and requests with no key had a p99 of up to 539 ms, so "added" was mostly noise. On eight those take 3 to 18 ms.
+- **Fewer, larger transactions gain nothing.** The guess was that the tunnel's packets for each commit were the limit. With 330 in place of 850 the connections left `SyncRep`, and spent the time running their batch instead.
+- **At a tenth of the rate the ledger still adds 30 ms at p99**, and 15 at the median: four crossings of the tunnel and four syncs. So no change to the SQL or the gatherer can show 15 ms here.
+  Only dropping one of the two commits could, and each keeps a promise: the first that a payment runs once, the second that every answer agrees.
+
 ## 100 million keys
 
 The machines' disks could not hold three replicas, so each ran one unreplicated shard, with 4 GB of `shared_buffers`. No keys expired during these runs.
