@@ -33,11 +33,15 @@ What is left are the payments between their claim and their response. At a lost 
 
 One power cut failed 441 requests, and five other runs 1 to 79. Those runs kept no reasons, so this is from the small copy, where the report now gives them.
 
-The lab's phones give a request 30 s. The 1,250 payments above all began within about a second of the fault, and all waited for one failover. That took 23 s if etcd's leader survived. If it was in the lost zone, its
-successor restarted every lease, and edges were back after 27 to 28 s. The client's pauses between attempts then reach 2 s and more. In the "before" run, with a failover of 26.8 s, the slow payments had a p99 of 29.0 s.
-So a failover that is a second or two longer fails them by the hundred, and the first table's failures do rise with its p99: 1 and 7 at 25 s, 67 and 79 at 28 s.
+The lab's phones give a request 30 s. The 1,250 payments above all began within about a second of the fault, and all waited for one failover, so a few seconds more fail them by the hundred.
+In the "before" run the failover took 26.8 s, and the slow payments had a p99 of 29.0 s. The first table's failures rise with its p99 too: 1 and 7 at 25 s, 67 and 79 at 28 s. Two things stretched a failover past 23 s:
 
-Both causes are gone: few payments wait, and they wait a third as long.
+- **etcd lost its leader too.** Its successor restarts every lease, which added 3 s.
+- **The hook before a promotion crashed if the first of etcd's hosts was the lost one.** The launcher set `use_proxies`, with which Patroni's client starts only if that host answers. Each standby then won the election,
+  gave the key up and sat out the next 20 s. So the first zone's shard came back only after that zone did, which takes longer after a power cut than after a cut. On loopback each node has one etcd host, so no test met it.
+
+The second is the likelier cause of the 441, though that run's logs are gone. It showed only once failovers were short, as one that took 33 s among others of 8. The hook now tries the other hosts and outlasts any error
+from etcd, the launcher sets `use_proxies` only behind its relay, and `a_primary_that_is_lost_with_the_first_of_etcds_hosts_is_replaced` covers it.
 
 ## Rides of the lost edges' phones
 

@@ -289,7 +289,7 @@ class Member:
             "scope": self.own("larkwire"),
             "name": node.name,
             "tags": {"failover_priority": 2 if preferred else 1, **settings.tags},
-            "etcd3": {"hosts": [f"{host}:{ETCD}" for host in etcd_hosts], "use_proxies": True},
+            "etcd3": {"hosts": [f"{host}:{ETCD}" for host in etcd_hosts], "use_proxies": settings.relayed},
             # Patroni takes some parameters only from here.
             "bootstrap": {"dcs": {"postgresql": {"parameters": settings.parameters}}},
             "restapi": {"listen": node.listen(REST + self.shard), "connect_address": self.address(REST)},

@@ -53,6 +53,17 @@ async fn a_primary_that_is_cut_off_is_replaced_and_rejoins() {
 
 #[tokio::test]
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_primary_that_is_lost_with_the_first_of_etcds_hosts_is_replaced() {
+    // Without the relay, each node knows all of etcd's hosts.
+    let run = Run::start(&["--direct"]).await;
+    assert_eq!(run.ask("primary").await, "0");
+    kill(run.process("etcd", "0"), Signal::SIGSTOP).unwrap();
+    run.survive(&["pause", "0"]).await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
 async fn standbys_end_a_primarys_lease_only_if_none_of_them_hears_it() {
     const ENDED: &str = "ending the lease";
     let run = Run::start(&[]).await;
@@ -68,7 +79,7 @@ async fn standbys_end_a_primarys_lease_only_if_none_of_them_hears_it() {
         admin.batch_execute("SELECT pg_reload_conf()").await.unwrap();
     };
     set_rules(&format!("host postgres all all reject\n{rules}")).await;
-    let patroni = run.patroni_of(&primary);
+    let patroni = run.process("patroni", &primary);
     kill(patroni, Signal::SIGSTOP).unwrap();
     tokio::time::sleep(Duration::from_secs(8)).await;
     set_rules(&rules).await;
@@ -92,7 +103,7 @@ async fn a_deposed_primary_that_nobody_demotes_is_left_and_answers_nothing() {
     let loyal = open_with(&old_url, Options::default()).await;
 
     // With only its Patroni stopped, PostgreSQL goes on as a primary after its successor has taken over.
-    kill(run.patroni_of(&primary), Signal::SIGSTOP).unwrap();
+    kill(run.process("patroni", &primary), Signal::SIGSTOP).unwrap();
     let paused = Instant::now();
     until("it is deposed", async || run.try_cluster(&["primary"]).await.is_ok_and(|new| new != primary))
         .await;

@@ -82,9 +82,10 @@ impl Run {
         self.load.confirmed.lock().iter().any(|&begun| begun > time)
     }
 
-    pub(crate) fn patroni_of(&self, node: &str) -> Pid {
+    /// The process of `patroni` or `etcd` on a node.
+    pub(crate) fn process(&self, service: &str, node: &str) -> Pid {
         let keeper =
-            std::fs::read_to_string(self.folder.path().join(format!("node{node}/patroni.pid"))).unwrap();
+            std::fs::read_to_string(self.folder.path().join(format!("node{node}/{service}.pid"))).unwrap();
         let keeper = keeper.split(' ').next().unwrap();
         let children = std::fs::read_to_string(format!("/proc/{keeper}/task/{keeper}/children")).unwrap();
         Pid::from_raw(children.split(' ').next().unwrap().parse().unwrap())
