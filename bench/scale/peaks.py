@@ -23,7 +23,7 @@ THREAD_PHONES = 500
 # One for the worker, and the rest for its phones and backend.
 CORES_A_WORKER = 4
 # The load on more workers rises between these shares of one worker's peak for each.
-NEAR = (0.55, 1.15)
+NEAR = (0.4, 1.05)
 WARM_UPS = {"larkwire": 3, "stock": WARM_UP_S}
 
 

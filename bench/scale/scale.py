@@ -34,7 +34,7 @@ def main() -> None:
     parser.add_argument("--perf", type=Path, help="profile the edge into this file (for a single trial)")
     for flag in ("--phones", "--seconds", "--workers", "--threads"):
         parser.add_argument(flag, type=int, help="in place of the scenario's own")
-    parser.add_argument("--capacity", type=int, default=14_000, help="a worker's requests a second, within a third")
+    parser.add_argument("--capacity", type=int, default=17_000, help="a worker's requests a second, within a third")
     parser.add_argument("--times", type=float, default=2, help="the overload, as a multiple of the peak")
     for flag, choices in {
         "--requests": list(TRAFFIC),
