@@ -12,6 +12,8 @@ const FADE_RUNS: f64 = 6.0;
 /// No radio that is of any use loses more than this share for long. An outage does, but in fewer runs than this.
 const SWAMPED_SHARE: f64 = 0.5;
 const SWAMPED_RUNS: f64 = 3.0;
+/// So can a few fades at the start of a connection, but they take fewer packets than this.
+const SWAMPED_PACKETS: f64 = 80.0;
 
 /// How the link loses packets.
 #[derive(Debug, Clone, Copy, Default)]
@@ -96,7 +98,7 @@ impl LossTest {
 
     /// Whether the link takes only a small part of what is sent. A slow policer then drops runs as long as any fade's.
     pub(super) fn is_swamped(&self) -> bool {
-        self.share() > SWAMPED_SHARE && self.all.runs >= SWAMPED_RUNS
+        self.share() > SWAMPED_SHARE && self.all.runs >= SWAMPED_RUNS && self.all.lost >= SWAMPED_PACKETS
     }
 
     /// The share of packets that the radio loses, at the least.
