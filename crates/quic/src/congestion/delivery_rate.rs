@@ -10,7 +10,7 @@ pub(super) const MIN_RATE: f64 = 4_000.0;
 /// The share of a round trip over which the rate is averaged.
 const MEMORY: f64 = 0.55;
 /// A stall counts for at most this share of the average, since a link mostly comes back as fast as it was.
-const STALL_WEIGHT: f64 = 0.45;
+const STALL_WEIGHT: f64 = 0.6;
 
 /// Sums over the time in which the link had our packets to carry. Older seconds fade, and idle ones are left out.
 #[derive(Debug, Default)]

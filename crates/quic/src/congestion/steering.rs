@@ -8,7 +8,7 @@ use crate::time::Time;
 const FIRST_PACE: f64 = 1.72;
 /// The round trips in which to close the gap between the queue and its target, and the limits of the gain for that.
 const STEERING_ROUNDS: f64 = 0.5;
-const LEAST_GAIN: f64 = 0.65;
+const LEAST_GAIN: f64 = 0.5;
 const MOST_GAIN: f64 = 1.8;
 /// The packets that each flow aims to add to the target queue.
 const OWN_PACKETS: f64 = 2.0;
