@@ -4,8 +4,10 @@ use crate::time::{Time, seconds};
 
 /// Steps from backing off to being back at the level. A step is a busy round trip, or three seconds.
 const STEPS_TO_LEVEL: f64 = 12.0;
-/// A round trip of fewer seconds than this is only part of a step, or the climb would outrun the evidence of loss.
+/// A round trip with fewer seconds than this, and fewer bytes, is only part of a step. Otherwise the climb would
+/// outrun the evidence of loss.
 const LEAST_STEP: f64 = 0.1;
+const LEAST_STEP_BYTES: f64 = 8_000.0;
 /// Fewer than three packets show only that a policer had saved up for them.
 const LEAST_MEASURED_BYTES: u64 = 3600;
 
@@ -46,12 +48,13 @@ impl Ceiling {
         self.late_bytes += u64::from(size);
     }
 
+    pub(super) fn is_measurable(&self) -> bool {
+        self.late_bytes >= LEAST_MEASURED_BYTES
+    }
+
     /// Takes in the `recent` rate of delivery. Loss makes that swing, so the mean since backing off replaces it
     /// once it spans `enough` seconds.
     pub(super) fn measure(&mut self, now: Time, recent: f64, enough: f64, radio_loss: f64) {
-        if self.late_bytes < LEAST_MEASURED_BYTES {
-            return;
-        }
         let span = seconds(self.since, now);
         let delivered = if span > enough { self.late_bytes as f64 / span } else { recent };
         self.delivered = delivered;
@@ -60,7 +63,7 @@ impl Ceiling {
     }
 
     pub(super) fn on_round(&mut self, now: Time, busy_for: f64) {
-        self.rounds += (busy_for / LEAST_STEP).min(1.0);
+        self.rounds += (busy_for / LEAST_STEP.min(LEAST_STEP_BYTES / self.rate())).min(1.0);
         self.steps = self.rounds + seconds(self.since, now) / 3.0;
     }
 
@@ -86,7 +89,6 @@ mod tests {
     #[test]
     fn what_was_delivered_outweighs_a_low_estimate() {
         let mut ceiling = Ceiling::new(Time::START, 1_400.0, 0.2, 0);
-        (0..3).for_each(|_| ceiling.on_acked(1200));
         ceiling.measure(Time::START, 800_000.0, 0.1, 0.08);
         assert!((600_000.0..800_000.0).contains(&ceiling.rate()), "{ceiling:?}");
     }

@@ -8,6 +8,8 @@ use crate::time::{Span, Time, seconds};
 
 /// More of a queueing link's packets lost than this, beyond the radio's share, were dropped before they passed.
 const MOST_LOST_AFTER_PASSING: f64 = 0.2;
+/// With more loss than this share, a policer is the likelier cause.
+const MOST_RADIO_LOSS: f64 = 0.3;
 /// The most of the rate that backing off takes away, until what is delivered has been measured.
 const MOST_CUT: f64 = 0.5;
 const MOST_CUT_WHEN_SWAMPED: f64 = 0.9;
@@ -128,7 +130,8 @@ impl Controller {
     fn on_rate(&mut self, now: Time, newest: &Sent, sample: Sample) {
         let round = self.round_time();
         let rate = if self.backed_off_at.is_some_and(|at| newest.at <= at) {
-            if let Some(ceiling) = &mut self.ceiling {
+            let may_be_radio = self.loss.share() < MOST_RADIO_LOSS;
+            if let Some(ceiling) = self.ceiling.as_mut().filter(|it| may_be_radio || it.is_measurable()) {
                 // Allowing for the radio's loss leaves few gentle packets to learn it from, so learn it first.
                 let learned = self.loss.gentle.packets > 500.0;
                 ceiling.measure(
