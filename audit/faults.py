@@ -134,11 +134,15 @@ class Faults:
             await cluster("save", node)
             await asyncio.sleep(6)
         self.system.note(f"{name} node{node}")
-        first, last = {"pause": ("pause", "resume"), "cut": ("cut", "heal")}.get(name, ("kill", "start"))
+        first, last = {"pause": ("pause", "resume"), "cut": ("cut", "heal")}.get(
+            name.removesuffix("-briefly"), ("kill", "start")
+        )
         await cluster(first, node)
         if "disk" in name:
             await cluster("restore" if name.startswith("old-disk") else "wipe", node)
-        if not name.endswith("disk"):
+        if name.endswith("briefly"):
+            await asyncio.sleep(self.random.uniform(2, 7))  # While its standbys are giving it up.
+        elif not name.endswith("disk"):
             await asyncio.sleep(30)  # Past Patroni's lease.
         await cluster(last, node)
         await asyncio.sleep(3)

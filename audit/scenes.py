@@ -51,6 +51,10 @@ def nodes(*names: str) -> Script:
     return lambda faults, _: faults.deal(0, *faults.of_nodes(*names))
 
 
+def blips(faults: Faults, _: Workload) -> Awaitable[object]:
+    return faults.deal(SECONDS, *faults.of_nodes("pause-briefly", "cut-briefly", "kill-briefly", "old-disk-briefly"))
+
+
 def gatherers(faults: Faults, _: Workload) -> Awaitable[object]:
     own = faults.deal(SECONDS, *faults.of(faults.system.gatherers, "kill", "crash", "pause"))
     return asyncio.gather(own, faults.deal(0, *faults.of_nodes("old-disk", "cut", "empty-disk")))
@@ -177,6 +181,7 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
         "rejections": Scene(Setup(CITY, relayed=2), rejections, Habits(eager=True)),
         "unmarked-tcp": Scene(Setup(None), edges, Habits(unmarked=True)),
         "reads-first": Scene(Setup(CITY, relayed=2, reads_first=True), middlebox),
+        "shard-blips": Scene(Setup(CITY, 3), blips, GENTLE, ("ledger-only",)),
     }
 
 
