@@ -1,4 +1,4 @@
-//! What a head says about its body. The client, the server and the edge all go by these rules, and must agree.
+//! What a head says about its request or response. The client, the server and the edge all go by these rules, and must agree.
 
 use http::header::{ACCEPT, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, StatusCode};
@@ -22,6 +22,12 @@ pub fn is_stream(headers: &HeaderMap) -> bool {
 #[inline]
 pub fn is_event_stream(headers: &HeaderMap) -> bool {
     has_type(headers, &[EVENT_STREAM])
+}
+
+/// Whether a path segment is a number, or a long word with several digits, such as a UUID. `v2` and `refund-v2` are not.
+pub fn is_identifier(segment: &str) -> bool {
+    let digits = segment.bytes().filter(u8::is_ascii_digit).count();
+    digits > 0 && digits == segment.len() || digits >= 3 && segment.len() >= 6
 }
 
 /// Whether a request may be answered with a series of messages.

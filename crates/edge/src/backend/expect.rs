@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use http::{Method, StatusCode, Uri};
+use larkwire::semantics::is_identifier;
 
 use crate::config::RouteSettings;
 
@@ -83,10 +84,4 @@ impl Endpoints {
     fn place(&self, endpoint: Endpoint) -> &AtomicU64 {
         &self.known[(endpoint.0 >> 1) as usize % self.known.len()]
     }
-}
-
-/// A number, or a long word with several digits, such as a UUID. `v2` and `refund-v2` are not.
-fn is_identifier(segment: &str) -> bool {
-    let digits = segment.bytes().filter(u8::is_ascii_digit).count();
-    digits > 0 && digits == segment.len() || digits >= 3 && segment.len() >= 6
 }

@@ -9,6 +9,8 @@ use http::Uri;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::semantics::is_identifier;
+
 const CAPACITY: usize = 64;
 /// A route's rules can change.
 const LIFE: Duration = Duration::from_secs(3600);
@@ -37,7 +39,19 @@ impl KeyedPaths {
 
 /// The host and path, less the segments that look like IDs. A wrong guess adds a needless key, or meets a refusal.
 fn shape(uri: &Uri) -> String {
-    let is_id = |segment: &str| segment.bytes().any(|byte| byte.is_ascii_digit());
-    let segments = uri.path().split('/').map(|segment| if is_id(segment) { "*" } else { segment });
+    let segments = uri.path().split('/').map(|segment| if is_identifier(segment) { "*" } else { segment });
     uri.host().into_iter().chain(segments).collect::<Vec<_>>().join("/")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_holds_for_other_ids_and_not_for_another_version() {
+        let paths = KeyedPaths::default();
+        paths.insert(&Uri::from_static("https://api.test/v1/rides/7/pay"), false);
+        assert_eq!(paths.requires_key(&Uri::from_static("https://api.test/v1/rides/8/pay")), Some(false));
+        assert_eq!(paths.requires_key(&Uri::from_static("https://api.test/v2/rides/7/pay")), None);
+    }
 }
