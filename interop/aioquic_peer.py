@@ -53,6 +53,9 @@ class Peer(QuicConnectionProtocol):
         if self.updates_keys and due and acknowledged >= self.updated_at:
             self.updated_at = self._quic._packet_number
             self._quic.request_key_update()
+            # It also drops its old keys at once, against that section. If the update went in a lone ACK and that
+            # were lost, it could read nothing more and would have no reason to send again.
+            self._quic.send_ping(0)
         super().transmit()
 
     def quic_event_received(self, event: QuicEvent) -> None:
