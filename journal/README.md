@@ -54,6 +54,7 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [ledger-gatherer](ledger-gatherer.md) | Can 400 edges share their commits? |
 | [ledger-shard-cost](ledger-shard-cost.md) | How are shards laid out, do they need gatherers, and what do 100 million keys cost? |
 | [losing-a-zone](losing-a-zone.md) | What do 180,000 phones see when a third of the edges and a ledger node fail together? |
+| [figures-ledger](figures-ledger.md) | Which runs are behind the figures for the ledger and for a lost zone? |
 | [link](link.md) | How are links and workloads emulated cheaply? |
 | [checking-every-answer](checking-every-answer.md) | How is every header list and payment checked from outside? |
 | [fault-campaign](fault-campaign.md) | How is a payment stopped at an exact step with no hooks in the product? |
