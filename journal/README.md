@@ -19,6 +19,7 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [quic-audit](quic-audit.md) | How was the engine tested against a hostile peer, and what did that find? |
 | [congestion-control](congestion-control.md) | How fast may a sender go when loss is not congestion? |
 | [radio-links](radio-links.md) | What does a sender do on a link that swings and stalls? |
+| [crawling-links](crawling-links.md) | What do the slowest small requests wait behind? |
 | [scheduling](scheduling.md) | In what order do streams leave? |
 | [repair](repair.md) | What is sent again before it is known to be lost? |
 | [stock-clients](stock-clients.md) | What can an edge do for a client whose uplink it cannot repair? |

@@ -126,6 +126,8 @@ starts a drain, and it takes two clear drains to end the Cubic mode. Over buffer
 
 ## Left
 
+[crawling-links.md](crawling-links.md) has since dealt with the short buffer, the policer and the p99.9 on `city`, and in part with EV-DO.
+
 - A rival that keeps the queue under about 50 ms and overflows only its own packets looks like one of our own flows, and gets more than half.
 - At a policer whose acknowledgements come in batches every 20 ms, one trial sent 2.7 times the link's rate, where the old controller stayed under 2. We did not trace it.
 - Flows that all join a full buffer can take their own drops for the radio's loss.

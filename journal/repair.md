@@ -193,7 +193,7 @@ datagram 40 ms later, as RFC 9002 section 6.2.4 allows. Over 240,000 other phone
 | | two | 2,041 | 8,683 | 222 | 11,682 |
 
 The first version did this for every handshake. That broke the limit on hellos sent into a stalled link, so urgent handshakes, and those without repair, keep to one.
-Not tried: a shorter cap on the back-off, and answering every repeated hello with the flight. The lone ACK that it gets now can cost a whole flight's credit.
+[crawling-links.md](crawling-links.md#the-handshake) tried a shorter cap on the back-off, and answering every repeated hello with the flight.
 
 ## What repair found in noq
 

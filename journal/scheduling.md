@@ -48,7 +48,8 @@ Waves broke isolation in two ways, which the test that loses each packet once fo
 | ... and instead its first 8 streams, not counting a leading ride | 0 | |
 
 The unsorted vanguard costs 17 ms of tile p50 on `city` and 2 ms of p99. The race remains possible in principle, when
-requests take longer to arrive than the vanguard to leave.
+requests take longer to arrive than the vanguard to leave. [crawling-links.md](crawling-links.md#failures-on-ev-do) has since halved it, and
+keeps a wave open under overload.
 
 ## Between urgencies
 
