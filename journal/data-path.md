@@ -64,7 +64,7 @@ p99 rises by about five times the interval.
 | No lock on a connection | A `Body` must be `Send` for tower services. The lock is never contended, and its line is needed anyway. |
 | Decode a block straight into the backend's bytes | Reference counts, the list and its copy are about 3%, and it needs a second decoder interface. |
 | Read responses into pooled blocks | A 200-byte answer that is not acknowledged would keep its whole block. One copy into memory of the exact size costs the same first touch. |
-| `sendmmsg` | Nine tenths of a send is under `udp_sendmsg`. No maintained safe wrapper gives each message its own segment size. |
+| `sendmmsg` | It [saves 1%](edge-cpu.md#the-last-tenth). Nine tenths of a send is under `udp_sendmsg`. No maintained safe wrapper gives each message its own segment size. |
 
 ## Overload
 

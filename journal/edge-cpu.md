@@ -126,3 +126,54 @@ prefetch cover all of noq's objects, but needs an allocator of our own.
 | --- | --- | --- | --- | --- |
 | 9e525d2 | 0.94 to 1.06 | 1.05 to 1.14 | 1.22 to 1.28 | 1.25 to 1.36 |
 | ac9b104 | 0.95 to 0.99 | 1.02 to 1.12 | 1.17 | 1.11 to 1.16 |
+
+## The last tenth
+
+A third search began at 0.84 of nginx on `city` and 0.62 without loss. Up to twelve variants ran at once on a quiet 32-core machine, one worker each on one workload,
+and swapped cores three times a second. Like variants differ by about 1%. Figures are the CPU saved for all requests, over two or three runs.
+
+What a request costs in system calls, counted by a preloaded library:
+
+| | UDP sends | Of those, under 60 bytes | Datagrams in | Backend writes, reads | Wake-ups |
+| --- | --- | --- | --- | --- | --- |
+| No loss | 0.44 | 0.07 | 0.64 | 1, 1.1 | 0.06 |
+| `city` | 2.43 | 0.56 | 2.66 | 1, 1.1 | 0.13 |
+
+Half of the sends on `city` are the pacer's bursts. In the simulator the tiny packets are, for each request, 0.23 acknowledgements whose timer ran out, 0.17 that report a gap,
+and 0.28 short copies and trailing PINGs. By source line, only the copy of a body into its packet and its encryption have over 1% of the time.
+
+| Change | `city` | No loss | Kept |
+| --- | --- | --- | --- |
+| A worker keeps its 16 newest freed blocks of each size up to 4 KiB | 2% | 5 to 6% | yes |
+| The same with 8 blocks; with 64, in a prototype | 2%; 2% | 3%; 4% | |
+| No 32 KiB of parsed fields or 16 KiB of buffer in a request's stack frames, and parity's next column prefetched | 1 to 1.5% | 1 to 1.5% | yes |
+| **Both together** | 138, 128 µs to 134, 124 | 80, 101 µs to 74, 94 | |
+| Huge pages (`MIMALLOC_ALLOW_THP=1`), on top of that | 5 to 6% | 5 to 6% | as a switch |
+| Huge pages only for stretches that are 85% resident, by `MADV_COLLAPSE` each second | 1 to 2% | 2% | no: more unsafe code, for a third of that |
+| `sendmmsg` for each flush, by a preloaded library | 1% | | no: it would replace `noq-udp`'s sends and their fallbacks |
+| Prefetch the data that the pacer is about to release | 0 | 0 to 1% | no |
+| Prefetch the streams that an ACK names, and the control streams | -1 to 0% | -1 to 1% | no |
+| Short chunks inline in the send buffer, with parity's prefetch | 0 to 1% | 0.5% | only the prefetch |
+| Fat LTO with one codegen unit | -1% | 0 | no |
+| The edge holds its acknowledgements 60 ms, not 25 | 0 | | no |
+| Phones acknowledge every 16th packet; report a gap after 8; both | 1%; 0; 1% | | no: tile p99 rose by up to 3% |
+
+With 7,500 phones on 10 workers the cache changes nothing that shows: 8.2 to 8.5 cores without it, and 8.2 to 8.4 with it.
+
+**The cache of blocks** lost twice before, for its unsafe code and because each kept block holds its page. The worker now empties it every second and then has mimalloc
+collect on its own thread, which the sweeper's thread could not do for it. An idle phone went from 48 KiB to 46, and a busy one from 85 to 86. The unsafe code is one file of the command, and the libraries have none.
+
+**Huge pages stay off.** With 2,000 phones on 6 workers a phone takes 99 KiB busy and 55 idle with them, against 86 and 46, and a lone worker takes 12 MB more. With 7,500 phones
+on 10 workers one noisy pair of runs showed no gain.
+
+**Memory is not the allocator's to give.** An idle phone holds 33 KiB of live blocks: 4.6 for the session, 3.5 for keys, about 2 for control streams, and most of the rest in sizes that fit QPACK's tables. mimalloc's
+purge delay, retained pages, candidates and reclaiming each moved the resident size by less than the runs differ.
+
+**Wrong guesses.** Lines that wait for memory were expected to yield to prefetching, as they had before. They did not, and the samples moved to the prefetch itself. Since huge pages
+do help, our best explanation is that the wait is for the page walk, which is nested in a virtual machine. Fewer acknowledgements were expected to save 4%.
+
+**Not built.** io_uring can save only what `sendmmsg` does and the like for the backend's calls. Locks, decoding into the backend's bytes and pooled response blocks are each under 2% by
+source line, and the last two are mostly allocations that the cache now serves. Longer bursts from the pacer would save the most, and would make rides wait behind them.
+
+**Scaling was the benchmark.** Eight workers answered 89,104 a second and eight separate edges 100,157, but each of those had a backend and phones of its own, and woke only their few threads.
+Behind one fleet and one backend, as the workers are, the eight edges answered 86,536. `scaling` now runs both.

@@ -37,3 +37,10 @@ of 80%. Dropping the packets instead was considered, but they also carry the ack
   never began. They now take turns.
 - **A phone that has gone is pinged, and a ping counted as contact.** Silence is now measured from the first packet that went unanswered. With a request open
   only that counts, since a live event stream can be quiet for longer.
+
+## Uploads in a small share
+
+A streamed upload was charged 32 KiB, for a piece of 16 and its copy. With the least `connection_memory`, 2 MiB, that served 27 of 170 uploads of 20 kB, where 0.1.0 served over 60 in 1 MiB.
+Charging only the declared length would have served about 40. Short pieces for everyone would cost a fast upload several times the writes. So a piece is a 1,024th of the share, from 2 to 16 KiB,
+and the charge is the piece and the larger of a copy and 8 KiB. The test's old limit holds again. The HTTP/1.1 writer stops gathering at 6 KiB, and h2's send buffer went from 32 KiB, which the
+charge had never covered, to 8. What that costs a fast upload to an HTTP/2 backend was not measured.
