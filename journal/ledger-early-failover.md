@@ -1,7 +1,7 @@
 # Failing over before the lease runs out
 
 Shards hide a failover from keys that the client can draw again. An app's own key, a third-party client's and any payment that may have run still waited for it: 21 to 23 s, and up to 28 s when
-etcd lost its leader too, since a new one restarts every lease. That is close enough to a 30 s deadline to [fail hundreds of payments](losing-a-zone.md#the-441-failures). **A shard is now back in 4 to 8 s, or up to 11 if one of etcd's machines is lost too.**
+etcd lost its leader too, since a new one restarts every lease. That is close enough to a 30 s deadline to [fail hundreds of payments](losing-a-zone.md#the-441-failures). **A shard is now back in 4 to 8 s, or up to 12 if one of etcd's machines is lost too.**
 
 ## The lease protects nothing here
 
@@ -42,7 +42,11 @@ The ledger's own tests, one shard on a busy 32-core machine, from the fault unti
 | Paused | 21 to 23 | 7.2, 7.8 |
 | Cut off | 21 to 23 | 6.8, 7.9 |
 | Paused with its etcd | never, with the launcher's settings | 6.4 to 10.6 (six times) |
-| In a zone that is lost, on separate machines | 23 to 28 | 7.9 to 8.1 (three times) |
+| In a zone that is lost, on separate machines | 23 to 28 | 6.4 to 11.4 (six times) |
 
 A silent server costs 3 s more than one that refuses connections. The hook's own questions wait 2 s and 1 s for it, and an edge gives a commit 5 s.
 The test of a primary that returns within its lease sets `larkwire_primary_timeout` to 60, or it would now race with the revocation.
+
+A primary that was cut off went on as one for up to 14 s after its successor was promoted. The ledger gets no answer from it, but any other program on that PostgreSQL could read old rows there.
+
+Once in nine returns of a lost zone, the new primary stopped and started again 5 s after the return, which cost its shard 4 s. Its logs were not kept, and three more tries did not repeat it.

@@ -20,6 +20,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
+from datetime import datetime
 from itertools import pairwise
 from math import inf
 from pathlib import Path
@@ -29,7 +30,7 @@ from typing import Any
 WARM_UP_S = 20
 # Requests count as caught by a failed edge if they were open at its failure, or began within this long.
 CAUGHT_MS = 5_000
-# About as long as a shard takes to fail over.
+# Payments count as new if they began within this long. A shard of 0.1.0 takes no less to fail over.
 OUTAGE_MS = 20_000
 SLOW_MS = 1_500
 
@@ -76,7 +77,8 @@ def edge(args: argparse.Namespace) -> None:
     serve = ["edge", "--listen=0.0.0.0:4433", "--backend=http://127.0.0.1:8080", f"--workers={args.workers}"]
     serve += [f"--cert={args.tls}/cert.pem", f"--key={args.tls}/key.pem", f"--ledger={args.ledger}"]
     env = os.environ | ({"LARKWIRE_ZONE": args.zone} if args.zone else {})
-    servers = [subprocess.Popen([args.larkwire, *command], env=env) for command in (backend, serve)]
+    with (args.folder / "edge.log").open("w") as log:
+        servers = [subprocess.Popen([args.larkwire, *command], env=env, stderr=log) for command in (backend, serve)]
     try:
         with (args.folder / "cpu.csv").open("w", buffering=1) as samples:
             while not (args.folder / "stop").exists():
@@ -115,7 +117,7 @@ def pack(args: argparse.Namespace) -> None:
     """A fleet's whole history is checked where it is, against the rules that need no backend's."""
     packed = args.folder / "packed"
     packed.mkdir(exist_ok=True)
-    for name in ("cpu.csv", "waits.csv", "fleet.json"):
+    for name in ("cpu.csv", "edge.log", "waits.csv", "fleet.json"):
         if (args.folder / name).exists():
             shutil.copy(args.folder / name, packed)
     for history in args.folder.glob("*.jsonl"):
@@ -159,6 +161,7 @@ def report(args: argparse.Namespace) -> None:
         "rides_caught": percentiles(caught),
         "rides_after": percentiles([wait for wait in rides if CAUGHT_MS < wait.due - start < OUTAGE_MS]),
         "longest_gap_ms": max(after - before for before, after in pairwise([start, *paid, start + OUTAGE_MS])),
+        "failover_ms": median(failover_time(path, start) for path in args.folder.glob("*/edge.log")),
         "new_payments": percentiles(new),
         "new_payments_at_survivors": percentiles([wait for wait in new if wait.first_edge not in lost]),
         "slow_payments": percentiles([wait for wait in payments if wait.took > SLOW_MS]),
@@ -180,6 +183,13 @@ def failure_time(waits: list[Wait], edge: str) -> int:
     own = (wait for wait in waits if wait.first_edge == wait.last_edge == edge and not wait.is_payment)
     ends = sorted(wait.ended for wait in own if wait.answered and wait.took < 250)
     return max(pairwise([*ends, max(wait.due for wait in waits)]), key=lambda pair: pair[1] - pair[0])[0]
+
+
+def failover_time(log: Path, start: int) -> float:
+    """How long after `start` an edge had its lost shard back."""
+    lines = (line for line in log.read_text().splitlines() if line.endswith("the ledger is back"))
+    times = (int(datetime.fromisoformat(line.split()[0]).timestamp() * 1000) - start for line in lines)
+    return next((time for time in times if time > 0), inf)
 
 
 def busy_share(path: Path, start: int, end: int) -> float:

@@ -42,7 +42,11 @@ async fn main() -> Result<()> {
     sleep_until(start + Duration::from_secs_f64(seconds + 1.0)).await;
     report(&format!("{times:?}"))?;
 
-    let statuses = try_join_all(attempts.iter().map(|attempt| ledger.status(attempt))).await?;
+    // Tokio lets a task finish only a few futures at a turn, so polling all at once would take quadratic time.
+    let mut statuses = Vec::new();
+    for attempts in attempts.chunks(256) {
+        statuses.extend(try_join_all(attempts.iter().map(|attempt| ledger.status(attempt))).await?);
+    }
     let right = attempts.iter().map(|attempt| Status::Completed(receipt(attempt, response_bytes)));
     if right.eq(statuses) { Ok(()) } else { Err("a replay was wrong".into()) }
 }
