@@ -1,0 +1,84 @@
+# The audit
+
+**Problem.** Tests that are written with the code share its assumptions. The promises also had to be checked from outside, on a live system under load and faults.
+
+[The audit](../audit/README.md) was written by a model that wrote none of the product. It lists [every promise](../audit/promises.md), and plays 28 scenes with a workload, backends and a checker of its own.
+Phones write down what they send and get back, and backends each request before they answer. Rules then hold that record to the promises. Every run also puts 31 violations into one record, and all must be caught.
+Rules of time are reported apart from those of correctness, since a busy machine can break them.
+
+## What it found
+
+| Finding | Cause | What followed |
+| --- | --- | --- |
+| In `resets`, 8 of 1,848 payments ran two to four times | The edge took a reset before `100 Continue` for proof that nothing ran. A middlebox can send one after a handler has acted on the head | A reset counted only if the port then refused connections |
+| In `rejections`, 4 of 1,990 still ran twice | A middlebox can refuse connections too | The edge [assumes nothing of handlers](proof-of-not-running.md) unless a route sets `backend_reads_body_first` |
+| In `unmarked`, 38 payments ended as unknown with no handle | A first attempt had no key until the edge had refused it | Edges [announce the routes that require one](what-is-a-payment.md), and over TCP the client asks first |
+| 7 requests ended over 1 s after their deadlines | The phones' process was short of CPU. That is inferred from the record and from replays, since its wait was not measured then | A late request now comes with that wait |
+
+`endpoints` and the rule `ejections` were added for a fault that [a simulation then explained](backend-faults.md#healthy-backends-were-ejected): under mixed traffic, healthy backends were ejected as slow.
+
+The first cure passed the scene that had found the fault. Only a new scene, aimed at the cure's own assumption, showed that it was not enough.
+
+## The final runs
+
+Both are of b10d8a2, on 32 virtual cores (AMD EPYC) that ran nothing else. The seeds were chosen beforehand, and each ran once, in 4 minutes.
+
+    audit/run.sh --traces FOLDER --seed 71
+
+| | Seed 71 | Seed 72 |
+| --- | --- | --- |
+| Scenes | 28 | 28 |
+| Faults | 506 | 509 |
+| Requests | 342,506 | 352,035 |
+| Payments | 50,921 | 52,950 |
+| Payments in doubt before the operator reconciled them | 1,101 | 1,258 |
+| **Violations of correctness** | **0** | **0** |
+| Seeded violations that were caught | 31 of 31 | 31 of 31 |
+| Violations of `deadlines` | 0 of 291,878 | **1** of 302,823 |
+| Violations of `ejections` | **6** of 13 | **2** of 11 |
+| Violations of the other rules of time | 0 of 77,512 | 0 of 79,300 |
+
+The audit overloads that machine by itself. The load average passed 99 in both runs, and the CPUs were fullest in the first 20 s, while the database clusters started.
+
+**The late request** was a payment in `crowd` with a deadline of 54 ms. It ended as unknown after 1.73 s, with its handle, and ran once. In the 3.8 s around it, the phones' two threads ran for 0.6 s and waited 6.0 s for a CPU.
+A client that finds a limit passed puts it off by as much again, to read what has arrived. The docs allow 2 s for that, and the rule only 1 s. The next latest request in that scene was 0.88 s late.
+
+**The eight ejections** were seven in `endpoints` and one in `tunnels`, all between 8 and 15 s into their scenes. Their cause in the log is "it has stopped answering", which takes about 0.3 s of silence. None was for being slower than its peers.
+Each falls in, or within 0.2 s after, a gap of over 0.4 s in that backend's own record, and the phones' threads were waiting for a CPU at the time. In seed 71 all three edges ejected the same backend within half a second.
+So we infer that backends or edges were given no CPU. Their waits are not recorded, so this is not proved. Each backend was back within 0.4 s, and `nothing_fails` held in both scenes.
+
+Neither rule was changed.
+
+## What it leaves out
+
+- It runs on one machine, so there is one clock and no power cut. Loss and delay are made in user space.
+- Faults fall at random. Few land in a narrow window, such as that between a claim and its forwarding.
+- It sees requests and not packets, so it cannot judge which streams a lost packet delays. That is one of the five requirements.
+- It has no TLS backends, third-party clients, bindings, event streams or zones.
+- Where edges or backends are struck, it does not ask whether each doubt was needed.
+
+[promises.md](../audit/promises.md) has the whole list.
+
+## Tests that changed
+
+These verdicts come from reading every change to a test from 489b7b9 to b10d8a2. No seed changed, no limit on a time or a count was raised, and no test was removed without a successor.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `one_phone`, uploads with the least memory | At most 150 rejections became fewer than 110 | Stricter. That is 0.1.0's limit again, though the least memory is 2 MiB where it was 1 MiB |
+| `held_bodies`, a payment survives a reset | Its route sets `backend_reads_body_first`, and a plain close is tried too. A new test demands doubt without the setting | Justified: it had asserted the behaviour that ran payments twice |
+| `held_bodies`, four tests of doubt and distrust | They set it too, and two end with a reset in place of a close | As strict: only with the setting could the edge wrongly send again |
+| `ordinary_posts`, the client remembers a keyed route | The route gets `require_key` after the client has connected | As strict, with the same assertions. A new test demands one attempt where the route is announced |
+| `suspension` | The POST is `Unkeyed` | As strict. The client would otherwise first send a query, which the test's server would take for the POST |
+| Outliers | All backends are judged in one call, as the pool now does | As strict, with the same seed and limits. Three tests are new |
+| `old_disks`, a primary returns within its lease | `larkwire_primary_timeout` is 60 | Justified: it keeps the case that it names, and the limit of 45 s. The scene `shard-blips` has an old disk's return with the default |
+| The ledger's other fault tests | They run with the early failover. Two are new, and `sqlite` damages a fingerprint too | As strict or stricter |
+| The test cluster | `use_proxies` is set only behind the relay | No older test is affected. The new test of a lost etcd host runs without it, so no test aims at the hook's retry under `use_proxies` |
+| The fault campaign | Shards get one limit of 150 s to resume, not two. A doubt under a key that no phone kept needs a cause | Stricter |
+| aioquic's key update | The peer sends a PING with it | Justified. aioquic 1.3.0 replaces its receiving keys as it sends an update, so it cannot read on if that packet is lost. Loss and assertions are the same. This peer no longer updates in a lone ACK |
+| `third_party`, pings stop | It also checks a client that is not busy | Stricter |
+| `radio`, `citizen`, `recovery` | Five tests are new. b3ec84c, 78a34e3 and 1e79226 changed only the product | None was loosened |
+| Bursts, batching, claimants, greasing | Moved or renamed, and more settings are checked | As strict |
+| The audit's `steady` | Its routes set `backend_reads_body_first` | Narrower, as the promise now is. Restarts without it are in `rejections`, where doubt is allowed |
+| The audit's `exact_requests` | It skips a body that the handler did not read first | As strict in the older scenes, which have no such handler |
+| The audit's operator | Waits 2 s before reading the backends' records | Justified: the docs tell an operator to wait |
