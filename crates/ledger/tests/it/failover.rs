@@ -51,15 +51,30 @@ async fn a_primary_that_is_cut_off_is_replaced_and_rejoins() {
     run.check().await;
 }
 
-#[tokio::test]
-#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
-async fn a_primary_that_is_lost_with_the_first_of_etcds_hosts_is_replaced() {
+async fn lose_the_primary_with_the_first_of_etcds_hosts(use_proxies: bool) {
     // Without the relay, each node knows all of etcd's hosts.
     let run = Run::start(&["--direct"]).await;
     assert_eq!(run.ask("primary").await, "0");
+    // The hook before a promotion reads Patroni's settings anew.
+    for standby in [1, 2] {
+        let file = run.folder.path().join(format!("node{standby}/conf/3-etcd.yml"));
+        std::fs::write(file, format!("etcd3: {{use_proxies: {use_proxies}}}")).unwrap();
+    }
     kill(run.process("etcd", "0"), Signal::SIGSTOP).unwrap();
     run.survive(&["pause", "0"]).await;
     run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_primary_that_is_lost_with_the_first_of_etcds_hosts_is_replaced() {
+    lose_the_primary_with_the_first_of_etcds_hosts(false).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn it_is_replaced_too_if_patroni_takes_those_hosts_for_proxies() {
+    lose_the_primary_with_the_first_of_etcds_hosts(true).await;
 }
 
 #[tokio::test]
