@@ -11,6 +11,8 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [baseline](baseline.md) | What are later versions measured against? |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | What did the first release measure? |
 | [figures-after-the-rebuild](figures-after-the-rebuild.md) | What did each part measure as it was rebuilt, with its breakdowns? |
+| [figures-of-0.2.0](figures-of-0.2.0.md) | Which runs are behind today's figures, and what did they show? |
+| [figures-edge](figures-edge.md) | The same, for one edge's CPU, memory and capacity |
 | [qpack-policy](qpack-policy.md) | What does the standard encoder insert, and how does it keep room? |
 | [compact-blocks](compact-blocks.md) | How do 1.5 kB of headers become a few dozen bytes? |
 | [short-lived-values](short-lived-values.md) | How is a value compressed that is gone before its insert is acknowledged? |
@@ -55,7 +57,6 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [ledger-gatherer](ledger-gatherer.md) | Can 400 edges share their commits? |
 | [ledger-shard-cost](ledger-shard-cost.md) | How are shards laid out, do they need gatherers, and what do 100 million keys cost? |
 | [losing-a-zone](losing-a-zone.md) | What do 180,000 phones see when a third of the edges and a ledger node fail together? |
-| [figures-ledger](figures-ledger.md) | Which runs are behind the figures for the ledger and for a lost zone? |
 | [link](link.md) | How are links and workloads emulated cheaply? |
 | [checking-every-answer](checking-every-answer.md) | How is every header list and payment checked from outside? |
 | [fault-campaign](fault-campaign.md) | How is a payment stopped at an exact step with no hooks in the product? |
@@ -63,4 +64,5 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 | [okhttp](okhttp.md) | Where in OkHttp does Larkwire go, and how does one call pay once? |
 | [phone-trust](phone-trust.md) | What does a pin prove, and what becomes of a proxy or a P-521 root? |
 | [python-exit](python-exit.md) | Why did Python abort at exit? |
+| [audit](audit.md) | Do the promises hold for an outsider, while nodes fail under load? |
 | [design-reading](design-reading.md) | What does a new maintainer stumble on? |

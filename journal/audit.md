@@ -73,7 +73,7 @@ These verdicts come from reading every change to a test from 489b7b9 to b10d8a2.
 | Outliers | All backends are judged in one call, as the pool now does | As strict, with the same seed and limits. Three tests are new |
 | `old_disks`, a primary returns within its lease | `larkwire_primary_timeout` is 60 | Justified: it keeps the case that it names, and the limit of 45 s. The scene `shard-blips` has an old disk's return with the default |
 | The ledger's other fault tests | They run with the early failover. Two are new, and `sqlite` damages a fingerprint too | As strict or stricter |
-| The test cluster | `use_proxies` is set only behind the relay | No older test is affected. The new test of a lost etcd host runs without it, so no test aims at the hook's retry under `use_proxies` |
+| The test cluster | `use_proxies` is set only behind the relay | No older test is affected. The new test of a lost etcd host ran without it. After this reading it got a twin that sets it |
 | The fault campaign | Shards get one limit of 150 s to resume, not two. A doubt under a key that no phone kept needs a cause | Stricter |
 | aioquic's key update | The peer sends a PING with it | Justified. aioquic 1.3.0 replaces its receiving keys as it sends an update, so it cannot read on if that packet is lost. Loss and assertions are the same. This peer no longer updates in a lone ACK |
 | `third_party`, pings stop | It also checks a client that is not busy | Stricter |

@@ -1,6 +1,6 @@
 # Losing a zone
 
-The figures are in [performance.md](../docs/performance.md#losing-a-zone), and each run is in [figures-ledger](figures-ledger.md). No answer went wrong and payments never stopped.
+The figures are in [performance.md](../docs/performance.md#losing-a-zone), and each run is in [figures-of-0.2.0](figures-of-0.2.0.md#losing-a-zone). No answer went wrong and payments never stopped.
 
 ## Payments that were sent to a lost edge
 
@@ -34,7 +34,7 @@ What is left are the payments between their claim and their response. At a lost 
 One power cut failed 441 requests, and five other runs 1 to 79. Those runs kept no reasons, so this is from the small copy, where the report now gives them.
 
 The lab's phones give a request 30 s. The 1,250 payments above all began within about a second of the fault, and all waited for one failover, so a few seconds more fail them by the hundred.
-In the "before" run the failover took 26.8 s, and the slow payments had a p99 of 29.0 s. The first table's failures rise with its p99 too: 1 and 7 at 25 s, 67 and 79 at 28 s. Two things stretched a failover past 23 s:
+In the "before" run the failover took 26.8 s, and the slow payments had a p99 of 29.0 s. The [first runs'](figures-after-the-rebuild.md#losing-a-zone) failures rise with its p99 too: 1 and 7 at 25 s, 67 and 79 at 28 s. Two things stretched a failover past 23 s:
 
 - **etcd lost its leader too.** Its successor restarts every lease, which added 3 s.
 - **The hook before a promotion crashed if the first of etcd's hosts was the lost one.** The launcher set `use_proxies`, with which Patroni's client starts only if that host answers. Each standby then won the election,
@@ -63,7 +63,7 @@ That was tested on machines that drop unsynced writes, under 600 payments a seco
 
 After the cut of all three, every shard was led by another node than its preferred one. All took the lead back in the same second, which stopped payments for 4 s more. That is not mended.
 
-## Runs that are not in the table
+## Other early runs
 
 | Run | Result |
 | --- | --- |
