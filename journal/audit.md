@@ -47,7 +47,11 @@ A client that finds a limit passed puts it off by as much again, to read what ha
 Each falls in, or within 0.2 s after, a gap of over 0.4 s in that backend's own record, and the phones' threads were waiting for a CPU at the time. In seed 71 all three edges ejected the same backend within half a second.
 So we infer that backends or edges were given no CPU. Their waits are not recorded, so this is not proved. Each backend was back within 0.4 s, and `nothing_fails` held in both scenes.
 
-Neither rule was changed.
+Neither rule was changed, and those runs stand as the result.
+
+**To test that inference,** the three scenes were played again with the same seeds and without the other 25. No deadline was broken, of over 94,000, and no ejection was wrong, of 16.
+One of those six plays, `tunnels` with seed 72, was cut short and broke `survival` and `one_ending`: the shell that had started the audit exited during a tunnel, and the paused links were sent SIGHUP.
+A paused `sleep` dies there in the same way. Played again in the foreground, that scene broke no rule.
 
 ## What it leaves out
 
