@@ -10,7 +10,7 @@ Three figures with slashes are runs 1, 2 and 3, unless the heading says otherwis
 | --- | --- | --- |
 | A paused backend gave 0.1.0's rides a p99 of 7.6 to 25 s | 0.19 s, as with 0.2.0 | We could not repeat that. In this benchmark under 1% of 0.1.0's rides are caught, so the gain shows only in the slowest |
 | 0.1.0 serves 7,500 phones on 13.5 cores and fails 0.16% | It fills 10 workers and fails a quarter | It had been given 15 |
-| Their p99 is 1.05 times that of 100 phones | 1.19, a miss | One build's runs spread from 1.13 to 1.19. We did not separate code from machine |
+| With 0.2.0, their p99 is 1.05 times that of 100 phones | 1.19, a miss | One build's runs spread from 1.13 to 1.19. We did not separate code from machine |
 | Overload keeps 83%, as 0.1.0 keeps 80% | 74% and 85% | See below |
 | QUIC takes 0.49 of 0.1.0's instructions | 0.62 | `bench/phone.py` charges the ciphers and the allocator to their callers |
 | A transfer gets 293 and 284 Mbit/s | 252 and 231 | Those were of the transport alone, after 2 s. A user also waits for the start |
