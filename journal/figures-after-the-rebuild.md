@@ -229,7 +229,7 @@ only that node's Patroni is paused. It takes 2 to 5 s from the return of a prima
 and the network was a tunnel with a round trip of about 3 ms. **The aim of 15 ms at p99 is missed.** Every payment was replayed and checked.
 Ranges are over the four machines. For whole edges, "added" is a difference of percentiles, which noise in requests with no key lowers.
 
-| Payers | Keys | Standbys | [Gatherers](../docs/ledger.md#the-gatherer) | Added p50, ms | Added p99, ms | PostgreSQL's CPU a payment, ms | WAL a payment, KB |
+| Payers | Keys | Standbys | [Gatherers](../docs/postgresql.md#the-gatherer) | Added p50, ms | Added p99, ms | PostgreSQL's CPU a payment, ms | WAL a payment, KB |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Whole edges | 1.6 million | two | yes | 47-57 | 53-90 | 0.49 | 1.4 |
 | Whole edges | 1.4 million | two | no | 98-115 | 270-374 | 1.36 | 1.5 |
