@@ -9,8 +9,8 @@ use larkwire_ledger::Key;
 use larkwire_ledger::operator::{Operator, Resolution, ResolveError, State, Unsettled};
 use serde_json::{Map, Value, json};
 
+use super::doubts::{claim_json, state_words};
 use super::records::{self, Record};
-use super::{claim_json, state_words};
 use crate::process;
 
 #[derive(clap::Args)]

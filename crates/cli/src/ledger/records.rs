@@ -9,7 +9,7 @@ use larkwire_ledger::operator::Resolution;
 use larkwire_ledger::{Key, Response};
 use serde_json::{Map, Value};
 
-use super::{parse_header, ran_with};
+use super::doubts::{parse_header, ran_with};
 
 const KEY_COLUMNS: [&str; 2] = ["idempotency_key", "key"];
 
