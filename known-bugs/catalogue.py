@@ -1,0 +1,46 @@
+"""The open bugs, as bugs.toml lists them."""
+
+import tomllib
+from dataclasses import dataclass, field
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parent
+LIST = HERE / "bugs.toml"
+CASES = HERE / "cases"
+
+
+@dataclass(frozen=True)
+class Group:
+    """Bugs of one kind, which share a line of the README."""
+
+    title: str
+    summary: str
+    meanwhile: str
+
+
+@dataclass(frozen=True)
+class Bug:
+    """A `steady` case always shows its bug. An `unsteady` one races, or depends on timing or load."""
+
+    name: str
+    rank: int
+    group: str
+    what: str
+    meanwhile: str
+    steady: list[str] = field(default_factory=list)
+    unsteady: list[str] = field(default_factory=list)
+    # About how long its slowest case takes. The slowest start first.
+    seconds: int = 0
+
+    @property
+    def cases(self) -> list[str]:
+        return self.steady + self.unsteady
+
+
+def load() -> tuple[dict[str, Group], list[Bug]]:
+    """The groups in the file's order, and the bugs, worst first."""
+    tables = tomllib.loads(LIST.read_text())
+    groups = {name: Group(**table) for name, table in tables.get("group", {}).items()}
+    bugs = [Bug(name, **table) for name, table in tables.get("bug", {}).items()]
+    return groups, sorted(bugs, key=lambda bug: bug.rank)

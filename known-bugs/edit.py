@@ -1,0 +1,99 @@
+#!/usr/bin/env python3
+"""Keeps the README's known issues, docs/known-issues.md and the cases in step with bugs.toml.
+
+edit.py drop F12 F13    forgets fixed bugs, deletes the files that only they used, and renders
+edit.py render          writes both lists from bugs.toml
+edit.py check           fails if a list is out of date, a case is missing, or a file is unused
+"""
+
+import argparse
+import os
+import re
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+from catalogue import CASES, HERE, LIST, ROOT, Bug, load
+from pages import render
+
+APPS = HERE / "apps/src/bin"
+
+
+def names(text: str, file: Path) -> bool:
+    """Whether code imports the file, or names it as a program, a class or a file."""
+    stem = re.escape(file.stem)
+    forms = {".py": rf"^\s*(from|import) {stem}\b", ".java": rf"\b{stem}\.java\b", ".rs": rf'"{stem}"'}
+    return file.name in text or (file.suffix in forms and bool(re.search(forms[file.suffix], text, re.MULTILINE)))
+
+
+def unused(bugs: list[Bug]) -> list[Path]:
+    files = {file for file in [*CASES.glob("*/*"), *APPS.glob("*.rs")] if file.is_file()}
+    used = {CASES / case for bug in bugs for case in bug.cases} & files
+    # A case is used only if it is listed, whoever mentions it.
+    support = {file for file in files - used if not os.access(file, os.X_OK)}
+    unread = list(used)
+    while unread:
+        user = unread.pop()
+        text = user.read_text()
+        found = {file for file in support - used if file.parent in (user.parent, APPS) and names(text, file)}
+        used |= found
+        unread += found
+    return sorted(files - used)
+
+
+def faults() -> Iterator[str]:
+    groups, bugs = load()
+    for bug in bugs:
+        if not bug.cases:
+            yield f"{bug.name} has no case"
+        for case in bug.cases:
+            if not os.access(CASES / case, os.X_OK):
+                yield f"{bug.name}: cases/{case} is missing, or has no run bit"
+    for file in unused(bugs):
+        yield f"no open bug uses {file.relative_to(ROOT)}"
+    for page, text in render(groups, bugs).items():
+        if not page.exists() or page.read_text() != text:
+            yield f"{page.relative_to(ROOT)} is out of date: run known-bugs/edit.py render"
+
+
+def remove_table(name: str) -> None:
+    table = rf"^\[{re.escape(name)}\]\n(?:(?!\[).*\n?)*"
+    LIST.write_text(re.sub(table, "", LIST.read_text(), flags=re.MULTILINE).rstrip() + "\n")
+
+
+def drop(fixed: set[str]) -> None:
+    groups, bugs = load()
+    if unknown := fixed - {bug.name for bug in bugs}:
+        sys.exit(f"bugs.toml does not list {', '.join(sorted(unknown))}")
+    left = [bug for bug in bugs if bug.name not in fixed]
+    for name in fixed:
+        remove_table(f"bug.{name}")
+    for group in sorted({bug.group for bug in bugs if bug.name in fixed}):
+        if any(bug.group == group for bug in left):
+            print(f"Check that this still fits [group.{group}]: {groups[group].summary}")
+        else:
+            remove_table(f"group.{group}")
+    # What was unused already may be a case that someone is adding.
+    for file in sorted(set(unused(left)) - set(unused(bugs))):
+        file.unlink()
+        print("deleted", file.relative_to(ROOT))
+        if not any(file.parent.iterdir()):
+            file.parent.rmdir()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("action", choices=["drop", "render", "check"])
+    parser.add_argument("bugs", nargs="*")
+    options = parser.parse_args()
+    if (options.action == "drop") != bool(options.bugs):
+        parser.error("drop takes the names of bugs, and the other actions take none")
+    if options.action == "check":
+        sys.exit("\n".join(faults()) or None)
+    drop(set(options.bugs))
+    for page, text in render(*load()).items():
+        page.write_text(text)
+
+
+if __name__ == "__main__":
+    main()
