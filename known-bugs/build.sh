@@ -1,14 +1,17 @@
 #!/usr/bin/env bash
-# Builds what the cases start, since they have no network:  build.sh [programs] [apps] [bindings]
+# Builds what the cases start, since they have no network:  build.sh [programs] [released] [apps] [bindings]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 built=$PWD/target/known-bugs
 tools=${XDG_CACHE_HOME:-$HOME/.cache}/larkwire
-(($#)) || set -- apps programs bindings
+(($#)) || set -- programs released apps bindings
 
 programs() {
     cargo build --quiet --locked --release --package larkwire-cli
     cargo build --quiet --locked --release --package larkwire-audit
+}
+
+released() {
     interop/build-released.sh target/interop/released >/dev/null
 }
 
