@@ -109,9 +109,9 @@ def resumable(record: Record) -> Cases:
 
 
 def posts_once(record: Record) -> Cases:
-    """A POST or PATCH with no key is neither retried nor hedged."""
+    """A write with no key is neither retried nor hedged."""
     for send in record.sends:
-        if send.order.kind == "post" and send.order.method != "PUT":
+        if send.order.kind == "post":
             yield unless(len(record.effects(send.order.call)) <= 1, send)
 
 

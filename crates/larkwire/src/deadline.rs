@@ -60,25 +60,6 @@ impl Future for Deadline {
     }
 }
 
-/// Gives hyper's keep-alive the same grace.
-pub(crate) struct Deadlines;
-
-impl hyper::rt::Sleep for Deadline {}
-
-impl hyper::rt::Timer for Deadlines {
-    fn sleep(&self, duration: Duration) -> Pin<Box<dyn hyper::rt::Sleep>> {
-        Box::pin(Deadline::after(duration))
-    }
-
-    fn sleep_until(&self, time: std::time::Instant) -> Pin<Box<dyn hyper::rt::Sleep>> {
-        Box::pin(Deadline::at(time.into()))
-    }
-
-    fn now(&self) -> std::time::Instant {
-        Instant::now().into_std()
-    }
-}
-
 /// The time `wait` after `time`, where a wait too long to add is as good as for ever.
 pub(crate) fn after(time: Instant, wait: Duration) -> Instant {
     time + wait.min(Duration::from_secs(u32::MAX.into()))

@@ -14,6 +14,7 @@ mod connection;
 mod deadline;
 mod driver;
 mod error;
+mod http2;
 mod message;
 mod probe;
 mod shedding;

@@ -147,11 +147,10 @@ fn arrange(mut lines: &mut [Line<'_>], order: &[Field]) {
     }
 }
 
-/// Takes out of a response what HTTP/2 may not carry.
-#[cfg(feature = "server")]
-pub(crate) fn remove_hop_by_hop(headers: &mut HeaderMap) {
-    if !headers.iter().all(|(name, value)| is_end_to_end(name, value, false)) {
-        let kept = headers.iter().filter(|(name, value)| is_end_to_end(name, value, false));
+/// Takes out of a message what HTTP/2 and HTTP/3 may not carry.
+pub(crate) fn remove_hop_by_hop(headers: &mut HeaderMap, is_request: bool) {
+    if !headers.iter().all(|(name, value)| is_end_to_end(name, value, is_request)) {
+        let kept = headers.iter().filter(|(name, value)| is_end_to_end(name, value, is_request));
         *headers = kept.map(|(name, value)| (name.clone(), value.clone())).collect();
     }
 }

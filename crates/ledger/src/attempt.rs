@@ -15,6 +15,8 @@ pub struct Attempt {
     /// The last stamp that the caller saw before its first try. Without one, a key that the ledger
     /// has lost or expired looks new.
     pub stamp: Option<Stamp>,
+    /// The caller did not draw the key, so it may be older than the stamp, and among those that the ledger has lost.
+    pub key_may_be_older: bool,
 }
 
 /// A backend's response, as it is stored and replayed.

@@ -189,7 +189,9 @@ impl Lookup<'_> {
                     address.shard
                 )));
             }
-            None if view.may_have_lost_keys() => Status::MayBeLost,
+            stamp if (stamp.is_none() || self.attempt.key_may_be_older) && view.may_have_lost_keys() => {
+                Status::MayBeLost
+            }
             _ => Status::Absent,
         })
     }

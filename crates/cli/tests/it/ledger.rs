@@ -141,7 +141,7 @@ async fn one_command_settles_many_doubts_from_the_backends_records() {
 
 fn attempt(host: &str, key: &str) -> Attempt {
     let key = Key::new(host, None, key.as_bytes()).unwrap();
-    Attempt { key, caller: Caller::new([], Some(b"the-retry-secret")), stamp: None }
+    Attempt { key, caller: Caller::new([], Some(b"the-retry-secret")), stamp: None, key_may_be_older: false }
 }
 
 async fn claim(ledger: &Ledger, attempt: &Attempt) -> Claim {

@@ -38,6 +38,10 @@ async fn any_response_exits_with_0_and_a_stored_payment_runs_once() {
     assert_eq!(request("/pay", &["--status", pay[3], pay[4]]).await.1, "/pay");
     assert!(request("/_backend/executions", &[]).await.1.ends_with("\":1}"));
 
+    let another = [&pay[..], &["-H", "idempotency-key: the-rent-for-february"]].concat();
+    let (code, out, error) = request("/pay", &another).await;
+    assert!(code == 4 && out.is_empty() && error.contains("needs a new handle"), "{error}");
+
     std::fs::write(&handle, "").unwrap();
     let (code, _, error) = request("/pay", &pay).await;
     assert!(code == 1 && error.contains("not a valid payment handle"), "{error}");

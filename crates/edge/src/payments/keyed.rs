@@ -60,13 +60,14 @@ impl Proof {
             stamp: self
                 .stamp
                 .map(|stamp| larkwire_ledger::Stamp { ledger: stamp.ledger.get(), time: stamp.time }),
+            key_may_be_older: self.drawn == Some(Drawn::No),
         };
         let formats = headers
             .iter()
             .filter(|(name, _)| [ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE].contains(name));
         let formats = formats.map(|(name, value)| (name.clone(), value.clone())).collect();
         let origin = match self.drawn {
-            None => Origin::Caller,
+            None | Some(Drawn::No) => Origin::Caller,
             Some(Drawn::Fixed) => Origin::Drawn,
             Some(Drawn::Steerable) => Origin::Steerable,
         };

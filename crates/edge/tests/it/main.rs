@@ -11,6 +11,7 @@ mod http2;
 mod one_phone;
 mod operations;
 mod ordinary_posts;
+mod own_keys;
 mod payment_faults;
 mod payments;
 mod retries;

@@ -106,6 +106,7 @@ impl Campaign {
             link: Some(Arc::new(LinkSpec { seed: options.seed, ..LinkSpec::city() })),
             audit: true,
             client_keys: |phone| phone % 2 == 0,
+            marks_puts: |phone| phone % 4 < 2,
             history: Some(history),
             threads: (options.phones as usize).div_ceil(fleet::PHONES_PER_THREAD),
             cuts: self.rig.cuts.clone(),

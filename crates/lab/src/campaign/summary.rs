@@ -131,7 +131,7 @@ fn timings(blows: &[Blow], sightings: &[Sighting], recoveries: &[Duration]) -> V
     let during = |blow| sightings.iter().filter(move |seen| Blow::touches(blow, seen));
     let caught = |blow| {
         let edge = Blow::address(blow);
-        during(blow).filter(move |seen| !seen.is_payment && seen.left() == edge).map(move |seen| (blow, seen))
+        during(blow).filter(move |seen| seen.fails_over && seen.left() == edge).map(move |seen| (blow, seen))
     };
     let until_answer = |seen: &Sighting, from| if seen.answered { seen.ended - from } else { Duration::MAX };
     let failover = |kind| {

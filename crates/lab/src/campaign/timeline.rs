@@ -9,6 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::Fault;
 use crate::fleet::Observation;
+use crate::history;
 use crate::workload::Class;
 
 /// How many requests make a fair sample of where the phones are.
@@ -24,6 +25,8 @@ pub(super) struct Sighting {
     pub(super) answered: bool,
     pub(super) interactive: bool,
     pub(super) is_payment: bool,
+    /// It can be sent again with no key.
+    pub(super) fails_over: bool,
     /// Whether the client was left to draw the key.
     pub(super) steerable: bool,
     /// Only payments have one.
@@ -55,6 +58,10 @@ impl Timeline {
             answered: finished.is_confirmed(),
             interactive: request.class.is_interactive(),
             is_payment: request.class == Class::Payment,
+            fails_over: history::may_run_twice(
+                &request.method,
+                request.header(history::SAFE_TO_RUN_LATE).is_some(),
+            ),
             steerable: own_key.is_none(),
             key: own_key.or_else(|| Some(Bytes::copy_from_slice(finished.handle.as_ref()?.key().as_bytes()))),
             first_edge,

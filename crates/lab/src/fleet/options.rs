@@ -65,6 +65,8 @@ pub struct Options {
     pub audit: bool,
     /// The phones that send each POST and PATCH as a payment, under a key that the client draws and can steer.
     pub client_keys: fn(u32) -> bool,
+    /// The phones that mark each PUT as safe to run late.
+    pub marks_puts: fn(u32) -> bool,
     /// Where to record every call. Start it with [`history_role`](super::history_role).
     pub history: Option<Arc<history::Writer>>,
     /// How many threads run the phones.
@@ -89,6 +91,7 @@ impl Options {
             warm_up: WARM_UP,
             audit: false,
             client_keys: |_| false,
+            marks_puts: |_| false,
             history: None,
             threads: 1,
             sockets: 512,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use http::HeaderValue;
 use http::uri::Authority;
 use http_body_util::BodyExt;
-use larkwire::client::{Client, Keyed};
+use larkwire::client::{Client, Keyed, SafeToRunLate};
 use larkwire::payment::{self, Handle, Verdict};
 use larkwire::{Body, Error, Field, HeaderBytes, HeaderList};
 
@@ -145,6 +145,9 @@ impl Phone {
 
     fn message(&self, request: &Request) -> http::Request<Body> {
         let mut message = request.to_http(self.authority.clone()).map(Body::from);
+        if message.headers().contains_key(history::SAFE_TO_RUN_LATE) {
+            message.extensions_mut().insert(SafeToRunLate);
+        }
         // A map keeps the order of the list unless a name repeats.
         if message.headers().keys_len() < request.headers.len() {
             let fields = request.headers.iter().map(|(name, value)| Field::new(name.clone(), value.clone()));

@@ -154,6 +154,9 @@ impl Worker {
         let client_keys = (self.options.client_keys)(request.phone)
             && [Method::POST, Method::PATCH].contains(&request.method);
         request.headers.retain(|(name, _)| !client_keys || name != payment::KEY.as_str());
+        if request.method == Method::PUT && (self.options.marks_puts)(request.phone) {
+            request.headers.push((crate::history::SAFE_TO_RUN_LATE.into(), "?1".into()));
+        }
         // The tally needs a name for each payment, and the client's key is not known yet.
         let stand_in = client_keys.then(|| Bytes::from(uuid::Uuid::new_v4().to_string()));
         let key = request.header(payment::KEY.as_str()).or(stand_in.as_ref());

@@ -46,7 +46,7 @@ pub struct Checker {
     /// Successes that did not say what the backend received, which only another backend may do.
     unattested: Vec<Place>,
     keys: BTreeMap<String, Key>,
-    /// Executions that HTTP lets nobody repeat, and whose key if any is not the app's, by what the app sent.
+    /// Executions that nobody may repeat, and whose key if any is not the app's, by what the app sent.
     unrepeatable: FxHashMap<Fingerprint, Vec<(Place, Option<String>)>>,
 }
 

@@ -163,9 +163,17 @@ pub struct Executed {
     /// What the app sent if the client added the key: see [`Fingerprinter::keyless`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub keyless: Option<Fingerprint>,
-    /// Whether its method is one that HTTP lets nobody repeat, such as POST.
+    /// Whether it is a write that nobody may repeat: see [`may_run_twice`].
     #[serde(default, skip_serializing_if = "is_default")]
     pub unrepeatable: bool,
+}
+
+/// A workload's request with this header is marked as safe to run late. It travels, so that the backend's history knows.
+pub const SAFE_TO_RUN_LATE: &str = "x-safe-to-run-late";
+
+/// Whether a request with no key may run twice: only a read may, and a PUT or DELETE that is marked.
+pub fn may_run_twice(method: &http::Method, is_marked: bool) -> bool {
+    method.is_safe() || (method.is_idempotent() && is_marked)
 }
 
 impl Executed {
@@ -177,7 +185,7 @@ impl Executed {
             execution: key.as_ref().map(|_| format!("{:016x}", rand::random::<u64>())),
             key,
             keyless: fingerprinter.keyless(),
-            unrepeatable: !head.method.is_idempotent(),
+            unrepeatable: !may_run_twice(&head.method, head.headers.contains_key(SAFE_TO_RUN_LATE)),
         }
     }
 }

@@ -3,10 +3,11 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::join_all;
 use http::uri::Authority;
 use http::{Request, Response};
-use larkwire::client::Attempts;
+use larkwire::client::{Attempts, SafeToRunLate};
 use larkwire::{Body, Client};
 use larkwire_lab::link::LinkSpec;
 use larkwire_lab::workload::{self, Generator, Kind, Workload, right_body};
@@ -21,6 +22,15 @@ pub(crate) fn serve(request: Request<Body>) -> Response<Body> {
     let path = request.uri().path_and_query().unwrap().as_str().as_bytes();
     let length = workload::built_in_response_bytes(path).unwrap_or(100);
     Response::new(right_body(path, length).into())
+}
+
+/// The workload's PUTs report a position, which its app can mark so that they fail over.
+pub(crate) fn message(line: &workload::Request, is_marked: bool) -> Request<Bytes> {
+    let mut request = line.to_http(Authority::from_static("api.test"));
+    if is_marked {
+        request.extensions_mut().insert(SafeToRunLate);
+    }
+    request
 }
 
 fn city(edges: usize) -> World {
@@ -51,7 +61,7 @@ async fn drive(phones: &[Phone], duration: Duration) -> Vec<Vec<Span>> {
 
 async fn fetch(client: Client, epoch: Instant, line: workload::Request) -> Span {
     sleep_until(epoch + line.at).await;
-    let response = client.send(line.to_http(Authority::from_static("api.test"))).await.unwrap();
+    let response = client.send(message(&line, true)).await.unwrap();
     let had_head = response.extensions().get() == Some(&Attempts(1));
     assert_eq!(
         response.into_body().bytes(usize::MAX).await.unwrap(),

@@ -1,15 +1,15 @@
 //! A dead edge wants haste, and a stalled radio wants silence. Run with `--nocapture` for figures.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use http::uri::Authority;
-use larkwire::ErrorKind;
+use larkwire::{ErrorKind, Outcome};
 use larkwire_lab::link::{LinkSpec, Radio, Trace};
 use larkwire_lab::workload::{Generator, Kind, Workload, right_body};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::city::{p99, serve};
+use crate::city::{message, p99, serve};
 use crate::world::{Phone, World, address, get, pass};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -46,7 +46,7 @@ async fn drive(phones: &[Phone], workload: Workload) -> Vec<Vec<Span>> {
             tokio::spawn(async move {
                 let start = epoch + line.at;
                 sleep_until(start).await;
-                let response = client.send(line.to_http(Authority::from_static("api.test")));
+                let response = client.send(message(&line, true));
                 let body = async { response.await?.into_body().bytes(usize::MAX).await }.await;
                 assert!(body.iter().all(|body| *body == right_body(&line.path, line.response_bytes)));
                 Span {
@@ -105,6 +105,43 @@ async fn a_deaf_edge_costs_small_requests_little() {
 #[tokio::test(start_paused = true)]
 async fn an_edge_that_dies_while_its_backend_works_costs_little_more() {
     assert!(cost_of_a_fault("killed", 100, true).await <= REGRESSION + Duration::from_millis(200));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unmarked_put_that_a_failed_edge_catches_ends_as_unknown_and_never_runs_twice() {
+    for is_killed in [true, false] {
+        let mut world = world(3, LinkSpec::city(), 0);
+        let phones = join_all((0..300).map(|_| world.phone_at(0))).await;
+        let (workload, epoch) = (rush_hour(&phones, 15 * SECOND), Instant::now());
+        let lines = phones.iter().zip(workload.phones()).flat_map(|(phone, id)| {
+            workload.requests(id).filter(|line| line.method == "PUT").map(move |line| (phone, line))
+        });
+        let puts = join_all(lines.enumerate().map(async |(number, (phone, line))| {
+            let mut request = message(&line, false);
+            request.headers_mut().insert("x-number", number.into());
+            sleep_until(epoch + line.at).await;
+            phone.client.send(request).await.err().map(|error| error.outcome())
+        }));
+        let strike = async {
+            sleep(10 * SECOND).await;
+            if is_killed {
+                return world.kill(0);
+            }
+            world.internet.pause(address(0));
+            sleep(3 * SECOND).await;
+            world.internet.resume(address(0));
+        };
+        let (outcomes, ()) = tokio::join!(puts, strike);
+        let unknown = outcomes.iter().flatten().count();
+        println!("killed: {is_killed}, {unknown} of {} unmarked PUTs failed", outcomes.len());
+        assert!(outcomes.iter().flatten().all(|outcome| *outcome == Outcome::OutcomeUnknown));
+        // A phone loses the report that finds its edge dead, and those that it sends before it notices the silence.
+        assert!(unknown <= if is_killed { phones.len() * 3 / 2 } else { 0 });
+
+        let runs: Vec<_> =
+            world.seen().into_iter().map(|(_, head)| head.headers["x-number"].clone()).collect();
+        assert_eq!(runs.iter().collect::<HashSet<_>>().len(), runs.len());
+    }
 }
 
 /// Returns how many dials, moves and failures there were.

@@ -7,7 +7,9 @@ use larkwire::Body;
 use larkwire::payment::{KEY, SLOTS, Slots, Verdict};
 use larkwire_lab::backend::{EXECUTION, RECEIVED};
 use larkwire_lab::fleet::{self, Handling};
-use larkwire_lab::history::{Event, Executed, Fingerprinter, Purpose, Role, Rule, Writer, check_files};
+use larkwire_lab::history::{
+    Event, Executed, Fingerprinter, Purpose, Role, Rule, SAFE_TO_RUN_LATE, Writer, check_files,
+};
 use larkwire_lab::workload::{self, Class};
 
 use crate::payments::verdict;
@@ -33,7 +35,7 @@ const REPLAYED: Step = Step { runs: [2, 0], steers: false };
 async fn broken(
     method: &str,
     handling: Handling<'_>,
-    key: Option<&'static str>,
+    header: Option<(&'static str, &'static str)>,
     calls: usize,
     steps: &[Step],
 ) -> Vec<Rule> {
@@ -56,7 +58,7 @@ async fn broken(
         at: Default::default(),
         method: method.parse().unwrap(),
         path: "/pay".into(),
-        headers: key.map(|key| ("idempotency-key".into(), key.into())).into_iter().collect(),
+        headers: header.map(|(name, value)| (name.into(), value.into())).into_iter().collect(),
         request_bytes: 20,
         response_bytes: 4,
         class: Class::Other,
@@ -109,9 +111,11 @@ async fn a_payment_that_ran_before_it_was_steered_is_caught() {
 #[tokio::test(start_paused = true)]
 async fn a_hedge_or_a_replay_of_early_data_is_caught_unless_the_method_allows_it() {
     for twice in [HEDGED, REPLAYED] {
-        for (handling, key) in
-            [(Handling::None, None), (Handling::Keyed, None), (Handling::None, Some("the-key-of-the-app"))]
-        {
+        for (handling, key) in [
+            (Handling::None, None),
+            (Handling::Keyed, None),
+            (Handling::None, Some(("idempotency-key", "the-key-of-the-app"))),
+        ] {
             assert_eq!(broken("POST", handling, key, 1, &[HONEST]).await, []);
             assert_eq!(
                 broken("POST", handling, key, 1, &[twice]).await,
@@ -121,8 +125,11 @@ async fn a_hedge_or_a_replay_of_early_data_is_caught_unless_the_method_allows_it
         }
         assert_eq!(broken("PATCH", Handling::None, None, 3, &[HONEST]).await, []);
         assert_eq!(broken("PATCH", Handling::None, None, 3, &[twice, HONEST]).await, [Rule::AtMostOnce]);
-        for method in ["GET", "PUT"] {
-            assert_eq!(broken(method, Handling::None, None, 1, &[twice]).await, []);
+        assert_eq!(broken("GET", Handling::None, None, 1, &[twice]).await, []);
+        for method in ["PUT", "DELETE"] {
+            assert_eq!(broken(method, Handling::None, None, 1, &[twice]).await, [Rule::AtMostOnce]);
+            let mark = Some((SAFE_TO_RUN_LATE, "?1"));
+            assert_eq!(broken(method, Handling::None, mark, 1, &[twice]).await, []);
         }
     }
 }

@@ -7,7 +7,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use http::{Request, Response};
 use http_body_util::{BodyExt, Full};
-use larkwire::client::{Attempts, Keyed, REPLAY_LIMIT, Unkeyed};
+use larkwire::client::{Attempts, Keyed, REPLAY_LIMIT, SafeToRunLate, Unkeyed};
 use larkwire::payment::{KEY, Verdict};
 use larkwire::server::Rejected;
 use larkwire::{Body, ErrorKind, Outcome, Timeouts};
@@ -111,7 +111,7 @@ async fn a_streamed_upload_is_sent_again_from_its_start_up_to_the_limit() {
         let chunks = [content.slice(..10), content.slice(10..20), content.slice(20..)];
         // The edge dies between the chunks of the short body, and after those of the long one.
         let body = trickle(chunks, if is_replayed { 1500 } else { 10 });
-        let request = Request::put("https://api.test/photo").body(body).unwrap();
+        let request = Request::put("https://api.test/photo").extension(SafeToRunLate).body(body).unwrap();
         match fetch_through_a_kill(&mut world, request, 1600).await {
             Ok(echoed) => assert!(is_replayed && echoed == content),
             Err(error) => assert!(!is_replayed && error.outcome() == Outcome::OutcomeUnknown, "{error}"),
@@ -124,7 +124,8 @@ async fn a_streamed_upload_is_sent_again_from_its_start_up_to_the_limit() {
 async fn an_upload_whose_source_fails_is_not_sent_again() {
     let world = World::new(2, echo_slowly);
     let chunks = futures_util::stream::iter([Ok("half".into()), Err(std::io::Error::other("disk"))]);
-    let request = Request::put("https://api.test/photo").body(streamed(chunks)).unwrap();
+    let request =
+        Request::put("https://api.test/photo").extension(SafeToRunLate).body(streamed(chunks)).unwrap();
     assert_eq!(world.phone().fetch(request).await.unwrap().unwrap_err().kind(), ErrorKind::Body);
     assert!(world.seen().len() <= 1);
 }

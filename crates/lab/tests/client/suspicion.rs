@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use http::{Request, Response};
 use http_body_util::BodyExt;
+use larkwire::client::SafeToRunLate;
 use larkwire::payment::Verdict;
 use larkwire::{Body, Outcome};
 use tokio::time::{Instant, timeout};
@@ -31,7 +32,7 @@ async fn enter_tunnel(phone: &Phone, after_ms: u64, for_ms: u64) {
     phone.radio.set_in_tunnel(false);
 }
 
-async fn pause_edge(world: &World, phone: &Phone, for_ms: u64) {
+pub(crate) async fn pause_edge(world: &World, phone: &Phone, for_ms: u64) {
     let edge = address(phone.edge());
     world.internet.pause(edge);
     pass(for_ms).await;
@@ -243,7 +244,12 @@ async fn a_streamed_upload_at_a_draining_edge_outlasts_a_tunnel_though_the_other
         _ => verdict(Verdict::Unavailable),
     });
     let phone = world.connected_phone().await;
-    let caught = phone.fetch(Request::put("https://api.test/photo").body(trickle(["a"; 8], 1000)).unwrap());
+    let caught = phone.fetch(
+        Request::put("https://api.test/photo")
+            .extension(SafeToRunLate)
+            .body(trickle(["a"; 8], 1000))
+            .unwrap(),
+    );
     pass(300).await;
     during_a_drain(&world, &phone, enter_tunnel(&phone, 900, 3000)).await;
     assert_eq!(caught.await.unwrap().unwrap(), "aaaaaaaa");
@@ -258,8 +264,12 @@ async fn a_streamed_upload_leaves_a_dead_edge_before_it_outgrows_what_is_kept() 
     });
     let phone = world.connected_phone().await;
     let piece: &str = "a".repeat(40_000).leak();
-    let caught =
-        phone.fetch(Request::put("https://api.test/photo").body(trickle([piece; 12], 1000)).unwrap());
+    let caught = phone.fetch(
+        Request::put("https://api.test/photo")
+            .extension(SafeToRunLate)
+            .body(trickle([piece; 12], 1000))
+            .unwrap(),
+    );
     pass(300).await;
     world.kill(phone.edge());
     assert_eq!(caught.await.unwrap().unwrap(), "480000");
@@ -278,7 +288,12 @@ async fn an_edge_that_has_lost_a_streamed_upload_to_another_cannot_answer_it() {
         }
     });
     let phone = world.connected_phone().await;
-    let caught = phone.fetch(Request::put("https://api.test/photo").body(trickle(["a"; 20], 1000)).unwrap());
+    let caught = phone.fetch(
+        Request::put("https://api.test/photo")
+            .extension(SafeToRunLate)
+            .body(trickle(["a"; 20], 1000))
+            .unwrap(),
+    );
     pass(300).await;
     pause_edge(&world, &phone, 3000).await;
     assert_eq!(caught.await.unwrap().unwrap(), "20");
@@ -291,7 +306,12 @@ async fn an_early_head_from_an_edge_that_has_lost_a_streamed_upload_does_not_dis
         Response::new(request.into_body())
     });
     let phone = world.connected_phone().await;
-    let caught = phone.fetch(Request::put("https://api.test/photo").body(trickle(["a"; 20], 1000)).unwrap());
+    let caught = phone.fetch(
+        Request::put("https://api.test/photo")
+            .extension(SafeToRunLate)
+            .body(trickle(["a"; 20], 1000))
+            .unwrap(),
+    );
     pass(300).await;
     pause_edge(&world, &phone, 3000).await;
     assert_eq!(caught.await.unwrap().unwrap().len(), 20);

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use super::link::Link;
+use super::repeat::Safeguard;
 use crate::payment::Verdict;
 use crate::{Body, Error};
 
@@ -30,13 +31,16 @@ impl Hedges {
         &self,
         attempt: BoxFuture<'static, Result<Response<Body>, Error>>,
         link: Link,
+        safeguard: Safeguard,
         deadline: Instant,
     ) {
         self.0.lock().push(Box::pin(async move {
             let response = attempt.await.ok()?;
-            // Any other verdict is about this attempt alone, and a later one has already taken its place.
-            if !matches!(Verdict::from_headers(response.headers()), None | Some(Verdict::Replayed)) {
-                return None;
+            // Anything else is about this attempt alone, and a later one has already taken its place.
+            match Verdict::from_headers(response.headers()) {
+                None if !safeguard.may_hide_a_run(response.status()) => {}
+                Some(Verdict::Replayed) => {}
+                _ => return None,
             }
             if !response.body().is_end_stream() {
                 // A deaf edge can send a head, but may never finish the body.

@@ -80,14 +80,7 @@ impl Link {
         let name = context.server_name.as_deref().unwrap_or(&target.host.name);
         let (wire, announcement) = match context.tcp.as_ref().filter(|_| transport == Transport::Tcp) {
             Some(tls) => {
-                let (dial_limit, silence_limit) =
-                    (context.quic.handshake_timeout, context.quic.protocol.silence_limit);
-                (
-                    Wire::Tcp(
-                        Tcp::connect(target.address, name, tls.clone(), dial_limit, silence_limit).await?,
-                    ),
-                    None,
-                )
+                (Wire::Tcp(Tcp::connect(target.address, name, tls.clone(), &context.quic).await?), None)
             }
             None => {
                 let mut options = context.quic.clone();
@@ -249,6 +242,17 @@ impl Link {
     pub(super) async fn silence_ends(&self) {
         while self.is_silent() && !self.is_closed() {
             sleep(ANSWER_SLACK).await;
+        }
+    }
+
+    /// Ends the connection now, and tells its server.
+    pub(super) async fn close(&self) {
+        match &self.wire {
+            Wire::Quic(connection) => {
+                connection.close();
+                connection.closed().await;
+            }
+            Wire::Tcp(tcp) => tcp.close(),
         }
     }
 

@@ -12,7 +12,7 @@
 //! have run, or by being dropped. Until its deadline, the client sends it again if
 //!
 //! - the last attempt was not processed,
-//! - its method is idempotent, or
+//! - it is a read, or a PUT or DELETE that is marked [`SafeToRunLate`], or
 //! - it has an idempotency key, and the edge has a ledger that holds it to one execution.
 
 // From the request down: a `call` makes attempts, on links that a `route` gives it. Behind a route's `channel`, a
@@ -42,6 +42,7 @@ mod payments;
 mod policing;
 mod prober;
 mod proxy;
+mod repeat;
 mod retry;
 mod route;
 mod saved_state;
@@ -69,6 +70,7 @@ pub use self::otel::MintedIds;
 use self::payments::Prepared;
 pub use self::payments::{Keyed, Status, Unkeyed};
 pub use self::proxy::ProxyRefused;
+pub use self::repeat::SafeToRunLate;
 use self::route::Routes;
 pub use self::saved_state::SavedState;
 pub use self::upload::REPLAY_LIMIT;
@@ -92,8 +94,9 @@ impl Client {
     /// Sends a request with an absolute `https` URI, and waits for the head of its response.
     ///
     /// All attempts share one deadline, the `head` of the request's [`Timeouts`](crate::Timeouts)
-    /// extension or else of the builder's. A POST or PATCH with no idempotency key is never repeated once it may
-    /// have run: see [`Keyed`] for when it is given one. Dropping the future or the response's body cancels the request.
+    /// extension or else of the builder's. A write with no idempotency key is never repeated once it may have
+    /// run, unless it is [`SafeToRunLate`]. See [`Keyed`] for when it is given a key.
+    /// Dropping the future or the response's body cancels the request.
     pub async fn send(&self, request: Request<impl Into<Body>>) -> Result<Response<Body>, Error> {
         let call = Call::new(&self.routes, request.map(Into::into)).await?;
         download::fetch(call).await
@@ -120,8 +123,8 @@ impl Client {
     /// Sends a payment that may have been sent before. It runs now if it never has, and otherwise its first
     /// response is replayed.
     ///
-    /// The method, URI and body must mean what they did. Headers, such as a token, may differ. Any failure
-    /// or refusal is [`Outcome::OutcomeUnknown`].
+    /// The method, URI and body must mean what they did. Headers, such as a token, may differ, but another host or
+    /// `idempotency-key` is refused. Any failure or refusal is [`Outcome::OutcomeUnknown`].
     pub async fn resume(
         &self,
         handle: &Handle,
@@ -198,9 +201,8 @@ impl Client {
     /// Closes the current connections and tells their servers, as a program should before it exits. Requests
     /// that are still open fail, or are sent again on a new connection.
     pub async fn close(&self) {
-        for connection in self.routes.connections() {
-            connection.close();
-            connection.closed().await;
+        for link in self.routes.links() {
+            link.close().await;
         }
     }
 

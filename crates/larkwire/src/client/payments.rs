@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use http::header::CONTENT_LENGTH;
+use http::header::{CONTENT_LENGTH, LOCATION};
 use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response, StatusCode, Uri};
 use tokio::time::{Instant, timeout_at};
@@ -71,7 +71,8 @@ pub(super) fn status_query<B>(handle: &Handle, request: Request<B>) -> Request<B
     let mut query = request.map(|_| Body::empty());
     *query.method_mut() = Query::METHOD;
     query.headers_mut().remove(CONTENT_LENGTH);
-    query.headers_mut().insert(payment::QUERY, Query::Status.into());
+    // A map that is full is refused later, for its size.
+    _ = query.headers_mut().try_insert(payment::QUERY, Query::Status.into());
     query.extensions_mut().insert(Prepared::sent(handle.clone()));
     query
 }
@@ -87,13 +88,13 @@ pub(super) struct Prepared {
 
 impl Prepared {
     /// A handle for the app's `key`, or else for a new one that `link`'s ledger can take.
-    pub(super) fn unsent(key: Option<HeaderValue>, link: &Link, stamp: Option<Stamp>) -> Self {
+    pub(super) fn unsent(key: Option<HeaderValue>, uri: &Uri, link: &Link, stamp: Option<Stamp>) -> Self {
         let key_is_drawn = key.is_none();
         let handle = match key {
             Some(key) => Handle::with_key(key, stamp),
             None => Handle::within(open_slots(link), stamp),
         };
-        Self { handle, key_is_drawn, sent: Arc::new(AtomicBool::new(false)) }
+        Self { handle: handle.at(uri), key_is_drawn, sent: Arc::new(AtomicBool::new(false)) }
     }
 
     pub(super) fn sent(handle: Handle) -> Self {
@@ -116,10 +117,21 @@ pub(super) fn implicit_handle(head: &Parts) -> Option<Handle> {
         return None;
     }
     if let Some(key) = head.headers.get(payment::KEY) {
-        return Some(Handle::with_key(key.clone(), None));
+        return Some(Handle::with_key(key.clone(), None).at(&head.uri));
     }
     let is_marked = head.extensions.get::<Keyed>().is_some() && head.extensions.get::<Unkeyed>().is_none();
-    is_marked.then(|| Handle::new(None))
+    is_marked.then(|| Handle::new(None).at(&head.uri))
+}
+
+/// The handle that goes with `response`. A redirect that has freed the key moves the payment to its host.
+pub(super) fn handle_after(response: &Response<Body>, handle: Handle) -> Handle {
+    let has_freed = response.status().is_redirection()
+        && Verdict::from_headers(response.headers()) == Some(Verdict::Invalid);
+    let location = response.headers().get(LOCATION).filter(|_| has_freed);
+    match location.and_then(|location| Uri::try_from(location.as_bytes()).ok()) {
+        Some(uri) if uri.scheme().is_some() => handle.at(&uri),
+        _ => handle,
+    }
 }
 
 /// An edge reads a keyed request whole, so a stream or an upload gets no key that the app has not asked for.

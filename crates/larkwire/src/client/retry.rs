@@ -4,7 +4,8 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use http::Response;
+use bytes::Bytes;
+use http::{Response, StatusCode};
 
 use super::backoff::{doubled, jittered};
 use super::link::Link;
@@ -111,11 +112,23 @@ pub(super) fn left_behind() -> Error {
 
 /// An error in the words of the edge that sent `response`.
 pub(super) async fn edge_error(outcome: Outcome, response: Response<Body>) -> Error {
-    let (status, (wait, limit)) = (response.status(), EXPLANATION);
-    let words = Deadline::after(wait).bound(response.into_body().bytes(limit)).await.and_then(Result::ok);
-    let cause = match words.filter(|words| !words.is_empty()) {
-        Some(words) => format!("the edge answered {status}: {}", words.trim_ascii().escape_ascii()),
-        None => format!("the edge answered {status}"),
+    refused(outcome, response.status(), &explanation(response).await)
+}
+
+/// The body of an edge's own answer, which starts with its reason. It is empty if it comes late.
+pub(super) async fn explanation(response: Response<Body>) -> Bytes {
+    let (wait, limit) = EXPLANATION;
+    Deadline::after(wait)
+        .bound(response.into_body().bytes(limit))
+        .await
+        .and_then(Result::ok)
+        .unwrap_or_default()
+}
+
+pub(super) fn refused(outcome: Outcome, status: StatusCode, explanation: &[u8]) -> Error {
+    let cause = match explanation.trim_ascii() {
+        [] => format!("the edge answered {status}"),
+        words => format!("the edge answered {status}: {}", words.escape_ascii()),
     };
     Error::new(outcome, ErrorKind::Rejected, cause).with_status(status)
 }

@@ -14,7 +14,7 @@ use super::host::Host;
 use super::link::Link;
 use super::retry::RetryBudget;
 use super::saved_state::SavedState;
-use crate::{Connection, Error, ErrorKind, Outcome};
+use crate::{Error, ErrorKind, Outcome};
 
 /// How many hosts a client without edges stays connected to.
 const MAX_DIRECT_ROUTES: usize = 64;
@@ -84,8 +84,8 @@ impl Routes {
         SavedState::new(self.all().iter().map(|route| route.edges.lock().save()).collect())
     }
 
-    pub(super) fn connections(&self) -> Vec<Connection> {
-        self.all().iter().flat_map(|route| route.links()).filter_map(|link| link.quic().cloned()).collect()
+    pub(super) fn links(&self) -> Vec<Link> {
+        self.all().iter().flat_map(|route| route.links()).collect()
     }
 
     fn all(&self) -> Vec<Arc<Route>> {

@@ -90,7 +90,7 @@ mod tests {
     #[test]
     fn a_handle_of_another_version_or_cut_short_is_refused() {
         let stored = String::from(Handle::new(Some(stamp())));
-        assert!(stored.replacen("v1", "v2", 1).parse::<Handle>().is_err());
+        assert!(stored.replacen("v2", "v3", 1).parse::<Handle>().is_err());
         assert!(stored[..stored.len() - 11].parse::<Handle>().is_err());
     }
 

@@ -30,7 +30,6 @@ mod exchange;
 mod extensions;
 mod handshake_queue;
 mod heads;
-mod http2_body;
 mod interim;
 mod load;
 mod machine;
@@ -61,12 +60,12 @@ pub use self::allowance::Allowance;
 pub use self::builder::{Builder, Listener};
 pub use self::extensions::{Peer, Protocol, Rejected};
 use self::heads::Mapped;
-pub use self::http2_body::send_http2_body;
 pub use self::interim::Interim;
 pub use self::memory::Hold;
 pub use self::stats::Stats;
 pub use self::target::RawTarget;
 pub use self::upgrade::Upgrade;
+pub use crate::http2::send_http2_body;
 use crate::tls::{self, ServerTls};
 
 /// A running server. Dropping it closes every connection at once; [`drain`](Self::drain) first to be gentle.

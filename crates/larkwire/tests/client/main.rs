@@ -1,11 +1,13 @@
 //! The client on real sockets: names, address families and the TCP fallback. Its behaviour in time is tested
 //! on emulated links, in `crates/lab/tests/client`.
 
+mod http2;
 mod policing;
 mod proxy;
 #[cfg(unix)]
 mod suspension;
 mod trust;
+mod wires;
 
 use std::convert::Infallible;
 use std::io;
@@ -17,7 +19,7 @@ use std::time::Duration;
 
 use http::{Request, Response, Version};
 use hyper_util::rt::TokioIo;
-use larkwire::client::{Builder, Keyed};
+use larkwire::client::{Builder, Keyed, SafeToRunLate};
 use larkwire::net::{Datagram, Network, Socket, Transmit, Udp};
 use larkwire::payment::{self, LedgerId, Stamp};
 use larkwire::tls::ServerTls;
@@ -121,7 +123,8 @@ impl Site {
 }
 
 async fn echo(client: &Client, uri: &str) -> Version {
-    let response = client.send(Request::put(uri).body("hello").unwrap()).await.unwrap();
+    let response =
+        client.send(Request::put(uri).extension(SafeToRunLate).body("hello").unwrap()).await.unwrap();
     let version = response.version();
     assert_eq!(response.into_body().bytes(5).await.unwrap(), "hello");
     version
@@ -268,11 +271,7 @@ async fn a_tcp_connection_that_falls_silent_is_left_for_one_that_answers() {
 #[tokio::test]
 async fn a_server_with_only_http1_serves_requests_side_by_side_and_in_turn() {
     let site = Site::new();
-    let key = site.identity.signing_key.serialize_der().try_into().unwrap();
-    let tls = rustls::ServerConfig::builder_with_provider(larkwire::tls::provider());
-    let tls = tls.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
-    let tls = tls.with_single_cert(vec![site.identity.cert.der().clone()], key).unwrap();
-    let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(tls));
+    let acceptor = site.acceptor(&[]);
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = site.client_behind(&Firewall::blocking(), &[listener.local_addr().unwrap()]);
     let all_three = Arc::new(tokio::sync::Barrier::new(3));

@@ -14,7 +14,7 @@ impl Call {
     pub(super) async fn check_ledger(&mut self, link: &Link) -> Result<(), Failure> {
         let stamp = self.stamp_of(link, false).await?;
         if self.should_redraw(link) {
-            self.handle = Some(Handle::within(payments::open_slots(link), stamp));
+            self.handle = Some(Handle::within(payments::open_slots(link), stamp).at(&self.head.uri));
         } else if self.may_restamp() {
             self.handle = self.handle.take().map(|handle| handle.restamped(stamp));
         } else if stamp.is_none() && self.handle.as_ref().and_then(Handle::stamp).is_some() {
@@ -26,7 +26,7 @@ impl Call {
     }
 
     pub(super) fn may_restamp(&self) -> bool {
-        !self.handle_is_shared && !self.may_have_run
+        !self.handle_is_shared && !self.may_have_run()
     }
 
     /// A new key is a new payment, so the old one must be known to nobody and must never run.

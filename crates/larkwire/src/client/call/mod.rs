@@ -1,5 +1,6 @@
 //! One request, through as many attempts as are safe.
 
+mod head;
 mod ledger;
 mod verdicts;
 
@@ -18,6 +19,7 @@ use super::link::{Link, PING_TIME};
 use super::metrics::{Attempts, Meter, Metrics, raw_size};
 use super::overload;
 use super::payments::{self, Prepared};
+use super::repeat::{Past, Safeguard};
 use super::retry::{Failure, Remedy, RetryPolicy, left_behind};
 use super::route::{Route, Routes};
 use super::upload::{REPLAY_LIMIT, Upload};
@@ -43,8 +45,9 @@ pub(super) struct Call {
     is_to_edges: bool,
     /// The key's shard is down. Another takes over within a request's deadline, so that is worth waiting for.
     awaits_shard: bool,
-    /// Some attempt may have run. Nothing clears this: a later "not processed" is about that attempt alone.
-    may_have_run: bool,
+    past: Past,
+    /// A refusal with no verdict has been asked about once.
+    has_doubted_a_refusal: bool,
     pub(super) timeouts: Timeouts,
     is_bulk: bool,
     accepted: Instant,
@@ -74,17 +77,14 @@ impl Call {
             let cause = "the request has a handle's headers: pass the handle to `Client::resume` instead";
             return Err(Error::new(Outcome::OutcomeUnknown, ErrorKind::InvalidRequest, cause));
         }
-        if !head.method.is_safe() && head.headers.get_all(payment::KEY).iter().count() > 1 {
-            let cause = "the request has more than one `idempotency-key`: give it one, or none";
-            return Err(fail(Error::new(Outcome::NotProcessed, ErrorKind::InvalidRequest, cause)));
-        }
         let mut call = Self::start(routes, head).map_err(fail)?;
+        handle.iter().try_for_each(|handle| head::check_against(&call.head, handle)).map_err(fail)?;
         if body.as_bytes().is_none()
             && body.size_hint().exact().is_some_and(|size| size <= REPLAY_LIMIT as u64)
         {
             body = Box::pin(read_ahead(body, call.deadline)).await.map_err(fail)?;
         }
-        call.may_have_run = may_have_run;
+        call.past = if may_have_run { Past::MayHaveRun } else { Past::NoneRan };
         call.handle_is_shared = handle.is_some();
         call.key_is_drawn = key_is_drawn;
         call.takes_key = payments::takes_key(&call.head, &body);
@@ -97,16 +97,20 @@ impl Call {
     pub(super) fn bodiless<B>(routes: &Routes, request: &Request<B>) -> Result<Self, Error> {
         let (mut head, ()) = Request::new(()).into_parts();
         head.uri = request.uri().clone();
+        head.headers = request.headers().clone();
         head.extensions = request.extensions().clone();
         Self::start(routes, head)
     }
 
-    fn start(routes: &Routes, head: Parts) -> Result<Self, Error> {
+    fn start(routes: &Routes, mut head: Parts) -> Result<Self, Error> {
+        // The URI as the app wrote it says which machine to dial.
+        let route = routes.select(&head.uri)?;
+        head::settle(&mut head)?;
         let timeouts = (head.extensions.get().copied().or(routes.context().timeouts))
             .unwrap_or_else(|| super::timeouts::default_for(&head.headers));
         let accepted = Instant::now();
         Ok(Self {
-            route: routes.select(&head.uri)?,
+            route,
             is_bulk: overload::is_bulk(&head),
             head: Arc::new(head),
             body: Upload::new(Body::empty()),
@@ -116,7 +120,8 @@ impl Call {
             takes_key: false,
             is_to_edges: routes.to_edges().is_some(),
             awaits_shard: false,
-            may_have_run: false,
+            past: Past::NoneRan,
+            has_doubted_a_refusal: false,
             timeouts,
             accepted,
             deadline: after(accepted, timeouts.head),
@@ -130,7 +135,7 @@ impl Call {
 
     /// Makes attempts until one brings a response.
     pub(super) async fn run(&mut self) -> Result<Answer, Error> {
-        if self.may_have_run && !self.may_repeat() {
+        if !self.may_send_after(self.past) {
             let cause = "the request's server keeps no ledger, so sending it again could run it twice";
             return Err(self.fail(Error::new(Outcome::OutcomeUnknown, ErrorKind::InvalidRequest, cause)));
         }
@@ -145,13 +150,14 @@ impl Call {
             Ok(answer) => answer,
             Err(error) => hedges.last_chance().await.ok_or(error)?,
         };
-        self.may_have_run = true;
+        self.past = Past::Answered;
         self.route.budget.earn();
         response.extensions_mut().insert(Attempts(self.attempts));
         let meter = self.measure(&response, &link);
         response.extensions_mut().insert(meter);
         if let Some(handle) = &self.handle {
-            response.extensions_mut().insert(handle.clone());
+            let handle = payments::handle_after(&response, handle.clone());
+            response.extensions_mut().insert(handle);
         }
         Ok((response, link))
     }
@@ -201,17 +207,28 @@ impl Call {
             match self.stamp_of(&link, key.is_none()).await {
                 Ok(stamp) => {
                     self.keep_detour();
-                    return Ok(Prepared::unsent(key, &link, stamp));
+                    return Ok(Prepared::unsent(key, &self.head.uri, &link, stamp));
                 }
                 Err(failure) => self.recover(&link, failure).await?,
             }
         }
     }
 
-    /// Whether another attempt is safe even if an earlier one ran.
-    pub(super) fn may_repeat(&self) -> bool {
-        let has_ledger = self.handle.as_ref().is_some_and(|handle| handle.stamp().is_some());
-        (self.head.method.is_idempotent() || has_ledger) && self.body.can_replay()
+    fn may_have_run(&self) -> bool {
+        self.past >= Past::MayHaveRun
+    }
+
+    fn safeguard(&self) -> Safeguard {
+        Safeguard::of(&self.head, self.handle.as_ref())
+    }
+
+    fn may_send_after(&self, past: Past) -> bool {
+        self.safeguard().allows_attempt_after(past) && self.body.can_replay()
+    }
+
+    /// Whether another attempt is safe even if the open one runs.
+    fn may_repeat(&self) -> bool {
+        self.may_send_after(self.past.max(Past::MayHaveRun))
     }
 
     /// Whether another attempt is safe, and would leave an open one unharmed.
@@ -220,7 +237,7 @@ impl Call {
     }
 
     fn fail(&self, error: Error) -> Error {
-        conclude(error, self.may_have_run, self.handle.as_ref())
+        conclude(error, self.may_have_run(), self.handle.as_ref())
     }
 
     async fn make_attempts(&mut self, hedges: &Hedges) -> Result<Answer, Error> {
@@ -241,7 +258,7 @@ impl Call {
         let need = Need {
             rank: Rank { is_bulk: self.is_bulk, since: self.accepted },
             deadline: self.deadline,
-            answering: !self.head.method.is_idempotent(),
+            answering: !Safeguard::of(&self.head, None).allows_attempt_after(Past::MayHaveRun),
         };
         if let Some(detour) = &self.detour {
             let deadline = self.deadline.min(Instant::now() + DETOUR_TIMEOUT);
@@ -265,7 +282,7 @@ impl Call {
 
     async fn attempt(&mut self, link: &Link, hedges: &Hedges) -> Result<Response<Body>, Failure> {
         if self.takes_key && self.handle.is_none() && self.requires_key(link).await? {
-            self.handle = Some(Handle::new(None));
+            self.handle = Some(Handle::new(None).at(&self.head.uri));
         }
         if self.handle.is_some() {
             Box::pin(self.check_ledger(link)).await?;
@@ -287,8 +304,7 @@ impl Call {
         if let Some(handle) = &self.handle {
             let headers = &mut Arc::make_mut(&mut head).headers;
             handle.apply(headers);
-            headers.remove(payment::DRAWN);
-            if self.key_is_drawn && !self.may_have_run && handle.stamp().is_some() {
+            if self.key_is_drawn && !self.may_have_run() && handle.stamp().is_some() {
                 let drawn = if self.handle_is_shared { Drawn::Fixed } else { Drawn::Steerable };
                 headers.insert(payment::DRAWN, drawn.into());
             }
@@ -322,7 +338,7 @@ impl Call {
             biased;
             sent = &mut attempt => sent,
             () = leave => {
-                hedges.keep(attempt, link.clone(), self.deadline);
+                hedges.keep(attempt, link.clone(), self.safeguard(), self.deadline);
                 Err(left_behind())
             }
         };
@@ -342,10 +358,12 @@ impl Call {
 
     /// Waits until it is time for the next attempt, or fails if there is to be none.
     async fn recover(&mut self, link: &Link, Failure { error, remedy }: Failure) -> Result<(), Error> {
-        self.may_have_run |= error.outcome() == Outcome::OutcomeUnknown;
-        let is_safe = if self.may_have_run { self.may_repeat() } else { self.body.can_replay() };
+        if error.outcome() == Outcome::OutcomeUnknown {
+            self.past = self.past.max(Past::MayHaveRun);
+        }
+        let is_safe = self.may_send_after(self.past);
         // Doubt about a payment is the worst result for its payer, and worth the whole deadline.
-        let is_patient = self.handle.is_some() && (self.may_have_run || self.awaits_shard);
+        let is_patient = self.handle.is_some() && (self.may_have_run() || self.awaits_shard);
         let pause = self.policy.pause_for(remedy, is_patient);
         let Some(pause) = pause.filter(|pause| is_safe && Instant::now() + *pause < self.deadline) else {
             return Err(self.fail(error));

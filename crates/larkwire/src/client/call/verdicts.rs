@@ -8,8 +8,9 @@ use http::{Response, StatusCode};
 use super::Call;
 use crate::client::link::Link;
 use crate::client::payments;
-use crate::client::retry::{Failure, Remedy, edge_error};
-use crate::payment::{self, Handle, Verdict};
+use crate::client::repeat::Safeguard;
+use crate::client::retry::{Failure, Remedy, edge_error, explanation, refused};
+use crate::payment::{self, Handle, Query, Verdict};
 use crate::{Body, Error, ErrorKind, Outcome};
 
 impl Call {
@@ -21,7 +22,9 @@ impl Call {
     ) -> Result<Response<Body>, Failure> {
         use Outcome::{NotProcessed, OutcomeUnknown};
 
-        let Some(verdict) = Verdict::from_headers(response.headers()) else { return Ok(response) };
+        let Some(verdict) = Verdict::from_headers(response.headers()) else {
+            return self.unless_it_hides_a_run(response);
+        };
         let retry_after =
             response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
         let retry_after = Duration::from_secs(retry_after.map_or(0, |seconds: u32| seconds.into()));
@@ -33,12 +36,8 @@ impl Call {
                 (NotProcessed, Remedy::Resend)
             }
             Verdict::Unavailable => (NotProcessed, Remedy::BackOff(retry_after)),
-            _ if self.head.headers.contains_key(payment::QUERY) => return Ok(response),
-            Verdict::Stale => {
-                // A fixed stamp may yet suit another edge, but no amount of waiting makes it suit this one.
-                let worth_trying = self.may_restamp() || self.policy.refusals == 0;
-                (NotProcessed, if worth_trying { Remedy::BackOff(Duration::ZERO) } else { Remedy::None })
-            }
+            _ if self.is_query() => return Ok(response),
+            Verdict::Stale => return Err(Box::pin(self.stale(response)).await),
             Verdict::Running => (OutcomeUnknown, Remedy::AskAgain(retry_after)),
             // It ran, but a 410 would read as a failure, and the app might pay again.
             Verdict::Completed => (OutcomeUnknown, Remedy::None),
@@ -54,7 +53,7 @@ impl Call {
             }
             // A 4xx would read as "it did not run", which holds for this attempt only.
             Verdict::Invalid | Verdict::Mismatch | Verdict::Taken
-                if self.may_have_run && !self.head.method.is_safe() =>
+                if self.may_have_run() && !self.head.method.is_safe() =>
             {
                 (NotProcessed, Remedy::None)
             }
@@ -70,13 +69,46 @@ impl Call {
         Err(Failure { error: Box::pin(edge_error(outcome, response)).await, remedy })
     }
 
+    fn is_query(&self) -> bool {
+        self.head.method == Query::METHOD && self.head.headers.contains_key(payment::QUERY)
+    }
+
+    async fn stale(&self, refusal: Response<Body>) -> Failure {
+        let (status, reason) = (refusal.status(), explanation(refusal).await);
+        // An earlier call may have used the app's own key, and no stamp can speak for that one.
+        if reason.starts_with(b"may_be_lost:") {
+            return Failure {
+                error: refused(Outcome::OutcomeUnknown, status, &reason),
+                remedy: Remedy::None,
+            };
+        }
+        // A fixed stamp may yet suit another edge, but no amount of waiting makes it suit this one.
+        let worth_trying = self.may_restamp() || self.policy.refusals == 0;
+        let remedy = if worth_trying { Remedy::BackOff(Duration::ZERO) } else { Remedy::None };
+        Failure { error: refused(Outcome::NotProcessed, status, &reason), remedy }
+    }
+
+    /// A response with no verdict is the outcome, unless it is a refusal and another attempt may have run.
+    fn unless_it_hides_a_run(&mut self, response: Response<Body>) -> Result<Response<Body>, Failure> {
+        let (status, safeguard) = (response.status(), self.safeguard());
+        if !self.may_have_run() || self.is_query() || !safeguard.may_hide_a_run(status) {
+            return Ok(response);
+        }
+        // If the backend gave it, the ledger now has it, and the next attempt gets it as a replay.
+        let asks_again =
+            safeguard == Safeguard::Ledger && !std::mem::replace(&mut self.has_doubted_a_refusal, true);
+        let cause = format!("this attempt was answered {status}, but an earlier one may have run");
+        let error = Error::new(Outcome::OutcomeUnknown, ErrorKind::Rejected, cause).with_status(status);
+        Err(Failure { error, remedy: if asks_again { Remedy::Resend } else { Remedy::None } })
+    }
+
     /// An edge that has not announced a route for payments says so by refusing a request that has no key.
     async fn key_if_required(&mut self, refusal: Response<Body>) -> Result<Response<Body>, Failure> {
         let error = match payments::unless_key_is_required(refusal, self.deadline).await {
             Ok(Some(refusal)) => return Ok(refusal),
             Ok(None) => {
                 self.route.context.keyed_paths.insert(&self.head.uri, true);
-                self.handle = Some(Handle::new(None));
+                self.handle = Some(Handle::new(None).at(&self.head.uri));
                 Error::new(
                     Outcome::NotProcessed,
                     ErrorKind::Rejected,

@@ -1,6 +1,4 @@
-//! Gives hyper's errors the outcomes of HTTP/3.
-
-use std::error::Error as _;
+//! Gives the errors of h2 and hyper the outcomes of HTTP/3.
 
 use http::Request;
 use hyper::client::conn::TrySendError;
@@ -20,18 +18,29 @@ pub(super) fn from_unsent(mut error: TrySendError<Request<Body>>) -> Error {
 }
 
 pub(super) fn from_hyper(error: hyper::Error) -> Error {
-    let http2 = error.source().and_then(|cause| cause.downcast_ref::<h2::Error>());
-    let (outcome, kind) = match http2.filter(|error| error.is_remote()) {
-        // RFC 9113 section 8.7. h2 fails a stream with the peer's GOAWAY only if it is above the last one taken.
-        Some(error) if error.is_go_away() => (Outcome::NotProcessed, ErrorKind::ConnectionLost),
-        Some(error) if error.reason() == Some(h2::Reason::REFUSED_STREAM) => {
-            (Outcome::NotProcessed, ErrorKind::Rejected)
-        }
-        Some(_) => (Outcome::OutcomeUnknown, ErrorKind::Reset),
-        None if error.is_timeout() => (Outcome::OutcomeUnknown, ErrorKind::Silent),
-        None if error.is_user() => (Outcome::OutcomeUnknown, ErrorKind::Body),
-        None if error.is_parse() => (Outcome::OutcomeUnknown, ErrorKind::Protocol),
-        None => (Outcome::OutcomeUnknown, ErrorKind::ConnectionLost),
+    let kind = match &error {
+        error if error.is_user() => ErrorKind::Body,
+        error if error.is_parse() => ErrorKind::Protocol,
+        _ => ErrorKind::ConnectionLost,
     };
-    Error::new(outcome, kind, error)
+    Error::new(Outcome::OutcomeUnknown, kind, error)
+}
+
+/// For the error of one stream's own response, and no other. h2 fails that with the peer's GOAWAY only if the
+/// stream is above the last one taken (RFC 9113 section 8.7), but its other calls give any GOAWAY.
+pub(super) fn from_response(error: h2::Error) -> Error {
+    match error.reason().filter(|_| error.is_remote()) {
+        Some(_) if error.is_go_away() => unsent(ErrorKind::ConnectionLost, error),
+        Some(h2::Reason::REFUSED_STREAM) => unsent(ErrorKind::Rejected, error),
+        _ => from_stream(error),
+    }
+}
+
+pub(super) fn from_stream(error: h2::Error) -> Error {
+    let kind = match &error {
+        error if error.is_library() => ErrorKind::Protocol,
+        error if error.is_reset() => ErrorKind::Reset,
+        _ => ErrorKind::ConnectionLost,
+    };
+    Error::new(Outcome::OutcomeUnknown, kind, error)
 }

@@ -1,4 +1,4 @@
-//! Notices silence and stalled bodies on TCP, where the kernel keeps acknowledgements to itself.
+//! Notices silence on TCP, where the kernel keeps acknowledgements to itself.
 
 use std::io;
 use std::pin::Pin;
@@ -6,24 +6,25 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::Bytes;
-use http_body::{Frame, SizeHint};
-use hyper::body::Incoming;
+use futures_util::FutureExt;
+use h2::{Ping, PingPong};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::Instant;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
 
-use super::errors::from_hyper;
 use crate::deadline::Deadline;
-use crate::{Body, Error, ErrorKind, Outcome};
 
 /// How long HTTP/2 may be quiet, with requests open, before it is pinged.
-pub(super) const PING_AFTER: Duration = Duration::from_secs(1);
+const PING_AFTER: Duration = Duration::from_secs(1);
 
 /// When a connection last showed life, and whether anything is waiting on it.
 #[derive(Default)]
-pub(super) struct Liveness(Mutex<State>);
+pub(super) struct Liveness {
+    state: Mutex<State>,
+    is_used: Notify,
+}
 
 #[derive(Default)]
 struct State {
@@ -34,23 +35,59 @@ struct State {
 
 impl Liveness {
     pub(super) fn open_request(self: &Arc<Self>) -> OpenRequest {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if state.open_requests == 0 {
             state.quiet_since = Some(Instant::now());
+            self.is_used.notify_one();
         }
         state.open_requests += 1;
         OpenRequest(self.clone())
     }
 
     pub(super) fn open_requests(&self) -> usize {
-        self.0.lock().open_requests
+        self.state.lock().open_requests
     }
 
     /// How long the ping that follows [`PING_AFTER`] of quiet has gone unanswered.
     pub(super) fn silent_for(&self) -> Duration {
-        let state = self.0.lock();
-        let quiet_since = state.quiet_since.filter(|_| state.open_requests > 0);
-        quiet_since.map_or(Duration::ZERO, |since| since.elapsed().saturating_sub(PING_AFTER))
+        self.quiet_for().unwrap_or_default().saturating_sub(PING_AFTER)
+    }
+
+    /// Returns once nothing at all has come for `limit`, with requests open. The answer to a ping may wait behind
+    /// data for any time, so it is not timed itself. An idle connection sets no timer.
+    pub(super) async fn ping_until_silent(&self, mut pings: PingPong, limit: Duration) {
+        let mut pinged_at = None;
+        loop {
+            let Some(quiet) = self.quiet_for() else {
+                self.is_used.notified().await;
+                continue;
+            };
+            if quiet < PING_AFTER {
+                sleep(PING_AFTER - quiet).await;
+                continue;
+            }
+            // A process that wakes from a long suspension has yet to ask.
+            let since = self.state.lock().quiet_since;
+            let asked = match pinged_at {
+                Some((spell, asked)) if spell == since => asked,
+                _ => {
+                    // It fails only while the last one is still out, whose answer will do.
+                    _ = std::future::poll_fn(|cx| pings.poll_pong(cx)).now_or_never();
+                    _ = pings.send_ping(Ping::opaque());
+                    pinged_at.insert((since, Instant::now())).1
+                }
+            };
+            match limit.saturating_sub(PING_AFTER).max(PING_AFTER).checked_sub(Instant::elapsed(&asked)) {
+                Some(left) => Deadline::after(left.min(PING_AFTER)).await,
+                None => return,
+            }
+        }
+    }
+
+    /// `None` while no request is open.
+    fn quiet_for(&self) -> Option<Duration> {
+        let state = self.state.lock();
+        state.quiet_since.filter(|_| state.open_requests > 0).map(|since| since.elapsed())
     }
 }
 
@@ -59,7 +96,7 @@ pub(super) struct OpenRequest(Arc<Liveness>);
 
 impl Drop for OpenRequest {
     fn drop(&mut self) {
-        self.0.0.lock().open_requests -= 1;
+        self.0.state.lock().open_requests -= 1;
     }
 }
 
@@ -76,7 +113,7 @@ impl WatchedStream {
     }
 
     fn on_life(&self) {
-        self.liveness.0.lock().quiet_since = Some(Instant::now());
+        self.liveness.state.lock().quiet_since = Some(Instant::now());
     }
 }
 
@@ -108,47 +145,5 @@ impl AsyncWrite for WatchedStream {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(cx)
-    }
-}
-
-/// A response body that fails if it is waited for too long.
-pub(super) struct WatchedBody {
-    body: Incoming,
-    stall_limit: Duration,
-    stalled: Option<Pin<Box<Deadline>>>,
-    _open: OpenRequest,
-}
-
-impl WatchedBody {
-    pub(super) fn wrap(body: Incoming, stall_limit: Duration, open: OpenRequest) -> Body {
-        Body::new(Self { body, stall_limit, stalled: None, _open: open })
-    }
-}
-
-impl http_body::Body for WatchedBody {
-    type Data = Bytes;
-    type Error = Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
-        if let Poll::Ready(next) = Pin::new(&mut self.body).poll_frame(cx) {
-            self.stalled = None;
-            let failure = |error| from_hyper(error).with_outcome(Outcome::OutcomeUnknown);
-            return Poll::Ready(next.map(|frame| frame.map_err(failure)));
-        }
-        let limit = self.stall_limit;
-        ready!(self.stalled.get_or_insert_with(|| Box::pin(Deadline::after(limit))).as_mut().poll(cx));
-        let cause = format!("the response's body made no progress for {limit:?}");
-        Poll::Ready(Some(Err(Error::new(Outcome::OutcomeUnknown, ErrorKind::Timeout, cause))))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
     }
 }

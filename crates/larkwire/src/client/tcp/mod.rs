@@ -1,20 +1,18 @@
-//! The fallback for networks that block UDP: HTTP/2 or HTTP/1.1 over TLS, with the outcomes of HTTP/3.
+//! The fallback for networks that block UDP: HTTP/2 or HTTP/1.1 over TLS, with the limits and outcomes of HTTP/3.
 
 mod errors;
+mod http1;
+mod http2;
 mod liveness;
+mod progress;
 
 use std::net::SocketAddr;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::header::HOST;
-use http::{HeaderValue, Request, Response, Uri};
-use http_body_util::BodyExt;
-use hyper::body::Incoming;
-use hyper::client::conn::{http1, http2};
-use hyper_util::rt::{TokioExecutor, TokioIo};
-use parking_lot::Mutex;
+use http::header::CONTENT_LENGTH;
+use http::{Method, Request, Response};
+use http_body::Body as _;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio::time::Instant;
@@ -22,14 +20,15 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::sync::CancellationToken;
 
-use self::errors::{from_unsent, unsent};
-use self::liveness::{Liveness, PING_AFTER, WatchedBody, WatchedStream};
-use crate::deadline::{Deadline, Deadlines, after};
-use crate::{Body, Error, ErrorKind, Outcome, Timeouts};
+use self::errors::unsent;
+use self::http1::Http1;
+use self::http2::Http2;
+use self::liveness::{Liveness, WatchedStream};
+use self::progress::{Progress, WatchedBody};
+use crate::deadline::Deadline;
+use crate::{Body, ConnectOptions, Error, ErrorKind, Outcome, Timeouts, semantics};
 
 pub(super) const ALPN: &[&[u8]] = &[b"h2", b"http/1.1"];
-/// How many idle HTTP/1.1 connections are kept.
-const MAX_IDLE: usize = 8;
 /// How much of an upload the kernel may hold unsent, ahead of pings and other requests.
 #[cfg(any(target_os = "android", target_os = "linux"))]
 const MAX_UNSENT_BYTES: u32 = 16 * 1024;
@@ -39,12 +38,11 @@ pub(super) struct Tcp {
     dialer: Dialer,
     version: Version,
     rtt: Duration,
-    going_away: CancellationToken,
 }
 
 enum Version {
-    Http2(http2::SendRequest<Body>),
-    Http1 { idle: Arc<Mutex<Vec<http1::SendRequest<Body>>>> },
+    Http2(Http2),
+    Http1(Http1),
 }
 
 struct Dialer {
@@ -53,6 +51,8 @@ struct Dialer {
     tls: TlsConnector,
     limit: Duration,
     liveness: Arc<Liveness>,
+    going_away: CancellationToken,
+    closing: CancellationToken,
 }
 
 type Stream = TlsStream<WatchedStream>;
@@ -62,113 +62,63 @@ impl Tcp {
         address: SocketAddr,
         name: &str,
         tls: Arc<rustls::ClientConfig>,
-        dial_limit: Duration,
-        silence_limit: Duration,
+        options: &ConnectOptions,
     ) -> Result<Self, Error> {
         let name = ServerName::try_from(name.to_owned()).map_err(|error| unsent(ErrorKind::Tls, error))?;
-        let dialer = Dialer { address, name, tls: tls.into(), limit: dial_limit, liveness: Arc::default() };
+        let (liveness, going_away, closing) = Default::default();
+        let limit = options.handshake_timeout;
+        let dialer = Dialer { address, name, tls: tls.into(), limit, liveness, going_away, closing };
         let started = Instant::now();
         let stream = dialer.dial().await?;
         // TCP and TLS took a round trip each.
         let rtt = started.elapsed() / 2;
-        let going_away = CancellationToken::new();
-        let version = if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
-            let (sender, connection) = http2::Builder::new(TokioExecutor::new())
-                .timer(Deadlines)
-                .keep_alive_interval(PING_AFTER)
-                .keep_alive_timeout(silence_limit.saturating_sub(PING_AFTER).max(PING_AFTER))
-                .handshake(TokioIo::new(stream))
-                .await
-                .map_err(|error| unsent(ErrorKind::Connect, error))?;
-            let gone = going_away.clone().drop_guard();
-            tokio::spawn(async move { drop((connection.await, gone)) });
-            Version::Http2(sender)
-        } else {
-            Version::Http1 { idle: Arc::new(Mutex::new(vec![start_http1(stream).await?])) }
+        let version = match stream.get_ref().1.alpn_protocol() {
+            Some(b"h2") => Version::Http2(Http2::start(stream, &dialer, &options.protocol).await?),
+            _ => Version::Http1(Http1::start(stream, &dialer).await?),
         };
-        Ok(Self { dialer, version, rtt, going_away })
+        Ok(Self { dialer, version, rtt })
     }
 
     pub(super) async fn send(
         &self,
-        request: Request<Body>,
+        mut request: Request<Body>,
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
-        let open = self.dialer.liveness.open_request();
-        // As in HTTP/3, the wait for the head starts again whenever a streamed upload advances.
-        let advanced = Arc::new(Mutex::new(Instant::now()));
-        let request = request.map(|body| match body.as_bytes() {
-            Some(_) => body,
-            None => {
-                let advanced = advanced.clone();
-                Body::new(body.inspect_frame(move |_| *advanced.lock() = Instant::now()))
+        state_length(&mut request)?;
+        let (open, progress) = (self.dialer.liveness.open_request(), Progress::start());
+        let request = request.map(|body| progress.watch(body));
+        let response = match &self.version {
+            Version::Http1(http1) => {
+                progress.bound(timeouts.head, http1.exchange(request, &self.dialer, open)).await
             }
-        });
-        let mut response = pin!(self.exchange(request));
-        loop {
-            let since = *advanced.lock();
-            match Deadline::at(after(since, timeouts.head)).bound(&mut response).await {
-                Some(response) => {
-                    return Ok(response?.map(|body| WatchedBody::wrap(body, timeouts.body_stall, open)));
-                }
-                None if *advanced.lock() > since => {}
-                None => {
-                    let cause = "no response came before the deadline";
-                    return Err(Error::new(Outcome::OutcomeUnknown, ErrorKind::Timeout, cause));
-                }
+            Version::Http2(http2) => {
+                let late = || unsent(ErrorKind::Timeout, "no stream was free before the deadline");
+                let sender = progress.bound(timeouts.head, http2.place(open)).await.ok_or_else(late)??;
+                progress.bound(timeouts.head, sender.exchange(request, timeouts.body_stall)).await
             }
-        }
+        };
+        let late = || {
+            Error::new(Outcome::OutcomeUnknown, ErrorKind::Timeout, "no response came before the deadline")
+        };
+        Ok(response.ok_or_else(late)??.map(|body| WatchedBody::wrap(body, timeouts.body_stall)))
     }
 
-    async fn exchange(&self, mut request: Request<Body>) -> Result<Response<Incoming>, Error> {
-        let idle = match &self.version {
-            Version::Http1 { idle } => idle,
-            Version::Http2(sender) => {
-                let sent = sender.clone().try_send_request(request).await;
-                return sent.map_err(from_unsent).inspect_err(|error| {
-                    if matches!(error.kind(), ErrorKind::ConnectionLost | ErrorKind::Silent) {
-                        self.going_away.cancel();
-                    }
-                });
-            }
-        };
-        to_origin_form(&mut request);
-        let reused = {
-            let mut idle = idle.lock();
-            idle.retain(|sender| !sender.is_closed());
-            idle.pop()
-        };
-        let mut sender = match reused {
-            Some(sender) => sender,
-            None => {
-                let stream = self.dialer.dial().await.inspect_err(|_| self.going_away.cancel())?;
-                start_http1(stream).await?
-            }
-        };
-        sender.ready().await.map_err(|error| unsent(ErrorKind::ConnectionLost, error))?;
-        let response = sender.try_send_request(request).await.map_err(from_unsent)?;
-        let idle = Arc::downgrade(idle);
-        tokio::spawn(async move {
-            // It is ready again once the response has been read to its end.
-            if let (Ok(()), Some(idle)) = (sender.ready().await, idle.upgrade()) {
-                let mut idle = idle.lock();
-                idle.truncate(MAX_IDLE - 1);
-                idle.push(sender);
-            }
-        });
-        Ok(response)
+    /// Ends it now, with whatever is open on it.
+    pub(super) fn close(&self) {
+        self.dialer.going_away.cancel();
+        self.dialer.closing.cancel();
     }
 
     /// Cancelled once the connection takes no new requests.
     pub(super) fn going_away(&self) -> &CancellationToken {
-        &self.going_away
+        &self.dialer.going_away
     }
 
     pub(super) fn silent_for(&self) -> Duration {
         match self.version {
             Version::Http2(_) => self.dialer.liveness.silent_for(),
             // HTTP/1.1 has no ping, so a dead server cannot be told from a slow one.
-            Version::Http1 { .. } => Duration::ZERO,
+            Version::Http1(_) => Duration::ZERO,
         }
     }
 
@@ -199,18 +149,19 @@ impl Dialer {
     }
 }
 
-async fn start_http1(stream: Stream) -> Result<http1::SendRequest<Body>, Error> {
-    let started = http1::handshake(TokioIo::new(stream)).await;
-    let (sender, connection) = started.map_err(|error| unsent(ErrorKind::Connect, error))?;
-    tokio::spawn(connection);
-    Ok(sender)
-}
-
-/// Moves the authority from the URI to `Host` (RFC 9112 section 3.2.1).
-fn to_origin_form(request: &mut Request<Body>) {
-    let uri = std::mem::take(request.uri_mut()).into_parts();
-    if let Some(host) = uri.authority.and_then(|authority| HeaderValue::from_str(authority.as_str()).ok()) {
-        request.headers_mut().insert(HOST, host);
+/// Declares a length that is known. One that is wrong is refused, since HTTP/1.1 would cut the body to it.
+fn state_length(request: &mut Request<Body>) -> Result<(), Error> {
+    let Some(length) = request.body().size_hint().exact() else { return Ok(()) };
+    if request
+        .headers()
+        .get_all(CONTENT_LENGTH)
+        .iter()
+        .any(|stated| semantics::number(stated) != Some(length))
+    {
+        return Err(unsent(ErrorKind::InvalidRequest, "the body's length differs from the declared one"));
     }
-    *request.uri_mut() = uri.path_and_query.map(Uri::from).unwrap_or_default();
+    if length > 0 || matches!(*request.method(), Method::POST | Method::PUT | Method::PATCH) {
+        request.headers_mut().insert(CONTENT_LENGTH, length.into());
+    }
+    Ok(())
 }

@@ -17,7 +17,8 @@ use tower_service::Service;
 
 use super::connection::{Admission, TcpConnection};
 use super::rewrite::{self, Rewritten, STEPS_PER_TURN};
-use super::{BUFFER_BYTES, Stream, upload};
+use super::{BUFFER_BYTES, Stream};
+use crate::http2::receive;
 use crate::semantics;
 use crate::server::{Interim, send_http2_body};
 use crate::{Body, BoxError, message};
@@ -80,7 +81,8 @@ async fn exchange<S, B>(
 {
     let (head, stream) = request.into_parts();
     let length = head.headers.get(CONTENT_LENGTH).and_then(semantics::number);
-    let (body, receive) = upload::start(stream, length);
+    let (body, receive) = receive::start(stream, length);
+    let body = Body::new(body);
     let window = body.size_hint().upper().unwrap_or(u64::MAX).min(STREAM_WINDOW_BYTES.into());
     let request = Request::from_parts(head, body);
     let admission = client.admit(&request, window as usize);
@@ -132,7 +134,7 @@ where
         return Err("a service's final response cannot be a 1xx".into());
     }
     let bodiless = semantics::is_bodiless(is_head, head.status);
-    message::remove_hop_by_hop(&mut head.headers);
+    message::remove_hop_by_hop(&mut head.headers, false);
     if let Some(length) = body.size_hint().exact().filter(|_| !bodiless) {
         head.headers.entry(CONTENT_LENGTH).or_insert(length.into());
     }

@@ -7,7 +7,6 @@ mod http1;
 mod http2;
 mod lingering;
 mod rewrite;
-mod upload;
 mod watchdog;
 
 use std::net::SocketAddr;

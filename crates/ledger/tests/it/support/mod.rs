@@ -56,7 +56,7 @@ pub(crate) fn caller(token: &str, secret: &str) -> Caller {
 }
 
 pub(crate) fn attempt(name: &str) -> Attempt {
-    Attempt { key: key(name), caller: caller(TOKEN, SECRET), stamp: None }
+    Attempt { key: key(name), caller: caller(TOKEN, SECRET), stamp: None, key_may_be_older: false }
 }
 
 pub(crate) fn stamped(name: &str, ledger: &Ledger) -> Attempt {

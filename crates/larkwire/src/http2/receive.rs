@@ -1,7 +1,7 @@
-//! The body of an HTTP/2 request.
+//! Receives a body on an HTTP/2 stream.
 //!
 //! Its frames are gathered as they come, since h2 ends a connection on which many short ones lie unread. Credit
-//! returns only as the service reads.
+//! returns only as the body is read.
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -15,8 +15,6 @@ use http::HeaderMap;
 use http_body::{Frame, SizeHint};
 use parking_lot::Mutex;
 use tokio::time::timeout;
-
-use crate::Body;
 
 /// Dropping an unfinished body resets its stream with NO_ERROR. RFC 9113 section 8.1 has the client keep the
 /// response, but curl 7.88 reports a framing error in its place. So this much is first read and thrown away.
@@ -34,24 +32,23 @@ struct Shared {
     gatherer: Option<Waker>,
 }
 
-struct Reader {
+pub(crate) struct Reader {
     shared: Arc<Mutex<Shared>>,
     remaining: Option<u64>,
 }
 
 /// The body, and the work that feeds it.
-pub(super) fn start(stream: RecvStream, length: Option<u64>) -> (Body, impl Future<Output = ()>) {
-    let shared = (!stream.is_end_stream()).then(|| {
-        let (reader, gatherer) = (Waker::noop().clone(), Some(Waker::noop().clone()));
-        Arc::new(Mutex::new(Shared { stream, data: Vec::new(), end: None, reader, gatherer }))
-    });
-    let body = shared.clone().map(|shared| Body::new(Reader { shared, remaining: length }));
-    let feeding = shared.map(Feeding);
-    (body.unwrap_or_default(), async move {
-        let Some(Feeding(shared)) = &feeding else { return };
+pub(crate) fn start(stream: RecvStream, length: Option<u64>) -> (Reader, impl Future<Output = ()>) {
+    let end = stream.is_end_stream().then_some(Ok(None));
+    let (reader, gatherer) = (Waker::noop().clone(), Some(Waker::noop().clone()));
+    let shared = Arc::new(Mutex::new(Shared { stream, data: Vec::new(), end, reader, gatherer }));
+    let feeding = Feeding(shared.clone());
+    (Reader { shared, remaining: length }, async move {
+        let Feeding(shared) = &feeding;
         poll_fn(|cx| shared.lock().gather(cx)).await;
         let mut discarded = 0;
         let _ = timeout(DISCARD_TIME, poll_fn(|cx| shared.lock().discard(cx, &mut discarded))).await;
+        drop(feeding);
     })
 }
 

@@ -1,0 +1,77 @@
+//! The HTTP/1.1 connections that stand in for one that carries many requests.
+
+use std::sync::Arc;
+
+use http::header::HOST;
+use http::{HeaderValue, Request, Response, Uri};
+use http_body_util::BodyExt;
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+
+use super::errors::{from_hyper, from_unsent, unsent};
+use super::liveness::OpenRequest;
+use super::{Dialer, Stream};
+use crate::{Body, Error, ErrorKind};
+
+/// How many idle connections are kept.
+const MAX_IDLE: usize = 8;
+
+pub(super) struct Http1 {
+    idle: Arc<Mutex<Vec<SendRequest<Body>>>>,
+}
+
+impl Http1 {
+    pub(super) async fn start(stream: Stream, dialer: &Dialer) -> Result<Self, Error> {
+        Ok(Self { idle: Arc::new(Mutex::new(vec![handshake(stream, dialer).await?])) })
+    }
+
+    pub(super) async fn exchange(
+        &self,
+        mut request: Request<Body>,
+        dialer: &Dialer,
+        open: OpenRequest,
+    ) -> Result<Response<Body>, Error> {
+        to_origin_form(&mut request);
+        let reused = {
+            let mut idle = self.idle.lock();
+            idle.retain(|sender| !sender.is_closed());
+            idle.pop()
+        };
+        let mut sender = match reused {
+            Some(sender) => sender,
+            None => {
+                handshake(dialer.dial().await.inspect_err(|_| dialer.going_away.cancel())?, dialer).await?
+            }
+        };
+        sender.ready().await.map_err(|error| unsent(ErrorKind::ConnectionLost, error))?;
+        let response = sender.try_send_request(request).await.map_err(from_unsent)?;
+        let idle = Arc::downgrade(&self.idle);
+        tokio::spawn(async move {
+            // It is ready again once the response has been read to its end.
+            if let (Ok(()), Some(idle)) = (sender.ready().await, idle.upgrade()) {
+                let mut idle = idle.lock();
+                idle.truncate(MAX_IDLE - 1);
+                idle.push(sender);
+            }
+            drop(open);
+        });
+        Ok(response.map(|body| Body::new(body.map_err(from_hyper))))
+    }
+}
+
+async fn handshake(stream: Stream, dialer: &Dialer) -> Result<SendRequest<Body>, Error> {
+    let started = http1::handshake(TokioIo::new(stream)).await;
+    let (sender, connection) = started.map_err(|error| unsent(ErrorKind::Connect, error))?;
+    tokio::spawn(dialer.closing.clone().run_until_cancelled_owned(connection));
+    Ok(sender)
+}
+
+/// Moves the authority from the URI to `Host` (RFC 9112 section 3.2.1).
+fn to_origin_form(request: &mut Request<Body>) {
+    let uri = std::mem::take(request.uri_mut()).into_parts();
+    if let Some(host) = uri.authority.and_then(|authority| HeaderValue::from_str(authority.as_str()).ok()) {
+        request.headers_mut().insert(HOST, host);
+    }
+    *request.uri_mut() = uri.path_and_query.map(Uri::from).unwrap_or_default();
+}

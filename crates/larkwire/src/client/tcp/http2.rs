@@ -1,0 +1,233 @@
+//! One HTTP/2 connection, which h2 speaks, under the limits of HTTP/3's [`Config`].
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use h2::client::{Connection, SendRequest};
+use http::header::CONTENT_LENGTH;
+use http::{Method, Request, Response};
+use http_body::{Body as _, Frame, SizeHint};
+use http_body_util::BodyExt;
+use larkwire_h3::Config;
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::errors::{from_response, from_stream, unsent};
+use super::liveness::OpenRequest;
+use super::progress::PIECE_BYTES;
+use super::{Dialer, Stream};
+use crate::http2::{receive, send_http2_body};
+use crate::{Body, Error, ErrorKind, Outcome, semantics};
+
+/// What a server is taken to allow until it has said (RFC 9113 section 6.5.2).
+const FIRST_STREAMS: usize = 100;
+/// h2 charges up to 256 bytes for each short frame until its stream gathers it, and ends the connection past this.
+/// It may read all that the socket holds before any stream has a turn.
+const SHORT_FRAME_BYTES: usize = 64 << 20;
+/// RFC 9113 section 6.9.1
+const MAX_WINDOW: u32 = (1 << 31) - 1;
+
+pub(super) struct Http2 {
+    /// The connection ends after its last request once this has been dropped.
+    sender: Arc<SendRequest<Bytes>>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    streams: AtomicUsize,
+    /// A stream has ended, or the server's limit has changed.
+    room: Notify,
+    going_away: CancellationToken,
+    /// Why the client has ended the connection, which h2 would report as a broken pipe.
+    ending: OnceLock<Error>,
+}
+
+/// One of the streams that the server allows, until both of its directions have ended.
+struct Place {
+    shared: Arc<Shared>,
+    _open: OpenRequest,
+}
+
+impl Http2 {
+    pub(super) async fn start(stream: Stream, dialer: &Dialer, config: &Config) -> Result<Self, Error> {
+        let (sender, mut connection) = h2::client::Builder::new()
+            .enable_push(false)
+            .initial_max_send_streams(FIRST_STREAMS)
+            .initial_window_size(config.quic.stream_window.min(MAX_WINDOW))
+            .initial_connection_window_size(
+                config.quic.receive_limit.max(config.quic.connection_window).min(MAX_WINDOW),
+            )
+            .max_header_list_size(config.headers.section_bytes.try_into().unwrap_or(u32::MAX))
+            .max_send_buffer_size(4 * PIECE_BYTES)
+            .data_frame_budget(SHORT_FRAME_BYTES)
+            .handshake(stream)
+            .await
+            .map_err(|error| unsent(ErrorKind::Connect, error))?;
+        let (streams, room, ending) = Default::default();
+        let shared = Arc::new(Shared { streams, room, ending, going_away: dialer.going_away.clone() });
+        let this = Self { sender: Arc::new(sender), shared: shared.clone() };
+
+        let pings = connection.ping_pong().expect("it is taken once");
+        let (sender, liveness, closing) =
+            (Arc::downgrade(&this.sender), dialer.liveness.clone(), dialer.closing.clone());
+        let (gone, silence_limit) = (shared.going_away.clone().drop_guard(), config.silence_limit);
+        tokio::spawn(async move {
+            let (kind, cause) = tokio::select! {
+                biased;
+                () = shared.drive(&mut connection, sender) => return,
+                () = closing.cancelled() => (ErrorKind::ConnectionLost, "the client was closed"),
+                () = liveness.ping_until_silent(pings, silence_limit) => (ErrorKind::Silent, "the server stopped answering"),
+            };
+            _ = shared.ending.set(Error::new(Outcome::OutcomeUnknown, kind, cause));
+            drop((gone, connection));
+        });
+        Ok(this)
+    }
+
+    /// Waits for a stream. h2 would queue the request itself, and send its head even after it had been cancelled.
+    pub(super) async fn place(&self, open: OpenRequest) -> Result<Sender, Error> {
+        let Shared { streams, room, going_away, .. } = &*self.shared;
+        loop {
+            let (changed, limit) = (room.notified(), self.sender.current_max_send_streams());
+            if going_away.is_cancelled() {
+                return Err(unsent(ErrorKind::ConnectionLost, "the connection takes no more requests"));
+            }
+            if streams.fetch_update(Relaxed, Relaxed, |open| (open < limit).then_some(open + 1)).is_ok() {
+                let place = Arc::new(Place { shared: self.shared.clone(), _open: open });
+                return Ok(Sender { sender: SendRequest::clone(&self.sender), place });
+            }
+            going_away.run_until_cancelled(changed).await;
+        }
+    }
+}
+
+impl Shared {
+    /// Runs the connection to its end, and passes on what h2 learns but wakes nobody for.
+    async fn drive(&self, connection: &mut Connection<Stream>, sender: Weak<SendRequest<Bytes>>) {
+        let mut limit = FIRST_STREAMS;
+        poll_fn(|cx| {
+            let polled = Pin::new(&mut *connection).poll(cx);
+            if let Some(mut sender) = sender.upgrade().as_deref().cloned() {
+                if matches!(sender.poll_ready(cx), Poll::Ready(Err(_))) {
+                    self.going_away.cancel();
+                }
+                if std::mem::replace(&mut limit, sender.current_max_send_streams()) < limit {
+                    self.room.notify_waiters();
+                }
+            }
+            polled.map(drop)
+        })
+        .await;
+    }
+
+    fn explain(&self, error: Error) -> Error {
+        let is_cut = error.outcome() == Outcome::OutcomeUnknown && error.kind() == ErrorKind::ConnectionLost;
+        self.ending.get().filter(|_| is_cut).cloned().unwrap_or(error)
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.shared.streams.fetch_sub(1, Relaxed);
+        self.shared.room.notify_one();
+    }
+}
+
+/// The right to send one request.
+pub(super) struct Sender {
+    sender: SendRequest<Bytes>,
+    place: Arc<Place>,
+}
+
+impl Sender {
+    pub(super) async fn exchange(
+        self,
+        request: Request<Body>,
+        stall: Duration,
+    ) -> Result<Response<Body>, Error> {
+        let (Self { mut sender, place }, (head, body)) = (self, request.into_parts());
+        let is_head = head.method == Method::HEAD;
+        let sent = sender.send_request(Request::from_parts(head, ()), body.is_end_stream());
+        let (response, mut sending) =
+            sent.map_err(|error| match error.reason().is_some() || error.is_io() {
+                true => unsent(ErrorKind::ConnectionLost, error),
+                false => unsent(ErrorKind::InvalidRequest, error),
+            })?;
+        let faults = Faults { source: Arc::default(), shared: place.shared.clone() };
+        let upload = (!body.is_end_stream()).then(|| {
+            let (source, place) = (faults.source.clone(), place.clone());
+            let body = body.map_err(move |error| source.get_or_init(|| Error::from_source(error)).clone());
+            // A failure resets the stream, so the response tells of it.
+            AbortOnDropHandle::new(tokio::spawn(async move {
+                drop((send_http2_body(&mut sending, body, Some(stall)).await, place));
+            }))
+        });
+
+        let (head, stream) =
+            response.await.map_err(|error| faults.explain(from_response(error)))?.into_parts();
+        let length = head.headers.get(CONTENT_LENGTH).and_then(semantics::number);
+        let (body, gather) =
+            receive::start(stream, length.filter(|_| !semantics::is_bodiless(is_head, head.status)));
+        let gathering =
+            AbortOnDropHandle::new(tokio::spawn(async move { drop((pin!(gather).await, place)) }));
+        let download = Download { body, faults, upload, _gathering: gathering };
+        Ok(Response::from_parts(head, Body::new(download)))
+    }
+}
+
+/// What the client knows of a stream's failure, and h2 does not.
+struct Faults {
+    source: Arc<OnceLock<Error>>,
+    shared: Arc<Shared>,
+}
+
+impl Faults {
+    fn explain(&self, error: Error) -> Error {
+        self.source.get().cloned().unwrap_or_else(|| self.shared.explain(error))
+    }
+}
+
+/// A response's body. Dropping it before its end cancels both directions.
+struct Download {
+    body: receive::Reader,
+    faults: Faults,
+    upload: Option<AbortOnDropHandle<()>>,
+    _gathering: AbortOnDropHandle<()>,
+}
+
+impl http_body::Body for Download {
+    type Data = Bytes;
+    type Error = Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
+        let next = ready!(Pin::new(&mut self.body).poll_frame(cx));
+        Poll::Ready(next.map(|frame| frame.map_err(|error| self.faults.explain(from_stream(error)))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+impl Drop for Download {
+    fn drop(&mut self) {
+        // A server that has answered early may still want the rest.
+        if self.body.is_end_stream() || self.body.size_hint().exact() == Some(0) {
+            self.upload.take().map(AbortOnDropHandle::detach);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! What only HTTP/2 can get wrong: its GOAWAY, and pings that queue behind data.
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use http::{Response, Version};
+use larkwire::proto::Config;
+use larkwire::{ErrorKind, Outcome};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::Site;
+use crate::wires::{PATIENCE, fetch, post};
+
+/// The paths that a server has taken, which retires each connection in two steps after `requests`.
+async fn retiring_server(site: &Site, requests: usize) -> (SocketAddr, Arc<Mutex<Vec<String>>>) {
+    let (listener, acceptor) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), site.acceptor(&[b"h2"]));
+    let (address, taken) = (listener.local_addr().unwrap(), Arc::<Mutex<Vec<_>>>::default());
+    let log = taken.clone();
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            stream.set_nodelay(true).unwrap();
+            let (stream, log) = (acceptor.accept(stream), log.clone());
+            tokio::spawn(async move {
+                let (mut connection, mut served) = (h2::server::handshake(stream.await.ok()?).await.ok()?, 0);
+                while let Some(Ok((request, mut respond))) = connection.accept().await {
+                    if request.method() == "POST" {
+                        log.lock().push(request.uri().path().to_owned());
+                    }
+                    _ = respond.send_response(Response::new(()), true);
+                    served += 1;
+                    if served == requests {
+                        connection.graceful_shutdown();
+                    }
+                }
+                Some(())
+            });
+        }
+    });
+    (address, taken)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
+#[ignore = "the race needs many cores, and the test 2,000 descriptors"]
+async fn a_graceful_goaway_never_makes_a_post_run_twice_or_pass_for_unprocessed() {
+    let site = Site::new();
+    let (address, taken) = retiring_server(&site, 1).await;
+    let app = async |client: larkwire::Client, name: usize| {
+        let mut unprocessed = Vec::new();
+        for path in (0..10).map(|n| format!("/{name}/{n}")) {
+            let sent = client.send(post(&path, "")).await;
+            unprocessed
+                .extend(sent.is_err_and(|error| error.outcome() == Outcome::NotProcessed).then_some(path));
+        }
+        unprocessed
+    };
+    let clients: Vec<_> = (0..200).map(|_| site.over(Version::HTTP_2, address).build().unwrap()).collect();
+    let apps = (0..12_000).map(|name| tokio::spawn(app(clients[name % clients.len()].clone(), name)));
+    let unprocessed: Vec<_> = join_all(apps).await.into_iter().flat_map(Result::unwrap).collect();
+
+    let taken = taken.lock();
+    let distinct: HashSet<_> = taken.iter().collect();
+    assert!(distinct.len() > 6000, "only {} were sent", distinct.len());
+    assert_eq!(taken.len() - distinct.len(), 0, "some ran twice");
+    assert!(!unprocessed.iter().any(|path| distinct.contains(path)));
+}
+
+/// A path that queues whatever `server` sends, and passes it on at 250 kB/s. It stalls once, for `stall`.
+async fn deep_queue(server: SocketAddr, stall: Duration) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        let (mut from_phone, mut to_phone) = listener.accept().await.unwrap().0.into_split();
+        let (mut from_edge, mut to_edge) = TcpStream::connect(server).await.unwrap().into_split();
+        let (queue, mut queued) = mpsc::unbounded_channel();
+        tokio::spawn(async move { tokio::io::copy(&mut from_phone, &mut to_edge).await });
+        tokio::spawn(async move {
+            let mut buffer = [0; 8192];
+            while let Ok(length @ 1..) = from_edge.read(&mut buffer).await {
+                _ = queue.send(buffer[..length].to_vec());
+            }
+        });
+        let (mut passed, mut stall) = (0, Some(stall));
+        while let Some(piece) = queued.recv().await {
+            passed += piece.len();
+            sleep(
+                stall.take_if(|_| passed > 50_000).unwrap_or(Duration::from_micros(4 * piece.len() as u64)),
+            )
+            .await;
+            _ = to_phone.write_all(&piece).await;
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_connection_ends_at_the_silence_limit_and_never_while_data_flows() {
+    let through = async |stall| {
+        let site = Site::new();
+        let server = site.serve_with(async |_| Response::new(vec![b'd'; 1_800_000].into()));
+        let path = deep_queue(server.local_addr(), stall).await;
+        let config = Config { silence_limit: Duration::from_secs(5), ..Config::client() };
+        let client = site.over(Version::HTTP_2, path).config(config).build().unwrap();
+        timeout(2 * PATIENCE, fetch(&client, post("/", ""))).await.unwrap()
+    };
+    let (flowing, silent) = tokio::join!(through(Duration::from_millis(1500)), through(10 * PATIENCE));
+    assert_eq!(flowing.unwrap().len(), 1_800_000);
+    assert_eq!(silent.unwrap_err().kind(), ErrorKind::Silent);
+}

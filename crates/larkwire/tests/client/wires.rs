@@ -1,0 +1,355 @@
+//! The rules that the client keeps on every wire. Each test runs over HTTP/3 and over HTTP/2, so that they cannot drift apart.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use futures_util::{Stream, StreamExt, stream};
+use http::{HeaderName, Request, Response, Version};
+use http_body::Frame;
+use http_body_util::{BodyExt, StreamBody};
+use hyper_util::rt::TokioIo;
+use larkwire::client::{Builder, Keyed};
+use larkwire::payment::{self, LedgerId, Stamp};
+use larkwire::tls::ServerTls;
+use larkwire::{Body, Client, ErrorKind, Outcome, Server, Timeouts};
+use tokio::net::TcpListener;
+use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::time::{sleep, timeout};
+
+use crate::{Firewall, Site};
+
+const BOTH: [Version; 2] = [Version::HTTP_3, Version::HTTP_2];
+/// Far longer than anything here takes on a busy machine, and shorter than the default limits.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
+
+impl Site {
+    /// A server that announces a ledger, and leaves the rest to `handler`.
+    pub(crate) fn serve_with<F>(
+        &self,
+        handler: impl Fn(Request<Body>) -> F + Clone + Send + Sync + 'static,
+    ) -> Server
+    where
+        F: Future<Output = Response<Body>> + Send + 'static,
+    {
+        let service = tower::service_fn(move |request| with_ledger(request, handler.clone()));
+        let (cert, key) = (self.identity.cert.pem(), self.identity.signing_key.serialize_pem());
+        let server = Server::builder(ServerTls::from_pem(cert.as_bytes(), key.as_bytes()).unwrap());
+        let server = server.extra_settings(Stamp::to_settings(Some(stamp())));
+        server.workers(1).tcp(true).bind(([127, 0, 0, 1], 0).into()).unwrap().serve(service).unwrap()
+    }
+
+    /// The same, with only HTTP/1.1.
+    async fn serve_http1<F>(
+        &self,
+        handler: impl Fn(Request<Body>) -> F + Clone + Send + Sync + 'static,
+    ) -> SocketAddr
+    where
+        F: Future<Output = Response<Body>> + Send + 'static,
+    {
+        let (listener, acceptor) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), self.acceptor(&[]));
+        let address = listener.local_addr().unwrap();
+        let service = hyper::service::service_fn(move |request: Request<hyper::body::Incoming>| {
+            with_ledger(request.map(Body::new), handler.clone())
+        });
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                let (stream, service) = (acceptor.accept(stream), service.clone());
+                tokio::spawn(async move {
+                    let stream = TokioIo::new(stream.await.ok()?);
+                    hyper::server::conn::http1::Builder::new().serve_connection(stream, service).await.ok()
+                });
+            }
+        });
+        address
+    }
+
+    pub(crate) fn acceptor(&self, protocols: &[&[u8]]) -> tokio_rustls::TlsAcceptor {
+        let key = self.identity.signing_key.serialize_der().try_into().unwrap();
+        let tls = rustls::ServerConfig::builder_with_provider(larkwire::tls::provider());
+        let tls = tls.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+        let mut tls = tls.with_single_cert(vec![self.identity.cert.der().clone()], key).unwrap();
+        tls.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
+        Arc::new(tls).into()
+    }
+
+    pub(crate) fn over(&self, wire: Version, edge: SocketAddr) -> Builder {
+        let builder = self.client().edge(edge).tcp_fallback(wire != Version::HTTP_3);
+        if wire == Version::HTTP_3 { builder } else { builder.network(Arc::new(Firewall::blocking())) }
+    }
+
+    fn client_over(&self, wire: Version, server: &Server) -> Client {
+        self.over(wire, server.local_addr()).build().unwrap()
+    }
+}
+
+fn stamp() -> Stamp {
+    Stamp { ledger: LedgerId::new(7).unwrap(), time: 1 }
+}
+
+async fn with_ledger<F: Future<Output = Response<Body>>>(
+    request: Request<Body>,
+    handler: impl Fn(Request<Body>) -> F,
+) -> Result<Response<Body>, Infallible> {
+    if request.headers().contains_key(payment::QUERY) {
+        return Ok(Response::builder()
+            .status(204)
+            .header(payment::STAMP, stamp())
+            .body(Body::empty())
+            .unwrap());
+    }
+    Ok(handler(request).await)
+}
+
+pub(crate) fn post(path: &str, body: impl Into<Body>) -> Request<Body> {
+    Request::post(format!("https://api.test{path}")).body(body.into()).unwrap()
+}
+
+fn streamed(pieces: impl Stream<Item = Bytes> + Send + 'static) -> Body {
+    Body::new(StreamBody::new(pieces.map(|piece| Ok::<_, Infallible>(Frame::data(piece)))))
+}
+
+pub(crate) async fn fetch(client: &Client, request: Request<Body>) -> Result<Bytes, larkwire::Error> {
+    client.send(request).await?.into_body().bytes(usize::MAX).await
+}
+
+/// What a server sees of the request that `adjust` makes of a payment, over each of the three protocols.
+async fn seen_on_each_wire(adjust: impl Fn(&mut Request<Body>)) -> Vec<Bytes> {
+    let describe = async |request: Request<Body>| {
+        let host = request.headers().get("host").map(|host| host.to_str().unwrap());
+        let authority = request.uri().authority().map(|authority| authority.as_str()).or(host).unwrap();
+        let names = [payment::KEY, payment::SECRET, payment::STAMP, HeaderName::from_static("connection")];
+        let present = names.map(|name| request.headers().contains_key(name));
+        Response::new(format!("{authority} {present:?}").into())
+    };
+    let site = Site::new();
+    let server = site.serve_with(describe);
+    let edges = [server.local_addr(), server.local_addr(), site.serve_http1(describe).await];
+    let mut seen = Vec::new();
+    for (wire, edge) in [Version::HTTP_3, Version::HTTP_2, Version::HTTP_11].into_iter().zip(edges) {
+        let mut request = post("/pay", "12.50");
+        request.extensions_mut().insert(Keyed);
+        adjust(&mut request);
+        let response = site.over(wire, edge).build().unwrap().send(request).await.unwrap();
+        assert_eq!(response.version(), wire);
+        seen.push(response.into_body().bytes(100).await.unwrap());
+    }
+    seen
+}
+
+#[tokio::test]
+async fn a_host_header_names_the_same_host_on_every_wire() {
+    let seen =
+        seen_on_each_wire(|request| _ = request.headers_mut().insert("host", "bank.test:8".parse().unwrap()));
+    assert_eq!(seen.await, ["bank.test:8 [true, true, true, false]"; 3]);
+}
+
+#[tokio::test]
+async fn a_connection_header_takes_nothing_off_a_payment() {
+    let names = "idempotency-key, larkwire-secret, larkwire-stamp";
+    let seen =
+        seen_on_each_wire(|request| _ = request.headers_mut().insert("connection", names.parse().unwrap()));
+    assert_eq!(seen.await, ["api.test [true, true, true, false]"; 3]);
+}
+
+#[tokio::test]
+async fn the_version_that_an_app_has_written_on_a_request_is_of_no_account() {
+    for version in [Version::HTTP_09, Version::HTTP_3] {
+        let seen = seen_on_each_wire(|request| *request.version_mut() = version);
+        assert_eq!(seen.await, ["api.test [true, true, true, false]"; 3]);
+    }
+}
+
+#[tokio::test]
+async fn a_resume_whose_head_is_too_large_to_be_read_is_unknown() {
+    for wire in BOTH {
+        let site = Site::new();
+        let server = site.serve_with(async |_| Response::new("paid".into()));
+        let (client, mut request) = (site.client_over(wire, &server), post("/pay", "12.50"));
+        let handle = client.prepare(&mut request).await.unwrap();
+        fetch(&client, request).await.unwrap();
+
+        let mut request = post("/pay", "12.50");
+        request.headers_mut().insert("x-context", "c".repeat(40_000).parse().unwrap());
+        let error = client.resume(&handle, request).await.unwrap_err();
+        assert_eq!((error.outcome(), error.handle()), (Outcome::OutcomeUnknown, Some(&handle)), "{wire:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_request_with_as_many_headers_as_a_map_holds_is_refused() {
+    for wire in BOTH {
+        let site = Site::new();
+        let server = site.serve_with(async |_| Response::new("paid".into()));
+        let mut request = post("/pay", "12.50");
+        request.extensions_mut().insert(Keyed);
+        let names = (0..).map(|n| HeaderName::try_from(format!("x-{n}")).unwrap());
+        names.take_while(|name| request.headers_mut().try_insert(name, 1.into()).is_ok()).for_each(drop);
+        let error = site.client_over(wire, &server).send(request).await.unwrap_err();
+        assert_eq!((error.outcome(), error.kind()), (Outcome::NotProcessed, ErrorKind::TooLarge));
+    }
+}
+
+#[tokio::test]
+async fn a_response_head_may_be_as_large_as_the_settings_say() {
+    for wire in BOTH {
+        let site = Site::new();
+        let server = site.serve_with(async |_| {
+            let cookies =
+                (0..12).fold(Response::builder(), |head, _| head.header("set-cookie", "c".repeat(3500)));
+            cookies.body("paid".into()).unwrap()
+        });
+        assert_eq!(fetch(&site.client_over(wire, &server), post("/", "")).await.unwrap(), "paid");
+    }
+}
+
+#[tokio::test]
+async fn unread_responses_hold_up_no_other() {
+    for wire in BOTH {
+        let site = Site::new();
+        let server = site.serve_with(async |_| Response::new(vec![b'd'; 3_000_000].into()));
+        let client = site.client_over(wire, &server);
+        let unread = join_all((0..4).map(|_| client.send(post("/", "")))).await;
+        sleep(Duration::from_secs(1)).await;
+        let fetched = timeout(PATIENCE, fetch(&client, post("/", ""))).await.expect("it was held up");
+        assert_eq!(fetched.unwrap().len(), 3_000_000);
+        for response in unread {
+            assert_eq!(response.unwrap().into_body().bytes(usize::MAX).await.unwrap().len(), 3_000_000);
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_upload_from_memory_that_moves_outlasts_the_limit_on_the_head() {
+    let over = async |wire| {
+        let site = Site::new();
+        let server = site.serve_with(async |request: Request<Body>| {
+            let (mut body, mut length) = (request.into_body(), 0);
+            while let Some(Ok(frame)) = body.frame().await {
+                let read = frame.data_ref().map_or(0, Bytes::len);
+                length += read;
+                sleep(Duration::from_micros(read as u64)).await;
+            }
+            Response::new(length.to_string().into())
+        });
+        let mut request = post("/", vec![b'u'; 6_000_000]);
+        request.extensions_mut().insert(Timeouts { head: Duration::from_secs(4), body_stall: PATIENCE });
+        assert_eq!(fetch(&site.client_over(wire, &server), request).await.unwrap(), "6000000");
+    };
+    join_all(BOTH.map(over)).await;
+}
+
+#[tokio::test]
+async fn a_response_in_small_writes_can_be_paused() {
+    const ROWS: usize = 40_000;
+    for wire in BOTH {
+        let (site, all_written) = (Site::new(), Arc::new(Notify::new()));
+        let written = all_written.clone();
+        let server = site.serve_with(move |_| {
+            let written = written.clone();
+            let rows = stream::iter(1..=ROWS).map(move |row| {
+                if row == ROWS {
+                    written.notify_one();
+                }
+                Bytes::from_static(b"a row\n")
+            });
+            async { Response::new(streamed(rows)) }
+        });
+        let response = site.client_over(wire, &server).send(post("/", "")).await.unwrap();
+        _ = timeout(PATIENCE, all_written.notified()).await;
+        sleep(Duration::from_millis(500)).await;
+        assert_eq!(response.into_body().bytes(usize::MAX).await.unwrap().len(), 6 * ROWS);
+    }
+}
+
+#[tokio::test]
+async fn a_slow_reader_does_not_make_its_edge_look_dead() {
+    let over = async |wire| {
+        let site = Site::new();
+        let server = site.serve_with(async |request: Request<Body>| match request.uri().path() {
+            "/events" => {
+                let events = Response::builder().header("content-type", "text/event-stream");
+                events.body(streamed(stream::pending())).unwrap()
+            }
+            _ => Response::new(vec![b'd'; 1_000_000].into()),
+        });
+        let client = site.client_over(wire, &server);
+        let mut events = client.send(post("/events", "")).await.unwrap().into_body();
+        let mut download = client.send(post("/download", "")).await.unwrap().into_body();
+        let read_slowly = async {
+            while let Some(frame) = download.frame().await {
+                sleep(Duration::from_micros(8 * frame.unwrap().into_data().unwrap().len() as u64)).await;
+            }
+        };
+        tokio::select! {
+            () = read_slowly => {}
+            event = events.frame() => panic!("over {wire:?} the events ended with {event:?}"),
+        }
+    };
+    join_all(BOTH.map(over)).await;
+}
+
+#[tokio::test]
+async fn dropping_a_response_stops_its_upload_unless_it_has_ended() {
+    for (wire, has_ended) in BOTH.into_iter().flat_map(|wire| [(wire, false), (wire, true)]) {
+        let (site, (ends, mut ended)) = (Site::new(), mpsc::unbounded_channel());
+        let server = site.serve_with(move |request: Request<Body>| {
+            let ends = ends.clone();
+            tokio::spawn(async move { ends.send(request.into_body().bytes(usize::MAX).await.is_ok()) });
+            async move { Response::new(if has_ended { "early".into() } else { streamed(stream::pending()) }) }
+        });
+        let (client, (pieces, mut source)) = (site.client_over(wire, &server), mpsc::unbounded_channel());
+        let response =
+            client.send(post("/", streamed(stream::poll_fn(move |cx| source.poll_recv(cx))))).await;
+        if has_ended {
+            assert_eq!(response.unwrap().into_body().bytes(5).await.unwrap(), "early");
+            pieces.send(Bytes::from("the rest")).unwrap();
+            drop(pieces);
+        } else {
+            drop(response.unwrap());
+        }
+        assert_eq!(timeout(PATIENCE, ended.recv()).await, Ok(Some(has_ended)), "{wire:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_drain_fails_no_post_that_was_waiting_for_a_stream() {
+    const POSTS: usize = 300;
+    for wire in BOTH {
+        let (site, runs, gate) = (Site::new(), Arc::new(AtomicUsize::new(0)), Arc::new(Semaphore::new(0)));
+        let handler = {
+            let (runs, gate) = (runs.clone(), gate.clone());
+            move |_| {
+                runs.fetch_add(1, SeqCst);
+                let gate = gate.clone();
+                async move {
+                    _ = gate.acquire().await;
+                    Response::new("done".into())
+                }
+            }
+        };
+        let (first, second) = (site.serve_with(handler.clone()), site.serve_with(handler));
+        let client = site.client_over(wire, &first);
+        client.connect().await.unwrap();
+        client.set_edges([first.local_addr(), second.local_addr()]).unwrap();
+        let posts = join_all((0..POSTS).map(|_| fetch(&client, post("/", "x"))));
+        let drain = async {
+            while runs.load(SeqCst) < 256 {
+                sleep(Duration::from_millis(20)).await;
+            }
+            let open_later = async {
+                sleep(Duration::from_secs(1)).await;
+                gate.close();
+            };
+            tokio::join!(first.drain(PATIENCE), open_later);
+        };
+        for fetched in tokio::join!(posts, drain).0 {
+            assert_eq!(fetched.unwrap(), "done", "{wire:?}");
+        }
+        assert_eq!(runs.load(SeqCst), POSTS);
+    }
+}
