@@ -16,7 +16,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use crate::admin;
-use crate::backend::{self, Pool, Upstream};
+use crate::backend::{Backends, Pool, Upstream};
 use crate::config::Config;
 use crate::head::Head;
 use crate::metrics::Metrics;
@@ -74,7 +74,8 @@ impl Edge {
 
         let count = settings.worker_count();
         let workers: Vec<Arc<Mutex<Live>>> = (0..count).map(|_| Arc::default()).collect();
-        install_routes(&config, &workers, &metrics);
+        let backends = Backends::default();
+        install_routes(&config, &workers, &backends, &metrics);
 
         let make_proxy = {
             let (workers, payments, metrics) = (workers.clone(), payments.clone(), metrics.clone());
@@ -91,6 +92,7 @@ impl Edge {
         let running = Arc::new(Running {
             server,
             workers,
+            backends,
             payments,
             metrics,
             key_rules: key_rules.into(),
@@ -118,7 +120,7 @@ impl Edge {
     /// Returns the names of changed settings that take effect only after a restart.
     pub fn reload(&self, config: &Config) -> Vec<&'static str> {
         self.running.server.set_tls(config.tls.clone());
-        install_routes(config, &self.running.workers, &self.running.metrics);
+        install_routes(config, &self.running.workers, &self.running.backends, &self.running.metrics);
         *self.running.key_rules.lock() = key_rules(config);
         self.running.announce();
         self.started_with.needing_restart(config)
@@ -129,12 +131,14 @@ impl Edge {
     pub async fn drain(&self) {
         let Running { server, payments, draining, .. } = &*self.running;
         draining.store(true, Relaxed);
+        let deadline = tokio::time::Instant::now() + *self.started_with.settings.drain_timeout;
         server.drain(*self.started_with.settings.drain_timeout).await;
         payments.tasks.close();
         payments.tasks.wait().await;
         if let Err(error) = payments.ledger.flush().await {
             tracing::warn!(%error, "stopping while the ledger is down: run `larkwire ledger list` once it is back");
         }
+        self.running.backends.close(deadline).await;
     }
 }
 
@@ -163,9 +167,9 @@ fn bind(config: &Config, workers: usize, announced: Vec<(u64, u64)>) -> io::Resu
 }
 
 /// Gives each worker its own routes and connections, over backends that all of them share.
-fn install_routes(config: &Config, workers: &[Arc<Mutex<Live>>], metrics: &Metrics) {
+fn install_routes(config: &Config, workers: &[Arc<Mutex<Live>>], backends: &Backends, metrics: &Metrics) {
     let backends = config.pools.iter().map(|(name, pool)| {
-        (name.as_str(), backend::start(pool, |url| metrics.backend(name, url), workers.len()))
+        (name.as_str(), backends.start((name, pool), |url| metrics.backend(name, url), workers.len()))
     });
     let backends: BTreeMap<&str, Vec<_>> = backends.collect();
     for (index, worker) in workers.iter().enumerate() {

@@ -8,6 +8,7 @@ use std::net::IpAddr;
 use http::request::Parts;
 use http::uri::{Authority, PathAndQuery};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, Uri};
+use larkwire::payment::KEY;
 use larkwire::server::{Allowance, Interim, Peer, Protocol, RawTarget, Upgrade};
 use larkwire::{HeaderList, Sensitivity};
 
@@ -27,6 +28,9 @@ pub(crate) struct Head {
     /// The length that the client declared. Framing is left out of the lines, as each connection adds its own.
     pub(crate) length: Option<u64>,
     pub(crate) takes_trailers: bool,
+    pub(crate) has_key: bool,
+    /// `None` for a request of the edge's own.
+    pub(crate) peer: Option<Peer>,
     pub(crate) interim: Option<Interim>,
     pub(crate) allowance: Option<Allowance>,
     lines: Lines,
@@ -86,6 +90,8 @@ impl Head {
         Self {
             length: headers::content_length(&request.headers).filter(|_| !removed.has(b"content-length")),
             takes_trailers,
+            has_key: request.headers.contains_key(KEY),
+            peer: Some(*peer),
             raw_target: request.extensions.get().cloned().map(Box::new),
             upgrade: (request.extensions.get().cloned())
                 .filter(|_| request.method == Method::GET && headers::is_websocket(&request.headers)),
@@ -106,6 +112,8 @@ impl Head {
             upgrade: None,
             length: None,
             takes_trailers: false,
+            has_key: false,
+            peer: None,
             interim: None,
             allowance: None,
             lines,
@@ -129,6 +137,16 @@ impl Head {
     /// The fields as HTTP/1.1 has them, less `host` and framing.
     pub(crate) fn text(&self) -> &[u8] {
         &self.lines.text
+    }
+
+    /// Whether its credentials are of a kind that logs in the whole connection (RFC 9110 section 3.3, RFC 4559).
+    pub(crate) fn logs_in_connection(&self) -> bool {
+        const NAME: &[u8] = b"authorization: ";
+        const SCHEMES: [&[u8]; 4] = [b"ntlm", b"nego", b"kerberos", b"pku2u"];
+        memchr::memmem::find_iter(self.text(), NAME).any(|at| {
+            let value = &self.text()[at + NAME.len()..];
+            SCHEMES.iter().any(|it| value.get(..it.len()).is_some_and(|start| start.eq_ignore_ascii_case(it)))
+        })
     }
 
     /// The same fields as a map.

@@ -96,6 +96,12 @@ pub(crate) fn takes_trailers(headers: &HeaderMap) -> bool {
     list(headers, TE).any(|item| item.eq_ignore_ascii_case(b"trailers"))
 }
 
+/// Whether a body has a transfer coding that would be left on it, with no label (RFC 9112 section 6.1).
+pub(crate) fn has_other_coding(headers: &HeaderMap) -> bool {
+    let mut codings = list(headers, TRANSFER_ENCODING).filter(|coding| !coding.is_empty());
+    codings.next().is_some_and(|first| !first.eq_ignore_ascii_case(b"chunked") || codings.next().is_some())
+}
+
 /// Whether a request asks to switch to WebSocket (RFC 6455 section 4.1). No other protocol is let through, since
 /// one such as `h2c` would carry requests past the routes.
 pub(crate) fn is_websocket(headers: &HeaderMap) -> bool {
@@ -169,9 +175,9 @@ fn is_the_edges_to_say(name: &[u8]) -> bool {
                     | b"x-rewrite-url"
             )
     }
-    // CGI and its heirs read an underscore as a hyphen.
-    let hyphenate = |&byte: &u8| if byte == b'_' { b'-' } else { byte };
-    if name.iter().fold(false, |any, &byte| any | (byte == b'_')) {
+    // CGI and its heirs spell a hyphen as an underscore. PHP does so with a dot too, and lighttpd with any sign.
+    let hyphenate = |&byte: &u8| if byte.is_ascii_alphanumeric() { byte } else { b'-' };
+    if name.iter().fold(false, |any, byte| any | (hyphenate(byte) != *byte)) {
         listed(&name.iter().map(hyphenate).collect::<Vec<_>>())
     } else {
         listed(name)

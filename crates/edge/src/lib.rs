@@ -19,6 +19,7 @@ mod backend;
 mod buffer;
 mod config;
 mod edge;
+mod first_bytes;
 mod head;
 mod headers;
 mod log;

@@ -1,4 +1,4 @@
-//! How far a streamed request body has come, so that a time limit ends only one that has stalled.
+//! How far a request body has come, so that a time limit ends only one that has stalled.
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -13,7 +13,10 @@ use larkwire::{Body, Error};
 
 use crate::buffer::SMALL_BODY_BYTES;
 
-/// The default is that of a body in memory, which never moves.
+/// A larger frame is handed on in pieces, so that a slow reader is seen to move.
+const PIECE_BYTES: usize = 16 * 1024;
+
+/// The default is that of a body that leaves all at once.
 #[derive(Clone, Default)]
 pub(crate) struct Progress(Option<Arc<Gauge>>);
 
@@ -23,33 +26,47 @@ struct Gauge {
     moved: AtomicBool,
     bytes: AtomicUsize,
     failed: AtomicBool,
+    /// Whether its reader is waiting for more.
+    starved: AtomicBool,
     /// Whether the body has been dropped, as a connection does once it has sent all of it.
     ended: AtomicBool,
 }
 
-struct Gauged(Body, Arc<Gauge>);
+struct Gauged {
+    body: Body,
+    /// What is left of the latest frame.
+    rest: Bytes,
+    gauge: Arc<Gauge>,
+}
 
 impl Progress {
+    /// Gauges a body that comes from a client.
     pub(crate) fn watch(body: Body) -> (Body, Self) {
-        if body.as_bytes().is_some() {
-            return (body, Self(None));
-        }
-        let gauge = Arc::<Gauge>::default();
-        (Body::new(Gauged(body, gauge.clone())), Self(Some(gauge)))
+        if body.as_bytes().is_some() { (body, Self(None)) } else { Self::gauge(body) }
     }
 
-    /// Whether the body comes from a client as it is read.
-    pub(crate) fn is_streamed(&self) -> bool {
-        self.0.is_some()
+    /// Gauges any body.
+    pub(crate) fn gauge(body: Body) -> (Body, Self) {
+        let gauge = Arc::<Gauge>::default();
+        (Body::new(Gauged { body, rest: Bytes::new(), gauge: gauge.clone() }), Self(Some(gauge)))
+    }
+
+    /// Whether it is the client that owes bytes.
+    pub(crate) fn is_starved(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| it.starved.load(Relaxed) && !it.ended.load(Relaxed))
+    }
+
+    /// Whether it did when the body was last asked for more.
+    pub(crate) fn was_starved(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| it.starved.load(Relaxed))
     }
 
     pub(crate) fn ended_small(&self) -> bool {
         self.0.as_ref().is_some_and(|it| it.ended.load(Relaxed)) && !self.is_large()
     }
 
-    /// A body in memory counts as large.
     pub(crate) fn is_large(&self) -> bool {
-        self.0.as_ref().is_none_or(|it| it.bytes.load(Relaxed) > SMALL_BODY_BYTES)
+        self.0.as_ref().is_some_and(|it| it.bytes.load(Relaxed) > SMALL_BODY_BYTES)
     }
 
     pub(crate) fn has_failed(&self) -> bool {
@@ -63,47 +80,63 @@ impl Progress {
 
     /// Gives up on `future` once the body has not moved for `limit`, and at most an eighth more.
     pub(crate) async fn timeout<F: Future>(&self, limit: Duration, future: F) -> Option<F::Output> {
-        const LOOKS: u32 = 8;
-        let (mut future, mut quiet) = (pin!(future), 0);
-        while quiet < LOOKS {
-            if let Ok(output) = tokio::time::timeout(limit / LOOKS, &mut future).await {
-                return Some(output);
-            }
-            quiet = if self.take_moved() { 0 } else { quiet + 1 };
-        }
-        None
+        unless_stalled(limit, || self.take_moved(), future).await
     }
+}
+
+/// Gives up on `future` once `has_moved` has said no for `limit`, and at most an eighth more.
+pub(crate) async fn unless_stalled<F: Future>(
+    limit: Duration,
+    has_moved: impl Fn() -> bool,
+    future: F,
+) -> Option<F::Output> {
+    const LOOKS: u32 = 8;
+    let (mut future, mut quiet) = (pin!(future), 0);
+    while quiet < LOOKS {
+        if let Ok(output) = tokio::time::timeout(limit / LOOKS, &mut future).await {
+            return Some(output);
+        }
+        quiet = if has_moved() { 0 } else { quiet + 1 };
+    }
+    None
 }
 
 impl http_body::Body for Gauged {
     type Data = Bytes;
     type Error = Error;
 
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
-        let frame = ready!(Pin::new(&mut self.0).poll_frame(cx));
-        self.1.moved.store(true, Relaxed);
-        match &frame {
-            Some(Ok(frame)) => _ = self.1.bytes.fetch_add(frame.data_ref().map_or(0, Bytes::len), Relaxed),
-            Some(Err(_)) => self.1.failed.store(true, Relaxed),
-            None => {}
+    fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
+        let Self { body, rest, gauge } = self.get_mut();
+        if rest.is_empty() {
+            let frame = Pin::new(body).poll_frame(cx);
+            gauge.starved.store(frame.is_pending(), Relaxed);
+            match ready!(frame) {
+                Some(Ok(frame)) if frame.is_data() => *rest = frame.into_data().unwrap_or_default(),
+                end => {
+                    gauge.moved.store(true, Relaxed);
+                    gauge.failed.fetch_or(matches!(end, Some(Err(_))), Relaxed);
+                    return Poll::Ready(end);
+                }
+            }
         }
-        Poll::Ready(frame)
+        let piece = rest.split_to(rest.len().min(PIECE_BYTES));
+        gauge.moved.store(true, Relaxed);
+        gauge.bytes.fetch_add(piece.len(), Relaxed);
+        Poll::Ready(Some(Ok(Frame::data(piece))))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.0.is_end_stream()
+        self.rest.is_empty() && self.body.is_end_stream()
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.0.size_hint()
+        let exact = self.body.size_hint().exact();
+        exact.map_or_else(SizeHint::default, |exact| SizeHint::with_exact(exact + self.rest.len() as u64))
     }
 }
 
 impl Drop for Gauged {
     fn drop(&mut self) {
-        self.1.ended.store(true, Relaxed);
+        self.gauge.ended.store(true, Relaxed);
     }
 }

@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use http::header::{EXPECT, HOST};
 use http::request::Parts;
@@ -15,13 +15,12 @@ use http::{Method, Request, Response, StatusCode, Uri};
 use http_body::Body as _;
 use larkwire::Body;
 use larkwire::payment::{KEY, QUERY, Query, STAMP, Verdict};
-use larkwire::semantics;
 use larkwire::server::{Interim, Peer};
 use parking_lot::Mutex;
-use tokio::time::timeout;
 
 use crate::backend::Delivery;
-use crate::buffer::{Buffer, SMALL_BODY_BYTES};
+use crate::buffer::SMALL_BODY_BYTES;
+use crate::first_bytes::{self, Kind};
 use crate::head::Head;
 use crate::headers;
 use crate::metrics::Metrics;
@@ -29,11 +28,6 @@ use crate::payments::{self, Keyed, Payments, Proof};
 use crate::progress::Progress;
 use crate::refusal::{Answer, Refusal};
 use crate::routes::{Route, Routes};
-
-/// How long a body of unknown length may take to turn out small, before it is streamed.
-const SMALL_BODY_WAIT: Duration = Duration::from_millis(100);
-/// The same for a series of messages. Most are gRPC calls of one, which can then share a backend's connection.
-const MESSAGES_WAIT: Duration = Duration::from_millis(5);
 
 #[derive(Clone)]
 pub(crate) struct Proxy(Rc<Worker>);
@@ -89,7 +83,8 @@ impl tower_service::Service<Request<Body>> for Proxy {
         let peer = *parts.extensions.get::<Peer>().expect("the server adds it to every request");
         let (route, access_log) = {
             let live = worker.live.lock();
-            let route = make_absolute(&mut parts).and_then(|host| live.routes.find(&host, parts.uri.path()));
+            let route = make_absolute(&mut parts)
+                .and_then(|host| live.routes.find(&parts.method, &host, parts.uri.path()));
             (route.cloned(), live.access_log)
         };
         let logged = access_log.then(|| Box::new((peer, parts.method.clone(), parts.uri.clone())));
@@ -112,8 +107,8 @@ impl tower_service::Service<Request<Body>> for Proxy {
                 Box::pin(async move { visit.end(visit.worker.pay(keyed, head, body, route).await) })
             }
             Ok((Job::Forward(head), route)) => {
-                let is_stream = semantics::is_stream(&parts.headers);
-                Box::pin(async move { visit.end(forward(&head, body, is_stream, &route).await) })
+                let kind = Kind::of(&parts.headers);
+                Box::pin(async move { visit.end(forward(&head, body, kind, &route).await) })
             }
         }
     }
@@ -186,6 +181,9 @@ fn no_content() -> Response<Body> {
 
 /// Checks a request against its route's rules, and cleans its head.
 fn prepare(parts: &Parts, body: &Body, peer: &Peer, route: &Route) -> Result<Job, Refusal> {
+    if headers::has_other_coding(&parts.headers) {
+        return Err(Refusal::BAD_CODING);
+    }
     let is_query = parts.headers.contains_key(QUERY);
     if is_query && query(parts).is_none() {
         return Err(Refusal::BAD_QUERY);
@@ -207,12 +205,12 @@ fn prepare(parts: &Parts, body: &Body, peer: &Peer, route: &Route) -> Result<Job
     })
 }
 
-async fn forward(head: &Head, mut body: Body, is_stream: bool, route: &Route) -> Answer {
+async fn forward(head: &Head, mut body: Body, kind: Kind, route: &Route) -> Answer {
+    let _charge;
     if head.length.is_none_or(|length| length <= SMALL_BODY_BYTES as u64) && body.as_bytes().is_none() {
-        body = read_if_small(head, body, is_stream, route).await?;
+        (body, _charge) = first_bytes::read(head, body, kind, route).await?;
     }
-    let delivery = if head.method.is_idempotent() { Delivery::Repeatable } else { Delivery::AtMostOnce };
-    route.pool.send(head, body, delivery, &route.rules).await
+    route.pool.send(head, body, Delivery::of(head), &route.rules).await
 }
 
 /// Moves an HTTP/1.1 `host` into the URI, so that one name decides the route, the key's scope and what
@@ -268,20 +266,5 @@ fn invite_body(head: &Parts) {
         let mut response = Response::new(());
         *response.status_mut() = StatusCode::CONTINUE;
         interim.send(response);
-    }
-}
-
-/// A small body is read first. Then a lossy link holds no backend connection, and the request can be
-/// sent again if a backend fails.
-async fn read_if_small(head: &Head, body: Body, is_stream: bool, route: &Route) -> Result<Body, Refusal> {
-    let surely_small = !is_stream && (head.length.is_some() || head.method.is_safe());
-    let wait = if is_stream { MESSAGES_WAIT } else { SMALL_BODY_WAIT };
-    let time_limit = if surely_small { *route.rules.body_timeout } else { wait };
-    let mut buffer = Buffer::new(body);
-    buffer.data.reserve_exact(head.length.map_or(0, |length| length as usize));
-    match timeout(time_limit, buffer.fill(SMALL_BODY_BYTES)).await {
-        Ok(Err(_)) => Err(Refusal::BAD_BODY),
-        Err(_) if surely_small => Err(Refusal::SLOW_BODY),
-        _ => Ok(buffer.into()),
     }
 }

@@ -34,6 +34,7 @@ refusals! {
     BAD_PATH: Invalid, 400, "bad_path", "The path has a dot segment, or spells a route's prefix in another way.";
     BAD_METHOD: Invalid, 501, "bad_method", "The edge opens no tunnels.";
     BAD_UPGRADE: Invalid, 501, "bad_upgrade", "A WebSocket needs a backend that speaks HTTP/1.1.";
+    BAD_CODING: Invalid, 501, "bad_coding", "The only transfer-encoding is chunked. Name any other coding in content-encoding.";
     BAD_BODY: Invalid, 400, "bad_body", "The request body broke off.";
     BAD_QUERY: Invalid, 400, "bad_query", "A larkwire-query is `stamp` or `status`, sent with OPTIONS.";
     NO_ROUTE: Invalid, 404, "no_route", "No route matches this host and path.";
@@ -60,6 +61,7 @@ refusals! {
 
     BACKEND_FAILED: Unknown, 502, "backend_failed", "The backend broke off. The request may have run.";
     BACKEND_TIMEOUT: Unknown, 504, "backend_timeout", "The backend did not answer in time. The request may have run.";
+    UPLOAD_STALLED: Unknown, 408, "upload_stalled", "The request body stopped coming. The backend has its start, so the request may have run.";
     NOT_STORED: Running, 409, "not_stored", "The response is waiting for the ledger. Ask again with the same key.";
     IN_DOUBT: Unknown, 502, "in_doubt", "This request may have run, and no response is on record. Do not send it with a new key.";
 }

@@ -4,12 +4,17 @@
 //! slashes, drop `;parameters` or ignore case. So the route is chosen by the loosest reading, and the
 //! request is refused unless the strictest reading fits that route too. No backend can then take it
 //! for a path under another route's rules.
+//!
+//! Frameworks also drop a format from the end of a path, as in `/pay.json`, or a script from its start, as in
+//! `/index.php/pay`. Such paths are common in their own right, so those readings count only where they lead to
+//! a route that protects payments.
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use http::Method;
 use http::uri::Authority;
 
 use crate::backend::Pool;
@@ -44,15 +49,39 @@ impl Routes {
     }
 
     /// The longest prefix among the routes of this host, or else among those that name no host.
-    pub(crate) fn find(&self, authority: &Authority, path: &str) -> Result<&Arc<Route>, Refusal> {
+    pub(crate) fn find(
+        &self,
+        method: &Method,
+        authority: &Authority,
+        path: &str,
+    ) -> Result<&Arc<Route>, Refusal> {
         let host = host_name(authority);
         let route = self.find_loosely(host, path)?;
-        let prefix = route.rules.path.as_bytes();
+        if !starts_with(path.as_bytes(), route, b"/", <[u8]>::eq) {
+            return Err(Refusal::BAD_PATH);
+        }
         // Servlet containers drop parameters before they decode, and so with any escaped slash in them.
-        let is_certain = whole_segments(path.as_bytes(), prefix.len()) == Some(prefix)
-            && (!path.contains(';')
-                || Arc::ptr_eq(route, self.find_loosely(host, &without_parameters(path))?));
-        is_certain.then_some(route).ok_or(Refusal::BAD_PATH)
+        let without_parameters = path.contains(';').then(|| without_parameters(path));
+        let readings = [without_parameters.as_deref(), after_authority(path)];
+        for reading in readings.into_iter().flatten() {
+            if !Arc::ptr_eq(route, self.find_loosely(host, reading)?) {
+                return Err(Refusal::BAD_PATH);
+            }
+        }
+
+        let mut chosen = route;
+        for reading in readings.into_iter().flatten().chain([path]).filter(|it| it.contains(['.', '%'])) {
+            let loose = loosest_reading(reading).ok_or(Refusal::BAD_PATH)?;
+            let meant = after_scripts(&loose).filter_map(|rest| self.longest(host, rest, b"/."));
+            for other in meant.filter(|other| other.protects_more_than(route)) {
+                if Arc::ptr_eq(&other.pool, &route.pool) && !chosen.protects_more_than(other) {
+                    chosen = other;
+                } else if !method.is_safe() {
+                    return Err(Refusal::BAD_PATH);
+                }
+            }
+        }
+        Ok(chosen)
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Arc<Route>> {
@@ -61,20 +90,51 @@ impl Routes {
 
     fn find_loosely(&self, host: &str, path: &str) -> Result<&Arc<Route>, Refusal> {
         let loose = loosest_reading(path).ok_or(Refusal::BAD_PATH)?;
-        let fits = |route: &&Arc<Route>| {
-            let prefix = route.rules.path.as_bytes();
+        self.longest(host, &loose, b"/").ok_or(Refusal::NO_ROUTE)
+    }
+
+    fn longest(&self, host: &str, path: &[u8], ends: &[u8]) -> Option<&Arc<Route>> {
+        self.0.iter().find(|route| {
             route.rules.host.as_ref().is_none_or(|name| name.eq_ignore_ascii_case(host))
-                && whole_segments(&loose, prefix.len())
-                    .is_some_and(|start| start.eq_ignore_ascii_case(prefix))
-        };
-        self.0.iter().find(fits).ok_or(Refusal::NO_ROUTE)
+                && starts_with(path, route, ends, <[u8]>::eq_ignore_ascii_case)
+        })
     }
 }
 
-/// The first `length` bytes of `path`, if a segment ends there.
-fn whole_segments(path: &[u8], length: usize) -> Option<&[u8]> {
-    let (start, rest) = path.split_at_checked(length)?;
-    matches!(rest, [] | [b'/', ..]).then_some(start)
+impl Route {
+    /// Whether it demands something of a payment that `other` does not.
+    fn protects_more_than(&self, other: &Self) -> bool {
+        self.rules.require_key && !other.rules.require_key
+            || self
+                .users
+                .as_ref()
+                .is_some_and(|own| other.users.as_ref().is_none_or(|it| !Arc::ptr_eq(own, it)))
+    }
+}
+
+/// Whether `path` is the route's prefix, or goes on from it with one of `ends`.
+fn starts_with(path: &[u8], route: &Route, ends: &[u8], is_same: fn(&[u8], &[u8]) -> bool) -> bool {
+    let prefix = route.rules.path.as_bytes();
+    path.split_at_checked(prefix.len()).is_some_and(|(start, rest)| {
+        is_same(start, prefix) && rest.first().is_none_or(|end| ends.contains(end))
+    })
+}
+
+/// A URL parser takes what follows two slashes, of either kind, for a host (WHATWG URL, "relative slash state").
+fn after_authority(path: &str) -> Option<&str> {
+    const SLASHES: [char; 2] = ['/', '\\'];
+    let authority = path.strip_prefix('/')?.strip_prefix(SLASHES)?.trim_start_matches(SLASHES);
+    Some(authority.find(SLASHES).map_or("/", |end| &authority[end..]))
+}
+
+/// The path, and what follows each segment of it that names a script (`PATH_INFO` in RFC 3875 section 4.1.5).
+fn after_scripts(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+    const SCRIPTS: [&[u8]; 3] = [b".php", b".cgi", b".fcgi"];
+    let follows_script = |&at: &usize| {
+        SCRIPTS.iter().any(|end| path[at.saturating_sub(end.len())..at].eq_ignore_ascii_case(end))
+    };
+    let starts = memchr::memchr_iter(b'/', path).filter(follows_script);
+    [0].into_iter().chain(starts).map(|start| &path[start..])
 }
 
 fn without_parameters(path: &str) -> String {
@@ -84,17 +144,28 @@ fn without_parameters(path: &str) -> String {
 /// `None` if any reading has a dot segment, which a client resolves before sending (RFC 3986 section 5.2.4).
 fn loosest_reading(path: &str) -> Option<Cow<'_, [u8]>> {
     let unusual = |pair: &[u8]| matches!(pair, [_, b'%' | b'\\' | b';'] | [b'/', b'/' | b'.']);
-    if !path.as_bytes().windows(2).any(unusual) {
+    if path.is_ascii() && !path.as_bytes().windows(2).any(unusual) {
         return Some(path.as_bytes().into());
     }
     let decoded = Cow::from(percent_encoding::percent_decode_str(path));
     let mut loose = Vec::with_capacity(decoded.len());
     for segment in decoded.split(|byte| b"/\\".contains(byte)) {
-        match segment.split(|byte| b";\0".contains(byte)).next().unwrap_or_default().trim_ascii() {
+        match trim(segment.split(|byte| b";\0".contains(byte)).next().unwrap_or_default()) {
             b"." | b".." => return None,
             b"" => {}
             name => loose.extend(b"/".iter().chain(name)),
         }
     }
     Some(loose.into())
+}
+
+/// Drops what some language takes for white space, in UTF-8 or else in Latin-1.
+fn trim(segment: &[u8]) -> &[u8] {
+    let is_space = |it: char| it.is_whitespace() || it.is_control() || it == '\u{feff}';
+    if let Ok(text) = str::from_utf8(segment) {
+        return text.trim_matches(is_space).as_bytes();
+    }
+    let is_kept = |&byte: &u8| !is_space(byte.into());
+    let start = segment.iter().position(is_kept).unwrap_or(0);
+    &segment[start..segment.iter().rposition(is_kept).map_or(0, |last| last + 1)]
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 use larkwire::Server;
 use parking_lot::Mutex;
 
+use crate::backend::Backends;
 use crate::metrics::Metrics;
 use crate::payments::Payments;
 use crate::proxy::Live;
@@ -13,6 +14,7 @@ use crate::proxy::Live;
 pub(crate) struct Running {
     pub(crate) server: Server,
     pub(crate) workers: Vec<Arc<Mutex<Live>>>,
+    pub(crate) backends: Backends,
     pub(crate) payments: Arc<Payments>,
     pub(crate) metrics: Arc<Metrics>,
     /// As HTTP/3 settings.

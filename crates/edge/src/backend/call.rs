@@ -5,24 +5,27 @@
 
 use std::cell::Cell;
 use std::future::pending;
+use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use http::{Response, StatusCode};
+use http::Response;
 use larkwire::Body;
-use larkwire::payment::KEY;
 use larkwire::semantics;
 use tokio::time::{sleep, timeout};
 
-use super::connection::Connection;
-use super::expect::Expect;
+use super::connection::{Connection, Unprocessed};
+use super::delivery::Delivery;
+use super::expect::{Expect, Reaction};
 use super::health::{Backend, Health};
-use super::pool::{Delivery, Pool};
+use super::hedge::Grade;
+use super::pool::{Pool, Tried};
+use super::relay::{self, Answer, Relayed};
 use super::transport::SendError;
 use super::upload::Upload;
-use super::upstream::{PoolKey, Slot};
-use super::{descriptors, relay};
+use super::upstream::{PoolKey, Sharing, Slot};
+use super::{descriptors, http2};
 use crate::config::RouteSettings;
 use crate::head::Head;
 use crate::progress::Progress;
@@ -53,35 +56,36 @@ struct Attempt {
     sent: Cell<Option<Instant>>,
 }
 
-/// A response's head, and where its body will come from.
-struct Answer(Response<()>, Connection, Slot);
+/// What came of an attempt. The outer error is a connection that could not be opened.
+type Exchanged = io::Result<Result<Response<()>, SendError<Unprocessed>>>;
 
 /// How the wait for an attempt ended.
 enum Waited {
-    Ended(Result<Response<()>, SendError>),
-    /// A hedge was answered first.
+    Ended(Exchanged),
+    /// A hedge was answered first, or better.
     Overtaken(Box<Answer>),
     /// The backend was ejected before anything was sent to it.
     Unsent,
     TimedOut,
+    /// The client stopped sending the body.
+    Starved,
 }
 
 impl Call<'_> {
     pub(super) async fn run(self, body: Body) -> Result<Response<Body>, Refusal> {
-        let mut upload = Upload::new(body);
-        let progress = upload.progress();
-        let mut unreachable = Vec::new();
+        let mut upload = Upload::new(self.head, body);
+        let mut tried = Tried::default();
         let (mut turned_down, mut may_have_run) = (0, false);
         let answer = loop {
             let give_up = |refusal| Err(if may_have_run { Refusal::BACKEND_FAILED } else { refusal });
-            let mut attempt = match self.pool.pick(self.head, self.delivery, &unreachable) {
+            let mut attempt = match self.pool.pick(self.head, self.delivery, upload.is_streamed(), &tried) {
                 Ok(slot) => Attempt { slot, sent: Cell::new(None) },
                 Err(refusal) => return give_up(refusal),
             };
             if self.head.upgrade.is_some() && attempt.slot.backend().dialer.url.http2 {
                 return Err(Refusal::BAD_UPGRADE);
             }
-            let copy = upload.copy().filter(|_| self.may_hedge());
+            let (progress, copy) = (upload.progress(), self.copy_for_hedge(&upload));
             let mut connection = None;
             let waited = {
                 let fresh = may_have_run || turned_down > 0;
@@ -93,10 +97,10 @@ impl Call<'_> {
             };
             let slot = &mut attempt.slot;
             match (waited, connection) {
-                (Waited::Ended(Ok(response)), Some(connection)) => {
+                (Waited::Ended(Ok(Ok(response))), Some(connection)) => {
                     self.pool.hedges.on_answer(slot.answered(response.status()));
                     let answer = Answer(response, connection, attempt.slot);
-                    break match copy.filter(|_| is_gateway_error(&answer.0)) {
+                    break match copy.filter(|_| grade(&answer) == Grade::Unserved) {
                         Some(copy) => Box::pin(self.ask_another(answer, copy)).await,
                         None => answer,
                     };
@@ -105,32 +109,32 @@ impl Call<'_> {
                     self.pool.hedges.on_answer(slot.overtaken());
                     break *answer;
                 }
-                (Waited::Ended(Err(SendError::Unconnected(error))), _)
-                    if descriptors::is_shortage(&error) =>
-                {
+                (Waited::Ended(Err(error)), _) if descriptors::is_shortage(&error) => {
                     return give_up(Refusal::EDGE_BUSY);
                 }
-                (Waited::Ended(Err(SendError::Unconnected(error))), _) => {
+                (Waited::Ended(Err(error)), _) => {
                     slot.backend().mark_unreachable(&error);
-                    unreachable.push(slot.backend().clone());
+                    tried.unreachable.push(slot.backend().clone());
                 }
                 (Waited::Unsent, _) if turned_down < MAX_TURNED_DOWN => turned_down += 1,
                 (Waited::Unsent, _) => return give_up(Refusal::BACKEND_DOWN),
-                (Waited::Ended(Err(SendError::NotProcessed(body))), connection) => {
+                (Waited::Ended(Ok(Err(SendError::NotProcessed(proof)))), connection) => {
                     slot.retire(connection);
+                    tried.failed.push(slot.backend().clone());
                     turned_down += 1;
-                    if turned_down > MAX_TURNED_DOWN || !upload.rewind(body) {
+                    if turned_down > MAX_TURNED_DOWN || !upload.rewind(proof) {
                         return give_up(Refusal::BACKEND_BUSY);
                     }
                 }
-                (Waited::Ended(Err(SendError::Failed(error))), _) => {
+                (Waited::Ended(Ok(Err(SendError::Failed(error)))), _) => {
                     // A client whose upload breaks off must not get a backend ejected.
                     if !progress.has_failed() {
                         slot.failed(&error);
                     }
-                    if self.delivery != Delivery::Repeatable || may_have_run || !upload.rewind(None) {
-                        return Err(Refusal::BACKEND_FAILED);
-                    }
+                    tried.failed.push(slot.backend().clone());
+                    let harmless = self.delivery.harmless().filter(|_| !may_have_run);
+                    upload =
+                        harmless.and_then(|harmless| upload.copy(harmless)).ok_or(Refusal::BACKEND_FAILED)?;
                     may_have_run = true;
                 }
                 (Waited::TimedOut, connection) => {
@@ -138,15 +142,14 @@ impl Call<'_> {
                     slot.failed(&"no response within head_timeout");
                     return Err(Refusal::BACKEND_TIMEOUT);
                 }
-                (Waited::Ended(Ok(_)), None) => unreachable!("a response comes on a connection"),
+                (Waited::Starved, _) => return Err(Refusal::UPLOAD_STALLED),
+                (Waited::Ended(Ok(Ok(_))), None) => unreachable!("a response comes on a connection"),
             }
         };
-        let Answer(response, connection, slot) = answer;
-        let (response, upload) = relay::response(response, connection, slot, self.head, progress, self.rules);
-        if let Some(upload) = upload {
-            upload.await.map_err(|_| Refusal::BACKEND_FAILED)?;
+        match relay::response(answer, (self.head, &upload, self.delivery), self.rules) {
+            Relayed::Now(response) => Ok(response),
+            Relayed::AfterBody(response) => Box::pin(after_body(response, upload.progress())).await,
         }
-        Ok(response)
     }
 
     /// Connects, sends the request once, and waits for the response's head.
@@ -156,53 +159,49 @@ impl Call<'_> {
         upload: &mut Upload,
         fresh: bool,
         connection: &mut Option<Connection>,
-    ) -> Result<Response<()>, SendError> {
+    ) -> Exchanged {
         let (head, backend) = (self.head, attempt.slot.backend());
-        let only_once = self.delivery != Delivery::Repeatable;
-        let keyed = self.delivery == Delivery::Keyed;
-        // Without a key only a TLS handshake is worth saving, at the price of a field that the client did not send.
-        let endpoint = (keyed || only_once && backend.dialer.url.tls)
-            .then(|| backend.endpoint(head).filter(|_| !upload.is_empty()))
-            .flatten();
-        let expect = endpoint.map_or(Expect::No, |endpoint| backend.endpoints.expect(endpoint, self.rules));
-        // A backend may close an idle HTTP/1.1 connection just as a request is written to it, which can look the same
-        // as a crash while running it. Unless a held body rules that out, only a TLS handshake costs enough to risk it.
-        let may_reuse = backend.dialer.url.tls || self.rules.backend_reads_body_first;
+        let only_once = self.delivery.harmless().is_none();
+        let expect = if only_once && !upload.is_empty() { backend.expect(self.rules) } else { Expect::No };
+        // What a login or an upgrade leaves on a connection must reach no other client, whether or not it succeeds.
+        let is_private = head.upgrade.is_some() || head.logs_in_connection();
+        // Only a new connection shows that a backend which was out is back.
+        let is_alone = is_private || only_once && backend.health() > Health::Ejected;
+        // A backend may close an idle HTTP/1.1 connection just as a request is written to it, which looks the same as
+        // a crash while running it, unless a held body rules that out.
         let idle_limit = match expect {
-            _ if fresh || head.upgrade.is_some() => Some(Duration::ZERO),
+            _ if fresh || is_alone => Some(Duration::ZERO),
             _ if !only_once => None,
-            Expect::Hold { .. } if may_reuse => Some(NO_IDLE_TIMEOUT_YET),
-            _ => Some(Duration::ZERO),
+            Expect::Hold(_) => Some(NO_IDLE_TIMEOUT_YET),
+            Expect::Ask | Expect::No => Some(Duration::ZERO),
         };
-        let key = PoolKey { keyed, upload: upload.if_large() };
-        let connection =
-            connection.insert(attempt.slot.connect(idle_limit, &key).await.map_err(SendError::Unconnected)?);
+        let sharing = match is_alone {
+            true => Sharing::Never,
+            false if backend.dialer.url.http2 && http2::is_large(head) => Sharing::InTurn,
+            false => Sharing::AtOnce,
+        };
+        let key = PoolKey { keyed: self.delivery == Delivery::Keyed, upload: upload.if_large(), sharing };
+        let connection = connection.insert(attempt.slot.connect(idle_limit, &key).await?);
         attempt.sent.set(Some(Instant::now()));
-        let response = connection.send(head, upload.next(), expect).await?;
+        backend.note_host(head, false);
+        let sent = connection.send(head, upload.next(), expect).await;
+        let status = sent.as_ref().ok().map(Response::status);
+        backend.note_host(head, status.is_some());
         if let Connection::Http1(connection) = connection {
-            if let Some(endpoint) = endpoint.filter(|_| expect != Expect::No) {
-                backend.endpoints.learn(endpoint, response.status(), connection.has_continued());
-                if connection.waited_in_vain() {
-                    backend.endpoints.forget(endpoint);
-                }
-                if response.status() == StatusCode::EXPECTATION_FAILED && !connection.has_continued() {
-                    // RFC 9110 section 10.1.1
-                    return Err(SendError::NotProcessed(None));
-                }
-            }
-            // A request that needed a connection of its own leaves none behind, or idle ones would pile up.
-            if only_once && !(may_reuse && connection.has_continued()) {
+            let reaction = connection.reaction(status);
+            reaction.inspect(|&reaction| backend.habit.learn(reaction));
+            // A request that needed a connection of its own leaves none behind, or idle ones would pile up. Nor does
+            // one whose body the backend may still be reading.
+            if is_private || (only_once || !upload.is_empty()) && !matches!(reaction, Some(Reaction::Asked)) {
                 connection.use_once();
             }
         }
-        Ok(response)
+        Ok(sent)
     }
 
-    fn may_hedge(&self) -> bool {
-        self.pool.upstreams().len() > 1
-            && self.rules.hedge
-            && self.head.method.is_safe()
-            && self.head.upgrade.is_none()
+    fn copy_for_hedge(&self, upload: &Upload) -> Option<Upload> {
+        let may_hedge = self.pool.upstreams().len() > 1 && self.rules.hedge && self.head.upgrade.is_none();
+        upload.copy(self.delivery.harmless().filter(|_| may_hedge)?)
     }
 
     fn first_look(&self) -> Duration {
@@ -212,20 +211,19 @@ impl Call<'_> {
     /// Waits for an attempt that is late. Given a `copy` of the body, it may send a hedge meanwhile.
     async fn wait_long(
         &self,
-        mut exchange: Pin<&mut impl Future<Output = Result<Response<()>, SendError>>>,
+        mut exchange: Pin<&mut impl Future<Output = Exchanged>>,
         attempt: &Attempt,
         progress: &Progress,
         copy: Option<&Upload>,
     ) -> Waited {
         let backend = attempt.slot.backend();
-        let (is_stream, has_key) = {
-            let fields = self.head.header_map();
-            (
-                semantics::asks_for_stream(&fields) && self.delivery != Delivery::Keyed,
-                fields.contains_key(KEY),
-            )
-        };
-        let copy = copy.filter(|_| !has_key);
+        let fields = self.head.header_map();
+        let is_stream = semantics::asks_for_stream(&fields) && self.delivery != Delivery::Keyed;
+        let upload_limit =
+            if semantics::is_stream(&fields) { *self.rules.stream_timeout } else { *self.rules.body_timeout };
+        drop(fields);
+        // A hedge's answer that the first attempt may yet better.
+        let mut fallback: Option<Box<Answer>> = None;
         let (mut hedge, mut hedged_at) = (None, Instant::now());
         // One hedge for being late, and one more if the backend is then ejected.
         let (mut was_late, mut was_out) = (false, false);
@@ -236,11 +234,25 @@ impl Call<'_> {
             let has_peer = self.pool.has_healthy_besides(backend);
             let is_out = backend.health() != Health::Up && has_peer;
             moved = if progress.take_moved() { now } else { moved.max(attempt.sent.get().unwrap_or(now)) };
-            let limit = match is_stream && backend.health() <= Health::Ejected {
+            let is_starved = progress.is_starved();
+            attempt.slot.set_waiting(!is_starved);
+            let head_limit = match is_stream && backend.health() <= Health::Ejected {
                 true => self.rules.stream_head_timeout(),
                 false => self.rules.head_timeout(),
             };
-            let Some(left) = limit.checked_sub(now - moved) else { return Waited::TimedOut };
+            // In a series of messages, a silent client may be waiting for the backend.
+            let limit = match is_starved {
+                true if is_stream => head_limit.min(upload_limit),
+                true => upload_limit,
+                false => head_limit,
+            };
+            let left = limit.checked_sub(now - moved);
+            if let Some(answer) = fallback.take_if(|_| is_out || left.is_none()) {
+                return Waited::Overtaken(answer);
+            }
+            let Some(left) = left else {
+                return if is_starved && limit == upload_limit { Waited::Starved } else { Waited::TimedOut };
+            };
             if is_out && attempt.sent.get().is_none() && !attempt.slot.is_trial() {
                 return Waited::Unsent;
             }
@@ -248,7 +260,8 @@ impl Call<'_> {
                 hedge = None;
             }
             let is_late = age >= self.pool.hedges.delay();
-            if let Some(copy) = copy.and_then(Upload::copy).filter(|_| hedge.is_none() && has_peer)
+            if let Some(copy) =
+                copy.and_then(|it| self.copy_for_hedge(it)).filter(|_| hedge.is_none() && has_peer)
                 && (is_out && !was_out || is_late && !was_late && self.pool.hedges.try_spend())
             {
                 (hedge, hedged_at, was_out) = (Some(Box::pin(self.hedge(backend, copy))), now, is_out);
@@ -264,17 +277,20 @@ impl Call<'_> {
             tokio::select! {
                 biased;
                 outcome = &mut exchange => {
-                    let is_bad = outcome.as_ref().map_or(true, is_gateway_error);
-                    if let Some(hedge) = hedge.filter(|_| is_bad)
+                    let first = match &outcome {
+                        Ok(Ok(response)) => response.status().into(),
+                        _ => Grade::Unserved,
+                    };
+                    if let Some(hedge) = hedge.filter(|_| first == Grade::Unserved)
                         && let Ok(Some(answer)) = timeout(left, hedge).await
                     {
-                        return Waited::Overtaken(Box::new(answer));
+                        fallback = Some(Box::new(answer));
                     }
-                    return Waited::Ended(outcome);
+                    return fallback.filter(|it| grade(it) < first).map_or(Waited::Ended(outcome), Waited::Overtaken);
                 }
-                answer = hedged => match answer {
-                    Some(answer) => return Waited::Overtaken(Box::new(answer)),
-                    None => hedge = None,
+                answer = hedged => match answer.map(Box::new) {
+                    Some(answer) if grade(&answer) == Grade::Good => return Waited::Overtaken(answer),
+                    answer => (hedge, fallback) = (None, answer.or(fallback)),
                 },
                 () = sleep((age / 4).clamp(LOOK_AGAIN.0, LOOK_AGAIN.1).min(left)) => {}
             }
@@ -285,7 +301,6 @@ impl Call<'_> {
     async fn ask_another(&self, first: Answer, copy: Upload) -> Answer {
         let backend = first.2.backend();
         let is_allowed = self.pool.has_healthy_besides(backend)
-            && !self.head.header_map().contains_key(KEY)
             && (backend.health() != Health::Up || self.pool.hedges.try_spend());
         match is_allowed {
             true => timeout(HEDGE_LIMIT, self.hedge(backend, copy)).await.ok().flatten().unwrap_or(first),
@@ -293,27 +308,34 @@ impl Call<'_> {
         }
     }
 
-    /// One attempt at any backend but `first`. Only a good answer counts.
+    /// One attempt at any backend but `first`. A failure is no answer.
     async fn hedge(&self, first: &Arc<Backend>, mut upload: Upload) -> Option<Answer> {
         let slot = self.pool.pick_for_hedge(self.head, first)?;
         let (mut attempt, mut connection) = (Attempt { slot, sent: Cell::new(None) }, None);
         first.meter.hedges.inc();
-        match self.exchange(&attempt, &mut upload, false, &mut connection).await {
+        match self.exchange(&attempt, &mut upload, false, &mut connection).await.ok()? {
             Ok(response) => {
                 attempt.slot.answered(response.status());
-                Some(Answer(response, connection?, attempt.slot))
-                    .filter(|answer| !is_gateway_error(&answer.0))
+                Some(Answer(response, connection?, attempt.slot)).filter(|it| grade(it) < Grade::Failure)
             }
             Err(SendError::Failed(error)) => {
                 attempt.slot.failed(&error);
                 None
             }
-            Err(_) => None,
+            Err(SendError::NotProcessed(_)) => None,
         }
     }
 }
 
-/// Whether the status says that this backend cannot serve, and nothing of the request.
-fn is_gateway_error(response: &Response<()>) -> bool {
-    matches!(response.status(), StatusCode::BAD_GATEWAY | StatusCode::SERVICE_UNAVAILABLE)
+fn grade(answer: &Answer) -> Grade {
+    answer.0.status().into()
+}
+
+/// Waits for the end of a body that the client will not be sent.
+async fn after_body(mut response: Response<Body>, progress: Progress) -> Result<Response<Body>, Refusal> {
+    match std::mem::take(response.body_mut()).bytes(0).await {
+        Ok(_) => Ok(response),
+        Err(_) if progress.was_starved() => Err(Refusal::UPLOAD_STALLED),
+        Err(_) => Err(Refusal::BACKEND_FAILED),
+    }
 }

@@ -15,8 +15,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use super::expect::Expect;
-use super::http1::Http1;
-use super::http2::{Http2, Stream, WINDOW_BYTES};
+use super::http1::{Http1, Unread};
+use super::http2::{Http2, Refused, Stream, WINDOW_BYTES};
 use super::transport::{Io, SendError};
 use crate::config::{BackendUrl, PoolConfig};
 use crate::head::Head;
@@ -32,6 +32,22 @@ pub(super) struct Dialer {
 pub(super) enum Connection {
     Http1(Box<Http1>),
     Http2(Http2, Option<Box<Stream>>),
+}
+
+/// Proof that a backend did not act on a request. No status and no error can be turned into one.
+pub(super) enum Unprocessed {
+    Http1(Unread),
+    Http2(Refused),
+}
+
+impl Unprocessed {
+    /// The request's body, if it was never read.
+    pub(super) fn into_body(self) -> Option<Body> {
+        match self {
+            Self::Http1(proof) => proof.into_body(),
+            Self::Http2(proof) => proof.into_body(),
+        }
+    }
 }
 
 impl Dialer {
@@ -78,19 +94,22 @@ impl Connection {
         head: &Head,
         body: Body,
         expect: Expect,
-    ) -> Result<Response<()>, SendError> {
+    ) -> Result<Response<()>, SendError<Unprocessed>> {
         match self {
-            Self::Http1(connection) => connection.send(head, body, expect).await,
+            Self::Http1(connection) => {
+                connection.send(head, body, expect).await.map_err(|error| error.map(Unprocessed::Http1))
+            }
             Self::Http2(connection, stream) => {
                 // Boxed, or every request would carry the room for it.
-                let (response, started) = Box::pin(connection.send(head, body)).await?;
+                let sent = Box::pin(connection.send(head, body)).await;
+                let (response, started) = sent.map_err(|error| error.map(Unprocessed::Http2))?;
                 *stream = Some(Box::new(started));
                 Ok(response)
             }
         }
     }
 
-    /// Whether some of the request has yet to be sent.
+    /// Whether some of the request may have yet to be sent.
     pub(super) fn is_uploading(&self) -> bool {
         match self {
             Self::Http1(connection) => connection.is_uploading(),
@@ -99,12 +118,17 @@ impl Connection {
     }
 
     /// Sends the rest of the request, or as much as the backend takes before it declines more.
-    pub(super) async fn upload(&mut self) -> Result<(), BoxError> {
+    pub(super) fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
         match self {
-            Self::Http1(connection) => connection.upload().await,
-            Self::Http2(_, Some(stream)) => stream.upload().await,
-            Self::Http2(_, None) => Ok(()),
+            Self::Http1(connection) => connection.poll_upload(cx),
+            Self::Http2(_, Some(stream)) => stream.poll_upload(cx),
+            Self::Http2(_, None) => Poll::Ready(Ok(())),
         }
+    }
+
+    /// Whether the response ends with the connection, and no TLS says that this was meant.
+    pub(super) fn ends_by_close(&self) -> bool {
+        matches!(self, Self::Http1(connection) if connection.ends_by_close() && !connection.is_tls())
     }
 
     /// The next part of the response's body.

@@ -11,14 +11,18 @@ use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::time::Duration;
 
 use http::Method;
+use http::uri::Authority;
 use larkwire::Body;
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::closing::{Closing, Spent, Unread};
 use super::connection::{Connection, Dialer};
 use super::descriptors;
-use super::expect::{Endpoint, Endpoints, Expect};
-use super::transport::SendError;
-use crate::config::{BackendUrl, PoolConfig, PoolSettings};
+use super::expect::{Expect, Habit};
+use super::http1::Http1;
+use super::transport::{LATE_UPLOAD, SendError};
+use crate::config::{BackendUrl, PoolConfig, PoolSettings, RouteSettings};
 use crate::head::Head;
 use crate::metrics::BackendMeter;
 
@@ -28,10 +32,15 @@ pub(crate) struct Backend {
     pub(crate) name: String,
     pub(super) dialer: Dialer,
     pub(super) settings: PoolSettings,
-    pub(super) endpoints: Endpoints,
+    pub(super) habit: Habit,
+    pub(super) closing: Closing,
+    pub(super) spent: Spent,
     pub(super) meter: BackendMeter,
-    /// By its probes and connections alone.
-    health: AtomicU8,
+    /// By its probes and connections alone. Its successor after a reload shares it, and so hears of a probe under way.
+    health: Arc<AtomicU8>,
+    /// The host of a request that it has answered, or else of one that was meant for it.
+    served_host: Mutex<Option<Authority>>,
+    has_served: AtomicBool,
     ejected: AtomicBool,
     /// Which requests may take the one trial that an ejected backend is due.
     trial: AtomicU8,
@@ -55,14 +64,29 @@ pub(crate) enum Health {
 }
 
 impl Backend {
-    pub(super) fn new(url: &BackendUrl, pool: &PoolConfig, meter: BackendMeter) -> Self {
+    /// It is as healthy as the `earlier` backend at its URL. If that was ejected, it is until it passes a probe.
+    pub(super) fn new(
+        url: &BackendUrl,
+        pool: &PoolConfig,
+        meter: BackendMeter,
+        closing: Closing,
+        earlier: Option<&Self>,
+    ) -> Self {
+        let health = earlier.map_or_else(Arc::default, |earlier| {
+            earlier.health.fetch_max(earlier.health() as u8, Relaxed);
+            earlier.health.clone()
+        });
         Self {
             name: url.to_string(),
             dialer: Dialer::new(url, pool),
             settings: pool.settings.clone(),
-            health: AtomicU8::new(Health::Up as u8),
+            health,
+            served_host: earlier.and_then(|earlier| earlier.served_host.lock().clone()).into(),
+            has_served: false.into(),
             suspect: AtomicBool::new(false),
-            endpoints: Endpoints::default(),
+            habit: Habit::default(),
+            closing,
+            spent: Spent::default(),
             meter,
             ejected: AtomicBool::new(false),
             trial: AtomicU8::new(NO_TRIAL),
@@ -73,10 +97,46 @@ impl Backend {
         self.liveness().max(if self.ejected.load(Relaxed) { Health::Ejected } else { Health::Up })
     }
 
-    /// What a request is for, if this backend is one that may be sent `expect: 100-continue`.
-    pub(super) fn endpoint(&self, head: &Head) -> Option<Endpoint> {
-        (self.settings.expect_continue && !self.dialer.url.http2)
-            .then(|| self.endpoints.endpoint(&head.method, &head.uri))
+    /// How a request that has a body, and may run only once, uses `expect: 100-continue`.
+    pub(super) fn expect(&self, rules: &RouteSettings) -> Expect {
+        if self.settings.expect_continue && !self.dialer.url.http2 {
+            self.habit.expect(rules)
+        } else {
+            Expect::No
+        }
+    }
+
+    /// Notes a host to name in probes, since a server may drop requests for any that is not its own.
+    pub(super) fn note_host(&self, head: &Head, was_served: bool) {
+        if !self.has_served.load(Relaxed) {
+            *self.served_host.lock() = head.uri.authority().cloned();
+            self.has_served.fetch_or(was_served, Relaxed);
+        }
+    }
+
+    /// Keeps a connection open while the backend may still be reading its last request's body.
+    ///
+    /// A drain cannot wait for the backend's idle timeout. It sends a probe, whose answer shows that the backend has
+    /// moved on.
+    pub(super) fn linger(self: &Arc<Self>, mut connection: Box<Http1>, unread: Unread) {
+        let (backend, lost_place) = (self.clone(), self.spent.join(unread));
+        let moved_on = async move {
+            if backend.closing.draining.run_until_cancelled(connection.closed()).await.is_some() {
+                return;
+            }
+            match connection.is_at_rest() {
+                true => {
+                    drop(Box::pin(connection.send(&backend.probe_head(), Body::empty(), Expect::No)).await)
+                }
+                false => connection.closed().await,
+            }
+        };
+        self.closing.tasks.spawn(async move {
+            tokio::select! {
+                _ = lost_place => {}
+                _ = timeout(LATE_UPLOAD, moved_on) => {}
+            }
+        });
     }
 
     pub(super) fn set_ejected(&self, cause: Option<&str>) {
@@ -111,7 +171,7 @@ impl Backend {
 
     pub(super) fn mark_unreachable(&self, error: &io::Error) {
         self.meter.failures.inc();
-        self.set_health(Health::Unreachable, error);
+        self.set_health(self.after_failed_dial(error), error);
     }
 
     /// Logs one failure a second, so that a failing backend cannot flood the log.
@@ -147,7 +207,7 @@ impl Backend {
         let outcome = match self.dialer.dial().await {
             Ok(connection) => self.ask(connection).await.map_err(|cause| (Health::Failing, cause)),
             Err(error) if descriptors::is_shortage(&error) => return,
-            Err(error) => Err((Health::Unreachable, error.to_string())),
+            Err(error) => Err((self.after_failed_dial(&error), error.to_string())),
         };
         match outcome {
             Ok(()) => self.set_health(Health::Up, &"it passed a probe"),
@@ -155,18 +215,31 @@ impl Backend {
         }
     }
 
+    /// A frozen backend stops taking connections once its queue is full, and is frozen still.
+    fn after_failed_dial(&self, error: &io::Error) -> Health {
+        let is_frozen = error.kind() == io::ErrorKind::TimedOut && self.liveness() == Health::Failing;
+        if is_frozen { Health::Failing } else { Health::Unreachable }
+    }
+
     fn liveness(&self) -> Health {
         [Health::Up, Health::Ejected, Health::Failing, Health::Unreachable]
             [usize::from(self.health.load(Relaxed))]
     }
 
-    /// A health path must answer 2xx. Without one, any answer to `OPTIONS /` shows life.
-    async fn ask(&self, mut connection: Connection) -> Result<(), String> {
+    fn probe_head(&self) -> Head {
         let path = self.settings.health_path.as_ref();
-        let host = self.settings.server_name.as_ref().map_or(self.dialer.url.authority.as_str(), |name| name);
+        let served = self.served_host.lock().clone().filter(|_| path.is_none());
+        let named =
+            self.settings.server_name.as_ref().map_or(self.dialer.url.authority.as_str(), |name| name);
+        let host = served.as_ref().map_or(named, Authority::as_str);
         let method = if path.is_some() { Method::GET } else { Method::OPTIONS };
         let uri = format!("https://{host}{}", path.map_or("/", |path| path.as_str()));
-        let head = Head::bare(method, uri.parse().expect("the host and the path were checked"));
+        Head::bare(method, uri.parse().expect("the host and the path were checked"))
+    }
+
+    /// A health path must answer 2xx. Without one, any answer to `OPTIONS /` shows life.
+    async fn ask(&self, mut connection: Connection) -> Result<(), String> {
+        let (path, head) = (self.settings.health_path.as_ref(), self.probe_head());
         Err(match timeout(PROBE_TIMEOUT, connection.send(&head, Body::empty(), Expect::No)).await {
             Ok(Ok(response)) if path.is_none() || response.status().is_success() => return Ok(()),
             Ok(Ok(response)) => format!("its health path answered {}", response.status()),

@@ -4,6 +4,8 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use http::StatusCode;
+
 /// Below this a hedge gains a client nothing that it would notice.
 const LEAST_DELAY_US: u32 = 50_000;
 const FIRST_DELAY_US: u32 = 100_000;
@@ -14,6 +16,28 @@ const LATE_ONE_IN: u32 = 20;
 const PRICE: u32 = 10;
 const FIRST_CREDIT: u32 = 10 * PRICE;
 const MOST_CREDIT: u32 = 100 * PRICE;
+
+/// How good an answer is, from the best to the worst. A hedge replaces none with a worse one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Grade {
+    Good,
+    /// It finds fault with the request, as another backend may not: a replica can be behind.
+    Refusal,
+    Failure,
+    /// It says that this backend cannot serve, and nothing of the request.
+    Unserved,
+}
+
+impl From<StatusCode> for Grade {
+    fn from(status: StatusCode) -> Self {
+        match status.as_u16() {
+            502 | 503 => Self::Unserved,
+            408 | 429 | 500.. => Self::Failure,
+            400.. => Self::Refusal,
+            _ => Self::Good,
+        }
+    }
+}
 
 /// The delay and the budget of one pool on one worker. Only that worker writes to it.
 pub(super) struct Hedges {

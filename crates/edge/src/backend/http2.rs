@@ -3,28 +3,26 @@
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use h2::client::{self, SendRequest};
-use h2::{Ping, PingPong, Reason, RecvStream};
+use h2::{Ping, PingPong, Reason, RecvStream, SendStream};
 use http::header::CONTENT_LENGTH;
 use http::uri::Scheme;
 use http::{Method, Request, Response, Uri};
-use http_body::Frame;
+use http_body::{Body as _, Frame, SizeHint};
 use larkwire::semantics;
 use larkwire::server::send_http2_body;
 use larkwire::{Body, BoxError};
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use super::http1::MAX_HEAD_BYTES;
-use super::lingering::Lingering;
-use super::transport::{Io, SendError};
+use super::lingering::{Linger, Lingering};
+use super::transport::{Io, LATE_UPLOAD, SendError};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;
@@ -38,6 +36,11 @@ const SEND_BUFFER_BYTES: usize = 8 * 1024;
 /// h2 charges each short frame that lies unread up to 256 bytes, and ends the connection past this. The windows
 /// bound them anyway, and this lets every stream fill its own with messages of 16 bytes.
 const SHORT_FRAME_BYTES: usize = (STREAMS * (WINDOW_BYTES / 16) * 256) as usize;
+/// Servers end a whole connection over a head that is too large for them, and need not say what that is. The least
+/// that is known by default is 4 KiB for one field, in nginx before 1.19.7.
+const HARMLESS_HEAD_BYTES: usize = 4096;
+/// RFC 9113 section 6.5.2
+const FIELD_BYTES: usize = 32;
 const PING_EVERY: Duration = Duration::from_secs(300);
 const PING_LIMIT: Duration = Duration::from_secs(20);
 
@@ -52,20 +55,27 @@ struct Shared {
     scheme: Scheme,
     /// Closed once the connection has ended.
     alive: oneshot::Sender<()>,
-    linger: Arc<AtomicBool>,
+    linger: Linger,
 }
+
+/// Proof that a stream was never opened, or that the backend refused it (RFC 9113 section 8.7).
+pub(super) struct Refused(Option<Body>);
+
+/// A request body that fails at trailers over which a backend might end the connection.
+struct SmallTrailers(Body);
 
 /// A request whose response has begun.
 pub(super) struct Stream {
     body: RecvStream,
     remaining: Option<u64>,
+    is_bodiless: bool,
     /// The task that sends a body which did not go out at once. Dropping it resets the stream.
     upload: Option<AbortOnDropHandle<Result<(), BoxError>>>,
 }
 
 impl Http2 {
     pub(super) async fn open(io: Io, scheme: Scheme) -> Result<Self, BoxError> {
-        let linger = Arc::new(AtomicBool::new(false));
+        let linger = Linger::default();
         let (sender, mut connection) = client::Builder::new()
             .enable_push(false)
             .max_header_list_size(MAX_HEAD_BYTES as u32)
@@ -100,19 +110,19 @@ impl Http2 {
         &mut self,
         head: &Head,
         body: Body,
-    ) -> Result<(Response<()>, Stream), SendError> {
+    ) -> Result<(Response<()>, Stream), SendError<Refused>> {
         let mut uri = head.uri.clone().into_parts();
         uri.scheme = Some(self.shared.scheme.clone());
         let mut request = Request::new(());
         *request.method_mut() = head.method.clone();
         *request.uri_mut() = Uri::from_parts(uri).expect("only the scheme of an absolute URI changed");
         *request.headers_mut() = head.header_map();
-        let length = body.as_bytes().map(Bytes::len);
-        let stated = head.length.or(length.filter(|&length| length > 0).map(|length| length as u64));
+        let length = body.size_hint().exact();
+        let stated = head.length.or(length.filter(|&length| length > 0));
         request.headers_mut().extend(stated.map(|length| (CONTENT_LENGTH, length.into())));
 
         let Ok((mut response, mut sending)) = self.sender.send_request(request, length == Some(0)) else {
-            return Err(SendError::NotProcessed(Some(body)));
+            return Err(SendError::NotProcessed(Refused(Some(body))));
         };
         let upload = match body.as_bytes() {
             Some(bytes) if bytes.is_empty() => None,
@@ -121,22 +131,22 @@ impl Http2 {
                 let _ = sending.send_data(bytes.clone(), true);
                 None
             }
-            _ => Some(AbortOnDropHandle::new(tokio::spawn(async move {
-                send_http2_body(&mut sending, body, None).await
-            }))),
+            _ => Some(AbortOnDropHandle::new(tokio::spawn(upload(sending, body)))),
         };
         while let Some(interim) = poll_fn(|cx| response.poll_informational(cx)).await {
-            head.pass_on_interim(interim?);
+            head.pass_on_interim(interim.map_err(judge)?);
         }
-        let (response, body) = response.await?.into_parts();
+        let (response, body) = response.await.map_err(judge)?.into_parts();
         let bodiless = semantics::is_bodiless(head.method == Method::HEAD, response.status);
         let remaining = if bodiless { Some(0) } else { headers::content_length(&response.headers) };
-        Ok((Response::from_parts(response, ()), Stream { body, remaining, upload }))
+        Ok((Response::from_parts(response, ()), Stream { body, remaining, is_bodiless: bodiless, upload }))
     }
 
     /// Leaves it to the backend to close the connection, once the edge has no more use for it.
-    pub(super) fn linger(&self) {
-        self.shared.linger.store(true, Relaxed);
+    pub(super) fn linger(&self, drain: &TaskTracker) {
+        let mut linger = self.shared.linger.lock();
+        let token = linger.take().map_or_else(|| drain.token(), |(_, token)| token);
+        *linger = Some((Instant::now() + LATE_UPLOAD, token));
     }
 
     pub(super) fn streams(&self) -> usize {
@@ -161,6 +171,12 @@ impl Stream {
         &mut self,
         cx: &mut Context<'_>,
     ) -> Poll<Result<Option<Frame<Bytes>>, BoxError>> {
+        if self.is_bodiless {
+            // The head was all of it. h2 takes an end that falls short of its `content-length` for an error, which
+            // RFC 9113 section 8.1.1 does not.
+            while let Some(Ok(_)) = ready!(self.body.poll_data(cx)) {}
+            return Poll::Ready(Ok(None));
+        }
         let Some(data) = ready!(self.body.poll_data(cx)).transpose()? else {
             return Poll::Ready(Ok(ready!(self.body.poll_trailers(cx))?.map(Frame::trailers)));
         };
@@ -178,16 +194,84 @@ impl Stream {
         self.body.is_end_stream()
     }
 
+    /// Until [`Self::poll_upload`] has told of its end.
     pub(super) fn is_uploading(&self) -> bool {
-        self.upload.as_ref().is_some_and(|task| !task.is_finished())
+        self.upload.is_some()
     }
 
-    pub(super) async fn upload(&mut self) -> Result<(), BoxError> {
-        match self.upload.take() {
-            Some(task) => task.await?,
-            None => Ok(()),
-        }
+    pub(super) fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
+        let Some(task) = &mut self.upload else { return Poll::Ready(Ok(())) };
+        let ended = ready!(Pin::new(task).poll(cx));
+        self.upload = None;
+        Poll::Ready(ended?)
     }
+}
+
+impl Refused {
+    pub(super) fn into_body(self) -> Option<Body> {
+        self.0
+    }
+}
+
+impl http_body::Body for SmallTrailers {
+    type Data = Bytes;
+    type Error = BoxError;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, BoxError>>> {
+        let frame = ready!(Pin::new(&mut self.0).poll_frame(cx)).transpose()?;
+        let trailers = frame.iter().filter_map(Frame::trailers_ref).flatten();
+        let size = trailers
+            .map(|(name, value)| FIELD_BYTES + coded_size(name.as_ref()) + coded_size(value.as_ref()));
+        if size.sum::<usize>() > HARMLESS_HEAD_BYTES {
+            return Poll::Ready(Some(Err(
+                "the request's trailers are too large for an HTTP/2 backend".into()
+            )));
+        }
+        Poll::Ready(frame.map(Ok))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.size_hint()
+    }
+}
+
+/// Sends a body. Only a reset that reports no fault declines the rest of it (RFC 9113 section 8.1).
+async fn upload(mut stream: SendStream<Bytes>, body: Body) -> Result<(), BoxError> {
+    send_http2_body(&mut stream, SmallTrailers(body), None).await?;
+    match poll_fn(|cx| Poll::Ready(stream.poll_reset(cx))).await {
+        Poll::Ready(Ok(reason)) if ![Reason::NO_ERROR, Reason::CANCEL].contains(&reason) => {
+            Err(h2::Error::from(reason).into())
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Whether a backend might end the connection over this head's size.
+pub(super) fn is_large(head: &Head) -> bool {
+    let host = head.uri.authority().map_or("", |host| host.as_str());
+    let pseudo = [head.method.as_str().as_bytes(), host.as_bytes(), head.target()];
+    coded_size(head.text()) + pseudo.map(coded_size).iter().sum::<usize>() > HARMLESS_HEAD_BYTES
+}
+
+/// No less than `text` takes, plain or in the Huffman code that h2 always uses (RFC 7541 appendix B), and the
+/// overhead of a field for each line.
+fn coded_size(text: &[u8]) -> usize {
+    let size = |byte: &u8| match byte {
+        b'\n' => FIELD_BYTES,
+        b'\r' | b' ' | b'%' | b'&' | b'*' | b','..=b';' | b'=' | b'A'..=b'Z' | b'_' | b'a'..=b'z' => 1,
+        // These may be percent-encoded first.
+        b'"' | b'<' | b'>' | b'`' | b'\\' => 3,
+        b'!'..=b'~' => 2,
+        _ => 4,
+    };
+    text.iter().map(size).sum()
 }
 
 /// Returns once the backend has left a ping unanswered. gRPC servers end an idle connection that pings.
@@ -200,11 +284,8 @@ async fn keep_alive(mut pings: PingPong, is_busy: impl Fn() -> bool) {
     }
 }
 
-impl From<h2::Error> for SendError {
-    fn from(error: h2::Error) -> Self {
-        // RFC 9113 section 8.7. h2 fails a stream with the peer's GOAWAY only if it is past the last ID.
-        let refused =
-            error.is_remote() && (error.is_go_away() || error.reason() == Some(Reason::REFUSED_STREAM));
-        if refused { Self::NotProcessed(None) } else { Self::Failed(error.into()) }
-    }
+fn judge(error: h2::Error) -> SendError<Refused> {
+    // h2 fails a stream with the peer's GOAWAY only if it is past the last ID.
+    let refused = error.is_remote() && (error.is_go_away() || error.reason() == Some(Reason::REFUSED_STREAM));
+    if refused { SendError::NotProcessed(Refused(None)) } else { SendError::Failed(error.into()) }
 }

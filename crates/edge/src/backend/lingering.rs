@@ -3,15 +3,18 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep_until};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::descriptors;
-use super::transport::{Io, LATE_UPLOAD};
+use super::transport::Io;
+
+/// Until when the backend may still be reading a body. A drain waits for the token.
+pub(super) type Linger = Arc<Mutex<Option<(Instant, TaskTrackerToken)>>>;
 
 /// An HTTP/2 connection's socket, which ends only by being dropped. If it were shut down first, the backend's own
 /// close could overtake the reset, and the port would be held for a minute.
@@ -20,12 +23,12 @@ use super::transport::{Io, LATE_UPLOAD};
 /// one, the GOAWAY is followed by a wait for the backend to close.
 pub(super) struct Lingering {
     io: Io,
-    linger: Arc<AtomicBool>,
+    linger: Linger,
     timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl Lingering {
-    pub(super) fn new(io: Io, linger: Arc<AtomicBool>) -> Self {
+    pub(super) fn new(io: Io, linger: Linger) -> Self {
         Self { io, linger, timer: None }
     }
 }
@@ -40,9 +43,10 @@ impl AsyncWrite for Lingering {
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let Self { io, linger, timer } = self.get_mut();
         ready!(Pin::new(&mut *io).poll_flush(cx))?;
-        while linger.load(Relaxed)
+        let until = linger.lock().as_ref().map(|(until, _)| *until);
+        while let Some(until) = until
             && !descriptors::are_scarce()
-            && timer.get_or_insert_with(|| Box::pin(sleep(LATE_UPLOAD))).as_mut().poll(cx).is_pending()
+            && timer.get_or_insert_with(|| Box::pin(sleep_until(until))).as_mut().poll(cx).is_pending()
         {
             let mut discarded = [0; 512];
             let mut discarded = ReadBuf::new(&mut discarded);

@@ -9,8 +9,6 @@ use super::descriptors;
 use super::health::{Backend, Health};
 use super::outlier::{Cause, Outliers, Sample, Standing};
 use super::upstream::Upstream;
-use crate::config::{BackendUrl, PoolConfig};
-use crate::metrics::BackendMeter;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const SWEEP_EVERY_LOOKS: u64 = 10;
@@ -34,25 +32,16 @@ struct Monitored {
     trial_since: Option<Instant>,
 }
 
-/// Makes each of a pool's backends an upstream for each worker, and watches them while one is in use.
-pub(crate) fn start(
-    pool: &PoolConfig,
-    meter: impl Fn(&BackendUrl) -> BackendMeter,
-    workers: usize,
-) -> Vec<Vec<Arc<Upstream>>> {
-    let member = |url| {
-        let backend = Arc::new(Backend::new(url, pool, meter(url)));
-        let upstreams: Vec<_> = (0..workers).map(|_| Arc::new(Upstream::new(backend.clone()))).collect();
-        upstreams.iter().for_each(descriptors::register);
-        let weak = upstreams.iter().map(Arc::downgrade).collect();
-        (
-            Monitored { backend, upstreams: weak, silent_since: None, probe: None, trial_since: None },
-            upstreams,
-        )
+/// Watches a pool's members, each an upstream for each worker, while one is in use.
+pub(super) fn start(members: &[Vec<Arc<Upstream>>]) {
+    let monitored = |upstreams: &Vec<Arc<Upstream>>| Monitored {
+        backend: upstreams[0].backend.clone(),
+        upstreams: upstreams.iter().map(Arc::downgrade).collect(),
+        silent_since: None,
+        probe: None,
+        trial_since: None,
     };
-    let (watched, upstreams) = pool.settings.backends.iter().map(member).unzip();
-    tokio::spawn(watch(watched));
-    upstreams
+    tokio::spawn(watch(members.iter().map(monitored).collect()));
 }
 
 async fn watch(mut pool: Vec<Monitored>) {

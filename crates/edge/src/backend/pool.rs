@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use larkwire_h3::Priority;
 
+use super::delivery::Delivery;
 use super::health::{Backend, Health};
 use super::hedge::Hedges;
 use super::upstream::{Slot, Upstream};
@@ -21,16 +22,13 @@ pub(crate) struct Pool {
     pub(super) hedges: Hedges,
 }
 
-/// Whether a request may be sent again after it may have reached a backend.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Delivery {
-    /// Yes, once, if its body is in memory.
-    Repeatable,
-    /// Never.
-    AtMostOnce,
-    /// Never, and a failure leaves its key in doubt. So it shares a connection only with its like: a backend may
-    /// end an HTTP/2 connection over any request on it, as over too many cancellations.
-    Keyed,
+/// Where a request has been already.
+#[derive(Default)]
+pub(super) struct Tried {
+    /// These are not tried again.
+    pub(super) unreachable: Vec<Arc<Backend>>,
+    /// These are, if no other is alive.
+    pub(super) failed: Vec<Arc<Backend>>,
 }
 
 impl Pool {
@@ -42,6 +40,10 @@ impl Pool {
         &self.upstreams
     }
 
+    pub(crate) fn has_http1(&self) -> bool {
+        self.upstreams.iter().any(|upstream| !upstream.backend.dialer.url.http2)
+    }
+
     /// Takes a slot at the healthiest backend with the fewest requests waiting, or at one that is due a trial.
     ///
     /// Sick backends are a last resort when there is no other kind, so the first to return is used at once.
@@ -49,25 +51,30 @@ impl Pool {
         &self,
         head: &Head,
         delivery: Delivery,
-        skip: &[Arc<Backend>],
+        is_streamed: bool,
+        tried: &Tried,
     ) -> Result<Slot, Refusal> {
-        let is_repeatable = delivery == Delivery::Repeatable;
-        let can_wait = || is_repeatable && is_background(head);
+        let can_wait = || delivery.harmless().is_some() && is_background(head);
+        let uploader = head.peer.filter(|_| is_streamed).map(|peer| peer.addr.ip());
         let usable = |upstream: &&Arc<Upstream>| {
             // A refused connection is harmless, but a paused backend would leave a payment in doubt.
-            (is_repeatable || upstream.backend.health() != Health::Failing)
-                && !skip.iter().any(|backend| Arc::ptr_eq(backend, &upstream.backend))
+            (delivery != Delivery::Keyed || upstream.backend.health() != Health::Failing)
+                && !is_among(upstream, &tried.unreachable)
         };
-        let trial =
-            self.upstreams.iter().filter(usable).find(|it| it.backend.take_trial(head.method.is_safe()));
-        if let Some(slot) = trial.and_then(|upstream| upstream.admit(can_wait)) {
+        let mut untried = self.upstreams.iter().filter(usable).filter(|it| !is_among(it, &tried.failed));
+        let trial = untried.find(|it| it.backend.take_trial(delivery.harmless().is_some()));
+        if let Some(slot) = trial.and_then(|upstream| upstream.admit(can_wait, uploader)) {
             return Ok(slot.into_trial());
         }
-        self.best(usable).ok_or(Refusal::BACKEND_DOWN)?.admit(can_wait).ok_or(Refusal::BACKEND_BUSY)
+        let Some(best) = self.best(usable, &tried.failed) else {
+            self.upstreams.iter().for_each(|upstream| upstream.backend.note_host(head, false));
+            return Err(Refusal::BACKEND_DOWN);
+        };
+        best.admit(can_wait, uploader).ok_or(Refusal::BACKEND_BUSY)
     }
 
     pub(super) fn pick_for_hedge(&self, head: &Head, first: &Arc<Backend>) -> Option<Slot> {
-        self.best(|upstream| !Arc::ptr_eq(first, &upstream.backend))?.admit(|| is_background(head))
+        self.best(|upstream| !Arc::ptr_eq(first, &upstream.backend), &[])?.admit(|| is_background(head), None)
     }
 
     pub(super) fn has_healthy_besides(&self, backend: &Arc<Backend>) -> bool {
@@ -77,11 +84,28 @@ impl Pool {
     }
 
     /// Equals take turns.
-    fn best(&self, usable: impl FnMut(&&Arc<Upstream>) -> bool) -> Option<&Arc<Upstream>> {
+    fn best(
+        &self,
+        usable: impl FnMut(&&Arc<Upstream>) -> bool,
+        failed: &[Arc<Backend>],
+    ) -> Option<&Arc<Upstream>> {
         let (after, from) = self.upstreams.split_at(self.turn.fetch_add(1, Relaxed) % self.upstreams.len());
         let usable = from.iter().chain(after).filter(usable);
-        usable.min_by_key(|upstream| (upstream.backend.health(), upstream.is_full(), upstream.waiting()))
+        usable.min_by_key(|upstream| {
+            let health = upstream.backend.health();
+            (
+                health > Health::Ejected,
+                is_among(upstream, failed),
+                health,
+                upstream.is_full(),
+                upstream.load(),
+            )
+        })
     }
+}
+
+fn is_among(upstream: &Upstream, backends: &[Arc<Backend>]) -> bool {
+    backends.iter().any(|backend| Arc::ptr_eq(backend, &upstream.backend))
 }
 
 /// Whether the request is less urgent than the default (RFC 9218 section 4.1).

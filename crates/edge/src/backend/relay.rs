@@ -1,25 +1,29 @@
 //! A response body on its way from a backend, read only as fast as the client takes it.
 //!
-//! A backend may answer before it has read the request. The rest of the request then still goes to it, and a client
-//! that is uploading sees a success end only once it has.
+//! A backend may answer before it has read the request. The rest of the request then still goes to it, and a success
+//! ends only once it has.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
 use http::header::{CONNECTION, UPGRADE};
-use http::{HeaderValue, Response, StatusCode};
+use http::{HeaderValue, Method, Response, StatusCode};
 use http_body::{Body as HttpBody, Frame, SizeHint};
 use larkwire::semantics;
-use larkwire::server::{Allowance, Hold};
+use larkwire::server::{Allowance, Hold, Protocol};
 use larkwire::{Body, BoxError, Timeouts};
 use tokio::time::{Sleep, sleep};
 
+use super::closing::Unread;
 use super::connection::Connection;
+use super::delivery::Delivery;
+use super::last_byte::LastByte;
+use super::late_upload::{LateUpload, Link, stalled};
 use super::transport::LATE_UPLOAD;
+use super::tunnel;
+use super::upload::Upload;
 use super::upstream::Slot;
 use crate::config::RouteSettings;
 use crate::head::Head;
@@ -27,14 +31,26 @@ use crate::headers::{self, Removed};
 use crate::progress::Progress;
 
 type Polled = Poll<Option<Result<Frame<Bytes>, BoxError>>>;
-/// Ends once the backend has the rest of a request, or has declined it. Dropping it does not stop the upload.
-type LateUpload = BoxFuture<'static, Result<(), BoxError>>;
+
+/// A response's head, and where its body will come from.
+pub(super) struct Answer(pub(super) Response<()>, pub(super) Connection, pub(super) Slot);
+
+/// An extension of a response that only a bare close ends, so that its end looks the same as a crash.
+#[derive(Clone, Copy)]
+pub(crate) struct EndsByClose;
+
+/// A cleaned response. Its body holds the connection and the slot until it ends.
+pub(super) enum Relayed {
+    Now(Response<Body>),
+    /// The client would take the head for the whole, so the head must wait for the end of this body.
+    AfterBody(Response<Body>),
+}
 
 struct Relay {
-    /// What was read together with the head.
+    /// What has been read and not yet passed on.
     early: Option<Result<Frame<Bytes>, BoxError>>,
     /// `None` once the body has ended.
-    source: Option<(Connection, Slot)>,
+    source: Option<Link>,
     removed: Removed,
     allowance: Option<Allowance>,
     _read_ahead: Option<Hold>,
@@ -51,87 +67,107 @@ struct Relay {
 enum Rest {
     /// The backend has refused the request (RFC 9112 section 9.5).
     Dropped,
-    /// It is in memory, or is a series of messages that the client may keep open.
+    /// It is a series of messages that the client may keep open.
     Sent,
-    /// The client might leave, and take it along.
+    /// The response does not end before it.
     Awaited,
 }
 
-/// Cleans a backend's response. Its body holds the connection and the slot until it ends.
-///
-/// A response that can have no body must wait for the upload that comes with it.
 pub(super) fn response(
-    mut response: Response<()>,
-    connection: Connection,
-    slot: Slot,
-    request: &Head,
-    progress: Progress,
+    Answer(mut response, mut connection, slot): Answer,
+    (request, upload, delivery): (&Head, &Upload, Delivery),
     rules: &RouteSettings,
-) -> (Response<Body>, Option<LateUpload>) {
+) -> Relayed {
     let (status, removed) = (response.status(), headers::clean_response(&mut response));
     // Before a payment's response is stored, so that each replay is the same.
     headers::date(response.headers_mut());
     let is_tunnel = status == StatusCode::SWITCHING_PROTOCOLS;
-    if is_tunnel {
-        let fields = [(CONNECTION, "upgrade"), (UPGRADE, "websocket")];
-        response.headers_mut().extend(fields.map(|(name, value)| (name, HeaderValue::from_static(value))));
-    }
     let is_stream = is_tunnel || semantics::is_stream(response.headers());
-    let rest = match status.as_u16() {
-        200..=299 | 302 | 303 if progress.is_streamed() && !semantics::is_stream(&request.header_map()) => {
-            Rest::Awaited
+    let stall_limit = if is_stream { *rules.stream_timeout } else { *rules.body_timeout };
+    let timeouts = Timeouts { head: rules.head_timeout(), body_stall: stall_limit };
+    connection = match (connection, &request.upgrade) {
+        (Connection::Http1(connection), Some(upgrade)) if is_tunnel => {
+            let fields = [(CONNECTION, "upgrade"), (UPGRADE, "websocket")];
+            response
+                .headers_mut()
+                .extend(fields.map(|(name, value)| (name, HeaderValue::from_static(value))));
+            response.extensions_mut().insert(timeouts);
+            return Relayed::Now(
+                response.map(|()| tunnel::open(*connection, slot, upgrade.incoming(), rules)),
+            );
         }
-        200..=299 | 302 | 303 => Rest::Sent,
-        _ => Rest::Dropped,
+        (connection, _) => connection,
     };
+    if connection.ends_by_close() {
+        response.extensions_mut().insert(EndsByClose);
+    }
+
+    let is_open_ended =
+        || delivery != Delivery::Keyed && upload.is_streamed() && semantics::is_stream(&request.header_map());
+    let (rest, upload_limit) = match status.as_u16() {
+        200..=299 | 302 | 303 if is_open_ended() => (Rest::Sent, stall_limit.min(LATE_UPLOAD)),
+        200..=299 | 302 | 303 => (Rest::Awaited, *rules.body_timeout),
+        _ => (Rest::Dropped, Duration::ZERO),
+    };
+    let is_uploading = connection.is_uploading();
+    let unread = match rest == Rest::Dropped || upload.is_empty() {
+        true => Unread::No,
+        false if is_uploading || status == StatusCode::ACCEPTED => Unread::Likely,
+        false => Unread::Maybe,
+    };
+    let (length, read_ahead) = (connection.remaining(), connection.read_ahead());
+    let (link, progress) = (Link::new(connection, slot, unread), upload.progress());
     let mut relay = Relay {
         early: None,
-        source: Some((connection, slot)),
+        late_upload: is_uploading.then(|| LateUpload::start(link.clone(), progress.clone(), upload_limit)),
+        source: Some(link),
         removed,
         allowance: request.allowance.clone(),
         _read_ahead: None,
-        stall_limit: if is_stream { *rules.stream_timeout } else { *rules.body_timeout },
+        stall_limit,
         stall: None,
         progress,
         rest,
-        late_upload: None,
     };
     // Most bodies arrive with their head. Those free the connection now, whatever the client does.
     let early = relay.poll_backend(&mut Context::from_waker(Waker::noop()));
-    let late_upload = relay.late_upload.take_if(|_| status == StatusCode::NO_CONTENT);
     let is_whole = relay.is_end_stream();
     relay.early = match early {
-        Poll::Ready(None) if is_whole => return (response.map(Body::from), late_upload),
+        Poll::Ready(None) if is_whole => return Relayed::Now(response.map(Body::from)),
         Poll::Ready(Some(Ok(frame))) if is_whole && frame.is_data() => {
-            return (response.map(|()| frame.into_data().unwrap_or_default().into()), late_upload);
+            return Relayed::Now(response.map(|()| frame.into_data().unwrap_or_default().into()));
         }
         Poll::Ready(early) => early,
         Poll::Pending => None,
     };
 
-    response.extensions_mut().insert(Timeouts { head: rules.head_timeout(), body_stall: relay.stall_limit });
-    let read_ahead = relay.source.as_ref().map_or(0, |(connection, _)| connection.read_ahead());
-    relay._read_ahead = request.allowance.as_ref().map(|allowance| allowance.count(read_ahead));
-    (response.map(|()| Body::new(relay)), late_upload)
+    response.extensions_mut().insert(timeouts);
+    let allowance = request.allowance.as_ref().filter(|_| relay.source.is_some());
+    relay._read_ahead = allowance.map(|allowance| allowance.count(read_ahead));
+    let response = response.map(|()| Body::new(relay));
+    // A server that has all it needs for a response drops the body, and would take the request's end with it.
+    let is_http1 =
+        delivery != Delivery::Keyed && request.peer.is_some_and(|it| it.protocol == Protocol::Http1);
+    match length.filter(|_| is_http1) {
+        _ if unread == Unread::No => Relayed::Now(response),
+        _ if semantics::is_bodiless(request.method == Method::HEAD, status) => Relayed::AfterBody(response),
+        Some(0) => Relayed::AfterBody(response),
+        Some(length) => Relayed::Now(response.map(|body| LastByte::hold(body, length))),
+        None => Relayed::Now(response),
+    }
 }
 
 impl Relay {
     fn poll_backend(&mut self, cx: &mut Context<'_>) -> Polled {
-        let Some((connection, _)) = &mut self.source else { return Poll::Ready(None) };
-        let mut frame = ready!(connection.poll_frame(cx, self.allowance.as_ref()))?;
+        let Some(link) = &self.source else { return Poll::Ready(None) };
+        let mut frame = ready!(link.with(|connection| connection.poll_frame(cx, self.allowance.as_ref())))?;
         if let Some(trailers) = frame.as_mut().and_then(Frame::trailers_mut) {
             self.removed.clean_trailers(trailers);
         }
-        if let Some((connection, slot)) =
-            self.source.take_if(|(connection, _)| frame.is_none() || connection.has_ended())
-        {
-            if self.rest == Rest::Dropped || !connection.is_uploading() {
-                slot.finish(connection);
-            } else {
-                let limit = self.stall_limit.min(LATE_UPLOAD);
-                let task = tokio::spawn(finish_upload(connection, slot, self.progress.clone(), limit));
-                self.late_upload = (self.rest == Rest::Awaited).then(|| async { task.await? }.boxed());
-            }
+        if let Some(link) = self.source.take_if(|link| frame.is_none() || link.with(|it| it.has_ended())) {
+            link.finish();
+            self.late_upload.iter_mut().filter(|_| self.rest != Rest::Dropped).for_each(LateUpload::go_on);
+            self.late_upload.take_if(|_| self.rest != Rest::Awaited);
         }
         Poll::Ready(frame.map(Ok))
     }
@@ -145,22 +181,23 @@ impl Relay {
         loop {
             ready!(self.stall.get_or_insert_with(|| Box::pin(sleep(self.stall_limit))).as_mut().poll(cx));
             if !self.progress.take_moved() {
-                return Poll::Ready(Some(Err("the backend stalled in mid-body".into())));
+                return Poll::Ready(Some(Err(stalled(&self.progress).into())));
             }
             self.stall = None;
         }
     }
-}
 
-async fn finish_upload(
-    mut connection: Connection,
-    slot: Slot,
-    progress: Progress,
-    limit: Duration,
-) -> Result<(), BoxError> {
-    progress.timeout(limit, connection.upload()).await.ok_or("the upload stalled after its response")??;
-    slot.finish(connection);
-    Ok(())
+    /// Ready once no upload is under way. Its failure is the response's, if that is a success or the client is at fault.
+    fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
+        let Some(upload) = &mut self.late_upload else { return Poll::Ready(Ok(())) };
+        let outcome = ready!(upload.poll(cx));
+        self.late_upload = None;
+        if outcome.is_err() && (self.rest == Rest::Awaited || self.progress.has_failed()) {
+            (self.source, self.early) = (None, None);
+            return Poll::Ready(outcome);
+        }
+        Poll::Ready(Ok(()))
+    }
 }
 
 impl HttpBody for Relay {
@@ -169,15 +206,13 @@ impl HttpBody for Relay {
 
     fn poll_frame(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Polled {
         let this = self.get_mut();
+        let _is_under_way = this.poll_upload(cx)?;
         if this.early.is_none() {
             this.early = ready!(this.poll_in_time(cx));
         }
         // Trailers end a response too.
-        let is_end = this.early.as_ref().is_none_or(|frame| frame.as_ref().is_ok_and(Frame::is_trailers));
-        if let Some(upload) = this.late_upload.as_mut().filter(|_| is_end) {
-            let outcome = ready!(upload.poll_unpin(cx));
-            this.late_upload = None;
-            outcome?;
+        if this.early.as_ref().is_none_or(|frame| frame.as_ref().is_ok_and(Frame::is_trailers)) {
+            ready!(this.poll_upload(cx))?;
         }
         Poll::Ready(this.early.take())
     }
@@ -188,7 +223,7 @@ impl HttpBody for Relay {
 
     fn size_hint(&self) -> SizeHint {
         let early = self.early.iter().flatten().filter_map(Frame::data_ref).map(Bytes::len).sum::<usize>();
-        let rest = self.source.as_ref().map_or(Some(0), |(connection, _)| connection.remaining());
+        let rest = self.source.as_ref().map_or(Some(0), |link| link.with(|it| it.remaining()));
         rest.map_or_else(SizeHint::default, |rest| SizeHint::with_exact(rest + early as u64))
     }
 }

@@ -1,9 +1,8 @@
 //! What connections of both protocols have in common.
 
-use std::io;
 use std::time::Duration;
 
-use larkwire::{Body, BoxError};
+use larkwire::BoxError;
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
@@ -13,12 +12,19 @@ pub(super) const LATE_UPLOAD: Duration = Duration::from_secs(30);
 
 pub(super) type Io = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
-/// Why a request got no response head.
-pub(super) enum SendError {
-    /// No connection could be opened.
-    Unconnected(io::Error),
-    /// The backend provably did not act on the request. The body comes back if it was never read.
-    NotProcessed(Option<Body>),
+/// Why a request that was given to a connection got no response head.
+pub(super) enum SendError<Proof> {
+    /// The backend did not act on it. Only the code that wrote the request can make a `Proof`.
+    NotProcessed(Proof),
     /// It may have.
     Failed(BoxError),
+}
+
+impl<Proof> SendError<Proof> {
+    pub(super) fn map<Other>(self, wrap: fn(Proof) -> Other) -> SendError<Other> {
+        match self {
+            Self::NotProcessed(proof) => SendError::NotProcessed(wrap(proof)),
+            Self::Failed(error) => SendError::Failed(error),
+        }
+    }
 }

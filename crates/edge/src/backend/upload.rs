@@ -4,19 +4,26 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use larkwire::Body;
 
+use super::connection::Unprocessed;
+use super::delivery::Harmless;
 use crate::buffer::SMALL_BODY_BYTES;
+use crate::head::Head;
 use crate::headers;
 use crate::progress::Progress;
 
-pub(super) enum Upload {
-    Memory(Bytes),
-    Stream(Option<Body>, Progress),
+/// Each attempt takes the body, and the next gets it only against proof that the first did no harm.
+pub(super) struct Upload {
+    next: Option<Body>,
+    /// All of it, if it is in memory.
+    whole: Option<Bytes>,
+    progress: Progress,
+    is_empty: bool,
 }
 
 impl Upload {
-    pub(super) fn new(body: Body) -> Self {
+    pub(super) fn new(head: &Head, body: Body) -> Self {
         if let Some(bytes) = body.as_bytes() {
-            return Self::Memory(bytes.clone());
+            return Self::in_memory(bytes.clone());
         }
         let (body, progress) = Progress::watch(Body::new(body.map_frame(|mut frame| {
             if let Some(trailers) = frame.trailers_mut() {
@@ -24,49 +31,52 @@ impl Upload {
             }
             frame
         })));
-        Self::Stream(Some(body), progress)
+        Self { next: Some(body), whole: None, progress, is_empty: head.length == Some(0) }
     }
 
+    /// Whether it is known to have no bytes, whatever its trailers.
     pub(super) fn is_empty(&self) -> bool {
-        matches!(self, Self::Memory(bytes) if bytes.is_empty())
+        self.is_empty
+    }
+
+    /// Whether it comes from the client as it is sent.
+    pub(super) fn is_streamed(&self) -> bool {
+        self.whole.is_none()
     }
 
     pub(super) fn progress(&self) -> Progress {
-        match self {
-            Self::Memory(_) => Progress::default(),
-            Self::Stream(_, progress) => progress.clone(),
-        }
+        self.progress.clone()
     }
 
     /// Its progress, unless it is known to be small.
     pub(super) fn if_large(&self) -> Option<Progress> {
-        (!matches!(self, Self::Memory(bytes) if bytes.len() <= SMALL_BODY_BYTES)).then(|| self.progress())
+        self.whole.as_ref().is_none_or(|bytes| bytes.len() > SMALL_BODY_BYTES).then(|| self.progress())
     }
 
-    /// The same body for an attempt beside this one, if it is in memory.
-    pub(super) fn copy(&self) -> Option<Self> {
-        match self {
-            Self::Memory(bytes) => Some(Self::Memory(bytes.clone())),
-            Self::Stream(..) => None,
-        }
+    /// The same body for another attempt, beside this one or after it, if it is in memory.
+    pub(super) fn copy(&self, _: Harmless) -> Option<Self> {
+        self.whole.clone().map(Self::in_memory)
     }
 
     /// The body for the first attempt, or for one that [`Self::rewind`] allowed.
     pub(super) fn next(&mut self) -> Body {
-        match self {
-            Self::Memory(bytes) => bytes.clone().into(),
-            Self::Stream(body, _) => body.take().expect("a stream is tried once"),
-        }
+        self.next.take().expect("a body is sent once")
     }
 
-    /// Returns whether there can be another attempt. A stream must have come back `unread`.
-    pub(super) fn rewind(&mut self, unread: Option<Body>) -> bool {
-        match self {
-            Self::Memory(_) => true,
-            Self::Stream(body, _) => {
-                *body = unread;
-                body.is_some()
-            }
+    /// Returns whether there can be another attempt. A stream must have come back unread.
+    pub(super) fn rewind(&mut self, proof: Unprocessed) -> bool {
+        match &self.whole {
+            Some(bytes) => *self = Self::in_memory(bytes.clone()),
+            None => self.next = proof.into_body(),
         }
+        self.next.is_some()
+    }
+
+    fn in_memory(bytes: Bytes) -> Self {
+        let (body, progress) = match bytes.len() > SMALL_BODY_BYTES {
+            true => Progress::gauge(bytes.clone().into()),
+            false => (bytes.clone().into(), Progress::default()),
+        };
+        Self { next: Some(body), is_empty: bytes.is_empty(), whole: Some(bytes), progress }
     }
 }

@@ -1,9 +1,12 @@
 //! One worker's connections to one backend, and the bound on its work there.
 
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::fmt::Display;
+use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 use std::{io, mem};
@@ -11,6 +14,7 @@ use std::{io, mem};
 use http::StatusCode;
 use parking_lot::Mutex;
 
+use super::closing::Unread;
 use super::connection::Connection;
 use super::descriptors::{self, Idle};
 use super::health::Backend;
@@ -27,14 +31,18 @@ const SHORTAGE_LIMIT: Duration = Duration::from_secs(1);
 pub(crate) struct Upstream {
     pub(crate) backend: Arc<Backend>,
     /// Requests that have no response head yet.
+    unanswered: AtomicUsize,
+    /// Those of them that wait for the backend, and not for more of their client's body.
     waiting: AtomicUsize,
-    /// Those, and responses that are still being relayed.
+    /// All of them, and responses that are still being relayed.
     open: AtomicUsize,
+    /// How many of those have a streamed body, for each client's address.
+    uploads: Mutex<HashMap<IpAddr, usize>>,
     record: Mutex<Record>,
     /// The most recently used is last, so that the spare ones grow old and are closed.
     idle: Mutex<Vec<(Box<Http1>, Instant)>>,
     /// HTTP/2 connections, for each kind of [`PoolKey`].
-    shared: Mutex<[Vec<Shared>; 4]>,
+    shared: Mutex<[Vec<Shared>; 8]>,
     /// Held while opening an HTTP/2 connection, so that a burst opens one.
     dialing: tokio::sync::Mutex<()>,
 }
@@ -52,36 +60,52 @@ pub(super) struct PoolKey {
     pub(super) keyed: bool,
     /// A body that may be large. Left unread by the backend, it would use up the window of the whole connection.
     pub(super) upload: Option<Progress>,
+    pub(super) sharing: Sharing,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sharing {
+    AtOnce,
+    /// The request may cost the connection, so the next one waits for its answer or takes another.
+    InTurn,
+    /// It takes a new connection, and leaves that to no other.
+    Never,
 }
 
 struct Shared {
     connection: Http2,
     last_upload: Option<Progress>,
     used: Instant,
+    /// Whether a request that shares only in turn has it, and has not been answered.
+    is_taken: bool,
 }
 
 /// One request's place in an upstream, given up on drop.
 pub(super) struct Slot {
     upstream: Arc<Upstream>,
-    waiting: bool,
+    is_unanswered: bool,
+    is_waiting: AtomicBool,
+    uploader: Option<IpAddr>,
     started: Instant,
     is_trial: bool,
 }
 
 impl PoolKey {
     fn kind(&self) -> usize {
-        usize::from(self.keyed) * 2 + usize::from(self.upload.is_some())
+        usize::from(self.sharing != Sharing::AtOnce) * 4
+            + usize::from(self.keyed) * 2
+            + usize::from(self.upload.is_some())
     }
 }
 
 impl Shared {
     /// A backend may keep a large body unread even after its request has been answered or cancelled.
-    fn has_window(&self) -> bool {
-        self.last_upload.as_ref().is_none_or(Progress::ended_small)
+    fn is_free(&self) -> bool {
+        !self.is_taken && self.last_upload.as_ref().is_none_or(Progress::ended_small)
     }
 
     fn has_room(&self) -> bool {
-        self.has_window() && self.connection.has_room() && !self.connection.is_closed()
+        self.is_free() && self.connection.has_room() && !self.connection.is_closed()
     }
 }
 
@@ -89,7 +113,9 @@ impl Upstream {
     pub(super) fn new(backend: Arc<Backend>) -> Self {
         Self {
             backend,
+            unanswered: AtomicUsize::new(0),
             waiting: AtomicUsize::new(0),
+            uploads: Mutex::default(),
             open: AtomicUsize::new(0),
             record: Mutex::default(),
             idle: Mutex::default(),
@@ -102,6 +128,11 @@ impl Upstream {
         self.waiting.load(Relaxed)
     }
 
+    /// What backends are compared by.
+    pub(super) fn load(&self) -> usize {
+        self.unanswered.load(Relaxed)
+    }
+
     pub(crate) fn open(&self) -> usize {
         self.open.load(Relaxed)
     }
@@ -111,13 +142,41 @@ impl Upstream {
     }
 
     /// The last quarter of an upstream is kept for requests that cannot wait.
-    pub(super) fn admit(self: &Arc<Self>, can_wait: impl FnOnce() -> bool) -> Option<Slot> {
+    ///
+    /// A body that is streamed from an `uploader` may never come. So it gets no place in that quarter, and its client
+    /// no more places than it leaves to the others.
+    pub(super) fn admit(
+        self: &Arc<Self>,
+        can_wait: impl FnOnce() -> bool,
+        uploader: Option<IpAddr>,
+    ) -> Option<Slot> {
         if self.is_filled_to(3) && (self.is_full() || can_wait()) {
             return None;
         }
-        self.waiting.fetch_add(1, Relaxed);
+        if let Some(uploader) = uploader {
+            let (most, mut uploads) = (self.backend.settings.max_open.get(), self.uploads.lock());
+            if uploads.get(&uploader).unwrap_or(&0) + self.open() >= most - most / 4 {
+                return None;
+            }
+            *uploads.entry(uploader).or_default() += 1;
+        }
+        self.unanswered.fetch_add(1, Relaxed);
         self.open.fetch_add(1, Relaxed);
-        Some(Slot { upstream: self.clone(), waiting: true, started: Instant::now(), is_trial: false })
+        let slot = Slot {
+            upstream: self.clone(),
+            is_unanswered: true,
+            is_waiting: false.into(),
+            uploader,
+            started: Instant::now(),
+            is_trial: false,
+        };
+        slot.set_waiting(uploader.is_none());
+        Some(slot)
+    }
+
+    /// Sends no more requests on the HTTP/2 connections that are open, so that each closes once it is unused.
+    pub(super) fn retire_all(&self) {
+        self.retain_shared(|_| false);
     }
 
     pub(super) fn take_record(&self) -> Record {
@@ -132,7 +191,7 @@ impl Upstream {
         });
         self.retain_shared(|it| {
             !it.connection.is_closed()
-                && (it.connection.streams() > 0 || it.has_window() && it.used.elapsed() < limit)
+                && (it.connection.streams() > 0 || it.is_free() && it.used.elapsed() < limit)
         });
     }
 
@@ -148,15 +207,16 @@ impl Upstream {
 
     fn share(&self, key: &PoolKey) -> Option<Connection> {
         let mut shared = self.shared.lock();
-        let Shared { connection, last_upload, used } =
-            shared[key.kind()].iter_mut().find(|it| it.has_room())?;
+        let Shared { connection, last_upload, used, is_taken } =
+            shared[key.kind()].iter_mut().find(|it| key.sharing != Sharing::Never && it.has_room())?;
+        *is_taken = key.sharing == Sharing::InTurn;
         (*last_upload, *used) = (key.upload.clone(), Instant::now());
         Some(Connection::Http2(connection.clone(), None))
     }
 
     async fn dial(&self, key: &PoolKey) -> io::Result<Connection> {
         let dialer = &self.backend.dialer;
-        let _dialing = match dialer.url.http2 && key.upload.is_none() {
+        let _dialing = match dialer.url.http2 && key.upload.is_none() && key.sharing == Sharing::AtOnce {
             true => Some(tokio::time::timeout(dialer.timeout, self.dialing.lock()).await?),
             false => None,
         };
@@ -174,9 +234,12 @@ impl Upstream {
                 dialled => break dialled?,
             }
         };
-        if let Connection::Http2(connection, _) = &connection {
+        if let Connection::Http2(connection, _) = &connection
+            && key.sharing != Sharing::Never
+        {
             let (connection, last_upload) = (connection.clone(), key.upload.clone());
-            self.shared.lock()[key.kind()].push(Shared { connection, last_upload, used: Instant::now() });
+            let (used, is_taken) = (Instant::now(), key.sharing == Sharing::InTurn);
+            self.shared.lock()[key.kind()].push(Shared { connection, last_upload, used, is_taken });
         }
         Ok(connection)
     }
@@ -185,6 +248,7 @@ impl Upstream {
 impl Idle for Upstream {
     fn close_idle(&self) {
         self.idle.lock().clear();
+        self.backend.spent.clear();
         self.retain_shared(|it| it.connection.streams() > 0);
     }
 }
@@ -236,10 +300,19 @@ impl Slot {
         }
     }
 
+    /// Says whether it is the backend that the request waits for.
+    pub(super) fn set_waiting(&self, is_waiting: bool) {
+        match (self.is_waiting.swap(is_waiting, Relaxed), is_waiting) {
+            (false, true) => _ = self.upstream.waiting.fetch_add(1, Relaxed),
+            (true, false) => _ = self.upstream.waiting.fetch_sub(1, Relaxed),
+            _ => {}
+        }
+    }
+
     /// Returns how long the answer took.
     pub(super) fn answered(&mut self, status: StatusCode) -> Duration {
-        self.waiting = false;
-        self.upstream.waiting.fetch_sub(1, Relaxed);
+        self.set_waiting(false);
+        self.upstream.unanswered.fetch_sub(mem::take(&mut self.is_unanswered).into(), Relaxed);
         let (waited, mut record) = (self.started.elapsed(), self.upstream.record.lock());
         record.heard = true;
         match status.as_u16() {
@@ -266,29 +339,45 @@ impl Slot {
     }
 
     /// Keeps a connection whose request and response have ended, if it can take another request.
-    pub(super) fn finish(self, connection: Connection) {
+    /// Otherwise it stays open while the backend may have some of the body `unread`.
+    pub(super) fn finish(self, connection: Connection, unread: Unread) {
         match connection {
             Connection::Http1(mut connection) => {
                 connection.finish();
                 if connection.is_reusable() {
                     self.upstream.idle.lock().push((connection, Instant::now()));
+                } else if unread != Unread::No {
+                    self.backend().linger(connection, unread);
                 }
             }
-            Connection::Http2(connection, _) => self.upstream.retain_shared(|it| {
-                let is_spent = it.connection.is_same(&connection)
-                    && it.last_upload.as_ref().is_some_and(Progress::is_large);
-                if is_spent {
-                    connection.linger();
+            Connection::Http2(connection, _) => {
+                if unread != Unread::No {
+                    connection.linger(&self.backend().closing.tasks);
                 }
-                !is_spent
-            }),
+                for connections in self.upstream.shared.lock().iter_mut() {
+                    connections.retain_mut(|it| {
+                        let is_this = it.connection.is_same(&connection);
+                        it.is_taken &= !is_this;
+                        !(is_this && it.last_upload.as_ref().is_some_and(Progress::is_large))
+                    });
+                }
+            }
         }
     }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        self.upstream.waiting.fetch_sub(self.waiting.into(), Relaxed);
+        self.set_waiting(false);
+        self.upstream.unanswered.fetch_sub(self.is_unanswered.into(), Relaxed);
         self.upstream.open.fetch_sub(1, Relaxed);
+        if let Some(uploader) = self.uploader
+            && let Entry::Occupied(mut held) = self.upstream.uploads.lock().entry(uploader)
+        {
+            *held.get_mut() -= 1;
+            if *held.get() == 0 {
+                held.remove();
+            }
+        }
     }
 }

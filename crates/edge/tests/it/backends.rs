@@ -54,13 +54,13 @@ async fn a_backend_that_ignores_probes_is_back_once_it_answers_a_request() {
 }
 
 #[tokio::test]
-async fn an_idempotent_request_survives_a_connection_that_closes_under_it() {
+async fn a_read_survives_a_connection_that_closes_under_it() {
     let (site, mut backend) = Site::with_mock("").await;
     let answer = site.send(get("/"));
     backend.next().await.ok("").await;
     answer.await.unwrap();
 
-    let answer = site.send(request("PUT", "/position", &[], "here"));
+    let answer = site.send(request("GET", "/position", &[], "here"));
     assert!(backend.next().await.reused);
     assert_eq!(backend.next().await.ok("saved").await, b"here");
     assert_eq!(answer.await.unwrap().body, "saved");

@@ -7,7 +7,7 @@ use http_body::Frame;
 use tokio::time::sleep;
 
 use crate::http2::Backend;
-use crate::support::{Answer, KEY, Site, channel, request, soon};
+use crate::support::{Answer, KEY, Site, long_channel, request, soon};
 
 const LATER: Duration = Duration::from_millis(300);
 
@@ -80,7 +80,7 @@ async fn a_backend_that_refuses_or_declines_the_rest_holds_up_no_response() {
     assert_eq!(answer.await.unwrap().status, 200);
 
     let (site, mut backend) = Site::with_mock("body_timeout = '1h'").await;
-    let (_upload, body) = channel();
+    let (_upload, body) = long_channel();
     let (answer, mut exchange) = (site.send(request("PUT", "/", &[], body)), backend.next().await);
     exchange.write("HTTP/1.1 413 \r\ncontent-length: 0\r\n\r\n").await;
     assert_eq!(answer.await.unwrap().status, 413);
@@ -90,7 +90,7 @@ async fn a_backend_that_refuses_or_declines_the_rest_holds_up_no_response() {
 #[tokio::test]
 async fn an_upload_that_moves_keeps_its_silent_response_alive() {
     let (site, mut backend) = Site::with_mock("body_timeout = '2s'").await;
-    let (upload, body) = channel();
+    let (upload, body) = long_channel();
     let (response, mut exchange) = (site.open(request("PUT", "/", &[], body)), backend.next().await);
     exchange.write("HTTP/1.1 200 \r\ncontent-length: 2\r\n\r\n").await;
     let response = response.await.unwrap().unwrap();

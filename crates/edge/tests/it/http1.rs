@@ -3,7 +3,7 @@
 use http_body::Frame;
 use larkwire::payment::Verdict::Unknown;
 
-use crate::support::{Site, channel, get, next_data, payment, request};
+use crate::support::{Site, get, long_channel, next_data, payment, request};
 
 #[tokio::test]
 async fn bytes_beyond_a_response_never_answer_another_request() {
@@ -52,8 +52,8 @@ async fn a_request_has_one_framing_whatever_the_phone_declares() {
 
 #[tokio::test]
 async fn an_upload_goes_on_while_its_response_streams_and_an_unfinished_one_ends_the_connection() {
-    let (site, mut backend) = Site::with_mock("").await;
-    let (upload, body) = channel();
+    let (site, mut backend) = Site::with_mock("body_timeout = '15s'").await;
+    let (upload, body) = long_channel();
     let response = site.open(request("PUT", "/echo", &[], body));
     let mut exchange = backend.next().await;
     exchange.write("HTTP/1.1 200 \r\ncontent-length: 6\r\n\r\n").await;
@@ -70,7 +70,7 @@ async fn an_upload_goes_on_while_its_response_streams_and_an_unfinished_one_ends
 #[tokio::test]
 async fn an_upload_that_breaks_off_never_looks_whole_to_the_backend() {
     let (site, mut backend) = Site::with_mock("").await;
-    let (upload, body) = channel();
+    let (upload, body) = long_channel();
     let response = site.open(request("PUT", "/log", &[], body));
     upload.send(Frame::data("one".into())).unwrap();
     let mut exchange = backend.next().await;

@@ -20,12 +20,12 @@ type Stream = (Request<RecvStream>, SendResponse<Bytes>);
 
 /// Hands every stream but a probe's to the test. A request for `/fatal` ends its connection.
 pub(crate) struct Backend {
-    url: String,
+    pub(crate) url: String,
     streams: mpsc::UnboundedReceiver<Stream>,
 }
 
 impl Backend {
-    async fn start(tls: Option<TlsAcceptor>, limit: u32) -> Self {
+    pub(crate) async fn start(tls: Option<TlsAcceptor>, limit: u32) -> Self {
         let (listener, url) = listen(if tls.is_some() { "h2" } else { "h2c" }).await;
         let (sender, streams) = mpsc::unbounded_channel();
         tokio::spawn(async move {
@@ -295,7 +295,10 @@ async fn a_body_that_stays_unread_after_its_request_has_ended_holds_up_no_other(
         eventually("a full window", async || window.used_capacity() == 65_535).await;
         if is_answered {
             respond.send_response(Response::new(()), true).unwrap();
-            assert_eq!(response.await.unwrap().unwrap().status(), 200);
+            // A payment's response waits for its upload.
+            if first.is_none() {
+                assert_eq!(response.await.unwrap().unwrap().status(), 200);
+            }
         } else {
             response.abort();
             soon("a reset", std::future::poll_fn(|cx| respond.poll_reset(cx))).await.unwrap();

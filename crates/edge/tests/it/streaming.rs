@@ -3,7 +3,7 @@ use http_body::Frame;
 use http_body_util::BodyExt;
 use larkwire::payment::Verdict::{Unavailable, Unknown};
 
-use crate::support::{Site, channel, eventually, get, next_data, request};
+use crate::support::{Site, channel, eventually, get, long_channel, next_data, request};
 
 const EVENTS: &str = "HTTP/1.1 200 \r\ncontent-type: text/event-stream\r\ntransfer-encoding: chunked\r\n\r\n";
 
@@ -30,6 +30,9 @@ async fn large_bodies_arrive_whole_both_ways() {
     assert!(backend.next().await.ok(&text).await == text.as_bytes());
     assert!(answer.await.unwrap().body == text);
 
+    let answer = site.send(get("/file"));
+    backend.next().await.ok(&text).await;
+    assert!(answer.await.unwrap().body == text);
     let _answer = site.send(get("/"));
     assert!(backend.next().await.reused);
 }
@@ -52,7 +55,7 @@ async fn a_long_body_is_read_in_small_steps_and_a_long_head_still_fits() {
 #[tokio::test]
 async fn an_upload_streams_before_it_ends_and_its_trailers_are_cleaned() {
     let (site, mut backend) = Site::with_mock("").await;
-    let (upload, body) = channel();
+    let (upload, body) = long_channel();
     let _answer = site.send(request("PUT", "/log", &[("trailer", "sum, x-real-ip")], body));
     upload.send(Frame::data("one".into())).unwrap();
     let mut exchange = backend.next().await;

@@ -8,7 +8,7 @@ use crate::Body;
 
 /// An extension of each HTTP/1.1 request that asks for an upgrade.
 ///
-/// To accept, answer 101. That response's body is then sent as it is, and the connection closes when it ends.
+/// To accept, answer 101. That response's body is then sent as it is, and its end closes that direction.
 #[derive(Clone, Debug)]
 pub struct Upgrade(Arc<Mutex<Body>>);
 

@@ -25,7 +25,7 @@ use tokio::time::{Sleep, sleep};
 use self::request::{WriteError, Writer};
 pub(super) use self::response::MAX_HEAD_BYTES;
 use self::response::Reader;
-use super::expect::Expect;
+use super::expect::{Expect, Reaction};
 use super::transport::{Io, SendError};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
@@ -52,18 +52,30 @@ pub(super) struct Http1 {
     is_gentle: bool,
 }
 
+/// Proof that the backend cannot have acted: nothing was written, a body that it needs was still held, or it had
+/// closed before the head arrived.
+pub(super) struct Unread(Option<Body>);
+
+impl Unread {
+    pub(super) fn into_body(self) -> Option<Body> {
+        self.0
+    }
+}
+
 /// What has come of the latest request's `expect: 100-continue`.
 #[derive(Default)]
 enum Invitation {
     #[default]
     Unasked,
-    /// The body did not wait.
+    /// The body did not wait, or waits no longer.
     Asked,
     /// The body waits, until the timer at most, and nothing has been received.
     Awaited(Pin<Box<Sleep>>),
     /// It waited, and no answer came.
     Overdue,
     Given,
+    /// The expectation was refused while the body waited.
+    Refused,
 }
 
 impl Http1 {
@@ -86,48 +98,68 @@ impl Http1 {
         head: &Head,
         body: Body,
         expect: Expect,
-    ) -> Result<Response<()>, SendError> {
+    ) -> Result<Response<()>, SendError<Unread>> {
+        let is_only_head = body.as_bytes().is_some_and(Bytes::is_empty);
         let mut unsent = Some(body);
         let outcome = poll_fn(|cx| {
             if let Some(body) = unsent.take() {
                 if !self.is_quiet(cx) {
-                    return Poll::Ready(Err(SendError::NotProcessed(Some(body))));
+                    return Poll::Ready(Err(SendError::NotProcessed(Unread(Some(body)))));
                 }
                 self.start(cx, head, body, expect).map_err(SendError::Failed)?;
             }
             self.poll_head(cx, head).map_err(SendError::Failed)
         })
         .await;
-        if let (Err(SendError::Failed(_)), Invitation::Awaited(_)) = (&outcome, &self.invitation)
-            && (matches!(expect, Expect::Hold { is_needed: true, .. })
-                || Box::pin(unread::close_crossed_the_write(tcp_of(&self.io))).await)
+        let Err(SendError::Failed(_)) = &outcome else { return outcome };
+        if let Some(body) = self.writer.take().and_then(|writer| writer.into_body()) {
+            return Err(SendError::NotProcessed(Unread(Some(body))));
+        }
+        // A read is sent again anyway, and sooner.
+        if is_only_head
+            && !head.method.is_safe()
+            && Box::pin(unread::close_crossed_the_write(tcp_of(&self.io))).await
         {
-            return Err(SendError::NotProcessed(self.writer.take().and_then(|it| it.into_body())));
+            return Err(SendError::NotProcessed(Unread(None)));
         }
         outcome
     }
 
-    /// Whether the latest request was told to continue.
-    pub(super) fn has_continued(&self) -> bool {
-        matches!(self.invitation, Invitation::Given)
+    /// What the backend made of the latest request's expectation, given the `status` of its response.
+    pub(super) fn reaction(&self, status: Option<StatusCode>) -> Option<Reaction> {
+        match self.invitation {
+            Invitation::Given => Some(Reaction::Asked),
+            Invitation::Refused => Some(Reaction::Refused),
+            Invitation::Overdue => Some(Reaction::Ignored),
+            Invitation::Asked if status.is_some_and(|it| it.as_u16() < 400) => Some(Reaction::Ignored),
+            Invitation::Asked | Invitation::Unasked | Invitation::Awaited(_) => None,
+        }
     }
 
-    pub(super) fn waited_in_vain(&self) -> bool {
-        matches!(self.invitation, Invitation::Overdue)
+    /// Gives up the socket after a switch of protocols, with what has been read past the head.
+    pub(super) fn into_tunnel(mut self) -> (Io, Bytes) {
+        self.set_gentle(true);
+        (self.io, self.reader.into_unread())
+    }
+
+    pub(super) fn ends_by_close(&self) -> bool {
+        self.reader.ends_by_close()
+    }
+
+    /// Returns once the backend has closed this idle connection, or sent anything on it.
+    pub(super) async fn closed(&mut self) {
+        poll_fn(|cx| if self.is_quiet(cx) { Poll::Pending } else { Poll::Ready(()) }).await;
     }
 
     pub(super) fn is_uploading(&self) -> bool {
         self.writer.is_some()
     }
 
-    /// Writes the rest of a request whose response has ended.
-    pub(super) async fn upload(&mut self) -> Result<(), BoxError> {
+    /// Writes the rest of a request whose response has begun.
+    pub(super) fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
         self.last = true;
-        poll_fn(|cx| {
-            self.write_on(cx)?;
-            if self.is_uploading() { Poll::Pending } else { Poll::Ready(Ok(())) }
-        })
-        .await
+        self.write_on(cx)?;
+        if self.is_uploading() { Poll::Pending } else { Poll::Ready(Ok(())) }
     }
 
     /// Notes that a response has ended. A large body may still be in the kernel, which a reset would discard, so
@@ -142,11 +174,6 @@ impl Http1 {
         cx: &mut Context<'_>,
         allowance: Option<&Allowance>,
     ) -> Poll<Result<Option<Frame<Bytes>>, BoxError>> {
-        self.write_on(cx)?;
-        if self.reader.is_tunnel() && !self.is_uploading() {
-            // The client has closed its side.
-            return Poll::Ready(Ok(None));
-        }
         loop {
             let frame = self.reader.frame()?;
             if frame.is_some() || self.remaining() == Some(0) {
@@ -173,7 +200,12 @@ impl Http1 {
 
     /// Whether the last request and its response have both ended cleanly.
     pub(super) fn is_reusable(&self) -> bool {
-        !self.last && self.writer.is_none() && self.reader.is_reusable()
+        !self.last && self.is_at_rest()
+    }
+
+    /// Whether the backend would read what is written next as a request.
+    pub(super) fn is_at_rest(&self) -> bool {
+        self.writer.is_none() && self.reader.is_reusable()
     }
 
     /// Whether the backend has neither closed this idle connection nor sent anything on it. If it has not,
@@ -190,13 +222,13 @@ impl Http1 {
         expect: Expect,
     ) -> Result<(), BoxError> {
         self.reader.expect(head.method == Method::HEAD);
-        self.invitation = match expect {
-            Expect::No => Invitation::Unasked,
-            Expect::Ask => Invitation::Asked,
-            Expect::Hold { limit, .. } => Invitation::Awaited(Box::pin(sleep(limit))),
-        };
         self.is_large = body.as_bytes().is_none_or(|bytes| bytes.len() > SMALL_BODY_BYTES);
         let mut writer = Writer::new(head, body, expect);
+        self.invitation = match expect {
+            Expect::No => Invitation::Unasked,
+            Expect::Hold(limit) if writer.is_held() => Invitation::Awaited(Box::pin(sleep(limit))),
+            Expect::Ask | Expect::Hold(_) => Invitation::Asked,
+        };
         if self.write(cx, &mut writer)?.is_pending() {
             self.writer = Some(Box::new(writer));
         }
@@ -218,20 +250,27 @@ impl Http1 {
                 }
                 continue;
             }
-            // Whatever has come, the backend has read the head, and may read the body even after it has answered.
-            self.stop_waiting(Invitation::Asked);
             self.set_gentle(false);
-            while let Some(response) = self.reader.head()? {
+            loop {
+                let response = self.reader.head();
+                let status = response.as_ref().ok().and_then(|it| Some(it.as_ref()?.status()));
+                if status == Some(StatusCode::EXPECTATION_FAILED)
+                    && matches!(self.invitation, Invitation::Awaited(_))
+                {
+                    self.invitation = Invitation::Refused;
+                    return Poll::Ready(Err("the backend refused the expectation".into()));
+                }
+                // Whatever else has come, the backend has read the head, and may read the body even after it has answered.
+                self.stop_waiting(Invitation::Asked);
+                let Some(response) = response? else { break };
                 match response.status() {
                     StatusCode::CONTINUE if !matches!(self.invitation, Invitation::Unasked) => {
                         self.invitation = Invitation::Given;
                     }
                     StatusCode::SWITCHING_PROTOCOLS => {
-                        let upgrade =
-                            request.upgrade.as_ref().filter(|_| headers::is_websocket(response.headers()));
-                        let incoming = upgrade.ok_or("the backend switched protocols unasked")?.incoming();
-                        self.reader.open_tunnel();
-                        (self.writer, self.is_large) = (Some(Box::new(Writer::tunnel(incoming))), true);
+                        if request.upgrade.is_none() || !headers::is_websocket(response.headers()) {
+                            return Poll::Ready(Err("the backend switched protocols unasked".into()));
+                        }
                         return Poll::Ready(Ok(response));
                     }
                     status if status.is_informational() => request.pass_on_interim(response),
@@ -324,12 +363,12 @@ mod tests {
         let mut connection = Http1::new(Io::Left(tcp));
         let head =
             Head::bare(Method::POST, format!("https://api.test/{}", "x".repeat(8000)).parse().unwrap());
-        let hold = Expect::Hold { limit: Duration::ZERO, is_needed: true };
+        let hold = Expect::Hold(Duration::ZERO);
         let stop = async {
             sleep(Duration::from_millis(200)).await;
             drop(listener);
         };
         let (sent, ()) = tokio::join!(connection.send(&head, "10 EUR".into(), hold), stop);
-        assert!(matches!(sent, Err(SendError::NotProcessed(Some(_)))));
+        assert!(matches!(sent, Err(SendError::NotProcessed(Unread(Some(_))))));
     }
 }

@@ -55,8 +55,6 @@ enum Framing {
     /// So many bytes are still owed.
     Length(u64),
     Chunked,
-    /// After a switch of protocols.
-    Raw,
 }
 
 impl Writer {
@@ -85,7 +83,7 @@ impl Writer {
         // RFC 9110 section 8.6
         let states_zero =
             head.length.is_some() || matches!(head.method, Method::POST | Method::PUT | Method::PATCH);
-        let length = whole.map(|length| length as u64).or(head.length);
+        let length = body.size_hint().exact().or(head.length);
         match length {
             Some(0) if !states_zero => put(&[b"\r\n"]),
             Some(length) => {
@@ -95,13 +93,13 @@ impl Writer {
         }
         let framing = length.map_or(Framing::Chunked, Framing::Length);
         let body = (whole != Some(0)).then_some(body);
-        Self { out, data: Bytes::new(), body, framing, is_held: matches!(expect, Expect::Hold { .. }) }
+        // With no bytes to follow, the head is the whole request.
+        let is_held = matches!(expect, Expect::Hold(_)) && length != Some(0);
+        Self { out, data: Bytes::new(), body, framing, is_held }
     }
 
-    /// Passes on what a client sends after a switch of protocols.
-    pub(super) fn tunnel(body: Body) -> Self {
-        let (out, data) = Default::default();
-        Self { out, data, body: Some(body), framing: Framing::Raw, is_held: false }
+    pub(super) fn is_held(&self) -> bool {
+        self.is_held
     }
 
     pub(super) fn release_body(&mut self) {
@@ -174,7 +172,6 @@ impl Writer {
                 *owed = owed.checked_sub(data.len() as u64).ok_or("the body is longer than declared")?;
                 self.out.extend_from_slice(data);
             }
-            Framing::Raw => self.out.extend_from_slice(data),
             Framing::Chunked => {
                 write!(self.out, "{:x}\r\n", data.len())?;
                 self.out.extend_from_slice(data);
@@ -186,7 +183,7 @@ impl Writer {
 
     fn put_end(&mut self, trailers: HeaderMap) -> Result<(), BoxError> {
         match &self.framing {
-            Framing::Length(0) | Framing::Raw => {}
+            Framing::Length(0) => {}
             Framing::Length(_) => return Err("the body is shorter than declared".into()),
             Framing::Chunked => {
                 self.out.extend_from_slice(b"0\r\n");

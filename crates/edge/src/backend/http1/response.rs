@@ -40,8 +40,6 @@ enum Part {
     /// So many more bytes of a body with a length.
     Body(u64),
     BodyUntilClose,
-    /// After a switch of protocols.
-    Tunnel,
     ChunkSize,
     Chunk(u64),
     ChunkEnd,
@@ -54,19 +52,19 @@ impl Reader {
         self.next = Part::Head { bodiless };
     }
 
-    /// The head just read has switched protocols, so all that follows is passed on as it is.
-    pub(super) fn open_tunnel(&mut self) {
-        (self.next, self.last) = (Part::Tunnel, true);
+    /// What has come after the head that switched protocols.
+    pub(super) fn into_unread(self) -> Bytes {
+        self.unread
     }
 
-    pub(super) fn is_tunnel(&self) -> bool {
-        self.next == Part::Tunnel
+    pub(super) fn ends_by_close(&self) -> bool {
+        self.next == Part::BodyUntilClose
     }
 
     /// Takes in what the socket gave, which is nothing at its end.
     pub(super) fn receive(&mut self, bytes: &[u8]) -> Result<(), BoxError> {
         match (bytes, self.next) {
-            ([], Part::BodyUntilClose | Part::Tunnel) => self.next = Part::Nothing,
+            ([], Part::BodyUntilClose) => self.next = Part::Nothing,
             ([], _) => return Err("the backend closed the connection before the end of its response".into()),
             _ => self.unread = [&self.unread, bytes].concat().into(),
         }
@@ -105,7 +103,7 @@ impl Reader {
     pub(super) fn frame(&mut self) -> Result<Option<Frame<Bytes>>, BoxError> {
         let data = match self.next {
             Part::Nothing | Part::Head { .. } => return Ok(None),
-            Part::BodyUntilClose | Part::Tunnel => mem::take(&mut self.unread),
+            Part::BodyUntilClose => mem::take(&mut self.unread),
             Part::Body(left) => self.take(left, Part::Body, Part::Nothing),
             Part::ChunkSize | Part::Chunk(_) | Part::ChunkEnd | Part::Trailers => match self.join_chunks()? {
                 data if data.is_empty() && self.next == Part::Trailers => return self.trailers(),

@@ -223,6 +223,13 @@ pub(crate) fn channel() -> (mpsc::UnboundedSender<Frame<Bytes>>, Body) {
     (sender, Body::new(StreamBody::new(frames)))
 }
 
+/// The same, with a start that is too long for the edge to wait for the rest. It ends in `start`.
+pub(crate) fn long_channel() -> (mpsc::UnboundedSender<Frame<Bytes>>, Body) {
+    let (sender, body) = channel();
+    sender.send(Frame::data(format!("{}start", ".".repeat(4096)).into())).unwrap();
+    (sender, body)
+}
+
 pub(crate) async fn next_data(body: &mut Body) -> Bytes {
     body.frame().await.unwrap().unwrap().into_data().unwrap()
 }

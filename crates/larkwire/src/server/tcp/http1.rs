@@ -1,9 +1,10 @@
 //! One HTTP/1.1 connection, which hyper speaks, and the tunnel that it may become.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures_util::stream;
@@ -16,6 +17,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
@@ -60,7 +62,9 @@ where
         }
         let Some(tunnel) = tunnel.take() else { return Ok(()) };
         let parts = connection.into_parts();
-        carry(tunnel, parts.read_buf, parts.io.into_inner()).await
+        // The tunnel reads on by itself, where lingering would take its bytes.
+        linger.set(None);
+        carry(tunnel, parts.read_buf, parts.io.into_inner(), client.config.handshake_limit).await
     };
     stalled.run_until_cancelled(run).await.ok_or(STALLED)?
 }
@@ -108,25 +112,33 @@ fn names_upgrade(connection: &HeaderValue) -> bool {
         .any(|option| option.trim_ascii().eq_ignore_ascii_case(b"upgrade"))
 }
 
-/// Carries bytes both ways until the service's side ends. `early` came with the request.
+/// Carries bytes both ways. `early` came with the request.
+///
+/// Once the service's side has ended, the client's may go on until the service has taken nothing for `linger`.
 async fn carry<B>(
     (outgoing, incoming): Tunnel<B>,
     early: Bytes,
     stream: impl AsyncRead + AsyncWrite,
+    linger: Duration,
 ) -> Result<(), BoxError>
 where
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
 {
     let (mut reader, mut writer) = tokio::io::split(stream);
-    let read = async move {
+    let moved = &Cell::new(false);
+    let mut read = pin!(async move {
         let mut data = BytesMut::from(early);
-        while data.is_empty() || incoming.send(data.split().freeze()).await.is_ok() {
+        loop {
+            // What the service no longer wants is still read. Left unread, it would make the close a reset.
+            if !data.is_empty() && incoming.send(data.split().freeze()).await.is_ok() {
+                moved.set(true);
+            }
             data.reserve(4096);
             if !matches!(reader.read_buf(&mut data).await, Ok(1..)) {
                 break;
             }
         }
-    };
+    });
     let mut write = pin!(async move {
         let mut outgoing = pin!(outgoing);
         while let Some(frame) = outgoing.frame().await {
@@ -135,8 +147,10 @@ where
         }
         Ok(writer.shutdown().await?)
     });
-    tokio::select! {
-        result = &mut write => result,
-        () = read => write.await,
-    }
+    let written = tokio::select! {
+        written = &mut write => written,
+        () = &mut read => return write.await,
+    };
+    while timeout(linger, &mut read).await.is_err() && moved.take() {}
+    written
 }

@@ -1,0 +1,33 @@
+//! Whether a request may be sent again after it may have reached a backend.
+
+use crate::head::Head;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Delivery {
+    /// Yes, once, if its body is in memory.
+    Repeatable(Harmless),
+    /// Never.
+    AtMostOnce,
+    /// Never, and a failure leaves its key in doubt. So it shares a connection only with its like: a backend may
+    /// end an HTTP/2 connection over any request on it, as over too many cancellations.
+    Keyed,
+}
+
+/// Shows that a request is a read with no key. Being idempotent is not enough: the copy of a PUT or DELETE may be
+/// refused because the first was applied, and the first may still be applied after a later write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Harmless(());
+
+impl Delivery {
+    /// For a request that is no payment.
+    pub(crate) fn of(head: &Head) -> Self {
+        if head.method.is_safe() && !head.has_key { Self::Repeatable(Harmless(())) } else { Self::AtMostOnce }
+    }
+
+    pub(super) fn harmless(self) -> Option<Harmless> {
+        match self {
+            Self::Repeatable(harmless) => Some(harmless),
+            Self::AtMostOnce | Self::Keyed => None,
+        }
+    }
+}
