@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::backoff::{doubled, jittered};
@@ -85,6 +86,8 @@ pub(super) struct Edges {
     pub(super) udp_slow_until: Option<Instant>,
     /// They are Larkwire's, or one has answered a probe.
     pub(super) answers_probes: bool,
+    /// Tells the searches that are under way of a new list.
+    pub(super) changes: watch::Sender<()>,
     next_survey: Instant,
     survey_pause: Duration,
 }
@@ -98,6 +101,7 @@ impl Edges {
             udp_blocked: false,
             udp_slow_until: None,
             answers_probes: true,
+            changes: watch::Sender::default(),
             next_survey: Instant::now(),
             survey_pause: SURVEY_PAUSES[0],
         };
@@ -127,6 +131,7 @@ impl Edges {
         self.forget_unlisted();
         if has_new {
             self.survey_anew(Duration::ZERO);
+            self.changes.send_replace(());
         }
     }
 

@@ -14,6 +14,7 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use super::backoff::{doubled, jittered};
@@ -63,6 +64,11 @@ pub(super) struct HappyEyeballs {
     leaving: Option<(Target, Option<Instant>)>,
     lookups: FuturesUnordered<BoxFuture<'static, (Host, io::Result<Vec<SocketAddr>>)>>,
     look_up_again: Option<Instant>,
+    /// When this search last looked each name up.
+    asked: HashMap<Host, Instant>,
+    new_lists: watch::Receiver<()>,
+    /// The last refusal of a certificate over QUIC.
+    distrust: Option<Error>,
     dials: FuturesUnordered<Dial>,
     tried: HashMap<(Transport, SocketAddr), Tried>,
     /// When the next blind dials are due.
@@ -94,6 +100,7 @@ struct Tried {
     refusals: u32,
     not_before: Option<Instant>,
     untrusted: bool,
+    has_failed: bool,
 }
 
 /// News from a race.
@@ -121,9 +128,14 @@ pub(super) struct Search {
 impl HappyEyeballs {
     pub(super) fn new(context: Arc<Context>, edges: Arc<Mutex<Edges>>) -> Self {
         let now = Instant::now();
-        let (names, udp_blocked, needs_lookup) = {
+        let (names, udp_blocked, needs_lookup, new_lists) = {
             let edges = edges.lock();
-            (edges.stale_names().take(2).count(), edges.udp_blocked, edges.is_unresolved())
+            (
+                edges.stale_names().take(2).count(),
+                edges.udp_blocked,
+                edges.is_unresolved(),
+                edges.changes.subscribe(),
+            )
         };
         let first = if names > 1 && needs_lookup { now + RESOLUTION_DELAY } else { now };
         let head_start = if udp_blocked { Duration::ZERO } else { QUIC_HEAD_START };
@@ -145,6 +157,9 @@ impl HappyEyeballs {
             leaving: None,
             lookups: FuturesUnordered::new(),
             look_up_again: Some(now),
+            asked: HashMap::new(),
+            new_lists,
+            distrust: None,
             dials: FuturesUnordered::new(),
             tried: HashMap::new(),
         }
@@ -234,6 +249,7 @@ impl HappyEyeballs {
                 Some((transport, address, dialled)) = self.dials.next() => self.on_dial(transport, address, dialled),
                 Some((host, found)) = self.lookups.next() => self.on_lookup(&host, found),
                 echo = self.prober.echo() => self.on_echo(echo),
+                Ok(()) = self.new_lists.changed() => self.on_new_list(),
                 () = at(self.look_up_again) => self.look_up(),
                 () = at(self.answered.map(|(_, time)| time)) => self.dial_the_edge_that_answered(),
                 () = at(self.next_quic.filter(|_| self.blind_dials_left > 0)) => self.dial_blind(Transport::Quic),
@@ -246,15 +262,34 @@ impl HappyEyeballs {
         }
     }
 
+    fn on_new_list(&mut self) -> Option<Progress> {
+        if self.leaving.is_none() {
+            let soon = Instant::now() + RESOLUTION_DELAY;
+            (self.next_quic, self.blind_dials) = (Some(soon), [0; 2]);
+            self.next_tcp = self.next_tcp.map(|_| soon + QUIC_HEAD_START);
+        }
+        self.look_up()
+    }
+
+    /// Names take turns, best first. Those with no address yet follow at the pace of dials.
     fn look_up(&mut self) -> Option<Progress> {
-        self.look_up_again = Some(Instant::now() + 2 * LOOKUP_LIFETIME);
-        for host in self.edges.lock().stale_names().take(LOOKUPS.saturating_sub(self.lookups.len())) {
+        let now = Instant::now();
+        let mut names: Vec<_> = self.edges.lock().stale_names().collect();
+        names.sort_by_key(|host| self.asked.get(host).copied());
+        names.truncate(LOOKUPS.saturating_sub(self.lookups.len()));
+        self.asked.extend(names.iter().map(|host| (host.clone(), now)));
+        self.look_up_again = Some(now + if self.has_unasked_names() { STAGGER } else { 2 * LOOKUP_LIFETIME });
+        for host in names {
             self.lookups.push(Box::pin(async move {
                 let found = host.look_up().await;
                 (host, found)
             }));
         }
         None
+    }
+
+    fn has_unasked_names(&self) -> bool {
+        self.edges.lock().unresolved_names(usize::MAX).iter().any(|host| !self.asked.contains_key(host))
     }
 
     fn on_lookup(&mut self, host: &Host, found: io::Result<Vec<SocketAddr>>) -> Option<Progress> {
@@ -271,7 +306,9 @@ impl HappyEyeballs {
                 let cause = format!("cannot look up {}: {error}", host.name);
                 let error = Error::new(Outcome::NotProcessed, ErrorKind::Connect, cause);
                 if self.lookups.is_empty() {
-                    self.look_up_again = Some(Instant::now() + jittered(LOOKUP_INTERVAL));
+                    let pause =
+                        if self.has_unasked_names() { Duration::ZERO } else { jittered(LOOKUP_INTERVAL) };
+                    self.look_up_again = Some(Instant::now() + pause);
                 }
                 Some(self.judge(error))
             }
@@ -371,7 +408,7 @@ impl HappyEyeballs {
             Err(error) => error,
         };
         tracing::debug!(%address, ?transport, %error, "a dial failed");
-        tried.untrusted = error.kind() == ErrorKind::Tls;
+        (tried.untrusted, tried.has_failed) = (error.kind() == ErrorKind::Tls, true);
         // An edge that answers in order to refuse is overloaded or draining, and more dials would add to its
         // load. Silence, or a socket error, is most likely the client's own network, and may end at any moment.
         let is_refusal = !matches!(error.kind(), ErrorKind::Connect | ErrorKind::Silent | ErrorKind::Timeout);
@@ -388,8 +425,15 @@ impl HappyEyeballs {
             self.schedule(transport, now);
         }
         match transport {
-            Transport::Quic => Some(self.judge(error)),
-            // A captive portal answers TCP with its own certificate, and then goes away.
+            Transport::Quic => {
+                if error.kind() == ErrorKind::Tls {
+                    // Another site may have the UDP port.
+                    (self.distrust, self.next_tcp) = (Some(error.clone()), self.next_tcp.map(|_| now));
+                }
+                Some(self.judge(error))
+            }
+            // A captive portal answers TCP with its own certificate, and then goes away, so that alone ends nothing.
+            Transport::Tcp if self.is_hopeless() => self.distrust.clone().map(Progress::Hopeless),
             Transport::Tcp => (error.kind() == ErrorKind::Tls).then_some(Progress::Failure(error)),
         }
     }
@@ -407,12 +451,15 @@ impl HappyEyeballs {
     }
 
     fn judge(&self, error: Error) -> Progress {
-        let is_untrusted = |target: &Target| self.tried(Transport::Quic, target.address).untrusted;
-        if self.lookups.is_empty() && self.candidates().iter().all(is_untrusted) {
-            Progress::Hopeless(error)
-        } else {
-            Progress::Failure(error)
-        }
+        if self.is_hopeless() { Progress::Hopeless(error) } else { Progress::Failure(error) }
+    }
+
+    fn is_hopeless(&self) -> bool {
+        let is_closed = |target: &Target| {
+            self.tried(Transport::Quic, target.address).untrusted
+                && (self.next_tcp.is_none() || self.tried(Transport::Tcp, target.address).has_failed)
+        };
+        self.lookups.is_empty() && !self.has_unasked_names() && self.candidates().iter().all(is_closed)
     }
 
     /// Best first.

@@ -281,6 +281,10 @@ impl Supervisor {
         self.avoid = None;
         self.reconnect_at = Instant::now() + jittered(RECONNECT_INTERVAL);
         self.shared.announce(|state| {
+            // The app may have removed its edge since it was dialled. From here on, a new list finds the link.
+            if !self.shared.edges.lock().lists(&link.target) {
+                link.retire();
+            }
             *state = State { link: Some(link), hopeless_races: state.hopeless_races, ..State::default() };
         });
     }

@@ -40,8 +40,11 @@ impl ClientTls {
     }
 
     fn trusting(verifier: Verifier) -> Result<Self, Error> {
+        // Some servers have no other key exchange. It is offered last, and with no key share.
+        let mut provider = Arc::unwrap_or_clone(provider());
+        provider.kx_groups.push(rustls::crypto::ring::kx_group::SECP384R1);
         let builder =
-            ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+            ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions()?;
         let verifier = Arc::new(verifier);
         let builder = builder.dangerous().with_custom_certificate_verifier(verifier.clone());
         Ok(Self { verifier: Some(verifier), ..Self::from_rustls(builder.with_no_client_auth()) })

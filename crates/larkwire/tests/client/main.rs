@@ -4,6 +4,7 @@
 mod http2;
 mod policing;
 mod proxy;
+mod reach;
 #[cfg(unix)]
 mod suspension;
 mod trust;

@@ -17,9 +17,11 @@ use larkwire::client::{Builder, Keyed};
 use larkwire::payment::{self, LedgerId, Stamp};
 use larkwire::tls::ServerTls;
 use larkwire::{Body, Client, ErrorKind, Outcome, Server, Timeouts};
+use rustls::crypto::CryptoProvider;
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
 
 use crate::{Firewall, Site};
 
@@ -43,15 +45,23 @@ impl Site {
         server.workers(1).tcp(true).bind(([127, 0, 0, 1], 0).into()).unwrap().serve(service).unwrap()
     }
 
-    /// The same, with only HTTP/1.1.
-    async fn serve_http1<F>(
+    pub(crate) fn serve_on_udp_alone(&self) -> Server {
+        let service = tower::service_fn(|request| with_ledger(request, async |_| Response::default()));
+        let (cert, key) = (self.identity.cert.pem(), self.identity.signing_key.serialize_pem());
+        let server = Server::builder(ServerTls::from_pem(cert.as_bytes(), key.as_bytes()).unwrap());
+        server.workers(1).tcp(false).bind(([127, 0, 0, 1], 0).into()).unwrap().serve(service).unwrap()
+    }
+
+    /// A server with only HTTP/1.1.
+    pub(crate) fn serve_http1_on<F>(
         &self,
+        listener: TcpListener,
+        acceptor: TlsAcceptor,
         handler: impl Fn(Request<Body>) -> F + Clone + Send + Sync + 'static,
     ) -> SocketAddr
     where
         F: Future<Output = Response<Body>> + Send + 'static,
     {
-        let (listener, acceptor) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), self.acceptor(&[]));
         let address = listener.local_addr().unwrap();
         let service = hyper::service::service_fn(move |request: Request<hyper::body::Incoming>| {
             with_ledger(request.map(Body::new), handler.clone())
@@ -68,9 +78,13 @@ impl Site {
         address
     }
 
-    pub(crate) fn acceptor(&self, protocols: &[&[u8]]) -> tokio_rustls::TlsAcceptor {
+    pub(crate) fn acceptor(&self, protocols: &[&[u8]]) -> TlsAcceptor {
+        self.acceptor_with(larkwire::tls::provider(), protocols)
+    }
+
+    pub(crate) fn acceptor_with(&self, provider: Arc<CryptoProvider>, protocols: &[&[u8]]) -> TlsAcceptor {
         let key = self.identity.signing_key.serialize_der().try_into().unwrap();
-        let tls = rustls::ServerConfig::builder_with_provider(larkwire::tls::provider());
+        let tls = rustls::ServerConfig::builder_with_provider(provider);
         let tls = tls.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
         let mut tls = tls.with_single_cert(vec![self.identity.cert.der().clone()], key).unwrap();
         tls.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
@@ -128,7 +142,11 @@ async fn seen_on_each_wire(adjust: impl Fn(&mut Request<Body>)) -> Vec<Bytes> {
     };
     let site = Site::new();
     let server = site.serve_with(describe);
-    let edges = [server.local_addr(), server.local_addr(), site.serve_http1(describe).await];
+    let edges = [
+        server.local_addr(),
+        server.local_addr(),
+        site.serve_http1_on(TcpListener::bind("127.0.0.1:0").await.unwrap(), site.acceptor(&[]), describe),
+    ];
     let mut seen = Vec::new();
     for (wire, edge) in [Version::HTTP_3, Version::HTTP_2, Version::HTTP_11].into_iter().zip(edges) {
         let mut request = post("/pay", "12.50");
