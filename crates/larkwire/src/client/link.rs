@@ -10,6 +10,7 @@ use std::time::Duration;
 use http::request::Parts;
 use http::{Request, Response, Uri};
 use parking_lot::Mutex;
+use rustls::pki_types::CertificateDer;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -159,6 +160,14 @@ impl Link {
     /// Whether any response has come over it.
     pub(super) fn has_served(&self) -> bool {
         self.has_served.load(Relaxed)
+    }
+
+    /// The chain that the server presented.
+    pub(super) fn certificates(&self) -> Vec<CertificateDer<'static>> {
+        match &self.wire {
+            Wire::Quic(connection) => connection.peer_certificates(),
+            Wire::Tcp(tcp) => tcp.certificates(),
+        }
     }
 
     pub(super) fn quic(&self) -> Option<&Connection> {

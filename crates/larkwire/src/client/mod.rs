@@ -38,6 +38,7 @@ mod metrics;
 #[cfg(feature = "opentelemetry")]
 mod otel;
 mod overload;
+mod oversight;
 mod payments;
 mod policing;
 mod prober;
@@ -67,6 +68,7 @@ use self::call::Call;
 pub use self::metrics::{Attempts, Meter, Metrics, Stats};
 #[cfg(feature = "opentelemetry")]
 pub use self::otel::MintedIds;
+pub use self::oversight::{CheckPeer, Peer, SentHandle};
 use self::payments::Prepared;
 pub use self::payments::{Keyed, Status, Unkeyed};
 pub use self::proxy::ProxyRefused;
@@ -156,6 +158,14 @@ impl Client {
         let limit = self.routes.context().timeouts.map_or(timeouts::ORDINARY, |it| it.head);
         let deadline = crate::deadline::after(Instant::now(), limit);
         route.main().link(channel::Need::answering_by(deadline)).await.map(drop)
+    }
+
+    /// The server that `request` would go to now. This connects if need be, and sends nothing.
+    ///
+    /// A later attempt may meet another server: see [`CheckPeer`].
+    pub async fn peer<B>(&self, request: &Request<B>) -> Result<Peer, Error> {
+        let link = Call::bodiless(&self.routes, request)?.link().await?;
+        Ok(Peer::of(&link, self.routes.context()))
     }
 
     /// Tells the client that the device is on another network, as when Wi-Fi gives way to cellular.

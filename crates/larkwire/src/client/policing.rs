@@ -69,6 +69,7 @@ async fn trial(context: &Context, link: &Link, connection: &Connection, rate_bef
     let tcp = Link::dial(context, link.target.clone(), Transport::Tcp, false).await.ok()?;
     let ((limit, most), bytes, began) = (TRIAL, AtomicU64::new(0), Instant::now());
     let fetches = join_all(link.open_reads().into_iter().map(async |head| {
+        super::oversight::check(&head, &tcp, context, began + limit).await.ok()?;
         let mut body = tcp.send(&head, Body::empty(), Timeouts::default()).await.ok()?.into_body();
         while bytes.load(Relaxed) < most {
             let frame = body.frame().await?.ok()?;

@@ -163,6 +163,10 @@ impl Connection {
         self.0.session.lock().h3.peer_setting(id)
     }
 
+    pub(crate) fn peer_certificates(&self) -> Vec<rustls::pki_types::CertificateDer<'static>> {
+        self.0.session.lock().h3.quic().peer_certificates().to_vec()
+    }
+
     pub(crate) fn pause_repair(&self, paused: bool) {
         self.0.session.lock().h3.quic_mut().pause_repair(paused);
     }

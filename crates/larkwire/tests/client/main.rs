@@ -2,6 +2,7 @@
 //! on emulated links, in `crates/lab/tests/client`.
 
 mod http2;
+mod oversight;
 mod policing;
 mod proxy;
 mod reach;

@@ -207,6 +207,11 @@ impl Quic {
         self.path.addresses.remote
     }
 
+    /// For a client, the chain that the server presented, or that of the session which it resumed.
+    pub fn peer_certificates(&self) -> &[rustls::pki_types::CertificateDer<'static>] {
+        self.tls.as_ref().and_then(|tls| tls.peer_certificates()).unwrap_or_default()
+    }
+
     /// The smoothed round-trip time.
     pub fn rtt(&self) -> Duration {
         self.controller.rtt().into()

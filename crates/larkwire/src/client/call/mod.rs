@@ -18,6 +18,7 @@ use super::hedge::{Answer, Hedges};
 use super::link::{Link, PING_TIME};
 use super::metrics::{Attempts, Meter, Metrics, raw_size};
 use super::overload;
+use super::oversight::{self, SentHandle};
 use super::payments::{self, Prepared};
 use super::repeat::{Past, Safeguard};
 use super::retry::{Failure, Remedy, RetryPolicy, left_behind};
@@ -254,7 +255,7 @@ impl Call {
         }
     }
 
-    async fn link(&mut self) -> Result<Link, Error> {
+    pub(super) async fn link(&mut self) -> Result<Link, Error> {
         let need = Need {
             rank: Rank { is_bulk: self.is_bulk, since: self.accepted },
             deadline: self.deadline,
@@ -281,6 +282,8 @@ impl Call {
     }
 
     async fn attempt(&mut self, link: &Link, hedges: &Hedges) -> Result<Response<Body>, Failure> {
+        let checked = oversight::check(&self.head, link, &self.route.context, self.deadline).await;
+        checked.map_err(|error| Failure { error, remedy: Remedy::None })?;
         if self.takes_key && self.handle.is_none() && self.requires_key(link).await? {
             self.handle = Some(Handle::new(None).at(&self.head.uri));
         }
@@ -302,6 +305,7 @@ impl Call {
         // Only a payment's head differs from one attempt to the next.
         let mut head = self.head.clone();
         if let Some(handle) = &self.handle {
+            SentHandle::note(&head, handle);
             let headers = &mut Arc::make_mut(&mut head).headers;
             handle.apply(headers);
             if self.key_is_drawn && !self.may_have_run() && handle.stamp().is_some() {

@@ -7,13 +7,13 @@ mod liveness;
 mod progress;
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use http::header::CONTENT_LENGTH;
 use http::{Method, Request, Response};
 use http_body::Body as _;
-use rustls::pki_types::ServerName;
+use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
@@ -49,6 +49,8 @@ struct Dialer {
     address: SocketAddr,
     name: ServerName<'static>,
     tls: TlsConnector,
+    /// Those of the first connection, which speak for all.
+    certificates: OnceLock<Vec<CertificateDer<'static>>>,
     limit: Duration,
     liveness: Arc<Liveness>,
     going_away: CancellationToken,
@@ -65,9 +67,10 @@ impl Tcp {
         options: &ConnectOptions,
     ) -> Result<Self, Error> {
         let name = ServerName::try_from(name.to_owned()).map_err(|error| unsent(ErrorKind::Tls, error))?;
-        let (liveness, going_away, closing) = Default::default();
+        let (certificates, liveness, going_away, closing) = Default::default();
         let limit = options.handshake_timeout;
-        let dialer = Dialer { address, name, tls: tls.into(), limit, liveness, going_away, closing };
+        let dialer =
+            Dialer { address, name, tls: tls.into(), certificates, limit, liveness, going_away, closing };
         let started = Instant::now();
         let stream = dialer.dial().await?;
         // TCP and TLS took a round trip each.
@@ -122,6 +125,10 @@ impl Tcp {
         }
     }
 
+    pub(super) fn certificates(&self) -> Vec<CertificateDer<'static>> {
+        self.dialer.certificates.get().cloned().unwrap_or_default()
+    }
+
     pub(super) fn rtt(&self) -> Duration {
         self.rtt
     }
@@ -141,11 +148,18 @@ impl Dialer {
             self.tls.connect(self.name.clone(), WatchedStream::new(stream, self.liveness.clone())).await
         };
         let dialled = Deadline::after(self.limit).bound(dial).await;
-        dialled.unwrap_or_else(|| Err(std::io::ErrorKind::TimedOut.into())).map_err(|error| {
-            let is_tls = error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>());
-            let kind = if is_tls { ErrorKind::Tls } else { ErrorKind::Connect };
-            unsent(kind, format!("cannot connect to {} over TCP: {error}", self.address))
-        })
+        let stream =
+            dialled.unwrap_or_else(|| Err(std::io::ErrorKind::TimedOut.into())).map_err(|error| {
+                let is_tls = error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>());
+                let kind = if is_tls { ErrorKind::Tls } else { ErrorKind::Connect };
+                unsent(kind, format!("cannot connect to {} over TCP: {error}", self.address))
+            })?;
+        let presented = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        if self.certificates.get_or_init(|| presented.to_vec()) != presented {
+            self.going_away.cancel();
+            return Err(unsent(ErrorKind::ConnectionLost, format!("{} has a new certificate", self.address)));
+        }
+        Ok(stream)
     }
 }
 
