@@ -56,6 +56,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = args.load()?;
     if args.check {
+        Edge::check(&config)?;
         process::print("the configuration is valid\n")?;
         return Ok(ExitCode::SUCCESS);
     }

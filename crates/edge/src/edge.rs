@@ -59,11 +59,7 @@ impl Edge {
     /// The same, and calls `prepare` on each worker's thread, inside its runtime, before that serves.
     pub async fn start_with(config: Config, prepare: fn()) -> Result<Self, StartError> {
         let settings = &config.settings;
-        let options = larkwire_ledger::Options {
-            retention: *settings.key_retention,
-            max_response_bytes: MAX_STORED_BYTES,
-            ..Default::default()
-        };
+        let options = ledger_options(&config);
         let metrics = Arc::new(Metrics::new());
         let ledger = Ledger::open(&config.ledger, options).await?.in_zone(settings.zone.as_deref());
         let payments = Arc::new(Payments::new(ledger, metrics.clone()));
@@ -104,6 +100,12 @@ impl Edge {
         Ok(Self { running, admin_addr, started_with: config, _tasks: tasks })
     }
 
+    /// Finds what would keep an edge from opening its ledger, as far as that needs no connection. It changes nothing.
+    pub fn check(config: &Config) -> Result<(), StartError> {
+        ledger_options(config).check()?;
+        Ok(larkwire_ledger::check_stores(&config.ledger)?)
+    }
+
     /// The address that clients connect to.
     pub fn local_addr(&self) -> SocketAddr {
         self.running.server.local_addr()
@@ -135,11 +137,16 @@ impl Edge {
         server.drain(*self.started_with.settings.drain_timeout).await;
         payments.tasks.close();
         payments.tasks.wait().await;
-        if let Err(error) = payments.ledger.flush().await {
+        if let Err(error) = payments.ledger.close().await {
             tracing::warn!(%error, "stopping while the ledger is down: run `larkwire ledger list` once it is back");
         }
         self.running.backends.close(deadline).await;
     }
+}
+
+fn ledger_options(config: &Config) -> larkwire_ledger::Options {
+    let retention = *config.settings.key_retention;
+    larkwire_ledger::Options { retention, max_response_bytes: MAX_STORED_BYTES, ..Default::default() }
 }
 
 fn bind(config: &Config, workers: usize, announced: Vec<(u64, u64)>) -> io::Result<Listener> {

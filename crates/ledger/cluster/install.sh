@@ -5,9 +5,9 @@ requirements=$(dirname "$0")/requirements.txt
 patroni=${LARKWIRE_PATRONI:-/opt/larkwire-patroni}
 sudo=$([ "$(id -u)" = 0 ] || echo sudo)
 
-packages="postgresql etcd-server libfaketime python3-venv"
+packages="postgresql etcd-server libfaketime python3-venv sqlite3"
 # shellcheck disable=SC2086
-if [ "$(dpkg-query -W -f '${db:Status-Status}\n' $packages 2>/dev/null | grep -cx installed)" != 4 ]; then
+if [ "$(dpkg-query -W -f '${db:Status-Status}\n' $packages 2>/dev/null | grep -cx installed)" != 5 ]; then
     $sudo apt-get -o DPkg::Lock::Timeout=300 update -qq
     # shellcheck disable=SC2086
     $sudo env DEBIAN_FRONTEND=noninteractive \

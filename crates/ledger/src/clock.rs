@@ -3,6 +3,10 @@
 //! It is a counter in the store. Edges move it on by the time that has passed on the store's machine,
 //! but never back, and never by more than [`MAX_STEP`] at once. So a jump of that machine's clock, a
 //! failover to a machine that is hours off and an outage of any length all count as one short step.
+//!
+//! A shard's clock also *gains*, to catch up with the other shards'. That must age nothing, and nor must one edge's
+//! short retention. So a tick only proposes a horizon. A trigger in the store holds it back to the longest retention
+//! on record, and by every gain that it has not yet come to.
 
 use std::time::{Duration, SystemTime};
 

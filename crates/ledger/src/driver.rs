@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::clock::{HEARTBEAT, View};
@@ -34,6 +34,7 @@ const EXPIRY_PAUSE: Duration = Duration::from_millis(10);
 pub(crate) struct Driver {
     jobs: mpsc::UnboundedSender<Job>,
     health: Arc<Mutex<Health>>,
+    stop: Arc<Notify>,
     pub(crate) options: Options,
 }
 
@@ -62,6 +63,8 @@ struct Health {
     failure: Option<Error>,
     /// The latest of all shards' times, on this shard's clock.
     pace: i64,
+    /// Why the store must not be used, although it may answer.
+    bar: Option<Error>,
 }
 
 impl Driver {
@@ -69,7 +72,8 @@ impl Driver {
     pub(crate) async fn start(session: Session, options: Options) -> Result<Self, Error> {
         let (jobs, inbox) = mpsc::unbounded_channel();
         let (opened, first_batch) = oneshot::channel();
-        let driver = Self { jobs, health: Arc::default(), options };
+        let driver = Self { jobs, health: Arc::default(), stop: Arc::default(), options };
+        let stop = driver.stop.clone();
         let worker = Worker {
             session,
             inbox,
@@ -83,7 +87,7 @@ impl Driver {
         let unusable = |error: std::io::Error| Error::Unusable(format!("cannot start its thread: {error}"));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(unusable)?;
         let thread = std::thread::Builder::new().name("ledger".into());
-        thread.spawn(move || runtime.block_on(worker.run(opened))).map_err(unusable)?;
+        thread.spawn(move || runtime.block_on(worker.run(opened, &stop))).map_err(unusable)?;
         match timeout(options.timeout, first_batch).await {
             Ok(Ok(Err(error @ Error::Unusable(_)))) => Err(error),
             _ => Ok(driver),
@@ -100,6 +104,7 @@ impl Driver {
 
     /// Fails once the store has been out of reach for a whole timeout, so that new work need not wait.
     pub(crate) fn check(&self) -> Result<(), Error> {
+        self.bar().map_or(Ok(()), Err)?;
         let waiting_since = self.health.lock().waiting_since;
         match waiting_since {
             Some(since) if since.elapsed() >= self.options.timeout => Err(self.failure()),
@@ -137,6 +142,23 @@ impl Driver {
         self.submit(Op::Key(*KeyId::ALL.start(), KeyOp::Read), IfLate::Drop).await.map(drop)
     }
 
+    /// Flushes, and ends the thread. If the flush fails, the thread goes on trying.
+    pub(crate) async fn close(&self) -> Result<(), Error> {
+        if !self.jobs.is_closed() {
+            self.flush().await?;
+            self.stop.notify_one();
+        }
+        timeout(self.options.timeout, self.jobs.closed()).await.map_err(|_| self.failure())
+    }
+
+    pub(crate) fn bar(&self) -> Option<Error> {
+        self.health.lock().bar.clone()
+    }
+
+    pub(crate) fn set_bar(&self, bar: Option<Error>) {
+        self.health.lock().bar = bar;
+    }
+
     pub(crate) fn set_pace(&self, pace: i64) {
         self.health.lock().pace = pace;
     }
@@ -159,6 +181,7 @@ impl Job {
 }
 
 struct Worker {
+    /// It is dropped before the inbox, whose end is what [`Driver::close`] waits for.
     session: Session,
     inbox: mpsc::UnboundedReceiver<Job>,
     queue: VecDeque<Job>,
@@ -175,11 +198,20 @@ struct SentBatch {
     jobs: Vec<Job>,
     /// Whether upkeep was due, and if so the operation that follows the jobs' for it.
     upkeep: Option<Option<Op>>,
+    /// The pace when it was sent. A later one could be ahead of the batch's own time, if its answer was slow.
+    pace: i64,
     reply: BoxFuture<'static, Reply>,
 }
 
 impl Worker {
-    async fn run(mut self, opened: oneshot::Sender<Result<(), Error>>) {
+    async fn run(mut self, opened: oneshot::Sender<Result<(), Error>>, stop: &Notify) {
+        tokio::select! {
+            () = self.serve(opened) => {}
+            () = stop.notified() => self.session.empty_log(),
+        }
+    }
+
+    async fn serve(&mut self, opened: oneshot::Sender<Result<(), Error>>) {
         self.send_batch().await;
         let (mut opened, mut retry) = (Some(opened), FIRST_RETRY);
         while let Some(reply) = self.send_until_a_reply().await {
@@ -228,8 +260,9 @@ impl Worker {
         let ops: Vec<Op> = jobs.iter().map(|job| job.op.clone()).chain(upkeep.clone().flatten()).collect();
 
         self.health.lock().waiting_since.get_or_insert_with(std::time::Instant::now);
+        let pace = self.health.lock().pace;
         let reply = self.session.send(&ops).await.boxed();
-        self.in_flight.push_back(SentBatch { jobs, upkeep, reply });
+        self.in_flight.push_back(SentBatch { jobs, upkeep, pace, reply });
     }
 
     /// Ends the oldest batch in flight. If it failed, the work of them all goes back to the head of the queue.
@@ -241,12 +274,13 @@ impl Worker {
             self.queue = unanswered.chain(self.queue.drain(..)).collect();
         })?;
 
-        let SentBatch { jobs, upkeep, .. } = self.in_flight.pop_front().expect("the reply is a sent batch's");
+        let SentBatch { jobs, upkeep, pace, .. } =
+            self.in_flight.pop_front().expect("the reply is a sent batch's");
         if !self.in_flight.is_empty() {
             self.health.lock().waiting_since = Some(std::time::Instant::now());
         }
         if let Some(op) = upkeep {
-            self.plan_upkeep(view, op.as_ref().zip(outcomes.get(jobs.len())));
+            self.plan_upkeep(view, pace, op.as_ref().zip(outcomes.get(jobs.len())));
         }
         for (job, outcome) in jobs.into_iter().zip(outcomes) {
             if let Some(reply) = job.reply {
@@ -257,9 +291,9 @@ impl Worker {
     }
 
     /// A heartbeat may find a tick due. Whoever wins the tick expires keys until none are left to expire.
-    fn plan_upkeep(&mut self, view: View, done: Option<(&Op, &Outcome)>) {
+    fn plan_upkeep(&mut self, view: View, pace: i64, done: Option<(&Op, &Outcome)>) {
         let tick = view
-            .tick(self.options.retention, self.health.lock().pace)
+            .tick(self.options.retention, pace)
             .map(|next| Op::Tick { previous: view.clock.ticked_at, next });
         let (op, pause) = match (tick, done) {
             (_, Some((Op::Tick { .. }, Outcome::Applied))) => (Some(Op::Expire), EXPIRY_PAUSE),
@@ -276,8 +310,7 @@ impl Worker {
         let previous = health.failure.take();
         match result {
             Ok(view) => {
-                let (zone, pace) = (self.session.zone(), health.pace);
-                *health = Health { view: Some(view), zone, pace, ..Health::default() };
+                (health.view, health.zone, health.waiting_since) = (Some(view), self.session.zone(), None);
             }
             Err(error) => health.failure = Some(error.clone()),
         }

@@ -32,14 +32,7 @@ impl Ledger {
     /// A store that is merely out of reach is no error. An edge has other traffic to serve, and
     /// payments start once the store is back.
     pub async fn open(location: &str, options: Options) -> Result<Self, Error> {
-        if options.max_response_bytes > 16 << 20 {
-            return Err(Error::Unusable("stored responses cannot be over 16 MiB".into()));
-        }
-        if options.retention < Duration::from_secs(1) || options.timeout.is_zero() {
-            return Err(Error::Unusable(
-                "the retention must be 1 s or more, and the timeout above zero".into(),
-            ));
-        }
+        options.check()?;
         Ok(Self { shards: Shards::open(location, options).await?, zone: None })
     }
 
@@ -171,9 +164,15 @@ impl Ledger {
         Ok(try_join_all(self.shards.drivers.iter().map(count_in_doubt)).await?.into_iter().sum())
     }
 
-    /// Waits until everything submitted so far is durable. Call it before the process exits.
+    /// Waits until everything submitted so far is durable.
     pub async fn flush(&self) -> Result<(), Error> {
         join_all(self.shards.drivers.iter().map(Driver::flush)).await.into_iter().collect()
+    }
+
+    /// [Flushes](Self::flush) and disconnects, for every clone. Call it before the process exits, so that a SQLite
+    /// ledger is left whole in its one file.
+    pub async fn close(&self) -> Result<(), Error> {
+        join_all(self.shards.drivers.iter().map(Driver::close)).await.into_iter().collect()
     }
 
     fn lookup<'a>(

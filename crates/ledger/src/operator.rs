@@ -10,9 +10,9 @@ use crate::key::{self, KeyId};
 use crate::record::{ClaimRecord, Record, SettledRecord, Stored};
 use crate::seal::Lock;
 use crate::shards::Stores;
-use crate::store::{KeyOp, Op, Outcome, Row, Table};
+use crate::store::{IfMissing, KeyOp, Op, Outcome, Row, Table};
 use crate::token::Token;
-use crate::{Error, Key, Response, Stamp};
+use crate::{Error, Key, Options, Response, Stamp};
 
 /// An operator's connection. It never creates a ledger or expires keys. Calls on SQLite block the thread.
 pub struct Operator {
@@ -122,6 +122,18 @@ impl Operator {
         Ok(Self { stores: Stores::open_whole(location).await? })
     }
 
+    /// Connects to a ledger of which `shards` were restored, or all if none is named, and
+    /// [changes its identity](Self::change_identity). Unlike [`open`](Self::open), it takes a backup from before the
+    /// shard joined or was last replaced.
+    pub async fn after_restore(location: &str, shards: &[usize]) -> Result<Self, Error> {
+        let mut stores = Stores::open(location, IfMissing::Fail).await?;
+        match shards {
+            [] => stores.take_all_back().await?,
+            shards => stores.take_back(shards).await?,
+        }
+        Ok(Self { stores })
+    }
+
     /// The ledger's identity and clock.
     pub async fn stamp(&mut self) -> Result<Stamp, Error> {
         Ok(self.stores.overview().await?.stamp())
@@ -199,19 +211,13 @@ impl Operator {
     /// Gives the ledger a new identity, so that no retry of a payment that it may have forgotten can run.
     /// Do this after restoring a backup, before any edge connects.
     pub async fn change_identity(&mut self) -> Result<Stamp, Error> {
-        for shard in self.shards() {
-            self.change_identity_of(shard).await?;
-        }
+        self.stores.take_all_back().await?;
         self.stamp().await
     }
 
     /// The same for one restored shard. The others go on taking keys that have no stamp.
     pub async fn change_identity_of(&mut self, shard: usize) -> Result<Stamp, Error> {
-        let session = self.stores.sessions.get_mut(shard);
-        let session = session.ok_or_else(|| Error::Unusable(format!("it has no shard {shard}")))?;
-        session.commit(&[Op::SetIdentity(clock::new_identity())]).await?;
-        // The backup may hold an older map.
-        self.stores.publish().await?;
+        self.stores.take_back(&[shard]).await?;
         self.stamp().await
     }
 
@@ -221,6 +227,22 @@ impl Operator {
             session.accept_loss().await?;
         }
         self.stamp().await
+    }
+
+    /// How long settled keys are kept: the longest retention that an edge has had since it was last shortened.
+    pub async fn retention(&mut self) -> Result<Duration, Error> {
+        Ok(Duration::from_millis(self.stores.retention().await?.cast_unsigned()))
+    }
+
+    /// Lets keys expire after `retention`, even those that are stored already. An edge with a longer one raises it
+    /// again when it connects.
+    pub async fn shorten_retention(&mut self, retention: Duration) -> Result<(), Error> {
+        Options { retention, ..Options::default() }.check()?;
+        for session in &mut self.stores.sessions {
+            session.bound_retention(0, clock::millis(retention)).await?;
+            session.commit(&[]).await?;
+        }
+        Ok(())
     }
 
     fn shards(&self) -> std::ops::Range<usize> {

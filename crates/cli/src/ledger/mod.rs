@@ -6,6 +6,7 @@ mod records;
 
 use std::net::SocketAddr;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Context;
 use larkwire_ledger::operator::Operator;
@@ -39,9 +40,10 @@ enum Command {
     Shards,
     /// Add the stores that are listed after the ledger's own as shards. They get keys only with `spread`
     Join {
-        /// Let an empty store take the place of this shard, counted from 0, whose data is lost for good
+        /// Let an empty store take the place of this shard, counted from 0, whose data is lost for good. Repeat it
+        /// for each one
         #[arg(long, value_name = "SHARD")]
-        replace: Option<usize>,
+        replace: Vec<usize>,
     },
     /// Give every shard an even share of the slots, once all edges list them. Payments go on meanwhile
     Spread,
@@ -50,12 +52,18 @@ enum Command {
         /// Draw a new one. Do this after restoring a backup, before any edge connects
         #[arg(long)]
         change: bool,
-        /// Change only that of the shard that was restored, counted from 0
+        /// Change only that of the shard that was restored, counted from 0. Repeat it for each one
         #[arg(long, requires = "change")]
-        shard: Option<usize>,
+        shard: Vec<usize>,
         /// After commits were lost, let third-party clients pay again. Their retries of lost keys then run twice
         #[arg(long, conflicts_with = "change")]
         accept_loss: bool,
+    },
+    /// Show how long keys are kept, which is the longest `key_retention` that an edge has had, or shorten it
+    Retention {
+        /// Let keys expire after this time, even those that are stored already. Lower `key_retention` on every edge first
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        shorten: Option<Duration>,
     },
     /// Commit many edges' work together. Run one beside each PostgreSQL server; the edges find it by themselves
     Gather {
@@ -98,15 +106,19 @@ async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<ExitCod
             shares(&growth, json)
         }
         Command::Identity { change, shard, accept_loss } => {
-            let mut operator = open().await?;
-            let stamp = match (change, accept_loss) {
-                (true, _) if let Some(shard) = shard => operator.change_identity_of(shard).await?,
-                (true, _) => operator.change_identity().await?,
-                (_, true) => operator.accept_loss().await?,
-                _ => operator.stamp().await?,
-            };
+            let mut operator =
+                if change { Operator::after_restore(&location, &shard).await? } else { open().await? };
+            let stamp = if accept_loss { operator.accept_loss().await? } else { operator.stamp().await? };
             let identity = format!("{:016x}", stamp.ledger);
             vec![pick(json!({ "identity": identity, "clock": stamp.time }), identity)]
+        }
+        Command::Retention { shorten } => {
+            let mut operator = open().await?;
+            if let Some(retention) = shorten {
+                operator.shorten_retention(retention).await?;
+            }
+            let kept = operator.retention().await?;
+            vec![pick(json!({ "seconds": kept.as_secs() }), humantime::format_duration(kept).to_string())]
         }
         Command::Gather { listen } => {
             gather(&location, listen).await?;

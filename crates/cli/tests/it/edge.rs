@@ -131,3 +131,31 @@ async fn an_edge_warns_of_a_shard_that_has_not_joined_but_not_while_it_sets_up_n
     let _edge = site.stage.serve("edge", &mut edge_on(&["a.db", "b.db", "d.db"])).await.unwrap();
     site.logged("shard 2 has not joined").await;
 }
+
+#[tokio::test]
+async fn check_refuses_a_ledger_with_which_the_edge_cannot_start() {
+    let site = Site::new().await;
+    for (top, ledger, cause) in [
+        ("", "postgres://u@127.0.0.1:1/db?sslmode=require&sslrootcert=missing.pem", "missing.pem"),
+        ("", "postgres://u@127.0.0.1:1/db?sslmod=require", "sslmod"),
+        ("", "postgres://u@127.0.0.1:54e2/db", "port"),
+        ("key_retention = '500ms'", "./ledger.db", "retention"),
+        ("", "./cert.pem", "not a database"),
+        ("", "./cert.pem/ledger.db", "not a directory"),
+        ("", ".", "is a directory"),
+    ] {
+        let mut command = site.configure(top, "");
+        command.current_dir(site.stage.file(".")).args(["--check", "--ledger", ledger]);
+        let output = command.output().await.unwrap();
+        assert!(!output.status.success() && crate::text(&output.stderr).contains(cause), "{output:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_clean_stop_leaves_the_ledger_whole_in_its_one_file() {
+    let site = Site::new().await;
+    let mut edge = site.stage.serve("edge", &mut site.configure("", "")).await.unwrap();
+    assert!(edge.terminate().await.unwrap().success());
+    assert!(site.stage.file("ledger.db").exists() && !site.stage.file("ledger.db-wal").exists());
+    assert!(site.configure("", "").arg("--check").output().await.unwrap().status.success());
+}

@@ -10,6 +10,7 @@ mod ledger;
 mod logging;
 mod qpack;
 mod request;
+mod stores;
 mod usage;
 
 use larkwire_lab::stage::Stage;

@@ -13,13 +13,13 @@ use tokio::time::sleep;
 
 use super::map::{MAX_SHARDS, Map, SLOTS, Shard, Slot};
 use super::stores::{PAGE, Stores};
-use crate::clock::Clock;
+use crate::Error;
+use crate::clock::View;
 use crate::finding::is_running;
 use crate::key::KeyId;
 use crate::record::{ClaimRecord, Record};
 use crate::store::{Fence, IfMissing, KeyOp, Op, Outcome, Row, Table};
 use crate::token::Token;
-use crate::{Error, clock};
 
 /// The longest wait for payments that are running.
 const RUNNING_LIMIT: Duration = Duration::from_secs(150);
@@ -75,63 +75,103 @@ impl Growth {
     }
 
     /// Makes the new stores shards. They get no slot yet, so edges that do not list them go on as before. A ledger that
-    /// has no key at all is also [spread](Self::spread).
+    /// no edge has ever opened is also [spread](Self::spread).
     ///
-    /// `replace` names a shard whose data is lost for good, and whose place an empty store is to take.
-    pub async fn join(&mut self, replace: Option<usize>) -> Result<(), Error> {
+    /// `replace` names the shards whose data is lost for good, and whose places empty stores are to take.
+    pub async fn join(&mut self, replace: impl IntoIterator<Item = usize>) -> Result<(), Error> {
+        let replace = Vec::from_iter(replace);
+        let is_unused = self.stores.sessions[0].keep_at_least(0).await? == 0;
+        if is_unused && replace.is_empty() && self.stores.map.is_none() && self.stores.is_empty(0).await? {
+            return self.set_up().await;
+        }
+        let (map, has_grown) = self.with_newcomers(&replace).await?;
+        match has_grown || !replace.is_empty() {
+            true => self.stores.seat(map, &replace).await,
+            false => self.stores.publish().await,
+        }
+    }
+
+    /// Makes a ledger of stores that have no key, and spreads it.
+    async fn set_up(&mut self) -> Result<(), Error> {
+        let (mut map, _) = self.with_newcomers(&[]).await?;
+        // No 0.1.0 edge has a payment to finish, and none has left a key under another spelling.
+        self.stores.sessions[0].fence(Fence::Everything).await?;
+        map.spellings_until = self.stores.is_empty(0).await?.then_some(i64::MIN);
+        self.stores.change(map).await?;
+        self.spread().await
+    }
+
+    /// The map with the stores that are listed after its own, and whether there are any.
+    async fn with_newcomers(&mut self, replace: &[usize]) -> Result<(Map, bool), Error> {
+        let views = self.stores.views().await?;
+        let mut map = self.stores.map.clone().unwrap_or_else(|| Map::alone(&views[0]));
+        self.check_listing(&map, &views, replace).await?;
+        let (known, now, retention) =
+            (map.shards.len(), self.stores.latest().await?, self.stores.retention().await?);
+        for (view, session) in views.iter().zip(&mut self.stores.sessions).skip(known) {
+            session.keep_at_least(retention).await?;
+            map.salt ^= view.identity;
+            map.shards.push(Shard { identity: view.identity, offset: view.clock.now - now });
+        }
+        Ok((map, views.len() > known))
+    }
+
+    /// Each store must be the shard that `map` knows, or else be empty and either new or named in `replace`.
+    async fn check_listing(&mut self, map: &Map, views: &[View], replace: &[usize]) -> Result<(), Error> {
         let refuse = |cause: String| Err(Error::Unusable(cause));
-        let count = self.stores.sessions.len();
-        if !(2..=MAX_SHARDS).contains(&count) {
+        if !(2..=MAX_SHARDS).contains(&views.len()) {
             return refuse(format!("list 2 to {MAX_SHARDS} shards, those that it has first"));
         }
-        let is_new = self.is_new().await?;
-        let mut views = self.stores.views().await?;
-        if views.iter().map(|view| view.identity).collect::<BTreeSet<_>>().len() < count {
+        if views.iter().map(|view| view.identity).collect::<BTreeSet<_>>().len() < views.len() {
             return refuse("a store is listed twice, or is a copy of another".into());
         }
-        let mut map = self.stores.map.clone().unwrap_or_else(|| Map::alone(&views[0]));
-        let known =
-            |shard: &usize| self.stores.members[*shard].is_some() || self.stores.map.is_none() && *shard == 0;
-        let (members, newcomers): (Vec<usize>, Vec<usize>) = (0..count).partition(known);
-        let now =
-            members.iter().map(|&shard| views[shard].clock.now - map.shards[shard].offset).max().unwrap_or(0);
-        let mut has_changed = false;
-        for shard in newcomers {
-            // An earlier try may have put it in the map, and been cut short.
-            if map.shards.get(shard).is_some_and(|known| known.identity == views[shard].identity) {
+        if let Some(shard) = replace.iter().find(|&&shard| shard >= views.len()) {
+            return refuse(format!("it has no shard {shard} to replace"));
+        }
+        // With no map left, the first shard gets every slot, so it has to know that keys are lost.
+        if self.stores.map.is_none()
+            && !replace.is_empty()
+            && !replace.contains(&0)
+            && !views[0].may_have_lost_keys()
+        {
+            return refuse(
+                "no store that is listed is a shard; if the first was restored, run `larkwire ledger identity --change` \
+                 on it alone, and if it is lost, add --replace 0"
+                    .into(),
+            );
+        }
+        if !replace.is_empty() {
+            map.check_all_listed(views.len())?;
+        }
+        self.stores.check_none_replaced_but(replace)?;
+        let shares = map.shares();
+        for (shard, view) in views.iter().enumerate() {
+            let is_member = self.stores.members[shard].is_some() || self.stores.map.is_none() && shard == 0;
+            // An earlier try may have put it in the map, and been cut short. One that has slots was restored instead.
+            let was_joining =
+                map.shards.get(shard).is_some_and(|it| it.identity == view.identity && shares[shard] == 0);
+            if (is_member || was_joining) && !replace.contains(&shard) {
                 continue;
             }
-            if !self.is_empty(shard).await? {
-                return refuse(format!("shard {shard} holds keys of its own; only the first may"));
+            match (self.stores.is_empty(shard).await?, shard < map.shards.len()) {
+                (false, false) => {
+                    return refuse(format!("shard {shard} holds keys of its own; only the first may"));
+                }
+                (false, true) => {
+                    return refuse(format!(
+                        "shard {shard} holds keys, so it replaces nothing; if it was restored, run \
+                         `larkwire ledger identity --change --shard {shard}`"
+                    ));
+                }
+                (true, true) if !replace.contains(&shard) => {
+                    return refuse(format!(
+                        "shard {shard} is empty; check its location, or add --replace {shard} if it is lost"
+                    ));
+                }
+                (true, _) => {}
             }
-            let offset = views[shard].clock.now - now;
-            if shard >= map.shards.len() {
-                map.salt ^= views[shard].identity;
-                map.shards.push(Shard { identity: views[shard].identity, offset });
-            } else if replace == Some(shard) {
-                // The store then knows that it has lost keys.
-                views[shard] =
-                    self.stores.sessions[shard].commit(&[Op::SetIdentity(clock::new_identity())]).await?.0;
-                map.shards[shard] = Shard { identity: views[shard].identity, offset };
-            } else {
-                let cause = format!(
-                    "shard {shard} is empty; check its location, or give --replace {shard} if it is lost"
-                );
-                return refuse(cause);
-            }
-            self.stores.sessions[shard].fence(Fence::Everything).await?;
-            has_changed = true;
         }
-        if is_new {
-            // No 0.1.0 edge has a payment to finish, and none has left a key under another spelling.
-            self.stores.sessions[0].fence(Fence::Everything).await?;
-            map.spellings_until = self.is_empty(0).await?.then_some(i64::MIN);
-        }
-        match has_changed {
-            true => self.change(map).await?,
-            false => self.stores.publish().await?,
-        }
-        if is_new { self.spread().await } else { Ok(()) }
+        Ok(())
     }
 
     /// Gives every shard an even share of the slots. Edges that do not list them all take no more payments, and nor
@@ -147,8 +187,9 @@ impl Growth {
         self.stores.publish().await?;
         self.check_no_loss().await?;
         if map.spellings_until.is_none() {
-            self.shut_out_old_edges().await?;
+            self.let_old_edges_finish().await?;
         }
+        self.stores.sessions[0].fence(Fence::Everything).await?;
         let spellings_until = match map.spellings_until {
             None | Some(i64::MAX) => Some(self.last_other_spelling(&map).await?),
             known => known,
@@ -157,9 +198,9 @@ impl Growth {
         if map.even_out() {
             self.bring_clocks_in_step(&map).await?;
             map.moving_since = map.version + 1;
-            self.change(map).await?;
+            self.stores.change(map).await?;
         } else if has_changed {
-            self.change(map).await?;
+            self.stores.change(map).await?;
         }
         self.finish_moves().await
     }
@@ -167,21 +208,11 @@ impl Growth {
     /// What an edge does that finds several stores and no map. It leaves a ledger that has keys to an operator.
     pub(super) async fn join_if_new(&mut self) -> Result<(), Error> {
         for shard in 0..self.stores.sessions.len() {
-            if self.stores.map.is_some() || !self.is_empty(shard).await? {
+            if self.stores.map.is_some() || !self.stores.is_empty(shard).await? {
                 return Ok(());
             }
         }
-        self.join(None).await
-    }
-
-    async fn is_new(&mut self) -> Result<bool, Error> {
-        Ok(self.stores.map.is_none() && self.is_empty(0).await?)
-    }
-
-    async fn is_empty(&mut self, shard: usize) -> Result<bool, Error> {
-        let session = &mut self.stores.sessions[shard];
-        Ok(session.scan(Table::Claims, KeyId::ALL, 1).await?.is_empty()
-            && session.scan(Table::Settled, KeyId::ALL, 1).await?.is_empty())
+        self.set_up().await
     }
 
     /// Another shard would not know to refuse the keys that may have been lost.
@@ -195,7 +226,7 @@ impl Growth {
     }
 
     /// 0.1.0 knows of no map, so the store has to refuse it. It may first finish the payments that it has begun.
-    async fn shut_out_old_edges(&mut self) -> Result<(), Error> {
+    async fn let_old_edges_finish(&mut self) -> Result<(), Error> {
         self.stores.sessions[0].fence(Fence::Claims).await?;
         let (began, mut earlier) = (Instant::now(), None);
         loop {
@@ -204,7 +235,7 @@ impl Growth {
             if earlier.get_or_insert_with(|| running.clone()).is_disjoint(&running)
                 || began.elapsed() > RUNNING_LIMIT
             {
-                return self.stores.sessions[0].fence(Fence::Everything).await;
+                return Ok(());
             }
             sleep(POLL).await;
         }
@@ -212,13 +243,10 @@ impl Growth {
 
     /// A shard's clock stands still from when it joins until an edge lists it.
     async fn bring_clocks_in_step(&mut self, map: &Map) -> Result<(), Error> {
-        let views = self.stores.views().await?;
-        let latest = map.latest(&views);
+        let latest = self.stores.latest().await?;
         let has_keys = |shard| map.slots.iter().any(|slot| slot.from.unwrap_or(slot.home) == shard);
-        for (shard, view) in views.iter().enumerate().filter(|(shard, _)| !has_keys(*shard)) {
-            let next = Clock { now: latest + map.shards[shard].offset, ticked_at: view.wall, ..view.clock };
-            // If an edge ticks first, it is keeping the clock in step already.
-            self.stores.sessions[shard].commit(&[Op::Tick { previous: view.clock.ticked_at, next }]).await?;
+        for shard in (0..map.shards.len()).filter(|&shard| !has_keys(shard)) {
+            self.stores.set_clock(shard, latest + map.shards[shard].offset).await?;
         }
         Ok(())
     }
@@ -230,7 +258,7 @@ impl Growth {
             if self.claims(shard, KeyId::ALL).await?.iter().any(|claim| !claim.is_bare) {
                 return Ok(i64::MAX);
             }
-            is_empty &= self.is_empty(shard).await?;
+            is_empty &= self.stores.is_empty(shard).await?;
         }
         Ok(if is_empty { i64::MIN } else { map.latest(&self.stores.views().await?) })
     }
@@ -313,7 +341,7 @@ impl Growth {
             map.horizon = map.horizon.max(view.clock.horizon - shard.offset);
         }
         slots.into_iter().for_each(|slot| map.slots[slot].from = None);
-        self.change(map).await
+        self.stores.change(map).await
     }
 
     async fn claims(&mut self, shard: usize, range: RangeInclusive<KeyId>) -> Result<Vec<Unsettled>, Error> {
@@ -326,15 +354,5 @@ impl Growth {
             claims.push(Unsettled { id, token: row.token, is_running, is_bare: key == key.bare() });
         }
         Ok(claims)
-    }
-
-    /// Makes `map` the next version, on every shard.
-    async fn change(&mut self, mut map: Map) -> Result<(), Error> {
-        for (shard, view) in map.shards.iter_mut().zip(self.stores.views().await?) {
-            shard.identity = view.identity;
-        }
-        map.version += 1;
-        self.stores.map = Some(map);
-        self.stores.publish().await
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::map::{Map, Membership, Slot};
+use super::map::{Map, Membership, Shard, Slot};
 use crate::clock::{self, Clock, View};
 use crate::driver::Driver;
 use crate::{Error, Stamp};
@@ -41,7 +41,9 @@ impl Member {
 pub(crate) struct Layout {
     /// `None` for a ledger of one store.
     map: Option<Map>,
+    /// `None` for a store that has not answered, or has been replaced.
     members: Vec<Option<Member>>,
+    pub(super) replaced: Vec<usize>,
     /// How far a shard's clock may fall behind the others', as it does while it is down. A key is dated by its own
     /// shard, and must not be dated before its stamp. So stamps are older by this much, and keys are kept longer.
     slack: i64,
@@ -61,8 +63,26 @@ impl Layout {
         if map.is_none() && members.len() > 1 {
             return Err(Error::Unavailable("no shard has been reached".into()));
         }
-        let slack = clock::slack(retention);
-        Ok(Self { map: map.cloned(), members: members.to_vec(), slack })
+        let is_replaced = |shard: &usize| match (&members[*shard], listed[*shard], map) {
+            (Some(member), Some(membership), Some(map)) => membership.is_replaced(member.identity, map),
+            _ => false,
+        };
+        let (replaced, mut members) =
+            (Vec::from_iter((0..members.len()).filter(is_replaced)), members.to_vec());
+        replaced.iter().for_each(|&shard| members[shard] = None);
+        Ok(Self { map: map.cloned(), members, replaced, slack: clock::slack(retention) })
+    }
+
+    /// Whether every shard has answered, and one lacks the newest map or is not as that map says.
+    pub(super) fn can_be_mended(&self) -> bool {
+        let Some(map) = self.map.as_ref().filter(|map| map.shards.len() == self.members.len()) else {
+            return false;
+        };
+        let differs = |(member, shard): (&Member, &Shard)| {
+            (member.version(), member.identity) != (map.version, shard.identity)
+        };
+        self.members.iter().all(Option::is_some)
+            && self.members.iter().flatten().zip(&map.shards).any(differs)
     }
 
     pub(crate) fn is_sharded(&self) -> bool {
@@ -76,7 +96,7 @@ impl Layout {
     /// Whether all of the shards that a new key in `slot` needs are `ready`.
     pub(crate) fn is_open(&self, slot: usize, ready: &[bool]) -> bool {
         let Slot { home, from } = self.slot(slot);
-        ready[home] && from.is_none_or(|from| ready[from])
+        ready[home] && from.is_none_or(|from| ready[from] && self.has_let_go(from))
     }
 
     /// Whether the shard was as this layout knows it when it gave `view`.
@@ -119,12 +139,9 @@ impl Layout {
         });
         let offset = map.shards[shard].offset;
         let (now, horizon) = (view.clock.now - offset, map.horizon.max(view.clock.horizon - offset));
-        View {
-            identity,
-            clock: Clock { now, horizon, ..view.clock },
-            lost_at: view.lost_at.map(|at| at - offset),
-            ..view
-        }
+        // A loss is dated by a backup's clock, so only the shard's own horizon can say that it is over.
+        let lost_at = view.may_have_lost_keys().then_some(horizon);
+        View { identity, clock: Clock { now, horizon, ..view.clock }, lost_at, ..view }
     }
 
     /// The view that stamps are made from.

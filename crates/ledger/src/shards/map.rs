@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::{self, View};
 use crate::key::KeyId;
-use crate::store::Session;
+use crate::store::{Fence, Session};
 use crate::{Error, record};
 
 /// How many slots the keys hash to, whatever the number of shards.
@@ -37,7 +37,7 @@ pub(crate) struct Map {
 pub(crate) struct Shard {
     /// As it was when the map was written. It stands in while the shard cannot be reached.
     pub(crate) identity: i64,
-    /// Its clock less the ledger's.
+    /// Its clock less the ledger's. It changes only when another store, or a backup, takes the shard's place.
     pub(crate) offset: i64,
 }
 
@@ -63,8 +63,19 @@ impl Membership {
         Ok((identity, bytes.map(|bytes| record::decode(&bytes)).transpose()?))
     }
 
+    /// Whether, by a `newer` map, another store has taken the place of this one, whose identity is `identity`.
+    pub(super) fn is_replaced(&self, identity: i64, newer: &Map) -> bool {
+        let places = self.map.shards.get(self.index).zip(newer.shards.get(self.index));
+        // The store that takes a place has the map's identity before it has the map.
+        places.is_some_and(|(own, place)| own.offset != place.offset && identity != place.identity)
+    }
+
     /// Returns whether the store still had the `previous` version, and so took this one.
     pub(super) async fn write(&self, session: &mut Session, previous: i64) -> Result<bool, Error> {
+        // A backup may be from before the fence.
+        if self.index > 0 || self.map.spellings_until.is_some() {
+            session.fence(Fence::Everything).await?;
+        }
         session.write_map(previous, self.map.version, &record::encode(self)).await
     }
 }
@@ -85,7 +96,27 @@ impl Map {
     }
 
     pub(crate) fn not_joined(shard: usize) -> String {
-        format!("shard {shard} has not joined; check its location, or run `larkwire ledger join`")
+        format!(
+            "shard {shard} has not joined; check its location, and run `larkwire ledger join` if it is new, or \
+             `larkwire ledger identity --change --shard {shard}` if it was restored"
+        )
+    }
+
+    pub(super) fn replaced(shard: usize) -> Error {
+        Error::Unusable(format!(
+            "the store that is listed as shard {shard} has been replaced; list the one that took its place, or run \
+             `larkwire ledger identity --change --shard {shard}` if it was restored"
+        ))
+    }
+
+    pub(super) fn check_all_listed(&self, listed: usize) -> Result<(), Error> {
+        if listed >= self.shards.len() {
+            return Ok(());
+        }
+        Err(Error::Unusable(format!(
+            "it has {} shards, and {listed} of them listed; list them all",
+            self.shards.len()
+        )))
     }
 
     /// The newest map of the stores that are listed in this order, if they have one and they are its shards. Those
@@ -108,13 +139,15 @@ impl Map {
             };
             return Err(Error::Unusable(cause));
         }
-        if map.slots.iter().any(|slot| slot.home >= listed.len()) {
-            let (has, listed) = (map.shards.len(), listed.len());
-            return Err(Error::Unusable(format!(
-                "it has {has} shards, and {listed} of them listed; list them all"
-            )));
+        if map.needs_more_than(listed.len()) {
+            map.check_all_listed(listed.len())?;
         }
         Ok(Some(map))
+    }
+
+    /// Whether a list of so many shards leaves out one that has slots.
+    pub(super) fn needs_more_than(&self, listed: usize) -> bool {
+        self.slots.iter().any(|slot| slot.home >= listed)
     }
 
     /// The ledger's identity, given those of its shards that are known.

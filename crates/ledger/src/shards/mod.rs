@@ -10,6 +10,7 @@
 mod growth;
 mod layout;
 mod map;
+mod restore;
 mod stores;
 
 use std::sync::Arc;
@@ -22,8 +23,8 @@ use tokio::time::{Instant, sleep};
 pub use self::growth::{Growth, Share};
 use self::layout::Member;
 pub(crate) use self::layout::{Halt, Layout};
-use self::map::Membership;
 pub use self::map::SLOTS;
+use self::map::{Map, Membership};
 pub(crate) use self::stores::Stores;
 use crate::clock::View;
 use crate::driver::Driver;
@@ -34,6 +35,8 @@ use crate::{Error, Options};
 const POLL: Duration = Duration::from_millis(5);
 /// The pause after a failure to read a map.
 const RETRY: Duration = Duration::from_millis(500);
+/// How long the shards may differ before an edge mends that, at the least. An operator's command takes far less.
+const MEND_AFTER: Duration = Duration::from_secs(2);
 
 /// One process's lines to the shards, and what they last said of the map.
 pub(crate) struct Shards {
@@ -47,6 +50,8 @@ struct State {
     /// For each shard, and then for all of them, whether a thread is asking it.
     is_asking: Vec<bool>,
     has_tried_to_join: bool,
+    mend_at: Instant,
+    is_list_too_short: bool,
     layout: Result<Arc<Layout>, Error>,
     /// When the layout's error is to be logged, unless it has ended by then.
     warn_at: Option<Instant>,
@@ -54,6 +59,11 @@ struct State {
 }
 
 impl State {
+    /// Edges wait for different times, so that few of them do the same work.
+    fn put_off_mending(&mut self) {
+        self.mend_at = Instant::now() + MEND_AFTER.mul_f64(rand::random_range(1.0..2.0));
+    }
+
     fn warn_if_due(&mut self) {
         if let Err(error) = &self.layout
             && self.warn_at.take_if(|at| *at <= Instant::now()).is_some()
@@ -66,7 +76,8 @@ impl State {
 
 impl Shards {
     pub(crate) async fn open(location: &str, options: Options) -> Result<Arc<Self>, Error> {
-        let start = async |location| Driver::start(Session::new(location, IfMissing::Create)?, options).await;
+        let start =
+            async |location| Driver::start(Session::for_edge(location, options.retention)?, options).await;
         let drivers = try_join_all(locations(location).into_iter().map(start)).await?;
         let members = vec![None; drivers.len()];
         let layout = Layout::new(&members, options.retention).map(Arc::new);
@@ -74,6 +85,8 @@ impl Shards {
             members,
             is_asking: vec![false; drivers.len() + 1],
             has_tried_to_join: false,
+            mend_at: Instant::now(),
+            is_list_too_short: false,
             layout,
             warn_at: None,
             has_warned: false,
@@ -94,6 +107,10 @@ impl Shards {
     pub(crate) fn layout(self: &Arc<Self>) -> Result<Arc<Layout>, Error> {
         let views = self.views();
         let mut state = self.state.lock();
+        // No shard is ever removed, so a list that was too short stays so, even if a backup brings an older map back.
+        if state.is_list_too_short {
+            return state.layout.clone();
+        }
         for (shard, view) in views.iter().enumerate() {
             let Some(view) = view else { continue };
             let is_alone = views.len() == 1 && view.map_version == 0 && state.members[0].is_none();
@@ -109,6 +126,14 @@ impl Shards {
         }
         state.warn_if_due();
         let layout = state.layout.clone()?;
+        if layout.can_be_mended()
+            && state.mend_at <= Instant::now()
+            && self.drivers.iter().all(Driver::is_prompt)
+        {
+            state.put_off_mending();
+            let mend = async |shards: &Self| Stores::open_whole(&shards.location).await?.mend().await;
+            self.in_background(&mut state, views.len(), mend);
+        }
         drop(state);
         layout.keep_in_step(&self.drivers, &views);
         Ok(layout)
@@ -149,10 +174,9 @@ impl Shards {
     }
 
     fn is_read(&self, layout: &Layout) -> bool {
-        self.views()
-            .iter()
-            .enumerate()
-            .all(|(shard, view)| view.is_none_or(|view| layout.covers(shard, &view)))
+        self.views().iter().enumerate().all(|(shard, view)| {
+            layout.replaced.contains(&shard) || view.is_none_or(|view| layout.covers(shard, &view))
+        })
     }
 
     /// SQLite blocks, and callers may have no runtime, so this takes a thread. It is needed only when a map changes.
@@ -193,8 +217,21 @@ impl Shards {
 
     fn learn(&self, shard: usize, member: Member) {
         let mut state = self.state.lock();
+        if state.is_list_too_short {
+            return;
+        }
+        state.is_list_too_short =
+            member.membership.as_ref().is_some_and(|it| it.map.needs_more_than(self.drivers.len()));
         state.members[shard] = Some(member);
+        state.put_off_mending();
         let Options { retention, timeout, .. } = self.drivers[0].options;
+        let layout = Layout::new(&state.members, retention).map(Arc::new);
+        // What another store said before this map was written does not show that it has been replaced. It is asked again.
+        let replaced = layout.as_ref().map_or(&[][..], |layout| &layout.replaced);
+        for &other in replaced.iter().filter(|&&other| other != shard && self.drivers[other].bar().is_none())
+        {
+            state.members[other] = None;
+        }
         let layout = Layout::new(&state.members, retention).map(Arc::new);
         match (layout.as_ref().err(), state.layout.clone().err().as_ref()) {
             (error, previous) if error == previous => {}
@@ -205,6 +242,14 @@ impl Shards {
                 tracing::info!("the shards agree on their map")
             }
             (None, _) => {}
+        }
+        for (shard, driver) in self.drivers.iter().enumerate() {
+            let bar =
+                layout.as_ref().is_ok_and(|it| it.replaced.contains(&shard)).then(|| Map::replaced(shard));
+            if let (Some(error), None) = (&bar, driver.bar()) {
+                tracing::warn!("no payment can run on one shard: {error}");
+            }
+            driver.set_bar(bar);
         }
         state.layout = layout;
         state.warn_if_due();

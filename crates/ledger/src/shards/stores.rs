@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use super::map::{Map, Membership};
 use crate::Error;
-use crate::clock::View;
+use crate::clock::{Clock, View};
 use crate::key::KeyId;
 use crate::store::{IfMissing, KeyOp, Op, Row, Session, Table, locations};
 
@@ -17,12 +17,14 @@ pub(crate) struct Stores {
     pub(super) members: Vec<Option<Membership>>,
     /// The newest of their maps.
     pub(super) map: Option<Map>,
+    /// The places whose stores that map has replaced.
+    replaced: Vec<usize>,
 }
 
 impl Stores {
     /// Connects to stores that are the shards of one ledger, or are not shards yet.
-    pub(super) async fn open(location: &str, if_missing: IfMissing) -> Result<Self, Error> {
-        let (mut sessions, mut members) = (Vec::new(), Vec::new());
+    pub(crate) async fn open(location: &str, if_missing: IfMissing) -> Result<Self, Error> {
+        let (mut sessions, mut identities, mut members) = (Vec::new(), Vec::new(), Vec::new());
         for location in locations(location) {
             let mut session = Session::new(location, if_missing)?;
             // A deposed primary may answer first. The second try prefers the other servers.
@@ -30,11 +32,20 @@ impl Stores {
                 Err(Error::Unavailable(_)) => session.commit(&[]).await,
                 result => result,
             }?;
-            members.push(Membership::read(&mut session).await?.1);
+            let (identity, member) = Membership::read(&mut session).await?;
+            identities.push(identity);
+            members.push(member);
             sessions.push(session);
         }
         let map = Map::agreed(&members.iter().map(Option::as_ref).collect::<Vec<_>>())?.cloned();
-        Ok(Self { sessions, members, map })
+        let is_replaced = |&shard: &usize| {
+            members[shard]
+                .as_ref()
+                .zip(map.as_ref())
+                .is_some_and(|(it, map)| it.is_replaced(identities[shard], map))
+        };
+        let replaced = (0..members.len()).filter(is_replaced).collect();
+        Ok(Self { sessions, members, map, replaced })
     }
 
     /// Connects to a whole ledger: one store, or every shard that holds keys.
@@ -45,10 +56,55 @@ impl Stores {
     }
 
     pub(super) fn check_joined(&self) -> Result<(), Error> {
-        match self.members.iter().position(Option::is_none).filter(|_| self.members.len() > 1) {
+        self.check_joined_but(&[])
+    }
+
+    pub(super) fn check_joined_but(&self, excused: &[usize]) -> Result<(), Error> {
+        self.check_none_replaced_but(excused)?;
+        let mut others =
+            (0..self.members.len()).filter(|shard| self.members.len() > 1 && !excused.contains(shard));
+        match others.find(|&shard| self.members[shard].is_none()) {
             Some(shard) => Err(Error::Unusable(Map::not_joined(shard))),
             None => Ok(()),
         }
+    }
+
+    pub(super) fn check_none_replaced_but(&self, excused: &[usize]) -> Result<(), Error> {
+        self.replaced
+            .iter()
+            .find(|shard| !excused.contains(shard))
+            .map_or(Ok(()), |&shard| Err(Map::replaced(shard)))
+    }
+
+    pub(super) async fn is_empty(&mut self, shard: usize) -> Result<bool, Error> {
+        let session = &mut self.sessions[shard];
+        Ok(session.scan(Table::Claims, KeyId::ALL, 1).await?.is_empty()
+            && session.scan(Table::Settled, KeyId::ALL, 1).await?.is_empty())
+    }
+
+    /// The longest retention that any of the stores has on record.
+    pub(crate) async fn retention(&mut self) -> Result<i64, Error> {
+        let mut longest = 0;
+        for session in &mut self.sessions {
+            longest = longest.max(session.keep_at_least(0).await?);
+        }
+        Ok(longest)
+    }
+
+    /// The ledger's time. Each clock is read by its store's own map, and a store with none takes no part.
+    pub(super) async fn latest(&mut self) -> Result<i64, Error> {
+        let views = self.views().await?;
+        let time = |(view, member): (&View, &Option<Membership>)| {
+            member.as_ref().map(|member| view.clock.now - member.map.shards[member.index].offset)
+        };
+        Ok(views.iter().zip(&self.members).filter_map(time).max().unwrap_or(views[0].clock.now))
+    }
+
+    /// Moves a shard's clock on to `now`. If an edge ticks first, it is keeping the clock in step already.
+    pub(super) async fn set_clock(&mut self, shard: usize, now: i64) -> Result<(), Error> {
+        let (view, _) = self.sessions[shard].commit(&[]).await?;
+        let next = Clock { now, ticked_at: view.wall, ..view.clock };
+        self.sessions[shard].commit(&[Op::Tick { previous: view.clock.ticked_at, next }]).await.map(drop)
     }
 
     pub(crate) async fn views(&mut self) -> Result<Vec<View>, Error> {
@@ -70,9 +126,21 @@ impl Stores {
         Ok(view)
     }
 
+    /// Makes `map` the next version, on every shard.
+    pub(super) async fn change(&mut self, mut map: Map) -> Result<(), Error> {
+        for (shard, view) in map.shards.iter_mut().zip(self.views().await?) {
+            shard.identity = view.identity;
+        }
+        map.version += 1;
+        self.map = Some(map);
+        self.publish().await?;
+        self.replaced.clear();
+        Ok(())
+    }
+
     /// Gives the newest map to each shard that lacks it. The first shard has it first, so of two operators who
     /// change the map at once, one fails before any other shard has heard of it.
-    pub(crate) async fn publish(&mut self) -> Result<(), Error> {
+    pub(super) async fn publish(&mut self) -> Result<(), Error> {
         let Some(map) = &self.map else { return Ok(()) };
         for (index, (session, member)) in self.sessions.iter_mut().zip(&mut self.members).enumerate() {
             let previous = member.as_ref().map_or(0, |member| member.map.version);

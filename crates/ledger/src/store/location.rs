@@ -1,5 +1,7 @@
 //! Where a ledger is kept: a file's path, a PostgreSQL URL, or a list with one for each shard.
 
+use std::path::Path;
+
 use crate::Error;
 
 /// Makes one location of several shards' own.
@@ -32,12 +34,34 @@ pub fn check_location(location: &str) -> Result<(), Error> {
 }
 
 pub(super) fn check_one_location(location: &str) -> Result<(), Error> {
-    let doubtful = location.is_empty() || location.starts_with(['~', '$']) || location.contains([':', '=']);
-    let is_path = !doubtful || (location.starts_with(['/', '.']) && !location.contains("://"));
-    if is_postgres(location) || is_path {
+    if is_postgres(location) {
         return Ok(());
     }
-    Err(Error::Unusable("write a postgres:// URL or a file's plain path".into()))
+    let doubtful = location.is_empty()
+        || location.starts_with(['~', '$', '"', '\'', '['])
+        || location.contains([':', '=']);
+    if doubtful && (!location.starts_with(['/', '.']) || location.contains("://")) {
+        return Err(Error::Unusable("write a postgres:// URL or a file's plain path".into()));
+    }
+    if looks_like_a_list(location) && !Path::new(location).exists() {
+        return Err(Error::Unusable(format!(
+            "{location:?} looks like several paths, or one with stray characters; give each shard a --ledger or a line \
+             of its own, or make an empty file of that name if it is meant"
+        )));
+    }
+    Ok(())
+}
+
+/// A path may hold spaces and commas, but hardly just after a file's name or just before another path's start.
+fn looks_like_a_list(path: &str) -> bool {
+    let parts = |it: char| it.is_whitespace() || ",;:\\".contains(it);
+    path.match_indices(parts).any(|(at, _)| {
+        let (before, after) = (Path::new(&path[..at]), path[at..].trim_start_matches(parts));
+        before.is_file()
+            || before.extension().is_some_and(|it| it == "db" || it == "sqlite" || it == "sqlite3")
+            || after.is_empty()
+            || ["/", "./", "../", "~/"].iter().any(|start| after.starts_with(start))
+    })
 }
 
 pub(super) fn is_postgres(location: &str) -> bool {

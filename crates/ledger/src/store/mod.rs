@@ -12,6 +12,7 @@
 //! - **Heartbeat.** It tells running claims from those in doubt.
 
 mod batch;
+mod file;
 mod location;
 mod postgres;
 mod sqlite;
@@ -19,6 +20,7 @@ mod sqlite;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::ready;
@@ -72,12 +74,22 @@ pub(crate) enum Fence {
 }
 
 impl Session {
+    /// An operator's session, which may be idle for any time.
     pub(crate) fn new(location: &str, if_missing: IfMissing) -> Result<Self, Error> {
+        Self::with(location, if_missing, None)
+    }
+
+    /// An edge's session. Whenever it connects, it has the store keep keys for `retention` at least.
+    pub(crate) fn for_edge(location: &str, retention: Duration) -> Result<Self, Error> {
+        Self::with(location, IfMissing::Create, Some(retention))
+    }
+
+    fn with(location: &str, if_missing: IfMissing, retention: Option<Duration>) -> Result<Self, Error> {
         check_one_location(location)?;
         let store = if is_postgres(location) {
-            Store::Postgres(Box::new(postgres::Postgres::new(location, if_missing)?))
+            Store::Postgres(Box::new(postgres::Postgres::new(location, if_missing, retention)?))
         } else {
-            Store::Sqlite(sqlite::Sqlite::new(Path::new(location), if_missing)?)
+            Store::Sqlite(sqlite::Sqlite::new(Path::new(location), if_missing, retention)?)
         };
         let header = Header { session: rand::random(), sequence: 0, confirmed: 0, spare_identity: 0 };
         Ok(Self { store, header, identity: None })
@@ -151,6 +163,34 @@ impl Session {
         }
     }
 
+    /// Raises the retention on record to `millis`, and returns what it is then. It is zero until an edge has connected.
+    pub(crate) async fn keep_at_least(&mut self, millis: i64) -> Result<i64, Error> {
+        self.bound_retention(millis, i64::MAX).await
+    }
+
+    /// Brings the retention on record within bounds. It is durable once a later batch is.
+    pub(crate) async fn bound_retention(&mut self, least: i64, most: i64) -> Result<i64, Error> {
+        match &mut self.store {
+            Store::Sqlite(store) => store.bound_retention(least, most),
+            Store::Postgres(store) => store.bound_retention(least, most).await,
+        }
+    }
+
+    /// Reads a whole SQLite file for damage, such as the log of another state of it leaves.
+    pub(crate) fn check_intact(&mut self) -> Result<(), Error> {
+        match &mut self.store {
+            Store::Sqlite(store) => store.check_intact(),
+            Store::Postgres(_) => Ok(()),
+        }
+    }
+
+    /// Moves SQLite's log into its file, if no reader is in the way.
+    pub(crate) fn empty_log(&mut self) {
+        if let Store::Sqlite(store) = &mut self.store {
+            store.empty_log();
+        }
+    }
+
     /// The store's identity, and the record of its place in a sharded ledger, as they were at one moment.
     pub(crate) async fn read_map(&mut self) -> Result<(i64, Option<Vec<u8>>), Error> {
         match &mut self.store {
@@ -193,6 +233,26 @@ impl Session {
     /// Whether every process that uses the store runs on this machine.
     pub(crate) fn is_local(&self) -> bool {
         matches!(self.store, Store::Sqlite(_))
+    }
+}
+
+/// Finds the faults of a ledger's location that need no connection to find, and changes nothing.
+pub fn check_stores(location: &str) -> Result<(), Error> {
+    locations(location).into_iter().try_for_each(|location| {
+        match Session::new(location, IfMissing::Create)?.store {
+            Store::Sqlite(store) => store.check_file(),
+            Store::Postgres(_) => Ok(()),
+        }
+    })
+}
+
+fn warn_if_outlasted(retention: Duration, on_record: i64) {
+    if on_record > clock::millis(retention).saturating_add(clock::slack(retention)) {
+        tracing::warn!(
+            "this edge's retention is {} s, but the ledger keeps keys for {} s; to shorten that, run `larkwire ledger retention`",
+            retention.as_secs(),
+            on_record / 1000
+        );
     }
 }
 

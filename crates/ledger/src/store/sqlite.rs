@@ -9,9 +9,11 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::functions::FunctionFlags;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params, TransactionBehavior, params};
 
+use super::file::{check_has_one_name, check_is_within_reach};
 use super::{
     ClaimRow, EXPIRY_STEP, FORMAT, Fence, Header, IfMissing, KeyOp, Op, Outcome, Row, SESSION_LIFE, Table,
 };
@@ -22,20 +24,6 @@ use crate::token::Token;
 
 /// "LARK", in the file's header.
 const APPLICATION_ID: i32 = 0x4c41_524b;
-/// When commits were last found to be lost, by the ledger's clock. Programs that know nothing of this table change
-/// the identity then, so a trigger fills it. It is added to a ledger of any format.
-const LOSSES: &str = "
-    BEGIN IMMEDIATE;
-    CREATE TABLE IF NOT EXISTS losses (noticed_at INTEGER NOT NULL) STRICT;
-    CREATE TRIGGER IF NOT EXISTS note_loss AFTER UPDATE OF identity ON ledger BEGIN
-        DELETE FROM losses;
-        INSERT INTO losses VALUES (NEW.now);
-    END;
-    COMMIT;
-";
-/// The store's place in a sharded ledger, and the map. It is added to a ledger of any format.
-const SHARD: &str =
-    "CREATE TABLE IF NOT EXISTS shard (version INTEGER NOT NULL, membership BLOB NOT NULL) STRICT";
 /// A function that a fence calls. A program that lacks it fails with its name.
 const FENCE_FUNCTION: &str = "upgrade_larkwire_to_use_this_sharded_ledger";
 const LOCK_RETRY: Duration = Duration::from_micros(500);
@@ -44,6 +32,8 @@ const LOCK_RETRIES: i32 = 4000;
 pub(super) struct Sqlite {
     path: PathBuf,
     if_missing: IfMissing,
+    /// An edge's.
+    retention: Option<Duration>,
     open: Option<Box<Open>>,
 }
 
@@ -62,10 +52,30 @@ struct Known {
 }
 
 impl Sqlite {
-    pub(super) fn new(path: &Path, if_missing: IfMissing) -> Result<Self, Error> {
+    pub(super) fn new(
+        path: &Path,
+        if_missing: IfMissing,
+        retention: Option<Duration>,
+    ) -> Result<Self, Error> {
         // SQLite reads some relative names, such as ":memory:", as requests for a database that is not kept.
         let path = std::path::absolute(path).map_err(|error| file_error(path, &error))?;
-        Ok(Self { path, if_missing, open: None })
+        Ok(Self { path, if_missing, retention, open: None })
+    }
+
+    /// Writes nothing, and takes no lock.
+    pub(super) fn check_file(&self) -> Result<(), Error> {
+        check_is_within_reach(&self.path).map_err(|error| file_error(&self.path, &error))?;
+        if !fs::metadata(&self.path).is_ok_and(|file| file.len() > 0) {
+            return Ok(());
+        }
+        // The two marks are written before the file gets a log.
+        let name = percent_encode(self.path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
+        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+        let file = Connection::open_with_flags(format!("file:{name}?immutable=1"), flags);
+        check_marks(
+            &self.path,
+            file.and_then(|file| marks(&file)).map_err(|error| sqlite_error(&self.path, &error))?,
+        )
     }
 
     pub(super) fn commit(&mut self, header: &Header, ops: &[Op]) -> Result<(View, Vec<Outcome>), Error> {
@@ -92,6 +102,28 @@ impl Sqlite {
 
     pub(super) fn accept_loss(&mut self) -> Result<(), Error> {
         self.with_connection(|db| db.execute_batch("DELETE FROM losses"))
+    }
+
+    pub(super) fn bound_retention(&mut self, least: i64, most: i64) -> Result<i64, Error> {
+        self.with_connection(|db| bound_retention(db, least, most))
+    }
+
+    pub(super) fn check_intact(&mut self) -> Result<(), Error> {
+        let check = |db: &mut Connection| db.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0));
+        let verdict: String = self.with_connection(check)?;
+        if verdict == "ok" {
+            return Ok(());
+        }
+        let path = self.path.display();
+        Err(Error::Unusable(format!(
+            "{path} is damaged, as when a backup is copied over a file that has a log; stop the edges, move the file \
+             and its -wal and -shm aside, and restore it again"
+        )))
+    }
+
+    pub(super) fn empty_log(&mut self) {
+        // A log that stays is whole, and the next process reads it.
+        let _ = self.with_connection(|db| empty_log(db));
     }
 
     pub(super) fn read_map(&mut self) -> Result<(i64, Option<Vec<u8>>), Error> {
@@ -124,7 +156,7 @@ impl Sqlite {
     ) -> Result<T, Error> {
         let open = match &mut self.open {
             Some(open) => open,
-            closed => closed.insert(Box::new(Open::new(&self.path, self.if_missing)?)),
+            closed => closed.insert(Box::new(Open::new(&self.path, self.if_missing, self.retention)?)),
         };
         open.check_files()?;
         let failed = |error| sqlite_error(&self.path, &error);
@@ -144,20 +176,17 @@ impl Sqlite {
 }
 
 impl Open {
-    fn new(path: &Path, if_missing: IfMissing) -> Result<Self, Error> {
+    fn new(path: &Path, if_missing: IfMissing, retention: Option<Duration>) -> Result<Self, Error> {
         if if_missing == IfMissing::Create {
             create_file(path).map_err(|error| file_error(path, &error))?;
         }
+        check_has_one_name(path).map_err(|error| file_error(path, &error))?;
         let database = Known::new(path.into())?;
         let failed = |error| sqlite_error(path, &error);
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let mut connection = Connection::open_with_flags(path, flags).map_err(failed)?;
         connection.busy_handler(Some(wait_for_lock)).map_err(failed)?;
-        let (application, format) = create_tables(&mut connection, if_missing).map_err(failed)?;
-        if application != APPLICATION_ID {
-            return Err(Error::Unusable(format!("{} is not a Larkwire ledger", path.display())));
-        }
-        super::check_format(format)?;
+        check_marks(path, create_tables(&mut connection, if_missing).map_err(failed)?)?;
         // A commit then costs one sync. `fullfsync` is what makes that sync real on macOS.
         // Heartbeats are synced too: recovery stops at the first frame that a failed sync left unwritten.
         let settings = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
@@ -166,7 +195,12 @@ impl Open {
         // The first process to open the file takes the log as the page cache shows it, a commit whose sync failed
         // included. A reader that prevents this shows that another process was first.
         empty_log(&connection).map_err(failed)?;
-        connection.execute_batch(LOSSES).and_then(|()| connection.execute_batch(SHARD)).map_err(failed)?;
+        connection.execute_batch(include_str!("sqlite-additions.sql")).map_err(failed)?;
+        if let Some(retention) = retention {
+            let on_record =
+                bound_retention(&connection, clock::millis(retention), i64::MAX).map_err(failed)?;
+            super::warn_if_outlasted(retention, on_record);
+        }
         connection
             .create_scalar_function(FENCE_FUNCTION, 0, FunctionFlags::SQLITE_INNOCUOUS, |_| Ok(true))
             .map_err(failed)?;
@@ -224,7 +258,7 @@ fn create_file(path: &Path) -> io::Result<()> {
     }
 }
 
-/// Returns the file's application ID and format. Only an empty database is written to.
+/// Returns the file's [`marks`]. Only an empty database is written to.
 fn create_tables(db: &mut Connection, if_missing: IfMissing) -> rusqlite::Result<(i32, i32)> {
     let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
     let tables: i64 = tx.query_row("SELECT count(*) FROM sqlite_schema", [], |row| row.get(0))?;
@@ -235,10 +269,28 @@ fn create_tables(db: &mut Connection, if_missing: IfMissing) -> rusqlite::Result
         tx.pragma_update(None, "application_id", APPLICATION_ID)?;
         tx.pragma_update(None, "user_version", FORMAT)?;
     }
-    let read = |name| tx.pragma_query_value(None, name, |row| row.get(0));
-    let found = (read("application_id")?, read("user_version")?);
+    let found = marks(&tx)?;
     tx.commit()?;
     Ok(found)
+}
+
+/// The file's application ID and format.
+fn marks(db: &Connection) -> rusqlite::Result<(i32, i32)> {
+    let read = |name| db.pragma_query_value(None, name, |row| row.get(0));
+    Ok((read("application_id")?, read("user_version")?))
+}
+
+fn check_marks(path: &Path, (application, format): (i32, i32)) -> Result<(), Error> {
+    if application != APPLICATION_ID {
+        return Err(Error::Unusable(format!("{} is not a Larkwire ledger", path.display())));
+    }
+    super::check_format(format)
+}
+
+fn bound_retention(db: &Connection, least: i64, most: i64) -> rusqlite::Result<i64> {
+    let sql = "UPDATE retention SET millis = max(?1, min(millis, ?2)) WHERE millis NOT BETWEEN ?1 AND ?2";
+    changes(db, sql, [least, most])?;
+    db.query_row("SELECT millis FROM retention", [], |row| row.get(0))
 }
 
 /// SQLite's own handler backs off to 100 ms, which lets one busy edge starve the others.

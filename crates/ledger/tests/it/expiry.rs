@@ -17,8 +17,9 @@ async fn settled_keys_expire_and_their_retries_are_refused_but_claims_stay(locat
     let attempts: Vec<_> = (0..1500).map(|n| stamped(&n.to_string(), &ledger)).collect();
     join_all(attempts.iter().map(|attempt| pay(&ledger, attempt))).await;
 
-    // `ledger` keeps keys for a day, and has to learn that another edge did not.
+    // `ledger` would keep keys for a day, and has to learn that an operator and another edge did not.
     let hasty = open_with(location, Options { retention: Duration::from_secs(1), ..options() }).await;
+    shorten_retention(location).await;
     until("every key has expired", async || {
         let statuses = join_all(attempts.iter().map(|attempt| refusal(&ledger, attempt))).await;
         assert!(statuses.iter().all(|status| [paid(), Status::TooOld].contains(status)));

@@ -24,6 +24,7 @@ async fn no_edge_runs_a_key_with_no_stamp_until_every_lost_one_would_have_expire
     pay(&later, &stamped("new", &later)).await;
 
     let _expiring = open_with(location, Options { retention: Duration::from_secs(1), ..options() }).await;
+    shorten_retention(location).await;
     until_status(&later, &attempt("lost"), Status::Absent).await;
 }
 

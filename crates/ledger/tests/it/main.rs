@@ -30,16 +30,39 @@ macro_rules! on_both_stores {
     };
 }
 
+/// Makes tests of each `async fn name(store: fn() -> Store)`, on SQLite and on PostgreSQL.
+macro_rules! on_new_stores {
+    ($($name:ident),* $(,)?) => {
+        mod sqlite {
+            $(#[tokio::test]
+            async fn $name() {
+                super::$name(crate::support::Store::sqlite).await;
+            })*
+        }
+        mod postgres {
+            $(#[tokio::test]
+            #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+            async fn $name() {
+                super::$name(crate::support::Store::postgres).await;
+            })*
+        }
+    };
+}
+
+mod aging;
 mod expiry;
 mod failover;
 mod gatherer;
 mod keys;
+mod locations;
 mod losses;
+mod manual;
 mod old_disks;
 mod operator;
 mod postgres;
 mod power_cut;
 mod replication;
+mod restores;
 mod shards;
 mod sqlite;
 mod support;

@@ -300,6 +300,7 @@ async fn a_key_that_expired_before_its_slot_moved_is_not_taken_for_new(stores: &
     drop(brief);
     // The new shards have expired nothing, and with the longer retention they will not for a day.
     join(&stores[..3]).await;
+    spread(&stores[..3]).await;
     let edge = open(&list(&stores[..3])).await;
     for n in 0..KEYS {
         assert_eq!(refusal(&edge, &Attempt { stamp, ..numbered(n) }).await, Status::TooOld);

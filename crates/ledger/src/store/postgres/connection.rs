@@ -162,7 +162,8 @@ pub(super) fn checked_call(call: &str, first_columns: &str, replicated: bool) ->
     format!(
         "SELECT {first_columns} result.*, {WAITS_FOR_STANDBY} AS replicated,
             CASE WHEN applied AND results IS NOT NULL THEN larkwire.lost_at() END AS lost_at,
-            CASE WHEN applied AND results IS NOT NULL THEN larkwire.map_version() END AS map_version
+            CASE WHEN applied AND results IS NOT NULL THEN larkwire.map_version() END AS map_version,
+            CASE WHEN applied AND results IS NOT NULL THEN larkwire.check_restored() END
         FROM {} AS result",
         call.replace("NEEDS_STANDBY", &needs_standby)
     )
@@ -287,14 +288,25 @@ async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<(), Erro
     }
     let format = client.query_one("SELECT format FROM larkwire.ledger", &[]).await.map_err(query_error)?;
     check_format(format.try_get(0).map_err(|_| Error::Damaged)?)?;
-    add(client, "losses", include_str!("losses.sql")).await?;
-    add(client, "shard", include_str!("shard.sql")).await
+    add(client, &lacks_table("losses"), include_str!("losses.sql")).await?;
+    add(client, &lacks_table("shard"), include_str!("shard.sql")).await?;
+    // A restore makes `hold_horizon` before `note_loss`, and must not find it there.
+    let lacks_aging = format!("{} AND NOT {}", has_trigger("note_loss"), has_trigger("hold_horizon"));
+    add(client, &lacks_aging, include_str!("aging.sql")).await
 }
 
-/// Runs `sql` unless its `table` exists. The ledger's owner gets what it makes, even if a superuser is the first to connect.
-async fn add(client: &Client, table: &str, sql: &str) -> Result<(), Error> {
-    let missing =
-        format!("NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = '{table}')");
+fn lacks_table(name: &str) -> String {
+    format!("NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = '{name}')")
+}
+
+fn has_trigger(name: &str) -> String {
+    format!(
+        "EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'larkwire.ledger'::regclass AND tgname = '{name}')"
+    )
+}
+
+/// Runs `sql` if what it makes is `missing`. The ledger's owner gets that, even if a superuser is the first to connect.
+async fn add(client: &Client, missing: &str, sql: &str) -> Result<(), Error> {
     let add = format!(
         "DO $add$ BEGIN
             IF {missing} THEN

@@ -10,6 +10,7 @@ mod timeout;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::ready;
@@ -23,14 +24,25 @@ pub use self::gather::Gatherer;
 use self::gather::{Batch, Pipeline, Search};
 use self::servers::Servers;
 use super::{Answer, Fence, Header, IfMissing, Op, Outcome, Pending, Table};
-use crate::Error;
 use crate::key::KeyId;
+use crate::{Error, clock};
+
+/// Its commit waits for nothing, since the next batch's covers it.
+const BOUND_RETENTION: &str = "
+    WITH bounded AS (
+        UPDATE larkwire.retention SET millis = greatest($1::bigint, least(millis, $2::bigint))
+            WHERE id AND millis NOT BETWEEN $1 AND $2
+    ) SELECT greatest($1, least(millis, $2)), set_config('synchronous_commit', 'off', true)
+        FROM larkwire.retention WHERE id
+";
 
 pub(super) struct Postgres {
     servers: Servers,
     /// Any failure ends it, and so starts a new search for the primary.
     route: Option<Route>,
     has_used_a_gatherer: bool,
+    /// An edge's. An operator has none.
+    retention: Option<Duration>,
 }
 
 /// How batches reach the primary.
@@ -40,8 +52,13 @@ enum Route {
 }
 
 impl Postgres {
-    pub(super) fn new(url: &str, if_missing: IfMissing) -> Result<Self, Error> {
-        Ok(Self { servers: Servers::new(url, if_missing)?, route: None, has_used_a_gatherer: false })
+    pub(super) fn new(url: &str, if_missing: IfMissing, retention: Option<Duration>) -> Result<Self, Error> {
+        Ok(Self {
+            servers: Servers::new(url, if_missing)?,
+            route: None,
+            has_used_a_gatherer: false,
+            retention,
+        })
     }
 
     pub(super) async fn send(&mut self, header: &Header, ops: &[Op]) -> Result<Pending, Error> {
@@ -81,6 +98,10 @@ impl Postgres {
         self.query("DELETE FROM larkwire.losses", &[]).await.map(drop)
     }
 
+    pub(super) async fn bound_retention(&mut self, least: i64, most: i64) -> Result<i64, Error> {
+        self.query(BOUND_RETENTION, &[&least, &most]).await?.pop().map(|row| row.get(0)).ok_or(Error::Damaged)
+    }
+
     pub(super) async fn read_map(&mut self) -> Result<(i64, Option<Vec<u8>>), Error> {
         let sql = "SELECT identity, (SELECT membership FROM larkwire.shard) FROM larkwire.ledger";
         self.query(sql, &[]).await?.pop().map(|row| (row.get(0), row.get(1))).ok_or(Error::Damaged)
@@ -114,16 +135,29 @@ impl Postgres {
     async fn query(&mut self, sql: &str, arguments: &[&(dyn ToSql + Sync)]) -> Result<Vec<Row>, Error> {
         let connection = match self.route.take() {
             Some(Route::Direct(connection, _)) => connection,
-            _ => Arc::new(self.servers.connect_to_primary().await?),
+            _ => self.connect().await?,
         };
         let rows = connection.query(sql, arguments).await?;
         self.route = Some(Route::Direct(connection, None));
         Ok(rows)
     }
 
+    async fn connect(&mut self) -> Result<Arc<Connection>, Error> {
+        let connection = self.servers.connect_to_primary().await?;
+        match self.retention {
+            Some(retention) => {
+                let rows = connection.query(BOUND_RETENTION, &[&clock::millis(retention), &i64::MAX]).await?;
+                super::warn_if_outlasted(retention, rows.first().ok_or(Error::Damaged)?.get(0));
+            }
+            // An operator's command has no heartbeat, and may be busy with another shard or a file for hours.
+            None => _ = connection.query("SET idle_session_timeout = 0", &[]).await?,
+        }
+        Ok(Arc::new(connection))
+    }
+
     async fn take_route(&mut self) -> Result<Route, Error> {
         let Some(mut route) = self.route.take() else {
-            let connection = Arc::new(self.servers.connect_to_primary().await?);
+            let connection = self.connect().await?;
             let search = Search::start(connection.clone(), self.has_used_a_gatherer);
             return Ok(Route::Direct(connection, Some(search)));
         };

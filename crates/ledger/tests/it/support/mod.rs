@@ -4,9 +4,12 @@ mod cluster;
 mod gathering;
 mod postgres;
 mod relay;
+mod stores;
 
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
+use larkwire_ledger::operator::Operator;
 use larkwire_ledger::{
     Attempt, Caller, Claim, Decision, Key, Ledger, Options, Payment, Reclaim, Response, Status,
 };
@@ -16,6 +19,7 @@ pub(crate) use self::cluster::Run;
 pub(crate) use self::gathering::{Gathering, gathered, until_gathered};
 pub(crate) use self::postgres::{PORT, Postgres, connect, pause_checkpointer};
 pub(crate) use self::relay::{Hold, Relay};
+pub(crate) use self::stores::{DAY, Store, join_shards, listed, spread_shards};
 
 pub(crate) const TOKEN: &str = "Bearer first-token";
 pub(crate) const SECRET: &str = "the-retry-secret";
@@ -47,6 +51,12 @@ pub(crate) async fn open_with(location: &str, options: Options) -> Ledger {
     ledger
 }
 
+/// Lets an edge with a retention of 1 s expire every key.
+pub(crate) async fn shorten_retention(location: &str) {
+    let mut operator = Operator::open(location.split('?').next().unwrap()).await.unwrap();
+    operator.shorten_retention(Duration::from_secs(1)).await.unwrap();
+}
+
 pub(crate) fn key(name: &str) -> Key {
     Key::new("pay.example", None, format!("{name:-<16}").as_bytes()).unwrap()
 }
@@ -57,6 +67,21 @@ pub(crate) fn caller(token: &str, secret: &str) -> Caller {
 
 pub(crate) fn attempt(name: &str) -> Attempt {
     Attempt { key: key(name), caller: caller(TOKEN, SECRET), stamp: None, key_may_be_older: false }
+}
+
+/// Enough attempts for each of a few shards to get some.
+pub(crate) fn many(name: &str) -> Vec<Attempt> {
+    (0..24).map(|n| attempt(&format!("{name}-{n}"))).collect()
+}
+
+pub(crate) async fn pay_all(ledger: &Ledger, attempts: &[Attempt]) {
+    join_all(attempts.iter().map(|attempt| pay(ledger, attempt))).await;
+}
+
+/// Retries each attempt, none of which may be granted, and counts those that are replayed.
+pub(crate) async fn replays(ledger: &Ledger, attempts: &[Attempt]) -> usize {
+    let statuses = join_all(attempts.iter().map(|attempt| refusal(ledger, attempt))).await;
+    statuses.iter().filter(|status| **status == paid()).count()
 }
 
 pub(crate) fn stamped(name: &str, ledger: &Ledger) -> Attempt {

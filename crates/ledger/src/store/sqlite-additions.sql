@@ -1,0 +1,30 @@
+-- What is added to a ledger of any format. Triggers bind the programs that know nothing of these tables too.
+BEGIN IMMEDIATE;
+
+-- When commits were last found to be lost, by the ledger's clock.
+CREATE TABLE IF NOT EXISTS losses (noticed_at INTEGER NOT NULL) STRICT;
+CREATE TRIGGER IF NOT EXISTS note_loss AFTER UPDATE OF identity ON ledger BEGIN
+    DELETE FROM losses;
+    INSERT INTO losses VALUES (NEW.now);
+END;
+
+-- The store's place in a sharded ledger, and the map.
+CREATE TABLE IF NOT EXISTS shard (version INTEGER NOT NULL, membership BLOB NOT NULL) STRICT;
+
+-- These hold the horizon back: see `clock.rs`. 2000 is the clock's longest step.
+CREATE TABLE IF NOT EXISTS retention (millis INTEGER NOT NULL) STRICT;
+CREATE TABLE IF NOT EXISTS gains (minute INTEGER PRIMARY KEY, since INTEGER NOT NULL, millis INTEGER NOT NULL) STRICT;
+-- Earlier releases left their retention in the horizon.
+INSERT INTO retention SELECT iif(horizon > 0, now - horizon - 2000, 0) FROM ledger
+    WHERE NOT EXISTS (SELECT 1 FROM retention);
+CREATE TRIGGER IF NOT EXISTS hold_horizon AFTER UPDATE OF now ON ledger BEGIN
+    INSERT INTO gains SELECT OLD.now / 60000, OLD.now, gain
+        FROM (SELECT NEW.now - OLD.now - max(0, min(NEW.ticked_at - OLD.ticked_at, 2000)) AS gain) WHERE gain > 0
+        ON CONFLICT (minute) DO UPDATE SET since = excluded.since, millis = millis + excluded.millis;
+    DELETE FROM gains WHERE since < OLD.horizon;
+    UPDATE ledger SET horizon = max(OLD.horizon,
+        min(NEW.horizon, NEW.now - 2000 - (SELECT millis FROM retention))
+            - (SELECT coalesce(sum(millis), 0) FROM gains));
+END;
+
+COMMIT;

@@ -1,0 +1,53 @@
+//! A location never leads to a second ledger by mistake.
+
+use std::fs;
+
+use crate::sqlite::assert_unusable;
+use crate::support::*;
+
+#[tokio::test]
+async fn paths_that_are_run_together_make_no_new_ledger() {
+    let folder = tempfile::tempdir().unwrap();
+    let [a, b, plain] = ["a.db", "b.db", "plain"].map(|name| folder.path().join(name).display().to_string());
+    fs::write(&plain, "").unwrap();
+    let lists = [" ", "\t", ",", ", ", ";", ":", "\\n"].map(|between| format!("{a}{between}{b}"));
+    let others = [format!("{a} b.db"), format!("{plain} other"), format!("{a} "), format!("{a}\r")];
+    for list in lists.iter().chain(&others) {
+        assert_unusable(list, "several").await;
+    }
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+
+    let spaced = folder.path().join("Application Support/my ledger, new.db").display().to_string();
+    pay(&open(&spaced).await, &attempt("a")).await;
+}
+
+#[tokio::test]
+async fn a_file_with_a_second_name_is_refused_and_a_symbolic_link_is_not() {
+    let (folder, path) = sqlite_file();
+    let [hard, soft] = ["hard.db", "soft.db"].map(|name| folder.path().join(name).display().to_string());
+    let first = open(&path).await;
+    pay(&first, &attempt("a")).await;
+    std::os::unix::fs::symlink(&path, &soft).unwrap();
+    assert_eq!(refusal(&open(&soft).await, &attempt("a")).await, paid());
+    fs::hard_link(&path, &hard).unwrap();
+    assert_unusable(&hard, "hard link").await;
+}
+
+#[tokio::test]
+#[ignore = "needs root; run crates/ledger/cluster/test.sh"]
+async fn a_file_that_is_mounted_without_its_folder_is_refused() {
+    struct Mount<'a>(&'a str);
+    impl Drop for Mount<'_> {
+        fn drop(&mut self) {
+            let _ = std::process::Command::new("umount").args(["--lazy", self.0]).status();
+        }
+    }
+    let [(_one, path), (_two, mounted)] = [sqlite_file(), sqlite_file()];
+    let _first = open(&path).await;
+    fs::write(&mounted, "").unwrap();
+    assert!(
+        std::process::Command::new("mount").args(["--bind", &path, &mounted]).status().unwrap().success()
+    );
+    let _mount = Mount(&mounted);
+    assert_unusable(&mounted, "mount its folder").await;
+}

@@ -1,0 +1,86 @@
+//! The commands for backups and restores, run as docs/ledger.md prints them, with an edge up and with none.
+
+use std::process::Command;
+
+use larkwire_ledger::operator::Operator;
+use larkwire_ledger::{Ledger, Status};
+
+use crate::support::*;
+
+/// The two blocks of commands under a heading: one backs up, and one restores.
+fn commands(heading: &str) -> [String; 2] {
+    let manual = include_str!("../../../../docs/ledger.md");
+    let section = manual.split(&format!("\n### {heading}\n\n")).nth(1).unwrap().split("\n#").next().unwrap();
+    let blocks = section.split("\n\n").filter(|block| block.starts_with("    ")).map(String::from);
+    Vec::from_iter(blocks).try_into().unwrap()
+}
+
+async fn follow(heading: &str, location: &str, edge_stays: bool, run: impl Fn(&str)) {
+    let ([back_up, restore], kept, lost) = (commands(heading), many("kept"), many("lost"));
+    let edge = open(location).await;
+    pay_all(&edge, &kept).await;
+    run(&back_up);
+    pay_all(&edge, &lost).await;
+    if !edge_stays {
+        edge.close().await.unwrap();
+    }
+    run(&restore);
+    Operator::after_restore(location, &[]).await.unwrap();
+
+    let edge: Ledger = if edge_stays { edge } else { open(location).await };
+    until_status(&edge, &lost[0], Status::MayBeLost).await;
+    assert_eq!([replays(&edge, &kept).await, replays(&edge, &lost).await], [kept.len(), 0]);
+    pay(&edge, &stamped("new", &edge)).await;
+}
+
+#[tokio::test]
+#[ignore = "needs sqlite3; run crates/ledger/cluster/test.sh"]
+async fn a_sqlite_file_is_backed_up_and_restored() {
+    for edge_stays in [true, false] {
+        let (folder, path) = sqlite_file();
+        let run = |script: &str| {
+            assert!(
+                Command::new("sh").args(["-ec", script]).current_dir(&folder).status().unwrap().success()
+            );
+        };
+        follow("SQLite", &path, edge_stays, run).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_postgres_ledger_is_backed_up_and_restored() {
+    for heading in ["A PostgreSQL server", "A PostgreSQL dump"] {
+        for edge_stays in [true, false] {
+            let server = Postgres::start(&[]);
+            let address =
+                format!("listen_addresses = '{}'\nport = {PORT}\nunix_socket_directories = ''", server.host);
+            server.write("postgresql.auto.conf", &address);
+            let setting = format!(
+                "export URL={} PGDATA=data PATH=$(ls -d /usr/lib/postgresql/*/bin | tail -1):$PATH",
+                server.url()
+            );
+            let run = |script: &str| server.call("sh", &["-ec", &format!("{setting}\n{script}")]);
+            follow(heading, &server.url(), edge_stays, run).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_backup_that_was_copied_over_a_file_with_a_log_is_refused() {
+    let store = Store::sqlite();
+    let Store::Sqlite(folder, path) = &store else { unreachable!() };
+    let edge = open(path).await;
+    pay_all(&edge, &many("kept")).await;
+    store.back_up();
+    for round in 0..20 {
+        pay_all(&edge, &many(&format!("lost-{round}"))).await;
+    }
+    // A checkpoint, and then a log that holds only some of the pages, as a killed edge leaves it.
+    store.execute("PRAGMA wal_checkpoint(TRUNCATE)").await.unwrap();
+    pay_all(&edge, &many("last")).await;
+    let copy = folder.path().join("backup").display().to_string();
+    std::fs::copy(format!("{path}-wal"), format!("{copy}-wal")).unwrap();
+    let error = Operator::after_restore(&copy, &[]).await.err().unwrap().to_string();
+    assert!(error.contains("damaged") || error.contains("malformed"), "{error}");
+}

@@ -1,0 +1,111 @@
+//! Stores of either kind that a test can back up, restore and age.
+
+use larkwire_ledger::Growth;
+use rusqlite::backup::Progress;
+use rusqlite::{Connection, MAIN_DB};
+use tempfile::TempDir;
+
+use super::{PATIENT, Postgres, connect, sqlite_file};
+
+pub(crate) const DAY: i64 = 86_400_000;
+
+pub(crate) enum Store {
+    Sqlite(TempDir, String),
+    Postgres(Postgres),
+}
+
+impl Store {
+    pub(crate) fn sqlite() -> Self {
+        let (folder, path) = sqlite_file();
+        Self::Sqlite(folder, path)
+    }
+
+    pub(crate) fn postgres() -> Self {
+        Self::Postgres(Postgres::start(&[]))
+    }
+
+    pub(crate) fn location(&self) -> String {
+        match self {
+            Self::Sqlite(_, path) => path.clone(),
+            Self::Postgres(server) => server.url(),
+        }
+    }
+
+    pub(crate) fn back_up(&self) {
+        match self {
+            Self::Sqlite(folder, path) => {
+                file(path).backup(MAIN_DB, folder.path().join("backup"), None::<fn(Progress)>).unwrap()
+            }
+            Self::Postgres(server) => server.call("pg_dump", &["-Fc", "-f", "backup", &server.url()]),
+        }
+    }
+
+    pub(crate) fn restore(&self) {
+        match self {
+            Self::Sqlite(folder, path) => {
+                file(path).restore(MAIN_DB, folder.path().join("backup"), None::<fn(Progress)>).unwrap();
+            }
+            Self::Postgres(server) => {
+                server.call("pg_restore", &["-1", "--clean", "-d", &server.url(), "backup"])
+            }
+        }
+    }
+
+    /// Runs SQL that knows nothing of shards.
+    pub(crate) async fn execute(&self, sql: &str) -> Result<(), String> {
+        match self {
+            Self::Sqlite(_, path) => file(path).execute_batch(sql).map_err(|error| error.to_string()),
+            Self::Postgres(server) => {
+                let sql = format!("SET search_path = larkwire; {sql}");
+                connect(&server.url()).await.batch_execute(&sql).await.map_err(|error| format!("{error:?}"))
+            }
+        }
+    }
+
+    pub(crate) async fn number(&self, sql: &str) -> i64 {
+        match self {
+            Self::Sqlite(_, path) => file(path).query_row(sql, [], |row| row.get(0)).unwrap(),
+            Self::Postgres(server) => {
+                let client = connect(&server.url()).await;
+                client.batch_execute("SET search_path = larkwire").await.unwrap();
+                client.query_one(sql, &[]).await.unwrap().get(0)
+            }
+        }
+    }
+
+    pub(crate) async fn now(&self) -> i64 {
+        self.number("SELECT now FROM ledger").await
+    }
+
+    /// Leaves the clock as it would be after edges with the default retention had run for `millis`.
+    pub(crate) async fn age(&self, millis: i64) {
+        self.execute(&format!("UPDATE ledger SET now = now + {millis}")).await.unwrap();
+        self.execute(&format!("UPDATE ledger SET horizon = now - {DAY} - 602000")).await.unwrap();
+    }
+
+    /// Waits until an edge has moved the clock twice more, and so has expired what the first move let it.
+    pub(crate) async fn upkeep(&self) {
+        for _ in 0..2 {
+            let before = self.now().await;
+            super::until("the clock moves", async || self.now().await > before).await;
+        }
+    }
+}
+
+fn file(path: &str) -> Connection {
+    let file = Connection::open(path).unwrap();
+    file.busy_timeout(PATIENT).unwrap();
+    file
+}
+
+pub(crate) fn listed<'a>(stores: impl IntoIterator<Item = &'a Store>) -> String {
+    larkwire_ledger::join_locations(stores.into_iter().map(Store::location)).unwrap()
+}
+
+pub(crate) async fn join_shards(location: &str) {
+    Growth::open(location).await.unwrap().join(None).await.unwrap();
+}
+
+pub(crate) async fn spread_shards(location: &str) {
+    Growth::open_joined(location).await.unwrap().spread().await.unwrap();
+}
