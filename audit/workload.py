@@ -161,7 +161,7 @@ class Workload:
 
     async def send(self, order: Order) -> Send:
         name = f"s{next(self.numbers)}"
-        order = replace(order, send=name, phase=self.phase, headers=[*order.headers, ["x-send", name]])
+        order = replace(order, send=name, phase=self.phase, headers=[*order.headers, ["x-attempt", name]])
         return await self.processes[order.phone % len(self.processes)].send(order)
 
     def chance(self, percent: float) -> bool:

@@ -96,7 +96,7 @@ async fn answer(request: Request<Incoming>, record: Arc<File>) -> Result<Respons
     let text = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
     let line = json!({
         "at": SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64(),
-        "call": text("x-call"), "send": text("x-send"), "key": text("idempotency-key"), "refused": refused,
+        "call": text("x-call"), "send": text("x-attempt"), "key": text("idempotency-key"), "refused": refused,
         "method": head.method.as_str(), "target": head.uri.path_and_query().map(|target| target.as_str()),
         "headers": fields(&head.headers), "body": received, "broken": plan["broken"] == 1,
         "answer": { "status": response.status().as_u16(), "headers": fields(response.headers()), "body": sha256(&body) },

@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 
 use crate::admin;
 use crate::backend::{Backends, Pool, Upstream};
-use crate::config::Config;
+use crate::config::{Config, ConfigError, Scopes};
 use crate::head::Head;
 use crate::metrics::Metrics;
 use crate::payments::{MAX_STORED_BYTES, Payments};
@@ -33,6 +33,7 @@ pub struct Edge {
     running: Arc<Running>,
     admin_addr: SocketAddr,
     started_with: Config,
+    scopes: Mutex<Scopes>,
     _tasks: JoinSet<()>,
 }
 
@@ -62,7 +63,7 @@ impl Edge {
         let options = ledger_options(&config);
         let metrics = Arc::new(Metrics::new());
         let ledger = Ledger::open(&config.ledger, options).await?.in_zone(settings.zone.as_deref());
-        let payments = Arc::new(Payments::new(ledger, metrics.clone()));
+        let payments = Arc::new(Payments::new(ledger, settings, metrics.clone()));
 
         let admin_failed = |error| StartError::Admin(settings.admin, error);
         let admin = TcpListener::bind(settings.admin).await.map_err(admin_failed)?;
@@ -97,7 +98,13 @@ impl Edge {
         let mut tasks = JoinSet::new();
         tasks.spawn(admin::serve(admin, running.clone()));
         tasks.spawn(announce_stamps(running.clone()));
-        Ok(Self { running, admin_addr, started_with: config, _tasks: tasks })
+        Ok(Self {
+            running,
+            admin_addr,
+            scopes: Scopes::of(&config).into(),
+            started_with: config,
+            _tasks: tasks,
+        })
     }
 
     /// Finds what would keep an edge from opening its ledger, as far as that needs no connection. It changes nothing.
@@ -120,16 +127,20 @@ impl Edge {
     /// by the old rules.
     ///
     /// Returns the names of changed settings that take effect only after a restart.
-    pub fn reload(&self, config: &Config) -> Vec<&'static str> {
+    ///
+    /// It changes nothing, and fails, if a path would get another `user` than it has had, since its keys would look new.
+    pub fn reload(&self, config: &Config) -> Result<Vec<&'static str>, ConfigError> {
+        let mut scopes = self.scopes.lock();
+        scopes.extend(config)?;
         self.running.server.set_tls(config.tls.clone());
         install_routes(config, &self.running.workers, &self.running.backends, &self.running.metrics);
         *self.running.key_rules.lock() = key_rules(config);
         self.running.announce();
-        self.started_with.needing_restart(config)
+        Ok(self.started_with.needing_restart(config))
     }
 
     /// Sends clients elsewhere with GOAWAY and gives their requests `drain_timeout` to end. Then it waits
-    /// for every payment in flight, whose route's timeouts bound it, and for the ledger.
+    /// for every payment in flight, which `stream_timeout` bounds once its client has gone, and for the ledger.
     pub async fn drain(&self) {
         let Running { server, payments, draining, .. } = &*self.running;
         draining.store(true, Relaxed);
@@ -164,8 +175,8 @@ fn bind(config: &Config, workers: usize, announced: Vec<(u64, u64)>) -> io::Resu
     if let Some(bytes) = settings.http3.connection_memory() {
         builder = builder.connection_memory(bytes);
     }
-    if let Some(budget) = &settings.memory_budget {
-        builder = builder.memory_budget(budget.as_ref().as_u64().try_into().unwrap_or(usize::MAX));
+    if let Some(bytes) = settings.memory_budget() {
+        builder = builder.memory_budget(bytes);
     }
     if let Some(id) = settings.edge_id {
         builder = builder.edge_id(id);

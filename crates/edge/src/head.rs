@@ -134,6 +134,22 @@ impl Head {
         }
     }
 
+    /// Gives the first field of this name another value, which must be a valid one.
+    pub(crate) fn replace(&mut self, name: &HeaderName, value: &[u8]) {
+        let mut start = 0;
+        for line in self.lines.text.split_inclusive(|&byte| byte == b'\n') {
+            if line.strip_prefix(name.as_str().as_bytes()).is_some_and(|rest| rest.starts_with(b":")) {
+                let old = start + name.as_str().len() + 2..start + line.len() - 2;
+                for later in self.lines.never_indexed.iter_mut().filter(|it| **it > start) {
+                    *later = *later + value.len() - old.len();
+                }
+                self.lines.text.splice(old, value.iter().copied());
+                return;
+            }
+            start += line.len();
+        }
+    }
+
     /// The fields as HTTP/1.1 has them, less `host` and framing.
     pub(crate) fn text(&self) -> &[u8] {
         &self.lines.text

@@ -14,7 +14,7 @@ use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{Method, Request, Response, StatusCode, Uri};
 use http_body::Body as _;
 use larkwire::Body;
-use larkwire::payment::{KEY, QUERY, Query, STAMP, Verdict};
+use larkwire::payment::{KEY, QUERY, Query, SECRET, STAMP, Verdict};
 use larkwire::server::{Interim, Peer};
 use parking_lot::Mutex;
 
@@ -190,6 +190,13 @@ fn prepare(parts: &Parts, body: &Body, peer: &Peer, route: &Route) -> Result<Job
     }
     // A key counts on every route, because clients retry on the strength of it.
     let keyed = is_query || (!parts.method.is_safe() && parts.headers.contains_key(KEY));
+    // Its client takes it for a payment, and would send it again.
+    if !keyed
+        && !parts.method.is_safe()
+        && [SECRET, STAMP].iter().any(|name| parts.headers.contains_key(name))
+    {
+        return Err(Refusal::BAD_HANDLE);
+    }
     if !keyed && route.rules.require_key && needs_key(&parts.method) {
         return Err(Refusal::NO_KEY);
     }
@@ -198,7 +205,7 @@ fn prepare(parts: &Parts, body: &Body, peer: &Peer, route: &Route) -> Result<Job
         invite_body(parts);
     }
     let head = Head::forward(parts, parts.uri.authority().ok_or(Refusal::BAD_HOST)?, peer);
-    Ok(match proof.map(|proof| proof.into_keyed(&head, route)).transpose()? {
+    Ok(match proof.map(|proof| proof.into_keyed(&head, route, peer.addr)).transpose()? {
         Some(keyed) if is_query => Job::Status(keyed),
         Some(keyed) => Job::Pay(keyed, head),
         None => Job::Forward(head),

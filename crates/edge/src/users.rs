@@ -2,14 +2,17 @@
 //!
 //! The edge trusts nothing that a client merely says, so the user's ID comes from a signed JSON Web Token.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::HeaderMap;
 use http::header::AUTHORIZATION;
-use jsonwebtoken::jwk::{AlgorithmParameters, JwkSet};
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use larkwire::BoxError;
 use serde::Deserialize;
+use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use toml::Spanned;
 
@@ -22,23 +25,65 @@ pub(crate) struct UserSettings {
     pub(crate) audience: Option<String>,
 }
 
+impl UserSettings {
+    pub(crate) fn claim(&self) -> &str {
+        self.claim.as_deref().unwrap_or("sub")
+    }
+}
+
 pub(crate) struct Users {
-    /// Public keys, each with its `kid`.
-    keys: Vec<(Option<String>, DecodingKey)>,
+    keys: Vec<PublicKey>,
     claim: String,
     validation: Validation,
 }
 
-impl Users {
-    /// Reads a JWK Set (RFC 7517 section 5).
-    pub(crate) fn load(jwks: &Path, settings: &UserSettings) -> Result<Self, BoxError> {
-        let text = std::fs::read_to_string(jwks)?;
-        let set: JwkSet = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
-        let secret = set.keys.iter().any(|key| matches!(key.algorithm, AlgorithmParameters::OctetKey(_)));
-        if set.keys.is_empty() || secret {
+pub(crate) struct User {
+    pub(crate) id: String,
+    /// A numeric ID as a float has it, if that differs. Earlier releases filed keys under this.
+    pub(crate) rounded: Option<String>,
+}
+
+struct PublicKey {
+    id: Option<String>,
+    /// The only algorithm that it may be used with.
+    algorithm: Option<Algorithm>,
+    key: DecodingKey,
+}
+
+/// RFC 7517 section 5.
+#[derive(Deserialize)]
+struct KeySet {
+    keys: Vec<Value>,
+}
+
+impl PublicKey {
+    /// `None` for a key that is not for checking signatures (RFC 7517 sections 4.2 to 4.4).
+    fn read(jwk: Value) -> Result<Option<Self>, BoxError> {
+        if jwk["kty"] == "oct" {
             return Err("it must hold public keys, and no shared secret".into());
         }
-        let keys = set.keys.iter().map(|key| Ok((key.common.key_id.clone(), DecodingKey::from_jwk(key)?)));
+        let verifies =
+            |operations: &Value| operations.as_array().is_some_and(|it| it.contains(&"verify".into()));
+        let is_for_signatures =
+            jwk.get("use").is_none_or(|it| it == "sig") && jwk.get("key_ops").is_none_or(verifies);
+        let (true, Ok(algorithm)) = (is_for_signatures, Option::deserialize(&jwk["alg"])) else {
+            return Ok(None);
+        };
+        let id = jwk["kid"].as_str().map(String::from);
+        Ok(Some(Self { id, algorithm, key: DecodingKey::from_jwk(&serde_json::from_value(jwk)?)? }))
+    }
+}
+
+impl Users {
+    /// Reads a JWK Set.
+    pub(crate) fn load(jwks: &Path, settings: &UserSettings) -> Result<Self, BoxError> {
+        let text = std::fs::read_to_string(jwks)?;
+        let set: KeySet = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
+        let keys = set.keys.into_iter().filter_map(|jwk| PublicKey::read(jwk).transpose());
+        let keys: Vec<_> = keys.collect::<Result<_, _>>()?;
+        if keys.is_empty() {
+            return Err("it must hold public keys that are meant for signatures".into());
+        }
 
         let mut validation = Validation::default();
         validation.validate_nbf = true;
@@ -51,12 +96,11 @@ impl Users {
             validation.set_issuer(&[issuer]);
             validation.required_spec_claims.insert("iss".into());
         }
-        let claim = settings.claim.clone().unwrap_or_else(|| "sub".into());
-        Ok(Self { keys: keys.collect::<Result<_, BoxError>>()?, claim, validation })
+        Ok(Self { keys, claim: settings.claim().into(), validation })
     }
 
     /// The user of the request's bearer token, if that is valid.
-    pub(crate) fn verify(&self, headers: &HeaderMap) -> Option<String> {
+    pub(crate) fn verify(&self, headers: &HeaderMap) -> Option<User> {
         let (scheme, token) = crate::headers::only(headers, AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
         let header =
             jsonwebtoken::decode_header(token).ok().filter(|_| scheme.eq_ignore_ascii_case("bearer"))?;
@@ -64,15 +108,36 @@ impl Users {
         if matches!(header.alg, Algorithm::HS256 | Algorithm::HS384 | Algorithm::HS512) {
             return None;
         }
+        // RFC 7515 section 4.1.11. The edge understands no extension, and the library does not look for one.
+        let fields = URL_SAFE_NO_PAD.decode(token.split('.').next()?).ok()?;
+        if serde_json::from_slice::<Map<String, Value>>(&fields).ok()?.contains_key("crit") {
+            return None;
+        }
         let mut validation = self.validation.clone();
         validation.algorithms = vec![header.alg];
-        let mut token = (self.keys.iter())
-            .filter(|(id, _)| header.kid.is_none() || *id == header.kid)
-            .find_map(|(_, key)| jsonwebtoken::decode::<Map<String, Value>>(token, key, &validation).ok())?;
-        match token.claims.remove(&self.claim)? {
-            Value::String(user) if !user.is_empty() => Some(user),
-            Value::Number(user) => Some(user.to_string()),
+        let claims = (self.keys.iter())
+            .filter(|key| header.kid.is_none() || key.id == header.kid)
+            .filter(|key| key.algorithm.is_none_or(|algorithm| algorithm == header.alg))
+            .find_map(|key| jsonwebtoken::decode::<Claims>(token, &key.key, &validation).ok())?
+            .claims;
+        has_valid_types(&claims).then_some(())?;
+        let text = claims.get(&self.claim)?.get();
+        match serde_json::from_str(text).ok()? {
+            Value::String(id) if !id.is_empty() => Some(User { id, rounded: None }),
+            Value::Number(number) => {
+                Some(User { id: text.into(), rounded: Some(number.to_string()).filter(|it| it != text) })
+            }
             _ => None,
         }
     }
+}
+
+/// As they are written, since a float would make two large numbers one.
+type Claims = HashMap<String, Box<RawValue>>;
+
+/// RFC 7519 sections 4.1.1 and 4.1.5. The library passes over an `nbf` that it cannot read, and takes a list of issuers.
+fn has_valid_types(claims: &Claims) -> bool {
+    let is_time = |text: &str| text.parse().is_ok_and(|time: f64| time < u64::MAX as f64);
+    claims.get("nbf").is_none_or(|time| is_time(time.get()))
+        && claims.get("iss").is_none_or(|issuer| issuer.get().starts_with('"'))
 }

@@ -23,8 +23,9 @@ use crate::{Caller, Error, Key, Payment, Response, clock};
 /// ledger is back.
 #[must_use = "dropping a claim leaves its key in doubt"]
 pub struct Claim {
-    /// One for each spelling of the key that is on record. Most keys have one.
+    /// One for each address at which the key is on record. Most keys have one.
     pub(crate) holds: Vec<Hold>,
+    pub(crate) first_spelling: Option<Bytes>,
 }
 
 impl Claim {
@@ -38,6 +39,29 @@ impl Claim {
     /// Records that the request ran and got `status`, without its response.
     pub async fn complete_unstored(self, status: u16) -> Result<(), Error> {
         self.end_each(|hold| hold.settle(status, None)).await
+    }
+
+    /// Records that the request provably did not run, and was sent to another URL. Answer with `redirect` only if
+    /// this succeeds.
+    ///
+    /// Its retries get the same redirect, so that they all end where the payment runs. The key stays open to the
+    /// one request that follows. A claim that was taken over has to be released instead.
+    pub async fn redirect(self, redirect: &Response) -> Result<(), Error> {
+        self.end_each(|mut hold| {
+            hold.lock.annex.iter_mut().for_each(|annex| annex.is_redirect = !hold.reclaimed);
+            hold.settle(redirect.status, Some(redirect))
+        })
+        .await
+    }
+
+    /// Whether [`complete`](Self::complete) would keep `response` for retries.
+    pub fn would_keep(&self, response: &Response) -> bool {
+        self.holds.iter().all(|hold| hold.would_keep(response))
+    }
+
+    /// The key as the first attempt wrote it, if this claim took over from that one. A backend may know no other.
+    pub fn first_spelling(&self) -> Option<&[u8]> {
+        self.first_spelling.as_deref()
     }
 
     /// Frees the key. Call it only if this attempt provably did not run.
@@ -74,6 +98,7 @@ pub(crate) struct StaleClaim {
     pub(crate) token: Token,
     pub(crate) lock: Lock,
     pub(crate) key: RecordKey,
+    pub(crate) name: Key,
 }
 
 /// A claim on one address. Until it is [granted](Self::grant), dropping it takes it back.
@@ -92,14 +117,14 @@ impl Hold {
     pub(crate) fn draft(
         driver: &Driver,
         (id, name): (KeyId, &Key),
-        caller: &Caller,
+        (caller, spelling): (&Caller, &[u8]),
         payment: &Payment,
         stale: Option<StaleClaim>,
     ) -> (Self, KeyOp) {
         let token = Token::random();
         let previous = stale.as_ref().map(|stale| stale.token);
         let (lock, key) =
-            stale.map_or_else(|| Lock::new(id, caller, payment), |stale| (stale.lock, stale.key));
+            stale.map_or_else(|| Lock::new(id, caller, spelling, payment), |stale| (stale.lock, stale.key));
         let reclaimed = previous.is_some();
         let record = ClaimRecord {
             lock: lock.clone(),
@@ -117,6 +142,11 @@ impl Hold {
         let mut hold = Self { driver: driver.clone(), id, token, lock, key, reclaimed, on_drop: None };
         hold.on_drop = Some(hold.undo());
         (hold, op)
+    }
+
+    /// Keeps its settled record from being shown to operators as a second payment.
+    pub(crate) fn mark_as_copy(&mut self) {
+        self.lock.annex.iter_mut().for_each(|annex| annex.is_copy = true);
     }
 
     /// Keeps the hold only if its write took effect.
@@ -138,9 +168,8 @@ impl Hold {
         self
     }
 
-    pub(crate) async fn settle(self, status: u16, response: Option<&Response>) -> Result<(), Error> {
-        let fits = |response: &&Response| response.size() <= self.driver.options.max_response_bytes;
-        let response = match response.filter(fits).filter(|_| !self.lock.is_anonymous()) {
+    async fn settle(self, status: u16, response: Option<&Response>) -> Result<(), Error> {
+        let response = match response.filter(|response| self.would_keep(response)) {
             Some(response) => {
                 let data = Bytes::from(self.key.seal(self.token, record::encode(response)));
                 Stored::Sealed { token: self.token, data }
@@ -155,6 +184,10 @@ impl Hold {
             Outcome::Found(Some(Row::Settled(stored))) if stored == record => Ok(()),
             _ => Err(Error::Superseded),
         }
+    }
+
+    fn would_keep(&self, response: &Response) -> bool {
+        response.size() <= self.driver.options.max_response_bytes && !self.lock.is_anonymous()
     }
 
     async fn release(self) -> Result<(), Error> {

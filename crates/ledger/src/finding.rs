@@ -7,7 +7,7 @@ use crate::key::KeyId;
 use crate::record::{self, ClaimRecord, Record, SettledRecord, Stored};
 use crate::seal::{Lock, RecordKey};
 use crate::store::{ClaimRow, Row};
-use crate::{Caller, Error, Payment, Response};
+use crate::{Attempt, Error, Payment, Response};
 
 /// What one caller may know about a key.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,6 +25,10 @@ pub enum Status {
         /// That response's HTTP status.
         status: u16,
     },
+    /// It ran. The caller asked without the request, and has not shown enough to be given the response.
+    Withheld,
+    /// It did not run here, and was sent to another URL. A retry of that request gets the redirect again.
+    Redirected(Option<Response>),
     /// The key was used for another method, path, query or body.
     Mismatch,
     /// The key is in use, and this caller has not shown that it is theirs.
@@ -40,7 +44,18 @@ pub enum Status {
 /// A [`Status`], and with a doubt the means to take it over.
 pub(crate) enum Finding {
     Status(Status),
-    InDoubt(StaleClaim),
+    InDoubt(Box<StaleClaim>),
+    /// A row of [anyone](Owner::Anyone) that is about another caller or request.
+    Foreign,
+}
+
+/// Whose row an address holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Owner {
+    /// The key's, so it bars every other use of the key.
+    Key,
+    /// That of any key with the same text. It counts only for the same request of the same caller.
+    Anyone,
 }
 
 impl Finding {
@@ -48,32 +63,51 @@ impl Finding {
 
     pub(crate) fn of_row(
         (view, id, row): (&View, KeyId, Row),
-        caller: &Caller,
+        attempt: &Attempt,
         payment: Option<&Payment>,
+        owner: Owner,
     ) -> Result<Self, Error> {
         // The caller is checked first, or a stranger could test guesses at the request.
-        let admit = |lock: &Lock| match lock.open(id, caller) {
-            None => Err(Status::Taken),
-            Some(key) if payment.is_some_and(|payment| !lock.is_for(&key, payment)) => Err(Status::Mismatch),
-            Some(key) => Ok(key),
+        let admit = |lock: &Lock| {
+            let key = lock.open(id, &attempt.caller);
+            let is_for = |key: &RecordKey| payment.is_none_or(|payment| lock.is_for(key, payment));
+            match (key, owner) {
+                (Some(key), Owner::Anyone) if is_for(&key) && !lock.is_anonymous() => Ok(key),
+                (_, Owner::Anyone) => Err(None),
+                (None, Owner::Key) => Err(Some(Status::Taken)),
+                (Some(key), _) if is_for(&key) => Ok(key),
+                (Some(_), _) if lock.is_redirect() => Err(Some(Status::Redirected(None))),
+                (Some(_), _) => Err(Some(Status::Mismatch)),
+            }
         };
-        Ok(Self::Status(match row {
+        let refused = |status: Option<Status>| Ok(status.map_or(Self::Foreign, Self::Status));
+        match row {
             Row::Claim(row) => {
-                let ClaimRecord { lock, claimant, .. } = Record::from_bytes(&row.record)?;
+                let ClaimRecord { lock, claimant, key: name, .. } = Record::from_bytes(&row.record)?;
                 match admit(&lock) {
-                    Ok(_) if is_running(view, &row, &claimant) => Status::Running,
-                    Ok(key) => return Ok(Self::InDoubt(StaleClaim { token: row.token, lock, key })),
-                    Err(refusal) => refusal,
+                    Ok(_) if is_running(view, &row, &claimant) => Ok(Self::Status(Status::Running)),
+                    Ok(key) => Ok(Self::InDoubt(Box::new(StaleClaim { token: row.token, lock, key, name }))),
+                    Err(status) => refused(status),
                 }
             }
             Row::Settled(bytes) => {
                 let settled = SettledRecord::from_bytes(&bytes)?;
+                // Callers who share their headers may differ only in the query or the body, which a question lacks.
+                let is_sure = payment.is_some()
+                    || attempt.key.user().is_some()
+                    || settled.lock.has_secret_of(id, &attempt.caller);
+                let is_redirect = settled.lock.is_redirect();
                 match admit(&settled.lock) {
-                    Ok(key) => replay(settled, &key)?,
-                    Err(refusal) => refusal,
+                    Ok(key) => Ok(Self::Status(match replay(settled, &key)? {
+                        _ if is_redirect && payment.is_none() => Status::Redirected(None),
+                        Status::Completed(redirect) if is_redirect => Status::Redirected(Some(redirect)),
+                        Status::Completed(_) if !is_sure => Status::Withheld,
+                        status => status,
+                    })),
+                    Err(status) => refused(status),
                 }
             }
-        }))
+        }
     }
 
     /// Of the findings at a key's addresses, the one that says most about this caller's payment.
@@ -81,16 +115,19 @@ impl Finding {
         let status = |finding: &Self| match finding {
             Self::Status(status) => status.clone(),
             Self::InDoubt(_) => Status::InDoubt,
+            Self::Foreign => Status::Absent,
         };
         let rank = |status: &Status| match status {
             Status::Completed(_) => 0,
-            Status::Unstored { .. } => 1,
+            Status::Unstored { .. } | Status::Withheld => 1,
             Status::Running => 2,
             Status::InDoubt => 3,
-            Status::Mismatch => 4,
-            Status::Taken => 5,
+            Status::Redirected(Some(_)) => 4,
+            Status::Mismatch => 5,
+            Status::Taken => 6,
+            Status::Redirected(None) => 7,
             Status::Absent => u8::MAX,
-            _ => 6,
+            _ => 8,
         };
         findings.iter().map(status).min_by_key(rank).expect("a key has an address")
     }

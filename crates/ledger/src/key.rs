@@ -5,7 +5,6 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Payment;
 use crate::hash::hash;
 
 /// An idempotency key within its scope: a host and, on routes that name one, a verified user.
@@ -16,7 +15,12 @@ pub struct Key {
     host: String,
     user: Option<Bytes>,
     text: Bytes,
+    #[serde(skip)]
+    former_user: Option<Bytes>,
 }
+
+/// How many redirects one key can follow within its scope.
+pub(crate) const MAX_HOPS: u8 = 20;
 
 impl Key {
     /// The shortest key that belongs to no user. Shorter ones would collide among many clients.
@@ -38,7 +42,13 @@ impl Key {
             return Err(KeyError::ScopeTooLong);
         }
         let (user, text) = (user.map(Bytes::copy_from_slice), Bytes::copy_from_slice(key));
-        Ok(Self { host: host.to_ascii_lowercase(), user, text })
+        Ok(Self { host: host.to_ascii_lowercase(), user, text, former_user: None })
+    }
+
+    /// Says that earlier releases knew the key's user by another name, under which its record may be.
+    #[must_use]
+    pub fn formerly_of(self, user: &[u8]) -> Self {
+        Self { former_user: Some(Bytes::copy_from_slice(user)), ..self }
     }
 
     /// The host that the key belongs to.
@@ -78,13 +88,23 @@ impl Key {
         spellings(&self.text).into_iter().map(|text| Self { text: text.into(), ..self.clone() })
     }
 
-    /// Where the ledger notes that `payment` was redirected under this key. It is in the key's own slot.
-    pub(crate) fn redirect_id(&self, payment: &Payment) -> KeyId {
-        let mut id = self.bare().id();
-        let scoped = hash("redirect", [&id.0[..], &payment.meaning]);
-        id.0[7] ^= 1;
-        id.0[8..].copy_from_slice(&scoped[..8]);
+    /// Where the request is recorded that follows so many redirects. All hops are in the key's own slot.
+    pub(crate) fn id_at(&self, hop: u8) -> KeyId {
+        let mut id = self.id();
+        if hop > 0 {
+            let scoped = hash("hop", [&id.0[..], &[hop]]);
+            id.0[8..].copy_from_slice(&scoped[..8]);
+        }
         id
+    }
+
+    /// The same key on a route that names no user, if this one has a user.
+    pub(crate) fn without_user(&self) -> Option<Self> {
+        self.user.is_some().then(|| Self { user: None, ..self.clone() })
+    }
+
+    pub(crate) fn of_former_user(&self) -> Option<Self> {
+        self.former_user.is_some().then(|| Self { user: self.former_user.clone(), ..self.clone() })
     }
 }
 
@@ -141,14 +161,6 @@ impl KeyId {
         let (mut first, mut last) = Self::ALL.into_inner();
         first.0[..8].copy_from_slice(&prefix[..8]);
         last.0[..8].copy_from_slice(&prefix[..8]);
-        first..=last
-    }
-
-    /// The same, with the addresses of its [redirects](Key::redirect_id) and perhaps of other keys.
-    pub(crate) fn near(text: &[u8]) -> RangeInclusive<Self> {
-        let (mut first, mut last) = Self::in_any_scope(text).into_inner();
-        first.0[7] &= !1;
-        last.0[7] |= 1;
         first..=last
     }
 }

@@ -5,15 +5,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all, try_join_all};
+use futures_util::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
-use crate::claim::Hold;
 use crate::driver::{Driver, IfLate};
-use crate::lookup::{Address, Lookup};
+use crate::lookup::Lookup;
 use crate::shards::{Layout, SLOTS, Shards};
 use crate::store::{Op, Outcome};
-use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Response, Stamp, Status};
+use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Stamp, Status};
 
 /// How often a steerable claim looks whether its shard is still worth waiting for.
 const STEERING_PERIOD: Duration = Duration::from_millis(50);
@@ -107,8 +106,7 @@ impl Ledger {
         reclaim: Reclaim,
     ) -> Result<Decision, Error> {
         let claim = self.shards.by_layout(|layout| async move {
-            let lookup = self.lookup(&layout, attempt, Some(payment));
-            lookup.claim(&lookup.addresses(origin), reclaim).await
+            self.lookup(&layout, attempt, Some(payment)).claim(origin, reclaim).await
         });
         tokio::select! {
             biased;
@@ -119,43 +117,8 @@ impl Ledger {
 
     /// Says what became of a payment, without claiming its key.
     pub async fn status(&self, attempt: &Attempt) -> Result<Status, Error> {
-        let status = |layout: Arc<Layout>| async move {
-            let lookup = self.lookup(&layout, attempt, None);
-            lookup.status(&lookup.addresses(Origin::Caller)).await
-        };
+        let status = |layout: Arc<Layout>| async move { self.lookup(&layout, attempt, None).status().await };
         self.shards.by_layout(status).await
-    }
-
-    /// Keeps a redirect that `payment` got. The request that follows it uses up the key, and a retry of this one
-    /// has to be sent the same way to find the response.
-    pub async fn note_redirect(
-        &self,
-        attempt: &Attempt,
-        payment: &Payment,
-        redirect: &Response,
-    ) -> Result<(), Error> {
-        let addresses = self.lookup(&*self.shards.layout()?, attempt, None).redirect_addresses(payment);
-        let Address { shard, ref key, id, .. } = addresses[0];
-        let driver = &self.shards.drivers[shard];
-        let (hold, claim) = Hold::draft(driver, (id, key), &attempt.caller, payment, None);
-        let claim = driver.submit(Op::Key(id, claim), IfLate::Drop);
-        match join(claim, hold.settle(redirect.status, Some(redirect))).await.1 {
-            // It was noted before.
-            Err(Error::Superseded) => Ok(()),
-            result => result,
-        }
-    }
-
-    /// The redirect that this caller got for `payment`, if any.
-    pub async fn redirect(&self, attempt: &Attempt, payment: &Payment) -> Result<Option<Response>, Error> {
-        let status = |layout: Arc<Layout>| async move {
-            let lookup = self.lookup(&layout, attempt, Some(payment));
-            lookup.status(&lookup.redirect_addresses(payment)).await
-        };
-        match self.shards.by_layout(status).await? {
-            Status::Completed(redirect) => Ok(Some(redirect)),
-            _ => Ok(None),
-        }
     }
 
     /// The number of claims in doubt in the whole ledger. It reads every unsettled claim, so ask at most

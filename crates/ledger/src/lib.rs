@@ -13,7 +13,7 @@
 //! let ledger = Ledger::open(&path, Options::default()).await?;
 //! let attempt = Attempt {
 //!     key: Key::new("pay.example", None, b"0b9f6c1e-5d0a-4a57-9f0e-3c1d2b7a8e44")?,
-//!     caller: Caller::new([("authorization", &b"Bearer abc"[..])], None),
+//!     caller: Caller::new([("authorization", &b"Bearer abc"[..])], Some(b"the-retry-secret")),
 //!     stamp: ledger.stamp(),
 //!     key_may_be_older: false,
 //! };
@@ -62,6 +62,6 @@ pub use key::{Key, KeyError};
 pub use ledger::{Ledger, default_path};
 pub use options::Options;
 pub use payment::Payment;
-pub use seal::Caller;
+pub use seal::{Caller, Release};
 pub use shards::{Growth, SLOTS, Share};
 pub use store::{Gatherer, check_location, check_stores, join_locations};

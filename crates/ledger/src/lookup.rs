@@ -1,12 +1,13 @@
 //! The rows that may hold one attempt's key, and the steps that read and claim them.
 
+use bytes::Bytes;
 use futures_util::future::try_join_all;
 
 use crate::claim::Hold;
 use crate::clock::View;
 use crate::driver::{Driver, IfLate};
-use crate::finding::Finding;
-use crate::key::KeyId;
+use crate::finding::{Finding, Owner};
+use crate::key::{KeyId, MAX_HOPS};
 use crate::shards::{Halt, Layout};
 use crate::store::{KeyOp, Op, Outcome, Row};
 use crate::{Attempt, Claim, Decision, Error, Key, Origin, Payment, Reclaim, Status};
@@ -20,18 +21,19 @@ pub(crate) struct Lookup<'a> {
 }
 
 /// A row on one shard.
-pub(crate) struct Address {
-    pub(crate) shard: usize,
-    pub(crate) key: Key,
-    pub(crate) id: KeyId,
+struct Address {
+    shard: usize,
+    key: Key,
+    id: KeyId,
     role: Role,
+    owner: Owner,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
     /// A new claim is written here.
     Claimed,
-    /// The key may be here under another spelling.
+    /// The key may be here under another spelling or name.
     Read,
     /// The key may still be here, on the shard that its slot is leaving.
     Left,
@@ -47,17 +49,59 @@ struct Visit {
 }
 
 impl Lookup<'_> {
+    /// What became of the key's last request, after any redirects.
+    pub(crate) async fn status(&self) -> Result<Status, Halt> {
+        for hop in 0..=MAX_HOPS {
+            let mut addresses = self.addresses(Origin::Caller, hop);
+            addresses.sort_by_key(|address| address.owner != Owner::Key);
+            self.check(&addresses)?;
+            let findings = self.find(&addresses).await?;
+            // With no request to compare, a row of another scope may be about another one.
+            let own = Finding::verdict(&findings[..addresses.partition_point(|it| it.owner == Owner::Key)]);
+            match if own == Status::Absent { Finding::verdict(&findings) } else { own } {
+                Status::Redirected(_) => {}
+                // It may have run in another scope.
+                Status::Absent if hop > 0 => break,
+                status => return Ok(status),
+            }
+        }
+        Ok(Status::Redirected(None))
+    }
+
+    /// Claims the key's first hop that has not redirected some other request.
+    pub(crate) async fn claim(&self, origin: Origin, reclaim: Reclaim) -> Result<Decision, Halt> {
+        for hop in 0..=MAX_HOPS {
+            match self.claim_at(&self.addresses(origin, hop), reclaim).await? {
+                Decision::Refused(Status::Redirected(None)) => {}
+                decision => return Ok(decision),
+            }
+        }
+        Ok(Decision::Refused(Status::Mismatch))
+    }
+
     /// Every attempt claims the bare key. While 0.1.0 edges are about, one in quotes also claims the key as it came.
-    pub(crate) fn addresses(&self, origin: Origin) -> Vec<Address> {
+    ///
+    /// A user's key also claims its address without a user, unless somebody has that. Every route looks there, so a
+    /// retry finds its payment whatever has become of the route's `user`.
+    fn addresses(&self, origin: Origin, hop: u8) -> Vec<Address> {
         let (mut spellings, key) = (self.attempt.key.spellings(), &self.attempt.key);
         let bare = spellings.next().expect("the bare key comes first");
-        let mut addresses = self.places(bare.id(), bare, Role::Claimed);
+        let mut addresses = self.places(bare.id_at(hop), &bare, Role::Claimed, Owner::Key);
         let home = addresses[0].shard;
-        if origin == Origin::Caller && self.layout.has_other_spellings(home, self.drivers[home].view()) {
+        if let Some(shared) = bare.without_user() {
+            addresses.extend(self.places(shared.id_at(hop), &bare, Role::Claimed, Owner::Anyone));
+        }
+        if let Some(former) = bare.of_former_user().filter(|_| hop == 0) {
+            addresses.extend(self.places(former.id(), &former, Role::Read, Owner::Anyone));
+        }
+        if hop == 0
+            && origin == Origin::Caller
+            && self.layout.has_other_spellings(home, self.drivers[home].view())
+        {
             for other in spellings {
                 let role =
                     if other == *key && self.layout.admits_old_edges() { Role::Claimed } else { Role::Read };
-                addresses.extend(self.places(other.id(), other, role));
+                addresses.extend(self.places(other.id(), &other, role, Owner::Key));
             }
         }
         // If 0.1.0 ran two spellings as two payments, each keeps its own response.
@@ -65,13 +109,8 @@ impl Lookup<'_> {
         addresses
     }
 
-    /// The first is where a redirect of `payment` is written.
-    pub(crate) fn redirect_addresses(&self, payment: &Payment) -> Vec<Address> {
-        self.places(self.attempt.key.redirect_id(payment), self.attempt.key.clone(), Role::Claimed)
-    }
-
     /// Fails at once for a shard that is known to be down, and asks for a newer layout if this one will not do.
-    pub(crate) fn check(&self, addresses: &[Address]) -> Result<(), Halt> {
+    fn check(&self, addresses: &[Address]) -> Result<(), Halt> {
         addresses.iter().try_for_each(|address| self.drivers[address.shard].check())?;
         let is_ready = |&Address { shard, role, .. }: &Address| {
             self.drivers[shard]
@@ -82,12 +121,7 @@ impl Lookup<'_> {
         addresses.iter().all(is_ready).then_some(()).ok_or(Halt::Outdated)
     }
 
-    pub(crate) async fn status(&self, addresses: &[Address]) -> Result<Status, Halt> {
-        self.check(addresses)?;
-        Ok(Finding::verdict(&self.find(addresses).await?))
-    }
-
-    pub(crate) async fn claim(&self, addresses: &[Address], reclaim: Reclaim) -> Result<Decision, Halt> {
+    async fn claim_at(&self, addresses: &[Address], reclaim: Reclaim) -> Result<Decision, Halt> {
         self.check(addresses)?;
         // A stamp that looks stale most likely is, and a claim that is written for nothing would be left in
         // doubt by a crash.
@@ -105,10 +139,14 @@ impl Lookup<'_> {
             if !(expected == Status::Absent || is_doubt && reclaim == Reclaim::InDoubt) {
                 return Ok(Decision::Refused(expected));
             }
-            let visits = addresses.iter().zip(findings).map(|(address, known)| self.hold(address, known));
+            let first_spelling = self.first_spelling(&findings);
+            let spelling = first_spelling.as_deref().unwrap_or(self.attempt.key.text());
+            let visits =
+                addresses.iter().zip(findings).map(|(address, known)| self.hold(address, known, spelling));
             // What these find is from the claim's own transaction, so it cannot be out of date.
             let visits = try_join_all(visits).await?;
             let is_clear = visits.iter().all(|visit| match visit.finding {
+                Finding::Foreign => true,
                 Finding::Status(Status::Absent) => !visit.was_outrun,
                 Finding::Status(Status::Completed(_) | Status::Unstored { .. } | Status::Running)
                 | Finding::InDoubt(_) => false,
@@ -117,7 +155,7 @@ impl Lookup<'_> {
             });
             if is_clear {
                 let holds = visits.into_iter().filter_map(|visit| visit.hold).map(Hold::grant).collect();
-                return Ok(Decision::Claimed(Claim { holds }));
+                return Ok(Decision::Claimed(Claim { holds, first_spelling }));
             }
             findings = visits.into_iter().map(|visit| visit.finding).collect();
             if is_doubt {
@@ -127,10 +165,26 @@ impl Lookup<'_> {
         }
     }
 
-    fn places(&self, id: KeyId, key: Key, role: Role) -> Vec<Address> {
+    /// How the attempt that is in doubt wrote the key.
+    fn first_spelling(&self, findings: &[Finding]) -> Option<Bytes> {
+        let spellings = findings.iter().filter_map(|finding| {
+            let Finding::InDoubt(stale) = finding else { return None };
+            let text = |key: &Key| Bytes::copy_from_slice(key.text());
+            match &stale.lock.annex {
+                Some(annex) => Some(annex.spelling.clone().unwrap_or_else(|| text(&stale.name.bare()))),
+                // Earlier releases claimed the key as it came, but for 0.2.0 on a sharded ledger.
+                None => (stale.lock.meaning.is_none() || self.layout.admits_old_edges())
+                    .then(|| text(&stale.name)),
+            }
+        });
+        // A key in quotes may have claimed the bare one too.
+        spellings.max_by_key(Bytes::len)
+    }
+
+    fn places(&self, id: KeyId, key: &Key, role: Role, owner: Owner) -> Vec<Address> {
         let slot = self.layout.slot(id.slot());
-        let left = slot.from.map(|shard| Address { shard, key: key.clone(), id, role: Role::Left });
-        [Address { shard: slot.home, key, id, role }].into_iter().chain(left).collect()
+        let at = |shard, role| Address { shard, key: key.clone(), id, role, owner };
+        [at(slot.home, role)].into_iter().chain(slot.from.map(|shard| at(shard, Role::Left))).collect()
     }
 
     async fn find(&self, addresses: &[Address]) -> Result<Vec<Finding>, Halt> {
@@ -139,17 +193,23 @@ impl Lookup<'_> {
     }
 
     /// Claims the address or takes it over, if what is `known` of it calls for that, and otherwise reads it.
-    async fn hold(&self, address: &Address, known: Finding) -> Result<Visit, Halt> {
+    async fn hold(&self, address: &Address, known: Finding, spelling: &[u8]) -> Result<Visit, Halt> {
         let stale = match known {
-            Finding::InDoubt(stale) => Some(stale),
-            Finding::Status(Status::Mismatch | Status::Taken) => return self.read(address).await,
+            Finding::InDoubt(stale) => Some(*stale),
+            Finding::Status(Status::Mismatch | Status::Taken) | Finding::Foreign => {
+                return self.read(address).await;
+            }
             Finding::Status(_) if address.role == Role::Claimed => None,
             Finding::Status(_) => return self.read(address).await,
         };
+        let is_copy = address.owner == Owner::Anyone && stale.is_none();
         let (driver, payment) =
             (&self.drivers[address.shard], self.payment.expect("a claim is for a payment"));
-        let (hold, op) =
-            Hold::draft(driver, (address.id, &address.key), &self.attempt.caller, payment, stale);
+        let (mut hold, op) =
+            Hold::draft(driver, (address.id, &address.key), (&self.attempt.caller, spelling), payment, stale);
+        if is_copy {
+            hold.mark_as_copy();
+        }
         let (view, outcome) = self.submit(address, op).await?;
         let hold = hold.if_written(&outcome);
         let finding = self.judge(address, view, outcome.into_row().filter(|_| hold.is_none()))?;
@@ -169,7 +229,7 @@ impl Lookup<'_> {
 
     fn judge(&self, address: &Address, view: View, row: Option<Row>) -> Result<Finding, Error> {
         match row {
-            Some(row) => Finding::of_row((&view, address.id, row), &self.attempt.caller, self.payment),
+            Some(row) => Finding::of_row((&view, address.id, row), self.attempt, self.payment, address.owner),
             None => self.judge_absence(address, view).map(Finding::Status),
         }
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 pub use crate::claimant::{Claimant, Presence};
 use crate::clock::{self, View};
 use crate::finding::is_running;
-use crate::key::{self, KeyId};
+use crate::key::{self, KeyId, MAX_HOPS};
 use crate::record::{ClaimRecord, Record, SettledRecord, Stored};
 use crate::seal::Lock;
 use crate::shards::Stores;
@@ -154,10 +154,20 @@ impl Operator {
 
     /// The record of `key`.
     pub async fn get(&mut self, key: &Key) -> Result<Option<Entry>, Error> {
-        let (ids, mut entries): (Vec<_>, _) = (key.spellings().map(|key| key.id()).collect(), Vec::new());
+        let bare = key.bare();
+        // The last hop comes first, since the others hold only redirects.
+        let hops = (1..=MAX_HOPS).rev().map(|hop| bare.id_at(hop));
+        let mut ids: Vec<_> = hops.chain(key.spellings().map(|key| key.id())).collect();
+        let own = ids.len();
+        ids.extend(bare.without_user().iter().flat_map(|shared| (0..=MAX_HOPS).map(|hop| shared.id_at(hop))));
+        let mut entries = Vec::new();
         for shard in self.shards() {
-            entries.extend(self.read(shard, &ids, &mut BTreeSet::new()).await?);
+            entries.extend(self.read(shard, &ids[..own], &mut BTreeSet::new()).await?);
+            let shared = self.read(shard, &ids[own..], &mut BTreeSet::new()).await?;
+            entries.extend(shared.into_iter().filter(|entry| matches!(entry, Entry::Unsettled(_))));
         }
+        // The address without a user may hold any user's claim.
+        entries.retain(|entry| !matches!(entry, Entry::Unsettled(claim) if claim.key != bare));
         Ok(merge_spellings(entries).into_iter().min_by_key(|entry| matches!(entry, Entry::Settled { .. })))
     }
 
@@ -168,7 +178,7 @@ impl Operator {
             let mut found = Vec::new();
             for shard in self.shards() {
                 // Keys move from claims to settled, so in this order none slips between the two scans.
-                let mut ids = self.stores.scan(shard, Table::Claims, KeyId::near(&text)).await?;
+                let mut ids = self.stores.scan(shard, Table::Claims, KeyId::in_any_scope(&text)).await?;
                 ids.extend(self.stores.scan(shard, Table::Settled, KeyId::in_any_scope(&text)).await?);
                 ids.sort();
                 ids.dedup();
@@ -258,6 +268,10 @@ impl Operator {
     ) -> Result<Vec<Entry>, Error> {
         let mut rows = self.stores.read(shard, ids).await?;
         rows.retain(|(_, id, row)| matches!(row, Row::Claim(_)) || settled.insert(*id));
+        let is_copy = |record: SettledRecord| record.lock.annex.is_some_and(|annex| annex.is_copy);
+        rows.retain(
+            |(.., row)| !matches!(row, Row::Settled(it) if Record::from_bytes(it).is_ok_and(is_copy)),
+        );
         rows.into_iter().map(|(view, id, row)| self.entry(shard, view.caught_up(), id, row)).collect()
     }
 

@@ -4,12 +4,14 @@ use std::fmt;
 
 use crate::hash::hash;
 
-/// What a key is used for. Headers are no part of it, since tokens and trace IDs change between tries.
+/// What a key is used for. Most headers are no part of it, since tokens and trace IDs change between tries.
 #[derive(Clone)]
 pub struct Payment {
     pub(crate) digest: [u8; 32],
     /// The same for every way of writing the request.
     pub(crate) meaning: [u8; 32],
+    /// Of the headers that say what the request does, if it has any.
+    pub(crate) operation: Option<[u8; 32]>,
     /// The method and path, for operators. The query is left out, as it may hold credentials.
     pub(crate) summary: String,
 }
@@ -24,6 +26,7 @@ impl Payment {
         Self {
             digest,
             meaning: digest,
+            operation: None,
             summary: method.chars().chain([' ']).chain(path).take(Self::SUMMARY_CHARS).collect(),
         }
     }
@@ -32,6 +35,13 @@ impl Payment {
     #[must_use]
     pub fn meaning<'a>(self, canonical: impl IntoIterator<Item = &'a [u8]>) -> Self {
         Self { meaning: hash("meaning", canonical), ..self }
+    }
+
+    /// Adds the names and values of the headers that say what the request does, such as a method override.
+    #[must_use]
+    pub fn operation<'a>(self, headers: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Self {
+        let parts: Vec<_> = headers.into_iter().flat_map(|(name, value)| [name.as_bytes(), value]).collect();
+        Self { operation: (!parts.is_empty()).then(|| hash("operation", parts)), ..self }
     }
 }
 

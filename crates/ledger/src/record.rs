@@ -2,7 +2,7 @@
 //!
 //! They are in postcard's wire format, which has no field names. Any change to these types, or to a
 //! type inside them, needs a new [`FORMAT`](crate::store::FORMAT). Readers ignore bytes that follow a record,
-//! and a lock's [`meaning`](Lock::meaning) is kept there.
+//! and a lock's [`meaning`](Lock::meaning) and then its [`annex`](Lock::annex) are kept there.
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -46,28 +46,42 @@ pub(crate) enum Stored {
 
 /// The value of a key's row.
 pub(crate) trait Record: Serialize + DeserializeOwned {
+    /// Whether it may hold the key's text.
+    const NAMES_KEY: bool;
+
     fn lock(&mut self) -> &mut Lock;
 
     fn into_bytes(mut self) -> Bytes {
-        let mut bytes = encode(&self);
-        bytes.extend(self.lock().meaning.iter().flatten());
+        let (mut bytes, lock) = (encode(&self), self.lock());
+        bytes.extend(lock.meaning.iter().flatten());
+        if let Some(annex) = &mut lock.annex {
+            annex.spelling.take_if(|_| !Self::NAMES_KEY);
+            bytes.extend(encode(annex));
+        }
         bytes.into()
     }
 
     fn from_bytes(bytes: &[u8]) -> Result<Self, Error> {
         let (mut record, rest) = postcard::take_from_bytes::<Self>(bytes).map_err(|_| Error::Damaged)?;
-        record.lock().meaning = rest.first_chunk().copied();
+        if let Some((meaning, annex)) = rest.split_first_chunk() {
+            record.lock().meaning = Some(*meaning);
+            record.lock().annex = (!annex.is_empty()).then(|| decode(annex)).transpose()?;
+        }
         Ok(record)
     }
 }
 
 impl Record for ClaimRecord {
+    const NAMES_KEY: bool = true;
+
     fn lock(&mut self) -> &mut Lock {
         &mut self.lock
     }
 }
 
 impl Record for SettledRecord {
+    const NAMES_KEY: bool = false;
+
     fn lock(&mut self) -> &mut Lock {
         &mut self.lock
     }

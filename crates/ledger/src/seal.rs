@@ -6,9 +6,11 @@
 
 use std::fmt;
 
+use bytes::Bytes;
 use ring::aead;
 use serde::{Deserialize, Serialize};
 
+use crate::Key;
 use crate::hash::hash;
 use crate::key::KeyId;
 use crate::payment::Payment;
@@ -17,13 +19,25 @@ use crate::token::Token;
 /// The proofs that an attempt comes from whoever made the first. Any one of them is enough.
 #[derive(Clone)]
 pub struct Caller {
-    proofs: Vec<[u8; 32]>,
-    /// Opens only the locks of 0.1.0, which took a request's headers whole.
-    whole_headers: Option<[u8; 32]>,
+    credentials: Option<Proof>,
+    secret: Option<Proof>,
+    /// How earlier releases knew this caller. They looked at less, so these open no lock of a later one.
+    earlier: Vec<(Release, Proof)>,
+}
+
+type Proof = [u8; 32];
+
+/// A release whose records may still be on the ledger, and whose edges may still share it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Release {
+    /// 0.1.0
+    First,
+    /// 0.2.0
+    Second,
 }
 
 impl Caller {
-    /// Hashes the caller's credentials, as names and values in a fixed order, and the retry secret.
+    /// Hashes all that tells the caller from others, as names and values in a fixed order, and the retry secret.
     ///
     /// Empty values prove nothing. A caller with no proof at all can claim a key, but nobody is ever
     /// given its response again.
@@ -32,26 +46,23 @@ impl Caller {
         retry_secret: Option<&[u8]>,
     ) -> Self {
         let secret = retry_secret.filter(|secret| !secret.is_empty()).map(|secret| hash("secret", [secret]));
-        Self { proofs: proof_of(credentials).into_iter().chain(secret).collect(), whole_headers: None }
+        Self { credentials: proof_of(credentials), secret, earlier: Vec::new() }
     }
 
-    /// Adds the headers by which 0.1.0 knew this caller, so that its records still open. If they hold all of
-    /// the caller's credentials, they also open a new record, so that a 0.1.0 edge can replay it.
+    /// Adds the credentials by which `release` knows this caller, so that its records still open, and so that its
+    /// edges can replay new ones.
     #[must_use]
-    pub fn with_whole_headers<'a>(
+    pub fn known_to<'a>(
         mut self,
-        headers: impl IntoIterator<Item = (&'a str, &'a [u8])>,
-        hold_all_credentials: bool,
+        release: Release,
+        credentials: impl IntoIterator<Item = (&'a str, &'a [u8])>,
     ) -> Self {
-        match proof_of(headers).filter(|proof| !self.proofs.contains(proof)) {
-            Some(proof) if hold_all_credentials => self.proofs.push(proof),
-            proof => self.whole_headers = proof,
-        }
+        self.earlier.extend(proof_of(credentials).map(|proof| (release, proof)));
         self
     }
 }
 
-fn proof_of<'a>(credentials: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Option<[u8; 32]> {
+fn proof_of<'a>(credentials: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Option<Proof> {
     let parts: Vec<&[u8]> = credentials
         .into_iter()
         .filter(|(_, value)| !value.is_empty())
@@ -62,7 +73,7 @@ fn proof_of<'a>(credentials: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> O
 
 impl fmt::Debug for Caller {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Caller").field("proofs", &self.proofs.len()).finish()
+        f.debug_struct("Caller").finish_non_exhaustive()
     }
 }
 
@@ -76,16 +87,48 @@ pub(crate) struct Lock {
     /// The fingerprint of the request's canonical form. A lock that 0.1.0 wrote has none.
     #[serde(skip)]
     pub(crate) meaning: Option<[u8; 16]>,
+    /// A lock that 0.1.0 or 0.2.0 wrote has none.
+    #[serde(skip)]
+    pub(crate) annex: Option<Annex>,
+}
+
+/// The part of a lock that earlier releases do not read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Annex {
+    /// How many of the masked keys count. The rest are for edges of earlier releases.
+    proofs: usize,
+    /// The fingerprint of the headers that name the request's operation, if it has any.
+    operation: Option<[u8; 16]>,
+    /// The key as the first attempt wrote it, unless that was bare. Only a claim keeps it.
+    pub(crate) spelling: Option<Bytes>,
+    /// The request did not run, and was sent to another URL. The key goes on at its next hop.
+    pub(crate) is_redirect: bool,
+    /// This row repeats a user's, at the key's address without a user. Only a settled record says so.
+    pub(crate) is_copy: bool,
 }
 
 impl Lock {
-    pub(crate) fn new(id: KeyId, caller: &Caller, payment: &Payment) -> (Self, RecordKey) {
-        let key = if caller.proofs.is_empty() { RecordKey::PUBLIC } else { RecordKey(rand::random()) };
+    /// `spelling` is the key as the backend gets it.
+    pub(crate) fn new(id: KeyId, caller: &Caller, spelling: &[u8], payment: &Payment) -> (Self, RecordKey) {
+        let mut proofs: Vec<_> = caller.credentials.iter().chain(&caller.secret).collect();
+        let key = if proofs.is_empty() { RecordKey::PUBLIC } else { RecordKey(rand::random()) };
+        let annex = Annex {
+            proofs: proofs.len(),
+            operation: key.operation(payment),
+            spelling: (Key::bare_text(spelling) != spelling).then(|| Bytes::copy_from_slice(spelling)),
+            is_redirect: false,
+            is_copy: false,
+        };
+        for (_, proof) in &caller.earlier {
+            if annex.proofs > 0 && !proofs.contains(&proof) {
+                proofs.push(proof);
+            }
+        }
         let check = key.derive("check", &id.0);
-        let masked_keys = caller.proofs.iter().map(|proof| mask(key.0, proof, &check)).collect();
+        let masked_keys = proofs.into_iter().map(|proof| mask(key.0, proof, &check)).collect();
         let [fingerprint, meaning] =
             [payment.digest, payment.meaning].map(|it| key.derive("fingerprint", &it));
-        (Self { masked_keys, check, fingerprint, meaning: Some(meaning) }, key)
+        (Self { masked_keys, check, fingerprint, meaning: Some(meaning), annex: Some(annex) }, key)
     }
 
     /// Returns `None` to a stranger.
@@ -93,11 +136,18 @@ impl Lock {
         if self.is_anonymous() {
             return Some(RecordKey::PUBLIC);
         }
-        let unmask =
-            |proof| self.masked_keys.iter().map(move |&key| RecordKey(mask(key, proof, &self.check)));
-        let proofs =
-            caller.proofs.iter().chain(caller.whole_headers.iter().filter(|_| self.meaning.is_none()));
-        proofs.flat_map(unmask).find(|key| key.derive("check", &id.0) == self.check)
+        // A lock that 0.1.0 has taken over or settled has lost its later parts.
+        let may_have_written = |release| match release {
+            Release::First => self.meaning.is_none(),
+            Release::Second => self.annex.is_none(),
+        };
+        let earlier = caller.earlier.iter().filter(|(release, _)| may_have_written(*release));
+        let mut proofs = caller.credentials.iter().chain(&caller.secret).chain(earlier.map(|it| &it.1));
+        proofs.find_map(|proof| self.open_with(id, proof))
+    }
+
+    pub(crate) fn has_secret_of(&self, id: KeyId, caller: &Caller) -> bool {
+        caller.secret.is_some_and(|secret| self.open_with(id, &secret).is_some())
     }
 
     /// Whether the first caller gave no proof. Anyone may follow such a record, but it keeps no response.
@@ -105,9 +155,20 @@ impl Lock {
         self.masked_keys.is_empty()
     }
 
+    pub(crate) fn is_redirect(&self) -> bool {
+        self.annex.as_ref().is_some_and(|annex| annex.is_redirect)
+    }
+
     pub(crate) fn is_for(&self, key: &RecordKey, payment: &Payment) -> bool {
-        key.derive("fingerprint", &payment.digest) == self.fingerprint
-            || Some(key.derive("fingerprint", &payment.meaning)) == self.meaning
+        self.annex.as_ref().is_none_or(|annex| annex.operation == key.operation(payment))
+            && (key.derive("fingerprint", &payment.digest) == self.fingerprint
+                || Some(key.derive("fingerprint", &payment.meaning)) == self.meaning)
+    }
+
+    fn open_with(&self, id: KeyId, proof: &Proof) -> Option<RecordKey> {
+        let masked = self.masked_keys.iter().take(self.annex.as_ref().map_or(usize::MAX, |it| it.proofs));
+        let mut keys = masked.map(|&key| RecordKey(mask(key, proof, &self.check)));
+        keys.find(|key| key.derive("check", &id.0) == self.check)
     }
 }
 
@@ -129,6 +190,10 @@ impl RecordKey {
         Some(cipher.open_in_place(nonce, aead::Aad::empty(), data).ok()?)
     }
 
+    fn operation(&self, payment: &Payment) -> Option<[u8; 16]> {
+        payment.operation.map(|operation| self.derive("fingerprint", &operation))
+    }
+
     fn cipher(&self, token: Token) -> (aead::LessSafeKey, aead::Nonce) {
         let key = aead::UnboundKey::new(&aead::AES_128_GCM, &self.derive("response", &[]));
         let mut nonce = [0; aead::NONCE_LEN];
@@ -142,7 +207,7 @@ impl RecordKey {
 }
 
 /// Its own inverse.
-fn mask(key: [u8; 16], proof: &[u8; 32], salt: &[u8; 16]) -> [u8; 16] {
+fn mask(key: [u8; 16], proof: &Proof, salt: &[u8; 16]) -> [u8; 16] {
     let pad = hash("mask", [&proof[..], salt]);
     std::array::from_fn(|i| key[i] ^ pad[i])
 }

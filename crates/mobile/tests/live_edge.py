@@ -30,7 +30,7 @@ workers = 1
 pool.test.backends = ["http://127.0.0.1:{test_port}"]
 pool.fast.backends = ["http://{fast}"]
 route = [
-    {{ path = "/", pool = "test", require_key = true }},
+    {{ path = "/", pool = "test", require_key = true, refused_statuses = [307, 401] }},
     {{ path = "/open", pool = "test" }},
     {{ path = "/bytes", pool = "fast" }},
 ]

@@ -35,7 +35,6 @@ pub(crate) use self::delivery::Delivery;
 pub(crate) use self::health::Health;
 pub(crate) use self::pool::Pool;
 pub(crate) use self::registry::Backends;
-#[allow(unused_imports)]
 pub(crate) use self::relay::EndsByClose;
 pub(crate) use self::upstream::Upstream;
 use crate::config::RouteSettings;

@@ -15,24 +15,13 @@ use toml::Spanned;
 use super::values::{BackendUrl, Header, Host, Locations, Prefix, RefusedStatus, Span, TableBytes, Target};
 use crate::users::UserSettings;
 
-/// The statuses whose definition says that the request was not applied, and is to be sent again: later, elsewhere
-/// or with other headers (RFC 9110 section 15, RFC 6585, RFC 8470). A backend can give any other, such as 400, 409
-/// or 503, after it has acted.
-const NOT_APPLIED: [StatusCode; 14] = [
-    StatusCode::TEMPORARY_REDIRECT,
-    StatusCode::PERMANENT_REDIRECT,
+/// The statuses that come from a check in front of the handler, and that the same request can get past later. Apps
+/// give others after they have acted, even 307 and 408. `journal/bug-F40-redirect-frees-the-key.md` has each reason.
+const NOT_APPLIED: [StatusCode; 4] = [
     StatusCode::UNAUTHORIZED,
-    StatusCode::PROXY_AUTHENTICATION_REQUIRED,
-    StatusCode::REQUEST_TIMEOUT,
-    StatusCode::LENGTH_REQUIRED,
-    StatusCode::EXPECTATION_FAILED,
     StatusCode::MISDIRECTED_REQUEST,
-    StatusCode::TOO_EARLY,
-    StatusCode::UPGRADE_REQUIRED,
-    StatusCode::PRECONDITION_REQUIRED,
     StatusCode::TOO_MANY_REQUESTS,
     StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE,
-    StatusCode::NETWORK_AUTHENTICATION_REQUIRED,
 ];
 
 #[derive(Clone, Deserialize)]
@@ -64,6 +53,10 @@ impl File {
     pub(crate) fn worker_count(&self) -> usize {
         let cores = || std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         self.workers.map_or_else(cores, |workers| workers.get().into())
+    }
+
+    pub(crate) fn memory_budget(&self) -> Option<usize> {
+        self.memory_budget.as_ref().map(|it| it.as_ref().as_u64().try_into().unwrap_or(usize::MAX))
     }
 }
 
@@ -181,6 +174,8 @@ pub(crate) struct RouteSettings {
     pub(crate) backend_reads_body_first: bool,
     pub(crate) credential_headers: Option<Vec<Header>>,
     pub(crate) credential_cookies: Option<Vec<String>>,
+    pub(crate) ignored_headers: Vec<Header>,
+    pub(crate) ignored_cookies: Vec<String>,
     pub(crate) running_wait: Span,
     pub(crate) user: Option<UserSettings>,
 }
@@ -213,6 +208,8 @@ impl Default for RouteSettings {
             backend_reads_body_first: false,
             credential_headers: None,
             credential_cookies: None,
+            ignored_headers: Vec::new(),
+            ignored_cookies: Vec::new(),
             running_wait: Span::secs(5),
             user: None,
         }

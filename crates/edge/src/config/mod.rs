@@ -2,6 +2,7 @@
 
 mod check;
 mod file;
+mod scopes;
 mod values;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use toml::Spanned;
 
 use self::check::Source;
 pub(crate) use self::file::{File, PoolSettings, RouteSettings};
+pub(crate) use self::scopes::Scopes;
 pub use self::values::BackendUrl;
 pub(crate) use self::values::host_name;
 use crate::users::Users;

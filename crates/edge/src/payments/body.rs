@@ -7,7 +7,7 @@ use crate::buffer::{Buffer, SMALL_BODY_BYTES};
 use crate::head::Head;
 use crate::refusal::Refusal;
 
-const MAX_BODY_BYTES: usize = 256 * 1024;
+pub(super) const MAX_BODY_BYTES: usize = 256 * 1024;
 
 /// Reads a whole body, and charges its connection ahead in steps that double. A small one is paid for already.
 pub(crate) async fn read_body(body: Body, head: &Head) -> Result<(Buffer, Vec<Hold>), Refusal> {

@@ -4,7 +4,9 @@
 //! boundary. Only differences that carry no meaning are taken out. The backend always gets the request as it came.
 
 use std::fmt;
+use std::io::Read;
 
+use bytes::Bytes;
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use http::uri::PathAndQuery;
 use http::{HeaderMap, Method, Uri};
@@ -13,47 +15,66 @@ use percent_encoding::percent_decode;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
+use super::body::MAX_BODY_BYTES;
 use super::coding;
+use super::keyed::Keyed;
+use super::name::OPERATION_HEADERS;
+use super::turns::Turns;
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
+use crate::refusal::Refusal;
 
 /// Each level of JSON is read once more, so deeper values count as they are written.
 const MAX_DEPTH: usize = 24;
-/// How much larger a compressed body may become, and how large, before it counts as it is written.
-const MAX_INFLATION: (usize, usize) = (32, 256 << 10);
+/// A compressed body that becomes larger than this counts as it is written.
+const MAX_INFLATED_BYTES: usize = 8 << 20;
 
-/// A large body takes milliseconds, which the worker's other connections should not have to sit out.
-pub(super) async fn payment(head: &Head, headers: &HeaderMap, body: &[u8]) -> Option<Payment> {
-    if body.len() <= SMALL_BODY_BYTES && !headers.contains_key(CONTENT_ENCODING) {
-        return Some(digest(&head.method, &head.uri, headers, body));
+/// A large or compressed body takes milliseconds and megabytes, so it waits for its turn.
+pub(super) async fn payment(
+    head: &Head,
+    keyed: &Keyed,
+    body: &[u8],
+    turns: &Turns,
+) -> Result<Payment, Refusal> {
+    if body.len() <= SMALL_BODY_BYTES && !keyed.formats.contains_key(CONTENT_ENCODING) {
+        return Ok(digest(&head.method, &head.uri, &keyed.formats, body));
     }
+    let lane = turns.lane(keyed.peer).await;
     let (method, uri, headers, body) =
-        (head.method.clone(), head.uri.clone(), headers.clone(), body.to_vec());
-    tokio::task::spawn_blocking(move || digest(&method, &uri, &headers, &body)).await.ok()
+        (head.method.clone(), head.uri.clone(), keyed.formats.clone(), body.to_vec());
+    lane.run(move || digest(&method, &uri, &headers, &body)).await
 }
 
 fn digest(method: &Method, uri: &Uri, headers: &HeaderMap, body: &[u8]) -> Payment {
     let method = method.as_str();
-    let codings = coding::applied(headers);
-    // The other codings let a few bytes ask for a window of megabytes.
-    let inflated = (matches!(&codings[..], [coding] if coding == b"gzip" || coding == b"deflate"))
-        .then(|| coding::decode(&codings, body, MAX_INFLATION.1.min(MAX_INFLATION.0 * body.len())))
-        .flatten();
+    let inflated = inflate(headers, body);
     let content = inflated.as_deref().unwrap_or(body);
     let kind = headers.get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok()).unwrap_or_default();
     let (form, canonical) = canonical_content(kind, content);
     let (path, query) = (path(uri.path()), fields(uri.query().unwrap_or_default().as_bytes()));
     let meaning =
         [method.as_bytes(), &path, &query, form.as_bytes(), canonical.as_deref().unwrap_or(content)];
-    Payment::new(method, uri.path_and_query().map_or("/", PathAndQuery::as_str), body).meaning(meaning)
+    let values = |name| headers.get_all(name).into_iter().map(move |value| (name, value.as_bytes()));
+    Payment::new(method, uri.path_and_query().map_or("/", PathAndQuery::as_str), body)
+        .meaning(meaning)
+        .operation(OPERATION_HEADERS.into_iter().flat_map(values))
+}
+
+fn inflate(headers: &HeaderMap, body: &[u8]) -> Option<Vec<u8>> {
+    let codings = Some(coding::applied(headers)).filter(|codings| !codings.is_empty())?;
+    let (decoder, mut inflated) = (coding::decoder(&codings, Bytes::copy_from_slice(body))?, Vec::new());
+    decoder.take(MAX_INFLATED_BYTES as u64 + 1).read_to_end(&mut inflated).ok()?;
+    (inflated.len() <= MAX_INFLATED_BYTES).then_some(inflated)
 }
 
 /// The name of the body's format, and the body in its canonical form if that format has one.
 fn canonical_content(kind: &str, content: &[u8]) -> (&'static str, Option<Vec<u8>>) {
     let (essence, parameters) = kind.split_once(';').unwrap_or((kind, ""));
     let is = |name| essence.trim().eq_ignore_ascii_case(name);
-    // Whatever its type: curl and its like label every body as a form.
-    if let Some(json) = json(content) {
+    if content.len() > MAX_BODY_BYTES {
+        ("bytes", None)
+    } else if let Some(json) = json(content) {
+        // Whatever its type: curl and its like label every body as a form.
         ("json", Some(json))
     } else if is("application/x-www-form-urlencoded") {
         ("form", Some(fields(content)))

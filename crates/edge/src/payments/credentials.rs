@@ -1,18 +1,23 @@
 //! Finds what in a request shows who sent it.
 //!
-//! A stored response goes to a retry only if *all* that could tell two callers apart is the same, and at least one
-//! part of that is a secret. A wrong guess at a name so errs towards refusing a replay. A route can name its own.
+//! A stored response goes to a retry only if at least one of its headers or cookies is a secret, and *all* of them are
+//! the same, but for those that are known to say nothing of the sender. A name that the edge does not know so errs
+//! towards refusing a replay. A route can name more secrets, and what else to ignore.
+
+use std::borrow::Cow;
 
 use http::HeaderMap;
 use http::header::{AUTHORIZATION, COOKIE};
-use larkwire_ledger::Caller;
+use larkwire_ledger::{Caller, Release};
 
+use super::incidental;
+use super::name::Name;
 use crate::config::RouteSettings;
 
-/// What a header or a cookie says about its sender.
+/// What the name of a header or a cookie says about its sender. Records of 0.2.0 are locked by exactly these weights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Weight {
-    /// Nothing: strangers share it, or it changes from one attempt to the next.
+    /// Nothing that the edge knows of.
     None,
     /// Callers who differ in it are different, but anyone might send it.
     Distinguishes,
@@ -80,24 +85,10 @@ const PER_REQUEST: &[&str] = &[
     "useragent",
     "xsrf",
 ];
-/// Words in the names of cookies that load balancers, CDNs and analytics set, and that hold preferences.
-const INCIDENTAL_WORDS: &[&str] = &[
-    "backend", "cf", "cfruid", "cflb", "cfuvid", "consent", "dc", "fbp", "ga", "gat", "gcl", "gclb", "gcilb",
-    "gid", "lang", "language", "lb", "locale", "node", "nsc", "pool", "region", "route", "routeid", "server",
-    "serverid", "srv", "srvid", "theme", "tz", "upstream", "utm",
-];
-/// The same, for what can be any part of such a name.
-const INCIDENTAL_PARTS: &[&str] = &[
-    "affinity",
-    "awsalb",
-    "awselb",
-    "balanc",
-    "bigipserver",
-    "haproxy",
-    "ingress",
-    "sticky",
-    "traefik",
-    "xmapping",
+/// Parts of names that say for whom a request is made, and not just from which app or device.
+const PEOPLE: &[&str] = &[
+    "account", "caller", "customer", "email", "identity", "login", "member", "merchant", "org", "tenant",
+    "uid", "user",
 ];
 /// What apps send while nobody is logged in.
 const PLACEHOLDERS: &[&str] = &[
@@ -120,6 +111,19 @@ const PLACEHOLDERS: &[&str] = &[
     "yes",
 ];
 
+/// A header, or one cookie.
+struct Part<'a> {
+    header: &'a str,
+    /// The cookie's name, or else the header's.
+    name: Cow<'a, str>,
+    text: &'a [u8],
+    /// Whether a retry has to repeat it.
+    counts: bool,
+    is_secret: bool,
+    /// To 0.2.0, for which a route's lists replaced the known names.
+    old_weight: Weight,
+}
+
 /// The caller of a request with these cleaned headers.
 pub(super) fn caller(headers: &HeaderMap, rules: &RouteSettings, retry_secret: Option<&[u8]>) -> Caller {
     let whole: Vec<&str> = match &rules.credential_headers {
@@ -128,43 +132,78 @@ pub(super) fn caller(headers: &HeaderMap, rules: &RouteSettings, retry_secret: O
     };
     let mut parts = Vec::new();
     for (name, value) in headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes())) {
-        if name != COOKIE {
-            let is_listed = rules.credential_headers.as_ref().map(|_| whole.contains(&name));
-            parts.push((
-                name,
-                value,
-                unless_empty(value, is_listed.map_or_else(|| weigh_header(name), listed)),
-            ));
-        } else if whole.contains(&name) || rules.credential_cookies.is_some() {
-            parts.extend(value.split(|&byte| byte == b';').map(<[u8]>::trim_ascii).map(|cookie| {
-                let (label, value) =
-                    cookie.split_at(cookie.iter().position(|&byte| byte == b'=').unwrap_or(0));
-                let (label, value) =
-                    (String::from_utf8_lossy(label), value.strip_prefix(b"=").unwrap_or(value));
-                let is_listed =
-                    rules.credential_cookies.as_ref().map(|names| names.iter().any(|it| *it == label));
-                (
-                    name,
-                    cookie,
-                    unless_empty(value, is_listed.map_or_else(|| weigh_cookie(&label, value), listed)),
-                )
-            }));
+        if name == COOKIE {
+            let cookies = value.split(|&byte| byte == b';').map(<[u8]>::trim_ascii);
+            parts.extend(cookies.map(|cookie| Part::cookie(cookie, rules, whole.contains(&name))));
+        } else {
+            parts.push(Part::header(name, value, rules));
         }
     }
-    if !parts.iter().any(|&(.., weight)| weight == Weight::Proves) {
+    if !parts.iter().any(|part| part.is_secret) {
         return Caller::new([], retry_secret);
     }
-    parts.retain(|&(.., weight)| weight != Weight::None);
-    parts.sort_by_key(|&(name, value, _)| (name, value));
-    let caller = Caller::new(parts.iter().map(|&(name, value, _)| (name, value)), retry_secret);
-    if !parts.iter().any(|(name, _, weight)| *weight == Weight::Proves && whole.contains(name)) {
-        return caller;
+    parts.sort_by_key(Part::field);
+    let mut caller = Caller::new(parts.iter().filter(|part| part.counts).map(Part::field), retry_secret);
+
+    // Earlier releases looked at less. What they knew a caller by holds only where they overlooked nobody.
+    let is_weighed = |part: &&Part<'_>| part.old_weight != Weight::None;
+    let has_token = headers.get(AUTHORIZATION).is_some_and(|it| it.as_bytes().starts_with(b"Bearer "));
+    let names_somebody = |part: &Part<'_>| part.names_somebody(has_token);
+    if !parts.iter().filter(|part| !is_weighed(part)).any(names_somebody) {
+        caller = caller.known_to(Release::Second, parts.iter().filter(is_weighed).map(Part::field));
     }
-    let values = |&name| headers.get_all(name).into_iter().map(move |value| (name, value.as_bytes()));
-    caller.with_whole_headers(
-        whole.iter().flat_map(values),
-        parts.iter().all(|(name, ..)| whole.contains(name)),
-    )
+    let (seen, overlooked): (Vec<_>, Vec<_>) = parts.iter().partition(|part| whole.contains(&part.header));
+    if seen.iter().any(|part| part.old_weight == Weight::Proves)
+        && !overlooked.into_iter().any(names_somebody)
+    {
+        let values = |&name| headers.get_all(name).into_iter().map(move |value| (name, value.as_bytes()));
+        caller = caller.known_to(Release::First, whole.iter().flat_map(values));
+    }
+    caller
+}
+
+impl<'a> Part<'a> {
+    fn header(name: &'a str, text: &'a [u8], rules: &RouteSettings) -> Self {
+        let is_listed =
+            rules.credential_headers.as_ref().map(|names| names.iter().any(|it| it.as_str() == name));
+        let usual = weigh_header(name);
+        let is_ignored = rules.ignored_headers.iter().any(|it| it.as_str() == name)
+            || usual == Weight::None && incidental::is_header(name);
+        let (counts, is_secret) = judge(text, usual, is_listed, is_ignored);
+        let old_weight = unless_empty(text, is_listed.map_or(usual, listed));
+        Self { header: name, name: name.into(), text, counts, is_secret, old_weight }
+    }
+
+    fn cookie(text: &'a [u8], rules: &RouteSettings, was_weighed: bool) -> Self {
+        let (name, value) = text.split_at(text.iter().position(|&byte| byte == b'=').unwrap_or(0));
+        let (name, value) = (String::from_utf8_lossy(name), value.strip_prefix(b"=").unwrap_or(value));
+        let is_listed = rules.credential_cookies.as_ref().map(|names| names.iter().any(|it| *it == name));
+        let usual = weigh_cookie(&name, value);
+        let is_ignored = rules.ignored_cookies.iter().any(|it| *it == name)
+            || usual == Weight::None && incidental::is_cookie(&name);
+        let (counts, is_secret) = judge(value, usual, is_listed, is_ignored);
+        let old_weight =
+            unless_empty(value, is_listed.map_or(if was_weighed { usual } else { Weight::None }, listed));
+        Self { header: COOKIE.as_str(), name, text, counts, is_secret, old_weight }
+    }
+
+    fn field(&self) -> (&'a str, &'a [u8]) {
+        (self.header, self.text)
+    }
+
+    /// Beside a bearer token, an API key is the app's.
+    fn names_somebody(&self, has_token: bool) -> bool {
+        let name = Name::new(&self.name);
+        let is_own_secret = name.ends_in_any(SECRETS) && !(has_token && name.ends_in_any(&["key"]));
+        self.counts && (name.has_any(PEOPLE) || is_own_secret)
+    }
+}
+
+/// Whether a value counts, and whether it is a secret. What a retry need not repeat cannot be its secret.
+fn judge(value: &[u8], usual: Weight, is_listed: Option<bool>, is_ignored: bool) -> (bool, bool) {
+    let (counts, weight) =
+        if is_listed == Some(true) { (true, Weight::Proves) } else { (!is_ignored, usual) };
+    (counts, counts && unless_empty(value, weight) == Weight::Proves)
 }
 
 fn listed(is_listed: bool) -> Weight {
@@ -199,10 +238,8 @@ fn weigh_cookie(label: &str, value: &[u8]) -> Weight {
     let name = Name::new(label);
     let is_random = value.len() >= RANDOM_BYTES;
     let is_login = name.ends_in_any(SECRETS) || is_random && name.has_any(LOGINS);
-    let mut words = label.split(|letter: char| !letter.is_ascii_alphabetic());
-    let has_incidental_word =
-        words.any(|word| INCIDENTAL_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word)));
-    if name.has_any(INCIDENTAL_PARTS) || name.has_any(PER_REQUEST) {
+    let has_incidental_word = incidental::has_cookie_word(label);
+    if name.has_any(incidental::COOKIE_PARTS) || name.has_any(PER_REQUEST) {
         Weight::None
     } else if is_login && !has_incidental_word {
         Weight::Proves
@@ -210,28 +247,6 @@ fn weigh_cookie(label: &str, value: &[u8]) -> Weight {
         Weight::Distinguishes
     } else {
         Weight::None
-    }
-}
-
-/// A name's letters, in lower case.
-struct Name(String);
-
-impl Name {
-    fn new(name: &str) -> Self {
-        Self(
-            name.chars()
-                .filter(char::is_ascii_alphabetic)
-                .map(|letter| letter.to_ascii_lowercase())
-                .collect(),
-        )
-    }
-
-    fn has_any(&self, parts: &[&str]) -> bool {
-        parts.iter().any(|part| self.0.contains(part))
-    }
-
-    fn ends_in_any(&self, ends: &[&str]) -> bool {
-        ends.iter().any(|end| self.0.ends_with(end))
     }
 }
 

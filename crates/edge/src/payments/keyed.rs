@@ -1,11 +1,15 @@
 //! Reads from a request which payment it is, and who asks.
 
+use std::net::SocketAddr;
+
 use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue};
 use larkwire::payment::{self, Drawn, Stamp};
+use larkwire::server::{Allowance, Hold};
 use larkwire_ledger::{Attempt, Key, Origin};
 
 use super::credentials;
+use super::name::OPERATION_HEADERS;
 use crate::config::host_name;
 use crate::head::Head;
 use crate::headers;
@@ -16,8 +20,19 @@ use crate::routes::Route;
 pub(crate) struct Keyed {
     pub(super) attempt: Attempt,
     pub(super) origin: Origin,
-    /// The headers that say how its body is written, and how a replay may be.
+    /// The headers that say what it does, how its body is written, and how a replay may be.
     pub(super) formats: HeaderMap,
+    /// Stands for its connection.
+    pub(super) peer: SocketAddr,
+    pub(super) allowance: Option<Allowance>,
+}
+
+impl Keyed {
+    /// Charges its connection for `bytes`.
+    pub(super) async fn reserve(&self, bytes: usize) -> Result<Option<Hold>, Refusal> {
+        let Some(allowance) = &self.allowance else { return Ok(None) };
+        allowance.reserve(bytes).await.ok_or(Refusal::EDGE_BUSY).map(Some)
+    }
 }
 
 /// The parts of a client's handle that cleaning takes out of the request.
@@ -44,14 +59,24 @@ impl Proof {
     }
 
     /// Says which payment a cleaned request is, and who asks.
-    pub(crate) fn into_keyed(self, head: &Head, route: &Route) -> Result<Box<Keyed>, Refusal> {
+    pub(crate) fn into_keyed(
+        self,
+        head: &Head,
+        route: &Route,
+        peer: SocketAddr,
+    ) -> Result<Box<Keyed>, Refusal> {
         let headers = head.header_map();
         let text = headers::only(&headers, payment::KEY).ok_or(Refusal::BAD_KEY)?;
         let host = host_name(head.uri.authority().ok_or(Refusal::BAD_HOST)?);
         let user = route.users.as_ref().map(|users| users.verify(&headers).ok_or(Refusal::BAD_TOKEN));
-        let key = Key::new(host, user.transpose()?.as_deref().map(str::as_bytes), text.as_bytes());
+        let user = user.transpose()?;
+        let key = Key::new(host, user.as_ref().map(|user| user.id.as_bytes()), text.as_bytes());
+        let mut key = key.map_err(|_| Refusal::BAD_KEY)?;
+        if let Some(rounded) = user.and_then(|user| user.rounded) {
+            key = key.formerly_of(rounded.as_bytes());
+        }
         let attempt = Attempt {
-            key: key.map_err(|_| Refusal::BAD_KEY)?,
+            key,
             caller: credentials::caller(
                 &headers,
                 &route.rules,
@@ -62,15 +87,16 @@ impl Proof {
                 .map(|stamp| larkwire_ledger::Stamp { ledger: stamp.ledger.get(), time: stamp.time }),
             key_may_be_older: self.drawn == Some(Drawn::No),
         };
-        let formats = headers
-            .iter()
-            .filter(|(name, _)| [ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE].contains(name));
+        let formats = headers.iter().filter(|(name, _)| {
+            [ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE].contains(name)
+                || OPERATION_HEADERS.contains(&name.as_str())
+        });
         let formats = formats.map(|(name, value)| (name.clone(), value.clone())).collect();
         let origin = match self.drawn {
             None | Some(Drawn::No) => Origin::Caller,
             Some(Drawn::Fixed) => Origin::Drawn,
             Some(Drawn::Steerable) => Origin::Steerable,
         };
-        Ok(Box::new(Keyed { attempt, origin, formats }))
+        Ok(Box::new(Keyed { attempt, origin, formats, peer, allowance: head.allowance.clone() }))
     }
 }

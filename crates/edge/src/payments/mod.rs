@@ -4,34 +4,38 @@ mod body;
 mod canonical;
 mod coding;
 mod credentials;
+mod incidental;
 mod keyed;
+mod name;
 mod stored;
 mod streaming;
+mod turns;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use http::{HeaderMap, Response, StatusCode};
-use larkwire::Body;
 use larkwire::payment::{self, LedgerId, Slots, Stamp, Verdict};
 use larkwire_ledger::{Claim, Decision, Error, Ledger, Payment, Reclaim, Status};
-use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::TaskTracker;
 
 pub(crate) use self::body::read_body;
 pub(crate) use self::keyed::{Keyed, Proof};
 pub(crate) use self::stored::MAX_STORED_BYTES;
-use self::streaming::Reply;
+use self::streaming::{Ended, Reply};
+use self::turns::Turns;
 use crate::backend::Delivery;
 use crate::buffer::Buffer;
+use crate::config::File;
 use crate::head::Head;
 use crate::metrics::{Metrics, Step};
 use crate::refusal::{Answer, Refusal};
 use crate::routes::Route;
 
-/// How many requests may wait for the ledger, or for an earlier attempt, at once.
-const MAX_CLAIMING: usize = 8192;
+/// What a payment's task holds besides its head and its bodies.
+const TASK_BYTES: usize = 4096;
 
 type Buffered = Result<Response<Buffer>, Refusal>;
 
@@ -39,13 +43,14 @@ pub(crate) struct Payments {
     pub(crate) ledger: Ledger,
     /// A payment runs as a task of its own, so that it finishes even if the client has gone.
     pub(crate) tasks: TaskTracker,
-    claiming: Semaphore,
+    turns: Turns,
     metrics: Arc<Metrics>,
 }
 
 impl Payments {
-    pub(crate) fn new(ledger: Ledger, metrics: Arc<Metrics>) -> Self {
-        Self { ledger, tasks: TaskTracker::new(), claiming: Semaphore::new(MAX_CLAIMING), metrics }
+    pub(crate) fn new(ledger: Ledger, settings: &File, metrics: Arc<Metrics>) -> Self {
+        let turns = Turns::new(settings.worker_count(), settings.memory_budget());
+        Self { ledger, tasks: TaskTracker::new(), turns, metrics }
     }
 
     /// The stamp to announce, once the ledger has been reached.
@@ -74,9 +79,10 @@ impl Payments {
 
     /// Says what became of a payment, without running it.
     pub(crate) async fn status(&self, keyed: &Keyed) -> Answer {
-        let _place = self.claiming.try_acquire().map_err(|_| Refusal::EDGE_BUSY)?;
+        let place = self.turns.place(keyed.peer)?;
         let status = self.ledger.status(&keyed.attempt).await.map_err(|error| ledger_failed(&error))?;
-        Ok(answer(status, keyed)?.map(Body::from))
+        drop(place);
+        self.answer(status, keyed).await
     }
 
     /// Runs a whole request unless its key has been used. `charge` is dropped once the body has been.
@@ -86,32 +92,66 @@ impl Payments {
         route: Arc<Route>,
         charge: impl Sized + 'static,
     ) -> Answer {
+        let payment = canonical::payment(&head, &keyed, &body.data, &self.turns).await?;
+        // The task outlives a request that is cancelled, and with that the request's own charge.
+        let charge = (charge, keyed.reserve(TASK_BYTES + head.text().len()).await?);
         let (client, answer) = oneshot::channel();
         self.tasks.clone().spawn_local(async move {
-            let (mut reply, _charge) = (Reply::Waiting(client), charge);
-            let answer = self.run(&keyed, head, body, &route, &mut reply).await;
-            reply.finish(answer);
+            let _charge = charge;
+            let decision = self.claim(&keyed, &payment, &route, &client).await;
+            let mut reply = Reply::new(client, keyed.allowance.clone());
+            match decision {
+                Ok(Decision::Claimed(claim)) => {
+                    let answer = self.run(claim, &keyed, (head, body), &route, &mut reply).await;
+                    reply.finish(answer);
+                }
+                Ok(Decision::Refused(status)) => reply.answer(self.answer(status, &keyed).await),
+                Err(refusal) => reply.answer(Err(refusal)),
+            }
         });
         answer.await.unwrap_or(Err(Refusal::IN_DOUBT))
     }
 
-    async fn run(
+    /// Claims the key. While an earlier attempt is running and the `client` stays, it waits for that one's result.
+    async fn claim(
         &self,
         keyed: &Keyed,
-        head: Head,
-        body: Buffer,
+        payment: &Payment,
+        route: &Route,
+        client: &oneshot::Sender<Answer>,
+    ) -> Result<Decision, Refusal> {
+        let place = self.turns.place(keyed.peer)?;
+        let _step = self.metrics.at_step(Step::Claim);
+        let reclaim = if route.rules.backend_deduplicates { Reclaim::InDoubt } else { Reclaim::Never };
+        let deadline = Instant::now() + *route.rules.running_wait;
+        let ask = || self.ledger.claim_from(keyed.origin, &keyed.attempt, payment, reclaim);
+        let mut decision = ask().await;
+        drop(place);
+        let mut pause = Duration::from_millis(20);
+        while matches!(decision, Ok(Decision::Refused(Status::Running)))
+            && Instant::now() < deadline
+            && !client.is_closed()
+        {
+            sleep(pause).await;
+            let Ok(_place) = timeout_at(deadline, self.turns.poll()).await else { break };
+            decision = ask().await;
+            pause = (pause * 2).min(Duration::from_millis(250));
+        }
+        decision.map_err(|error| ledger_failed(&error))
+    }
+
+    /// Forwards the request once, and ends the claim by what is then known.
+    async fn run(
+        &self,
+        claim: Claim,
+        keyed: &Keyed,
+        (mut head, body): (Head, Buffer),
         route: &Route,
         reply: &mut Reply,
     ) -> Buffered {
-        let attempt = &keyed.attempt;
-        let payment =
-            canonical::payment(&head, &keyed.formats, &body.data).await.ok_or(Refusal::EDGE_BUSY)?;
-        let claim = match self.claim(keyed, &payment, route).await? {
-            Decision::Claimed(claim) => claim,
-            Decision::Refused(Status::Mismatch) => return self.redirect_again(keyed, &payment).await,
-            Decision::Refused(status) => return answer(status, keyed),
-        };
-
+        if let Some(key) = claim.first_spelling() {
+            head.replace(&payment::KEY, key);
+        }
         let step = self.metrics.at_step(Step::Backend);
         let forwarded = forward(&head, body, route, claim.is_reclaimed(), reply).await;
         drop(step);
@@ -124,14 +164,15 @@ impl Payments {
                     let verdict = if claim.is_reclaimed() { Verdict::Unknown } else { Verdict::Invalid };
                     refused.headers_mut().insert(payment::VERDICT, verdict.into());
                 }
-                // If these fail the ledger keeps trying. Either way this attempt did not run.
-                if let Some(redirect) = answer.as_ref().ok().and_then(stored::from_redirect) {
-                    let _ = self.ledger.note_redirect(attempt, &payment, &redirect).await;
+                let redirect = answer.as_ref().ok().and_then(|refused| stored::from_redirect(refused, &head));
+                match redirect.filter(|_| !claim.is_reclaimed()) {
+                    Some(redirect) => claim.redirect(&redirect).await.map_err(|error| not_stored(&error))?,
+                    // If this fails the ledger keeps trying. Either way this attempt did not run.
+                    None => drop(claim.release().await),
                 }
-                let _ = claim.release().await;
                 return answer;
             }
-            Forwarded::Ran(response) => store(claim, response).await,
+            Forwarded::Ran(ended) => store(claim, ended).await,
             Forwarded::Unknown(refusal) => {
                 claim.abandon();
                 Err(refusal)
@@ -141,92 +182,100 @@ impl Payments {
             Ok(_) | Err(Refusal::NOT_STORED) => self.metrics.payments_executed.inc(),
             Err(Refusal { reason, .. }) => {
                 self.metrics.payments_left_in_doubt.inc();
-                let key = String::from_utf8_lossy(attempt.key.text());
-                tracing::error!(host = attempt.key.host(), ?key, reason, "a payment is in doubt");
+                let (host, key) =
+                    (keyed.attempt.key.host(), String::from_utf8_lossy(keyed.attempt.key.text()));
+                tracing::error!(host, ?key, reason, "a payment is in doubt");
             }
         }
         answer
     }
 
-    /// A retry starts at the first URL, though the key was used at the one that it was redirected to.
-    async fn redirect_again(&self, keyed: &Keyed, payment: &Payment) -> Buffered {
-        let redirect =
-            self.ledger.redirect(&keyed.attempt, payment).await.map_err(|error| ledger_failed(&error))?;
-        let mut redirect =
-            redirect.and_then(|it| stored::replay(it, &keyed.formats)).ok_or(Refusal::MISMATCH)?;
-        redirect.headers_mut().insert(payment::VERDICT, Verdict::Invalid.into());
-        Ok(redirect)
-    }
-
-    /// Claims the key. While an earlier attempt is running, it waits for that one's result.
-    async fn claim(&self, keyed: &Keyed, payment: &Payment, route: &Route) -> Result<Decision, Refusal> {
-        let _place = self.claiming.try_acquire().map_err(|_| Refusal::EDGE_BUSY)?;
-        let _step = self.metrics.at_step(Step::Claim);
-        let reclaim = if route.rules.backend_deduplicates { Reclaim::InDoubt } else { Reclaim::Never };
-        let deadline = Instant::now() + *route.rules.running_wait;
-        let mut pause = Duration::from_millis(20);
-        loop {
-            let decision = self.ledger.claim_from(keyed.origin, &keyed.attempt, payment, reclaim).await;
-            match decision.map_err(|error| ledger_failed(&error))? {
-                Decision::Refused(Status::Running) if Instant::now() < deadline => sleep(pause).await,
-                decision => return Ok(decision),
+    /// The answer for a key that this request will not run.
+    async fn answer(&self, status: Status, keyed: &Keyed) -> Answer {
+        Err(match status {
+            Status::Completed(response) => return stored::replay(response, keyed, &self.turns).await,
+            Status::Redirected(Some(redirect)) => {
+                let mut redirect = stored::replay(redirect, keyed, &self.turns).await?;
+                redirect.headers_mut().insert(payment::VERDICT, Verdict::Invalid.into());
+                return Ok(redirect);
             }
-            pause = (pause * 2).min(Duration::from_millis(250));
-        }
+            Status::Redirected(None) => Refusal::REDIRECTED,
+            Status::Unstored { .. } => Refusal::COMPLETED,
+            Status::Withheld => Refusal::WITHHELD,
+            Status::Absent => Refusal::ABSENT,
+            Status::Running => Refusal::RUNNING,
+            Status::InDoubt => Refusal::IN_DOUBT,
+            Status::Mismatch => Refusal::MISMATCH,
+            Status::Taken => Refusal::TAKEN,
+            Status::WrongLedger => Refusal::WRONG_LEDGER,
+            Status::MayBeLost => Refusal::MAY_BE_LOST,
+            Status::TooOld => Refusal::TOO_OLD,
+        })
     }
 }
 
 /// What is known of one trip to the backend.
 enum Forwarded {
+    /// It leaves the key as it was before: free, or in doubt after a takeover.
     NotRun(Buffered),
-    Ran(Response<Buffer>),
+    Ran(Ended),
     Unknown(Refusal),
 }
 
-async fn forward(head: &Head, body: Buffer, route: &Route, is_repeat: bool, reply: &mut Reply) -> Forwarded {
+async fn forward(
+    head: &Head,
+    body: Buffer,
+    route: &Route,
+    is_takeover: bool,
+    reply: &mut Reply,
+) -> Forwarded {
     let response = match route.pool.send(head, body.into(), Delivery::Keyed, &route.rules).await {
         Ok(response) => response,
         Err(refusal) if refusal.verdict == Verdict::Unavailable => return Forwarded::NotRun(Err(refusal)),
         Err(refusal) => return Forwarded::Unknown(refusal),
     };
-    // A backend that deduplicates answers 409 while it is still at work on the earlier attempt.
-    let is_busy = is_repeat && response.status() == StatusCode::CONFLICT;
-    if is_busy || route.rules.refused_statuses.iter().any(|status| **status == response.status()) {
+    let is_refused = route.rules.refused_statuses.iter().any(|status| **status == response.status());
+    if is_refused || is_takeover && !is_about_the_payment(response.status(), response.headers()) {
         return Forwarded::NotRun(Ok(response.map(Buffer::new)));
     }
-    reply.collect(response, *route.rules.body_timeout).await.map_or_else(Forwarded::Unknown, Forwarded::Ran)
+    let ended = match reply.collect(response, &route.rules).await {
+        Ok(ended) => ended,
+        Err(refusal) => return Forwarded::Unknown(refusal),
+    };
+    let (status, trailers) = (ended.response.status(), ended.response.body().trailers.as_ref());
+    match is_takeover && trailers.is_some_and(|trailers| !is_about_the_payment(status, trailers)) {
+        true if reply.is_waiting() => Forwarded::NotRun(Ok(ended.response)),
+        true => Forwarded::NotRun(Err(Refusal::IN_DOUBT)),
+        false => Forwarded::Ran(ended),
+    }
+}
+
+/// Whether the answer to a takeover tells what became of the payment: that it was made, or declined. Any other may
+/// come from a backend that is starting, or from a check in front of the handler, after the first attempt has charged.
+fn is_about_the_payment(status: StatusCode, fields: &HeaderMap) -> bool {
+    (status.is_success() || status == StatusCode::PAYMENT_REQUIRED)
+        && fields.get("grpc-status").is_none_or(|code| code == "0")
 }
 
 /// A client gets a response only after the ledger has it, so that every later answer agrees.
-async fn store(claim: Claim, response: Response<Buffer>) -> Buffered {
-    let committed = match response.body().is_whole() {
-        true => claim.complete(&stored::from_response(&response)).await,
-        false => claim.complete_unstored(response.status().as_u16()).await,
+async fn store(claim: Claim, Ended { response, is_all }: Ended) -> Buffered {
+    let committed = match is_all.then(|| stored::from_response(&response)).filter(|it| claim.would_keep(it)) {
+        Some(stored) => claim.complete(&stored).await,
+        None => match claim.complete_unstored(response.status().as_u16()).await {
+            // No retry can get this response, so it must not be lost to a stall. The claim still bars a second run.
+            Err(Error::Unavailable(_) | Error::Unusable(_)) => Ok(()),
+            committed => committed,
+        },
     };
-    match committed {
-        Ok(()) => Ok(response),
-        // The ledger keeps trying, so a retry will be answered once it is back.
-        Err(Error::Unavailable(_) | Error::Unusable(_)) => Err(Refusal::NOT_STORED),
-        Err(Error::Superseded | Error::Damaged) => Err(Refusal::IN_DOUBT),
-    }
+    committed.map(|()| response).map_err(|error| not_stored(&error))
 }
 
-/// The answer for a key that this request will not run.
-fn answer(status: Status, keyed: &Keyed) -> Buffered {
-    Err(match status {
-        Status::Completed(response) => {
-            return stored::replay(response, &keyed.formats).ok_or(Refusal::COMPLETED);
-        }
-        Status::Unstored { .. } => Refusal::COMPLETED,
-        Status::Absent => Refusal::ABSENT,
-        Status::Running => Refusal::RUNNING,
-        Status::InDoubt => Refusal::IN_DOUBT,
-        Status::Mismatch => Refusal::MISMATCH,
-        Status::Taken => Refusal::TAKEN,
-        Status::WrongLedger => Refusal::WRONG_LEDGER,
-        Status::MayBeLost => Refusal::MAY_BE_LOST,
-        Status::TooOld => Refusal::TOO_OLD,
-    })
+fn not_stored(error: &Error) -> Refusal {
+    match error {
+        // The ledger keeps trying, so a retry will be answered once it is back.
+        Error::Unavailable(_) | Error::Unusable(_) => Refusal::NOT_STORED,
+        Error::Superseded | Error::Damaged => Refusal::IN_DOUBT,
+    }
 }
 
 /// The ledger logs its own outages, once each.

@@ -1,12 +1,22 @@
 //! A response in the ledger's form, and back.
 
+use std::io::{self, Read};
+
 use bytes::Bytes;
+use futures_util::stream;
 use http::header::{CONTENT_ENCODING, CONTENT_LENGTH, ETAG, LOCATION};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
+use http_body::Frame;
+use http_body_util::StreamBody;
+use larkwire::Body;
 use larkwire::payment::{VERDICT, Verdict};
 
 use super::coding;
+use super::keyed::Keyed;
+use super::turns::Turns;
 use crate::buffer::Buffer;
+use crate::head::Head;
+use crate::refusal::{Answer, Refusal};
 
 /// The largest response that can be replayed, headers included.
 pub(crate) const MAX_STORED_BYTES: usize = 64 * 1024;
@@ -14,7 +24,17 @@ pub(crate) const MAX_STORED_BYTES: usize = 64 * 1024;
 /// Parts the headers from the trailers. No field can have this name.
 const TRAILERS: &[u8] = b":trailers";
 /// The largest body that is decoded for a retry that cannot read its coding.
-const MAX_DECODED_BYTES: usize = 8 << 20;
+const MAX_DECODED_BYTES: u64 = 128 << 20;
+const PIECE_BYTES: u64 = 8 * 1024;
+/// The headers that describe the coded bytes.
+static OF_CODED_BYTES: [HeaderName; 6] = [
+    CONTENT_ENCODING,
+    ETAG,
+    HeaderName::from_static("content-digest"),
+    HeaderName::from_static("content-md5"),
+    HeaderName::from_static("digest"),
+    HeaderName::from_static("repr-digest"),
+];
 
 pub(super) fn from_response(response: &Response<Buffer>) -> larkwire_ledger::Response {
     let field = |(name, value): (&HeaderName, &HeaderValue)| {
@@ -29,45 +49,73 @@ pub(super) fn from_response(response: &Response<Buffer>) -> larkwire_ledger::Res
     larkwire_ledger::Response { status: response.status().as_u16(), headers, body }
 }
 
-/// As much of a redirect as it takes to follow it. `None` for any other response.
-pub(super) fn from_redirect<B>(response: &Response<B>) -> Option<larkwire_ledger::Response> {
+/// As much of a redirect as it takes to follow it. `None` unless the response sends `request` to another URL.
+pub(super) fn from_redirect<B>(response: &Response<B>, request: &Head) -> Option<larkwire_ledger::Response> {
     let location = response.headers().get(LOCATION).filter(|_| response.status().is_redirection())?;
+    let is_elsewhere = location != request.target() && *location != request.uri.to_string();
     let headers = vec![(LOCATION.as_str().to_owned().into(), Bytes::copy_from_slice(location.as_bytes()))];
-    Some(larkwire_ledger::Response { status: response.status().as_u16(), headers, body: Bytes::new() })
+    let status = response.status().as_u16();
+    is_elsewhere.then(|| larkwire_ledger::Response { status, headers, body: Bytes::new() })
 }
 
-/// The response to a retry with these headers. `None` if the record is not valid HTTP, as one that an operator
-/// wrote may not be.
-pub(super) fn replay(stored: larkwire_ledger::Response, request: &HeaderMap) -> Option<Response<Buffer>> {
+/// The response to a retry. The first attempt chose the coding, and a retry may come from another library.
+pub(super) async fn replay(stored: larkwire_ledger::Response, keyed: &Keyed, turns: &Turns) -> Answer {
+    // A record that an operator wrote may not be valid HTTP.
+    let (mut head, trailers) = head_and_trailers(&stored).ok_or(Refusal::COMPLETED)?;
+    head.headers_mut().insert(VERDICT, Verdict::Replayed.into());
+    let codings = coding::applied(head.headers());
+    if !codings.iter().all(|coding| coding::is_accepted(&keyed.formats, coding)) {
+        let (applied, data) = (codings.clone(), stored.body.clone());
+        if let Some(length) = turns.lane(keyed.peer).await.run(move || decoded_length(&applied, data)).await?
+        {
+            let charge = keyed.reserve(stored.body.len() + coding::decoder_bytes(&codings, length)).await?;
+            let decoder = coding::decoder(&codings, stored.body).ok_or(Refusal::COMPLETED)?;
+            return Ok(decoded(head, decoder, length, trailers, charge));
+        }
+    }
+    Ok(head.map(|()| Buffer::whole(stored.body.into(), trailers).into()))
+}
+
+fn head_and_trailers(stored: &larkwire_ledger::Response) -> Option<(Response<()>, Option<HeaderMap>)> {
     let mut sections = stored.headers.split(|(name, _)| name == TRAILERS).map(header_map);
-    let mut headers = sections.next()??;
-    let trailers = match sections.next() {
-        Some(trailers) => Some(trailers?),
-        None => None,
-    };
-    let body = decode_for(request, &mut headers, &stored.body).unwrap_or_else(|| stored.body.into());
-    let mut response = Response::new(Buffer::whole(body, trailers));
-    *response.status_mut() = StatusCode::from_u16(stored.status).ok()?;
-    *response.headers_mut() = headers;
-    response.headers_mut().insert(VERDICT, Verdict::Replayed.into());
-    Some(response)
+    let mut head = Response::new(());
+    *head.status_mut() = StatusCode::from_u16(stored.status).ok()?;
+    *head.headers_mut() = sections.next()??;
+    match sections.next() {
+        Some(trailers) => Some((head, Some(trailers?))),
+        None => Some((head, None)),
+    }
 }
 
-/// The first attempt chose the coding, and a retry may come from another library.
-fn decode_for(request: &HeaderMap, headers: &mut HeaderMap, body: &[u8]) -> Option<Vec<u8>> {
-    let codings = coding::applied(headers);
-    codings.iter().find(|coding| !coding::is_accepted(request, coding))?;
-    let decoded = coding::decode(&codings, body, MAX_DECODED_BYTES)?;
-    // These describe the coded bytes.
-    for name in
-        [CONTENT_ENCODING.as_str(), ETAG.as_str(), "content-digest", "content-md5", "digest", "repr-digest"]
-    {
-        headers.remove(name);
+/// `None` unless all of `data` can be decoded.
+fn decoded_length(codings: &[Vec<u8>], data: Bytes) -> Option<usize> {
+    let mut decoder = coding::decoder(codings, data)?.take(MAX_DECODED_BYTES + 1);
+    let length = io::copy(&mut decoder, &mut io::sink()).ok()?;
+    (length <= MAX_DECODED_BYTES).then_some(length as usize)
+}
+
+/// A response that is decoded as fast as the client takes it. `charge` lasts as long as the decoder.
+fn decoded(
+    mut head: Response<()>,
+    mut decoder: coding::Decoder,
+    length: usize,
+    mut trailers: Option<HeaderMap>,
+    charge: impl Send + 'static,
+) -> Response<Body> {
+    for fields in std::iter::once(head.headers_mut()).chain(&mut trailers) {
+        OF_CODED_BYTES.iter().for_each(|name| drop(fields.remove(name)));
     }
-    if let Some(length) = headers.get_mut(CONTENT_LENGTH) {
-        *length = decoded.len().into();
+    if let Some(declared) = head.headers_mut().get_mut(CONTENT_LENGTH) {
+        *declared = length.into();
     }
-    Some(decoded)
+    let frames = std::iter::from_fn(move || {
+        let (_charge, mut piece) = (&charge, Vec::with_capacity(length.min(PIECE_BYTES as usize)));
+        match decoder.by_ref().take(PIECE_BYTES).read_to_end(&mut piece) {
+            Ok(0) => trailers.take().map(|trailers| Ok(Frame::trailers(trailers))),
+            read => Some(read.map(|_| Frame::data(Bytes::from(piece)))),
+        }
+    });
+    head.map(|()| Body::new(StreamBody::new(stream::iter(frames))))
 }
 
 fn header_map(fields: &[(Bytes, Bytes)]) -> Option<HeaderMap> {

@@ -1,7 +1,7 @@
-//! Reads a payment's response for the ledger, and lets the client have the start of one that turns out to be a stream.
+//! Reads a payment's response to its end, whatever the client does, and passes on one that is long as it comes.
 //!
 //! A head alone proves nothing, since a backend may send it before it commits. So an ordinary response is held
-//! back whole. Of a stream only the end is.
+//! back whole. Of a long one only the end is.
 
 use std::time::Duration;
 
@@ -9,120 +9,192 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use http::Response;
 use http::header::CONTENT_TYPE;
-use http_body::Body as _;
-use http_body_util::{BodyStream, StreamBody};
-use larkwire::semantics;
+use http_body::{Body as _, Frame};
+use http_body_util::{BodyExt, BodyStream, StreamBody};
+use larkwire::server::{Allowance, Hold};
 use larkwire::{Body, Error, ErrorKind, Outcome};
+use serde::de::IgnoredAny;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::stored::MAX_STORED_BYTES;
+use crate::backend::EndsByClose;
 use crate::buffer::Buffer;
+use crate::config::RouteSettings;
+use crate::headers;
 use crate::refusal::{Answer, Refusal};
 
 /// A body of unknown length that is still growing this long after its head is a stream, whatever its type.
 const STREAM_AGE: Duration = Duration::from_secs(1);
+/// The same for one with a length, whose client would otherwise give up waiting for its head.
+const SLOW_AGE: Duration = Duration::from_secs(10);
 /// How long what looks like a stream has to turn out whole after all.
 const GRACE: Duration = Duration::from_millis(50);
-const STREAM_TYPES: [&str; 6] = ["grpc", "json-seq", "jsonl", "ndjson", "stream+json", "x-mixed-replace"];
+const STREAM_TYPES: [&str; 7] =
+    ["event-stream", "grpc", "json-seq", "jsonl", "ndjson", "stream+json", "x-mixed-replace"];
+/// A client that takes no piece of this size within `body_timeout` is left behind.
+const PIECE_BYTES: usize = 8 * 1024;
 
-/// The way back to the client, which may have gone.
-pub(super) enum Reply {
-    Waiting(oneshot::Sender<Answer>),
-    /// The head has left, with this many bytes of the body.
-    Streaming(mpsc::UnboundedSender<Piece>, usize),
+/// The way back to the client.
+pub(super) struct Reply {
+    client: Client,
+    /// How much of the data that is held the client has been given.
+    sent: usize,
+    allowance: Option<Allowance>,
+    _held: Option<Hold>,
 }
 
-pub(super) enum Piece {
-    Data(Bytes),
-    Rest(Body),
+enum Client {
+    Waiting(oneshot::Sender<Answer>),
+    /// The head has left. The body breaks unless it is given its `end`.
+    Streaming {
+        pieces: mpsc::Sender<Bytes>,
+        end: oneshot::Sender<Body>,
+    },
+    Gone {
+        since: Instant,
+    },
+}
+
+/// A response that has come to a clean end. Nothing else settles a key.
+pub(super) struct Ended {
+    pub(super) response: Response<Buffer>,
+    /// Otherwise the body was too long to keep, and only what the client still lacks is left.
+    pub(super) is_all: bool,
 }
 
 impl Reply {
-    /// Reads until the body is whole or too long to store, or is a stream that has outlasted `limit`.
+    pub(super) fn new(client: oneshot::Sender<Answer>, allowance: Option<Allowance>) -> Self {
+        Self { client: Client::Waiting(client), sent: 0, allowance, _held: None }
+    }
+
+    /// Reads `response` to its end. The body itself fails if the backend stalls.
     pub(super) async fn collect(
         &mut self,
         response: Response<Body>,
-        limit: Duration,
-    ) -> Result<Response<Buffer>, Refusal> {
-        let may_stream = response.body().size_hint().exact().is_none();
-        let mut response = response.map(Buffer::new);
-        if semantics::is_event_stream(response.headers()) {
-            return Ok(response);
-        }
-        let began = Instant::now();
-        let mut looks_like_stream = may_stream && has_stream_type(&response);
+        rules: &RouteSettings,
+    ) -> Result<Ended, Refusal> {
+        let (head, mut body) = response.into_parts();
+        let head = Response::from_parts(head, ());
+        let length = headers::content_length(head.headers()).or(body.size_hint().exact());
+        let (began, age_limit) = (Instant::now(), if length.is_some() { SLOW_AGE } else { STREAM_AGE });
+        let mut flows_at = (length.is_none() && has_type(&head, &STREAM_TYPES)).then_some(began + GRACE);
+        let (mut data, mut trailers, mut total) = (Vec::new(), None, 0);
         loop {
-            let (is_streaming, held) = (matches!(self, Self::Streaming(..)), response.body().data.len());
-            if response.body().is_whole()
-                || held > MAX_STORED_BYTES
-                || is_streaming && began.elapsed() > limit
-            {
-                return Ok(response);
-            }
-            let read = if looks_like_stream && !is_streaming {
-                let read = timeout(GRACE, response.body_mut().fill(MAX_STORED_BYTES)).await;
-                read.unwrap_or_else(|_| {
-                    self.begin_stream(&response);
-                    Ok(())
-                })
-            } else {
-                let deadline = if is_streaming { Instant::now() } else { began } + limit;
-                let read = timeout_at(deadline, response.body_mut().fill(held)).await;
-                read.ok()
-                    .filter(|read| read.is_ok() || Instant::now() < deadline)
-                    .ok_or(Refusal::BACKEND_TIMEOUT)?
+            let frame = match flows_at.filter(|_| self.is_waiting()) {
+                Some(time) => timeout_at(time, body.frame()).await.ok(),
+                None => Some(body.frame().await),
             };
-            read.map_err(|_| Refusal::BACKEND_FAILED)?;
-            looks_like_stream |= may_stream && began.elapsed() > STREAM_AGE;
-            if let Self::Streaming(pieces, sent) = self {
-                let data = &response.body().data;
-                let _ = pieces.send(Piece::Data(Bytes::copy_from_slice(&data[*sent..])));
-                *sent = data.len();
+            match frame {
+                None => self.begin_stream(&head),
+                Some(None) => break,
+                Some(Some(Ok(frame))) => match frame.into_data() {
+                    Ok(piece) => {
+                        total += piece.len();
+                        data.extend_from_slice(&piece);
+                    }
+                    Err(frame) => trailers = frame.into_trailers().ok(),
+                },
+                Some(Some(Err(error))) if error.kind() == ErrorKind::Timeout => {
+                    return Err(Refusal::BACKEND_TIMEOUT);
+                }
+                Some(Some(Err(_))) => return Err(Refusal::BACKEND_FAILED),
+            }
+            self._held = self.allowance.as_ref().map(|allowance| allowance.count(data.capacity()));
+            if total > MAX_STORED_BYTES {
+                self.begin_stream(&head);
+            } else if began.elapsed() > age_limit {
+                flows_at.get_or_insert(Instant::now() + GRACE);
+            }
+            // With a length, the last byte is the end.
+            let held_back = usize::from(length == Some(total as u64));
+            self.pass_on(&data[..data.len().saturating_sub(held_back)], *rules.body_timeout).await;
+            if total > MAX_STORED_BYTES {
+                data.drain(..std::mem::take(&mut self.sent));
+                data.shrink_to(2 * PIECE_BYTES);
+            }
+            // Some streams have no end.
+            if let Client::Gone { since } = self.client
+                && since.elapsed() > (*rules.stream_timeout).max(*rules.body_timeout)
+            {
+                return Err(Refusal::BACKEND_TIMEOUT);
             }
         }
+        let is_all = total <= MAX_STORED_BYTES;
+        if head.extensions().get::<EndsByClose>().is_some() && !(is_all && is_one_json_document(&head, &data))
+        {
+            return Err(Refusal::UNFRAMED);
+        }
+        Ok(Ended { response: head.map(|()| Buffer::whole(data, trailers)), is_all })
+    }
+
+    /// Whether nothing has left yet.
+    pub(super) fn is_waiting(&self) -> bool {
+        matches!(self.client, Client::Waiting(_))
     }
 
     /// Gives the client the answer, or what it still lacks of it.
     pub(super) fn finish(self, answer: Result<Response<Buffer>, Refusal>) {
-        match (self, answer) {
-            (Self::Waiting(client), answer) => drop(client.send(answer.map(|it| it.map(Body::from)))),
-            (Self::Streaming(pieces, sent), Ok(response)) => {
+        match (self.client, answer) {
+            (Client::Waiting(client), answer) => drop(client.send(answer.map(|it| it.map(Body::from)))),
+            (Client::Streaming { end, .. }, Ok(response)) => {
                 let mut rest = response.into_body();
-                rest.data.drain(..sent);
-                let _ = pieces.send(Piece::Rest(rest.into()));
+                rest.data.drain(..self.sent);
+                let _ = end.send(rest.into());
             }
-            (Self::Streaming(..), Err(_)) => {}
+            (Client::Streaming { .. }, Err(_)) | (Client::Gone { .. }, _) => {}
         }
     }
 
-    fn begin_stream(&mut self, response: &Response<Buffer>) {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        let bodies = stream::unfold(Some(receiver), async |receiver| {
-            let mut receiver = receiver?;
-            Some(match receiver.recv().await {
-                Some(Piece::Data(data)) => (Body::from(data), Some(receiver)),
-                Some(Piece::Rest(rest)) => (rest, None),
-                None => (broken(), None),
-            })
-        });
-        let mut early = Response::new(Body::new(StreamBody::new(bodies.flat_map(BodyStream::new))));
-        *early.status_mut() = response.status();
-        *early.headers_mut() = response.headers().clone();
-        *early.extensions_mut() = response.extensions().clone();
-        if let Self::Waiting(client) = std::mem::replace(self, Self::Streaming(sender, 0)) {
-            let _ = client.send(Ok(early));
+    /// Gives the client an answer that is not the backend's response to this attempt.
+    pub(super) fn answer(self, answer: Answer) {
+        if let Client::Waiting(client) = self.client {
+            let _ = client.send(answer);
+        }
+    }
+
+    async fn pass_on(&mut self, data: &[u8], limit: Duration) {
+        while self.sent < data.len() && !self.is_waiting() {
+            let piece = &data[self.sent..data.len().min(self.sent + PIECE_BYTES)];
+            self.sent += piece.len();
+            if let Client::Streaming { pieces, .. } = &self.client
+                && !matches!(timeout(limit, pieces.send(Bytes::copy_from_slice(piece))).await, Ok(Ok(())))
+            {
+                self.client = Client::Gone { since: Instant::now() };
+            }
+        }
+    }
+
+    fn begin_stream(&mut self, head: &Response<()>) {
+        if !self.is_waiting() {
+            return;
+        }
+        let ((pieces, mut receiver), (end, ending)) = (mpsc::channel(1), oneshot::channel());
+        let start = stream::poll_fn(move |cx| receiver.poll_recv(cx)).map(|piece| Ok(Frame::data(piece)));
+        let rest = stream::once(ending).flat_map(|rest| BodyStream::new(rest.unwrap_or_else(|_| broken())));
+        if let Client::Waiting(client) =
+            std::mem::replace(&mut self.client, Client::Streaming { pieces, end })
+        {
+            let _ = client.send(Ok(head.clone().map(|()| Body::new(StreamBody::new(start.chain(rest))))));
         }
     }
 }
 
-fn has_stream_type(response: &Response<Buffer>) -> bool {
-    let kind = response.headers().get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok());
-    kind.map(str::to_ascii_lowercase).is_some_and(|kind| STREAM_TYPES.iter().any(|name| kind.contains(name)))
+fn has_type(head: &Response<()>, names: &[&str]) -> bool {
+    let kind = head.headers().get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok());
+    kind.map(str::to_ascii_lowercase).is_some_and(|kind| names.iter().any(|name| kind.contains(name)))
+}
+
+/// An object or an array shows its own end, which no part of one does.
+fn is_one_json_document(head: &Response<()>, data: &[u8]) -> bool {
+    has_type(head, &["/json", "+json"])
+        && !has_type(head, &STREAM_TYPES)
+        && matches!(data.trim_ascii_start(), [b'{' | b'[', ..])
+        && serde_json::from_slice::<IgnoredAny>(data).is_ok()
 }
 
 fn broken() -> Body {
     let error =
         Error::new(Outcome::OutcomeUnknown, ErrorKind::Body, "the response broke off or was not stored");
-    Body::new(StreamBody::new(stream::iter([Err::<http_body::Frame<Bytes>, _>(error)])))
+    Body::new(StreamBody::new(stream::iter([Err::<Frame<Bytes>, _>(error)])))
 }

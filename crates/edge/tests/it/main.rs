@@ -1,6 +1,8 @@
 //! The edge on real sockets, between a real HTTP/3 connection and scripted backends.
 
 mod backends;
+mod callers;
+mod codings;
 mod config;
 mod early_responses;
 mod forwarding;
@@ -13,13 +15,17 @@ mod operations;
 mod ordinary_posts;
 mod own_keys;
 mod payment_faults;
+mod payment_streams;
 mod payments;
+mod redirects;
 mod retries;
 mod routes;
+mod scopes;
 mod shards;
 mod stalls;
 mod streaming;
 mod support;
+mod takeovers;
 mod tcp_clients;
 mod upgrade;
 mod users;

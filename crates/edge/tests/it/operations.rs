@@ -13,7 +13,8 @@ async fn a_reload_swaps_routes_and_certificates_under_open_connections() {
     new.always("new");
     write_certificate(folder);
     assert!(connect(site.edge.local_addr(), folder).await.is_err());
-    let pending = site.edge.reload(&config(folder, &format!("tcp = false\n{}", one_route(&[&new.url], ""))));
+    let pending =
+        site.edge.reload(&config(folder, &format!("tcp = false\n{}", one_route(&[&new.url], "")))).unwrap();
     assert_eq!(pending, ["tcp"]);
 
     assert_eq!(site.ask(get("/")).await.body, "new");
@@ -58,7 +59,7 @@ async fn metrics_count_responses_refusals_and_payments_across_a_reload() {
     let (site, mut backend) = Site::with_mock("").await;
     backend.always("fine");
     site.ask(payment()).await;
-    site.edge.reload(&config(site.folder.path(), &one_route(&[&backend.url], "")));
+    site.edge.reload(&config(site.folder.path(), &one_route(&[&backend.url], ""))).unwrap();
     site.ask(get("/")).await;
     site.ask(payment().map(|_| "other".into())).await;
     for line in [

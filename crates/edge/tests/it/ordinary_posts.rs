@@ -58,7 +58,7 @@ async fn the_answer_to_an_ordinary_post_streams() {
 async fn the_first_attempt_at_a_route_that_requires_a_key_has_one() {
     let (site, mut backend) = Site::with_mock("").await;
     let routes = one_route(&[&backend.url], "") + "[[route]]\npath = '/rides'\nrequire_key = true";
-    site.edge.reload(&config(site.folder.path(), &routes));
+    site.edge.reload(&config(site.folder.path(), &routes)).unwrap();
     let too_many_to_announce: String =
         (0..MAX_KEY_RULES).map(|n| format!("\n[[route]]\npath = '/{n}'\nrequire_key = true")).collect();
     for site in [site, Site::start(&routes).await, Site::start(&(routes + &too_many_to_announce)).await] {
@@ -81,7 +81,8 @@ async fn a_route_that_requires_a_key_gets_one_from_the_client_which_remembers_th
     let client = site.client();
     client.send(request("GET", "/a/../b", &[], "")).await.unwrap();
     site.edge
-        .reload(&config(site.folder.path(), &(routes + "[[route]]\npath = '/rides'\nrequire_key = true")));
+        .reload(&config(site.folder.path(), &(routes + "[[route]]\npath = '/rides'\nrequire_key = true")))
+        .unwrap();
     for (path, attempts, is_keyed) in
         [("/rides/7/pay", 2, true), ("/rides/8/pay", 1, true), ("/login", 1, false)]
     {

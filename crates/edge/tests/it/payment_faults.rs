@@ -188,8 +188,7 @@ async fn a_response_is_withheld_until_the_ledger_has_it() {
     let (site, mut backend) = Site::with_mock("").await;
     let first = site.send(payment());
     let exchange = backend.next().await;
-    let lock = rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
-    lock.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let lock = site.lock_ledger();
     exchange.respond(PAID).await;
     assert_eq!(first.await.unwrap().gist(), (409, Some(Running)));
 
@@ -210,4 +209,22 @@ async fn a_response_held_for_a_ledger_that_needs_a_person_is_not_in_doubt() {
 
     std::fs::rename(away, home).unwrap();
     eventually("a replay", async || site.ask(payment()).await.gist() == (201, Some(Replayed))).await;
+}
+
+#[tokio::test]
+async fn retries_that_wait_for_one_key_keep_out_no_other_payment() {
+    let (site, mut backend) = Site::with_mock(&format!("{PATIENT}\nhead_timeout = '1h'")).await;
+    let _first = (site.open(payment()), backend.next().await);
+    let mut phones = Vec::new();
+    for round in 1..=16 {
+        let phone = connect(site.edge.local_addr(), site.folder.path()).await.unwrap();
+        for _ in 0..512 {
+            tokio::spawn(phone.send(payment()));
+        }
+        phones.push(phone);
+        site.metric(&format!("larkwire_payments_at_step{{step=\"claim\"}} {}", round * 512)).await;
+    }
+    backend.always("paid");
+    let other = with(payment(), &[("idempotency-key", "another-key-0123456789")]);
+    assert_eq!(site.ask(other).await.gist(), (200, None));
 }

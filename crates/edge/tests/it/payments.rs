@@ -9,7 +9,7 @@ use larkwire::payment::Verdict::{
 };
 use larkwire::payment::{Handle, LedgerId, Stamp};
 
-use crate::support::{KEY, Mock, PAID, Site, eventually, one_route, payment, request, soon, with};
+use crate::support::{KEY, Mock, PAID, SECRET, Site, eventually, one_route, payment, request, soon, with};
 
 pub(crate) fn status_query() -> Request<Body> {
     let headers = [("larkwire-query", "status"), ("idempotency-key", KEY), ("authorization", "Bearer ann")];
@@ -157,7 +157,7 @@ async fn a_listed_refusal_frees_the_key_and_an_unlisted_one_does_not() {
 #[tokio::test]
 async fn by_default_only_a_status_that_means_not_applied_frees_the_key() {
     let (site, mut backend) = Site::with_mock("").await;
-    let frees = [307, 308, 401, 407, 408, 411, 417, 421, 425, 426, 428, 429, 431, 511];
+    let frees = [401, 421, 429, 431];
     for status in [301, 302, 303, 307, 308].into_iter().chain(400..=431).chain(500..=511) {
         let keyed = || with(payment(), &[("idempotency-key", &format!("{KEY}-{status}"))]);
         let first = site.send(keyed());
@@ -196,11 +196,13 @@ async fn a_stored_response_goes_only_to_the_same_credentials_or_the_same_secret(
 
 #[tokio::test]
 async fn a_route_names_its_own_credential_headers_and_empty_ones_prove_nothing() {
-    let (site, mut backend) = Site::with_mock("credential_headers = ['x-api-key']").await;
+    let (site, mut backend) =
+        Site::with_mock("credential_headers = ['x-api-key']\nignored_headers = ['authorization']").await;
     backend.always("paid");
     site.ask(with(payment(), &[("x-api-key", "a")])).await;
     assert_eq!(site.ask(with(payment(), &[("x-api-key", "b")])).await.verdict, Some(Taken));
-    assert_eq!(site.ask(with(payment(), &[("x-api-key", "a"), ("authorization", "new")])).await.body, "paid");
+    let new_token = with(payment(), &[("x-api-key", "a"), ("authorization", "new")]);
+    assert_eq!(site.ask(new_token).await.body, "paid");
 
     let anonymous = || with(payment(), &[("x-api-key", ""), ("idempotency-key", "another-key-0123456789")]);
     let first = site.ask(anonymous()).await;
@@ -305,12 +307,12 @@ async fn tcp_learns_the_stamp_at_any_path_and_shares_the_ledger() {
 async fn a_status_query_follows_a_payment_and_never_runs_it() {
     let (site, mut backend) = Site::with_mock("").await;
     assert_eq!(site.ask(status_query()).await.gist(), (404, Some(Absent)));
-    let first = site.send(payment());
+    let first = site.send(with(payment(), &[SECRET]));
     let exchange = backend.next().await;
     assert_eq!(site.ask(status_query()).await.gist(), (409, Some(Running)));
     exchange.respond(PAID).await;
     first.await.unwrap();
-    assert_eq!((&*site.ask(status_query()).await.body, backend.requests()), ("paid", 1));
+    assert_eq!((&*site.ask(with(status_query(), &[SECRET])).await.body, backend.requests()), ("paid", 1));
 }
 
 #[tokio::test]

@@ -7,23 +7,23 @@ use flate2::{Compression, GzBuilder};
 use http::Request;
 use http_body_util::BodyExt;
 use larkwire::Body;
-use larkwire::payment::Verdict::{self, Completed, Invalid, Mismatch, Replayed, Taken, Unknown};
+use larkwire::payment::Verdict::{self, Invalid, Mismatch, Replayed, Taken, Unknown};
 
 use crate::payments::status_query;
-use crate::support::{KEY, Site, next_data, payment, request, with};
+use crate::support::{KEY, SECRET, Site, next_data, payment, request, with};
 
 type Headers<'a> = &'a [(&'static str, &'a str)];
 
 const RANDOM: &str = "3f9a1c7e5b2d8046a1c7e5b2";
 
 /// The verdict on `second`, after `first` has run under the same key.
-async fn verdict_on(site: &Site, first: Request<Body>, second: Request<Body>) -> Option<Verdict> {
+pub(crate) async fn verdict_on(site: &Site, first: Request<Body>, second: Request<Body>) -> Option<Verdict> {
     let key = larkwire::payment::Handle::new(None).key().to_str().unwrap().to_owned();
     assert_eq!(site.ask(with(first, &[("idempotency-key", &key)])).await.gist(), (200, None));
     site.ask(with(second, &[("idempotency-key", &key)])).await.verdict
 }
 
-async fn paying_site(rules: &str) -> Site {
+pub(crate) async fn paying_site(rules: &str) -> Site {
     let (site, mut backend) = Site::with_mock(rules).await;
     backend.always("paid");
     site
@@ -85,7 +85,7 @@ async fn a_caller_gets_its_replay_whatever_becomes_of_its_other_cookies() {
 
 #[tokio::test]
 async fn a_route_names_its_own_credential_cookies() {
-    let site = paying_site("credential_cookies = ['s']").await;
+    let site = paying_site("credential_cookies = ['s']\nignored_cookies = ['session']").await;
     let cookies = |cookies| from(&[("cookie", cookies)]);
     assert_eq!(
         verdict_on(&site, cookies("s=ann; session=a"), cookies("session=b; s=ann")).await,
@@ -112,12 +112,12 @@ async fn a_key_in_quotes_is_the_bare_key() {
     for (first, second) in &spellings {
         for (key, verdict) in [(first, None), (second, Some(Replayed)), (first, Some(Replayed))] {
             assert_eq!(
-                site.ask(with(payment(), &[("idempotency-key", key)])).await.gist(),
+                site.ask(with(payment(), &[("idempotency-key", key), SECRET])).await.gist(),
                 (200, verdict),
                 "{key}"
             );
         }
-        assert_eq!(site.ask(with(status_query(), &[("idempotency-key", second)])).await.body, "paid");
+        assert_eq!(site.ask(with(status_query(), &[("idempotency-key", second), SECRET])).await.body, "paid");
     }
     assert_eq!(backend.requests(), spellings.len());
 }
@@ -210,7 +210,7 @@ async fn a_replay_is_in_a_coding_that_the_retry_can_read() {
     ] {
         let key = format!("{KEY}-{coding}");
         let accepting =
-            |request, list| with(request, &[("idempotency-key", &key), ("accept-encoding", list)]);
+            |request, list| with(request, &[("idempotency-key", &key), ("accept-encoding", list), SECRET]);
         let first = site.open(accepting(payment(), coding));
         let head =
             format!("HTTP/1.1 200 \r\ncontent-encoding: {coding}\r\ncontent-length: {}\r\n\r\n", coded.len());
@@ -230,7 +230,7 @@ async fn a_replay_is_in_a_coding_that_the_retry_can_read() {
 
 #[tokio::test]
 async fn a_payment_follows_a_redirect_and_so_does_its_retry() {
-    let (site, mut backend) = Site::with_mock("").await;
+    let (site, mut backend) = Site::with_mock("refused_statuses = [307]").await;
     let first = site.send(payment());
     backend.next().await.respond("HTTP/1.1 307 \r\nlocation: /pay/\r\ncontent-length: 0\r\n\r\n").await;
     assert_eq!(first.await.unwrap().gist(), (307, Some(Invalid)));
@@ -285,5 +285,5 @@ async fn a_keyed_stream_of_any_type_outlasts_the_body_timeout() {
     }
     exchange.write("0\r\n\r\n").await;
     assert_eq!(answer.await.unwrap().body, "{}\n".repeat(24));
-    assert_eq!((site.ask(payment()).await.verdict, backend.requests()), (Some(Completed), 1));
+    assert_eq!((site.ask(payment()).await.verdict, backend.requests()), (Some(Replayed), 1));
 }

@@ -99,3 +99,48 @@ async fn an_old_record_opens_to_its_caller_and_not_to_a_shared_cookie() {
         (Some(Replayed), 0)
     );
 }
+
+/// What 0.2.0 wrote for Ann, who sent `x-app-version`, and for one of two users who share a token.
+#[tokio::test]
+async fn a_record_of_0_2_0_opens_to_its_caller_unless_that_release_overlooked_who_it_was() {
+    let (folder, mut backend) = (format_1(), Mock::start());
+    backend.always("paid again");
+    let ledger = rusqlite::Connection::open(folder.path().join("ledger.db")).unwrap();
+    ledger.execute_batch(include_str!("written-by-0.2.0.sql")).unwrap();
+    let site = Site::start_in(folder, &one_route(&[&backend.url], "")).await;
+    for (key, header, verdict) in [
+        ("with-an-app-version", ("x-app-version", "7"), Replayed),
+        ("with-a-known-user", ("x-user-id", "ann"), Replayed),
+        ("with-a-known-user", ("x-user-id", "bob"), Taken),
+        ("with-a-tenant-slug", ("x-tenant-slug", "bob"), Taken),
+    ] {
+        let retry = with(payment(), &[("idempotency-key", key), header]);
+        assert_eq!(site.ask(retry).await.verdict, Some(verdict), "{key} {header:?}");
+    }
+    assert_eq!(backend.requests(), 0);
+}
+
+#[tokio::test]
+async fn a_record_of_0_1_0_does_not_open_to_a_user_whom_that_release_overlooked() {
+    let (site, ..) = upgraded("").await;
+    let bob = with(payment(), &[("idempotency-key", "settled-with-none"), ("x-user-id", "bob")]);
+    assert_eq!(site.ask(bob).await.verdict, Some(Taken));
+}
+
+/// 0.1.0 reads a record only up to its sealed response, and knows a caller by `authorization` and `cookie` alone.
+#[tokio::test]
+async fn a_new_record_opens_to_what_0_1_0_knows_of_its_caller_unless_it_names_a_user() {
+    for (header, verdict) in [(("x-device-id", "pixel"), Replayed), (("x-user-id", "ann"), Taken)] {
+        let (site, mut backend) = Site::with_mock("").await;
+        backend.always("paid");
+        site.ask(with(payment(), &[header])).await;
+        assert_eq!(site.ask(payment()).await.verdict, Some(Taken));
+
+        let ledger = rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
+        let record: Vec<u8> = ledger.query_row("SELECT record FROM settled", [], |row| row.get(0)).unwrap();
+        type FirstRecord<'a> = (Vec<[u8; 16]>, [u8; 32], u16, u8, [u8; 8], &'a [u8]);
+        let unread = postcard::take_from_bytes::<FirstRecord<'_>>(&record).unwrap().1.len();
+        ledger.execute("UPDATE settled SET record = ?", [&record[..record.len() - unread]]).unwrap();
+        assert_eq!(site.ask(payment()).await.verdict, Some(verdict), "{header:?}");
+    }
+}

@@ -7,20 +7,27 @@ use serde_json::{Value, json};
 
 use crate::support::{Mock, Site, folder, one_route, payment, with};
 
+pub(crate) fn public_key(issuer: &KeyPair) -> Value {
+    json!({"kty": "OKP", "crv": "Ed25519", "x": URL_SAFE_NO_PAD.encode(issuer.public_key_raw())})
+}
+
 async fn site(issuer: &KeyPair) -> (Site, Mock) {
+    site_with(&[public_key(issuer)]).await
+}
+
+async fn site_with(keys: &[Value]) -> (Site, Mock) {
     let (folder, mut backend) = (folder(), Mock::start());
     backend.always("paid");
-    let key = json!({"kty": "OKP", "crv": "Ed25519", "x": URL_SAFE_NO_PAD.encode(issuer.public_key_raw())});
-    std::fs::write(folder.path().join("jwks.json"), json!({"keys": [key]}).to_string()).unwrap();
+    std::fs::write(folder.path().join("jwks.json"), json!({"keys": keys}).to_string()).unwrap();
     let rules = "user = { jwks = 'jwks.json', audience = 'pay' }";
     (Site::start_in(folder, &one_route(&[&backend.url], rules)).await, backend)
 }
 
-fn claims(user: &str) -> Value {
+pub(crate) fn claims(user: &str) -> Value {
     json!({"sub": user, "aud": "pay", "exp": get_current_timestamp() + 3600})
 }
 
-fn token(signer: &KeyPair, claims: &Value) -> String {
+pub(crate) fn token(signer: &KeyPair, claims: &Value) -> String {
     let key = EncodingKey::from_ed_der(&signer.serialize_der());
     format!("Bearer {}", encode(&Header::new(Algorithm::EdDSA), claims, &key).unwrap())
 }
@@ -83,4 +90,50 @@ async fn a_token_that_does_not_verify_names_no_user() {
         );
     }
     assert_eq!(backend.requests(), 0);
+}
+
+/// A token with exactly this text.
+fn signed(signer: &KeyPair, header: &str, more_claims: &str) -> String {
+    let claims = format!(r#"{{"aud":"pay","exp":{},{more_claims}}}"#, get_current_timestamp() + 3600);
+    let text = [header, &claims].map(|part| URL_SAFE_NO_PAD.encode(part)).join(".");
+    let key = EncodingKey::from_ed_der(&signer.serialize_der());
+    format!("Bearer {text}.{}", jsonwebtoken::crypto::sign(text.as_bytes(), &key, Algorithm::EdDSA).unwrap())
+}
+
+const EDDSA: &str = r#"{"alg":"EdDSA"}"#;
+
+#[tokio::test]
+async fn every_digit_of_a_numeric_subject_counts() {
+    let issuer = KeyPair::generate_for(&PKCS_ED25519).unwrap();
+    let (site, backend) = site(&issuer).await;
+    for verdict in [None, Some(Replayed)] {
+        for subject in ["110169484474386276334", "110169484474386276335"] {
+            let token = signed(&issuer, EDDSA, &format!(r#""sub": {subject}"#));
+            let request = with(payment(), &[("authorization", &token), ("larkwire-secret", subject)]);
+            assert_eq!(site.ask(request).await.gist(), (200, verdict), "{subject}");
+        }
+    }
+    assert_eq!(backend.requests(), 2);
+}
+
+#[tokio::test]
+async fn a_token_that_the_rfcs_rule_out_names_no_user() {
+    let signers = [(); 4].map(|()| KeyPair::generate_for(&PKCS_ED25519).unwrap());
+    let mut keys = signers.each_ref().map(public_key);
+    (keys[0]["use"], keys[0]["alg"], keys[0]["key_ops"]) = ("sig".into(), "EdDSA".into(), json!(["verify"]));
+    (keys[1]["use"], keys[2]["key_ops"], keys[3]["alg"]) = ("enc".into(), json!(["encrypt"]), "ES256".into());
+    let (site, backend) = site_with(&keys).await;
+    let (issuer, ann) = (&signers[0], r#""sub":"ann""#);
+    let mut tokens: Vec<_> = signers[1..].iter().map(|signer| signed(signer, EDDSA, ann)).collect();
+    tokens.push(signed(issuer, r#"{"alg":"EdDSA","crit":["x"],"x":1}"#, ann));
+    for claim in [r#""nbf":"99999999999""#, r#""nbf":null"#, r#""nbf":1e30"#, r#""iss":["a","b"]"#] {
+        tokens.push(signed(issuer, EDDSA, &format!("{ann},{claim}")));
+    }
+    for (index, token) in tokens.iter().enumerate() {
+        let answer = site.ask(with(payment(), &[("authorization", token)])).await;
+        assert_eq!(answer.gist(), (401, Some(Invalid)), "token {index}");
+    }
+    assert_eq!(backend.requests(), 0);
+    let valid = signed(issuer, EDDSA, &format!(r#"{ann},"nbf":1.5"#));
+    assert_eq!(site.ask(with(payment(), &[("authorization", &valid)])).await.gist(), (200, None));
 }

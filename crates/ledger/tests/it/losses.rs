@@ -17,6 +17,8 @@ async fn no_edge_runs_a_key_with_no_stamp_until_every_lost_one_would_have_expire
     pay(&ledger, &attempt("lost")).await;
     roll_back(location, "DELETE FROM settled").await;
     assert_eq!(refusal(&ledger, &attempt("lost")).await, Status::MayBeLost);
+    // The claim that found the loss is taken back in the background.
+    ledger.flush().await.unwrap();
 
     let later = open(location).await;
     assert_eq!(refusal(&later, &attempt("lost")).await, Status::MayBeLost);

@@ -115,7 +115,12 @@ impl Exchange {
     }
 
     pub(crate) async fn write(&mut self, bytes: impl AsRef<[u8]>) {
-        self.stream.write_all(bytes.as_ref()).await.unwrap();
+        soon("the edge reading", self.stream.write_all(bytes.as_ref())).await.unwrap();
+    }
+
+    /// Tells whether the edge still listens.
+    pub(crate) async fn try_write(&mut self, bytes: impl AsRef<[u8]>) -> bool {
+        self.stream.write_all(bytes.as_ref()).await.is_ok()
     }
 
     /// Reads a body of declared length. Closing with one unread would reset the connection.

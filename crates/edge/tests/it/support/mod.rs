@@ -26,6 +26,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 pub(crate) use self::mock::{Exchange, Mock, Vacancy};
 
 pub(crate) const KEY: &str = "5b0e7c1e-52a4-4c57-9d39-6f0a1d8e2b11";
+pub(crate) const SECRET: (&str, &str) = ("larkwire-secret", "the-secret-of-ann");
 pub(crate) const PAID: &str = "HTTP/1.1 201 Created\r\nx-receipt: 7\r\ncontent-length: 4\r\n\r\npaid";
 
 pub(crate) struct Site {
@@ -99,6 +100,13 @@ impl Site {
             let tcp = TcpStream::connect(addr).await.unwrap();
             round_trip(tls.connect("localhost".try_into().unwrap(), tcp).await.unwrap(), &text).await
         })
+    }
+
+    /// Stalls the ledger until the result is dropped.
+    pub(crate) fn lock_ledger(&self) -> rusqlite::Connection {
+        let lock = rusqlite::Connection::open(self.folder.path().join("ledger.db")).unwrap();
+        lock.execute_batch("BEGIN IMMEDIATE").unwrap();
+        lock
     }
 
     pub(crate) async fn admin(&self, path: &str) -> String {

@@ -1,0 +1,36 @@
+//! The names of headers and cookies: those that belong to the request itself, and how to compare the others.
+
+/// The headers by which clients and backends choose what a request does, or to which part of its target.
+pub(super) const OPERATION_HEADERS: [&str; 9] = [
+    "content-range",
+    "destination",
+    "soapaction",
+    "upload-offset",
+    "x-amz-target",
+    "x-http-method",
+    "x-http-method-override",
+    "x-method-override",
+    "x-override-method",
+];
+
+/// A name's letters, in lower case.
+pub(super) struct Name(String);
+
+impl Name {
+    pub(super) fn new(name: &str) -> Self {
+        Self(
+            name.chars()
+                .filter(char::is_ascii_alphabetic)
+                .map(|letter| letter.to_ascii_lowercase())
+                .collect(),
+        )
+    }
+
+    pub(super) fn has_any(&self, parts: &[&str]) -> bool {
+        parts.iter().any(|part| self.0.contains(part))
+    }
+
+    pub(super) fn ends_in_any(&self, ends: &[&str]) -> bool {
+        ends.iter().any(|end| self.0.ends_with(end))
+    }
+}

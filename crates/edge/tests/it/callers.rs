@@ -1,0 +1,103 @@
+//! A stored response goes only to a caller whom the edge can tell to be the first one.
+
+use http::Request;
+use larkwire::Body;
+use larkwire::payment::Verdict::{Completed, Invalid, Mismatch, Replayed, Taken};
+
+use crate::payments::status_query;
+use crate::retries::{paying_site, verdict_on};
+use crate::support::{SECRET, Site, payment, request, with};
+
+fn plus(name: &'static str, value: &str) -> Request<Body> {
+    with(payment(), &[(name, value)])
+}
+
+#[tokio::test]
+async fn callers_who_differ_in_any_header_or_cookie_of_the_app_are_two() {
+    for rules in ["", "credential_headers = ['authorization']", "credential_cookies = ['s']"] {
+        let site = paying_site(rules).await;
+        for (name, ann, bob) in [
+            ("x-user-id", "17", "18"),
+            ("x-tenant-slug", "ann", "bob"),
+            ("x-auth-request-user", "ann", "bob"),
+            ("x-requester-id", "17", "18"),
+            ("x-msisdn", "17", "18"),
+            ("kunde", "ann", "bob"),
+            ("cookie", "u=17", "u=18"),
+            ("cookie", "requester=17", "requester=18"),
+        ] {
+            let verdicts = [
+                verdict_on(&site, plus(name, ann), plus(name, bob)).await,
+                verdict_on(&site, plus(name, ann), payment()).await,
+                verdict_on(&site, payment(), plus(name, bob)).await,
+                verdict_on(&site, plus(name, ann), plus(name, ann)).await,
+            ];
+            assert_eq!(verdicts, [Taken, Taken, Taken, Replayed].map(Some), "{rules} {name} {ann}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn what_libraries_make_anew_for_each_attempt_does_not_hide_the_caller() {
+    let site = paying_site("ignored_headers = ['x-battery']\nignored_cookies = ['seen']").await;
+    for name in [
+        "user-agent",
+        "accept-language",
+        "traceparent",
+        "x-request-id",
+        "x-b3-spanid",
+        "x-stainless-retry-count",
+        "x-signature",
+        "x-timestamp",
+        "grpc-timeout",
+        "x-battery",
+    ] {
+        assert_eq!(verdict_on(&site, plus(name, "1"), plus(name, "2")).await, Some(Replayed), "{name}");
+    }
+    assert_eq!(verdict_on(&site, plus("cookie", "seen=1"), plus("cookie", "seen=2")).await, Some(Replayed));
+}
+
+#[tokio::test]
+async fn a_route_that_lists_a_credential_still_knows_the_usual_ones() {
+    for rules in ["credential_headers = ['ticket']", "credential_cookies = ['ticket']"] {
+        let site = paying_site(rules).await;
+        for login in [("authorization", "Bearer ann"), ("x-api-key", "ann"), ("cookie", "sessionid=ann")] {
+            let ann = || request("POST", "/pay", &[login], "10 EUR");
+            assert_eq!(verdict_on(&site, ann(), ann()).await, Some(Replayed), "{rules} {login:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_status_query_gets_a_response_only_with_the_retry_secret() {
+    let site = paying_site("").await;
+    site.ask(with(payment(), &[SECRET])).await;
+    let answer = site.ask(status_query()).await;
+    assert_eq!((answer.gist(), answer.body.contains("paid")), ((410, Some(Completed)), false));
+    assert_eq!(site.ask(with(status_query(), &[SECRET])).await.body, "paid");
+}
+
+#[tokio::test]
+async fn a_header_that_names_the_operation_is_part_of_the_request() {
+    let site = paying_site("").await;
+    for name in ["x-http-method-override", "x-http-method", "x-amz-target", "soapaction", "content-range"] {
+        let asking = |value| with(plus(name, value), &[SECRET]);
+        let verdicts = [
+            verdict_on(&site, asking("PATCH"), asking("DELETE")).await,
+            verdict_on(&site, plus(name, "PATCH"), payment()).await,
+            verdict_on(&site, payment(), plus(name, "DELETE")).await,
+            verdict_on(&site, asking("PATCH"), asking("PATCH")).await,
+        ];
+        assert_eq!(verdicts, [Mismatch, Mismatch, Mismatch, Replayed].map(Some), "{name}");
+    }
+}
+
+#[tokio::test]
+async fn a_write_with_a_handle_but_no_key_is_refused() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("paid");
+    for part in [SECRET, ("larkwire-stamp", "1.1")] {
+        assert_eq!(site.ask(request("POST", "/pay", &[part], "10 EUR")).await.gist(), (400, Some(Invalid)));
+    }
+    assert_eq!(backend.requests(), 0);
+}

@@ -1,0 +1,82 @@
+//! Compressed payments, and compressed replays.
+
+use std::io::Write;
+
+use flate2::write::ZlibEncoder;
+use flate2::{Compression, GzBuilder};
+use larkwire::payment::Verdict::{Mismatch, Replayed};
+
+use crate::retries::{paying_site, verdict_on};
+use crate::support::{Answer, Site, payment, with};
+
+pub(crate) fn gzip(time: u32, data: &[u8]) -> Vec<u8> {
+    let mut encoder = GzBuilder::new().mtime(time).write(Vec::new(), Compression::default());
+    encoder.write_all(data).unwrap();
+    encoder.finish().unwrap()
+}
+
+fn deflate(data: &[u8]) -> Vec<u8> {
+    let mut encoder = ZlibEncoder::new(Vec::new(), Compression::default());
+    encoder.write_all(data).unwrap();
+    encoder.finish().unwrap()
+}
+
+/// One uncompressed block (RFC 8878 section 3.1.1).
+fn zstd(data: &[u8]) -> Vec<u8> {
+    let block = ((data.len() as u32) << 3 | 1).to_le_bytes();
+    [b"\x28\xb5\x2f\xfd\x20", &[data.len() as u8][..], &block[..3], data].concat()
+}
+
+/// The same (RFC 7932 section 9.2).
+fn br(data: &[u8]) -> Vec<u8> {
+    [&((data.len() as u32 - 1) << 4 | 1 << 20).to_le_bytes()[..3], data, b"\x03"].concat()
+}
+
+async fn replay_of(coding: &str, coded: &[u8]) -> Answer {
+    let (site, mut backend) = Site::with_mock("").await;
+    let first = site.open(with(payment(), &[("accept-encoding", coding)]));
+    let head =
+        format!("HTTP/1.1 200 \r\ncontent-encoding: {coding}\r\ncontent-length: {}\r\n\r\n", coded.len());
+    backend.next().await.respond([head.as_bytes(), coded].concat()).await;
+    first.await.unwrap().unwrap();
+    site.ask(payment()).await
+}
+
+#[tokio::test]
+async fn a_decoded_replay_has_every_frame() {
+    let skippable = b"\x50\x2a\x4d\x18\x02\0\0\0ab".to_vec();
+    let frames = [skippable.clone(), zstd(b"amount: 1"), zstd(b""), zstd(b"000"), skippable].concat();
+    let replay = replay_of("zstd", &frames).await;
+    assert_eq!((&*replay.body, replay.headers["content-length"].as_bytes()), ("amount: 1000", &b"12"[..]));
+}
+
+#[tokio::test]
+async fn a_replay_is_decoded_however_much_it_grows() {
+    let replay = replay_of("gzip", &gzip(0, &vec![b'r'; 9 << 20])).await;
+    assert_eq!((replay.body.len(), replay.headers.get("content-encoding")), (9 << 20, None));
+}
+
+#[tokio::test]
+async fn a_retry_may_differ_in_any_compression_but_not_in_content() {
+    let site = paying_site("").await;
+    let (small, other) = (&b"10 EUR"[..], &b"10 EUR0"[..]);
+    let (dense, large) = (b"[1],".repeat(20_000), b"[1],".repeat(200_000));
+    let cases = [
+        (("br", br(small)), ("identity", small.into()), Replayed),
+        (("zstd", zstd(small)), ("gzip", gzip(0, small)), Replayed),
+        (("zstd", [zstd(b"10 "), zstd(b"EUR")].concat()), ("deflate", deflate(small)), Replayed),
+        (("br, gzip", gzip(0, &br(small))), ("identity", small.into()), Replayed),
+        (("gzip", gzip(1, &dense)), ("identity", dense.clone()), Replayed),
+        (("gzip", gzip(1, &large)), ("gzip", gzip(2, &large)), Replayed),
+        (("gzip", gzip(1, &large)), ("gzip", gzip(1, &[&large[..], b"0"].concat())), Mismatch),
+        (("br", br(small)), ("br", br(other)), Mismatch),
+        (("zstd", zstd(small)), ("zstd", [zstd(small), zstd(b"0")].concat()), Mismatch),
+        (("br", br(small)), ("br", [br(small), br(b"0")].concat()), Mismatch),
+        (("deflate", deflate(small)), ("deflate", [deflate(small), deflate(b"0")].concat()), Mismatch),
+    ];
+    for (index, (first, second, verdict)) in cases.into_iter().enumerate() {
+        let [first, second] = [first, second]
+            .map(|(coding, body)| with(payment(), &[("content-encoding", coding)]).map(|_| body.into()));
+        assert_eq!(verdict_on(&site, first, second).await, Some(verdict), "case {index}");
+    }
+}

@@ -1,0 +1,177 @@
+//! A payment's exchange with its backend runs to its end, and only a clean end settles the key.
+
+use std::time::Duration;
+
+use http_body_util::BodyExt;
+use larkwire::payment::Verdict::{Completed, Replayed, Running, Unknown};
+use tokio::time::sleep;
+
+use crate::http2::Backend;
+use crate::payments::status_query;
+use crate::support::{Exchange, Mock, Site, connect, next_data, payment, soon};
+
+const PATIENT: &str = "running_wait = '1h'";
+const EVENTS: &str =
+    "HTTP/1.1 200 \r\ncontent-type: text/event-stream\r\ntransfer-encoding: chunked\r\n\r\n3\r\n:\n\n\r\n";
+
+/// The start and the rest of an event stream, and of a response that is too large to store.
+fn long_responses() -> [(String, String); 2] {
+    let large = format!("HTTP/1.1 200 \r\ncontent-length: 2100000\r\n\r\n{}", "r".repeat(100_000));
+    [(EVENTS.into(), "0\r\n\r\n".into()), (large, "r".repeat(2_000_000))]
+}
+
+async fn begin(backend: &mut Mock, start: &str) -> Exchange {
+    let mut exchange = backend.next().await;
+    exchange.body().await;
+    exchange.write(start).await;
+    exchange
+}
+
+#[tokio::test]
+async fn a_long_response_is_read_to_its_end_after_the_phone_has_gone() {
+    for ((start, rest), verdict) in long_responses().into_iter().zip([Replayed, Completed]) {
+        let (site, mut backend) = Site::with_mock(PATIENT).await;
+        let response = site.open(payment());
+        let mut exchange = begin(&mut backend, &start).await;
+        next_data(response.await.unwrap().unwrap().body_mut()).await;
+        site.phone.close();
+        let site = Site { phone: connect(site.edge.local_addr(), site.folder.path()).await.unwrap(), ..site };
+        assert_eq!(site.ask(status_query()).await.verdict, Some(Running));
+        exchange.write(rest).await;
+        assert_eq!((site.ask(payment()).await.verdict, backend.requests()), (Some(verdict), 1));
+    }
+}
+
+#[tokio::test]
+async fn a_phone_that_stops_reading_does_not_hold_up_its_payment() {
+    let (site, mut backend) = Site::with_mock(&format!("{PATIENT}\nbody_timeout = '5s'")).await;
+    let response = site.open(payment());
+    let mut exchange = begin(&mut backend, EVENTS).await;
+    let unread = response.await.unwrap().unwrap();
+    exchange.write(format!("4000000\r\n{}\r\n0\r\n\r\n", "r".repeat(0x400_0000))).await;
+    assert_eq!(site.ask(payment()).await.verdict, Some(Completed));
+    assert!(unread.into_body().collect().await.is_err());
+}
+
+#[tokio::test]
+async fn a_backend_that_dies_in_a_long_response_leaves_doubt() {
+    for (start, _) in long_responses() {
+        let (site, mut backend) = Site::with_mock(PATIENT).await;
+        let response = site.open(payment());
+        let exchange = begin(&mut backend, &start).await;
+        let body = response.await.unwrap().unwrap().into_body();
+        drop(exchange);
+        assert!(body.collect().await.is_err());
+        assert_eq!(site.ask(payment()).await.gist(), (502, Some(Unknown)));
+    }
+}
+
+#[tokio::test]
+async fn an_endless_stream_that_nobody_reads_ends_in_doubt() {
+    let rules = format!("{PATIENT}\nbody_timeout = '3s'\nstream_timeout = '3s'");
+    let (site, mut backend) = Site::with_mock(&rules).await;
+    let response = site.open(payment());
+    let mut exchange = begin(&mut backend, EVENTS).await;
+    drop(response.await.unwrap().unwrap());
+    tokio::spawn(async move {
+        while exchange.try_write("3\r\n:\n\n\r\n").await {
+            sleep(Duration::from_millis(50)).await;
+        }
+    });
+    assert_eq!(site.ask(payment()).await.gist(), (502, Some(Unknown)));
+}
+
+#[tokio::test]
+async fn a_response_that_keeps_to_the_stall_limits_is_no_doubt_however_long_it_takes() {
+    let sized = async {
+        let (site, mut backend) = Site::with_mock("body_timeout = '5s'").await;
+        let answer = site.send(payment());
+        let mut exchange = begin(&mut backend, "HTTP/1.1 200 \r\ncontent-length: 24\r\n\r\n").await;
+        for _ in 0..24 {
+            sleep(Duration::from_millis(250)).await;
+            exchange.try_write("r").await;
+        }
+        assert_eq!(answer.await.unwrap().body, "r".repeat(24));
+        assert_eq!(site.ask(payment()).await.verdict, Some(Replayed));
+    };
+    let quiet = async {
+        let (site, mut backend) = Site::with_mock("body_timeout = '3s'").await;
+        let answer = site.send(payment());
+        let mut exchange =
+            begin(&mut backend, &EVENTS.replace("text/event-stream", "application/grpc")).await;
+        sleep(Duration::from_secs(4)).await;
+        exchange.write("0\r\ngrpc-status: 0\r\n\r\n").await;
+        assert_eq!(answer.await.unwrap().trailers.unwrap()["grpc-status"], "0");
+    };
+    tokio::join!(sized, quiet);
+}
+
+#[tokio::test]
+async fn a_stalled_ledger_does_not_cost_a_response_that_no_retry_can_get() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let first = site.send(payment());
+    let exchange = backend.next().await;
+    let _lock = site.lock_ledger();
+    exchange.ok(&"r".repeat(70_000)).await;
+    assert_eq!(first.await.unwrap().body.len(), 70_000);
+}
+
+#[tokio::test]
+async fn the_last_byte_of_a_large_response_waits_for_the_ledger() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let first = site.open(payment());
+    let exchange = backend.next().await;
+    let lock = site.lock_ledger();
+    let locked_at = std::time::Instant::now();
+    exchange.ok(&"r".repeat(70_000)).await;
+    let (mut body, mut length) = (first.await.unwrap().unwrap().into_body(), 0);
+    while length < 69_999 {
+        length += next_data(&mut body).await.len();
+    }
+    assert!(length == 69_999 || locked_at.elapsed() >= Duration::from_secs(5));
+    drop(lock);
+    assert_eq!(body.bytes(1).await.unwrap().len(), 70_000 - length);
+}
+
+#[tokio::test]
+async fn a_response_that_only_a_close_ends_is_a_doubt_unless_it_shows_its_own_end() {
+    for (kind, body, is_whole) in [
+        ("text/plain", "charged cents=1", false),
+        ("text/plain", "", false),
+        ("application/json", r#"{"cents":1"#, false),
+        ("application/json", "12", false),
+        ("application/json", r#"{"cents":125}"#, true),
+    ] {
+        let (site, mut backend) = Site::with_mock(PATIENT).await;
+        let first = site.open(payment());
+        drop(begin(&mut backend, &format!("HTTP/1.0 201 \r\ncontent-type: {kind}\r\n\r\n{body}")).await);
+        let first = first.await.unwrap().unwrap();
+        assert_eq!(first.status() == 201 && first.into_body().collect().await.is_ok(), is_whole, "{body}");
+        let retry = if is_whole { (201, Some(Replayed)) } else { (502, Some(Unknown)) };
+        assert_eq!(site.ask(payment()).await.gist(), retry, "{body}");
+    }
+}
+
+#[tokio::test]
+async fn a_drain_waits_for_a_payment_that_was_answered_before_it_was_read() {
+    let (site, mut backend) = Backend::with_site("").await;
+    let _response = site.open(payment().map(|_| vec![b'u'; 200_000].into()));
+    let (mut request, mut respond) = backend.next().await;
+    respond.send_response(http::Response::new(()), true).unwrap();
+    sleep(Duration::from_millis(300)).await;
+    site.phone.close();
+    let read = async {
+        sleep(Duration::from_secs(2)).await;
+        let (body, mut read) = (request.body_mut(), 0);
+        while let Some(Ok(data)) = soon("the body", body.data()).await {
+            body.flow_control().release_capacity(data.len()).unwrap();
+            read += data.len();
+        }
+        read
+    };
+    let stop = async {
+        site.edge.drain().await;
+        drop(site.edge);
+    };
+    assert_eq!(tokio::join!(read, stop).0, 200_000);
+}

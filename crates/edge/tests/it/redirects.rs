@@ -1,0 +1,97 @@
+//! What a redirect does to a payment's key.
+
+use http::Request;
+use larkwire::Body;
+use larkwire::payment::Verdict::{Completed, Invalid, Mismatch, Replayed, Running, Unknown};
+
+use crate::payments::status_query;
+use crate::support::{Answer, KEY, Mock, PAID, Site, eventually, payment, request};
+
+const NAMED: &str = "refused_statuses = [307, 308, 429]";
+
+fn at(url: &str) -> Request<Body> {
+    request("POST", url, &[("idempotency-key", KEY), ("authorization", "Bearer ann")], "10 EUR")
+}
+
+fn redirect(status: u16, to: &str) -> String {
+    format!("HTTP/1.1 {status} \r\nlocation: {to}\r\ncontent-length: 0\r\n\r\n")
+}
+
+async fn exchange(site: &Site, backend: &mut Mock, request: Request<Body>, response: &str) -> Answer {
+    let answer = site.send(request);
+    backend.next().await.respond(response).await;
+    answer.await.unwrap()
+}
+
+async fn assert_redirected(site: &Site, from: &str, to: &str) {
+    let retry = site.ask(at(from)).await;
+    assert_eq!(retry.gist(), (307, Some(Invalid)));
+    assert_eq!(retry.headers["location"], to);
+}
+
+#[tokio::test]
+async fn a_handler_that_acts_and_then_redirects_runs_once_even_if_the_client_follows() {
+    for status in [307, 308] {
+        let (site, mut backend) = Site::with_mock("").await;
+        let first = exchange(&site, &mut backend, payment(), &redirect(status, "/receipts/1")).await;
+        assert_eq!(first.gist(), (status, None));
+        backend.always("paid again");
+        assert_eq!(site.ask(payment()).await.gist(), (status, Some(Replayed)));
+        assert_eq!(site.ask(at("/receipts/1")).await.verdict, Some(Mismatch));
+        assert_eq!((site.ask(status_query()).await.verdict, backend.requests()), (Some(Completed), 1));
+    }
+}
+
+#[tokio::test]
+async fn a_payment_that_was_sent_to_another_host_is_never_forwarded_at_the_first_again() {
+    let (site, mut backend) = Site::with_mock(NAMED).await;
+    let to = "https://other.test/pay";
+    exchange(&site, &mut backend, payment(), &redirect(307, to)).await;
+    backend.always("paid");
+    assert_eq!(site.ask(at(to)).await.gist(), (200, None));
+    assert_redirected(&site, "/pay", to).await;
+    assert_eq!((site.ask(status_query()).await.verdict, backend.requests()), (Some(Unknown), 2));
+}
+
+#[tokio::test]
+async fn every_retry_goes_the_way_of_the_first_attempt() {
+    let (site, mut backend) = Site::with_mock(NAMED).await;
+    exchange(&site, &mut backend, payment(), &redirect(307, "/spare")).await;
+    exchange(&site, &mut backend, at("/spare"), "HTTP/1.1 429 \r\ncontent-length: 0\r\n\r\n").await;
+    let mut exchanges = backend.take_exchanges();
+    tokio::spawn(async move {
+        while let Some(exchange) = exchanges.recv().await {
+            let has_arrived = exchange.head.starts_with(b"POST /v2 ");
+            exchange.respond(if has_arrived { PAID.into() } else { redirect(307, "/v2") }).await;
+        }
+    });
+    for verdict in [None, Some(Replayed)] {
+        assert_redirected(&site, "/pay", "/spare").await;
+        assert_redirected(&site, "/spare", "/v2").await;
+        assert_eq!(site.ask(at("/v2")).await.gist(), (201, verdict));
+    }
+    assert_eq!((site.ask(status_query()).await.verdict, backend.requests()), (Some(Completed), 4));
+}
+
+#[tokio::test]
+async fn a_redirect_is_withheld_until_the_ledger_has_it() {
+    let (site, mut backend) = Site::with_mock(NAMED).await;
+    let first = site.send(payment());
+    let exchange = backend.next().await;
+    let lock = site.lock_ledger();
+    exchange.respond(redirect(307, "/v2")).await;
+    assert_eq!(first.await.unwrap().gist(), (409, Some(Running)));
+    drop(lock);
+    eventually("the redirect", async || site.ask(payment()).await.gist() == (307, Some(Invalid))).await;
+    assert_eq!(backend.requests(), 1);
+}
+
+#[tokio::test]
+async fn a_named_redirect_to_the_same_url_frees_the_key() {
+    let (site, mut backend) = Site::with_mock(NAMED).await;
+    for to in ["/pay", "https://api.test/pay"] {
+        let answer = exchange(&site, &mut backend, payment(), &redirect(307, to)).await;
+        assert_eq!(answer.gist(), (307, Some(Invalid)));
+    }
+    assert_eq!(exchange(&site, &mut backend, payment(), PAID).await.gist(), (201, None));
+}
