@@ -179,7 +179,9 @@ fn report_status(status: &Status) -> Result<ExitCode> {
     let (words, code) = match status {
         Status::Answered(_) | Status::Completed => ("completed: it ran", ExitCode::SUCCESS),
         Status::Running => ("running: ask again shortly", unknown),
-        Status::Absent => ("absent: it has not run so far; resume it by leaving out --status", unknown),
+        Status::Absent => {
+            ("absent: it has not run so far; resume it with its method and body, and no --status", unknown)
+        }
         Status::Taken => ("taken: its key belongs to another caller", unknown),
         Status::Unknown => ("unknown: an operator can look it up with `larkwire ledger show`", unknown),
     };

@@ -42,6 +42,9 @@ pub const EXECUTIONS_PATH: &str = "/_backend/executions";
 const BACKLOG: u32 = 4096;
 const HTTP2_STREAMS: u32 = 10_000;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// How long a draining backend keeps serving the connections that it has. HTTP/1.1 cannot tell a request that meets
+/// a close from one that ran, so the edges must first find the listener gone and stop sending.
+const LINGER: Duration = Duration::from_millis(500);
 
 /// Answers requests and records them.
 pub struct Backend {
@@ -166,18 +169,22 @@ pub(crate) async fn serve_with<F, B>(
     let mut http = auto::Builder::new(TokioExecutor::new());
     http.http2().max_concurrent_streams(HTTP2_STREAMS).max_header_list_size(1 << 18);
     let (mut runtimes, connections) = (runtimes.iter().cycle(), TaskTracker::new());
-    while let Some(accepted) = stop.run_until_cancelled(listener.accept()).await {
+    while let Some(accepted) = accept(&listener, &stop).await {
         let runtime = runtimes.next().expect("there is a runtime");
-        match accepted.and_then(|(stream, _)| move_to(runtime, stream)) {
+        match accepted.and_then(|stream| move_to(runtime, stream)) {
             Ok(stream) => {
                 let connection =
                     http.serve_connection(TokioIo::new(stream), service_fn(handler.clone())).into_owned();
                 let stop = stop.child_token();
                 runtime.spawn(connections.track_future(async move {
                     let mut connection = pin!(connection);
-                    let end = match stop.run_until_cancelled(&mut connection).await {
-                        Some(end) => end,
-                        None => {
+                    let closing = async {
+                        stop.cancelled().await;
+                        sleep(LINGER).await;
+                    };
+                    let end = tokio::select! {
+                        end = &mut connection => end,
+                        () = closing => {
                             connection.as_mut().graceful_shutdown();
                             connection.await
                         }
@@ -198,7 +205,18 @@ pub(crate) async fn serve_with<F, B>(
     connections.wait().await;
 }
 
-fn move_to(runtime: &Handle, stream: TcpStream) -> io::Result<TcpStream> {
+/// After `stop` it still gives the connections that the kernel has queued, since closing the listener resets them.
+async fn accept(listener: &TcpListener, stop: &CancellationToken) -> Option<io::Result<std::net::TcpStream>> {
+    match stop.run_until_cancelled(listener.accept()).await {
+        Some(accepted) => Some(accepted.and_then(|(stream, _)| stream.into_std())),
+        None => {
+            let (queued, _) = socket2::SockRef::from(listener).accept().ok()?;
+            Some(queued.set_nonblocking(true).map(|()| queued.into()))
+        }
+    }
+}
+
+fn move_to(runtime: &Handle, stream: std::net::TcpStream) -> io::Result<TcpStream> {
     let _entered = runtime.enter();
-    TcpStream::from_std(stream.into_std()?)
+    TcpStream::from_std(stream)
 }

@@ -94,9 +94,12 @@ impl Liveness {
     }
 
     /// An answer cannot be expected before the upload has ended.
-    pub(super) fn on_upload(&mut self, now: Instant, request: &mut Request) {
+    pub(super) fn on_upload(&mut self, now: Instant, request: &mut Request, is_client: bool) {
         if request.inbound.phase == Phase::Head {
             request.inbound.deadline = self.after(now, request.timeouts.head);
+        } else if is_client && request.inbound.deadline.is_some() {
+            // Nor can the end of an early answer.
+            request.inbound.deadline = self.after(now, request.timeouts.body_stall);
         }
     }
 

@@ -235,7 +235,7 @@ impl Connection {
         let short_and_late =
             request.outbound.phase == Phase::End && before > 0 && request.outbound.body_bytes <= SHORT_BYTES;
         if progress && !short_and_late {
-            self.liveness.on_upload(now, request);
+            self.liveness.on_upload(now, request, self.quic.side().is_client());
         }
         self.liveness.on_write(now, request, progress);
         if request.outbound.phase == Phase::End && request.outbound.outbox.is_empty() {

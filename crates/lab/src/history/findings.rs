@@ -45,7 +45,7 @@ pub enum Rule {
     EndsOnce,
     /// Every header list and body was exact.
     Exact,
-    /// No key was executed twice, and no call to POST or PATCH under two keys or under none.
+    /// No key was executed twice, and no write under two keys or under none, unless it is marked as safe to run late.
     AtMostOnce,
     /// All responses for a key agree.
     Agreement,
@@ -85,7 +85,7 @@ impl Rule {
         match self {
             Self::EndsOnce => "every request ended exactly once, within its deadline",
             Self::Exact => "every header list and body was exact",
-            Self::AtMostOnce => "no key was executed twice, nor any call to POST or PATCH",
+            Self::AtMostOnce => "no key was executed twice, nor any write that is not marked",
             Self::Agreement => "all responses for a key agree",
             Self::ConfirmedRan => "every confirmed payment was executed",
             Self::Replayable => "every confirmed payment could be replayed",

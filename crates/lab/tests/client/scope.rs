@@ -88,3 +88,12 @@ async fn a_refusal_with_no_verdict_is_a_resumed_payments_outcome_only_if_the_led
         assert_eq!((resumed.is_ok(), world.seen().len()), (is_the_backends, 2));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_under_a_handle_is_refused_as_its_answer_would_pass_for_the_payments() {
+    let world = World::new(1, async |_, _| ok());
+    let read = Request::get("https://api.test/pay").body(()).unwrap();
+    let error = world.phone().client.resume(&Handle::new(Some(stamp(1))), read).await.unwrap_err();
+    assert_eq!((error.outcome(), error.kind()), (Outcome::OutcomeUnknown, ErrorKind::InvalidRequest));
+    assert_eq!(world.seen().len(), 0);
+}

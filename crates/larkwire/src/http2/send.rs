@@ -16,6 +16,7 @@ use crate::BoxError;
 ///
 /// If the body fails, or the peer takes nothing for `stall`, the stream is reset and no other. A proxy can use this
 /// towards its backends.
+#[cfg_attr(not(feature = "server"), expect(unreachable_pub, reason = "the server exports it"))]
 pub async fn send_http2_body<B>(
     stream: &mut SendStream<Bytes>,
     body: B,

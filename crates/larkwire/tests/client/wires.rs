@@ -131,6 +131,17 @@ pub(crate) async fn fetch(client: &Client, request: Request<Body>) -> Result<Byt
     client.send(request).await?.into_body().bytes(usize::MAX).await
 }
 
+/// Reads at 1 MB/s at most.
+async fn length_read_slowly(mut body: Body) -> usize {
+    let mut length = 0;
+    while let Some(Ok(frame)) = body.frame().await {
+        let read = frame.data_ref().map_or(0, Bytes::len);
+        length += read;
+        sleep(Duration::from_micros(read as u64)).await;
+    }
+    length
+}
+
 /// What a server sees of the request that `adjust` makes of a payment, over each of the three protocols.
 async fn seen_on_each_wire(adjust: impl Fn(&mut Request<Body>)) -> Vec<Bytes> {
     let describe = async |request: Request<Body>| {
@@ -246,13 +257,7 @@ async fn an_upload_from_memory_that_moves_outlasts_the_limit_on_the_head() {
     let over = async |wire| {
         let site = Site::new();
         let server = site.serve_with(async |request: Request<Body>| {
-            let (mut body, mut length) = (request.into_body(), 0);
-            while let Some(Ok(frame)) = body.frame().await {
-                let read = frame.data_ref().map_or(0, Bytes::len);
-                length += read;
-                sleep(Duration::from_micros(read as u64)).await;
-            }
-            Response::new(length.to_string().into())
+            Response::new(length_read_slowly(request.into_body()).await.to_string().into())
         });
         let mut request = post("/", vec![b'u'; 6_000_000]);
         request.extensions_mut().insert(Timeouts { head: Duration::from_secs(4), body_stall: PATIENCE });
@@ -370,4 +375,29 @@ async fn a_drain_fails_no_post_that_was_waiting_for_a_stream() {
         }
         assert_eq!(runs.load(SeqCst), POSTS);
     }
+}
+
+#[tokio::test]
+async fn a_moving_upload_outlasts_the_stall_limit_of_a_response_that_waits_for_it() {
+    let over = async |wire| {
+        let site = Site::new();
+        let server = site.serve_with(async |request: Request<Body>| {
+            let length = async { length_read_slowly(request.into_body()).await.to_string().into() };
+            Response::new(streamed(stream::once(length)))
+        });
+        let mut request = post("/", vec![b'u'; 6_000_000]);
+        request.extensions_mut().insert(Timeouts { head: PATIENCE, body_stall: Duration::from_secs(4) });
+        assert_eq!(fetch(&site.client_over(wire, &server), request).await.unwrap(), "6000000");
+    };
+    join_all(BOTH.map(over)).await;
+}
+
+#[tokio::test]
+async fn a_get_keeps_a_streamed_body_over_http1() {
+    let (site, listener) = (Site::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let echo =
+        async |request: Request<Body>| Response::new(request.into_body().bytes(5).await.unwrap().into());
+    let client = site.over(Version::HTTP_11, site.serve_http1_on(listener, site.acceptor(&[]), echo));
+    let search = Request::get("https://api.test/").body(streamed(stream::iter(["taxi".into()]))).unwrap();
+    assert_eq!(fetch(&client.build().unwrap(), search).await.unwrap(), "taxi");
 }

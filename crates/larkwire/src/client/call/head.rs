@@ -5,7 +5,7 @@ use http::request::Parts;
 use http::uri::Authority;
 use http::{Uri, Version};
 
-use crate::payment::{self, Handle};
+use crate::payment::{self, Handle, Query};
 use crate::{Error, ErrorKind, Outcome, message};
 
 /// Far more than any server takes. A `HeaderMap` panics at three times as many, and a payment adds its own.
@@ -36,6 +36,11 @@ pub(super) fn settle(head: &mut Parts) -> Result<(), Error> {
 
 /// Refuses a settled head that stands for another payment than `handle` does.
 pub(super) fn check_against(head: &Parts, handle: &Handle) -> Result<(), Error> {
+    if head.method.is_safe() && !is_query(head) {
+        let cause =
+            format!("a {} is no payment: send a handle with its payment's method and body", head.method);
+        return Err(invalid(&cause));
+    }
     if head.headers.get(payment::KEY).is_some_and(|key| !handle.has_key(key)) {
         return Err(invalid(
             "the request's `idempotency-key` is not its handle's: a new payment needs a new handle",
@@ -47,6 +52,11 @@ pub(super) fn check_against(head: &Parts, handle: &Handle) -> Result<(), Error> 
         ))),
         None => Ok(()),
     }
+}
+
+/// Whether an edge answers it itself, and runs nothing.
+pub(super) fn is_query(head: &Parts) -> bool {
+    head.method == Query::METHOD && head.headers.contains_key(payment::QUERY)
 }
 
 fn invalid(cause: &str) -> Error {

@@ -6,11 +6,12 @@ use http::header::RETRY_AFTER;
 use http::{Response, StatusCode};
 
 use super::Call;
+use super::head::is_query;
 use crate::client::link::Link;
 use crate::client::payments;
 use crate::client::repeat::Safeguard;
 use crate::client::retry::{Failure, Remedy, edge_error, explanation, refused};
-use crate::payment::{self, Handle, Query, Verdict};
+use crate::payment::{self, Handle, Verdict};
 use crate::{Body, Error, ErrorKind, Outcome};
 
 impl Call {
@@ -36,7 +37,7 @@ impl Call {
                 (NotProcessed, Remedy::Resend)
             }
             Verdict::Unavailable => (NotProcessed, Remedy::BackOff(retry_after)),
-            _ if self.is_query() => return Ok(response),
+            _ if is_query(&self.head) => return Ok(response),
             Verdict::Stale => return Err(Box::pin(self.stale(response)).await),
             Verdict::Running => (OutcomeUnknown, Remedy::AskAgain(retry_after)),
             // It ran, but a 410 would read as a failure, and the app might pay again.
@@ -69,10 +70,6 @@ impl Call {
         Err(Failure { error: Box::pin(edge_error(outcome, response)).await, remedy })
     }
 
-    fn is_query(&self) -> bool {
-        self.head.method == Query::METHOD && self.head.headers.contains_key(payment::QUERY)
-    }
-
     async fn stale(&self, refusal: Response<Body>) -> Failure {
         let (status, reason) = (refusal.status(), explanation(refusal).await);
         // An earlier call may have used the app's own key, and no stamp can speak for that one.
@@ -91,7 +88,7 @@ impl Call {
     /// A response with no verdict is the outcome, unless it is a refusal and another attempt may have run.
     fn unless_it_hides_a_run(&mut self, response: Response<Body>) -> Result<Response<Body>, Failure> {
         let (status, safeguard) = (response.status(), self.safeguard());
-        if !self.may_have_run() || self.is_query() || !safeguard.may_hide_a_run(status) {
+        if !self.may_have_run() || is_query(&self.head) || !safeguard.may_hide_a_run(status) {
             return Ok(response);
         }
         // If the backend gave it, the ledger now has it, and the next attempt gets it as a replay.

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use http::header::HOST;
+use http::header::{CONTENT_LENGTH, HOST, TRANSFER_ENCODING};
 use http::{HeaderValue, Request, Response, Uri};
+use http_body::Body as _;
 use http_body_util::BodyExt;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
@@ -33,6 +34,10 @@ impl Http1 {
         open: OpenRequest,
     ) -> Result<Response<Body>, Error> {
         to_origin_form(&mut request);
+        // hyper would take a GET of no stated length to have no body.
+        if request.body().size_hint().exact().is_none() && !request.headers().contains_key(CONTENT_LENGTH) {
+            request.headers_mut().insert(TRANSFER_ENCODING, HeaderValue::from_static("chunked"));
+        }
         let reused = {
             let mut idle = self.idle.lock();
             idle.retain(|sender| !sender.is_closed());

@@ -103,7 +103,7 @@ impl Tcp {
         let late = || {
             Error::new(Outcome::OutcomeUnknown, ErrorKind::Timeout, "no response came before the deadline")
         };
-        Ok(response.ok_or_else(late)??.map(|body| WatchedBody::wrap(body, timeouts.body_stall)))
+        Ok(response.ok_or_else(late)??.map(|body| WatchedBody::wrap(body, progress, timeouts.body_stall)))
     }
 
     /// Ends it now, with whatever is open on it.

@@ -79,16 +79,17 @@ impl http_body::Body for Pieces {
     }
 }
 
-/// A response body that fails if it is waited for too long.
+/// A response body that fails if it is waited for too long, while the upload does not advance either.
 pub(super) struct WatchedBody {
     body: Body,
+    upload: Progress,
     stall_limit: Duration,
     stalled: Option<Pin<Box<Deadline>>>,
 }
 
 impl WatchedBody {
-    pub(super) fn wrap(body: Body, stall_limit: Duration) -> Body {
-        Body::new(Self { body, stall_limit, stalled: None })
+    pub(super) fn wrap(body: Body, upload: Progress, stall_limit: Duration) -> Body {
+        Body::new(Self { body, upload, stall_limit, stalled: None })
     }
 }
 
@@ -105,7 +106,14 @@ impl http_body::Body for WatchedBody {
             return Poll::Ready(next);
         }
         let limit = self.stall_limit;
-        ready!(self.stalled.get_or_insert_with(|| Box::pin(Deadline::after(limit))).as_mut().poll(cx));
+        loop {
+            ready!(self.stalled.get_or_insert_with(|| Box::pin(Deadline::after(limit))).as_mut().poll(cx));
+            let due = after(*self.upload.0.lock(), limit);
+            if due <= Instant::now() {
+                break;
+            }
+            self.stalled = Some(Box::pin(Deadline::at(due)));
+        }
         let cause = format!("the response's body made no progress for {limit:?}");
         Poll::Ready(Some(Err(Error::new(Outcome::OutcomeUnknown, ErrorKind::Timeout, cause))))
     }
