@@ -146,8 +146,7 @@ impl Edge {
         draining.store(true, Relaxed);
         let deadline = tokio::time::Instant::now() + *self.started_with.settings.drain_timeout;
         server.drain(*self.started_with.settings.drain_timeout).await;
-        payments.tasks.close();
-        payments.tasks.wait().await;
+        payments.finish().await;
         if let Err(error) = payments.ledger.close().await {
             tracing::warn!(%error, "stopping while the ledger is down: run `larkwire ledger list` once it is back");
         }

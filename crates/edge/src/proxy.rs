@@ -189,7 +189,7 @@ fn prepare(parts: &Parts, body: &Body, peer: &Peer, route: &Route) -> Result<Job
         return Err(Refusal::BAD_QUERY);
     }
     // A key counts on every route, because clients retry on the strength of it.
-    let keyed = is_query || (!parts.method.is_safe() && parts.headers.contains_key(KEY));
+    let keyed = is_query || (honours_key(&parts.method) && parts.headers.contains_key(KEY));
     // Its client takes it for a payment, and would send it again.
     if !keyed
         && !parts.method.is_safe()
@@ -251,6 +251,11 @@ fn is_host_and_port(authority: &Authority) -> bool {
             Some([b':', port @ ..]) => port.iter().all(u8::is_ascii_digit),
             _ => false,
         }
+}
+
+/// [`Method::is_safe`] would leave out QUERY too, and whatever else the library learns of.
+fn honours_key(method: &Method) -> bool {
+    !matches!(*method, Method::GET | Method::HEAD | Method::OPTIONS | Method::TRACE)
 }
 
 /// Methods are case-sensitive (RFC 9110 section 9.1), but some backends read `post` as POST.

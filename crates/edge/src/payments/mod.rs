@@ -12,6 +12,8 @@ mod streaming;
 mod turns;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use http::{HeaderMap, Response, StatusCode};
@@ -36,13 +38,17 @@ use crate::routes::Route;
 
 /// What a payment's task holds besides its head and its bodies.
 const TASK_BYTES: usize = 4096;
+/// How long a drain waits for a ledger that has yet to get an outcome. A failover takes up to 45 s.
+const LEDGER_WAIT: Duration = Duration::from_secs(60);
 
 type Buffered = Result<Response<Buffer>, Refusal>;
 
 pub(crate) struct Payments {
     pub(crate) ledger: Ledger,
     /// A payment runs as a task of its own, so that it finishes even if the client has gone.
-    pub(crate) tasks: TaskTracker,
+    tasks: TaskTracker,
+    /// Whether the ledger has ever been too slow for a payment, whose outcome may then be only in its queue.
+    was_stalled: AtomicBool,
     turns: Turns,
     metrics: Arc<Metrics>,
 }
@@ -50,7 +56,7 @@ pub(crate) struct Payments {
 impl Payments {
     pub(crate) fn new(ledger: Ledger, settings: &File, metrics: Arc<Metrics>) -> Self {
         let turns = Turns::new(settings.worker_count(), settings.memory_budget());
-        Self { ledger, tasks: TaskTracker::new(), turns, metrics }
+        Self { ledger, tasks: TaskTracker::new(), was_stalled: false.into(), turns, metrics }
     }
 
     /// The stamp to announce, once the ledger has been reached.
@@ -75,6 +81,19 @@ impl Payments {
 
     fn slots(&self) -> Option<Slots> {
         self.ledger.preferred_slots().map(Slots::matching)
+    }
+
+    /// Waits for every payment to end, and then for the ledger to have their outcomes.
+    pub(crate) async fn finish(&self) {
+        self.tasks.close();
+        self.tasks.wait().await;
+        let deadline = Instant::now() + LEDGER_WAIT;
+        while self.was_stalled.load(Relaxed)
+            && Instant::now() < deadline
+            && self.ledger.flush().await.is_err()
+        {
+            sleep(Duration::from_millis(100)).await;
+        }
     }
 
     /// Says what became of a payment, without running it.
@@ -166,13 +185,13 @@ impl Payments {
                 }
                 let redirect = answer.as_ref().ok().and_then(|refused| stored::from_redirect(refused, &head));
                 match redirect.filter(|_| !claim.is_reclaimed()) {
-                    Some(redirect) => claim.redirect(&redirect).await.map_err(|error| not_stored(&error))?,
+                    Some(redirect) => self.committed(claim.redirect(&redirect).await)?,
                     // If this fails the ledger keeps trying. Either way this attempt did not run.
-                    None => drop(claim.release().await),
+                    None => _ = self.committed(claim.release().await),
                 }
                 return answer;
             }
-            Forwarded::Ran(ended) => store(claim, ended).await,
+            Forwarded::Ran(ended) => self.store(claim, ended).await,
             Forwarded::Unknown(refusal) => {
                 claim.abandon();
                 Err(refusal)
@@ -188,6 +207,31 @@ impl Payments {
             }
         }
         answer
+    }
+
+    /// A client gets a response only after the ledger has it, so that every later answer agrees.
+    async fn store(&self, claim: Claim, Ended { response, is_all }: Ended) -> Buffered {
+        match is_all.then(|| stored::from_response(&response)).filter(|it| claim.would_keep(it)) {
+            Some(stored) => self.committed(claim.complete(&stored).await)?,
+            None => match self.committed(claim.complete_unstored(response.status().as_u16()).await) {
+                // No retry can get this response, so it must not be lost to a stall. The claim still bars a second run.
+                Err(Refusal::NOT_STORED) => {}
+                committed => committed?,
+            },
+        }
+        Ok(response)
+    }
+
+    /// What the end of a claim means to its client.
+    fn committed(&self, ended: Result<(), Error>) -> Result<(), Refusal> {
+        ended.map_err(|error| match error {
+            // The ledger keeps trying, so a retry will be answered once it is back.
+            Error::Unavailable(_) | Error::Unusable(_) => {
+                self.was_stalled.store(true, Relaxed);
+                Refusal::NOT_STORED
+            }
+            Error::Superseded | Error::Damaged => Refusal::IN_DOUBT,
+        })
     }
 
     /// The answer for a key that this request will not run.
@@ -255,27 +299,6 @@ async fn forward(
 fn is_about_the_payment(status: StatusCode, fields: &HeaderMap) -> bool {
     (status.is_success() || status == StatusCode::PAYMENT_REQUIRED)
         && fields.get("grpc-status").is_none_or(|code| code == "0")
-}
-
-/// A client gets a response only after the ledger has it, so that every later answer agrees.
-async fn store(claim: Claim, Ended { response, is_all }: Ended) -> Buffered {
-    let committed = match is_all.then(|| stored::from_response(&response)).filter(|it| claim.would_keep(it)) {
-        Some(stored) => claim.complete(&stored).await,
-        None => match claim.complete_unstored(response.status().as_u16()).await {
-            // No retry can get this response, so it must not be lost to a stall. The claim still bars a second run.
-            Err(Error::Unavailable(_) | Error::Unusable(_)) => Ok(()),
-            committed => committed,
-        },
-    };
-    committed.map(|()| response).map_err(|error| not_stored(&error))
-}
-
-fn not_stored(error: &Error) -> Refusal {
-    match error {
-        // The ledger keeps trying, so a retry will be answered once it is back.
-        Error::Unavailable(_) | Error::Unusable(_) => Refusal::NOT_STORED,
-        Error::Superseded | Error::Damaged => Refusal::IN_DOUBT,
-    }
 }
 
 /// The ledger logs its own outages, once each.

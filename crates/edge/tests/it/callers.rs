@@ -6,7 +6,7 @@ use larkwire::payment::Verdict::{Completed, Invalid, Mismatch, Replayed, Taken};
 
 use crate::payments::status_query;
 use crate::retries::{paying_site, verdict_on};
-use crate::support::{SECRET, Site, payment, request, with};
+use crate::support::{SECRET, Site, config, one_route, payment, request, with};
 
 fn plus(name: &'static str, value: &str) -> Request<Body> {
     with(payment(), &[(name, value)])
@@ -69,6 +69,16 @@ async fn a_route_that_lists_a_credential_still_knows_the_usual_ones() {
 }
 
 #[tokio::test]
+async fn a_reload_that_lists_a_credential_does_not_hide_a_caller() {
+    let (site, mut backend) = Site::with_mock("").await;
+    backend.always("paid");
+    site.ask(plus("x-device-id", "pixel")).await;
+    let routes = one_route(&[&backend.url], "credential_headers = ['authorization', 'ticket']");
+    let _ = site.edge.reload(&config(site.folder.path(), &routes));
+    assert_eq!(site.ask(plus("x-device-id", "pixel")).await.verdict, Some(Replayed));
+}
+
+#[tokio::test]
 async fn a_status_query_gets_a_response_only_with_the_retry_secret() {
     let site = paying_site("").await;
     site.ask(with(payment(), &[SECRET])).await;
@@ -89,6 +99,15 @@ async fn a_header_that_names_the_operation_is_part_of_the_request() {
             verdict_on(&site, asking("PATCH"), asking("PATCH")).await,
         ];
         assert_eq!(verdicts, [Mismatch, Mismatch, Mismatch, Replayed].map(Some), "{name}");
+    }
+}
+
+#[tokio::test]
+async fn only_the_four_methods_of_reading_ignore_a_key() {
+    let site = paying_site("").await;
+    for (method, verdict) in [("QUERY", Some(Replayed)), ("REPORT", Some(Replayed)), ("GET", None)] {
+        let ann = || request(method, "/pay", &[("authorization", "Bearer ann")], ());
+        assert_eq!(verdict_on(&site, ann(), ann()).await, verdict, "{method}");
     }
 }
 

@@ -228,3 +228,21 @@ async fn retries_that_wait_for_one_key_keep_out_no_other_payment() {
     let other = with(payment(), &[("idempotency-key", "another-key-0123456789")]);
     assert_eq!(site.ask(other).await.gist(), (200, None));
 }
+
+#[tokio::test]
+async fn a_drain_sits_out_a_failover_of_the_ledger_for_a_response_that_it_holds() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let first = site.send(payment());
+    let exchange = backend.next().await;
+    let lock = site.lock_ledger();
+    exchange.respond(PAID).await;
+    assert_eq!(first.await.unwrap().gist(), (409, Some(Running)));
+    site.phone.close();
+
+    let mut drain = std::pin::pin!(site.edge.drain());
+    assert!(tokio::time::timeout(std::time::Duration::from_secs(15), &mut drain).await.is_err());
+    drop(lock);
+    drain.await;
+    let ledger = site.lock_ledger();
+    assert_eq!(ledger.query_row("SELECT count(*) FROM settled", [], |row| row.get(0)), Ok(1));
+}
