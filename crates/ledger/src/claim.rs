@@ -12,7 +12,7 @@ use crate::record::{self, ClaimRecord, Record, SettledRecord, Stored};
 use crate::seal::{Lock, RecordKey};
 use crate::store::{KeyOp, Op, Outcome, Row};
 use crate::token::Token;
-use crate::{Caller, Error, Key, Payment, Response, clock};
+use crate::{Attempt, Error, Key, Payment, Response, clock};
 
 /// A durable claim on a key. Its holder may forward the request once.
 ///
@@ -117,14 +117,17 @@ impl Hold {
     pub(crate) fn draft(
         driver: &Driver,
         (id, name): (KeyId, &Key),
-        (caller, spelling): (&Caller, &[u8]),
+        (attempt, spelling): (&Attempt, &[u8]),
         payment: &Payment,
         stale: Option<StaleClaim>,
     ) -> (Self, KeyOp) {
         let token = Token::random();
         let previous = stale.as_ref().map(|stale| stale.token);
-        let (lock, key) =
-            stale.map_or_else(|| Lock::new(id, caller, spelling, payment), |stale| (stale.lock, stale.key));
+        let (mut lock, key) = stale.map_or_else(
+            || Lock::new(id, &attempt.caller, spelling, payment),
+            |stale| (stale.lock, stale.key),
+        );
+        lock.annex.iter_mut().for_each(|annex| annex.leaves_proof |= attempt.key_may_be_older);
         let reclaimed = previous.is_some();
         let record = ClaimRecord {
             lock: lock.clone(),
@@ -176,7 +179,7 @@ impl Hold {
             }
             None => Stored::Nothing,
         };
-        let record = SettledRecord { lock: self.lock.clone(), status, response }.into_bytes();
+        let record = SettledRecord { lock: self.lock.clone(), status, response }.into_row();
         let op = KeyOp::Settle { token: self.token, record: record.clone() };
         match self.finish(op).await? {
             Outcome::Applied => Ok(()),

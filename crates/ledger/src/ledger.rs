@@ -12,7 +12,7 @@ use crate::driver::{Driver, IfLate};
 use crate::lookup::Lookup;
 use crate::shards::{Layout, SLOTS, Shards};
 use crate::store::{Op, Outcome};
-use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Stamp, Status};
+use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Stamp, Status, freed};
 
 /// How often a steerable claim looks whether its shard is still worth waiting for.
 const STEERING_PERIOD: Duration = Duration::from_millis(50);
@@ -106,7 +106,13 @@ impl Ledger {
         reclaim: Reclaim,
     ) -> Result<Decision, Error> {
         let claim = self.shards.by_layout(|layout| async move {
-            self.lookup(&layout, attempt, Some(payment)).claim(origin, reclaim).await
+            let decision = self.lookup(&layout, attempt, Some(payment)).claim(origin, reclaim).await?;
+            if matches!(decision, Decision::Refused(Status::TooOld))
+                && let Some(attempt) = freed::restamp(&self.shards.drivers, &layout, attempt).await?
+            {
+                return self.lookup(&layout, &attempt, Some(payment)).claim(origin, reclaim).await;
+            }
+            Ok(decision)
         });
         tokio::select! {
             biased;
@@ -117,7 +123,15 @@ impl Ledger {
 
     /// Says what became of a payment, without claiming its key.
     pub async fn status(&self, attempt: &Attempt) -> Result<Status, Error> {
-        let status = |layout: Arc<Layout>| async move { self.lookup(&layout, attempt, None).status().await };
+        let status = |layout: Arc<Layout>| async move {
+            let status = self.lookup(&layout, attempt, None).status().await?;
+            if status == Status::TooOld
+                && let Some(attempt) = freed::restamp(&self.shards.drivers, &layout, attempt).await?
+            {
+                return self.lookup(&layout, &attempt, None).status().await;
+            }
+            Ok(status)
+        };
         self.shards.by_layout(status).await
     }
 

@@ -124,10 +124,11 @@ impl Lookup<'_> {
     async fn claim_at(&self, addresses: &[Address], reclaim: Reclaim) -> Result<Decision, Halt> {
         self.check(addresses)?;
         // A stamp that looks stale most likely is, and a claim that is written for nothing would be left in
-        // doubt by a crash.
+        // doubt by a crash. So would one for a key that is still on the shard that its slot is leaving.
         let looks_new = |address: &Address| {
             let view = self.drivers[address.shard].view();
-            view.is_some_and(|view| self.judge_absence(address, view) == Ok(Status::Absent))
+            address.role != Role::Left
+                && view.is_some_and(|view| self.judge_absence(address, view) == Ok(Status::Absent))
         };
         let mut findings = match addresses.iter().all(looks_new) {
             true => addresses.iter().map(|_| Finding::ABSENT).collect(),
@@ -206,7 +207,7 @@ impl Lookup<'_> {
         let (driver, payment) =
             (&self.drivers[address.shard], self.payment.expect("a claim is for a payment"));
         let (mut hold, op) =
-            Hold::draft(driver, (address.id, &address.key), (&self.attempt.caller, spelling), payment, stale);
+            Hold::draft(driver, (address.id, &address.key), (self.attempt, spelling), payment, stale);
         if is_copy {
             hold.mark_as_copy();
         }

@@ -12,7 +12,7 @@ use crate::seal::Lock;
 use crate::shards::Stores;
 use crate::store::{IfMissing, KeyOp, Op, Outcome, Row, Table};
 use crate::token::Token;
-use crate::{Error, Key, Options, Response, Stamp};
+use crate::{Error, Key, Options, Response, Stamp, freed};
 
 /// An operator's connection. It never creates a ledger or expires keys. Calls on SQLite block the thread.
 pub struct Operator {
@@ -197,13 +197,17 @@ impl Operator {
         let outcome = match resolution {
             Resolution::Ran(response) => Some((response.status, Some(response))),
             Resolution::RanUnstored(status) => Some((status, None)),
-            Resolution::DidNotRun { .. } => None,
+            Resolution::DidNotRun { .. } => {
+                let HeldRow { shard, id, token, .. } = claim.rows[0];
+                freed::note(&mut self.stores, &claim.key, (shard, id, token)).await?;
+                None
+            }
         };
         let op = |&HeldRow { id, token, ref lock, .. }| match outcome.clone() {
             Some((status, response)) => {
                 let settled =
                     SettledRecord { lock: lock.clone(), status, response: Stored::ByOperator(response) };
-                Op::Key(id, KeyOp::Settle { token, record: settled.into_bytes() })
+                Op::Key(id, KeyOp::Settle { token, record: settled.into_row() })
             }
             None => Op::Key(id, KeyOp::Release { token }),
         };

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::claimant::Claimant;
 use crate::seal::Lock;
 use crate::token::Token;
-use crate::{Error, Key, Response};
+use crate::{Error, Key, Response, proof};
 
 /// An unsettled key. These are few, so they can afford all that an operator wants to know.
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub(crate) struct SettledRecord {
     pub(crate) response: Stored,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Stored {
     /// It was too large or cut short, or nobody could prove a right to it.
     Nothing,
@@ -68,6 +68,23 @@ pub(crate) trait Record: Serialize + DeserializeOwned {
             record.lock().annex = (!annex.is_empty()).then(|| decode(annex)).transpose()?;
         }
         Ok(record)
+    }
+}
+
+impl SettledRecord {
+    /// The record as a store is to keep it, with a [`proof`] if it leaves one.
+    pub(crate) fn into_row(self) -> Bytes {
+        if !self.lock.annex.as_ref().is_some_and(|annex| annex.leaves_proof) {
+            return self.into_bytes();
+        }
+        let response = match &self.response {
+            // A retry needs it to reach the hop at which the payment ran.
+            redirect if self.lock.is_redirect() => redirect.clone(),
+            Stored::ByOperator(_) => Stored::ByOperator(None),
+            Stored::Nothing | Stored::Sealed { .. } => Stored::Nothing,
+        };
+        let shorter = Self { lock: self.lock.clone(), status: self.status, response };
+        proof::attach(&self.into_bytes(), &shorter.into_bytes())
     }
 }
 

@@ -105,6 +105,8 @@ pub(crate) struct Annex {
     pub(crate) is_redirect: bool,
     /// This row repeats a user's, at the key's address without a user. Only a settled record says so.
     pub(crate) is_copy: bool,
+    /// The key is the app's own, so it leaves a [proof](crate::proof) when it expires.
+    pub(crate) leaves_proof: bool,
 }
 
 impl Lock {
@@ -118,6 +120,7 @@ impl Lock {
             spelling: (Key::bare_text(spelling) != spelling).then(|| Bytes::copy_from_slice(spelling)),
             is_redirect: false,
             is_copy: false,
+            leaves_proof: false,
         };
         for (_, proof) in &caller.earlier {
             if annex.proofs > 0 && !proofs.contains(&proof) {

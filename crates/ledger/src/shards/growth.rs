@@ -13,13 +13,13 @@ use tokio::time::sleep;
 
 use super::map::{MAX_SHARDS, Map, SLOTS, Shard, Slot};
 use super::stores::{PAGE, Stores};
-use crate::Error;
 use crate::clock::View;
 use crate::finding::is_running;
 use crate::key::KeyId;
 use crate::record::{ClaimRecord, Record};
 use crate::store::{Fence, IfMissing, KeyOp, Op, Outcome, Row, Table};
 use crate::token::Token;
+use crate::{Error, proof};
 
 /// The longest wait for payments that are running.
 const RUNNING_LIMIT: Duration = Duration::from_secs(150);
@@ -48,6 +48,7 @@ struct Unsettled {
     id: KeyId,
     token: Token,
     is_running: bool,
+    /// Whether the bare key has a claim too, or is this one.
     is_bare: bool,
 }
 
@@ -321,7 +322,7 @@ impl Growth {
                 for (_, id, row) in self.stores.read(from, page).await? {
                     let (Row::Settled(record), token) = (row, Token::random()) else { continue };
                     writes.push(Op::Key(id, KeyOp::Claim { token, record: Bytes::new() }));
-                    writes.push(Op::Key(id, KeyOp::Settle { token, record }));
+                    writes.push(Op::Key(id, KeyOp::Settle { token, record: proof::renew(record) }));
                 }
                 let (_, outcomes) = self.stores.sessions[home].commit(&writes).await?;
                 blocked.extend(writes.iter().zip(outcomes).filter_map(|write| match write {
@@ -349,9 +350,11 @@ impl Growth {
         let mut claims = Vec::new();
         for (view, id, row) in self.stores.read(shard, &ids).await? {
             let Row::Claim(row) = row else { continue };
-            let ClaimRecord { key, claimant, .. } = Record::from_bytes(&row.record)?;
+            let ClaimRecord { key, claimant, lock, .. } = Record::from_bytes(&row.record)?;
             let is_running = is_running(&view.caught_up(), &row, &claimant);
-            claims.push(Unsettled { id, token: row.token, is_running, is_bare: key == key.bare() });
+            // Only 0.1.0 claims another spelling alone.
+            let is_bare = key == key.bare() || lock.meaning.is_some();
+            claims.push(Unsettled { id, token: row.token, is_running, is_bare });
         }
         Ok(claims)
     }

@@ -25,6 +25,8 @@ impl From<Error> for Halt {
 pub(super) struct Member {
     pub(super) identity: i64,
     pub(super) membership: Option<Membership>,
+    /// Whether this process has ever found a shard at its location, which is then no mistake in the list.
+    pub(super) was_shard: bool,
 }
 
 impl Member {
@@ -41,7 +43,7 @@ impl Member {
 pub(crate) struct Layout {
     /// `None` for a ledger of one store.
     map: Option<Map>,
-    /// `None` for a store that has not answered, or has been replaced.
+    /// `None` for a store that has not answered, or is no longer the shard.
     members: Vec<Option<Member>>,
     pub(super) replaced: Vec<usize>,
     /// How far a shard's clock may fall behind the others', as it does while it is down. A key is dated by its own
@@ -54,7 +56,9 @@ impl Layout {
         let listed: Vec<_> = members.iter().map(|member| member.as_ref()?.membership.as_ref()).collect();
         let map = Map::agreed(&listed)?;
         let stranger = (0..members.len()).find(|&shard| {
-            members[shard].is_some() && listed[shard].is_none()
+            members[shard]
+                .as_ref()
+                .is_some_and(|it| it.membership.is_none() && !(it.was_shard && map.is_some()))
                 || map.is_some_and(|map| shard >= map.shards.len())
         });
         if let Some(shard) = stranger {
@@ -65,6 +69,7 @@ impl Layout {
         }
         let is_replaced = |shard: &usize| match (&members[*shard], listed[*shard], map) {
             (Some(member), Some(membership), Some(map)) => membership.is_replaced(member.identity, map),
+            (Some(_), None, Some(_)) => true,
             _ => false,
         };
         let (replaced, mut members) =

@@ -97,7 +97,8 @@ impl Map {
 
     pub(crate) fn not_joined(shard: usize) -> String {
         format!(
-            "shard {shard} has not joined; check its location, and run `larkwire ledger join` if it is new, or \
+            "shard {shard} has not joined; check its location, and run `larkwire ledger join` if it is new, \
+             `larkwire ledger join --replace {shard}` if it is lost, or \
              `larkwire ledger identity --change --shard {shard}` if it was restored"
         )
     }

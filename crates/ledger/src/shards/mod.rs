@@ -47,6 +47,7 @@ pub(crate) struct Shards {
 
 struct State {
     members: Vec<Option<Member>>,
+    were_shards: Vec<bool>,
     /// For each shard, and then for all of them, whether a thread is asking it.
     is_asking: Vec<bool>,
     has_tried_to_join: bool,
@@ -83,6 +84,7 @@ impl Shards {
         let layout = Layout::new(&members, options.retention).map(Arc::new);
         let state = Mutex::new(State {
             members,
+            were_shards: vec![false; drivers.len()],
             is_asking: vec![false; drivers.len() + 1],
             has_tried_to_join: false,
             mend_at: Instant::now(),
@@ -205,7 +207,12 @@ impl Shards {
     async fn read_map(&self, shard: usize) -> Result<(), Error> {
         let mut session = Session::new(locations(&self.location)[shard], IfMissing::Fail)?;
         let (identity, membership) = Membership::read(&mut session).await?;
-        let member = Member { identity, membership };
+        let was_shard = {
+            let was_shard = &mut self.state.lock().were_shards[shard];
+            *was_shard |= membership.is_some();
+            *was_shard
+        };
+        let member = Member { identity, membership, was_shard };
         let is_current = self.drivers[shard].view().is_some_and(|view| member.is_as_in(&view));
         self.learn(shard, member);
         if !is_current {
@@ -244,8 +251,11 @@ impl Shards {
             (None, _) => {}
         }
         for (shard, driver) in self.drivers.iter().enumerate() {
-            let bar =
-                layout.as_ref().is_ok_and(|it| it.replaced.contains(&shard)).then(|| Map::replaced(shard));
+            let cause = || match state.members[shard].as_ref().is_some_and(|it| it.membership.is_some()) {
+                true => Map::replaced(shard),
+                false => Error::Unusable(Map::not_joined(shard)),
+            };
+            let bar = layout.as_ref().is_ok_and(|it| it.replaced.contains(&shard)).then(cause);
             if let (Some(error), None) = (&bar, driver.bar()) {
                 tracing::warn!("no payment can run on one shard: {error}");
             }

@@ -100,6 +100,13 @@ impl Stores {
         Ok(views.iter().zip(&self.members).filter_map(time).max().unwrap_or(views[0].clock.now))
     }
 
+    /// The shard that takes new keys at `id`, and the ledger's time by its clock.
+    pub(crate) async fn home_and_time(&mut self, id: KeyId) -> Result<(usize, i64), Error> {
+        let home = self.map.as_ref().map_or(0, |map| map.slots[id.slot()].home);
+        let offset = self.map.as_ref().map_or(0, |map| map.shards[home].offset);
+        Ok((home, self.sessions[home].commit(&[]).await?.0.clock.now - offset))
+    }
+
     /// Moves a shard's clock on to `now`. If an edge ticks first, it is keeping the clock in step already.
     pub(super) async fn set_clock(&mut self, shard: usize, now: i64) -> Result<(), Error> {
         let (view, _) = self.sessions[shard].commit(&[]).await?;

@@ -27,4 +27,16 @@ CREATE TRIGGER IF NOT EXISTS hold_horizon AFTER UPDATE OF now ON ledger BEGIN
             - (SELECT coalesce(sum(millis), 0) FROM gains));
 END;
 
+-- Keeps the proof that a record carries for 30 days after the record: see `proof.rs`.
+CREATE TABLE IF NOT EXISTS proofs (
+    id         BLOB PRIMARY KEY,
+    settled_at INTEGER NOT NULL,
+    record     BLOB NOT NULL
+) STRICT, WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS proofs_by_age ON proofs (settled_at);
+CREATE TRIGGER IF NOT EXISTS keep_proof AFTER DELETE ON settled WHEN substr(OLD.record, -8) = x'f19c006c776b70e7' BEGIN
+    REPLACE INTO proofs SELECT OLD.id, OLD.settled_at + 2592000000, substr(OLD.record, -16 - size, size)
+        FROM (SELECT CAST(substr(OLD.record, -16, 8) AS INTEGER) AS size);
+END;
+
 COMMIT;

@@ -95,7 +95,13 @@ impl Sqlite {
         range: RangeInclusive<KeyId>,
         limit: i64,
     ) -> Result<Vec<KeyId>, Error> {
-        let sql = format!("SELECT id FROM {} WHERE id BETWEEN ? AND ? ORDER BY id LIMIT ?", table.name());
+        let select = |table| format!("SELECT id FROM {table} WHERE id BETWEEN ?1 AND ?2");
+        let sql = match table {
+            Table::Claims => format!("{} ORDER BY id LIMIT ?3", select(table.name())),
+            Table::Settled => {
+                format!("{} UNION {} ORDER BY id LIMIT ?3", select(table.name()), select("proofs"))
+            }
+        };
         let bounds = params![range.start().0, range.end().0, limit];
         self.with_connection(|db| db.prepare(&sql)?.query_map(bounds, |row| row.get(0).map(KeyId))?.collect())
     }
@@ -323,7 +329,9 @@ fn apply(db: &Connection, header: &Header, op: &Op) -> rusqlite::Result<Outcome>
             changes(db, "DELETE FROM sessions WHERE heard < (SELECT now FROM ledger) - ?", [SESSION_LIFE])?;
             let sql = "DELETE FROM settled WHERE settled_at < (SELECT horizon FROM ledger)
                        AND position IN (SELECT position FROM settled ORDER BY position LIMIT ?)";
-            changes(db, sql, [EXPIRY_STEP])? == EXPIRY_STEP
+            let proofs = "DELETE FROM proofs WHERE id IN
+                          (SELECT id FROM proofs WHERE settled_at < (SELECT horizon FROM ledger) LIMIT ?)";
+            changes(db, sql, [EXPIRY_STEP])?.max(changes(db, proofs, [EXPIRY_STEP])?) == EXPIRY_STEP
         }
         Op::CountInDoubt => {
             let sql = "SELECT count(*) FROM claims WHERE abandoned OR session NOT IN
@@ -343,7 +351,8 @@ fn write_key(db: &Connection, session: i64, KeyId(id): KeyId, op: &KeyOp) -> rus
         KeyOp::Claim { token, record } => changes(
             db,
             "INSERT INTO claims SELECT ?1, ?, ?, FALSE, ?
-             WHERE NOT EXISTS (SELECT 1 FROM settled WHERE id = ?1) ON CONFLICT DO NOTHING",
+             WHERE NOT EXISTS (SELECT 1 FROM settled WHERE id = ?1 UNION ALL SELECT 1 FROM proofs WHERE id = ?1)
+             ON CONFLICT DO NOTHING",
             params![id, token.0, session, &record[..]],
         )?,
         KeyOp::Reclaim { previous, token, record } => changes(
@@ -368,7 +377,8 @@ fn write_key(db: &Connection, session: i64, KeyId(id): KeyId, op: &KeyOp) -> rus
 fn read_key(db: &Connection, KeyId(id): KeyId) -> rusqlite::Result<Option<Row>> {
     let sql = "SELECT record, token, abandoned, (SELECT heard FROM sessions WHERE id = session)
                FROM claims WHERE id = ?1
-               UNION ALL SELECT record, NULL, NULL, NULL FROM settled WHERE id = ?1";
+               UNION ALL SELECT record, NULL, NULL, NULL FROM settled WHERE id = ?1
+               UNION ALL SELECT record, NULL, NULL, NULL FROM proofs WHERE id = ?1";
     let to_row = |row: &rusqlite::Row<'_>| {
         let record = row.get::<_, Vec<u8>>(0)?.into();
         Ok(match row.get::<_, Option<i64>>(1)?.map(Token) {

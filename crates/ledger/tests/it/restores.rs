@@ -16,6 +16,7 @@ on_new_stores!(
     an_edge_that_was_shut_out_for_its_short_list_stays_out_after_a_restore,
     a_backup_from_before_the_join_comes_back_only_with_its_loss,
     edges_pass_on_a_map_that_a_stopped_spread_left_on_one_shard,
+    a_shard_that_comes_back_empty_stops_only_its_own_keys,
     the_map_follows_every_change_of_identity,
     joining_leaves_the_edges_of_a_quiet_ledger_paying,
 );
@@ -152,6 +153,27 @@ async fn edges_pass_on_a_map_that_a_stopped_spread_left_on_one_shard(store: fn()
     stores[1].execute(resume).await.unwrap();
     until("every slot is open", async || count_open() == 1024).await;
     pay_all(&edge, &many("new")).await;
+}
+
+async fn a_shard_that_comes_back_empty_stops_only_its_own_keys(store: fn() -> Store) {
+    let stores = [store(), store()];
+    let (location, attempts) = (listed(&stores), many("paid"));
+    Growth::open(&location).await.unwrap();
+    stores[1].back_up();
+    join_shards(&location).await;
+    let edge = open(&location).await;
+    pay_all(&edge, &attempts).await;
+    stores[1].restore();
+
+    let statuses = async || join_all(attempts.iter().map(|attempt| edge.status(attempt))).await;
+    let names_the_cause =
+        |status: &Result<_, Error>| status.as_ref().is_err_and(|it| it.to_string().contains("not joined"));
+    until("it is found empty", async || statuses().await.iter().any(names_the_cause)).await;
+    let answered = Vec::from_iter(statuses().await.into_iter().flatten());
+    assert_eq!(answered, vec![paid(); stores[0].number("SELECT count(*) FROM settled").await as usize]);
+
+    Growth::open(&location).await.unwrap().join(Some(1)).await.unwrap();
+    until("it is replaced", async || statuses().await.contains(&Ok(Status::MayBeLost))).await;
 }
 
 async fn the_map_follows_every_change_of_identity(store: fn() -> Store) {

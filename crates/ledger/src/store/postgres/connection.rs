@@ -291,17 +291,25 @@ async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<(), Erro
     add(client, &lacks_table("losses"), include_str!("losses.sql")).await?;
     add(client, &lacks_table("shard"), include_str!("shard.sql")).await?;
     // A restore makes `hold_horizon` before `note_loss`, and must not find it there.
-    let lacks_aging = format!("{} AND NOT {}", has_trigger("note_loss"), has_trigger("hold_horizon"));
-    add(client, &lacks_aging, include_str!("aging.sql")).await
+    let lacks = |table, trigger| {
+        format!("{} AND NOT {}", has_trigger("ledger", "note_loss"), has_trigger(table, trigger))
+    };
+    add(client, &lacks("ledger", "hold_horizon"), include_str!("aging.sql")).await?;
+    // Payments would queue behind a wait for a vacuum, so that leaves the work to a later connection.
+    let is_vacuumed = "EXISTS (SELECT FROM pg_locks
+        WHERE relation = 'larkwire.settled'::regclass AND mode = 'ShareUpdateExclusiveLock')";
+    let can_add =
+        format!("(CASE WHEN {} THEN NOT {is_vacuumed} ELSE false END)", lacks("settled", "keep_proof"));
+    add(client, &can_add, include_str!("proofs.sql")).await
 }
 
 fn lacks_table(name: &str) -> String {
     format!("NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = '{name}')")
 }
 
-fn has_trigger(name: &str) -> String {
+fn has_trigger(table: &str, name: &str) -> String {
     format!(
-        "EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'larkwire.ledger'::regclass AND tgname = '{name}')"
+        "EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'larkwire.{table}'::regclass AND tgname = '{name}')"
     )
 }
 

@@ -36,7 +36,9 @@ impl Store {
             Self::Sqlite(folder, path) => {
                 file(path).backup(MAIN_DB, folder.path().join("backup"), None::<fn(Progress)>).unwrap()
             }
-            Self::Postgres(server) => server.call("pg_dump", &["-Fc", "-f", "backup", &server.url()]),
+            Self::Postgres(server) => {
+                server.call("pg_dump", &["-n", "larkwire", "-f", "backup", &server.url()])
+            }
         }
     }
 
@@ -46,7 +48,11 @@ impl Store {
                 file(path).restore(MAIN_DB, folder.path().join("backup"), None::<fn(Progress)>).unwrap();
             }
             Self::Postgres(server) => {
-                server.call("pg_restore", &["-1", "--clean", "-d", &server.url(), "backup"])
+                let drop = "DROP TABLE larkwire.sessions; DROP SCHEMA larkwire CASCADE";
+                server.call(
+                    "psql",
+                    &["-1", "-v", "ON_ERROR_STOP=1", "-c", drop, "-f", "backup", &server.url()],
+                );
             }
         }
     }

@@ -1,0 +1,106 @@
+//! What the ledger still knows of a key after the retention: that it ran, or that an operator freed it.
+
+use std::time::Duration;
+
+use larkwire_ledger::operator::{Operator, Resolution};
+use larkwire_ledger::{Attempt, Ledger, Options, Payment, Reclaim, Status};
+
+use crate::support::*;
+
+on_new_stores!(
+    an_apps_own_key_does_not_run_again_for_a_month_after_it_expires,
+    a_proof_moves_with_its_slot_and_outlasts_the_retention_there,
+    a_doubt_that_is_freed_after_the_retention_runs_once,
+);
+
+const RAN: Status = Status::Unstored { status: 201 };
+
+fn own(attempt: &Attempt, ledger: &Ledger) -> Attempt {
+    Attempt { stamp: ledger.stamp(), key_may_be_older: true, ..attempt.clone() }
+}
+
+/// Lets `days` pass, and waits until a key that was settled just before has expired.
+async fn outlast(store: &Store, days: i64) {
+    let now = store.now().await;
+    store.age(days * DAY).await;
+    let left = format!("SELECT count(*) FROM settled WHERE settled_at <= {now}");
+    until("keys have expired", async || store.number(&left).await == 0).await;
+    store.upkeep().await;
+}
+
+async fn an_apps_own_key_does_not_run_again_for_a_month_after_it_expires(store: fn() -> Store) {
+    let store = store();
+    let ledger = open(&store.location()).await;
+    let [completed, resolved, unmarked] = ["completed", "resolved", "unmarked"].map(attempt);
+    pay(&ledger, &own(&completed, &ledger)).await;
+    pay(&ledger, &unmarked).await;
+    leave_in_doubt(&ledger, &own(&resolved, &ledger)).await;
+    let mut operator = Operator::open(&store.location()).await.unwrap();
+    let doubt = operator.list().await.unwrap().remove(0);
+    operator.resolve(&doubt, Resolution::Ran(receipt("paid"))).await.unwrap();
+    assert_eq!(refusal(&ledger, &own(&completed, &ledger)).await, paid());
+
+    for days in [2, 27] {
+        outlast(&store, days).await;
+        for attempt in [&completed, &resolved] {
+            assert_eq!(refusal(&ledger, &own(attempt, &ledger)).await, RAN);
+            assert_eq!(ledger.status(attempt).await, Ok(RAN));
+        }
+        assert_eq!(ledger.status(&unmarked).await, Ok(Status::Absent));
+    }
+    let other = Payment::new("POST", "/charges", b"amount=13");
+    assert_eq!(refused(ledger.claim(&completed, &other, Reclaim::Never).await.unwrap()), Status::Mismatch);
+    assert_eq!(operator.find(completed.key.text()).await.unwrap().len(), 1);
+
+    store.age(3 * DAY).await;
+    until_status(&ledger, &completed, Status::Absent).await;
+}
+
+async fn a_proof_moves_with_its_slot_and_outlasts_the_retention_there(store: fn() -> Store) {
+    let (stores, attempts) = ([store(), store()], many("own"));
+    let alone = open(&stores[0].location()).await;
+    pay_all(&alone, &Vec::from_iter(attempts.iter().map(|attempt| own(attempt, &alone)))).await;
+    outlast(&stores[0], 2).await;
+    join_shards(&listed(&stores)).await;
+    spread_shards(&listed(&stores)).await;
+
+    let edge = open(&listed(&stores)).await;
+    outlast(&stores[1], 2).await;
+    for attempt in &attempts {
+        assert_eq!(refusal(&edge, attempt).await, RAN);
+    }
+}
+
+async fn a_doubt_that_is_freed_after_the_retention_runs_once(store: fn() -> Store) {
+    let store = store();
+    let ledger =
+        open_with(&store.location(), Options { retention: Duration::from_secs(3600), ..options() }).await;
+    let [freed, expired] = ["freed", "expired"].map(|name| stamped(name, &ledger));
+    pay(&ledger, &expired).await;
+    let mut operator = Operator::open(&store.location()).await.unwrap();
+    let mut free = async || {
+        let doubt = operator.list().await.unwrap().remove(0);
+        operator.resolve(&doubt, Resolution::DidNotRun { destroyed_machine: None }).await.unwrap();
+    };
+    leave_in_doubt(&ledger, &freed).await;
+    outlast(&store, 3).await;
+    free().await;
+    assert_eq!(ledger.status(&freed).await, Ok(Status::Absent));
+    assert_eq!(refusal(&ledger, &expired).await, Status::TooOld);
+
+    // It falls into doubt again, and has a whole retention from when it was last freed.
+    let pass = async |minutes: i64| {
+        store.execute(&format!("UPDATE ledger SET now = now + {minutes} * 60000")).await.unwrap();
+        store.execute("UPDATE ledger SET horizon = now - 3602000").await.unwrap();
+        store.upkeep().await;
+    };
+    leave_in_doubt(&ledger, &freed).await;
+    pass(40).await;
+    free().await;
+    pass(40).await;
+    pay(&ledger, &freed).await;
+    assert_eq!(refusal(&ledger, &freed).await, paid());
+
+    outlast(&store, 3).await;
+    assert_eq!(refusal(&ledger, &freed).await, Status::TooOld);
+}

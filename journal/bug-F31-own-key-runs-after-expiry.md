@@ -1,0 +1,26 @@
+# F31: An app's own key ran again after it expired
+
+The leads tester found it. A new call with the same key after `key_retention` was charged again, and a status query said
+`absent`.
+
+**Cause.** A stamp shows when a call began, not when the app chose its key. Once the record was gone, nothing was left to
+judge by.
+
+**Fix.** The client marks such keys. Their records carry a *proof*, a copy without the response, and a trigger keeps that in
+the record's place for 30 days after expiry. The owner then gets 410, and others get what they got before. `spread` renews
+the proofs that it copies.
+
+This moves the bound, and cannot remove it. A key that the app chose has no age that the ledger can read, so refusing it for
+ever means storing every such key for ever. The manual states the 30 days, and a handle is safe after any time. A restore
+that loses such a key still refuses it for one retention only.
+
+A bare hash would be smaller, but would tell a different payment under a reused key that it had run. Keeping proofs of all
+keys without a stamp was rejected for its size. On PostgreSQL proofs stay in `settled`, so earlier releases honour them.
+SQLite expires rows by position, so there they have a table of their own, which earlier releases do not read. Adding the
+trigger on PostgreSQL is left to a later connection while `settled` is being vacuumed.
+
+**Cost.** About 120 bytes more for such a key, and about 250 for 30 days, by the record's layout. Each expired row is tested
+for the mark. Not measured. Such a key cannot be reused for 30 days.
+
+**Test.** `proofs::an_apps_own_key_does_not_run_again_for_a_month_after_it_expires` and
+`a_proof_moves_with_its_slot_and_outlasts_the_retention_there`.
