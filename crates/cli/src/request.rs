@@ -169,7 +169,8 @@ async fn exchange(args: &Args, client: &Client, mut request: Request<Vec<u8>>) -
     match print(response, args.include || args.head).await {
         // As in `larkwire request ... | head`.
         Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {}
-        printed => printed?,
+        Err(error) => return Err(error),
+        Ok(()) => client.finish_uploads().await?,
     }
     Ok(ExitCode::SUCCESS)
 }

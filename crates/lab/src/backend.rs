@@ -12,9 +12,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::TryFutureExt;
 use futures_util::future::OptionFuture;
-use http::header::CONTENT_TYPE;
-use http::{HeaderName, HeaderValue, Request, Response, StatusCode};
+use http::header::{CONNECTION, CONTENT_TYPE};
+use http::{HeaderName, HeaderValue, Request, Response, StatusCode, Version};
 use http_body::Body;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -42,8 +43,8 @@ pub const EXECUTIONS_PATH: &str = "/_backend/executions";
 const BACKLOG: u32 = 4096;
 const HTTP2_STREAMS: u32 = 10_000;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
-/// How long a draining backend keeps serving the connections that it has. HTTP/1.1 cannot tell a request that meets
-/// a close from one that ran, so the edges must first find the listener gone and stop sending.
+/// How long a draining backend keeps its idle connections. Over HTTP/1.1 a request that meets a close cannot be told
+/// from one that ran, so a connection that is in use is closed by a response that says so.
 const LINGER: Duration = Duration::from_millis(500);
 
 /// Answers requests and records them.
@@ -173,9 +174,18 @@ pub(crate) async fn serve_with<F, B>(
         let runtime = runtimes.next().expect("there is a runtime");
         match accepted.and_then(|stream| move_to(runtime, stream)) {
             Ok(stream) => {
-                let connection =
-                    http.serve_connection(TokioIo::new(stream), service_fn(handler.clone())).into_owned();
-                let stop = stop.child_token();
+                let (handler, stop) = (handler.clone(), stop.child_token());
+                let draining = stop.clone();
+                let service = service_fn(move |request: Request<Incoming>| {
+                    let (is_http1, draining) = (request.version() < Version::HTTP_2, draining.clone());
+                    handler(request).map_ok(move |mut response| {
+                        if is_http1 && draining.is_cancelled() {
+                            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                        }
+                        response
+                    })
+                });
+                let connection = http.serve_connection(TokioIo::new(stream), service).into_owned();
                 runtime.spawn(connections.track_future(async move {
                     let mut connection = pin!(connection);
                     let closing = async {

@@ -12,6 +12,7 @@ pub mod tls;
 mod body;
 mod connection;
 mod deadline;
+mod delivery;
 mod driver;
 mod error;
 mod http2;

@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use super::keyed_paths::KeyedPaths;
 use super::metrics::Stats;
 use super::proxy::Proxy;
+use crate::delivery::Deliveries;
 use crate::{ConnectOptions, Timeouts};
 
 pub(super) struct Context {
@@ -20,5 +21,6 @@ pub(super) struct Context {
     pub(super) minter: Minter,
     pub(super) network_changes: watch::Sender<()>,
     pub(super) keyed_paths: KeyedPaths,
+    pub(super) deliveries: Deliveries,
     pub(super) stats: Mutex<Stats>,
 }

@@ -208,9 +208,18 @@ impl Client {
         self.routes.to_edges()?.current()?.quic().cloned()
     }
 
-    /// Closes the current connections and tells their servers, as a program should before it exits. Requests
-    /// that are still open fail, or are sent again on a new connection.
+    /// Waits for the uploads from memory that a server has answered with a success before it had them whole.
+    ///
+    /// It fails if one has been cut short since the last call. One that its server declined is no failure.
+    pub async fn finish_uploads(&self) -> Result<(), Error> {
+        self.routes.context().deliveries.finish().await
+    }
+
+    /// Closes the current connections and tells their servers, as a program should before it exits. It first lets
+    /// [answered uploads finish](Self::finish_uploads). Other requests that are still open fail, or are sent again on
+    /// a new connection.
     pub async fn close(&self) {
+        _ = self.finish_uploads().await;
         for link in self.routes.links() {
             link.close().await;
         }

@@ -10,6 +10,7 @@ use larkwire_h3::{HeaderBytes, Timeouts};
 
 use super::task::Shared;
 use super::waiting::Unsent;
+use crate::delivery::Delivery;
 use crate::driver::{self, Receiver};
 use crate::{Body, Error, ErrorKind, Outcome, message};
 
@@ -20,11 +21,14 @@ impl Shared {
         body: Body,
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
-        let is_head = head.method == Method::HEAD;
+        let (is_head, owes_delivery) = (head.method == Method::HEAD, Delivery::is_owed_for(&body));
         let (mut receiver, header_bytes) = self.open_stream(head, body, timeouts).await?;
         let head = poll_fn(|cx| receiver.poll_head(cx)).await?;
         let mut response = message::response(head.fields).map_err(Error::unrepresentable)?;
         response.extensions_mut().insert(header_bytes);
+        if let Some(delivery) = owes_delivery.then(|| receiver.delivery()).flatten() {
+            response.extensions_mut().insert(delivery);
+        }
         // These declare the length of a body that they do not carry (RFC 9110 section 8.6).
         let bodiless = is_head || response.status() == StatusCode::NOT_MODIFIED;
         let body = receiver.into_body(response.headers().get(header::CONTENT_LENGTH).filter(|_| !bodiless));

@@ -3,6 +3,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http_body::{Body, Frame, SizeHint};
@@ -10,8 +11,12 @@ use larkwire_h3::{Recv, SendError, StreamId};
 
 use super::session::Slot;
 use super::{Head, Session, State};
+use crate::delivery::{Delivery, undelivered};
 use crate::semantics;
 use crate::{BoxError, Error, ErrorKind, Outcome, message};
+
+/// How often an upload that was answered early is looked at. QUIC has no event for a stream's last acknowledgement.
+const DELIVERY_CHECK: Duration = Duration::from_millis(20);
 
 /// Reads the peer's message. Dropped early, it cancels a response, or declines the rest of a request.
 pub(crate) struct Receiver {
@@ -63,6 +68,16 @@ impl Receiver {
         }
         register(&mut slot.reader, cx);
         Poll::Pending
+    }
+
+    /// Follows our own message on this stream, if the peer does not have it all yet.
+    pub(crate) fn delivery(&self) -> Option<Delivery> {
+        let (session, id) = (&self.stream.session, self.stream.id);
+        let mut state = session.lock();
+        let mut stream = state.h3.quic().is_delivering(id).then(|| Stream::new(session, &mut state, id))?;
+        // It only looks, so dropping it cuts nothing short.
+        stream.finished = true;
+        Some(Delivery::new(async move { stream.delivered().await }))
     }
 
     /// The body that follows a head, which declared this `content-length`.
@@ -232,6 +247,24 @@ impl Stream {
 
     fn slot<'a>(&self, state: &'a mut State) -> &'a mut Slot {
         state.slots.get_mut(&self.id).expect("a slot outlives its halves")
+    }
+
+    async fn delivered(&self) -> Result<(), Error> {
+        loop {
+            {
+                let mut state = self.session.lock();
+                let (has_failed, h3) = (self.slot(&mut state).failure.is_some(), &state.h3);
+                let silence =
+                    h3.quic().unanswered_since().map(|since| super::now().saturating_duration_since(since));
+                if !has_failed && !h3.quic().is_delivering(self.id) {
+                    return Ok(());
+                }
+                if has_failed || h3.quic().is_closed() || silence > Some(h3.silence_limit()) {
+                    return Err(undelivered());
+                }
+            }
+            tokio::time::sleep(DELIVERY_CHECK).await;
+        }
     }
 
     /// Gives up this half, calling `cut_short` first if its message is unfinished.

@@ -401,3 +401,45 @@ async fn a_get_keeps_a_streamed_body_over_http1() {
     let search = Request::get("https://api.test/").body(streamed(stream::iter(["taxi".into()]))).unwrap();
     assert_eq!(fetch(&client.build().unwrap(), search).await.unwrap(), "taxi");
 }
+
+#[tokio::test]
+async fn closing_waits_for_an_upload_that_was_answered_early() {
+    let over = async |wire| {
+        let (site, (lengths, mut read)) = (Site::new(), mpsc::unbounded_channel());
+        let handler = move |request: Request<Body>| {
+            let lengths = lengths.clone();
+            tokio::spawn(async move { lengths.send(length_read_slowly(request.into_body()).await) });
+            async { Response::new("accepted".into()) }
+        };
+        let server = site.serve_with(handler.clone());
+        server.set_extra_settings(Vec::new());
+        let http1 =
+            site.serve_http1_on(TcpListener::bind("127.0.0.1:0").await.unwrap(), site.acceptor(&[]), handler);
+        let edge = if wire == Version::HTTP_11 { http1 } else { server.local_addr() };
+        let client = site.over(wire, edge).build().unwrap();
+        assert_eq!(fetch(&client, post("/", vec![b'u'; 1_000_000])).await.unwrap(), "accepted");
+        client.close().await;
+        assert_eq!(timeout(PATIENCE, read.recv()).await, Ok(Some(1_000_000)), "{wire:?}");
+    };
+    join_all([Version::HTTP_3, Version::HTTP_2, Version::HTTP_11].map(over)).await;
+}
+
+#[tokio::test]
+async fn an_early_answered_upload_is_reported_if_it_is_cut_and_not_if_it_is_declined() {
+    for (wire, is_cut) in BOTH.into_iter().flat_map(|wire| [(wire, false), (wire, true)]) {
+        let (site, (bodies, mut unread)) = (Site::new(), mpsc::unbounded_channel());
+        let server = site.serve_with(move |request: Request<Body>| {
+            bodies.send(request.into_body()).unwrap();
+            async { Response::new("accepted".into()) }
+        });
+        server.set_extra_settings(Vec::new());
+        let client = site.client_over(wire, &server);
+        assert_eq!(fetch(&client, post("/", vec![b'u'; 3_000_000])).await.unwrap(), "accepted");
+        let body = unread.recv().await;
+        if is_cut {
+            server.drain(Duration::ZERO).await;
+        }
+        drop(body);
+        assert_eq!(client.finish_uploads().await.is_err(), is_cut, "{wire:?}");
+    }
+}

@@ -88,6 +88,11 @@ impl Quic {
         self.streams.sending()
     }
 
+    /// Whether the peer has yet to acknowledge some of a stream, or its end, and neither side has given it up.
+    pub fn is_delivering(&self, id: StreamId) -> bool {
+        self.streams.is_delivering(id)
+    }
+
     /// Changes [`Config::send_buffer`](crate::Config::send_buffer). What is written already stays.
     pub fn set_send_buffer(&mut self, bytes: usize) {
         self.streams.set_send_buffer(bytes as u64);

@@ -160,6 +160,10 @@ impl Streams {
         Ok(())
     }
 
+    pub(crate) fn is_delivering(&self, id: StreamId) -> bool {
+        self.table.send(id).is_some_and(|stream| stream.reset_code.is_none())
+    }
+
     /// Returns whether the stream was still sending.
     pub(crate) fn reset(&mut self, id: StreamId, code: VarInt) -> bool {
         let Some(stream) = self.table.send_mut(id).filter(|stream| stream.reset_code.is_none()) else {

@@ -153,6 +153,8 @@ impl Call {
         };
         self.past = Past::Answered;
         self.route.budget.earn();
+        let is_from_an_edge = link.announcement.lock().is_some_and(|it| it.stamp.is_some());
+        self.route.context.deliveries.follow(&mut response, is_from_an_edge);
         response.extensions_mut().insert(Attempts(self.attempts));
         let meter = self.measure(&response, &link);
         response.extensions_mut().insert(meter);

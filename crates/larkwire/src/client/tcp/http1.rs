@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use http::header::{CONTENT_LENGTH, HOST, TRANSFER_ENCODING};
-use http::{HeaderValue, Request, Response, Uri};
+use http::{HeaderValue, Request, Uri};
 use http_body::Body as _;
 use http_body_util::BodyExt;
 use hyper::client::conn::http1::{self, SendRequest};
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::errors::{from_hyper, from_unsent, unsent};
 use super::liveness::OpenRequest;
-use super::{Dialer, Stream};
+use super::{Answer, Dialer, Stream};
 use crate::{Body, Error, ErrorKind};
 
 /// How many idle connections are kept.
@@ -32,7 +32,7 @@ impl Http1 {
         mut request: Request<Body>,
         dialer: &Dialer,
         open: OpenRequest,
-    ) -> Result<Response<Body>, Error> {
+    ) -> Result<Answer, Error> {
         to_origin_form(&mut request);
         // hyper would take a GET of no stated length to have no body.
         if request.body().size_hint().exact().is_none() && !request.headers().contains_key(CONTENT_LENGTH) {
@@ -52,8 +52,8 @@ impl Http1 {
         sender.ready().await.map_err(|error| unsent(ErrorKind::ConnectionLost, error))?;
         let response = sender.try_send_request(request).await.map_err(from_unsent)?;
         let idle = Arc::downgrade(&self.idle);
-        tokio::spawn(async move {
-            // It is ready again once the response has been read to its end.
+        let finished = tokio::spawn(async move {
+            // It is ready again once the request has been written, and the response read, to their ends.
             if let (Ok(()), Some(idle)) = (sender.ready().await, idle.upgrade()) {
                 let mut idle = idle.lock();
                 idle.truncate(MAX_IDLE - 1);
@@ -61,7 +61,9 @@ impl Http1 {
             }
             drop(open);
         });
-        Ok(response.map(|body| Body::new(body.map_err(from_hyper))))
+        // A server declines the rest by closing, which cannot be told from a failure. The kernel sends what it has.
+        let delivered = Box::pin(async { finished.await.is_ok() });
+        Ok((response.map(|body| Body::new(body.map_err(from_hyper))), delivered))
     }
 }
 

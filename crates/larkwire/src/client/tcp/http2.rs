@@ -2,8 +2,8 @@
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -15,14 +15,14 @@ use http::{Method, Request, Response};
 use http_body::{Body as _, Frame, SizeHint};
 use http_body_util::BodyExt;
 use larkwire_h3::Config;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::errors::{from_response, from_stream, unsent};
-use super::liveness::OpenRequest;
+use super::liveness::{OpenRequest, Pings};
 use super::progress::PIECE_BYTES;
-use super::{Dialer, Stream};
+use super::{Answer, Dialer, Stream};
 use crate::http2::{receive, send_http2_body};
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
 
@@ -47,6 +47,8 @@ struct Shared {
     going_away: CancellationToken,
     /// Why the client has ended the connection, which h2 would report as a broken pipe.
     ending: OnceLock<Error>,
+    has_ended_well: AtomicBool,
+    pings: Pings,
 }
 
 /// One of the streams that the server allows, until both of its directions have ended.
@@ -70,11 +72,18 @@ impl Http2 {
             .handshake(stream)
             .await
             .map_err(|error| unsent(ErrorKind::Connect, error))?;
-        let (streams, room, ending) = Default::default();
-        let shared = Arc::new(Shared { streams, room, ending, going_away: dialer.going_away.clone() });
+        let (streams, room, ending, has_ended_well) = Default::default();
+        let pings = Pings(connection.ping_pong().expect("it is taken once").into());
+        let shared = Arc::new(Shared {
+            streams,
+            room,
+            ending,
+            has_ended_well,
+            pings,
+            going_away: dialer.going_away.clone(),
+        });
         let this = Self { sender: Arc::new(sender), shared: shared.clone() };
 
-        let pings = connection.ping_pong().expect("it is taken once");
         let (sender, liveness, closing) =
             (Arc::downgrade(&this.sender), dialer.liveness.clone(), dialer.closing.clone());
         let (gone, silence_limit) = (shared.going_away.clone().drop_guard(), config.silence_limit);
@@ -83,7 +92,7 @@ impl Http2 {
                 biased;
                 () = shared.drive(&mut connection, sender) => return,
                 () = closing.cancelled() => (ErrorKind::ConnectionLost, "the client was closed"),
-                () = liveness.ping_until_silent(pings, silence_limit) => (ErrorKind::Silent, "the server stopped answering"),
+                () = liveness.ping_until_silent(&shared.pings, silence_limit) => (ErrorKind::Silent, "the server stopped answering"),
             };
             _ = shared.ending.set(Error::new(Outcome::OutcomeUnknown, kind, cause));
             drop((gone, connection));
@@ -122,7 +131,7 @@ impl Shared {
                     self.room.notify_waiters();
                 }
             }
-            polled.map(drop)
+            polled.map(|ended| self.has_ended_well.store(ended.is_ok(), Relaxed))
         })
         .await;
     }
@@ -147,11 +156,7 @@ pub(super) struct Sender {
 }
 
 impl Sender {
-    pub(super) async fn exchange(
-        self,
-        request: Request<Body>,
-        stall: Duration,
-    ) -> Result<Response<Body>, Error> {
+    pub(super) async fn exchange(self, request: Request<Body>, stall: Duration) -> Result<Answer, Error> {
         let (Self { mut sender, place }, (head, body)) = (self, request.into_parts());
         let is_head = head.method == Method::HEAD;
         let sent = sender.send_request(Request::from_parts(head, ()), body.is_end_stream());
@@ -161,12 +166,14 @@ impl Sender {
                 false => unsent(ErrorKind::InvalidRequest, error),
             })?;
         let faults = Faults { source: Arc::default(), shared: place.shared.clone() };
+        let (report, mut sent) = oneshot::channel();
         let upload = (!body.is_end_stream()).then(|| {
             let (source, place) = (faults.source.clone(), place.clone());
             let body = body.map_err(move |error| source.get_or_init(|| Error::from_source(error)).clone());
             // A failure resets the stream, so the response tells of it.
             AbortOnDropHandle::new(tokio::spawn(async move {
-                drop((send_http2_body(&mut sending, body, Some(stall)).await, place));
+                _ = report.send(send_http2_body(&mut sending, body, Some(stall)).await.is_ok());
+                drop(place);
             }))
         });
 
@@ -177,8 +184,18 @@ impl Sender {
             receive::start(stream, length.filter(|_| !semantics::is_bodiless(is_head, head.status)));
         let gathering =
             AbortOnDropHandle::new(tokio::spawn(async move { drop((pin!(gather).await, place)) }));
+        let (shared, ended_in_time) = (faults.shared.clone(), sent.try_recv().ok());
+        let delivered = async move {
+            // A ping can overtake the last of a body in h2's buffer, but not twice.
+            let is_written = match ended_in_time {
+                Some(is_written) => is_written,
+                None => sent.await.unwrap_or(false) && shared.pings.round_trip().await,
+            };
+            // A server that has ended the connection in good order was done with every stream.
+            is_written && (shared.pings.round_trip().await || shared.has_ended_well.load(Relaxed))
+        };
         let download = Download { body, faults, upload, _gathering: gathering };
-        Ok(Response::from_parts(head, Body::new(download)))
+        Ok((Response::from_parts(head, Body::new(download)), Box::pin(delivered)))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Notices silence on TCP, where the kernel keeps acknowledgements to itself.
 
+use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -55,7 +56,7 @@ impl Liveness {
 
     /// Returns once nothing at all has come for `limit`, with requests open. The answer to a ping may wait behind
     /// data for any time, so it is not timed itself. An idle connection sets no timer.
-    pub(super) async fn ping_until_silent(&self, mut pings: PingPong, limit: Duration) {
+    pub(super) async fn ping_until_silent(&self, pings: &Pings, limit: Duration) {
         let mut pinged_at = None;
         loop {
             let Some(quiet) = self.quiet_for() else {
@@ -71,9 +72,7 @@ impl Liveness {
             let asked = match pinged_at {
                 Some((spell, asked)) if spell == since => asked,
                 _ => {
-                    // It fails only while the last one is still out, whose answer will do.
-                    _ = std::future::poll_fn(|cx| pings.poll_pong(cx)).now_or_never();
-                    _ = pings.send_ping(Ping::opaque());
+                    pings.send();
                     pinged_at.insert((since, Instant::now())).1
                 }
             };
@@ -88,6 +87,30 @@ impl Liveness {
     fn quiet_for(&self) -> Option<Duration> {
         let state = self.state.lock();
         state.quiet_since.filter(|_| state.open_requests > 0).map(|since| since.elapsed())
+    }
+}
+
+/// The one ping that h2 lets be out at a time.
+pub(super) struct Pings(pub(super) tokio::sync::Mutex<PingPong>);
+
+impl Pings {
+    /// Sends one unless the last is still out, whose answer will do.
+    fn send(&self) {
+        if let Ok(mut pings) = self.0.try_lock() {
+            _ = poll_fn(|cx| pings.poll_pong(cx)).now_or_never();
+            _ = pings.send_ping(Ping::opaque());
+        }
+    }
+
+    /// Waits until the server has read all that was written before now. `false` if the connection ends first.
+    pub(super) async fn round_trip(&self) -> bool {
+        let mut pings = self.0.lock().await;
+        while pings.send_ping(Ping::opaque()).is_err() {
+            if poll_fn(|cx| pings.poll_pong(cx)).await.is_err() {
+                return false;
+            }
+        }
+        poll_fn(|cx| pings.poll_pong(cx)).await.is_ok()
     }
 }
 

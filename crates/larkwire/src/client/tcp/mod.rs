@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use http::header::CONTENT_LENGTH;
 use http::{Method, Request, Response};
 use http_body::Body as _;
@@ -26,6 +27,7 @@ use self::http2::Http2;
 use self::liveness::{Liveness, WatchedStream};
 use self::progress::{Progress, WatchedBody};
 use crate::deadline::Deadline;
+use crate::delivery::{Delivery, undelivered};
 use crate::{Body, ConnectOptions, Error, ErrorKind, Outcome, Timeouts, semantics};
 
 pub(super) const ALPN: &[&[u8]] = &[b"h2", b"http/1.1"];
@@ -57,6 +59,8 @@ struct Dialer {
     closing: CancellationToken,
 }
 
+/// A response, and a wait that tells whether its server has got the whole upload or has declined the rest.
+type Answer = (Response<Body>, BoxFuture<'static, bool>);
 type Stream = TlsStream<WatchedStream>;
 
 impl Tcp {
@@ -89,6 +93,7 @@ impl Tcp {
     ) -> Result<Response<Body>, Error> {
         state_length(&mut request)?;
         let (open, progress) = (self.dialer.liveness.open_request(), Progress::start());
+        let owes_delivery = Delivery::is_owed_for(request.body());
         let request = request.map(|body| progress.watch(body));
         let response = match &self.version {
             Version::Http1(http1) => {
@@ -103,7 +108,16 @@ impl Tcp {
         let late = || {
             Error::new(Outcome::OutcomeUnknown, ErrorKind::Timeout, "no response came before the deadline")
         };
-        Ok(response.ok_or_else(late)??.map(|body| WatchedBody::wrap(body, progress, timeouts.body_stall)))
+        let (mut response, delivered) = response.ok_or_else(late)??;
+        if owes_delivery {
+            progress.advance();
+            let (progress, stall) = (progress.clone(), timeouts.body_stall);
+            let delivered = async move { progress.bound(stall, delivered).await.unwrap_or(false) };
+            response
+                .extensions_mut()
+                .insert(Delivery::new(async { delivered.await.then_some(()).ok_or_else(undelivered) }));
+        }
+        Ok(response.map(|body| WatchedBody::wrap(body, progress, timeouts.body_stall)))
     }
 
     /// Ends it now, with whatever is open on it.

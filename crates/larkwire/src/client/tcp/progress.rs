@@ -25,6 +25,10 @@ impl Progress {
         Self(Arc::new(Mutex::new(Instant::now())))
     }
 
+    pub(super) fn advance(&self) {
+        *self.0.lock() = Instant::now();
+    }
+
     /// The same bytes, each piece of which counts as progress when it is taken.
     pub(super) fn watch(&self, body: Body) -> Body {
         Body::new(Pieces { body, rest: Bytes::new(), progress: self.clone() })
@@ -64,7 +68,7 @@ impl http_body::Body for Pieces {
                 None => return Poll::Ready(None),
             }
         }
-        *self.progress.0.lock() = Instant::now();
+        self.progress.advance();
         let length = self.rest.len().min(PIECE_BYTES);
         Poll::Ready(Some(Ok(Frame::data(self.rest.split_to(length)))))
     }
