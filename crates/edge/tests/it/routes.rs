@@ -82,3 +82,39 @@ async fn http1_needs_exactly_one_host_and_gets_no_tunnel() {
         assert!(response.contains(&format!("\r\n\r\n{answer}")), "{head}: {response}");
     }
 }
+
+#[tokio::test]
+async fn no_parsers_reading_of_a_path_escapes_its_routes_rules() {
+    let site = site(&[("open", ""), ("pay", "path = '/pay'\nrequire_key = true")]).await;
+    for path in [
+        "//x/pay",
+        "///x/pay/7",
+        "/\\x/pay",
+        "/pay%A0",
+        "/pay%85",
+        "/pay%C2%A0",
+        "/pay%1F",
+        "/pay.json",
+        "/index.php/pay",
+    ] {
+        assert_eq!(site.ask(request("POST", path, &[], "x")).await.gist(), (400, Some(Invalid)), "{path}");
+    }
+    for (method, path) in
+        [("GET", "/pay.js"), ("POST", "/payroll.json"), ("POST", "//x/notes"), ("POST", "/pay%C3%A0")]
+    {
+        assert_eq!(site.ask(request(method, path, &[], ())).await.body, "open", "{path}");
+    }
+}
+
+#[tokio::test]
+async fn a_format_or_a_script_in_the_path_gets_the_rules_of_the_protected_route_in_its_pool() {
+    let (site, mut backend) = Site::with_mock("[[route]]\npath = '/pay'\nrequire_key = true").await;
+    backend.always("paid");
+    for (n, path) in
+        ["/pay.json", "/pay.json/", "/pay%2Exml", "/app/index.php/pay.json"].into_iter().enumerate()
+    {
+        assert!(site.ask(request("POST", path, &[], "x")).await.body.starts_with("no_key"), "{path}");
+        let key = format!("the-key-of-payment-{n}");
+        assert_eq!(site.ask(request("POST", path, &[("idempotency-key", &key)], "x")).await.body, "paid");
+    }
+}

@@ -11,13 +11,13 @@ use tokio_rustls::client::TlsStream;
 
 use crate::support::{PAID, Site, client_tls, folder, get, one_route, payment, request, soon};
 
-async fn dial(site: &Site, alpn: &[u8]) -> TlsStream<TcpStream> {
+pub(crate) async fn dial(site: &Site, alpn: &[u8]) -> TlsStream<TcpStream> {
     let tcp = TcpStream::connect(site.edge.local_addr()).await.unwrap();
     let tls = TlsConnector::from(client_tls(site.folder.path()).config(&[alpn]));
     tls.connect("localhost".try_into().unwrap(), tcp).await.unwrap()
 }
 
-async fn http2(site: &Site) -> SendRequest<Bytes> {
+pub(crate) async fn http2(site: &Site) -> SendRequest<Bytes> {
     let mut builder = h2::client::Builder::new();
     let handshake = builder.initial_connection_window_size(1 << 24).handshake(dial(site, b"h2").await);
     let (sender, connection) = handshake.await.unwrap();

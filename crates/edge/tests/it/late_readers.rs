@@ -1,0 +1,140 @@
+//! Backends that read a body slowly, or only after they have answered it.
+
+use std::time::Duration;
+
+use h2::RecvStream;
+use http::Response;
+use larkwire::payment::Verdict::Unknown;
+use tokio::time::{sleep, timeout};
+
+use crate::http2::Backend;
+use crate::support::{Site, long_channel, payment, request, soon};
+
+const ACCEPTED: &str = "HTTP/1.1 202 \r\ncontent-length: 0\r\n\r\n";
+const LATER: Duration = Duration::from_millis(500);
+const LARGE: usize = 256 * 1024;
+
+/// Takes about 8 s over a large payment.
+async fn read_slowly(body: &mut RecvStream) -> usize {
+    let mut read = 0;
+    while let Some(Ok(data)) = soon("the body", body.data()).await {
+        sleep(Duration::from_micros(30 * data.len() as u64)).await;
+        body.flow_control().release_capacity(data.len()).ok();
+        read += data.len();
+    }
+    read
+}
+
+#[tokio::test]
+async fn a_payments_upload_that_moves_outlasts_the_body_timeout_after_its_answer() {
+    let (site, mut backend) = Backend::with_site("body_timeout = '4s'").await;
+    let answer = site.send(payment().map(|_| vec![b'u'; LARGE].into()));
+    let (mut request, mut respond) = backend.next().await;
+    respond.send_response(Response::builder().status(202).body(()).unwrap(), true).unwrap();
+    assert_eq!(read_slowly(request.body_mut()).await, LARGE);
+    assert_eq!(answer.await.unwrap().gist(), (202, None));
+}
+
+#[tokio::test]
+async fn a_payments_upload_that_moves_outlasts_the_head_timeout() {
+    let (site, mut backend) = Backend::with_site("head_timeout = '6s'").await;
+    let answer = site.send(payment().map(|_| vec![b'u'; LARGE].into()));
+    let (mut request, mut respond) = backend.next().await;
+    assert_eq!(read_slowly(request.body_mut()).await, LARGE);
+    respond.send_response(Response::new(()), true).unwrap();
+    assert_eq!(answer.await.unwrap().gist(), (200, None));
+}
+
+#[tokio::test]
+async fn a_reset_for_a_fault_does_not_decline_the_rest_of_an_upload() {
+    let (site, mut backend) = Backend::with_site("").await;
+    let response = site.open(request("PUT", "/", &[], vec![b'u'; LARGE]));
+    let (_unread, mut respond) = backend.next().await;
+    respond.send_response(Response::new(()), true).unwrap();
+    let response = response.await.unwrap().unwrap();
+    respond.send_reset(h2::Reason::INTERNAL_ERROR);
+    assert!(response.into_body().bytes(10).await.is_err());
+}
+
+#[tokio::test]
+async fn an_answered_writes_connection_stays_open_for_a_backend_that_reads_late() {
+    for request in [request("POST", "/", &[], "10 EUR"), payment()] {
+        let (site, mut backend) = Site::with_mock("").await;
+        let (answer, mut exchange) = (site.send(request), backend.next().await);
+        exchange.write(ACCEPTED).await;
+        assert_eq!(answer.await.unwrap().status, 202);
+        assert!(timeout(LATER, exchange.closed()).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_drain_waits_until_an_http1_backend_has_moved_on_from_a_body() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let (answer, mut exchange) = (site.send(request("POST", "/", &[], "10 EUR")), backend.next().await);
+    exchange.write(ACCEPTED).await;
+    answer.await.unwrap();
+    site.phone.close();
+    let mut drain = Box::pin(site.edge.drain());
+    assert!(timeout(2 * LATER, &mut drain).await.is_err());
+    // It reads on, and so answers the probe that follows the body.
+    assert_eq!(exchange.respond("").await, b"10 EUR");
+    timeout(Duration::from_secs(20), drain).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_drain_waits_until_an_http2_backend_has_closed_after_a_small_body() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("h2c://{}", listener.local_addr().unwrap());
+    let site = Site::start(&crate::support::one_route(&[&url], "")).await;
+    let answer = site.send(request("POST", "/", &[], "10 EUR"));
+    let (mut tcp, _) = soon("a connection", listener.accept()).await.unwrap();
+    tcp.write_all(&[0, 0, 0, 4, 0, 0, 0, 0, 0]).await.unwrap();
+    let mut read = Vec::new();
+    while !read.ends_with(b"10 EUR") {
+        read.push(tcp.read_u8().await.unwrap());
+    }
+    // HEADERS with status 200, which ends stream 1.
+    tcp.write_all(&[0, 0, 1, 1, 5, 0, 0, 0, 1, 0x88]).await.unwrap();
+    assert_eq!(answer.await.unwrap().status, 200);
+    site.phone.close();
+    let mut drain = Box::pin(site.edge.drain());
+    assert!(timeout(2 * LATER, &mut drain).await.is_err());
+    drop(tcp);
+    timeout(Duration::from_secs(20), drain).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_stalled_upload_ends_at_the_body_timeout_and_is_no_failure_of_the_backend() {
+    let (site, mut backend) = Site::with_mock("body_timeout = '2s'\nhead_timeout = '1h'").await;
+    let (_upload, body) = long_channel();
+    let answer = site.send(request("PUT", "/", &[("content-length", "100000")], body));
+    let _exchange = backend.next().await;
+    assert_eq!(soon("an answer", answer).await.unwrap().gist(), (408, Some(Unknown)));
+    site.metric(&format!("larkwire_backend_failures_total{{backend=\"{}\",pool=\"main\"}} 0", backend.url))
+        .await;
+}
+
+#[tokio::test]
+async fn a_document_of_unknown_length_reaches_an_http1_backend_with_one() {
+    let (site, mut backend) = Site::with_mock("").await;
+    for kind in ["application/json", "Multipart/Form-Data; boundary=x", "application/ld+json"] {
+        let (upload, body) = long_channel();
+        let answer = site.send(request("POST", "/", &[("content-type", kind)], body));
+        upload.send(http_body::Frame::data(vec![b'u'; LARGE].into())).unwrap();
+        drop(upload);
+        assert!(backend.next().await.ok("").await.len() > LARGE, "{kind}");
+        assert_eq!(answer.await.unwrap().status, 200);
+    }
+}
+
+#[tokio::test]
+async fn a_payments_204_or_304_from_an_http2_backend_is_whole_whatever_its_length() {
+    for status in [204, 304] {
+        let (site, mut backend) = Backend::with_site("").await;
+        let (answer, (_request, mut respond)) = (site.send(payment()), backend.next().await);
+        let head = Response::builder().status(status).header("content-length", 4).body(()).unwrap();
+        respond.send_response(head, false).unwrap().send_data("".into(), true).unwrap();
+        assert_eq!(answer.await.unwrap().gist(), (status, None));
+    }
+}
