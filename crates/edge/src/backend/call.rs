@@ -76,6 +76,7 @@ impl Call<'_> {
         let mut upload = Upload::new(self.head, body);
         let mut tried = Tried::default();
         let (mut turned_down, mut may_have_run) = (0, false);
+        let mut room = None;
         let answer = loop {
             let give_up = |refusal| Err(if may_have_run { Refusal::BACKEND_FAILED } else { refusal });
             let mut attempt = match self.pool.pick(self.head, self.delivery, upload.is_streamed(), &tried) {
@@ -84,6 +85,16 @@ impl Call<'_> {
             };
             if self.head.upgrade.is_some() && attempt.slot.backend().dialer.url.http2 {
                 return Err(Refusal::BAD_UPGRADE);
+            }
+            // Once the request has left, nothing can refuse what its backend sends ahead. A payment's task reads at once.
+            if let Some(allowance) =
+                self.head.allowance.as_ref().filter(|_| room.is_none() && self.delivery != Delivery::Keyed)
+                && let bytes @ 1.. = attempt.slot.backend().dialer.read_ahead()
+            {
+                room = allowance.reserve(bytes).await;
+                if room.is_none() {
+                    return give_up(Refusal::EDGE_BUSY);
+                }
             }
             let (progress, copy) = (upload.progress(), self.copy_for_hedge(&upload));
             let mut connection = None;
@@ -146,6 +157,8 @@ impl Call<'_> {
                 (Waited::Ended(Ok(Ok(_))), None) => unreachable!("a response comes on a connection"),
             }
         };
+        // The response counts what it does hold.
+        drop(room);
         match relay::response(answer, (self.head, &upload, self.delivery), self.rules) {
             Relayed::Now(response) => Ok(response),
             Relayed::AfterBody(response) => Box::pin(after_body(response, upload.progress())).await,

@@ -17,7 +17,7 @@ use tokio_rustls::TlsConnector;
 use super::expect::Expect;
 use super::http1::{Http1, Unread};
 use super::http2::{Http2, Refused, Stream, WINDOW_BYTES};
-use super::transport::{Io, SendError};
+use super::transport::{Io, SendError, piece_bytes};
 use crate::config::{BackendUrl, PoolConfig};
 use crate::head::Head;
 
@@ -69,6 +69,11 @@ impl Dialer {
             Ok(Connection::Http2(Http2::open(io, scheme).await.map_err(io::Error::other)?, None))
         };
         tokio::time::timeout(self.timeout, open).await?
+    }
+
+    /// The most that a connection reads ahead of a response's client.
+    pub(super) fn read_ahead(&self) -> usize {
+        if self.url.http2 || self.url.tls { WINDOW_BYTES as usize } else { 0 }
     }
 
     async fn open_io(&self) -> io::Result<Io> {
@@ -140,7 +145,7 @@ impl Connection {
         match self {
             Self::Http1(connection) => connection.poll_frame(cx, allowance),
             Self::Http2(_, None) => Poll::Ready(Ok(None)),
-            Self::Http2(_, Some(stream)) => stream.poll_frame(cx),
+            Self::Http2(_, Some(stream)) => stream.poll_frame(cx, piece_bytes(allowance)),
         }
     }
 

@@ -3,18 +3,18 @@
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use h2::client::{self, SendRequest};
-use h2::{Ping, PingPong, Reason, RecvStream, SendStream};
+use h2::{Ping, PingPong, Reason, SendStream};
 use http::header::CONTENT_LENGTH;
 use http::uri::Scheme;
 use http::{Method, Request, Response, Uri};
 use http_body::{Body as _, Frame, SizeHint};
 use larkwire::semantics;
-use larkwire::server::send_http2_body;
+use larkwire::server::{Http2Body, receive_http2_body, send_http2_body};
 use larkwire::{Body, BoxError};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
@@ -33,8 +33,8 @@ pub(super) const WINDOW_BYTES: u32 = 32 * 1024;
 const STREAMS: u32 = 100;
 /// How much of an upload may wait for the socket. The least that a streamed request is charged covers it.
 const SEND_BUFFER_BYTES: usize = 8 * 1024;
-/// h2 charges each short frame that lies unread up to 256 bytes, and ends the connection past this. The windows
-/// bound them anyway, and this lets every stream fill its own with messages of 16 bytes.
+/// h2 charges each short frame up to 256 bytes until its stream gathers it, and ends the connection past this. It lets
+/// every stream's window be filled in one burst with messages of 16 bytes.
 const SHORT_FRAME_BYTES: usize = (STREAMS * (WINDOW_BYTES / 16) * 256) as usize;
 /// Servers end a whole connection over a head that is too large for them, and need not say what that is. The least
 /// that is known by default is 4 KiB for one field, in nginx before 1.19.7.
@@ -66,7 +66,9 @@ struct SmallTrailers(Body);
 
 /// A request whose response has begun.
 pub(super) struct Stream {
-    body: RecvStream,
+    body: Http2Body,
+    /// Joins frames as they come. h2 would keep each apart, at many times the size of a short message.
+    _gatherer: Option<AbortOnDropHandle<()>>,
     remaining: Option<u64>,
     is_bodiless: bool,
     /// The task that sends a body which did not go out at once. Dropping it resets the stream.
@@ -139,7 +141,15 @@ impl Http2 {
         let (response, body) = response.await.map_err(judge)?.into_parts();
         let bodiless = semantics::is_bodiless(head.method == Method::HEAD, response.status);
         let remaining = if bodiless { Some(0) } else { headers::content_length(&response.headers) };
-        Ok((Response::from_parts(response, ()), Stream { body, remaining, is_bodiless: bodiless, upload }))
+        let (body, gather) = receive_http2_body(body, None);
+        let mut gather = Box::pin(gather);
+        // Most bodies have come with their head, and need no task.
+        let has_ended = gather.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready();
+        let _gatherer = (!has_ended).then(|| AbortOnDropHandle::new(tokio::spawn(gather)));
+        Ok((
+            Response::from_parts(response, ()),
+            Stream { body, _gatherer, remaining, is_bodiless: bodiless, upload },
+        ))
     }
 
     /// Leaves it to the backend to close the connection, once the edge has no more use for it.
@@ -170,20 +180,18 @@ impl Stream {
     pub(super) fn poll_frame(
         &mut self,
         cx: &mut Context<'_>,
+        room: usize,
     ) -> Poll<Result<Option<Frame<Bytes>>, BoxError>> {
         if self.is_bodiless {
             // The head was all of it. h2 takes an end that falls short of its `content-length` for an error, which
             // RFC 9113 section 8.1.1 does not.
-            while let Some(Ok(_)) = ready!(self.body.poll_data(cx)) {}
+            while let Some(Ok(_)) = ready!(Pin::new(&mut self.body).poll_frame(cx)) {}
             return Poll::Ready(Ok(None));
         }
-        let Some(data) = ready!(self.body.poll_data(cx)).transpose()? else {
-            return Poll::Ready(Ok(ready!(self.body.poll_trailers(cx))?.map(Frame::trailers)));
-        };
-        self.body.flow_control().release_capacity(data.len())?;
-        self.remaining = self.remaining.map(|remaining| remaining.saturating_sub(data.len() as u64));
-        // A chunk is kept until the client acknowledges it, and would keep h2's read buffer with it.
-        Poll::Ready(Ok(Some(Frame::data(Bytes::copy_from_slice(&data)))))
+        let frame = ready!(self.body.poll_piece(cx, room)).transpose()?;
+        let length = frame.as_ref().and_then(Frame::data_ref).map_or(0, Bytes::len);
+        self.remaining = self.remaining.map(|remaining| remaining.saturating_sub(length as u64));
+        Poll::Ready(Ok(frame))
     }
 
     pub(super) fn remaining(&self) -> Option<u64> {

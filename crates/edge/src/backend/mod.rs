@@ -22,6 +22,7 @@ mod outlier;
 mod pool;
 mod registry;
 mod relay;
+mod short_frames;
 mod transport;
 mod tunnel;
 mod upload;

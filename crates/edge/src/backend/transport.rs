@@ -3,12 +3,20 @@
 use std::time::Duration;
 
 use larkwire::BoxError;
+use larkwire::server::Allowance;
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
 
 /// How long a backend that has answered may leave the rest of the request unread.
 pub(super) const LATE_UPLOAD: Duration = Duration::from_secs(30);
+
+/// A read is as large as the client has room for, within these limits. The least finds the end of a body, and
+/// leaves something to wait with until there is room.
+const LEAST_READ_BYTES: usize = 512;
+pub(super) const MOST_READ_BYTES: usize = 16 * 1024;
+/// Where the client's room is not known.
+const BLIND_READ_BYTES: usize = 8 * 1024;
 
 pub(super) type Io = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
@@ -27,4 +35,9 @@ impl<Proof> SendError<Proof> {
             Self::Failed(error) => SendError::Failed(error),
         }
     }
+}
+
+/// How much of a response to read now.
+pub(super) fn piece_bytes(allowance: Option<&Allowance>) -> usize {
+    allowance.map_or(BLIND_READ_BYTES, Allowance::sendable).clamp(LEAST_READ_BYTES, MOST_READ_BYTES)
 }

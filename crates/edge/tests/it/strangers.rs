@@ -54,7 +54,7 @@ async fn a_head_over_which_a_backend_may_end_its_connection_fails_no_other_payme
     let (site, mut backend) = Backend::with_site("").await;
     let (paid, (_paying, mut respond)) = (site.send(payment()), backend.next().await);
     // The second is short, and long in Huffman code.
-    for (n, value) in ["c".repeat(12_000), "é".repeat(900)].iter().enumerate() {
+    for (n, value) in ["c".repeat(12_000), "\\".repeat(2000)].iter().enumerate() {
         let key = format!("a-strangers-key-number-{n}");
         let large = request("POST", "/fatal", &[("idempotency-key", &key), ("x-note", value)], "x");
         assert_eq!(site.ask(large).await.gist(), (502, Some(Unknown)));
@@ -131,4 +131,17 @@ async fn a_transfer_coding_that_cannot_be_passed_on_is_refused() {
         assert!(response.starts_with(&format!("HTTP/1.1 {status}")), "{codings}: {response}");
     }
     assert_eq!(backend.requests(), 1);
+}
+
+#[tokio::test]
+async fn empty_data_frames_end_no_connection_however_many_there_are() {
+    let (site, mut backend) = Backend::with_site("").await;
+    let (other, (_waiting, mut respond)) = (site.send(get("/ride")), backend.next().await);
+    let (events, (_request, mut beating)) = (site.send(get("/events")), backend.next().await);
+    let mut beats = beating.send_response(Response::new(()), false).unwrap();
+    (0..300).for_each(|_| beats.send_data("".into(), false).unwrap());
+    beats.send_data("end".into(), true).unwrap();
+    assert_eq!(events.await.unwrap().body, "end");
+    respond.send_response(Response::new(()), true).unwrap();
+    assert_eq!((other.await.unwrap().gist(), respond.stream_id().as_u32()), ((200, None), 1));
 }

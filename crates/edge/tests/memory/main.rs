@@ -6,10 +6,15 @@ mod meter;
 #[path = "../it/support/mod.rs"]
 mod support;
 
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::join_all;
+use h2::server::SendResponse;
 use http::Request;
 use larkwire::{Body, ConnectOptions, Connection, Outcome};
 use tokio::task::JoinHandle;
@@ -31,6 +36,7 @@ struct Scene {
 async fn no_connection_makes_the_edge_hold_more_than_its_limit() {
     let peaks = [
         ("stalled responses", measure(stalled_responses).await),
+        ("short messages over HTTP/2", short_messages_over_http2().await),
         ("long heads", measure(long_heads).await),
         ("uploads", measure(uploads).await),
         ("streamed uploads", measure(streamed_uploads).await),
@@ -55,6 +61,51 @@ async fn stalled_responses(scene: &mut Scene, phone: &Connection) {
         Answer::read(sent.unwrap()).await.body.len()
     };
     assert_eq!(soon("every tile", join_all(tiles.into_iter().map(read))).await, [RESPONSE_BYTES; 380]);
+}
+
+/// An HTTP/2 backend sends messages of 24 bytes on 300 streams, for as long as it may, and the phone reads none.
+async fn short_messages_over_http2() -> usize {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let route = one_route(&[&format!("h2c://{}", listener.local_addr().unwrap())], "");
+    let site = Site::start(&format!("[http3]\nconnection_memory = '2MiB'\n{route}")).await;
+    let sent = Arc::new(AtomicUsize::new(0));
+    let talk = async |mut respond: SendResponse<Bytes>, sent: Arc<AtomicUsize>| {
+        let mut stream = respond.send_response(http::Response::new(()), false).ok()?;
+        loop {
+            stream.reserve_capacity(24);
+            while stream.capacity() < 24 {
+                poll_fn(|cx| stream.poll_capacity(cx)).await?.ok()?;
+            }
+            stream.send_data("data: twenty-four bytes\n".into(), false).ok()?;
+            sent.fetch_add(1, Relaxed);
+            tokio::task::yield_now().await;
+        }
+    };
+    let counter = sent.clone();
+    tokio::spawn(async move {
+        while let Ok((tcp, _)) = listener.accept().await {
+            let (mut connection, sent) = (h2::server::handshake(tcp).await.unwrap(), counter.clone());
+            tokio::spawn(async move {
+                while let Some(Ok((_, respond))) = connection.accept().await {
+                    let _talking: JoinHandle<Option<()>> = tokio::spawn(talk(respond, sent.clone()));
+                }
+            });
+        }
+    });
+    let mut options = ConnectOptions::new(client_tls(site.folder.path()));
+    Arc::make_mut(&mut options.protocol).quic.stream_window = 16 << 10;
+    meter::peak_of(async {
+        let phone = Connection::connect(site.edge.local_addr(), "localhost", &options).await.unwrap();
+        let _unread =
+            soon("every head", join_all((0..300).map(|n| phone.send(tile(n, "GET", "", ()))))).await;
+        let mut seen = 0;
+        eventually("a pause", async || {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            std::mem::replace(&mut seen, sent.load(Relaxed)) == seen
+        })
+        .await;
+    })
+    .await
 }
 
 /// The backend answers none of 400 requests, whose heads are long and all different.

@@ -32,13 +32,14 @@ struct Shared {
     gatherer: Option<Waker>,
 }
 
-pub(crate) struct Reader {
+/// A body whose frames are gathered as they come.
+pub struct Reader {
     shared: Arc<Mutex<Shared>>,
     remaining: Option<u64>,
 }
 
-/// The body, and the work that feeds it.
-pub(crate) fn start(stream: RecvStream, length: Option<u64>) -> (Reader, impl Future<Output = ()>) {
+/// The body of `stream`, and the work that feeds it. A proxy can use this towards its backends.
+pub fn start(stream: RecvStream, length: Option<u64>) -> (Reader, impl Future<Output = ()>) {
     let end = stream.is_end_stream().then_some(Ok(None));
     let (reader, gatherer) = (Waker::noop().clone(), Some(Waker::noop().clone()));
     let shared = Arc::new(Mutex::new(Shared { stream, data: Vec::new(), end, reader, gatherer }));
@@ -59,7 +60,12 @@ impl Shared {
         gatherer.clone_from(cx.waker());
         loop {
             match ready!(self.stream.poll_data(cx)) {
-                Some(Ok(data)) => self.data.extend_from_slice(&data),
+                Some(Ok(data)) => {
+                    // Doubling from any other size could take twice the window.
+                    let held = self.data.len();
+                    self.data.reserve_exact((held + data.len()).next_power_of_two() - held);
+                    self.data.extend_from_slice(&data);
+                }
                 Some(Err(error)) => self.end = Some(Err(error)),
                 None => self.end = Some(ready!(self.stream.poll_trailers(cx))),
             }
@@ -81,21 +87,22 @@ impl Shared {
     }
 }
 
-impl http_body::Body for Reader {
-    type Data = Bytes;
-    type Error = h2::Error;
-
-    fn poll_frame(
-        self: Pin<&mut Self>,
+impl Reader {
+    /// The next frame, with no more than `most` bytes. The sender gets credit only for those.
+    pub fn poll_piece(
+        &mut self,
         cx: &mut Context<'_>,
+        most: usize,
     ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
-        let this = self.get_mut();
-        let mut shared = this.shared.lock();
+        let mut shared = self.shared.lock();
         if !shared.data.is_empty() {
-            let data = Bytes::from(std::mem::take(&mut shared.data));
+            let data = Bytes::from(match shared.data.len() > most {
+                true => shared.data.drain(..most).as_slice().to_vec(),
+                false => std::mem::take(&mut shared.data),
+            });
             // It fails only once the stream has ended.
             let _ = shared.stream.flow_control().release_capacity(data.len());
-            this.remaining = this.remaining.map(|remaining| remaining.saturating_sub(data.len() as u64));
+            self.remaining = self.remaining.map(|remaining| remaining.saturating_sub(data.len() as u64));
             return Poll::Ready(Some(Ok(Frame::data(data))));
         }
         Poll::Ready(match &mut shared.end {
@@ -107,6 +114,18 @@ impl http_body::Body for Reader {
                 return Poll::Pending;
             }
         })
+    }
+}
+
+impl http_body::Body for Reader {
+    type Data = Bytes;
+    type Error = h2::Error;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
+        self.get_mut().poll_piece(cx, usize::MAX)
     }
 
     fn is_end_stream(&self) -> bool {

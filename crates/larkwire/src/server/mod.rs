@@ -65,6 +65,7 @@ pub use self::memory::Hold;
 pub use self::stats::Stats;
 pub use self::target::RawTarget;
 pub use self::upgrade::Upgrade;
+pub use crate::http2::receive::{Reader as Http2Body, start as receive_http2_body};
 pub use crate::http2::send_http2_body;
 use crate::tls::{self, ServerTls};
 

@@ -26,17 +26,10 @@ use self::request::{WriteError, Writer};
 pub(super) use self::response::MAX_HEAD_BYTES;
 use self::response::Reader;
 use super::expect::{Expect, Reaction};
-use super::transport::{Io, SendError};
+use super::transport::{Io, MOST_READ_BYTES, SendError, piece_bytes};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;
-
-/// A read is as large as the client has room for, within these limits. The least finds the end of a body, and
-/// leaves something to wait with until there is room.
-const LEAST_READ_BYTES: usize = 512;
-const MOST_READ_BYTES: usize = 16 * 1024;
-/// Where the client's room is not known.
-const BLIND_READ_BYTES: usize = 8 * 1024;
 
 pub(super) struct Http1 {
     io: Io,
@@ -307,14 +300,14 @@ impl Http1 {
         if let Io::Left(tcp) = &self.io {
             ready!(tcp.poll_read_ready(cx))?;
         }
-        self.read(cx, allowance.map_or(BLIND_READ_BYTES, Allowance::sendable))
+        self.read(cx, piece_bytes(allowance))
     }
 
     /// Inlined, its buffer would make every poll of a request touch four more pages of the stack.
     #[inline(never)]
     fn read(&mut self, cx: &mut Context<'_>, room: usize) -> Poll<Result<(), BoxError>> {
         let mut bytes = [MaybeUninit::uninit(); MOST_READ_BYTES];
-        let mut bytes = ReadBuf::uninit(&mut bytes[..room.clamp(LEAST_READ_BYTES, MOST_READ_BYTES)]);
+        let mut bytes = ReadBuf::uninit(&mut bytes[..room]);
         ready!(Pin::new(&mut self.io).poll_read(cx, &mut bytes))?;
         Poll::Ready(self.reader.receive(bytes.filled()))
     }
