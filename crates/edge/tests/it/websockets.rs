@@ -35,9 +35,13 @@ async fn open() -> (Site, TlsStream<TcpStream>, TcpStream) {
     (site, client, backend)
 }
 
-/// Writes until every buffer on the way is full.
-async fn fill(stream: &mut (impl AsyncWriteExt + Unpin)) {
-    while timeout(2 * LATER, stream.write_all(&[b'.'; 65_536])).await.is_ok() {}
+/// Writes until every buffer on the way is full, and returns how much that took.
+async fn fill(stream: &mut TcpStream) -> usize {
+    let mut written = 0;
+    while let Ok(more) = timeout(2 * LATER, stream.write(&[b'.'; 16_384])).await {
+        written += more.unwrap();
+    }
+    written
 }
 
 /// All that comes before the end, whether that is a close or a reset.
@@ -87,13 +91,16 @@ async fn a_backend_that_has_closed_its_side_still_gets_what_the_client_sends() {
 }
 
 #[tokio::test]
-async fn a_backends_last_message_arrives_though_the_client_was_sending() {
+async fn what_a_backend_sent_before_it_closed_arrives_though_the_client_was_sending() {
     let (_site, mut client, mut backend) = open().await;
-    // The edge now has a write waiting, which fails just as the message comes.
-    fill(&mut client).await;
-    backend.set_nodelay(true).unwrap();
-    let last = [b'z'; 30_000];
-    backend.write_all(&last).await.unwrap();
+    // The close discards what is still in this buffer, which one segment can overfill.
+    const UNSENT: usize = 80_000;
+    socket2::SockRef::from(&backend).set_send_buffer_size(4096).unwrap();
+    let written = fill(&mut backend).await;
+    backend.set_zero_linger().unwrap();
     drop(backend);
-    assert_eq!(rest(&mut client).await.len(), last.len());
+    client.write_all(b"!").await.unwrap();
+    sleep(LATER).await;
+    let received = rest(&mut client).await.len();
+    assert!(received + UNSENT >= written, "{received} of {written}");
 }
