@@ -43,6 +43,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot commit to the ledger, and refuses payments"
 
+      - alert: LarkwireLedgerClockStopped
+        expr: max(larkwire_ledger_clock_lag_seconds and larkwire_ledger_up == 1) > 30
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The ledger's clock stands still, so no key expires and no lost payment is found to be in doubt
+
       - alert: LarkwireLedgersDiffer
         expr: count(count by (id) (larkwire_ledger_info)) > 1
         for: 2m

@@ -62,6 +62,8 @@ async fn metrics(edge: &Running) -> String {
     for (shard, is_up) in ledger.shards_available().into_iter().enumerate() {
         shards.with_label_values(&[shard.to_string()]).set(is_up.into());
     }
+    let lag = ledger.clock_lag().as_secs_f64();
+    snapshot.gauge("larkwire_ledger_clock_lag_seconds", "How long the ledger's clock has stood still", lag);
     snapshot.gauge("larkwire_draining", "Whether the edge is stopping", edge.draining.load(Relaxed).into());
     if let Some(stamp) = edge.payments.stamp() {
         let info = snapshot.gauges("larkwire_ledger_info", "The ledger's identity", &["id"]);

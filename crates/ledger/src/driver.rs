@@ -83,6 +83,7 @@ impl Driver {
             options,
             next_upkeep: Instant::now() + HEARTBEAT.mul_f64(rand::random()),
             upkeep: None,
+            most_jobs: usize::MAX,
         };
         let unusable = |error: std::io::Error| Error::Unusable(format!("cannot start its thread: {error}"));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(unusable)?;
@@ -191,6 +192,8 @@ struct Worker {
     next_upkeep: Instant,
     /// What to do then, beyond the heartbeat that every batch is.
     upkeep: Option<Op>,
+    /// Halved by a failure and doubled by a success, since a slow link may never carry a full batch in time.
+    most_jobs: usize,
 }
 
 /// A batch that has been sent.
@@ -252,7 +255,8 @@ impl Worker {
             self.queue.push_back(job);
         }
         self.queue.retain(Job::is_wanted);
-        let count = batch_len(self.queue.iter().map(|job| std::slice::from_ref(&job.op)));
+        let count =
+            batch_len(self.queue.iter().take(self.most_jobs).map(|job| std::slice::from_ref(&job.op)));
         let jobs: Vec<Job> = self.queue.drain(..count).collect();
         let upkeep_is_due =
             Instant::now() >= self.next_upkeep && self.in_flight.iter().all(|batch| batch.upkeep.is_none());
@@ -270,12 +274,16 @@ impl Worker {
         let result = self.session.conclude(reply);
         self.report(result.as_ref().map(|(view, _)| *view));
         let (view, outcomes) = result.inspect_err(|_| {
+            if let Some(failed @ 1..) = self.in_flight.front().map(|batch| batch.jobs.len()) {
+                self.most_jobs = failed.div_ceil(2);
+            }
             let unanswered = self.in_flight.drain(..).flat_map(|batch| batch.jobs);
             self.queue = unanswered.chain(self.queue.drain(..)).collect();
         })?;
 
         let SentBatch { jobs, upkeep, pace, .. } =
             self.in_flight.pop_front().expect("the reply is a sent batch's");
+        self.most_jobs = self.most_jobs.saturating_mul(2);
         if !self.in_flight.is_empty() {
             self.health.lock().waiting_since = Some(std::time::Instant::now());
         }

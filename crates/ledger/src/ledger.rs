@@ -61,6 +61,12 @@ impl Ledger {
         self.shards.drivers.iter().map(is_up).collect()
     }
 
+    /// The longest time for which a shard's clock had not moved at its last commit. It is normally about a second.
+    pub fn clock_lag(&self) -> Duration {
+        let views = self.shards.drivers.iter().filter_map(Driver::view);
+        Duration::from_millis(views.map(|view| view.wall.abs_diff(view.clock.ticked_at)).max().unwrap_or(0))
+    }
+
     /// Tells whether a slot would take a new key without delay. `None` unless the ledger is sharded.
     pub fn open_slots(&self) -> Option<impl Fn(usize) -> bool + use<>> {
         let (layout, ready) = self.shards.readiness()?;

@@ -67,4 +67,6 @@ mod replication;
 mod restores;
 mod shards;
 mod sqlite;
+mod stranded;
+mod streams;
 mod support;

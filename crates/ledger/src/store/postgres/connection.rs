@@ -5,7 +5,9 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use futures_util::future::{OptionFuture, join3};
 use parking_lot::Mutex;
 use tokio::net::{TcpStream, UnixStream};
 use tokio::task::JoinSet;
@@ -17,6 +19,8 @@ use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{AsyncMessage, Client, Row, Statement};
 use tokio_util::either::Either;
 
+use super::activity::end_stranded_batches;
+use super::senders;
 use super::target::{Server, Target};
 use super::timeout::with_timeout;
 use crate::store::{FORMAT, IfMissing, check_format};
@@ -33,6 +37,8 @@ const SESSION_SETTINGS: &str = "
     -- The connections of edges that are paused or gone are closed. A live edge is never idle.
     SET idle_session_timeout = '30s';
     SET tcp_user_timeout = '10s';
+    SET tcp_keepalives_idle = '4s';
+    SET tcp_keepalives_interval = '2s';
     -- `claims` can look empty to the planner and yet be full of dead rows. The huge cost that this
     -- puts on the remaining scans would switch compilation on.
     SET enable_seqscan = off;
@@ -43,17 +49,19 @@ const SESSION_SETTINGS: &str = "
     SET larkwire.reads_maps = on;
 ";
 
-/// Describes each sign of a standby. Backups and logical subscribers stream WAL too, but nobody fails over to them.
-const STANDBYS: &str = "
-    SELECT format('the standby %L is streaming', activity.application_name)
-        FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
-        WHERE activity.datid IS NULL AND activity.application_name NOT IN ('pg_basebackup', 'pg_receivewal')
-    UNION ALL SELECT format('the slot %L awaits a standby', slot_name)
-        FROM pg_get_replication_slots() WHERE slot_type = 'physical' AND NOT temporary AND NOT active
-";
 /// Processes that start together take turns to create tables. The lock's number spells "larkwire".
 pub(super) const LOCK_SCHEMA: &str = "PERFORM pg_advisory_xact_lock(x'6c61726b77697265'::bigint)";
 const WAITS_FOR_STANDBY: &str = "current_setting('synchronous_standby_names') <> ''";
+
+/// How often a connection looks for stranded batches.
+const SWEEP_PERIOD: Duration = Duration::from_secs(4);
+
+/// A published table takes no update unless its rows can be named, and those of one row have no key.
+const PUBLISHED_WITHOUT_KEY: &str = "
+    SELECT oid::regclass FROM pg_class
+    WHERE relnamespace = 'larkwire'::regnamespace AND relname IN ('ledger', 'losses', 'shard') AND relreplident = 'd'
+        AND relname IN (SELECT tablename FROM pg_publication_tables WHERE schemaname = 'larkwire')
+";
 
 const LEDGER_EXISTS: &str =
     "EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'ledger')";
@@ -71,9 +79,11 @@ pub(super) struct Login {
 /// How a server stands at one moment.
 pub(super) struct Facts {
     pub(super) is_standby: bool,
+    /// As a new primary is until a standby follows it.
+    pub(super) is_read_only: bool,
     /// Whether `synchronous_standby_names` is set.
     pub(super) waits_for_standby: bool,
-    /// Any one of [`STANDBYS`].
+    /// Any one of [`senders::standbys`].
     pub(super) standby: Option<String>,
     zone: Option<String>,
     version: i32,
@@ -90,6 +100,11 @@ pub(super) struct Connection {
     /// The call of `larkwire.apply` on one batch.
     pub(super) apply: Statement,
     login: Login,
+    sweep: Statement,
+    next_sweep: Mutex<Instant>,
+    fingerprint: Statement,
+    /// Its answer when the server's streams were last found in order.
+    checked_streams: Mutex<String>,
 }
 
 impl Login {
@@ -119,9 +134,10 @@ impl Login {
 
     pub(super) async fn facts(&self) -> Result<Facts, Error> {
         let sql = format!(
-            "SELECT pg_is_in_recovery(), {WAITS_FOR_STANDBY}, ({STANDBYS} LIMIT 1),
+            "SELECT pg_is_in_recovery(), {WAITS_FOR_STANDBY}, ({} LIMIT 1),
                 current_setting('server_version_num')::integer, current_setting('synchronous_commit'),
-                current_setting('larkwire.zone', true)"
+                current_setting('larkwire.zone', true), current_setting('transaction_read_only')::boolean",
+            senders::standbys()
         );
         let row =
             self.client.query_typed(&sql, &[]).await.map_err(query_error)?.pop().ok_or(Error::Damaged)?;
@@ -132,6 +148,7 @@ impl Login {
             version: row.get(3),
             synchronous_commit: row.get(4),
             zone: row.get(5),
+            is_read_only: row.get(6),
         })
     }
 
@@ -147,18 +164,36 @@ impl Login {
         let replicated = facts.waits_for_standby;
         let apply =
             checked_call("larkwire.apply($1, $2, $3, $4, NEEDS_STANDBY, $6, $7, $8, $9)", "", replicated);
-        let apply = self.client.prepare(&apply).await.map_err(query_error)?;
+        let (client, sweep) = (&self.client, end_stranded_batches());
+        let (apply, sweep, fingerprint) = tokio::try_join!(
+            client.prepare(&apply),
+            client.prepare(&sweep),
+            client.prepare(senders::FINGERPRINT)
+        )
+        .map_err(query_error)?;
+        let checked_streams = if replicated { check_streams(client).await? } else { String::new() };
         // Warnings so far were about logging in or creating tables. The first batch's commit covers those.
         self.warning.lock().take();
         let zone = facts.zone.as_deref().map(Arc::from);
-        Ok(Connection { server: self.server, replicated, zone, apply, login: self })
+        Ok(Connection {
+            server: self.server,
+            replicated,
+            zone,
+            apply,
+            login: self,
+            sweep,
+            next_sweep: Instant::now().into(),
+            fingerprint,
+            checked_streams: checked_streams.into(),
+        })
     }
 }
 
 /// A statement for [`Connection::commit`] around `call`, which passes `NEEDS_STANDBY` to `larkwire.apply`. `$5` is
 /// `replicated` again. On a lone server, each commit looks for a standby that has joined since.
 pub(super) fn checked_call(call: &str, first_columns: &str, replicated: bool) -> String {
-    let needs_standby = if replicated { "$5".into() } else { format!("$5 OR EXISTS ({STANDBYS})") };
+    let needs_standby =
+        if replicated { "$5".into() } else { format!("$5 OR EXISTS ({})", senders::standbys()) };
     format!(
         "SELECT {first_columns} result.*, {WAITS_FOR_STANDBY} AS replicated,
             CASE WHEN applied AND results IS NOT NULL THEN larkwire.lost_at() END AS lost_at,
@@ -172,7 +207,22 @@ pub(super) fn checked_call(call: &str, first_columns: &str, replicated: bool) ->
 impl Connection {
     /// Fails if the connection is lost, or was opened for another kind of replication than the server has now.
     pub(super) async fn check(&self) -> Result<(), Error> {
-        self.check_replication(&self.query(&format!("SELECT {WAITS_FOR_STANDBY} AS replicated"), &[]).await?)
+        self.check_replication(
+            &self.query(&format!("SELECT {WAITS_FOR_STANDBY} AS replicated"), &[]).await?,
+        )?;
+        if self.replicated {
+            with_timeout(&self.login.name, check_streams(&self.login.client)).await?;
+        }
+        Ok(())
+    }
+
+    fn is_sweep_due(&self) -> bool {
+        let (mut next, now) = (self.next_sweep.lock(), Instant::now());
+        let is_due = now >= *next;
+        if is_due {
+            *next = now + SWEEP_PERIOD;
+        }
+        is_due
     }
 
     /// Only a new connection finds out whether a changed setting has taken effect.
@@ -190,7 +240,21 @@ impl Connection {
         arguments: &[&(dyn ToSql + Sync)],
     ) -> Result<Vec<Row>, Error> {
         let commit = async {
-            let rows = self.login.client.query(statement, arguments).await.map_err(query_error)?;
+            // All three are sent at once, in this order. Whoever released the commit shows only after it.
+            let client = &self.login.client;
+            let (_, rows, streams) = join3(
+                OptionFuture::from(self.is_sweep_due().then(|| client.execute(&self.sweep, &[]))),
+                client.query(statement, arguments),
+                OptionFuture::from(self.replicated.then(|| client.query_one(&self.fingerprint, &[]))),
+            )
+            .await;
+            let rows = rows.map_err(query_error)?;
+            if let Some(streams) = streams.transpose().map_err(query_error)?
+                && *self.checked_streams.lock() != streams.get::<_, &str>(0)
+            {
+                let checked = check_streams(client).await?;
+                *self.checked_streams.lock() = checked;
+            }
             // That warning has no code of its own and its text is translated, so every warning counts.
             match self.login.warning.lock().take() {
                 Some(warning) => {
@@ -232,6 +296,11 @@ impl Connection {
         };
         with_timeout(&self.login.name, async { copy.await.map_err(query_error) }).await
     }
+}
+
+async fn check_streams(client: &Client) -> Result<String, Error> {
+    let survey = client.query_typed(&senders::survey(), &[]).await.map_err(query_error)?;
+    senders::check(survey.first().ok_or(Error::Damaged)?)
 }
 
 type Socket = Either<TcpStream, UnixStream>;
@@ -290,6 +359,11 @@ async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<(), Erro
     check_format(format.try_get(0).map_err(|_| Error::Damaged)?)?;
     add(client, &lacks_table("losses"), include_str!("losses.sql")).await?;
     add(client, &lacks_table("shard"), include_str!("shard.sql")).await?;
+    let name_rows = format!(
+        "EXECUTE (SELECT string_agg(format('ALTER TABLE %s REPLICA IDENTITY FULL', oid), ';')
+            FROM ({PUBLISHED_WITHOUT_KEY}) AS published);"
+    );
+    add(client, &format!("EXISTS ({PUBLISHED_WITHOUT_KEY})"), &name_rows).await?;
     // A restore makes `hold_horizon` before `note_loss`, and must not find it there.
     let lacks = |table, trigger| {
         format!("{} AND NOT {}", has_trigger("ledger", "note_loss"), has_trigger(table, trigger))

@@ -1,8 +1,10 @@
 //! The store for a fleet: PostgreSQL 14 or later, alone or with synchronous standbys.
 
+mod activity;
 mod columns;
 mod connection;
 mod gather;
+mod senders;
 mod servers;
 mod standby;
 mod target;

@@ -64,9 +64,10 @@ impl Servers {
                 None => Login::new(&self.target, server).await?,
             };
             let facts = login.facts().await?;
-            if facts.is_standby {
+            if facts.is_standby || facts.is_read_only {
                 *self.standbys[server].lock() = Some(login);
-                return Err(Error::Unavailable("it is a standby".into()));
+                let reason = if facts.is_standby { "it is a standby" } else { "it is read-only" };
+                return Err(Error::Unavailable(reason.into()));
             }
             if !facts.waits_for_standby {
                 self.check_is_alone(facts.standby.as_deref())?;

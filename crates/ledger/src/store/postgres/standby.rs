@@ -6,11 +6,10 @@
 
 use std::future::pending;
 
+use super::activity::ACTIVITY;
 use super::connection::Connection;
 use crate::Error;
 
-/// A lock goes by the same name.
-const WAITING: &str = "SELECT FROM pg_stat_activity WHERE (wait_event_type, wait_event) = ('IPC', 'SyncRep')";
 /// A commit waits only if its transaction wrote to the WAL.
 const COMMIT_REPEATEDLY: &str = "
     DO $$ BEGIN
@@ -26,7 +25,9 @@ pub(super) async fn see_a_commit_wait(
     primary: &Connection,
     second: impl Future<Output = Result<Connection, Error>>,
 ) -> Result<(), Error> {
-    if !primary.query(WAITING, &[]).await?.is_empty() {
+    // A lock goes by the same name.
+    let waiting = format!("SELECT FROM {ACTIVITY} WHERE (wait_event_type, wait_event) = ('IPC', 'SyncRep')");
+    if !primary.query(&waiting, &[]).await?.is_empty() {
         return Ok(());
     }
     let second = second.await?;
@@ -34,7 +35,7 @@ pub(super) async fn see_a_commit_wait(
     let watch = format!(
         "DO $$ BEGIN
             FOR look IN 1..500 LOOP
-                IF EXISTS ({WAITING}) THEN RETURN; END IF;
+                IF EXISTS ({waiting}) THEN RETURN; END IF;
                 PERFORM pg_sleep(0.001);
             END LOOP;
             RAISE 'its commits do not wait for a standby yet';

@@ -101,7 +101,7 @@ impl Postgres {
         fs::read_to_string(self.folder.path().join("log")).unwrap_or_default()
     }
 
-    fn command(&self, program: &str) -> Command {
+    pub(crate) fn command(&self, program: &str) -> Command {
         // Debian keeps the server's programs off the path.
         let versions = fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
         let found =

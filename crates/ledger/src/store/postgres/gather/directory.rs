@@ -11,6 +11,7 @@ use tokio_postgres::types::Type;
 
 use super::link::{Credential, Link};
 use crate::Error;
+use crate::store::postgres::activity::ACTIVITY;
 use crate::store::postgres::connection::{Connection, LOCK_SCHEMA};
 
 /// The table is no part of the ledger's format. Being unlogged keeps its keys out of the WAL, standbys and
@@ -24,16 +25,9 @@ const CREATE: &str = "
     END IF;
     DELETE FROM larkwire.gatherers WHERE pid NOT IN (SELECT pid FROM pg_stat_activity);
 ";
-const THIS_CONNECTION: &str = "SELECT pid, backend_start FROM pg_stat_activity WHERE pid = pg_backend_pid()";
 /// A server that logs statements logs their parameters too, but not what is copied.
 const ANNOUNCE: &str = "COPY larkwire.gatherers FROM STDIN (FORMAT binary)";
 const TABLE_EXISTS: &str = "SELECT WHERE to_regclass('larkwire.gatherers') IS NOT NULL";
-/// A row counts only while the connection that wrote it is open on this very server. So a restored dump
-/// does not lead its edges to the original ledger.
-const LIST: &str = "
-    SELECT address, certificate, key FROM larkwire.gatherers AS gatherer
-    WHERE backend_start = (SELECT backend_start FROM pg_stat_get_activity(gatherer.pid))
-";
 /// The mean time between an edge's looks at the table.
 const PERIOD: Duration = Duration::from_secs(4);
 
@@ -78,7 +72,8 @@ pub(super) async fn announce(
     credential: &Credential,
 ) -> Result<(), Error> {
     primary.query(&format!("DO $$ BEGIN {LOCK_SCHEMA}; {CREATE} END $$"), &[]).await?;
-    let this = primary.query(THIS_CONNECTION, &[]).await?.pop().ok_or(Error::Damaged)?;
+    let this = format!("SELECT pid, backend_start FROM {ACTIVITY} WHERE pid = pg_backend_pid()");
+    let this = primary.query(&this, &[]).await?.pop().ok_or(Error::Damaged)?;
     let (pid, started): (i32, SystemTime) = (this.get("pid"), this.get("backend_start"));
     let types = [Type::TEXT, Type::BYTEA, Type::BYTEA, Type::INT4, Type::TIMESTAMPTZ];
     let Credential { certificate, key } = credential;
@@ -90,7 +85,13 @@ async fn join(primary: &Connection) -> Result<Option<Link>, Error> {
     if primary.query(TABLE_EXISTS, &[]).await?.is_empty() {
         return Ok(None);
     }
-    let rows = primary.query(LIST, &[]).await?;
+    // A row counts only while the connection that wrote it is open on this very server. So a restored dump
+    // does not lead its edges to the original ledger.
+    let list = format!(
+        "SELECT address, certificate, key FROM larkwire.gatherers
+        WHERE (pid, backend_start) IN (SELECT pid, backend_start FROM {ACTIVITY})"
+    );
+    let rows = primary.query(&list, &[]).await?;
     if rows.is_empty() {
         return Ok(None);
     }

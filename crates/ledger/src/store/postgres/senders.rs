@@ -1,0 +1,100 @@
+//! Tells standbys from whatever else streams WAL. Nobody fails over to a backup or a logical consumer, but
+//! PostgreSQL takes the word of any whose name is in `synchronous_standby_names`.
+
+use tokio_postgres::Row;
+
+use crate::Error;
+
+/// A `name` and a `kind` for each stream. Only a role with `pg_read_all_stats` sees `write` and `replay`.
+const SENDERS: &str = "
+    WITH sender AS (
+        SELECT sender.*, datid, application_name AS name
+        FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid)
+    ) SELECT name, CASE
+        WHEN datid IS NOT NULL THEN 'logical consumer'
+        WHEN replay_lsn IS NOT NULL THEN 'standby'
+        WHEN write_lsn IS NOT NULL OR name IN ('pg_basebackup', 'pg_receivewal') OR name IN (
+            SELECT name FROM sender WHERE pid IN (
+                SELECT pid FROM pg_stat_get_progress_info('BASEBACKUP') UNION ALL
+                SELECT active_pid FROM pg_get_replication_slots() WHERE starts_with(slot_name, 'pg_basebackup_')
+            )
+        ) THEN 'backup'
+        WHEN name IN ('walreceiver', nullif(current_setting('cluster_name'), '')) THEN 'standby'
+        ELSE 'stream'
+    END AS kind FROM sender
+";
+
+/// It changes whenever the answer of [`check`] can, and unlike that it is cheap enough to ask after every commit.
+pub(super) const FINGERPRINT: &str = "
+    SELECT current_setting('synchronous_standby_names')
+        || ARRAY(SELECT (pid, write_lsn IS NULL) FROM pg_stat_get_wal_senders())::text
+";
+
+/// Describes each sign of a standby.
+pub(super) fn standbys() -> String {
+    format!(
+        "SELECT CASE kind WHEN 'standby' THEN format('the standby %L is streaming', name) ELSE format(
+                '%L is streaming (if it is no standby, grant pg_read_all_stats to the ledger''s role)', name
+            ) END FROM ({SENDERS}) AS sender WHERE kind IN ('standby', 'stream')
+        UNION ALL SELECT format('the slot %L awaits a standby', slot_name)
+            FROM pg_get_replication_slots() WHERE slot_type = 'physical' AND NOT temporary AND NOT active"
+    )
+}
+
+/// The query for [`check`].
+pub(super) fn survey() -> String {
+    format!(
+        "SELECT ({FINGERPRINT}), current_setting('synchronous_standby_names'),
+            coalesce(array_agg(name), '{{}}'), coalesce(array_agg(kind), '{{}}') FROM ({SENDERS}) AS sender"
+    )
+}
+
+/// Fails unless only standbys can release a commit. Returns the [`FINGERPRINT`] of that state.
+pub(super) fn check(survey: &Row) -> Result<String, Error> {
+    let (setting, names, kinds): (&str, Vec<&str>, Vec<&str>) = (survey.get(1), survey.get(2), survey.get(3));
+    // Emptying it releases the commits that are waiting.
+    if setting.is_empty() {
+        return Err(Error::Unavailable("synchronous_standby_names has changed".into()));
+    }
+    let takes_any = lists(setting, "*");
+    for (name, kind) in names.iter().zip(&kinds) {
+        let is_named = lists(setting, name);
+        // A stream of unknown kind is taken for a standby on the operator's word.
+        let is_standby = *kind == "standby" || (*kind == "stream" && is_named);
+        if !is_standby && (is_named || takes_any) {
+            return Err(Error::Unavailable(format!(
+                "synchronous_standby_names is '{setting}', so the {kind} '{name}' can confirm a commit that no \
+                 standby has; name the standbys there, and give their names to nothing else"
+            )));
+        }
+    }
+    // A backup could come, confirm a commit and go between two looks.
+    if takes_any && names.is_empty() {
+        return Err(Error::Unavailable("no standby is streaming".into()));
+    }
+    Ok(survey.get(0))
+}
+
+/// Whether a value of `synchronous_standby_names` has that entry.
+fn lists(setting: &str, name: &str) -> bool {
+    let (setting, name) = (setting.to_ascii_lowercase(), name.to_ascii_lowercase());
+    let mut unquoted =
+        setting.split('"').step_by(2).flat_map(|part| part.split([',', '(', ')', ' ', '\t', '\n']));
+    !name.is_empty()
+        && (setting.contains(&format!("\"{}\"", name.replace('"', "\"\"")))
+            || unquoted.any(|word| word == name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::lists;
+
+    #[test]
+    fn entries_are_found_in_every_form_of_the_setting() {
+        for setting in ["db1", "DB1, db2", "ANY 1 (db0,db1)", "FIRST 2(\"db1\", x)"] {
+            assert!(lists(setting, "Db1") && !lists(setting, "db") && !lists(setting, "*"), "{setting}");
+        }
+        assert!(lists("ANY 1 (*)", "*") && lists("a, \"*\"", "*") && !lists("\"a * b\"", "*"));
+        assert!(lists("\"a \"\"b\"\"\"", "a \"b\"") && !lists("a, b", ""));
+    }
+}
