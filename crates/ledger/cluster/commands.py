@@ -6,6 +6,7 @@ Patroni's and etcd's ports take no password, so use other machines only on a net
 """
 
 import argparse
+import json
 import os
 import secrets
 import signal
@@ -37,6 +38,8 @@ FAULTS: dict[str, tuple[str, Callable[[Node], object]]] = {
     "restore": ("put that copy back on a killed node", Node.restore_disk),
     "fill": ("fill the node's disk (needs --disk-mb)", Node.fill_disk),
     "free": ("undo `fill`", Node.free_disk),
+    "switchover": ("ask for the node to lead the first shard", lambda node: switch_over(node.members()[0])),
+    "upgrade": ("restart the node's Patronis on this release's files", Node.upgrade),
 }
 
 
@@ -63,6 +66,7 @@ def parser() -> argparse.ArgumentParser:
     start.add_argument("--disk-mb", type=int, help="keep each node on a tmpfs of this size a shard (needs root)")
     start.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a PostgreSQL setting")
     start.add_argument("--tag", action="append", default=[], metavar="NAME=VALUE", help="a Patroni tag")
+    start.add_argument("--release", type=Path, metavar="FOLDER", help="begin on an earlier bin/ and patroni.yml")
     start.add_argument("--owner", type=int, metavar="PID", help="stop the cluster when this process exits")
     down_verb = verbs.add_parser("down", help="kill all that `up` started here")
     down_verb.add_argument("--after", type=int, metavar="PID", help="first wait for this process to exit")
@@ -75,6 +79,8 @@ def parser() -> argparse.ArgumentParser:
         verbs.add_parser(name, help=description).add_argument("--shard", type=int)
     healthy = verbs.add_parser("healthy", help="succeed if any one node could be lost, and primaries are spread")
     healthy.add_argument("--wait", type=float, default=0, metavar="SECONDS")
+    verbs.add_parser("reset", help="break all connections and end every cut, dropping what was held back")
+    verbs.add_parser("forget", help="delete one of the first shard's keys from etcd").add_argument("key")
     restart = verbs.add_parser("start", help="start a killed node")
     restart.add_argument("node", type=int, choices=range(3))
     restart.add_argument("clock_offset", nargs="?", help="such as +5h; put -- before a negative one")
@@ -102,6 +108,13 @@ def run(args: argparse.Namespace, folder: Path) -> None:
             print(synchronous(chosen_shard(cluster, args))[0].node.index)
         case "healthy":
             retry(lambda: check_health(cluster), args.wait)
+        case "reset":
+            Service(cluster.folder / "relay").kill()
+            for node in cluster.local_nodes():
+                node.cut_mark.unlink(missing_ok=True)
+            start_relay(cluster)
+        case "forget":
+            cluster.local_nodes()[0].change_etcd("deleterange", key=f"/service/larkwire/{args.key}")
         case _ if args.node not in cluster.settings.local:
             raise ClusterError(f"node {args.node} is on another machine")
         case "cut" if not cluster.settings.relayed:
@@ -154,10 +167,11 @@ def up(cluster: Cluster, args: argparse.Namespace) -> None:
         if args.owner:
             command = [sys.executable, str(HERE / "cluster"), str(cluster.folder), "down", f"--after={args.owner}"]
             Service(cluster.folder / "watch").start(command, None)
-        if cluster.settings.relayed:
-            command = [sys.executable, "-B", str(HERE / "relay.py"), str(cluster.folder)]
-            Service(cluster.folder / "relay").start(command, None)
+        start_relay(cluster)
         for node in cluster.local_nodes():
+            if args.release and not node.folder.exists():
+                node.folder.mkdir()
+                node.earlier_release.symlink_to(args.release.resolve())
             node.prepare()
             node.start_etcd()
         for node in cluster.local_nodes():
@@ -172,6 +186,12 @@ def up(cluster: Cluster, args: argparse.Namespace) -> None:
     except BaseException:
         down(cluster)
         raise
+
+
+def start_relay(cluster: Cluster) -> None:
+    if cluster.settings.relayed:
+        command = [sys.executable, "-B", str(HERE / "relay.py"), str(cluster.folder)]
+        Service(cluster.folder / "relay").start(command, None)
 
 
 def start_members(cluster: Cluster) -> None:
@@ -201,6 +221,13 @@ def down(cluster: Cluster) -> None:
         watch.kill()
 
 
+def switch_over(candidate: Member) -> None:
+    """Returns at once, whereas Patroni's REST API waits for the outcome."""
+    leader = primary(Shard(candidate.node.cluster, candidate.shard))
+    request = json.dumps({"leader": leader.node.name, "member": candidate.node.name})
+    candidate.node.change_etcd("put", key=f"/service/{candidate.own('larkwire')}/failover", value=request)
+
+
 def primary(shard: Shard) -> Member:
     # A deposed primary can take a moment to notice. Its successor has a later timeline.
     statuses = [(member, member.status()) for member in shard.members()]
@@ -225,6 +252,8 @@ def check_health(cluster: Cluster) -> None:
         voters = [member for member in synchronous(shard) if member.node.name in streaming]
         if len(ready := [member.node.name for member in voters if member.sql(CAUGHT_UP) == "t"]) != 2:
             raise ClusterError(f"of shard {shard.index}, only {ready} have caught up; the logs are in {cluster.folder}")
+        if leader.sql("SHOW default_transaction_read_only") != "off":
+            raise ClusterError(f"the primary of shard {shard.index} is on trial; the logs are in {cluster.folder}")
         if cluster.settings.shards > 1 and leader != shard.preferred():
             raise ClusterError(f"{shard.preferred().node.name} has yet to take shard {shard.index} back")
 

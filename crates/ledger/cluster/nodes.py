@@ -3,6 +3,7 @@
 A node is a machine. It runs etcd, and one member of each shard: a Patroni with its PostgreSQL.
 """
 
+import base64
 import errno
 import http.client
 import json
@@ -121,6 +122,15 @@ class Node:
         return self.folder / "cut"
 
     @property
+    def earlier_release(self) -> Path:
+        """While this link exists, the node runs the `bin` and `patroni.yml` that it leads to."""
+        return self.folder / "release"
+
+    @property
+    def release(self) -> Path:
+        return self.earlier_release if self.earlier_release.exists() else HERE
+
+    @property
     def etcd(self) -> Service:
         return Service(self.folder / "etcd")
 
@@ -172,8 +182,7 @@ class Node:
         folder.mkdir()
         for path in programs.iterdir():
             (folder / path.name).symlink_to(path)
-        for path in HERE.glob("bin/larkwire-*"):
-            shutil.copy(path, folder)
+        shutil.copytree(self.release / "bin", folder, dirs_exist_ok=True)
         if clock_offset:
             library = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"), None)
             if not library:
@@ -184,10 +193,28 @@ class Node:
             wrapper.write_text(f'#!/bin/sh\nexec env {shlex.join([*settings, str(programs / "postgres")])} "$@"\n')
             wrapper.chmod(0o755)
 
+    def upgrade(self) -> None:
+        """As the manual has it: stops each Patroni cleanly, replaces the files and starts them again."""
+        for member in self.members():
+            member.patroni.terminate()
+        retry(self.check_stopped, 60)
+        self.earlier_release.unlink(missing_ok=True)
+        self.prepare()
+        self.start()
+
+    def check_stopped(self) -> None:
+        if any(member.patroni.processes() for member in self.members()):
+            raise ClusterError(f"{self.name} is still running")
+
     def check_etcd(self) -> None:
         """Patroni exits if it meets an etcd that has yet to agree on its version."""
         if not fetch(f"http://{self.listen(ETCD)}/version").get("etcdcluster", "").startswith("3"):
             raise ClusterError(f"etcd has no quorum; see {self.folder}/etcd.log")
+
+    def change_etcd(self, call: str, **fields: str) -> None:
+        body = json.dumps({name: base64.b64encode(value.encode()).decode() for name, value in fields.items()})
+        if not fetch(f"http://{self.listen(ETCD)}/v3/kv/{call}", body.encode(), seconds=10):
+            raise ClusterError(f"etcd did not answer; see {self.folder}/etcd.log")
 
     def wipe(self) -> None:
         if self.patronis().processes():
@@ -272,7 +299,7 @@ class Member:
 
     def write_settings(self) -> None:
         self.conf.mkdir(exist_ok=True)
-        write_private(self.conf / "1-ledger.yml", (HERE / "patroni.yml").read_text())
+        write_private(self.conf / "1-ledger.yml", (self.node.release / "patroni.yml").read_text())
         write_private(self.conf / "2-node.yml", json.dumps(self.settings(), indent=2))
 
     def settings(self) -> dict[str, Any]:
@@ -308,10 +335,10 @@ class Member:
         }
 
 
-def fetch(url: str) -> dict[str, Any]:
+def fetch(url: str, body: bytes | None = None, seconds: float = 1) -> dict[str, Any]:
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
-        with direct.open(url, timeout=1) as response:
+        with direct.open(url, body, seconds) as response:
             return dict(json.load(response))
     except (OSError, ValueError, http.client.HTTPException):
         return {}

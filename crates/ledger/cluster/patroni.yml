@@ -3,7 +3,7 @@
 # Give Patroni a folder that holds it and a second file, later in the alphabet, with what is particular to the node:
 # `scope`, `name`, `tags`, `etcd3`, `restapi`, and under `postgresql` the addresses, folders, passwords, TLS files,
 # `pg_hba` and `shared_buffers`. Set no `bin_dir`: PATH must hold the programs in bin/, Patroni's Python and
-# PostgreSQL's programs. docs/ledger.md has an example.
+# PostgreSQL's programs. docs/postgresql.md has an example.
 scope: larkwire
 
 bootstrap:
@@ -55,13 +55,16 @@ bootstrap:
         autovacuum_naptime: 5s
 
 postgresql:
-  # These keep a node with an old or empty disk from leading. Each program says how.
+  # These keep a node that lacks a confirmed commit from leading. bin/larkwire_guard/README.md says how.
   pre_promote: larkwire-guard promote
+  before_stop: larkwire-guard stop
   callbacks:
     on_start: larkwire-guard follow
     on_restart: larkwire-guard follow
     on_role_change: larkwire-guard follow
   bin_name:
     postgres: larkwire-postgres
+    pg_rewind: larkwire-rewind
+    pg_basebackup: larkwire-basebackup
   basebackup:
     checkpoint: fast

@@ -140,34 +140,25 @@ async fn a_deposed_primary_that_nobody_demotes_is_left_and_answers_nothing() {
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
 async fn a_successor_whose_checkpointer_is_held_up_confirms_nothing_until_it_has_a_standby() {
     let run = Run::start(&[]).await;
-    let [primary, successor, third] = run.roles().await;
-    let (admin, at_primary) = (run.admin(&successor).await, run.admin(&primary).await);
-    let pause = pause_checkpointer(&admin).await;
+    let [primary, standbys @ ..] = run.roles().await;
+    let mut pauses = Vec::new();
+    for standby in &standbys {
+        pauses.push(pause_checkpointer(&run.admin(standby).await).await);
+    }
+    run.survive(&["kill", &primary]).await;
+    let successor = run.ask("primary").await;
+    let third = standbys.into_iter().find(|node| *node != successor).unwrap();
     run.cluster(&["kill", &third]).await;
-    let is_alone =
-        format!("SELECT WHERE current_setting('synchronous_standby_names') NOT LIKE '%node{third}%'");
-    until("one standby is left", async || !at_primary.query(&is_alone, &[]).await.unwrap().is_empty()).await;
-    let recorded = format!("Setting leader to node{primary}, quorum to 0 of 1 (node{successor})");
-    until("Patroni has recorded that", async || {
-        run.log_of(&primary)
-            .lines()
-            .rfind(|line| line.contains("Setting leader"))
-            .unwrap()
-            .contains(&recorded)
-    })
-    .await;
-    run.until_resumed(Instant::now(), "the loss of a standby").await;
-    run.cluster(&["kill", &primary]).await;
 
     let alone = Instant::now();
-    let waiting =
-        "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = 'larkwire'";
-    until("an edge's commit waits for a standby", async || {
-        assert!(!run.has_confirmed_one_begun_after(alone), "a payment is on one disk");
-        !admin.query(waiting, &[]).await.unwrap().is_empty()
-    })
-    .await;
-    drop(pause);
+    let (admin, writer) = (run.admin(&successor).await, run.admin(&successor).await);
+    let commit = tokio::spawn(async move { writer.batch_execute("CREATE TABLE probe ()").await });
+    let waiting = "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE 'CREATE TABLE%'";
+    until("a commit waits for a standby", async || !admin.query(waiting, &[]).await.unwrap().is_empty())
+        .await;
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    assert!(!commit.is_finished() && !run.has_confirmed_one_begun_after(alone), "a commit is on one disk");
+    drop(pauses);
     run.survive(&["start", &third]).await;
     run.check().await;
 }

@@ -50,6 +50,7 @@ macro_rules! on_new_stores {
 }
 
 mod aging;
+mod elections;
 mod expiry;
 mod failover;
 mod gatherer;
@@ -63,6 +64,7 @@ mod operator;
 mod postgres;
 mod power_cut;
 mod proofs;
+mod rejoining;
 mod replication;
 mod restores;
 mod shards;

@@ -1,6 +1,7 @@
 //! One shard of three nodes under Patroni, while three edges race on every key.
 
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -19,6 +20,7 @@ use tokio_postgres::Client;
 use super::*;
 
 const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/cluster/cluster");
+const PRELOAD: &str = "stalling_disk.so";
 /// The promise: payments resume by themselves within this.
 const RESUME_WITHIN: Duration = Duration::from_secs(45);
 
@@ -43,7 +45,20 @@ pub(crate) struct Load {
 
 impl Run {
     pub(crate) async fn start(flags: &[&str]) -> Self {
+        Self::start_in(tempfile::tempdir().unwrap(), flags).await
+    }
+
+    /// Its nodes have the faults of `stalling_disk.c`.
+    pub(crate) async fn with_stalling_disks() -> Self {
         let folder = tempfile::tempdir().unwrap();
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/it/stalling_disk.c");
+        let mut compile = Command::new("cc");
+        compile.args(["-shared", "-fPIC", source, "-o"]).arg(folder.path().join(PRELOAD));
+        assert!(compile.status().await.unwrap().success());
+        Self::start_in(folder, &[]).await
+    }
+
+    async fn start_in(folder: TempDir, flags: &[&str]) -> Self {
         let owner = format!("--owner={}", std::process::id());
         let url = script(&folder, &[&["up", "--shards=1", &owner], flags].concat()).await.unwrap();
         let edges = join_all((0..3).map(|_| open_with(&url, Options::default()))).await;
@@ -91,8 +106,49 @@ impl Run {
         Pid::from_raw(children.split(' ').next().unwrap().parse().unwrap())
     }
 
+    pub(crate) fn file(&self, node: &str, name: &str) -> PathBuf {
+        self.folder.path().join(format!("node{node}/{name}"))
+    }
+
+    /// Kills the nodes, and drops whatever a cut was holding back, as a network would. It ends every cut.
+    pub(crate) async fn lose(&self, nodes: &[&str]) {
+        for node in nodes {
+            self.cluster(&["kill", node]).await;
+        }
+        self.cluster(&["reset"]).await;
+    }
+
+    /// Returns once payments have resumed.
+    pub(crate) async fn lose_the_primary_with_wal_of_its_own(&self) {
+        let [primary, standbys @ ..] = self.roles().await;
+        let admin = self.admin(&primary).await;
+        // The end of that WAL is to be in the same file as the fork.
+        admin.batch_execute("SELECT pg_switch_wal()").await.unwrap();
+        self.until_resumed(Instant::now(), "a new WAL file").await;
+        admin.batch_execute("SET synchronous_commit = local").await.unwrap();
+        for standby in &standbys {
+            self.cluster(&["cut", standby]).await;
+        }
+        admin
+            .batch_execute("SELECT pg_logical_emit_message(true, 'test', repeat('x', 10000000))")
+            .await
+            .unwrap();
+        self.lose(&[&primary]).await;
+        self.until_resumed(Instant::now(), "the primary's loss").await;
+    }
+
+    /// Waits for the first node to log `text` from now on, and returns it.
+    pub(crate) fn first_to_log(&self, text: &'static str) -> impl Future<Output = String> {
+        let counts = move || ["0", "1", "2"].map(|node| self.log_of(node).matches(text).count());
+        let before = counts();
+        async move {
+            until(&format!("a node logs \"{text}\""), async || counts() != before).await;
+            counts().iter().zip(before).position(|(now, before)| *now != before).unwrap().to_string()
+        }
+    }
+
     pub(crate) fn log_of(&self, node: &str) -> String {
-        std::fs::read_to_string(self.folder.path().join(format!("node{node}/patroni.log"))).unwrap()
+        std::fs::read_to_string(self.file(node, "patroni.log")).unwrap()
     }
 
     pub(crate) async fn survive(&self, fault: &[&str]) {
@@ -139,8 +195,13 @@ impl Run {
 
     /// Patroni takes a moment to publish a new role.
     pub(crate) async fn ask(&self, role: &str) -> String {
-        until("the role is filled", async || self.try_cluster(&[role]).await.is_ok()).await;
-        self.cluster(&[role]).await
+        let mut node = None;
+        until("the role is filled", async || {
+            node = self.try_cluster(&[role]).await.ok();
+            node.is_some()
+        })
+        .await;
+        node.unwrap()
     }
 
     pub(crate) async fn cluster(&self, args: &[&str]) -> String {
@@ -161,7 +222,10 @@ impl Drop for Run {
 }
 
 async fn script(folder: &TempDir, args: &[&str]) -> Result<String, String> {
-    let output = Command::new(SCRIPT).arg(folder.path()).args(args).output().await.unwrap();
+    let preload = Some(folder.path().join(PRELOAD)).filter(|library| library.exists());
+    let mut command = Command::new(SCRIPT);
+    command.envs(preload.map(|library| ("LD_PRELOAD", library)));
+    let output = command.arg(folder.path()).args(args).output().await.unwrap();
     let text = |bytes| String::from_utf8_lossy(bytes).trim().to_owned();
     if output.status.success() { Ok(text(&output.stdout)) } else { Err(text(&output.stderr)) }
 }

@@ -1,0 +1,1 @@
+"""The code of `larkwire-guard`. Start with README.md."""

@@ -1,0 +1,156 @@
+"""The proof that the holder of the leader key has every confirmed commit."""
+
+import os
+import time
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Any
+
+from patroni import psycopg
+from patroni.postgresql.misc import parse_history
+from urllib3.exceptions import HTTPError
+
+from .node import READ_ONLY, Node, leads_to, log
+from .register import Record, View
+from .trust import IS_TRUSTED
+
+# An operator creates it in the data folder to let the node lead without proof.
+FORCE = "larkwire.force"
+
+STANDBY = f"""
+    SELECT pg_last_wal_replay_lsn() - '0/0',
+        EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
+                AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')),
+        {IS_TRUSTED},
+        ARRAY(SELECT current_setting('primary_conninfo')
+              UNION ALL SELECT conninfo FROM pg_stat_wal_receiver WHERE conninfo <> '')
+    WHERE pg_is_in_recovery()
+"""
+
+
+@dataclass(frozen=True)
+class Report:
+    """What a node holds, once it has replayed all that it has and can acknowledge nothing more."""
+
+    # Where each timeline in its history ends.
+    ends: Mapping[int, int]
+    trusted: bool
+
+    @property
+    def timeline(self) -> int:
+        return max(self.ends, default=0)
+
+
+@dataclass(frozen=True)
+class Tally:
+    view: View
+    reports: Mapping[str, Report]
+
+    @property
+    def established(self) -> int:
+        timelines = (timeline for report in self.reports.values() for timeline in report.ends)
+        return max([self.view.record.established, *filter(self.view.record.may_have_confirmed, timelines)])
+
+    def position(self, name: str) -> int:
+        """How much it has of the established timeline. No later one has confirmed anything."""
+        return self.reports[name].ends.get(self.established, 0)
+
+    def proves(self, name: str) -> bool:
+        """A commit is on two nodes, of which one may have an old disk."""
+        covered = [report for other, report in self.reports.items() if self.position(other) <= self.position(name)]
+        is_enough = len(covered) == self.view.size or sum(report.trusted for report in covered) >= self.view.size - 1
+        return is_enough and self.position(name) > 0
+
+
+def win(node: Node) -> bool:
+    """Patroni keeps the leader key while this waits, so the other nodes leave the former primary for this one."""
+    return node.repeat(Election(node).step)
+
+
+class Election:
+    def __init__(self, node: Node) -> None:
+        self.node = node
+        self.pool = ThreadPoolExecutor(32)
+        self.key_revision: int | None = None
+        self.complaint: str | None = None
+
+    def step(self) -> float | None:
+        node, view = self.node, self.node.register.read()
+        if view.holder != node.name:
+            # Patroni is about to end this program. A failure would bar the node from the next election.
+            return 0.2
+        force = node.data / FORCE
+        if self.key_revision != view.key_revision and force.exists():
+            force.unlink()
+            log.warning("ignoring %s, which is older than this election", FORCE)
+        self.key_revision = view.key_revision
+
+        me = view.member(node.name)
+        asked = {it.name: self.pool.submit(self.report, it, me) for it in view.cluster.members if it is not me}
+        # This node goes last, since it may still be receiving. A silent node delays nothing that needs no word of it.
+        time.sleep(0.1)
+        for patient in (False, True):
+            answers = {name: call.result() for name, call in asked.items() if patient or call.done()}
+            answers[node.name] = self.report(me, me)
+            tally = Tally(view, {name: report for name, report in answers.items() if report})
+            if node.name in tally.reports and tally.proves(node.name):
+                return self.lead(tally, view.members, "leading")
+        if node.name not in tally.reports:
+            return 0.1
+        if force.exists():
+            return self.lead(tally, set(tally.reports), "leading without proof, as an operator asked")
+        for name in tally.reports:
+            if tally.proves(name) and not view.member(name).nofailover:
+                log.warning("not leading, since %s holds more: %s", name, tally.reports)
+                node.register.give_key(view, view.member(name))
+                return 0
+        self.complain(tally)
+        return 0.1
+
+    def report(self, member: Any, candidate: Any) -> Report | None:
+        try:
+            if member.data.get("role") == "uninitialized" and self.node.status(member)["role"] == "uninitialized":
+                return Report({}, trusted=False)
+            with self.node.session(member, replication="database") as run:
+                timeline = int(run("IDENTIFY_SYSTEM")[1])
+                if not (standby := run(STANDBY)):
+                    return None
+                lsn, replayed_all, trusted, sources = standby
+                history = run(f"SELECT pg_read_file('pg_wal/{timeline:08X}.history')")[0] if timeline > 1 else ""
+                is_steady = replayed_all and timeline == int(run("IDENTIFY_SYSTEM")[1])
+            # A deposed primary that still runs could confirm further commits with this standby.
+            if is_steady and (member is candidate or all(leads_to(source, candidate) for source in sources)):
+                ends = {parent: end for parent, end, _ in parse_history(history)}
+                return Report({**ends, timeline: int(lsn)}, trusted)
+        except (psycopg.Error, HTTPError, OSError, ValueError):
+            log.debug("%s gave no report", member.name, exc_info=True)
+        return None
+
+    def lead(self, tally: Tally, members: set[str], verdict: str) -> float | None:
+        """Has the promotion begin a timeline on trial, with a number that no other node has used."""
+        node, view = self.node, tally.view
+        wal = node.data / "pg_wal"
+        known = [int(path.stem, 16) for path in wal.glob("*.history")]
+        timeline = 1 + max(view.record.reserved, *known, *(report.timeline for report in tally.reports.values()))
+        with node.session(view.member(node.name)) as run:
+            run(f"ALTER SYSTEM SET {READ_ONLY} = on")
+            loaded = run("SELECT pg_conf_load_time(), pg_reload_conf()")[0]
+            while run("SELECT pg_conf_load_time()")[0] == loaded:
+                time.sleep(0.01)
+        if not node.register.write(view, Record(tally.established, timeline, view.key_revision, sorted(members))):
+            return 0
+        # PostgreSQL takes the first number that has no history file.
+        for skipped in range(tally.reports[node.name].timeline + 1, timeline):
+            os.close(os.open(wal / f"{skipped:08X}.history", os.O_CREAT, 0o600))
+        (node.data / FORCE).unlink(missing_ok=True)
+        log.warning("%s: timeline %d follows %s", verdict, timeline, tally.reports)
+        return None
+
+    def complain(self, tally: Tally) -> None:
+        missing = sorted(tally.view.members - tally.reports.keys()) or "a node with the latest timeline"
+        ahead = sorted(name for name in tally.reports if tally.position(name) > tally.position(self.node.name))
+        complaint = f"waiting for {missing}; {sorted(tally.reports)} have answered, and {ahead or 'none'} hold more"
+        if self.complaint != complaint:
+            log.warning("no proof yet that no commit is missing: %s", complaint)
+        self.complaint = complaint

@@ -1,0 +1,120 @@
+"""This node, and its ways to the others."""
+
+import json
+import logging
+import os
+import socket
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+from threading import Timer
+from typing import Any
+
+import psutil
+from patroni import psycopg
+from patroni.config import Config
+from patroni.dcs import get_dcs
+from patroni.request import PatroniRequest
+from urllib3.exceptions import HTTPError
+
+from .register import Register
+
+# Patroni's client shares it out among etcd's hosts, and gives each at least a second.
+DCS_TIMEOUT_SECONDS = 3
+SESSION_SECONDS = 3
+# It is on while a primary is on trial.
+READ_ONLY = "default_transaction_read_only"
+SESSION_OPTIONS = f"-c statement_timeout=2000 -c synchronous_commit=off -c {READ_ONLY}=off"
+
+# Of a primary.
+TIMELINE = "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int"
+WRITE_WAL = "pg_logical_emit_message(true, 'larkwire', '') - '0/0'"
+
+log = logging.getLogger("larkwire-guard")
+
+
+class Settings:
+    """Those of the Patroni that started this program."""
+
+    def __init__(self) -> None:
+        self.patroni = psutil.Process(os.getppid())
+        self.config = Config(self.patroni.cmdline()[-1])
+        self.name: str = self.config["name"]
+        self.data = Path(self.config["postgresql"]["data_dir"])
+
+    def postmaster(self) -> int:
+        return int((self.data / "postmaster.pid").read_text().split()[0])
+
+
+class Node(Settings):
+    def __init__(self) -> None:
+        super().__init__()
+        if "etcd3" not in self.config:
+            sys.exit("larkwire-guard needs Patroni to keep its state in `etcd3`")
+        self.register = Register(self.connect_to_dcs())
+        self.rest = PatroniRequest(self.config)
+
+    def connect_to_dcs(self) -> Any:
+        """One of etcd's machines is often lost with the primary, and a hook that fails forfeits the election."""
+        # As for patronictl, it has no name and no lease.
+        settings = {**self.config.copy(), "name": "", "patronictl": True, "retry_timeout": DCS_TIMEOUT_SECONDS}
+        while self.patroni.is_running():
+            try:
+                return get_dcs(settings)
+            except HTTPError as error:
+                # With `use_proxies`, Patroni's client starts only if the first of its hosts answers.
+                log.warning("cannot reach etcd: %s", error)
+                if isinstance(hosts := settings["etcd3"].get("hosts"), str):
+                    hosts = hosts.split(",")
+                if hosts:
+                    settings["etcd3"]["hosts"] = hosts[1:] + hosts[:1]
+                time.sleep(0.5)
+        sys.exit(1)
+
+    def repeat(self, step: Callable[[], float | None]) -> bool:
+        """Each step returns the seconds until the next, or None to end. This is false if Patroni ends first."""
+        failure = None
+        while self.patroni.is_running():
+            try:
+                if (pause := step()) is None:
+                    return True
+                failure = None
+            except Exception as error:  # noqa: BLE001 - nothing would start a hook again
+                if failure != (failure := repr(error)):
+                    log.warning("trying again after %s", failure)
+                pause = 0.3
+            time.sleep(pause)
+        return False
+
+    @contextmanager
+    def session(self, member: Any, **extra: str) -> Iterator[Callable[[str], Any]]:
+        """Gives a function that runs a statement there as the superuser, and returns its first row."""
+        login = member.conn_kwargs(self.config["postgresql"]["authentication"]["superuser"])
+        login = {"dbname": "postgres", **login, "connect_timeout": 2, "options": SESSION_OPTIONS, **extra}
+        with closing(psycopg.connect(**login)) as server, socket.socket(fileno=os.dup(server.fileno())) as line:
+
+            def run(statement: str) -> Any:
+                with server.cursor() as cursor:
+                    cursor.execute(statement)
+                    return cursor.fetchone() if cursor.description else None
+
+            # A server that is paused, or waits for its disk, keeps no time limit of its own.
+            limit = Timer(SESSION_SECONDS, line.shutdown, [socket.SHUT_RDWR])
+            limit.start()
+            try:
+                yield run
+            finally:
+                limit.cancel()
+
+    def ask(self, member: Any, statement: str) -> Any:
+        with self.session(member) as run:
+            return run(statement)
+
+    def status(self, member: Any) -> Any:
+        return json.loads(self.rest(member, timeout=1, retries=0).data)
+
+
+def leads_to(conninfo: str, member: Any) -> bool:
+    return {f"{name}={member.conn_kwargs()[name]}" for name in ("host", "port")} <= set(conninfo.split())

@@ -1,0 +1,160 @@
+"""Looks after a standby for as long as it runs."""
+
+import time
+from typing import Any
+
+from patroni import psycopg
+from patroni.postgresql.misc import parse_history
+from urllib3.exceptions import HTTPError
+
+from .copies import condemn
+from .node import TIMELINE, WRITE_WAL, Node, log
+from .register import View
+from .trust import IS_TRUSTED, THIS_RUN, Trust
+
+# How long a preferred node follows before it takes the lead back.
+SETTLE_SECONDS = 10
+# How long a primary may be silent before its lease is ended, unless the tag `larkwire_primary_timeout` says otherwise.
+PRIMARY_TIMEOUT_SECONDS = 3
+# The same for a leader that answers, but from which no WAL arrives.
+STALL_SECONDS = 15
+# How long Patroni's own race gets to fill a vacant key.
+VACANCY_SECONDS = 6
+
+OWN = f"""
+    SELECT {THIS_RUN}, pg_last_wal_replay_lsn() - '0/0',
+        (SELECT received_tli FROM pg_stat_wal_receiver WHERE status = 'streaming')
+    WHERE pg_is_in_recovery()
+"""
+# Whether a standby can vote, what it has received, and the seconds since it heard its primary, if it is connected.
+HEARING = f"""
+    SELECT pg_is_in_recovery() AND {IS_TRUSTED}, pg_last_wal_receive_lsn(),
+        (SELECT extract(epoch FROM now() - last_msg_receipt_time) FROM pg_stat_wal_receiver WHERE status = 'streaming')
+"""
+PRIMARY = f"""
+    SELECT pg_current_wal_flush_lsn() - '0/0', {TIMELINE},
+        (SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming')
+"""
+# A file's name is its timeline, and then its position in two halves.
+OLDEST_WAL = """
+    SELECT min(('x' || substr(name, 9, 8))::bit(32)::bigint * 4294967296
+        + ('x' || substr(name, 17, 8))::bit(32)::bigint * pg_size_bytes(current_setting('wal_segment_size')))
+    FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$'
+"""
+
+
+class Stopwatch:
+    """Times how long something has stayed the same."""
+
+    def __init__(self) -> None:
+        self.value: object = None
+        self.since = time.monotonic()
+
+    def seconds_at(self, value: object) -> float:
+        if value != self.value:
+            self.value, self.since = value, time.monotonic()
+        return time.monotonic() - self.since
+
+
+class Standby:
+    def __init__(self, node: Node) -> None:
+        self.node = node
+        self.trust = Trust(node)
+        self.timeout = float(node.config.get("tags", {}).get("larkwire_primary_timeout", PRIMARY_TIMEOUT_SECONDS))
+        self.goal: tuple[str, int, int] | None = None
+        self.key, self.replay, self.all_received, self.in_step = (Stopwatch() for _ in range(4))
+        self.leader_answered = time.monotonic()
+
+    def step(self) -> float:
+        node, view = self.node, self.node.register.read()
+        me, leader = view.member(node.name), view.member(view.holder)
+        if not (own := node.ask(me, OWN)):
+            return 0.5
+        run, replayed, _ = own
+        self.trust.inherit(run)
+        held_for = self.key.seconds_at((view.holder, view.key_revision))
+        stuck_for = self.replay.seconds_at((view.key_revision, replayed))
+        if not view.holder and held_for > VACANCY_SECONDS:
+            self.take_key(view, "taking the vacant key")
+        if not leader or leader is me:
+            return 0.5
+        try:
+            # An idle primary is made to write, so that one which cannot stands out.
+            primary = node.ask(leader, f"{PRIMARY}, {WRITE_WAL}" if stuck_for > 1 else PRIMARY)
+            self.leader_answered = time.monotonic()
+        except psycopg.Error:
+            primary = None
+            self.ask_its_patroni(leader)
+        if stuck_for > 1 or not primary:
+            self.depose_if_lost(view, min(held_for, time.monotonic() - self.leader_answered))
+        is_in_step = bool(primary) and self.catch_up(run, primary[:3], stuck_for)
+        if self.in_step.seconds_at((is_in_step, view.key_revision)) > SETTLE_SECONDS and is_in_step:
+            self.take_lead_back(view)
+        return 1 if is_in_step else 0.3
+
+    def ask_its_patroni(self, leader: Any) -> None:
+        """A Patroni that answers looks after its own PostgreSQL."""
+        try:
+            self.node.status(leader)
+        except HTTPError:
+            return
+        self.leader_answered = time.monotonic()
+
+    def catch_up(self, run: str, primary: tuple[int, int, int], stuck_for: float) -> bool:
+        """The primary's position, and the word that it is the current one, have to be from after this run began."""
+        node, view = self.node, self.node.register.read()
+        me, (flushed, timeline, standbys) = view.member(node.name), primary
+        if not view.is_proved(timeline):
+            return False
+        if not self.goal or self.goal[:2] != (run, timeline):
+            self.goal = (run, timeline, flushed)
+        run, replayed, followed = node.ask(me, OWN)
+        if (run, followed) == self.goal[:2] and replayed >= self.goal[2]:
+            self.trust.earn(run)
+            return True
+        if followed == timeline or stuck_for < 1:
+            return False
+        if followed is None and standbys and replayed < node.ask(view.member(view.holder), OLDEST_WAL)[0]:
+            log.warning("giving up this disk, which is older than all of the primary's WAL")
+            # Patroni's own way of emptying the folder could be cut short, and would not be resumed.
+            condemn(node.data)
+            node.rest(me, "POST", "restart", {})
+        elif stuck_for > STALL_SECONDS and self.is_misled(timeline, replayed):
+            log.warning("restarting, to leave a timeline that was given up")
+            self.replay = Stopwatch()
+            node.rest(me, "POST", "restart", {})
+        return False
+
+    def is_misled(self, timeline: int, replayed: int) -> bool:
+        """PostgreSQL turns only to a descendant of the last timeline that it heard of, even if it has none of that."""
+        history = self.node.data / f"pg_wal/{timeline:08X}.history"
+        return history.exists() and replayed <= max(fork for _, fork, _ in parse_history(history.read_text()))
+
+    def depose_if_lost(self, view: View, silent_for: float) -> None:
+        """Only if the shard can commit nothing as it is, and the other nodes can elect a successor."""
+        others = [view.member(name) for name in sorted(view.members - {view.holder})]
+        if len(others) < view.size - 1 or not all(others):
+            return
+        trusted, received, heard = zip(*(self.node.ask(member, HEARING) for member in others), strict=True)
+        stalled_for = self.all_received.seconds_at((view.key_revision, received))
+        if not all(trusted):
+            return
+        if silent_for > self.timeout and all(seconds is None or seconds > self.timeout for seconds in heard):
+            self.take_key(view, f"ending the lease of {view.holder}, which no standby has heard for {self.timeout:g} s")
+        elif stalled_for > max(STALL_SECONDS, self.timeout):
+            self.take_key(view, f"ending the lease of {view.holder}, which has sent no WAL for {stalled_for:.0f} s")
+
+    def take_key(self, view: View, reason: str) -> None:
+        """The election passes it on if another node holds more."""
+        me = view.member(self.node.name)
+        if not view.is_paused and not me.nofailover and self.node.register.give_key(view, me):
+            log.warning(reason)
+
+    def take_lead_back(self, view: View) -> None:
+        """Otherwise failovers would gather every shard's primary on one machine."""
+        me, leader, cluster = view.member(self.node.name), view.member(view.holder), view.cluster
+        is_preferred = me.failover_priority > leader.failover_priority and me.name in cluster.sync.voters
+        if is_preferred and not cluster.failover and not view.is_paused:
+            log.warning("taking the lead back from %s", leader.name)
+            self.in_step = Stopwatch()
+            self.node.rest(leader, "POST", "switchover", {"leader": leader.name, "candidate": me.name})

@@ -1,0 +1,67 @@
+# Patroni 4 settings for one shard of a Larkwire ledger, on three or more machines. The tests run on this very file.
+#
+# Give Patroni a folder that holds it and a second file, later in the alphabet, with what is particular to the node:
+# `scope`, `name`, `tags`, `etcd3`, `restapi`, and under `postgresql` the addresses, folders, passwords, TLS files,
+# `pg_hba` and `shared_buffers`. Set no `bin_dir`: PATH must hold the programs in bin/, Patroni's Python and
+# PostgreSQL's programs. docs/ledger.md has an example.
+scope: larkwire
+
+bootstrap:
+  initdb:
+    - encoding: UTF8
+    - locale: C
+    - data-checksums
+  # Patroni unsets synchronous_standby_names on standbys, and sets it again as it promotes one. That takes effect
+  # only once the checkpointer is free, and edges take no payments until then. So the setting gets a default that
+  # no standby matches, in a file that every node inherits. Unsynced, a power cut could leave it unreadable.
+  post_bootstrap: >-
+    psql -Xc "COPY (VALUES ('synchronous_standby_names = nobody')) TO PROGRAM
+    'cat >> postgresql.base.conf && sync postgresql.base.conf'"
+  dcs:
+    # A commit waits for any one standby, even while there is none.
+    synchronous_mode: quorum
+    synchronous_mode_strict: true
+    check_timeline: true
+
+    # The longest that a lost primary keeps its lease. `larkwire-guard` ends it after 3 s if the standbys agree.
+    # Keep loop_wait + 2 * retry_timeout <= ttl.
+    ttl: 20
+    loop_wait: 1
+    retry_timeout: 8
+    # A primary that has stopped may return with another disk. At any other value, Patroni restarts it unchecked.
+    primary_start_timeout: 0
+    # The default, 1 MB, is a few milliseconds of writes at peak, and could rule out the only candidate.
+    maximum_lag_on_failover: 67108864
+
+    postgresql:
+      use_slots: true
+      use_pg_rewind: true
+      parameters:
+        synchronous_commit: "on"
+        # An edge holds one connection, and can leave one more behind while commits are stalled.
+        max_connections: 1000
+        wal_sender_timeout: 6s
+        wal_receiver_timeout: 6s
+        wal_retrieve_retry_interval: 1s
+        # How far behind a returning node can be and still catch up without a fresh copy.
+        wal_keep_size: 4GB
+        max_slot_wal_keep_size: 64GB
+        # Keys are random, so each checkpoint is followed by a copy of nearly every index page in the WAL.
+        checkpoint_timeout: 15min
+        max_wal_size: 64GB
+        # Every commit waits while a new WAL file is filled with zeros, so old files are kept for reuse.
+        min_wal_size: 16GB
+        # Every payment leaves a dead row in a table that should stay tiny.
+        autovacuum_naptime: 5s
+
+postgresql:
+  # These keep a node with an old or empty disk from leading. Each program says how.
+  pre_promote: larkwire-guard promote
+  callbacks:
+    on_start: larkwire-guard follow
+    on_restart: larkwire-guard follow
+    on_role_change: larkwire-guard follow
+  bin_name:
+    postgres: larkwire-postgres
+  basebackup:
+    checkpoint: fast

@@ -1,0 +1,201 @@
+//! Each step of a failover under Patroni, with a second fault aimed at it.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use tokio::time::sleep;
+
+use crate::support::*;
+
+const NO_PROOF: &str = "no proof yet";
+/// What a node logs at each step of its way to the lead.
+const HAS_THE_KEY: &str = "promoted self to leader";
+const IS_APPROVED: &str = "larkwire-guard: leading";
+const IS_PROMOTED: &str = "selected new timeline ID";
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_lagging_standby_that_has_become_the_only_voter_waits_for_the_others() {
+    // It stays a voter however long the machine takes over these steps.
+    let run = Run::start(&["--set=wal_sender_timeout=60s"]).await;
+    let [primary, behind, ahead] = run.roles().await;
+    run.survive(&["cut", &behind]).await;
+    let is_only_voter = run.first_to_log("quorum to 0 of 1");
+    run.cluster(&["kill", &ahead]).await;
+    is_only_voter.await;
+    let is_held_back = run.first_to_log(NO_PROOF);
+    run.lose(&[&primary]).await;
+    assert_eq!(is_held_back.await, behind);
+    assert!(run.log_of(&behind).contains(&format!("'node{ahead}'")), "it does not say for whom it waits");
+
+    run.cluster(&["start", &ahead]).await;
+    run.survive(&["start", &primary]).await;
+    run.until_healthy().await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_primary_that_wakes_to_a_vacant_key_gives_way_to_its_successors_commits() {
+    let run = Run::start(&[]).await;
+    let [old, standbys @ ..] = run.roles().await;
+    run.survive(&["pause", &old]).await;
+    let new = run.ask("primary").await;
+    let third = standbys.iter().find(|node| **node != new).unwrap();
+    run.cluster(&["pause", third]).await;
+    run.cluster(&["kill", &new]).await;
+    // As if the successor had died before Patroni recorded the promotion, and both leases had run out.
+    for key in ["history", "leader"] {
+        run.cluster(&["forget", key]).await;
+    }
+    let stops = run.first_to_log("larkwire-guard: stopping");
+    run.cluster(&["resume", &old]).await;
+    assert_eq!(stops.await, old);
+
+    run.cluster(&["resume", third]).await;
+    run.survive(&["start", &new]).await;
+    run.until_healthy().await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_former_primary_that_streams_before_its_rewind_releases_no_commit() {
+    let run = Run::start(&[]).await;
+    let [old, standbys @ ..] = run.roles().await;
+    run.lose_the_primary_with_wal_of_its_own().await;
+    let new = run.ask("primary").await;
+    let third = standbys.iter().find(|node| **node != new).unwrap();
+    let takes_any_name = run.first_to_log("ANY 1 (*)");
+    run.cluster(&["kill", third]).await;
+    takes_any_name.await;
+    run.survive(&["start", &old]).await;
+    run.cluster(&["start", third]).await;
+    run.until_healthy().await;
+
+    for standby in [&old, third] {
+        run.cluster(&["pause", standby]).await;
+    }
+    let alone = Instant::now();
+    sleep(Duration::from_secs(3)).await;
+    assert!(!run.has_confirmed_one_begun_after(alone), "a payment is on one disk");
+    run.cluster(&["resume", &old]).await;
+    run.survive(&["resume", third]).await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_force_file_from_before_an_election_waives_nothing() {
+    let run = Run::start(&[]).await;
+    let [primary, standbys @ ..] = run.roles().await;
+    fs::write(run.file(&primary, "disk/data/larkwire.force"), "").unwrap();
+    run.survive(&["save", &primary]).await;
+    run.lose(&[&primary, &standbys[0], &standbys[1]]).await;
+    run.cluster(&["restore", &primary]).await;
+    let is_held_back = run.first_to_log(NO_PROOF);
+    run.cluster(&["start", &primary]).await;
+    is_held_back.await;
+
+    run.cluster(&["start", &standbys[0]]).await;
+    run.survive(&["start", &standbys[1]]).await;
+    run.until_healthy().await;
+    run.check().await;
+}
+
+/// The other two nodes have to go on without the candidate, although one of them has just been restarted.
+async fn lose_the_candidate_of_a_switchover(step: &'static str) {
+    let run = Run::start(&[]).await;
+    let [_, candidate, _] = run.roles().await;
+    let has_got_there = run.first_to_log(step);
+    run.cluster(&["switchover", &candidate]).await;
+    assert_eq!(has_got_there.await, candidate);
+    run.survive(&["kill", &candidate]).await;
+    run.cluster(&["start", &candidate]).await;
+    run.until_healthy().await;
+    run.survive(&["kill", &run.ask("primary").await]).await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_switchover_survives_the_loss_of_its_candidate_once_that_has_the_key() {
+    lose_the_candidate_of_a_switchover(HAS_THE_KEY).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_switchover_survives_the_loss_of_its_candidate_once_that_is_approved() {
+    lose_the_candidate_of_a_switchover(IS_APPROVED).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_timeline_that_no_standby_followed_is_given_up_and_its_number_is_not_used_again() {
+    let run = Run::start(&[]).await;
+    let [primary, candidate, third] = run.roles().await;
+    // Nobody can stream from the candidate, so its promotion stays on its own disk.
+    let rules = run.file(&candidate, "disk/data/pg_hba.conf");
+    fs::write(
+        &rules,
+        format!("host replication all 0.0.0.0/0 reject\n{}", fs::read_to_string(&rules).unwrap()),
+    )
+    .unwrap();
+    let admin = run.admin(&candidate).await;
+    admin.batch_execute("SELECT pg_reload_conf()").await.unwrap();
+    let is_promoted = run.first_to_log(IS_PROMOTED);
+    run.cluster(&["switchover", &candidate]).await;
+    assert_eq!(is_promoted.await, candidate);
+    run.survive(&["kill", &candidate]).await;
+    assert!([&primary, &third].iter().any(|node| run.log_of(node).contains("selected new timeline ID: 3")));
+
+    run.cluster(&["start", &candidate]).await;
+    run.until_healthy().await;
+    run.survive(&["kill", &run.ask("primary").await]).await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_successor_that_dies_as_it_is_promoted_loses_nothing() {
+    let run = Run::start(&[]).await;
+    let primary = run.ask("primary").await;
+    let is_promoted = run.first_to_log(IS_PROMOTED);
+    run.cluster(&["pause", &primary]).await;
+    let successor = is_promoted.await;
+    run.cluster(&["kill", &successor]).await;
+    run.cluster(&["resume", &primary]).await;
+    run.survive(&["start", &successor]).await;
+    run.until_healthy().await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_primary_that_reaches_etcd_but_no_standby_is_replaced() {
+    let run = Run::start(&[]).await;
+    let primary = run.ask("primary").await;
+    let admin = run.admin(&primary).await;
+    let rules = run.file(&primary, "disk/data/pg_hba.conf");
+    fs::write(&rules, format!("host replication all all reject\n{}", fs::read_to_string(&rules).unwrap()))
+        .unwrap();
+    admin.batch_execute("SELECT pg_reload_conf(), pg_sleep(0.5)").await.unwrap();
+    admin.batch_execute("SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_replication").await.unwrap();
+    run.until_resumed(Instant::now(), "the cut").await;
+    assert_ne!(run.ask("primary").await, primary);
+    run.until_healthy().await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_primary_whose_disk_hangs_is_replaced_and_rejoins() {
+    let run = Run::with_stalling_disks().await;
+    let primary = run.ask("primary").await;
+    fs::write(run.file(&primary, "hung"), "").unwrap();
+    run.until_resumed(Instant::now(), "the hang").await;
+    assert_ne!(run.ask("primary").await, primary);
+    fs::remove_file(run.file(&primary, "hung")).unwrap();
+    run.until_healthy().await;
+    run.check().await;
+}

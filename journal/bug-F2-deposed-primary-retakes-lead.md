@@ -1,0 +1,21 @@
+# F2: A paused primary woke and led again
+
+The ledger tester found it. A paused primary woke to a vacant key after its successor had confirmed payments. The successor was rewound
+to it, or the shard stayed down for good.
+
+**Cause.** Patroni runs no hook for a server that is already a primary, and writes `/history` a loop after edges begin to commit.
+
+**Fix.** An election reserves a timeline in etcd. The new primary is read-only until a standby has replayed onto that timeline, and only then
+records it as established. Elections compare positions on the established timeline, and `pg_rewind` runs only towards a proved primary.
+A primary whose timeline has been ended stops itself. See [the guard's argument](../crates/ledger/cluster/bin/larkwire_guard/README.md).
+
+Writing `/history` from the hook was the first idea. Patroni's source shows that it is no fence: a leader whose view is stale creates the key again
+when it renews it, and then overwrites `/history`.
+
+The first version still left the shard down when the successor was killed. A standby had seen the stale primary and meant to rewind, and
+Patroni keeps such a node stopped until there is a primary, so it could not report. `larkwire-rewind` now says that it cannot rewind until there is a proved one.
+
+**Cost.** A failover also waits for the new primary's hook to start, and for a standby to replay the rest of one WAL file, up to 16 MB. Not measured by itself.
+
+**Test.** `elections::a_primary_that_wakes_to_a_vacant_key_gives_way_to_its_successors_commits`,
+`a_successor_that_dies_as_it_is_promoted_loses_nothing` and `a_timeline_that_no_standby_followed_is_given_up_and_its_number_is_not_used_again`.
