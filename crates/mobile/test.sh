@@ -26,9 +26,16 @@ against_edge() {
 }
 
 run_python() {
-    local program=tests/test_python.py
-    $timing && program=timing/timing.py
-    PYTHONPATH=$work/python against_edge python3 $program
+    local programs=(tests/test_*.py) program
+    $timing && programs=(timing/timing.py)
+    for program in "${programs[@]}"; do PYTHONPATH=$work/python against_edge python3 "$program"; done
+}
+
+# The manual's payment sample, as a function for tests/SampleTest.kt.
+kotlin_sample() {
+    echo 'import larkwire.*; suspend fun Checkout.sample(larkwire: Client) {'
+    sed -n '/^val payment = /,/^}$/{s|"https://api.example.com/payments"|url|;p}' ../../docs/mobile.md
+    echo '}'
 }
 
 # Prints the class path of the OkHttp that a release of Allure on npm is built on.
@@ -54,6 +61,7 @@ run_kotlin() {
     if $timing; then
         programs=(timing/Timing.kt) main=timing.TimingKt
     else
+        kotlin_sample >"$work/Sample.kt" && programs+=("$work/Sample.kt")
         for release in 2.32.0 2.46.2; do versions+=("$(okhttp_of_allure $release)"); done
         # An app may also compile the sources against the newest.
         CLASSPATH=$java/jna.jar:${versions[-1]} ./compile-kotlin.sh "$work/kotlin" "$work/newest"
@@ -61,7 +69,7 @@ run_kotlin() {
     CLASSPATH=$java/jna.jar:$debian ./compile-kotlin.sh "$work/kotlin" "$work/classes"
     "$KOTLIN_HOME/bin/kotlinc" -nowarn -cp "$classes:$debian" -d "$work/classes" "${programs[@]}"
     for okhttp in "${versions[@]}"; do
-        against_edge java -Djava.io.tmpdir="$work" -cp "$classes:$okhttp" -Djna.library.path="$work/kotlin" $main
+        against_edge java -Xmx256m -Djava.io.tmpdir="$work" -cp "$classes:$okhttp" -Djna.library.path="$work/kotlin" $main
     done
 }
 

@@ -1,4 +1,5 @@
 # generate.sh appends this to the generated module. It keeps Rust from ever calling Python: see src/python.rs.
+import asyncio
 import contextlib
 import ctypes
 import os
@@ -25,9 +26,32 @@ def _relay_wake_ups(module: dict[str, Any]) -> None:
     def start() -> None:
         threading.Thread(target=relay, name="larkwire", daemon=True).start()
 
+    def start_after_fork() -> None:
+        waiters._lock = threading.Lock()  # one of the parent's threads may have held it
+        start()
+
     start()
     if hasattr(os, "register_at_fork"):
-        os.register_at_fork(after_in_child=start)
+        os.register_at_fork(after_in_child=start_after_fork)
+
+
+def _free_abandoned_results(module: dict[str, Any]) -> None:
+    """UniFFI frees a result's memory only when it is read, and a cancelled caller never reads it."""
+    call, checked = module["_uniffi_rust_call_async"], module["_uniffi_rust_call_with_error"]
+    Step = Callable[..., Any]
+
+    async def call_and_free(future: int, poll: Step, complete: Step, free: Step, lift: Step, errors: object) -> Any:
+        try:
+            return await call(future, poll, complete, lambda _: None, lift, errors)
+        except (asyncio.CancelledError, GeneratorExit):
+            with contextlib.suppress(Exception):  # the result is an error, or there is none yet
+                lift(checked(errors, complete, future))
+            raise
+        finally:
+            free(future)
+
+    module["_uniffi_rust_call_async"] = call_and_free
 
 
 _relay_wake_ups(globals())
+_free_abandoned_results(globals())

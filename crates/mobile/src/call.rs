@@ -1,14 +1,18 @@
 //! A request whose response is streamed.
 
+use std::sync::Arc;
+
 use futures_util::FutureExt;
+use http::Extensions;
 use http_body_util::BodyExt;
 use larkwire::Body;
-use larkwire::client::Meter;
+use larkwire::client::{Meter, SentHandle};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::message::headers;
-use crate::{Cause, Head, Header, Metrics, RequestError, metrics, runtime};
+use crate::per_process::PerProcess;
+use crate::{Cause, Handle, Head, Header, Metrics, PeerCheck, RequestError, metrics, runtime};
 
 /// What has arrived is gathered into chunks of about this size, since each costs a call across the boundary.
 const CHUNK_BYTES: usize = 64 * 1024;
@@ -19,7 +23,10 @@ pub struct Call {
     progress: watch::Sender<Progress>,
     /// How much of the body the app has confirmed.
     taken: watch::Sender<i64>,
-    task: AbortOnDropHandle<()>,
+    task: PerProcess<AbortOnDropHandle<()>>,
+    sent: SentHandle,
+    /// Held here so that the app's thread drops it.
+    _check: Option<Arc<dyn PeerCheck>>,
 }
 
 #[derive(Default)]
@@ -31,6 +38,20 @@ struct Progress {
     offset: i64,
     /// What follows `chunk`, if not another: the trailers of a complete body, or a failure.
     end: Option<Result<Vec<Header>, RequestError>>,
+    /// No further attempt can leave.
+    has_stopped: bool,
+}
+
+/// Wakes a call's waiters however its task ends.
+struct Report(watch::Sender<Progress>);
+
+impl Drop for Report {
+    fn drop(&mut self) {
+        self.0.send_modify(|progress| {
+            progress.end.get_or_insert(Err(RequestError::Cancelled));
+            progress.has_stopped = true;
+        });
+    }
 }
 
 #[uniffi::export]
@@ -42,7 +63,14 @@ impl Call {
             (None, Some(Err(error))) => Some(Err(error.clone())),
             (None, _) => None,
         })
-        .await
+        .await?
+    }
+
+    /// Waits for the response's head or the request's end, and gives its handle if it was sent with a key. This is
+    /// how a payment is resumed after `cancel`.
+    pub async fn payment_handle(&self) -> Result<Option<Arc<Handle>>, RequestError> {
+        self.wait_for(|progress| (progress.head.is_some() || progress.has_stopped).then_some(())).await?;
+        Ok(self.sent.get().map(|handle| Arc::new(Handle::sent(handle))))
     }
 
     /// Waits for more of the body, and returns nothing at its end. A body that is cut short is an error.
@@ -62,7 +90,7 @@ impl Call {
                 Some(Err(RequestError::OutcomeUnknown { kind: Cause::InvalidRequest, reason, handle: None }))
             }
         })
-        .await
+        .await?
     }
 
     /// The trailers, once the body has been read to its end.
@@ -77,29 +105,39 @@ impl Call {
 
     /// Stops the request, and frees the link for others. Whatever waits on it fails as cancelled.
     pub fn cancel(&self) {
-        self.task.abort();
+        let Some(task) = self.task.get() else { return };
+        task.abort();
         self.progress.send_modify(|progress| _ = progress.end.get_or_insert(Err(RequestError::Cancelled)));
     }
 }
 
 impl Call {
-    pub(crate) fn start(
-        response: impl Future<Output = Result<http::Response<Body>, RequestError>> + Send + 'static,
-    ) -> Self {
+    pub(crate) fn start<F>(check: Option<Arc<dyn PeerCheck>>, send: impl FnOnce(Extensions) -> F) -> Self
+    where
+        F: Future<Output = Result<http::Response<Body>, RequestError>> + Send + 'static,
+    {
+        let (sent, mut extensions) = (SentHandle::default(), Extensions::new());
+        extensions.insert(sent.clone());
+        let response = send(extensions);
         let (progress, (taken, wanted)) = (watch::Sender::<Progress>::default(), watch::channel(0));
-        let report = progress.clone();
+        let report = Report(progress.clone());
         let task = runtime::spawn(async move {
-            let end = async { relay(response.await?, &report, wanted).await }.await;
-            report.send_modify(|progress| _ = progress.end.get_or_insert(end));
+            let end = async { relay(response.await?, &report.0, wanted).await }.await;
+            report.0.send_modify(|progress| _ = progress.end.get_or_insert(end));
         });
-        Self { progress, taken, task }
+        Self { progress, taken, task: PerProcess::of(task), sent, _check: check }
     }
 
-    async fn wait_for<T>(&self, mut answer: impl FnMut(&Progress) -> Option<T>) -> T {
+    async fn wait_for<T>(&self, mut answer: impl FnMut(&Progress) -> Option<T>) -> Result<T, RequestError> {
+        if self.task.get().is_none() {
+            let reason =
+                "this call was started before a fork, and only the parent process can finish it".into();
+            return Err(RequestError::OutcomeUnknown { kind: Cause::InvalidRequest, reason, handle: None });
+        }
         let mut progress = self.progress.subscribe();
         loop {
             if let Some(answer) = answer(&progress.borrow_and_update()) {
-                return answer;
+                return Ok(answer);
             }
             runtime::for_app(progress.changed()).await.expect("`self` holds a sender");
         }

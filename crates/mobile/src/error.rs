@@ -88,7 +88,7 @@ impl From<larkwire::Error> for RequestError {
 }
 
 impl Handle {
-    /// A malformed attempt says nothing of the attempts before it.
+    /// An attempt that did not run says nothing of the others.
     pub(crate) fn in_doubt(self: &Arc<Self>, error: RequestError) -> RequestError {
         match error {
             RequestError::NotProcessed { kind, reason } => {

@@ -1,16 +1,34 @@
 //! A payment's handle, as an app stores it.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+
 use http::Extensions;
 use larkwire::payment;
 
 use crate::InvalidInput;
+use crate::per_process::PerProcess;
 
 /// What it takes to send a payment again, or ask about it, without it running twice.
 #[derive(Debug, uniffi::Object)]
 pub struct Handle {
     inner: payment::Handle,
-    /// What `prepare` put on the request. It lets the first send end as "not processed".
-    pub(crate) prepared: Option<Extensions>,
+    origin: Option<Arc<Origin>>,
+}
+
+/// What lets the first send of a prepared payment end as "not processed", while nothing else can send it.
+#[derive(Debug)]
+struct Origin {
+    key: http::HeaderValue,
+    /// What `prepare` put on the request.
+    extensions: Extensions,
+    /// The sends that have begun, and the copies that have been parsed.
+    uses: AtomicUsize,
+}
+
+fn origins() -> MutexGuard<'static, Vec<Weak<Origin>>> {
+    static ORIGINS: PerProcess<Mutex<Vec<Weak<Origin>>>> = PerProcess::new();
+    ORIGINS.get_or_default().lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 #[uniffi::export]
@@ -18,7 +36,13 @@ impl Handle {
     /// Reads what `stored` gave.
     #[uniffi::constructor]
     pub fn parse(stored: &str) -> Result<Self, InvalidInput> {
-        stored.trim().parse().map(Self::sent).map_err(InvalidInput::new)
+        let copy = stored.trim().parse().map(Self::sent).map_err(InvalidInput::new)?;
+        for origin in
+            origins().iter().filter_map(Weak::upgrade).filter(|origin| origin.key == copy.inner.key())
+        {
+            origin.uses.fetch_add(1, Ordering::SeqCst);
+        }
+        Ok(copy)
     }
 
     /// The text to store. It holds a secret: keep it as you would a session token.
@@ -30,15 +54,35 @@ impl Handle {
     pub fn key(&self) -> String {
         String::from_utf8_lossy(self.inner.key().as_bytes()).into_owned()
     }
+
+    /// Whether it is fresh from `prepare`, so that its payment cannot have run.
+    pub fn is_unused(&self) -> bool {
+        self.origin.as_ref().is_some_and(|origin| origin.uses.load(Ordering::SeqCst) == 0)
+    }
 }
 
 impl Handle {
     pub(crate) fn prepared(inner: payment::Handle, extensions: Extensions) -> Self {
-        Self { inner, prepared: Some(extensions) }
+        let origin = Arc::new(Origin { key: inner.key().clone(), extensions, uses: 0.into() });
+        let mut origins = origins();
+        origins.retain(|origin| origin.strong_count() > 0);
+        origins.push(Arc::downgrade(&origin));
+        Self { inner, origin: Some(origin) }
     }
 
     pub(crate) fn sent(inner: payment::Handle) -> Self {
-        Self { inner, prepared: None }
+        Self { inner, origin: None }
+    }
+
+    /// Notes a send. Only the first gets the extensions that make it one.
+    pub(crate) fn begin_use(&self) -> Option<Extensions> {
+        let origin = self.origin.as_ref()?;
+        (origin.uses.fetch_add(1, Ordering::SeqCst) == 0).then(|| origin.extensions.clone())
+    }
+
+    /// Whether anything but one send may have run the payment, or may yet.
+    pub(crate) fn has_other_uses(&self) -> bool {
+        self.origin.as_ref().is_none_or(|origin| origin.uses.load(Ordering::SeqCst) > 1)
     }
 
     pub(crate) fn inner(&self) -> &payment::Handle {

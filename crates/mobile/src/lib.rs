@@ -8,11 +8,16 @@ mod handle;
 mod invalid_input;
 mod message;
 mod metrics;
+mod peer;
+mod per_process;
 mod proxy;
 mod python;
 mod runtime;
 
 use std::sync::{Arc, Mutex, PoisonError};
+
+use http::Extensions;
+use larkwire::Timeouts;
 
 pub use self::call::Call;
 pub use self::error::{Cause, RequestError};
@@ -20,6 +25,8 @@ pub use self::handle::Handle;
 pub use self::invalid_input::InvalidInput;
 pub use self::message::{Head, Header, PaymentStatus, Request, Response};
 pub use self::metrics::Metrics;
+pub use self::peer::{Peer, PeerCheck};
+use self::per_process::PerProcess;
 pub use self::proxy::{BypassProxy, ProxyLookup, set_proxy_lookup};
 
 uniffi::setup_scaffolding!("larkwire");
@@ -51,10 +58,35 @@ pub struct Config {
     pub bypass_proxy: BypassProxy,
 }
 
+impl Config {
+    fn build(&self) -> Result<larkwire::Client, InvalidInput> {
+        let saved = self.saved_state.as_ref().and_then(|text| serde_json::from_str(text).ok());
+        let mut builder =
+            larkwire::Client::builder().tcp_fallback(self.tcp_fallback).restore(saved.unwrap_or_default());
+        builder =
+            self.pins.iter().fold(builder.bypass_proxy(self.bypass_proxy.0), |builder, pin| builder.pin(pin));
+        builder = self.edges.iter().fold(builder, |builder, edge| builder.edge(edge));
+        if let Some(name) = &self.server_name {
+            builder = builder.server_name(name);
+        }
+        match &self.root_pem {
+            Some(pem) => builder = builder.root_pem(pem),
+            // Rust can reach Android's trust store only through JNI, which these bindings do not set up.
+            None if cfg!(target_os = "android") => {
+                return Err(InvalidInput::new("set rootPem to platformRoots()"));
+            }
+            None => {}
+        }
+        // A fork copies the caller's random generator, so two processes would mint the same IDs.
+        let built = std::thread::spawn(|| builder.build()).join();
+        built.unwrap_or_else(|panic| std::panic::resume_unwind(panic)).map_err(InvalidInput::new)
+    }
+}
+
 /// Sends requests over one connection, and retries what is safe. An app needs just one.
 #[derive(uniffi::Object)]
 pub struct Client {
-    inner: larkwire::Client,
+    inner: PerProcess<larkwire::Client>,
     config: Config,
     edges: Mutex<Vec<String>>,
 }
@@ -64,30 +96,7 @@ impl Client {
     /// Checks the settings. Nothing is sent until the client is used.
     #[uniffi::constructor]
     pub fn new(config: Config) -> Result<Self, InvalidInput> {
-        let saved = config.saved_state.as_ref().and_then(|text| serde_json::from_str(text).ok());
-        let mut builder =
-            larkwire::Client::builder().tcp_fallback(config.tcp_fallback).restore(saved.unwrap_or_default());
-        builder = config
-            .pins
-            .iter()
-            .fold(builder.bypass_proxy(config.bypass_proxy.0), |builder, pin| builder.pin(pin));
-        builder = config.edges.iter().fold(builder, |builder, edge| builder.edge(edge));
-        if let Some(name) = &config.server_name {
-            builder = builder.server_name(name);
-        }
-        match &config.root_pem {
-            Some(pem) => builder = builder.root_pem(pem),
-            // Rust can reach Android's trust store only through JNI, which these bindings do not set up.
-            None if cfg!(target_os = "android") => {
-                return Err(InvalidInput::new("set rootPem to platformRoots()"));
-            }
-            None => {}
-        }
-        Ok(Self {
-            inner: builder.build().map_err(InvalidInput::new)?,
-            edges: Mutex::new(config.edges.clone()),
-            config,
-        })
+        Ok(Self { inner: PerProcess::of(config.build()?), edges: Mutex::new(config.edges.clone()), config })
     }
 
     /// The settings that it was made with, and its current edges.
@@ -103,36 +112,61 @@ impl Client {
     /// Replaces the list of edges. If the current edge is not on it, open requests finish there and new ones go
     /// elsewhere. On an error nothing changes.
     pub fn set_edges(&self, edges: Vec<String>) -> Result<(), InvalidInput> {
+        let inner = self.try_inner()?;
         let mut current = self.edges.lock().unwrap_or_else(PoisonError::into_inner);
-        self.inner.set_edges(&edges).map_err(InvalidInput::new)?;
+        inner.set_edges(&edges).map_err(InvalidInput::new)?;
         *current = edges;
         Ok(())
     }
 
     /// Sends a request and reads its whole response, of up to 64 MiB.
     pub async fn send(&self, request: Request) -> Result<Response, RequestError> {
-        let sent = request.send(self.inner.clone(), self.config.bypass_proxy);
+        let sent = request.send(self.for_request(), self.config.bypass_proxy, Extensions::new());
         runtime::run(async { Response::read(sent.await?).await }).await
     }
 
     /// Starts a request whose response is read as it comes, and which can be cancelled.
     pub fn start(&self, request: Request) -> Call {
-        Call::start(request.send(self.inner.clone(), self.config.bypass_proxy))
+        Call::start(None, |extensions| request.send(self.for_request(), self.config.bypass_proxy, extensions))
+    }
+
+    /// For the bindings' own use: the server that `request` would go to now. It connects, and sends nothing.
+    pub async fn peer(&self, request: Request) -> Result<Peer, RequestError> {
+        let (client, request) = (self.for_request()?, request.into_http(self.config.bypass_proxy)?);
+        runtime::run(async move { Ok(client.peer(&request.map(drop)).await?.into()) }).await
+    }
+
+    /// For the bindings' own use: `start`, but only to servers like `accepted` and to those that `others` accepts.
+    pub fn start_checked(&self, request: Request, accepted: Peer, others: Box<dyn PeerCheck>) -> Call {
+        let others = Arc::from(others);
+        let check = peer::check(accepted, Arc::downgrade(&others));
+        Call::start(Some(others), |mut extensions| {
+            extensions.insert(check);
+            request.send(self.for_request(), self.config.bypass_proxy, extensions)
+        })
     }
 
     /// Makes a payment's handle. Store it, then send the request with it.
-    pub async fn prepare(&self, request: Request) -> Result<Handle, RequestError> {
-        let (client, mut request) = (self.inner.clone(), request.into_http(self.config.bypass_proxy)?);
+    pub async fn prepare(&self, request: Request) -> Result<Arc<Handle>, RequestError> {
+        if let Some(handle) = request.handle {
+            return Ok(handle);
+        }
+        let (client, mut request) = (self.for_request()?, request.into_http(self.config.bypass_proxy)?);
+        // The handle keeps the extensions. Of this request's own, only the timeouts are used, and only now.
+        if let Some(timeouts) = std::mem::take(request.extensions_mut()).remove::<Timeouts>() {
+            request.extensions_mut().insert(timeouts);
+        }
         runtime::run(async move {
             let handle = client.prepare(&mut request).await?;
-            Ok(Handle::prepared(handle, request.into_parts().0.extensions))
+            request.extensions_mut().remove::<Timeouts>();
+            Ok(Arc::new(Handle::prepared(handle, request.into_parts().0.extensions)))
         })
         .await
     }
 
     /// Asks what became of a payment, without running it. `request` gives its URL and the caller's credentials.
     pub async fn status(&self, handle: Arc<Handle>, request: Request) -> Result<PaymentStatus, RequestError> {
-        let client = self.inner.clone();
+        let client = self.for_request().map_err(|error| handle.in_doubt(error))?;
         let request = request.into_http(self.config.bypass_proxy).map_err(|error| handle.in_doubt(error))?;
         runtime::run(async move { PaymentStatus::read(client.status(handle.inner(), request).await?).await })
             .await
@@ -145,32 +179,52 @@ impl Client {
                 .bypass_proxy
                 .check(edge.split_once('=').map_or(&*edge, |(_zone, host)| host).trim())?;
         }
-        let client = self.inner.clone();
+        let client = self.for_request()?;
         runtime::run(async move { Ok(client.connect().await?) }).await
     }
 
     /// Call this when the default network changes. Open requests move to the new one.
     pub fn network_changed(&self) {
-        self.inner.network_changed();
+        self.inner().network_changed();
     }
 
     /// What the client has learned about its edges, for `saved_state` in the app's next run. It holds no secret.
     pub fn save_state(&self) -> String {
-        serde_json::to_string(&self.inner.save()).expect("saved state is plain data")
+        serde_json::to_string(&self.inner().save()).expect("saved state is plain data")
     }
 
     /// A trace ID of 32 hex digits, which costs about a byte in a header. Never use a minted ID as a secret.
     pub fn mint_trace_id(&self) -> String {
-        hex::encode(self.inner.minter().trace_id())
+        hex::encode(self.inner().minter().trace_id())
     }
 
     /// A span ID of 16 hex digits, which costs about a byte in a header.
     pub fn mint_span_id(&self) -> String {
-        hex::encode(self.inner.minter().span_id())
+        hex::encode(self.inner().minter().span_id())
     }
 
     /// A version 4 UUID, which costs about a byte in a header. Never use it as an idempotency key.
     pub fn mint_uuid(&self) -> String {
-        uuid::Uuid::from_bytes(self.inner.minter().uuid()).to_string()
+        uuid::Uuid::from_bytes(self.inner().minter().uuid()).to_string()
     }
+}
+
+impl Client {
+    fn try_inner(&self) -> Result<&larkwire::Client, InvalidInput> {
+        self.inner.get_or_make(|| self.config().build())
+    }
+
+    fn for_request(&self) -> Result<larkwire::Client, RequestError> {
+        self.try_inner().cloned().map_err(RequestError::invalid)
+    }
+
+    fn inner(&self) -> &larkwire::Client {
+        self.try_inner().expect("the settings work after a fork as they did before it")
+    }
+}
+
+/// Whether requests with this method have no effect, so that they may be sent any number of times.
+#[uniffi::export]
+pub fn is_read(method: &str) -> bool {
+    method.parse::<http::Method>().is_ok_and(|method| method.is_safe())
 }

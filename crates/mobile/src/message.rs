@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::{HeaderMap, HeaderName, HeaderValue};
-use larkwire::client::{Keyed, Status, Unkeyed};
+use http::{Extensions, HeaderMap, HeaderName, HeaderValue};
+use larkwire::client::{Keyed, SafeToRunLate, Status, Unkeyed};
 use larkwire::{Body, Timeouts};
 
 use crate::{BypassProxy, Handle, Metrics, RequestError, metrics};
@@ -39,6 +39,10 @@ pub struct Request {
     /// if its route requires a key.
     #[uniffi(default = None)]
     pub add_key: Option<bool>,
+    /// For a PUT or DELETE with no key: a copy of it does no harm if it runs after later requests. It is then sent
+    /// again when its edge fails, as a read is.
+    #[uniffi(default = false)]
+    pub safe_to_run_late: bool,
 }
 
 /// One header. A received value that is not UTF-8 has U+FFFD in place of its bad bytes.
@@ -99,19 +103,29 @@ impl Request {
     /// Checks the request on the caller's thread, and returns the work of sending it.
     pub(crate) fn send(
         mut self,
-        client: larkwire::Client,
+        client: Result<larkwire::Client, RequestError>,
         proxy: BypassProxy,
+        extensions: Extensions,
     ) -> impl Future<Output = Result<http::Response<Body>, RequestError>> + use<> {
-        let (handle, request) = (self.handle.take(), self.into_http(proxy));
+        let handle = self.handle.take();
+        let first_use = handle.as_ref().and_then(|handle| handle.begin_use());
+        let ready = client.and_then(|client| Ok((client, self.into_http(proxy)?)));
         async move {
-            let Some(handle) = handle else { return Ok(client.send(request?).await?) };
-            let mut request = request.map_err(|error| handle.in_doubt(error))?;
-            let Some(mut extensions) = handle.prepared.clone() else {
-                return Ok(client.resume(handle.inner(), request).await?);
+            let sent = async {
+                let (client, mut request) = ready?;
+                request.extensions_mut().extend(extensions);
+                let Some(handle) = &handle else { return Ok(client.send(request).await?) };
+                let Some(mut prepared) = first_use else {
+                    return Ok(client.resume(handle.inner(), request).await?);
+                };
+                prepared.extend(std::mem::take(request.extensions_mut()));
+                *request.extensions_mut() = prepared;
+                Ok(client.send(request).await?)
             };
-            extensions.extend(std::mem::take(request.extensions_mut()));
-            *request.extensions_mut() = extensions;
-            Ok(client.send(request).await?)
+            sent.await.map_err(|error| match &handle {
+                Some(handle) if handle.has_other_uses() => handle.in_doubt(error),
+                _ => error,
+            })
         }
     }
 
@@ -145,6 +159,9 @@ impl Request {
                 Err(_) => return Err(RequestError::invalid("the timeout is negative")),
             };
             request.extensions_mut().insert(Timeouts { head: timeout, body_stall: timeout });
+        }
+        if self.safe_to_run_late {
+            request.extensions_mut().insert(SafeToRunLate);
         }
         match self.add_key {
             Some(true) => _ = request.extensions_mut().insert(Keyed),

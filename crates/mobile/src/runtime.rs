@@ -2,22 +2,28 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Wake, Waker};
 
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("larkwire").enable_all().build();
-    runtime.expect("the process can start a thread")
-});
+use crate::per_process::PerProcess;
+
+fn runtime() -> &'static Runtime {
+    static RUNTIME: PerProcess<OnceLock<Runtime>> = PerProcess::new();
+    RUNTIME.get_or_default().get_or_init(|| {
+        let built =
+            Builder::new_multi_thread().worker_threads(1).thread_name("larkwire").enable_all().build();
+        built.expect("the process can start a thread")
+    })
+}
 
 /// Starts `work`, and stops it when the handle is dropped.
 pub(crate) fn spawn<T: Send + 'static>(
     work: impl Future<Output = T> + Send + 'static,
 ) -> AbortOnDropHandle<T> {
-    AbortOnDropHandle::new(RUNTIME.spawn(work))
+    AbortOnDropHandle::new(runtime().spawn(work))
 }
 
 /// Does `work` for a caller on any executor. Cancelling the caller cancels it.
@@ -40,6 +46,6 @@ struct Relay(Waker);
 
 impl Wake for Relay {
     fn wake(self: Arc<Self>) {
-        RUNTIME.spawn_blocking(move || self.0.wake_by_ref());
+        runtime().spawn_blocking(move || self.0.wake_by_ref());
     }
 }

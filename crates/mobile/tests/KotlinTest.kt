@@ -28,14 +28,24 @@ val PIN: String = System.getenv("PIN")
 val WRONG_PIN = "sha256/${"A".repeat(43)}="
 val config = Config(edges = listOf(System.getenv("EDGE")), rootPem = System.getenv("ROOT_PEM"))
 val client = Client(config)
-val okHttp: OkHttpClient = OkHttpClient.Builder().addInterceptor(LarkwireInterceptor(client)).build()
+val okHttp: OkHttpClient = OkHttpClient.Builder().trust(trustIn(config.rootPem!!)).addInterceptor(LarkwireInterceptor(client)).build()
+private var failures = 0
 
 suspend fun test(behaviour: String, body: suspend (name: String) -> Unit) {
-    withTimeout(60_000) { body(UUID.randomUUID().toString()) }
-    println("ok: $behaviour")
+    val failure = runCatching { withTimeout(60_000) { body(UUID.randomUUID().toString()) } }.exceptionOrNull()
+    println("${if (failure == null) "ok" else "FAILED"}: $behaviour")
+    failure?.printStackTrace()?.also { failures++ }
 }
 
 suspend fun count(name: String) = client.send(Request("$URL/count/$name")).body.decodeToString().toInt()
+
+suspend fun untilCount(name: String): Int {
+    while (count(name) == 0) delay(20)
+    return count(name)
+}
+
+/** Lets the backend answer a POST to /held. */
+suspend fun release(name: String) = client.send(Request("$URL/release/$name"))
 
 fun request(path: String): okhttp3.Request.Builder = okhttp3.Request.Builder().url(URL + path)
 
@@ -49,8 +59,12 @@ fun main(): Unit = runBlocking {
     besidePlainOkHttp()
     paymentsThroughOkHttp()
     eventsThroughOkHttp()
+    repeatsThroughOkHttp()
+    trustThroughOkHttp()
+    bodiesThroughOkHttp()
+    paymentSample()
     // OkHttp 3's threads would keep the process for a minute.
-    exitProcess(0)
+    exitProcess(if (failures == 0) 0 else 1)
 }
 
 suspend fun binding() {

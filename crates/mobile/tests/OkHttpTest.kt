@@ -30,37 +30,38 @@ import larkwire.RequestException
 import larkwire.platformRoots
 import okhttp3.*
 
-private typealias Settings = OkHttpClient.Builder.() -> Unit
+typealias Settings = OkHttpClient.Builder.() -> Unit
 
-private val edge = "https://${config.edges[0]}"
-private val shared = LarkwireInterceptor(client)
+val edge = "https://${config.edges[0]}"
+val shared = LarkwireInterceptor(client)
+val isOkHttp3 = RequestBody::class.java.methods.none { it.name == "isOneShot" }
 
-private fun trustIn(pem: String): X509TrustManager {
+fun trustIn(pem: String): X509TrustManager {
     val store = KeyStore.getInstance(KeyStore.getDefaultType()).apply { load(null) }
     store.setCertificateEntry("root", CertificateFactory.getInstance("X.509").generateCertificate(pem.byteInputStream()))
     val factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm()).apply { init(store) }
     return factory.trustManagers[0] as X509TrustManager
 }
 
-private fun OkHttpClient.Builder.trust(manager: X509TrustManager) =
+fun OkHttpClient.Builder.trust(manager: X509TrustManager) =
     sslSocketFactory(SSLContext.getInstance("TLS").apply { init(null, arrayOf(manager), null) }.socketFactory, manager)
 
-private fun plain(settings: Settings = {}) = OkHttpClient.Builder().trust(trustIn(config.rootPem!!)).apply(settings).build()
+fun plain(settings: Settings = {}) = OkHttpClient.Builder().trust(trustIn(config.rootPem!!)).apply(settings).build()
 
-private fun ours(interceptor: Interceptor = shared, settings: Settings = {}) =
+fun ours(interceptor: Interceptor = shared, settings: Settings = {}) =
     plain(settings).newBuilder().addInterceptor(interceptor).build()
 
-private fun get(path: String) = Request.Builder().url(edge + path)
+fun get(path: String) = Request.Builder().url(edge + path)
 
-private fun post(path: String, body: String = "12.50") = get(path).post(RequestBody.create(null, body))
+fun post(path: String, body: String = "12.50") = get(path).post(RequestBody.create(null, body))
 
-private fun OkHttpClient.fetch(request: Request.Builder) =
+fun OkHttpClient.fetch(request: Request.Builder) =
     newCall(request.build()).execute().use { "${it.code()} ${it.body()!!.string()}" }
 
-private fun outcomeOf(block: () -> Unit) = assertFailsWith<LarkwireException>(block = block).outcome
+fun outcomeOf(block: () -> Unit) = assertFailsWith<LarkwireException>(block = block).outcome
 
 /** Both clients must give [expected]: a result, or the name of an exception. */
-private suspend fun same(
+suspend fun same(
     behaviour: String,
     expected: String,
     settings: Settings = {},
@@ -185,8 +186,8 @@ suspend fun paymentsThroughOkHttp() {
             }
             assertEquals(2, count(name))
         }
-        test("another POST in the same call is its own request (keyed: $isKeyed)") { name ->
-            val other = retrying { post("$route/pay/$name", "7").build() }
+        test("a POST to another path in the same call is its own request (keyed: $isKeyed)") { name ->
+            val other = retrying { post("$route/tips/pay/$name", "7").build() }
             assertEquals("200 paid 7", ours(settings = other).fetch(post("$route/pay/$name")))
             assertEquals(2, count(name))
         }
@@ -196,9 +197,9 @@ suspend fun paymentsThroughOkHttp() {
             assertEquals(1, count(name))
         }
     }
-    test("a 307 is followed or not as in plain OkHttp, and runs the payment at most once") { name ->
+    test("a keyless POST's 307 is followed or not as in plain OkHttp, and runs it at most once") { name ->
         val expected = plain().fetch(post("/open/moved/plain-$name"))
-        assertEquals(expected, ours().fetch(post("/moved/$name")))
+        assertEquals(expected, ours().fetch(post("/open/moved/$name")))
         assertEquals(count("plain-$name"), count(name))
     }
     test("an interceptor that draws a key on each pass charges once") { name ->

@@ -24,6 +24,16 @@ struct SwiftTest {
             }
             return size == 3_000_000
         }
+        try await test("a cancelled payment has its handle") { client, name in
+            var payment = Request(url: "\(url)/held/\(name)", method: "POST")
+            let call = client.start(request: payment)
+            while try await count(client, name) == 0 { try await Task.sleep(nanoseconds: 20_000_000) }
+            call.cancel()
+            payment.handle = try await call.paymentHandle()
+            _ = try await client.send(request: Request(url: "\(url)/release/\(name)"))
+            let (status, runs) = (try await client.send(request: payment).head.status, try await count(client, name))
+            return status == 200 && runs == 1
+        }
         try await test("a response has its metrics") { client, _ in
             let metrics = try await client.start(request: Request(url: "\(url)/bytes/5000")).response().metrics
             return metrics.edge == environment["EDGE"] && metrics.responseBodyBytes == 5000 && metrics.finishedMs != nil

@@ -1,8 +1,8 @@
 """Runs a command against a live edge: live_edge.py LARKWIRE FOLDER COMMAND...
 
-The command finds the edge's address in $EDGE, its certificate in $ROOT_PEM and its pin in $PIN. Paths under
-/bytes go to `larkwire backend`, which is fast enough to time against, and the rest to the backend below. A POST
-needs an idempotency key, except under /open.
+The command finds the edge's address in $EDGE, its authority in $ROOT_PEM, its pin in $PIN, and a list that revokes
+its certificate in $CRL_PEM. Paths under /bytes go to `larkwire backend`, which is fast enough to time against, and
+the rest to the backend below. A POST needs an idempotency key, except under /open.
 """
 
 import base64
@@ -15,7 +15,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import ClassVar
@@ -43,15 +43,27 @@ class Backend(BaseHTTPRequestHandler):
     counts: ClassVar[Counter[str]] = Counter()
 
     def do_POST(self) -> None:
-        body = self.rfile.read(int(self.headers["content-length"] or 0))
         _, action, name = self.path.partition("?")[0].split("/")[-3:]
+        if action in ("upload", "early", "early-unsized"):
+            return self.take_upload(action, name)
+        body = self.rfile.read(int(self.headers["content-length"] or 0))
+        if action == "token":
+            return self.answer(b"fresh", 200 if name == "valid" else 401)
         if action == "guarded" and self.headers["authorization"] != "fresh":
             return self.answer(b"", 401)
         if action == "moved":
             return self.answer(b"", 307, location=f"../pay/{name}")
         self.counts[name] += 1
-        if action in ("pay", "guarded"):
+        while action == "held" and not self.counts[f"{name} is released"]:
+            time.sleep(0.02)
+        if action in ("pay", "guarded", "held"):
             self.answer(b"paid " + body)
+        elif action == "pay-and-move":
+            self.answer(b"", 307, location=f"https://backup.test/open/pay/{name}")
+        elif action == "see-busy":
+            self.answer(b"", 303, location=f"/busy/{name}")
+        elif action == "cut":
+            self.answer(b"half", **{"content-length": "8"})
         elif action == "fail":
             self.answer(b"failed", 500)
         elif action == "send-on":
@@ -63,10 +75,44 @@ class Backend(BaseHTTPRequestHandler):
         else:
             assert action == "crash"
 
+    def do_PUT(self) -> None:
+        self.do_POST()
+
+    def take_upload(self, action: str, name: str) -> None:
+        """Counts its bytes."""
+        if action == "upload":
+            if size := int(self.headers["content-length"] or 0):
+                return self.answer(str(len(self.rfile.read(size))).encode())
+            while part := int(self.rfile.readline(), 16):
+                size += len(self.rfile.read(part + 2)) - 2
+            self.rfile.readline()
+            return self.answer(str(size).encode())
+        if action == "early":
+            self.answer(b"accepted", 202)
+        else:
+            self.answer_in_chunks(202)
+        time.sleep(1)
+        self.counts[name] = len(self.rfile.read(int(self.headers["content-length"]))) or -1
+
+    def answer_in_chunks(self, status: int) -> None:
+        head = f"HTTP/1.1 {status} OK\r\ntransfer-encoding: chunked\r\ntrailer: x-sum\r\nconnection: close\r\n\r\n"
+        self.wfile.write(f"{head}4\r\ndata\r\n0\r\nx-sum: 7\r\n\r\n".encode())
+
     def do_GET(self) -> None:
         _, action, name = self.path.partition("?")[0].split("/")[-3:]
         if action == "count":
             self.answer(str(self.counts[name]).encode())
+        elif action == "release":
+            self.counts[f"{name} is released"] = 1
+            self.answer(b"")
+        elif action == "busy":
+            self.answer(b"busy", 503)
+        elif action == "trailers":
+            self.answer_in_chunks(200)
+        elif action == "quiet":
+            self.answer(b"first\n", **{"content-length": "100"})
+            with suppress(ConnectionError):
+                self.rfile.read()
         elif action == "account":
             self.answer(b"", 200 if self.headers["cookie"] == "session=1" else 401)
         elif action == "cached":
@@ -93,6 +139,7 @@ class Backend(BaseHTTPRequestHandler):
         """Goes on until the edge hangs up, and counts that."""
         self.send_response(200)
         self.send_header("content-type", "text/event-stream")
+        self.send_header("cache-control", "no-cache")
         self.end_headers()
         try:
             for _ in range(3000):
@@ -128,18 +175,33 @@ def pin(key: Path) -> str:
     return "sha256/" + base64.b64encode(hashlib.sha256(public).digest()).decode()
 
 
+def make_certificates(folder: Path) -> None:
+    new = "req -x509 -newkey ed25519 -nodes"
+    (folder / "index").touch()
+    (folder / "ca.cnf").write_text(
+        "[ca]\ndefault_ca=it\n[it]\ndatabase=index\ndefault_md=default\ndefault_crl_days=2\n"
+    )
+    authority = "ca -config ca.cnf -cert ca.pem -keyfile ca.key"
+    leaf = "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+    for command in [
+        f"{new} -keyout ca.key -out ca.pem -subj /CN=authority",
+        f"{new} -keyout key.pem -out cert.pem -subj /CN=edge -CA ca.pem -CAkey ca.key {leaf}",
+        f"{authority} -revoke cert.pem",
+        f"{authority} -gencrl -out crl.pem",
+    ]:
+        subprocess.run(["openssl", *command.split()], cwd=folder, check=True, capture_output=True)
+
+
 def main(larkwire: str, folder_name: str, *command: str) -> int:
     folder = Path(folder_name)
-    make_certificate = "openssl req -x509 -newkey ed25519 -nodes -keyout key.pem -out cert.pem -subj /CN=edge"
-    extensions = ["-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE"]
-    subprocess.run(make_certificate.split() + extensions, cwd=folder, check=True, capture_output=True)
+    make_certificates(folder)
     backend = ThreadingHTTPServer(("127.0.0.1", 0), Backend)
     threading.Thread(target=backend.serve_forever, daemon=True).start()
     with serving(larkwire, "backend", "--listen", "127.0.0.1:0", "--threads", "1") as fast:
         (folder / "edge.toml").write_text(CONFIG.format(test_port=backend.server_port, fast=fast))
         with serving(larkwire, "edge", "--config", str(folder / "edge.toml")) as edge:
-            root = (folder / "cert.pem").read_text()
-            environment = {**os.environ, "EDGE": edge, "ROOT_PEM": root, "PIN": pin(folder / "key.pem")}
+            files = {"ROOT_PEM": (folder / "ca.pem").read_text(), "CRL_PEM": (folder / "crl.pem").read_text()}
+            environment = {**os.environ, **files, "EDGE": edge, "PIN": pin(folder / "key.pem")}
             return subprocess.run(command, env=environment, timeout=600, check=False).returncode
 
 

@@ -1,5 +1,6 @@
 package larkwire;
 
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
@@ -7,31 +8,73 @@ import java.net.Socket;
 import java.net.UnknownHostException;
 import java.util.Collections;
 import okhttp3.Address;
-import okhttp3.CipherSuite;
 import okhttp3.Connection;
 import okhttp3.Handshake;
 import okhttp3.HttpUrl;
+import okhttp3.Interceptor.Chain;
 import okhttp3.OkHttpClient;
 import okhttp3.Protocol;
 import okhttp3.Route;
-import okhttp3.TlsVersion;
 
-/** Larkwire's connection as OkHttp shows one. Its edge and protocol are known once the response's head has come. */
+/**
+ * Larkwire's connection as OkHttp shows one. It sends only to servers that the app's own TLS settings accept.
+ *
+ * <p>Its protocol, and the edge that answered, are known once the response's head has come.
+ */
 final class EdgeConnection implements Connection {
     private static final Protocol[] PROTOCOLS = {Protocol.HTTP_1_1, Protocol.HTTP_2, Protocol.QUIC};
-    /** OkHttp's cache stores no https response without a handshake. The real one's details stay in the library. */
-    private static final Handshake HANDSHAKE = Handshake.get(
-            TlsVersion.TLS_1_3, CipherSuite.forJavaName("TLS_UNKNOWN"), Collections.emptyList(), Collections.emptyList());
 
+    private final Client larkwire;
     private final OkHttpClient client;
+    private final Chain chain;
+    private final Cancellation cancellation;
     private final HttpUrl url;
+    private final Peer first;
+    private volatile Approval approval;
+    /** A network interceptor has had the certificates, and may have checked them. */
+    private volatile boolean wasInspected;
     private InetSocketAddress edge;
     private Protocol protocol = Protocol.QUIC;
 
-    EdgeConnection(OkHttpClient client, HttpUrl url) {
+    private EdgeConnection(Client larkwire, OkHttpClient client, Chain chain, Cancellation cancellation, Peer first)
+            throws IOException, Objection {
+        this.larkwire = larkwire;
         this.client = client;
-        this.url = url;
-        edge = InetSocketAddress.createUnresolved(url.host(), url.port());
+        this.chain = chain;
+        this.cancellation = cancellation;
+        this.first = first;
+        url = chain.request().url();
+        edge = new InetSocketAddress(first.getIp(), first.getPort());
+        approval = Approval.of(chain, client, first, cancellation);
+    }
+
+    static EdgeConnection open(LarkwireInterceptor owner, Chain chain, OkHttpClient client, Cancellation cancellation)
+            throws IOException, Objection {
+        HttpUrl url = chain.request().url();
+        Request origin = new Request("https://" + Exchange.authority(url) + "/", "GET", Collections.emptyList(), null,
+                null, (long) chain.readTimeoutMillis());
+        Peer peer = ExtrasKt.awaitPeer(owner.client(), origin, cancellation::isDue);
+        try {
+            return new EdgeConnection(owner.client(), client, chain, cancellation, peer);
+        } catch (Objection objection) {
+            throw owner.eligibility().warnOnce("sslSocketFactory", url, objection);
+        }
+    }
+
+    /** A later attempt may meet an edge with other certificates. */
+    Call start(Request request) {
+        boolean isBoundToFirst = wasInspected;
+        return larkwire.startChecked(request, first, other -> {
+            if (isBoundToFirst) {
+                return other.getName() + " has other certificates than the network interceptors have seen";
+            }
+            try {
+                approval = Approval.of(chain, client, other, cancellation);
+                return null;
+            } catch (IOException | Objection refusal) {
+                return String.valueOf(refusal.getMessage());
+            }
+        });
     }
 
     void reached(Metrics metrics) throws UnknownHostException {
@@ -52,12 +95,14 @@ final class EdgeConnection implements Connection {
 
     @Override
     public Socket socket() {
-        return new Socket();
+        wasInspected = true;
+        return approval.socket;
     }
 
     @Override
     public Handshake handshake() {
-        return HANDSHAKE;
+        wasInspected = true;
+        return approval.handshake;
     }
 
     @Override

@@ -1,20 +1,10 @@
 package larkwire;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.Proxy;
 import java.net.ProxySelector;
-import java.nio.charset.StandardCharsets;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -22,8 +12,6 @@ import java.util.logging.Logger;
 import java.util.stream.Collectors;
 import javax.net.SocketFactory;
 import javax.net.ssl.HostnameVerifier;
-import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.X509TrustManager;
 import okhttp3.CertificatePinner;
 import okhttp3.ConnectionSpec;
 import okhttp3.Dns;
@@ -36,21 +24,19 @@ import okhttp3.TlsVersion;
 
 /** Decides which requests Larkwire can send without setting aside anything that the app asked of OkHttp. */
 final class Eligibility {
-    /** A request body is copied into memory, so one known to be longer is left to OkHttp. */
-    private static final long MAX_BODY_BYTES = 8 << 20;
+    /** A request body is copied into memory, so a longer one is left to OkHttp. */
+    static final long MAX_BODY_BYTES = 8 << 20;
     private static final String NEEDS_NO_LOOKUP = "([^=]*=\\s*)?(localhost|[0-9.]+|\\[.*\\])(:[0-9]+)?";
 
     private final Config config;
     private final Predicate<HttpUrl> takes;
     private final Supplier<List<String>> edges;
     private final Set<String> pins;
-    private final Map<SSLSocketFactory, Boolean> trusts = Collections.synchronizedMap(new WeakHashMap<>());
     private final Set<String> warned = ConcurrentHashMap.newKeySet();
 
     /** Loaded on the first call's thread, since it reads the platform's roots. */
     private static final class Defaults {
         static final OkHttpClient CLIENT = new OkHttpClient();
-        static final X509TrustManager TRUST = ExtrasKt.platformTrust();
     }
 
     Eligibility(Config config, Supplier<List<String>> edges, Predicate<HttpUrl> takes) {
@@ -65,23 +51,26 @@ final class Eligibility {
         return current.isEmpty() || !current.stream().allMatch(edge -> edge.trim().matches(NEEDS_NO_LOOKUP));
     }
 
-    /** Why the chain's request is left to OkHttp, or null if it is not. */
-    String objection(Chain chain, OkHttpClient client) throws IOException {
+    /** Checks all but the app's trust, which depends on the server. */
+    void check(Chain chain, OkHttpClient client) throws IOException, Objection {
         okhttp3.Request request = chain.request();
         if (!request.isHttps() || !takes.test(request.url())) {
-            return "its URL is not one that the interceptor takes";
+            throw new Objection(Cause.INVALID_REQUEST, "its URL is not one that the interceptor takes");
         }
         RequestBody body = request.body();
         if (request.header("Upgrade") != null || request.header("TE") != null || body != null && isStreamed(body)) {
-            return "it needs an upgrade, trailers or a streamed body";
+            throw new Objection(Cause.INVALID_REQUEST, "it needs an upgrade, trailers or a streamed body");
         }
         String setting = unhonouredSetting(chain, client, request.url());
-        if (setting == null) {
-            return null;
+        if (setting != null) {
+            Objection objection = new Objection(Cause.INVALID_REQUEST, "Larkwire cannot honour its " + setting);
+            throw warnOnce(setting, request.url(), objection);
         }
-        String objection = "Larkwire cannot honour its " + setting;
+    }
+
+    Objection warnOnce(String setting, HttpUrl url, Objection objection) {
         if (warned.add(setting)) {
-            Logger.getLogger("larkwire").warning("A request to " + request.url().host() + " is left to OkHttp: " + objection);
+            Logger.getLogger("larkwire").warning("A request to " + url.host() + " is left to OkHttp: " + objection.getMessage());
         }
         return objection;
     }
@@ -120,15 +109,11 @@ final class Eligibility {
         if (!keepsPins(setting(chain, CertificatePinner.class, client.certificatePinner()), url.host())) {
             return "certificatePinner: give Config.pins the same pins";
         }
-        SSLSocketFactory tls = setting(chain, SSLSocketFactory.class, client.sslSocketFactory());
-        if (!trusts.computeIfAbsent(tls, unused -> keepsTrust(chain, client))) {
-            return "sslSocketFactory: give Config.rootPem the roots of its trust manager";
-        }
         return null;
     }
 
     /** In OkHttp 5 an interceptor can change a setting for one call, and the chain then holds it. */
-    private static <T> T setting(Chain chain, Class<T> type, T ofClient) {
+    static <T> T setting(Chain chain, Class<T> type, T ofClient) {
         Internals.Slot<T> slot = Internals.find(chain, type, 0);
         return slot == null ? ofClient : slot.get();
     }
@@ -146,39 +131,5 @@ final class Eligibility {
         }
         Set<String> allowed = required.stream().map(Object::toString).collect(Collectors.toSet());
         return allowed.isEmpty() || !pins.isEmpty() && allowed.containsAll(pins);
-    }
-
-    /** Whether OkHttp's trust is a list of roots that holds all of Larkwire's, or all of the platform's. */
-    private boolean keepsTrust(Chain chain, OkHttpClient client) {
-        Set<Object> roots = new HashSet<>();
-        Internals.Slot<X509TrustManager> ofClient = Internals.find(client, X509TrustManager.class, 0);
-        if (ofClient != null) {
-            X509TrustManager manager = setting(chain, X509TrustManager.class, ofClient.get());
-            if (manager == null || manager.getClass() != Defaults.TRUST.getClass()) {
-                return false;
-            }
-            roots.addAll(Arrays.asList(manager.getAcceptedIssuers()));
-        } else {
-            // OkHttp 3 keeps only an index of the manager's roots, and on Android not even that.
-            Internals.Slot<Map<?, Collection<?>>> index = Internals.find(client, Map.class, 2);
-            if (index != null) {
-                index.get().values().forEach(roots::addAll);
-            }
-        }
-        List<?> platform = Arrays.asList(Defaults.TRUST.getAcceptedIssuers());
-        return !platform.isEmpty() && roots.containsAll(platform) || holdsOurRoots(roots);
-    }
-
-    private boolean holdsOurRoots(Set<Object> roots) {
-        if (config.getRootPem() == null) {
-            return false;
-        }
-        byte[] pem = config.getRootPem().replace("\ufeff", "").trim().getBytes(StandardCharsets.UTF_8);
-        try {
-            return roots.containsAll(
-                    CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(pem)));
-        } catch (CertificateException unreadable) {
-            return false;
-        }
     }
 }

@@ -1,48 +1,34 @@
 package larkwire;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
+import larkwire.LarkwireInterceptor.Kind;
 import okhttp3.Headers;
 import okhttp3.HttpUrl;
 import okhttp3.Interceptor.Chain;
 import okhttp3.MediaType;
 import okhttp3.Protocol;
+import okhttp3.RequestBody;
 import okhttp3.ResponseBody;
 import okio.Buffer;
 import okio.ByteString;
 import okio.Okio;
 import okio.Source;
-import okio.Timeout;
 
-/** One request over Larkwire, and the source of its response's body. */
-final class Exchange implements Source {
+/** One request over Larkwire. */
+final class Exchange {
     private static final Pattern OF_THE_CONNECTION =
             Pattern.compile("(?i)host|connection|keep-alive|proxy-connection|transfer-encoding");
-    private static final Header KEY_IS_FREE = new Header("larkwire-verdict", "invalid");
-    private static final long MAX_KEPT_BYTES = 256 << 10;
-    /** How long closing waits for the rest of a body that is to be kept. OkHttp waits as long over HTTP/1.1. */
-    private static final long DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final LarkwireInterceptor owner;
-    private final Chain chain;
     private final EdgeConnection connection;
     private final Events events;
-    private final Buffer unread = new Buffer();
-    private final AtomicBoolean ended = new AtomicBoolean();
-    private volatile long deadline;
-    private BlockingCall call;
-    private volatile IOException failure;
-    private long bodyBytes;
-    /** While the response is being kept: its entry, its head, and its body so far. */
-    private History.Entry keeping;
-    private okhttp3.Response head;
-    private final Buffer copy = new Buffer();
+    private final History history;
+    private final Cancellation cancellation;
+    private boolean wasKeyed;
 
     /** A whole response, for an interceptor that sends its request again. */
     static final class Kept {
@@ -55,12 +41,12 @@ final class Exchange implements Source {
         }
     }
 
-    Exchange(LarkwireInterceptor owner, Chain chain, EdgeConnection connection, Events events, long deadline) {
+    Exchange(LarkwireInterceptor owner, EdgeConnection connection, Events events, History history, Cancellation cancellation) {
         this.owner = owner;
-        this.chain = chain;
         this.connection = connection;
         this.events = events;
-        this.deadline = deadline;
+        this.history = history;
+        this.cancellation = cancellation;
     }
 
     static String authority(HttpUrl url) {
@@ -70,184 +56,141 @@ final class Exchange implements Source {
 
     static okhttp3.Response unauthorized(okhttp3.Request request) {
         okhttp3.Response.Builder head = new okhttp3.Response.Builder().request(request).protocol(Protocol.QUIC);
-        return withBody(head.code(401).message("").build(), 0, new Buffer());
+        return withBody(head.code(401).message("").build(), 0, new Buffer()).build();
     }
 
-    okhttp3.Response run(History history) throws IOException {
+    static Headers headers(List<Header> received) {
+        Headers.Builder headers = new Headers.Builder();
+        for (Header header : received) {
+            headers.addUnsafeNonAscii(header.getName(), header.getValue());
+        }
+        return headers.build();
+    }
+
+    boolean wasKeyed() {
+        return wasKeyed;
+    }
+
+    okhttp3.Response run(Chain chain, RequestBody appsBody) throws IOException {
         okhttp3.Request request = chain.request();
         Buffer content = new Buffer();
         if (request.body() != null) {
             request.body().writeTo(content);
         }
-        ByteString digest = content.sha256();
-        History.Entry earlier = history.repeated(request, digest);
-        if (earlier != null && earlier.handle == null) {
-            return replay(earlier.kept);
+        History.Entry entry = history.entryFor(new Outgoing(request, appsBody, content.sha256()));
+        if (entry.isReplayed) {
+            okhttp3.Response again = entry.kept.head.newBuilder().request(request).build();
+            return withBody(again, entry.kept.body.size(), new Buffer().write(entry.kept.body)).build();
         }
-        // A redirect's GET inherits the payment's tags.
-        Handle handle = earlier != null ? earlier.handle : History.isSafe(request) ? null : request.tag(Handle.class);
 
         long sentAt = System.currentTimeMillis();
         events.requestSent(request, content.size());
-        call = new BlockingCall(
-                owner.client().start(convert(request, content.readByteArray(), handle)),
-                () -> chain.call().isCanceled() || isLate());
+        Request converted = convert(entry, content.readByteArray(), chain.readTimeoutMillis());
+        if (cancellation.isDue() || Thread.currentThread().isInterrupted()) {
+            throw new LarkwireException(new RequestException.Cancelled());
+        }
+        history.leaves(entry);
+        BlockingCall call = new BlockingCall(connection.start(converted), cancellation::isDue);
         Head received;
         try {
             received = call.head();
-        } catch (IOException failed) {
+        } catch (LarkwireException failed) {
+            history.failed(entry, failed.getOutcome(), call.handle());
             call.close();
-            RequestException outcome = ((LarkwireException) failed).getOutcome();
-            if (outcome instanceof RequestException.OutcomeUnknown) {
-                history.note(earlier, request, digest, 0, ((RequestException.OutcomeUnknown) outcome).getHandle());
-            } else if (outcome instanceof RequestException.Cancelled) {
-                history.note(earlier, request, digest, 0, handle);
-            }
             events.responseFailed(failed);
             throw failed;
         }
-        // A key that the edge has given back is no reason for doubt, and the next attempt can have a new one.
-        boolean isFree = received.getStatus() / 100 == 4 && received.getHeaders().contains(KEY_IS_FREE);
-        Handle used = isFree ? null : received.getHandle();
-        History.Entry entry = history.note(earlier, request, digest, received.getStatus(), used);
-        keeping = entry != null && entry.handle == null ? entry : null;
+        history.answered(entry, received);
+        wasKeyed = received.getHandle() != null;
         try {
-            return respond(received, sentAt);
-        } catch (IOException | RuntimeException failed) {
+            return respond(chain, call, entry, head(chain, call, received, sentAt), converted.getBody().length);
+        } catch (IOException failed) {
+            call.close();
+            history.bodyFailed(entry);
+            throw history.conclude(failed);
+        } catch (RuntimeException failed) {
             call.close();
             throw failed;
         }
     }
 
-    private okhttp3.Response replay(Kept kept) throws IOException {
-        if (kept == null) {
-            String reason = "this call has already sent the request, which has no idempotency key and may have run: "
-                    + "tag it as a PAYMENT or as REPEATABLE";
-            throw new LarkwireException(new RequestException.OutcomeUnknown(Cause.INVALID_REQUEST, reason, null));
-        }
-        okhttp3.Response again = kept.head.newBuilder().request(chain.request()).build();
-        return withBody(again, kept.body.size(), new Buffer().write(kept.body));
-    }
-
-    private Request convert(okhttp3.Request request, byte[] content, Handle handle) {
+    private static Request convert(History.Entry entry, byte[] content, long timeoutMs) {
+        okhttp3.Request request = entry.sent.request;
+        // An interceptor that draws a key on each pass must not change a payment's.
+        boolean isRepeat = entry.handle != null && entry.handle != entry.sent.handle();
         List<Header> headers = new ArrayList<>();
         for (int index = 0; index < request.headers().size(); index++) {
-            if (!OF_THE_CONNECTION.matcher(request.headers().name(index)).matches()) {
-                headers.add(new Header(request.headers().name(index), request.headers().value(index)));
+            String name = request.headers().name(index);
+            if (!OF_THE_CONNECTION.matcher(name).matches() && !(isRepeat && name.equalsIgnoreCase(Outgoing.KEY))) {
+                headers.add(new Header(name, request.headers().value(index)));
             }
         }
         HttpUrl url = request.url().newBuilder().username("").password("").fragment(null).build();
-        boolean isPayment = request.tag(LarkwireInterceptor.Kind.class) == LarkwireInterceptor.Kind.PAYMENT;
-        return new Request(url.toString(), request.method(), headers, content, null,
-                (long) chain.readTimeoutMillis(), handle, isPayment ? Boolean.TRUE : null);
+        return new Request(url.toString(), request.method(), headers, content, null, timeoutMs, entry.handle,
+                entry.sent.is(Kind.PAYMENT) ? Boolean.TRUE : null, entry.sent.is(Kind.REPEATABLE));
     }
 
-    private okhttp3.Response respond(Head received, long sentAt) throws IOException {
-        int status = received.getStatus();
-        if (status == 407) {
+    private okhttp3.Response head(Chain chain, BlockingCall call, Head received, long sentAt) throws IOException {
+        if (received.getStatus() == 407) {
             throw new ProtocolException("got 407 with no proxy in use");
         }
         Metrics metrics = call.metrics();
         owner.record(chain.call(), metrics);
         connection.reached(metrics);
-        Headers.Builder headers = new Headers.Builder();
-        for (Header header : received.getHeaders()) {
-            headers.addUnsafeNonAscii(header.getName(), header.getValue());
-        }
-        head = new okhttp3.Response.Builder()
+        return new okhttp3.Response.Builder()
                 .request(chain.request())
                 .protocol(connection.protocol())
                 .handshake(connection.handshake())
-                .code(status)
+                .code(received.getStatus())
                 .message("")
-                .headers(headers.build())
+                .headers(headers(received.getHeaders()))
                 .sentRequestAtMillis(sentAt)
                 .receivedResponseAtMillis(System.currentTimeMillis())
                 .build();
-        events.headReceived(connection, head);
+    }
 
-        boolean hasBody = !chain.request().method().equals("HEAD") && status != 204 && status != 304;
+    private okhttp3.Response respond(Chain chain, BlockingCall call, History.Entry entry, okhttp3.Response head,
+            long sentBytes) throws IOException {
+        events.headReceived(connection, head);
+        BodySource.Listener listener = new BodySource.Listener() {
+            @Override
+            public IOException failed(IOException failure) {
+                history.bodyFailed(entry);
+                return history.conclude(failure);
+            }
+
+            @Override
+            public void ended(long bodyBytes, IOException failure) {
+                owner.record(chain.call(), call.metrics());
+                events.bodyEnded(connection, bodyBytes, failure);
+            }
+
+            @Override
+            public void cameWhole(ByteString body) {
+                entry.kept = new Kept(head, body);
+            }
+        };
+        // A server may answer a success before it has the upload, and to release the response would cut that.
+        boolean mayBeEarly = sentBytes > 0 && !wasKeyed && head.code() < 400;
+        BodySource body = new BodySource(
+                call, cancellation, listener, mayBeEarly || entry.needsKeeping(), mayBeEarly ? sentBytes : 0);
+        boolean hasBody = !chain.request().method().equals("HEAD") && head.code() != 204 && head.code() != 304;
         String stated = hasBody ? head.header("Content-Length") : "0";
         long length = stated != null && stated.matches("[0-9]{1,18}") ? Long.parseLong(stated) : -1;
         if (length == 0) {
             // An app need not close an empty body.
-            fetch();
+            body.read(new Buffer(), 0);
+        } else if (mayBeEarly && length > 0 && length <= BodySource.MAX_KEPT_BYTES) {
+            body.readAhead();
         }
-        return withBody(head, length, this);
+        okhttp3.Response.Builder response = withBody(head, length, body);
+        Trailers.attach(response, chain.call(), body);
+        return response.build();
     }
 
-    private static okhttp3.Response withBody(okhttp3.Response head, long length, Source body) {
+    private static okhttp3.Response.Builder withBody(okhttp3.Response head, long length, Source body) {
         String type = head.header("Content-Type");
         MediaType parsed = type == null ? null : MediaType.parse(type);
-        return head.newBuilder().body(ResponseBody.create(parsed, length, Okio.buffer(body))).build();
-    }
-
-    private boolean isLate() {
-        return System.nanoTime() - deadline > 0;
-    }
-
-    @Override
-    public long read(Buffer sink, long limit) throws IOException {
-        if (failure == null && unread.exhausted() && !ended.get()) {
-            try {
-                // OkHttp stops its call timeout when it hands over a response that has no connection of its own.
-                if (isLate()) {
-                    throw new InterruptedIOException("timeout");
-                }
-                fetch();
-            } catch (IOException failed) {
-                failure = failed instanceof LarkwireException && isLate() ? new InterruptedIOException("timeout") : failed;
-                end(failure);
-            }
-        }
-        if (failure != null) {
-            throw failure;
-        }
-        return unread.read(sink, limit);
-    }
-
-    private void fetch() throws IOException {
-        byte[] chunk = call.read();
-        if (chunk == null) {
-            if (keeping != null) {
-                keeping.kept = new Kept(head, copy.readByteString());
-            }
-            end(null);
-            return;
-        }
-        bodyBytes += chunk.length;
-        unread.write(chunk);
-        keeping = bodyBytes <= MAX_KEPT_BYTES ? keeping : null;
-        if (keeping != null) {
-            copy.write(chunk);
-        }
-    }
-
-    @Override
-    public Timeout timeout() {
-        return Timeout.NONE;
-    }
-
-    @Override
-    public void close() {
-        deadline = System.nanoTime() + DRAIN_NANOS;
-        try {
-            while (keeping != null && !ended.get() && !isLate()) {
-                fetch();
-            }
-        } catch (IOException unfinished) {
-            keeping = null;
-        }
-        // A read on another thread must not take this for the body's end.
-        failure = failure == null ? new IOException("closed") : failure;
-        end(null);
-    }
-
-    private void end(IOException failed) {
-        if (ended.compareAndSet(false, true)) {
-            owner.record(chain.call(), call.metrics());
-            call.close();
-            events.bodyEnded(connection, bodyBytes, failed);
-        }
+        return head.newBuilder().body(ResponseBody.create(parsed, length, Okio.buffer(body)));
     }
 }

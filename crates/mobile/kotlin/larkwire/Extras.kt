@@ -2,22 +2,34 @@
 package larkwire
 
 import java.io.IOException
+import java.io.InterruptedIOException
+import java.lang.ref.WeakReference
 import java.net.Proxy
 import java.net.ProxySelector
 import java.net.URI
 import java.security.KeyStore
+import java.util.concurrent.ScheduledThreadPoolExecutor
 import java.util.function.BooleanSupplier
 import javax.net.ssl.TrustManagerFactory
 import javax.net.ssl.X509TrustManager
 import kotlin.io.encoding.Base64
+import kotlin.time.Duration.Companion.nanoseconds
+import kotlinx.coroutines.CoroutineScope
+import kotlinx.coroutines.CoroutineStart
+import kotlinx.coroutines.Job
+import kotlinx.coroutines.SupervisorJob
+import kotlinx.coroutines.TimeoutCancellationException
+import kotlinx.coroutines.asCoroutineDispatcher
+import kotlinx.coroutines.async
 import kotlinx.coroutines.delay
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.flow
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
+import kotlinx.coroutines.withTimeout
+import kotlinx.coroutines.withTimeoutOrNull
 
-@JvmName("platformTrust")
-internal fun platformTrust(): X509TrustManager {
+private fun platformTrust(): X509TrustManager {
     val factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm())
     factory.init(null as KeyStore?)
     return factory.trustManagers.filterIsInstance<X509TrustManager>().first()
@@ -64,43 +76,94 @@ fun Call.body(): Flow<ByteArray> = flow {
 /** How OkHttp and Retrofit see a failed request. [outcome] says whether it may have run. */
 class LarkwireException(val outcome: RequestException) : IOException(outcome.toString(), outcome)
 
-/** A [Call] for Java, which cannot call suspending functions. */
+internal const val CANCEL_POLL_MS = 50L
+
+/** Waits for [step] on a thread that cannot suspend. */
+private fun <T> blocking(step: suspend CoroutineScope.() -> T): T = try {
+    runBlocking(block = step)
+} catch (outcome: RequestException) {
+    throw LarkwireException(outcome)
+} catch (_: InterruptedException) {
+    Thread.currentThread().interrupt()
+    throw LarkwireException(RequestException.Cancelled())
+}
+
+@Throws(IOException::class)
+internal fun awaitPeer(client: Client, request: Request, isCancelled: BooleanSupplier): Peer = blocking {
+    val peer = async { client.peer(request) }
+    while (withTimeoutOrNull(CANCEL_POLL_MS) { peer.join() } == null) {
+        if (isCancelled.asBoolean) throw RequestException.Cancelled()
+    }
+    peer.await()
+}
+
+/** A [Call] for Java, which cannot call suspending functions. Any thread may close it. */
 class BlockingCall(private val call: Call, private val isCancelled: BooleanSupplier) : AutoCloseable {
     private var offset = 0L
+    private val watcher: Job = watch(WeakReference(this))
+
+    init {
+        watcher.start()
+    }
 
     @Throws(IOException::class)
     fun head(): Head = await { call.head() }
 
-    /** The next part of the body, or null at its end. */
+    /** The next part of the body, or null at its end. If none comes within [nanos], the request is cancelled. */
+    @JvmOverloads
     @Throws(IOException::class)
-    fun read(): ByteArray? = await { call.read(offset) }?.also { offset += it.size }
+    fun read(nanos: Long = Long.MAX_VALUE): ByteArray? = try {
+        await { withTimeout(nanos.nanoseconds) { call.read(offset) } }?.also { offset += it.size }
+    } catch (_: TimeoutCancellationException) {
+        throw InterruptedIOException("timeout")
+    }
+
+    @Throws(IOException::class)
+    fun trailers(): List<Header> = await { call.trailers() }
+
+    /** The handle that the request was sent with, if any, once [head] has returned or failed. */
+    fun handle(): Handle? {
+        var wasInterrupted = false
+        while (true) {
+            try {
+                return runBlocking { call.paymentHandle() }.also { if (wasInterrupted) Thread.currentThread().interrupt() }
+            } catch (_: InterruptedException) {
+                wasInterrupted = true
+            }
+        }
+    }
 
     fun metrics(): Metrics? = call.metrics()
 
-    override fun close() = call.close()
+    @Synchronized
+    override fun close() {
+        cancel()
+        call.close()
+    }
 
-    private fun <T> await(step: suspend () -> T): T = try {
-        runBlocking {
-            // OkHttp gives an interceptor no callback for cancellation.
-            val watcher = launch {
-                while (!isCancelled.asBoolean) delay(CANCEL_POLL_MS)
-                call.cancel()
-            }
-            try {
-                step()
-            } finally {
-                watcher.cancel()
-            }
-        }
-    } catch (outcome: RequestException) {
-        throw LarkwireException(outcome)
-    } catch (_: InterruptedException) {
-        Thread.currentThread().interrupt()
-        call.cancel()
-        throw LarkwireException(RequestException.Cancelled())
+    @Synchronized
+    private fun cancel() {
+        watcher.cancel()
+        if (!call.uniffiIsDestroyed) call.cancel()
+    }
+
+    private fun <T> await(step: suspend CoroutineScope.() -> T): T = try {
+        blocking(step)
+    } catch (failure: Exception) {
+        cancel()
+        throw if (call.uniffiIsDestroyed) LarkwireException(RequestException.Cancelled()) else failure
     }
 
     private companion object {
-        const val CANCEL_POLL_MS = 50L
+        /** A thread of its own, since an app may block all of a shared pool in the very calls that are to end. */
+        val watchers = ScheduledThreadPoolExecutor(1) { Thread(it, "larkwire cancel").apply { isDaemon = true } }
+            .apply { removeOnCancelPolicy = true }
+            .let { CoroutineScope(it.asCoroutineDispatcher() + SupervisorJob()) }
+
+        /** OkHttp gives an interceptor no callback for cancellation. A call that the app has lost is not kept. */
+        fun watch(watched: WeakReference<BlockingCall>) = watchers.launch(start = CoroutineStart.LAZY) {
+            do delay(CANCEL_POLL_MS) while (watched.get()?.isCancelled?.asBoolean == false)
+            watched.get()?.cancel()
+        }
     }
 }

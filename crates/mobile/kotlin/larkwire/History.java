@@ -2,111 +2,287 @@ package larkwire;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import okio.ByteString;
+import java.util.function.Predicate;
+import larkwire.LarkwireInterceptor.Kind;
 
-/** The requests of one OkHttp call that may have run. It keeps each from running again, and from being denied. */
+/**
+ * The requests of one OkHttp call. It keeps each write from running again, and from being denied.
+ *
+ * <p>An interceptor's retry does not say that it is one, and may have another host, path, query or body. So a write
+ * is sent only if it is plainly new, or under the key of the write that it may repeat.
+ */
 final class History {
-    private static final List<String> SAFE = Arrays.asList("GET", "HEAD", "OPTIONS", "TRACE", "QUERY");
+    private static final Header KEY_IS_FREE = new Header("larkwire-verdict", "invalid");
 
+    private final Outgoing original;
     private final List<Entry> entries = new ArrayList<>();
-    /** Some request with no entry may have run too. */
-    private boolean othersRan;
+    /** The first handle that the app has put on a request. */
+    private Handle tagged;
 
+    /** A request, and its repeats. */
     static final class Entry {
-        private final okhttp3.Request request;
-        private final ByteString digest;
-        /** The response's status, or 0 if none came. */
-        private int status;
+        /** As it was last sent. */
+        Outgoing sent;
         Handle handle;
         /** The whole response, if it was short. A request with no key has no ledger to replay it. */
         volatile Exchange.Kept kept;
+        /** The next attempt is to get {@link #kept}. */
+        boolean isReplayed;
+        private boolean mayHaveRun;
+        private boolean mayHaveRunBefore;
+        /** The last attempt's status, or 0 if none came. */
+        private int status;
+        /** The last attempt ended in a way that makes an app try again. */
+        private boolean invitesRetry;
+        /** It may have run, and its last attempt got a 401. */
+        private boolean isUnauthorized;
 
-        private Entry(okhttp3.Request request, ByteString digest) {
-            this.request = request;
-            this.digest = digest;
+        private Entry(Outgoing sent) {
+            this.sent = sent;
+            handle = sent.handle();
+            mayHaveRun = handle != null && !handle.isUnused();
         }
 
-        private boolean hasPathOf(okhttp3.Request other) {
-            return request.method().equals(other.method())
-                    && request.url().encodedPath().equals(other.url().encodedPath());
+        /** Whether only {@link #kept} can answer a repeat. */
+        boolean needsKeeping() {
+            return mayHaveRun && handle == null && !sent.mayRunTwice();
+        }
+
+        private boolean hasOtherKeyThan(Outgoing next) {
+            return next.key() != null && !next.key().equals(handle != null ? handle.key() : sent.key());
+        }
+
+        private boolean isWriteOfLarkwire() {
+            return !sent.mayRunTwice() && !sent.isLeftToOkHttp();
         }
     }
 
-    static boolean isSafe(okhttp3.Request request) {
-        return SAFE.contains(request.method());
+    History(okhttp3.Request request) {
+        original = new Outgoing(request, request.body(), null);
+        tagged = original.handle();
     }
 
-    /**
-     * The earlier request that this one repeats, or null. After a failure, a retry may have a fresh timestamp or
-     * another host, so the same method and path are enough.
-     */
-    Entry repeated(okhttp3.Request request, ByteString digest) {
+    /** Learns of a handle before anything can fail. */
+    synchronized void meet(Outgoing next) {
+        tagged = tagged == null ? next.handle() : tagged;
+    }
+
+    /** The entry under which {@code next} is sent or answered. It fails if there is no safe one. */
+    synchronized Entry entryFor(Outgoing next) throws LarkwireException {
+        boolean isOkHttpsAlone = next.isLeftToOkHttp() && next.handle() == null && last(Entry::isWriteOfLarkwire) == null;
+        if (next.isRead || isOkHttpsAlone) {
+            return add(next);
+        }
+        Outgoing own = hasBorrowedMarks(next) ? next.withoutPaymentMarks() : next;
+        Entry same = last(entry -> entry.sent.hasPathOf(own) && entry.sent.hasBytesOf(own) && binds(entry, own));
         for (Entry entry : entries) {
-            boolean isSame = entry.request.url().equals(request.url()) && entry.digest.equals(digest);
-            if (entry.hasPathOf(request) && (isSame || entry.status == 0 || entry.status >= 500)) {
-                return entry;
+            if (entry != same && (same == null || !same.mayHaveRun) && mayRepeat(own, entry)) {
+                throw refusal("it may repeat an earlier request of this call in another form");
             }
         }
-        return null;
+        if (same == null) {
+            return add(own);
+        }
+        same.isReplayed = same.mayHaveRun && same.handle == null;
+        if (same.isReplayed && (same.kept == null || !own.equalsAsSent(same.sent))) {
+            throw refusal("this call has already sent it, or one like it, with no idempotency key");
+        }
+        if (same.handle != null && !own.request.url().host().equals(same.sent.request.url().host())) {
+            throw refusal("its key belongs to " + same.sent.request.url().host() + ", and elsewhere it would run again");
+        }
+        same.sent = own;
+        return same;
     }
 
-    /** Notes a request that may have run. Returns its entry, or null if running it again would do no harm. */
-    Entry note(Entry earlier, okhttp3.Request request, ByteString digest, int status, Handle handle) {
-        boolean mayRepeat = request.method().equals("PUT") || request.method().equals("DELETE")
-                || request.tag(LarkwireInterceptor.Kind.class) == LarkwireInterceptor.Kind.REPEATABLE;
-        if (isSafe(request) || handle == null && (mayRepeat || isRefusal(status))) {
-            othersRan |= !isRefusal(status);
-            return null;
+    /** Whether a request with the entry's path and body has to be sent as its repeat. */
+    private boolean binds(Entry entry, Outgoing next) {
+        if (entry.hasOtherKeyThan(next)) {
+            // An interceptor may draw a key for the call's request on each pass.
+            boolean areBothTheOriginal = next.hasBodyObjectOf(original) && entry.sent.hasBodyObjectOf(original);
+            return entry.mayHaveRun && areBothTheOriginal && original.key() == null;
         }
-        Entry entry = earlier == null ? new Entry(request, digest) : earlier;
-        if (earlier == null) {
-            entries.add(entry);
+        if (entry.sent.mayRunTwice()) {
+            return entry.handle != null && next.equalsAsSent(entry.sent);
         }
+        return entry.mayHaveRun || entry.handle != null;
+    }
+
+    /** Whether to send {@code next} as a new request could run the entry's write again, or take its key. */
+    private boolean mayRepeat(Outgoing next, Entry entry) {
+        Outgoing earlier = entry.sent;
+        boolean isOkHttps = next.isLeftToOkHttp() && earlier.isLeftToOkHttp();
+        boolean isHarmless = earlier.mayRunTwice() && (entry.handle == null || !entry.invitesRetry);
+        if (earlier.isRead || isOkHttps || isHarmless) {
+            return false;
+        }
+        boolean sharesBody = next.sharesBodyWith(earlier);
+        if (!entry.mayHaveRun) {
+            boolean sharesKey = next.key() != null && next.hasMarksOf(earlier);
+            return sharesKey && next.hasPathOf(earlier) && !sharesBody && !next.hasBytesOf(earlier);
+        }
+        if (next.mayRunTwice()) {
+            return sharesBody;
+        }
+        if (earlier.key() != null && entry.hasOtherKeyThan(next)) {
+            boolean mayBeDrawnAnew = original.key() == null && next.resembles(original) && earlier.resembles(original);
+            return entry.invitesRetry || mayBeDrawnAnew || next.hasBodyObjectOf(earlier);
+        }
+        return entry.invitesRetry || sharesBody || next.hasPathOf(earlier);
+    }
+
+    /** Whether it has another request's key or tags, as a token request has that was built from a payment. */
+    private boolean hasBorrowedMarks(Outgoing next) throws LarkwireException {
+        Entry entry = last(it -> next.hasMarksOf(it.sent));
+        Outgoing owner = entry != null ? entry.sent : next.hasMarksOf(original) ? original : null;
+        if (owner == null) {
+            return false;
+        }
+        if (next.is(Kind.REPEATABLE) && !owner.is(Kind.REPEATABLE)) {
+            return !next.sharesBodyWith(owner);
+        }
+        if (next.resembles(owner) || next.hasMarksOf(original) && next.resembles(original)) {
+            return false;
+        }
+        boolean wasAnswered = entry != null && (entry.status != 0 || entry.isUnauthorized);
+        if (!wasAnswered && next.key() != null) {
+            throw refusal("it has a payment's key, but neither its path nor its body");
+        }
+        return wasAnswered && entry.sent.resembles(original);
+    }
+
+    private static LarkwireException refusal(String why) {
+        String reason = "the request was not sent, since " + why
+                + ". If it is another request, send it in a call of its own, or tag it as REPEATABLE";
+        return new LarkwireException(new RequestException.NotProcessed(Cause.INVALID_REQUEST, reason));
+    }
+
+    /** Comes before the request leaves, so that no way of failing can skip it. */
+    synchronized void leaves(Entry entry) {
+        entry.mayHaveRunBefore = entry.mayHaveRun;
+        entry.mayHaveRun = entry.invitesRetry = true;
+        entry.isUnauthorized = false;
+        entry.status = 0;
+        entry.kept = null;
+    }
+
+    /** Notes a failure with no response. {@code sent} is the handle that the attempt had, or null. */
+    synchronized void failed(Entry entry, RequestException outcome, Handle sent) {
+        if (outcome instanceof RequestException.NotProcessed) {
+            entry.mayHaveRun = entry.mayHaveRunBefore;
+            return;
+        }
+        entry.handle = entry.handle == null ? sent : entry.handle;
+        entry.isUnauthorized = outcome instanceof RequestException.OutcomeUnknown
+                && ((RequestException.OutcomeUnknown) outcome).getKind() == Cause.UNAUTHORIZED;
+        entry.invitesRetry = !entry.isUnauthorized;
+    }
+
+    synchronized void answered(Entry entry, Head head) {
+        Handle handle = head.getHandle();
+        if (handle == null) {
+            answered(entry, head.getStatus());
+            return;
+        }
+        // Any other response to a payment is its stored result, whatever its status.
+        boolean isFree = head.getHeaders().contains(KEY_IS_FREE);
+        note(entry, head.getStatus(), isFree);
+        entry.handle = entry.mayHaveRun ? handle : entry.sent.handle();
+        tagged = tagged != null && tagged.key().equals(handle.key()) ? handle : tagged;
+    }
+
+    /** For a request with no key, which only its status can speak for. */
+    synchronized void answered(Entry entry, int status) {
+        note(entry, status, keepsMethod(status) || status / 100 == 4);
+    }
+
+    private void note(Entry entry, int status, boolean isRefusal) {
         entry.status = status;
-        entry.handle = handle == null ? entry.handle : handle;
-        return entry;
+        entry.mayHaveRun = entry.mayHaveRunBefore || !isRefusal;
+        entry.invitesRetry = status >= 500 || keepsMethod(status);
+        if (status >= 400) {
+            followUpFailed();
+        }
     }
 
-    void answeredElsewhere(okhttp3.Response response) {
-        othersRan |= !isRefusal(response.code());
+    static boolean keepsMethod(int status) {
+        return status == 307 || status == 308;
     }
 
-    /** Whether OkHttp, which knows nothing of handles or of this history, could run the request twice. */
-    boolean needsLarkwire(okhttp3.Request request) {
-        return !isSafe(request)
-                && (request.tag(Handle.class) != null
-                        || request.tag(LarkwireInterceptor.Kind.class) == LarkwireInterceptor.Kind.PAYMENT
-                        || entries.stream().anyMatch(entry -> entry.hasPathOf(request)));
+    synchronized void bodyFailed(Entry entry) {
+        entry.invitesRetry = true;
+    }
+
+    private void followUpFailed() {
+        for (Entry entry : entries) {
+            entry.invitesRetry |= entry.status / 100 == 3;
+        }
+    }
+
+    /** The handle of the request that the app made, or null. A token request's would let the payment run again. */
+    synchronized Handle handle() {
+        if (tagged != null) {
+            return tagged;
+        }
+        Predicate<Entry> isWrite = entry -> !entry.sent.isRead && entry.sent.is(Kind.REPEATABLE) == original.is(Kind.REPEATABLE);
+        Predicate<Entry> isOwn = isWrite.and(entry -> entry.sent.resembles(original));
+        if (last(isOwn) == null && entries.stream().filter(isWrite).count() == 1) {
+            isOwn = isWrite.and(entry -> entry.sent.isMarkedAsPayment());
+        }
+        Entry own = last(isOwn.and(entry -> entry.mayHaveRun));
+        return own == null ? null : own.handle;
+    }
+
+    /** Whether the app's handle may have run in an earlier call, and this one has yet to send it. */
+    private boolean hasUnsentResumption() {
+        return tagged != null && !tagged.isUnused() && last(entry -> tagged.key().equals(entry.sent.key())) == null;
+    }
+
+    synchronized boolean isUnauthorized() {
+        return last(entry -> entry.isUnauthorized) != null;
+    }
+
+    /** Whether a payment may have run, and has had no answer. */
+    synchronized boolean owesAnswer() {
+        return hasUnsentResumption()
+                || last(it -> it.isWriteOfLarkwire() && it.handle != null && it.mayHaveRun && it.status == 0) != null;
     }
 
     /** Turns one request's failure into the call's: "not processed" holds only if it holds for every request. */
-    IOException conclude(IOException failure) {
-        Handle handle = null;
-        for (Entry entry : entries) {
-            handle = entry.handle == null ? handle : entry.handle;
-        }
+    synchronized IOException conclude(IOException failure) {
+        followUpFailed();
         RequestException outcome = failure instanceof LarkwireException ? ((LarkwireException) failure).getOutcome() : null;
-        if (outcome instanceof RequestException.NotProcessed && (othersRan || !entries.isEmpty())) {
-            RequestException.NotProcessed last = (RequestException.NotProcessed) outcome;
-            return inDoubt(last.getKind(), last.getReason(), handle, failure);
-        }
-        if (outcome instanceof RequestException.OutcomeUnknown && handle != null) {
+        if (outcome instanceof RequestException.OutcomeUnknown) {
             RequestException.OutcomeUnknown last = (RequestException.OutcomeUnknown) outcome;
-            return last.getHandle() != null ? failure : inDoubt(last.getKind(), last.getReason(), handle, failure);
+            return last.getHandle() == handle() ? failure : inDoubt(last.getKind(), last.getReason(), failure);
         }
-        return outcome == null && !entries.isEmpty() ? inDoubt(Cause.NETWORK, failure.toString(), handle, failure) : failure;
+        if (outcome instanceof RequestException.Cancelled) {
+            return handle() == null ? failure : inDoubt(Cause.NETWORK, "the call was cancelled or timed out", failure);
+        }
+        if (!hasUnsentResumption() && last(it -> it.mayHaveRun && (outcome != null || it.isWriteOfLarkwire())) == null) {
+            return failure;
+        }
+        RequestException.NotProcessed last = (RequestException.NotProcessed) outcome;
+        String then = "an earlier request may have run, and then: " + (last == null ? failure : last.getReason());
+        return inDoubt(last == null ? Cause.NETWORK : last.getKind(), then, failure);
     }
 
-    private static IOException inDoubt(Cause kind, String reason, Handle handle, IOException failure) {
-        String why = "an earlier request of this call may have run, and then: " + reason;
-        IOException doubt = new LarkwireException(new RequestException.OutcomeUnknown(kind, why, handle));
-        doubt.addSuppressed(failure);
+    LarkwireException inDoubt(Cause kind, String reason, IOException failure) {
+        LarkwireException doubt = new LarkwireException(new RequestException.OutcomeUnknown(kind, reason, handle()));
+        // A search of the causes for a handle must find only the call's.
+        if (failure != null && !(failure instanceof LarkwireException)) {
+            doubt.addSuppressed(failure);
+        }
         return doubt;
     }
 
-    private static boolean isRefusal(int status) {
-        return status == 307 || status == 308 || status / 100 == 4;
+    private Entry add(Outgoing next) {
+        Entry entry = new Entry(next);
+        entries.add(entry);
+        return entry;
+    }
+
+    private Entry last(Predicate<Entry> test) {
+        return entries.stream().filter(test).reduce((earlier, later) -> later).orElse(null);
     }
 }

@@ -68,6 +68,12 @@ final class Internals {
                 .toArray(Field[]::new);
     }
 
+    /** Whether {@code owner} has a field of this name that is true. */
+    static boolean isSet(Object owner, String name) {
+        return Arrays.stream(FIELDS.computeIfAbsent(owner.getClass(), Internals::instanceFields))
+                .anyMatch(field -> field.getName().equals(name) && Boolean.TRUE.equals(new Slot<>(owner, field).get()));
+    }
+
     /** Calls a method that only some versions have. Returns null if this one lacks it. */
     static Object call(Object target, Class<?> owner, String name, Class<?>[] types, Object... arguments) {
         try {

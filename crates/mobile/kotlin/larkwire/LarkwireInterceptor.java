@@ -21,13 +21,17 @@ public final class LarkwireInterceptor implements Interceptor {
     public enum Kind {
         /** It is given an idempotency key, so that it can be sent again and still runs at most once. */
         PAYMENT,
-        /** A POST that may run twice, such as a GraphQL query, so that the app's interceptors can repeat it. */
+        /**
+         * A write that does no harm if it runs twice or late, such as a GraphQL query. The app's interceptors can
+         * repeat it, and Larkwire repeats such a PUT or DELETE when its edge fails.
+         */
         REPEATABLE,
     }
 
     private final Client client;
     private final Eligibility eligibility;
     private final Map<okhttp3.Call, Metrics> metrics = Collections.synchronizedMap(new WeakHashMap<>());
+    private final Map<okhttp3.Call, Handle> handles = Collections.synchronizedMap(new WeakHashMap<>());
 
     /** Takes every https request. */
     public LarkwireInterceptor(Client client) {
@@ -45,9 +49,17 @@ public final class LarkwireInterceptor implements Interceptor {
         return metrics.get(call);
     }
 
+    /**
+     * The handle of the call's payment, or null if it has none. It is there whatever the call has ended with, such as
+     * an exception of the app's own.
+     */
+    public Handle handle(okhttp3.Call call) {
+        return handles.get(call);
+    }
+
     @Override
     public okhttp3.Response intercept(Chain chain) throws IOException {
-        return Transport.of(chain, this).pass(chain);
+        return Transport.of(chain, this).pass(chain, this);
     }
 
     Client client() {
@@ -60,5 +72,11 @@ public final class LarkwireInterceptor implements Interceptor {
 
     void record(okhttp3.Call call, Metrics figures) {
         metrics.put(call, figures);
+    }
+
+    void record(okhttp3.Call call, Handle handle) {
+        if (handle != null) {
+            handles.put(call, handle);
+        }
     }
 }

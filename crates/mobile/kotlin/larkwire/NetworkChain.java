@@ -27,10 +27,11 @@ final class NetworkChain implements InvocationHandler {
         this.last = last;
     }
 
-    /** Passes the chain's request through {@code interceptors}, and then to {@code last}. */
-    static okhttp3.Response run(Chain real, List<Interceptor> interceptors, Connection connection, Interceptor last)
+    /** Passes {@code request} through {@code interceptors}, and then to {@code last}. */
+    static okhttp3.Response run(
+            Chain real, okhttp3.Request request, List<Interceptor> interceptors, Connection connection, Interceptor last)
             throws IOException {
-        return new NetworkChain(real, real.request(), interceptors, connection, last).proceed(real.request());
+        return new NetworkChain(real, request, interceptors, connection, last).proceed(request);
     }
 
     private okhttp3.Response proceed(okhttp3.Request next) throws IOException {

@@ -1,0 +1,160 @@
+package larkwire;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
+import javax.net.ssl.X509TrustManager;
+import okhttp3.CipherSuite;
+import okhttp3.Handshake;
+import okhttp3.Interceptor.Chain;
+import okhttp3.OkHttpClient;
+import okhttp3.TlsVersion;
+import okio.ByteString;
+
+/**
+ * What an app's own TLS settings say of one certificate.
+ *
+ * <p>A socket factory does not show its trust manager, and a trust manager does not show its rules. So the factory
+ * shakes hands with the server over TCP, as OkHttp would, and must accept the certificate that Larkwire has met.
+ * Where the server cannot be reached over TCP, the trust manager that OkHttp holds beside the factory is asked.
+ */
+final class Approval {
+    /** OkHttp resumes a TLS session for longer than this without asking its trust manager again. */
+    private static final long ACCEPTED_NANOS = TimeUnit.HOURS.toNanos(1);
+    private static final long REFUSED_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final Map<SSLSocketFactory, Map<List<Object>, Approval>> KNOWN = new WeakHashMap<>();
+
+    private final CountDownLatch isDecided = new CountDownLatch(1);
+    private long expiresAt;
+    private String objection = "the handshake broke off";
+    /** It carries no data. After a handshake it is closed, and has the session. */
+    SSLSocket socket;
+    Handshake handshake;
+
+    /** Waits for the verdict on {@code peer} as the server for the chain's request. */
+    static Approval of(Chain chain, OkHttpClient client, Peer peer, Cancellation cancellation) throws IOException, Objection {
+        Approval approval = find(chain, client, peer);
+        cancellation.await((time, unit) -> approval.isDecided.await(time, unit) ? approval : null);
+        if (approval.objection != null) {
+            String reason = "OkHttp's sslSocketFactory has not accepted " + peer.getName() + ": " + approval.objection;
+            throw new Objection(Cause.TLS, reason);
+        }
+        return approval;
+    }
+
+    private static synchronized Approval find(Chain chain, OkHttpClient client, Peer peer) {
+        SSLSocketFactory factory = Eligibility.setting(chain, SSLSocketFactory.class, client.sslSocketFactory());
+        Map<List<Object>, Approval> known = KNOWN.computeIfAbsent(factory, unused -> new HashMap<>());
+        known.values().removeIf(it -> it.isDecided.getCount() == 0 && System.nanoTime() - it.expiresAt >= 0);
+        ByteString certificate = ByteString.of(peer.getCertificates().get(0));
+        return known.computeIfAbsent(Arrays.asList(chain.request().url().host(), certificate), unused -> {
+            Approval approval = new Approval();
+            Thread asking = new Thread(() -> approval.decide(factory, chain, client, peer), "larkwire trust");
+            asking.setDaemon(true);
+            asking.start();
+            return approval;
+        });
+    }
+
+    private void decide(SSLSocketFactory factory, Chain chain, OkHttpClient client, Peer peer) {
+        long lifetime = 0;
+        try {
+            X509Certificate[] certificates = parse(peer);
+            try {
+                // An edge may have another certificate for its own name than for the request's host.
+                if (!shakeHands(factory, chain.request().url().host(), chain, peer, certificates[0])
+                        && !shakeHands(factory, peer.getName(), chain, peer, certificates[0])) {
+                    throw new IOException("it has another certificate over TCP");
+                }
+            } catch (NoTcp unreachable) {
+                Internals.Slot<X509TrustManager> manager = Internals.find(client, X509TrustManager.class, 0);
+                if (manager == null) {
+                    throw unreachable;
+                }
+                socket = (SSLSocket) factory.createSocket();
+                ask(Eligibility.setting(chain, X509TrustManager.class, manager.get()), certificates);
+            }
+            // Larkwire's own cipher suite stays in the library.
+            handshake = Handshake.get(
+                    TlsVersion.TLS_1_3, CipherSuite.forJavaName("TLS_UNKNOWN"), Arrays.asList(certificates), Arrays.asList());
+            objection = null;
+            lifetime = ACCEPTED_NANOS;
+        } catch (IOException | CertificateException | RuntimeException failure) {
+            objection = failure.toString();
+            boolean isRefusal = failure instanceof CertificateException || failure.getCause() instanceof CertificateException;
+            lifetime = isRefusal ? REFUSED_NANOS : 0;
+        } finally {
+            expiresAt = System.nanoTime() + lifetime;
+            isDecided.countDown();
+        }
+    }
+
+    private static X509Certificate[] parse(Peer peer) throws CertificateException {
+        X509Certificate[] certificates = new X509Certificate[peer.getCertificates().size()];
+        for (int index = 0; index < certificates.length; index++) {
+            ByteArrayInputStream der = new ByteArrayInputStream(peer.getCertificates().get(index));
+            certificates[index] = (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(der);
+        }
+        return certificates;
+    }
+
+    /** TLS 1.3 has no key exchange to name, and the JDK's own handshake then passes "UNKNOWN". */
+    private void ask(X509TrustManager manager, X509Certificate[] certificates) throws CertificateException {
+        manager.checkServerTrusted(certificates.clone(), "UNKNOWN");
+        if (manager instanceof X509ExtendedTrustManager) {
+            ((X509ExtendedTrustManager) manager).checkServerTrusted(certificates.clone(), "UNKNOWN", socket);
+        }
+    }
+
+    /** Returns whether the certificate that was accepted is {@code expected}. */
+    private boolean shakeHands(SSLSocketFactory factory, String name, Chain limits, Peer peer, X509Certificate expected)
+            throws IOException {
+        try (Socket plain = new Socket(Proxy.NO_PROXY)) {
+            try {
+                plain.connect(new InetSocketAddress(peer.getIp(), peer.getPort()), limits.connectTimeoutMillis());
+            } catch (IOException failure) {
+                throw new NoTcp(failure);
+            }
+            plain.setSoTimeout(limits.readTimeoutMillis());
+            plain.setTcpNoDelay(true);
+            socket = (SSLSocket) factory.createSocket(plain, name, peer.getPort(), true);
+            socket.startHandshake();
+            SSLSession session = socket.getSession();
+            if (!session.getPeerCertificates()[0].equals(expected)) {
+                // It may be a resumed one, from before the server had this certificate.
+                session.invalidate();
+                return false;
+            }
+            try {
+                // Closing would otherwise wait for the server's own goodbye.
+                plain.setSoTimeout(1);
+                socket.close();
+            } catch (IOException unanswered) {
+                // The verdict stands.
+            }
+            return true;
+        }
+    }
+
+    private static final class NoTcp extends IOException {
+        NoTcp(IOException failure) {
+            super("it cannot be reached over TCP", failure);
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package larkwire;
+
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+
+/** Whether an OkHttp call is to stop. OkHttp gives an interceptor no callback for that, so whatever waits looks. */
+final class Cancellation {
+    private final okhttp3.Call call;
+    private final long startedAt = System.nanoTime();
+
+    /** A wait that gives null if nothing has come in time. */
+    interface Wait<T> {
+        T forAtMost(long time, TimeUnit unit) throws IOException, InterruptedException;
+    }
+
+    Cancellation(okhttp3.Call call) {
+        this.call = call;
+    }
+
+    boolean isDue() {
+        return call.isCanceled() || isLate();
+    }
+
+    /** OkHttp stops its call timeout when it hands over a response that has no connection of its own. */
+    boolean isLate() {
+        long limit = call.timeout().timeoutNanos();
+        // okhttp-sse lifts the timeout once its stream is open.
+        return limit != 0 && System.nanoTime() - startedAt > limit && !Internals.isSet(call, "timeoutEarlyExit");
+    }
+
+    <T> T await(Wait<T> wait) throws IOException {
+        try {
+            while (!isDue()) {
+                T result = wait.forAtMost(ExtrasKt.CANCEL_POLL_MS, TimeUnit.MILLISECONDS);
+                if (result != null) {
+                    return result;
+                }
+            }
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+        }
+        throw new LarkwireException(new RequestException.Cancelled());
+    }
+}

@@ -1,0 +1,130 @@
+package larkwire;
+
+import java.io.IOException;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+import okhttp3.MediaType;
+import okhttp3.RequestBody;
+import okio.Buffer;
+import okio.BufferedSink;
+import okio.ForwardingSink;
+import okio.Okio;
+
+/**
+ * A request's body of unknown length, of which only the start is held in memory.
+ *
+ * <p>Such a body can often be written just once, and it may prove too long for Larkwire. So a thread of its own writes
+ * it, and waits there until OkHttp has a connection for the rest.
+ */
+final class Upload extends RequestBody {
+    private static final long PART_BYTES = 64 << 10;
+    private static final Object END = new Object();
+
+    private final RequestBody body;
+    private final Cancellation cancellation;
+    /** Buffers, and then {@link #END} or what the body threw. */
+    private final BlockingQueue<Object> parts = new ArrayBlockingQueue<>(4);
+    private final Buffer start = new Buffer();
+    private volatile boolean isAbandoned;
+    private boolean hasEnded;
+    /** The start has been let go. */
+    private boolean isSpent;
+
+    Upload(RequestBody body, Cancellation cancellation) {
+        this.body = body;
+        this.cancellation = cancellation;
+        Thread writer = new Thread(this::write, "larkwire upload");
+        writer.setDaemon(true);
+        writer.start();
+    }
+
+    boolean canStandFor(RequestBody other) {
+        return body == other && !isSpent;
+    }
+
+    boolean endsWithin(long limit) throws IOException {
+        while (!hasEnded && start.size() <= limit) {
+            takePart();
+        }
+        return hasEnded;
+    }
+
+    void abandon() {
+        isAbandoned = true;
+    }
+
+    @Override
+    public MediaType contentType() {
+        return body.contentType();
+    }
+
+    @Override
+    public void writeTo(BufferedSink sink) throws IOException {
+        if (isSpent) {
+            body.writeTo(sink);
+            return;
+        }
+        isSpent = !hasEnded;
+        sink.writeAll(isSpent ? start : start.clone());
+        while (!hasEnded) {
+            takePart();
+            sink.writeAll(start);
+            if (parts.isEmpty()) {
+                sink.flush();
+            }
+        }
+    }
+
+    private void takePart() throws IOException {
+        Object part = cancellation.await(parts::poll);
+        if (part instanceof IOException) {
+            throw (IOException) part;
+        } else if (part instanceof Error) {
+            throw (Error) part;
+        } else if (part instanceof RuntimeException) {
+            throw (RuntimeException) part;
+        } else if (part instanceof Throwable) {
+            throw new IOException((Throwable) part);
+        } else if (part == END) {
+            hasEnded = true;
+        } else {
+            start.writeAll((Buffer) part);
+        }
+    }
+
+    private void write() {
+        BufferedSink sink = Okio.buffer(new ForwardingSink(Okio.blackhole()) {
+            @Override
+            public void write(Buffer source, long count) throws IOException {
+                for (long left = count; left > 0; left -= PART_BYTES) {
+                    Buffer part = new Buffer();
+                    part.write(source, Math.min(left, PART_BYTES));
+                    if (!offer(part)) {
+                        throw new IOException("the request has ended");
+                    }
+                }
+            }
+        });
+        try {
+            body.writeTo(sink);
+            sink.close();
+            offer(END);
+        } catch (Throwable failure) {
+            offer(failure);
+        }
+    }
+
+    private boolean offer(Object part) {
+        while (!isAbandoned) {
+            try {
+                if (parts.offer(part, 1, TimeUnit.SECONDS)) {
+                    return true;
+                }
+            } catch (InterruptedException byTheBody) {
+                // Only abandon() ends this thread, or its reader would wait for ever.
+            }
+        }
+        return false;
+    }
+}

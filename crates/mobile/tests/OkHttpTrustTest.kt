@@ -1,0 +1,102 @@
+// No request goes to a server that the app's own OkHttp client would refuse.
+import java.io.IOException
+import java.net.DatagramPacket
+import java.net.DatagramSocket
+import java.net.InetAddress
+import java.net.InetSocketAddress
+import java.security.cert.CertStore
+import java.security.cert.CertificateException
+import java.security.cert.CertificateFactory
+import java.security.cert.CollectionCertStoreParameters
+import java.security.cert.PKIXBuilderParameters
+import java.security.cert.TrustAnchor
+import java.security.cert.X509CertSelector
+import java.security.cert.X509Certificate
+import javax.net.ssl.CertPathTrustManagerParameters
+import javax.net.ssl.SSLContext
+import javax.net.ssl.SSLPeerUnverifiedException
+import javax.net.ssl.SSLSocket
+import javax.net.ssl.TrustManagerFactory
+import javax.net.ssl.X509TrustManager
+import kotlin.concurrent.thread
+import kotlin.test.assertEquals
+import kotlin.test.assertFailsWith
+import larkwire.Client
+import larkwire.LarkwireInterceptor
+import okhttp3.*
+
+private val standard = trustIn(config.rootPem!!)
+
+private fun own(isSatisfied: Boolean) = object : X509TrustManager by standard {
+    override fun checkServerTrusted(chain: Array<X509Certificate>, type: String) {
+        standard.checkServerTrusted(chain, type)
+        if (!isSatisfied) throw CertificateException("not the pinned key")
+    }
+}
+
+private fun checkingRevocation(): X509TrustManager {
+    val list = CertificateFactory.getInstance("X.509").generateCRL(System.getenv("CRL_PEM").byteInputStream())
+    val rules = PKIXBuilderParameters(setOf(TrustAnchor(standard.acceptedIssuers[0], null)), X509CertSelector())
+    rules.addCertStore(CertStore.getInstance("Collection", CollectionCertStoreParameters(listOf(list))))
+    val factory = TrustManagerFactory.getInstance("PKIX").apply { init(CertPathTrustManagerParameters(rules)) }
+    return factory.trustManagers[0] as X509TrustManager
+}
+
+/** Passes one client's UDP to the edge. Nothing listens for TCP on its port. */
+private fun withoutTcp(block: (edge: String) -> Unit) = DatagramSocket(0, InetAddress.getByName("127.0.0.1")).use { socket ->
+    val far = InetSocketAddress("127.0.0.1", config.edges[0].substringAfter(':').toInt())
+    thread(isDaemon = true) {
+        val sockets = HashMap<java.net.SocketAddress, DatagramSocket>()
+        fun DatagramSocket.each(pass: (DatagramPacket) -> Unit) = runCatching {
+            while (true) pass(DatagramPacket(ByteArray(65536), 65536).also(::receive))
+        }
+        socket.each { packet ->
+            val near = packet.socketAddress
+            val onward = sockets.getOrPut(near) {
+                DatagramSocket(0, far.address).apply { thread(isDaemon = true) { each { socket.send(it.apply { socketAddress = near }) } } }
+            }
+            onward.send(packet.apply { socketAddress = far })
+        }
+        sockets.values.forEach(DatagramSocket::close)
+    }
+    block("127.0.0.1:${socket.localPort}")
+}
+
+suspend fun trustThroughOkHttp() {
+    val strictFactory = SSLContext.getInstance("TLS").apply { init(null, arrayOf(own(false)), null) }.socketFactory
+    val transparency = Interceptor { chain ->
+        if (chain.connection()!!.socket() is SSLSocket) {
+            val leaf = chain.connection()!!.handshake()!!.peerCertificates()[0] as X509Certificate
+            if (leaf.subjectX500Principal.name == "CN=edge") throw SSLPeerUnverifiedException("it is in no log")
+        }
+        chain.proceed(chain.request())
+    }
+    val refusing = mapOf(
+        "a trust manager of its own" to plain { trust(own(false)) },
+        "a socket factory that is stricter than its trust manager" to plain { sslSocketFactory(strictFactory, standard) },
+        "the JVM's own trust store" to OkHttpClient(),
+        "a revocation list" to plain { trust(checkingRevocation()) },
+        "an interceptor that checks certificates" to plain { addNetworkInterceptor(transparency) },
+    )
+    for ((check, theirs) in refusing) {
+        test("as in plain OkHttp, an app with $check refuses the edge") { name ->
+            val failures = listOf(theirs, theirs.newBuilder().addInterceptor(shared).build()).map {
+                assertFailsWith<IOException> { it.fetch(post("/open/pay/$name")) }.javaClass
+            }
+            assertEquals(failures[0] to 0, failures[1] to count(name))
+        }
+    }
+    same("a trust manager of the app's own can accept the edge", "CN=edge", { trust(own(true)) }) {
+        val leaf = newCall(get("/count/$it").build()).execute().apply { close() }.handshake()!!.peerCertificates()[0]
+        (leaf as X509Certificate).subjectX500Principal.name
+    }
+    test("an edge with no TCP is used only if the trust manager accepts it") { name ->
+        withoutTcp { edge ->
+            val interceptor = LarkwireInterceptor(Client(config.copy(edges = listOf(edge))))
+            val payment = post("/pay/$name").tag(LarkwireInterceptor.Kind::class.java, LarkwireInterceptor.Kind.PAYMENT)
+            assertFailsWith<IOException> { ours(interceptor) { trust(own(false)) }.fetch(payment) }
+            assertEquals(!isOkHttp3, runCatching { ours(interceptor) { trust(own(true)) }.fetch(payment) }.isSuccess)
+        }
+        assertEquals(if (isOkHttp3) 0 else 1, count(name))
+    }
+}
