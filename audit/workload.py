@@ -356,7 +356,7 @@ class Workload:
         return doubts, left
 
     async def reconcile(self) -> int:
-        """Does what docs/ledger.md tells an operator to do. Returns how many doubts were listed."""
+        """Does what docs/doubts.md tells an operator to do. Returns how many doubts were listed."""
         system = self.system
         listed, records = system.folder / "doubts.json", system.folder / "ran.json"
         listed.write_text(await system.operate("list", "--json"))
@@ -366,7 +366,7 @@ class Workload:
         await asyncio.sleep(2)  # For requests that are still on their way to a backend.
         ran = {run["key"].strip('"') for run in load_runs(system.folder) if run["key"] and not run["refused"]}
         records.write_text("".join(json.dumps({"key": key}) + "\n" for key in ran))
-        await system.operate("reconcile", records, "--rest-did-not-run", listed)
+        await system.operate("reconcile", records, "--rest-did-not-run", listed, "--count", str(len(ran)))
         return len(keys)
 
 

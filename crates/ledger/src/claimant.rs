@@ -10,6 +10,8 @@ use nix::sys::signal::kill;
 use nix::unistd::{Pid, gethostname};
 use serde::{Deserialize, Serialize};
 
+use crate::hash::hash;
+
 /// The process that made a claim.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Claimant {
@@ -57,13 +59,20 @@ impl Claimant {
             return Presence::Unknown;
         }
         // A missing /proc entry is no proof, since `hidepid` hides other users' processes.
-        if kill(Pid::from_raw(self.pid.cast_signed()), None) == Err(Errno::ESRCH) {
-            return Presence::Gone;
+        let is_missing = kill(Pid::from_raw(self.pid.cast_signed()), None) == Err(Errno::ESRCH)
+            || Stat::read(self.pid).is_some_and(|stat| stat.started != theirs.started || stat.exited);
+        match is_missing {
+            false => Presence::Alive,
+            true if self.machine == THIS_PROCESS.machine => Presence::Gone,
+            // Machines that were started from one snapshot share a boot ID and the numbers of their namespaces.
+            true => Presence::Unknown,
         }
-        match Stat::read(self.pid) {
-            Some(stat) if stat.started != theirs.started || stat.exited => Presence::Gone,
-            _ => Presence::Alive,
-        }
+    }
+
+    /// Tells this process from others that had its machine's name and its process ID.
+    pub fn id(&self) -> u64 {
+        let parts = postcard::to_stdvec(self).expect("a claimant holds no list of unknown length");
+        u64::from_be_bytes(*hash("claimant", [&parts[..]]).first_chunk().expect("a hash has 32 bytes"))
     }
 
     /// Given that it ran on this machine, whether that was before a reboot. A container can have a boot
@@ -137,6 +146,13 @@ mod tests {
             [&mut incarnation.boot, &mut incarnation.namespaces].into_iter().for_each(|id| id.push('x'))
         });
         assert!(!contained.ran_before_reboot() && !Claimant::this_process().ran_before_reboot());
+    }
+
+    #[test]
+    fn a_clone_does_not_speak_for_the_machine_that_it_was_made_from() {
+        let mut claimant = altered(|incarnation| incarnation.started -= 1);
+        claimant.machine.push('x');
+        assert_eq!(claimant.presence(), Presence::Unknown);
     }
 
     #[test]

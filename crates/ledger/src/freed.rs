@@ -49,6 +49,17 @@ pub(crate) async fn note(
     Ok(())
 }
 
+/// Whether `key` has a note. It may still be on the shard that its slot is leaving.
+pub(crate) async fn is_noted(stores: &mut Stores, key: &Key) -> Result<bool, Error> {
+    let ids: Vec<_> = addresses(key).collect();
+    for shard in 0..stores.sessions.len() {
+        if !stores.read(shard, &ids).await?.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// `attempt` with the time at which its key was last freed for a stamp, if that is later than its own.
 pub(crate) async fn restamp(
     drivers: &[Driver],

@@ -3,20 +3,26 @@
 use std::collections::{BTreeSet, HashMap, hash_map};
 use std::time::{Duration, SystemTime};
 
+use tokio::time::{Instant, sleep};
+
 pub use crate::claimant::{Claimant, Presence};
 use crate::clock::{self, View};
-use crate::finding::is_running;
 use crate::key::{self, KeyId, MAX_HOPS};
 use crate::record::{ClaimRecord, Record, SettledRecord, Stored};
 use crate::seal::Lock;
 use crate::shards::Stores;
-use crate::store::{IfMissing, KeyOp, Op, Outcome, Row, Table};
+use crate::store::{self, ClaimRow, IfMissing, KeyOp, Op, Outcome, Row, Table};
 use crate::token::Token;
 use crate::{Error, Key, Options, Response, Stamp, freed};
+
+/// How long an edge that has exited may take to fall silent, with time for its last heartbeat to commit.
+const SILENCE_WAIT: Duration = Duration::from_millis(clock::SILENCE.cast_unsigned() + 3_000);
+const SILENCE_POLL: Duration = Duration::from_millis(250);
 
 /// An operator's connection. It never creates a ledger or expires keys. Calls on SQLite block the thread.
 pub struct Operator {
     stores: Stores,
+    name: String,
 }
 
 /// A key's record, as far as it can be read without the caller's credentials.
@@ -76,7 +82,7 @@ pub enum State {
 }
 
 /// What the backend's own records say became of a payment.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Resolution {
     /// It ran. Retries get this response, which is stored unencrypted.
     Ran(Response),
@@ -119,7 +125,7 @@ pub enum ResolveError {
 impl Operator {
     /// Connects to an existing ledger, and to all of its shards.
     pub async fn open(location: &str) -> Result<Self, Error> {
-        Ok(Self { stores: Stores::open_whole(location).await? })
+        Ok(Self { stores: Stores::open_whole(location).await?, name: store::name(location)? })
     }
 
     /// Connects to a ledger of which `shards` were restored, or all if none is named, and
@@ -131,7 +137,12 @@ impl Operator {
             [] => stores.take_all_back().await?,
             shards => stores.take_back(shards).await?,
         }
-        Ok(Self { stores })
+        Ok(Self { stores, name: store::name(location)? })
+    }
+
+    /// Where the ledger is, for a person to read. It holds no password.
+    pub fn name(&self) -> &str {
+        &self.name
     }
 
     /// The ledger's identity and clock.
@@ -189,6 +200,32 @@ impl Operator {
             entries.extend(found);
         }
         Ok(merge_spellings(entries))
+    }
+
+    /// Whether another host or user has a record of the same key, so that its text alone does not name one payment.
+    pub async fn is_used_elsewhere(&mut self, key: &Key) -> Result<bool, Error> {
+        let bare = key.bare();
+        let hops = (1..=MAX_HOPS).map(|hop| bare.id_at(hop));
+        let own: Vec<_> = hops.chain(key.spellings().map(|key| key.id())).collect();
+        for shard in self.shards() {
+            let mut ids = Vec::new();
+            for text in key::spellings(key.text()) {
+                for table in [Table::Claims, Table::Settled] {
+                    ids.extend(self.stores.scan(shard, table, KeyId::in_any_scope(&text)).await?);
+                }
+            }
+            ids.retain(|id| !own.contains(id));
+            let entries = self.read(shard, &ids, &mut BTreeSet::new()).await?;
+            if entries.iter().any(|entry| !matches!(entry, Entry::Unsettled(claim) if claim.key == bare)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether an operator has freed `key`, or begun to, within the retention.
+    pub async fn was_freed(&mut self, key: &Key) -> Result<bool, Error> {
+        freed::is_noted(&mut self.stores, key).await
     }
 
     /// Settles a claim in doubt. Whatever its edge reports later is ignored.
@@ -270,13 +307,41 @@ impl Operator {
         ids: &[KeyId],
         settled: &mut BTreeSet<KeyId>,
     ) -> Result<Vec<Entry>, Error> {
-        let mut rows = self.stores.read(shard, ids).await?;
+        let mut rows = self.read_once_silent(shard, ids).await?;
         rows.retain(|(_, id, row)| matches!(row, Row::Claim(_)) || settled.insert(*id));
         let is_copy = |record: SettledRecord| record.lock.annex.is_some_and(|annex| annex.is_copy);
         rows.retain(
             |(.., row)| !matches!(row, Row::Settled(it) if Record::from_bytes(it).is_ok_and(is_copy)),
         );
         rows.into_iter().map(|(view, id, row)| self.entry(shard, view.caught_up(), id, row)).collect()
+    }
+
+    /// A clone of an edge's machine has its name and its boot ID, but not its processes. So the kernel's word that an edge
+    /// is gone counts only once the ledger no longer hears from it, and this waits for that.
+    async fn read_once_silent(
+        &mut self,
+        shard: usize,
+        ids: &[KeyId],
+    ) -> Result<Vec<(View, KeyId, Row)>, Error> {
+        let deadline = Instant::now() + SILENCE_WAIT;
+        loop {
+            let rows = self.stores.read(shard, ids).await?;
+            let is_gone = |row: &ClaimRow| {
+                ClaimRecord::from_bytes(&row.record).is_ok_and(|it| self.seems_gone(shard, &it.claimant))
+            };
+            let is_unconfirmed = rows.iter().any(|(view, _, row)| {
+                matches!(row, Row::Claim(row) if !row.abandoned && !view.caught_up().is_silent(row.last_heard) && is_gone(row))
+            });
+            if !is_unconfirmed || Instant::now() > deadline {
+                return Ok(rows);
+            }
+            sleep(SILENCE_POLL).await;
+        }
+    }
+
+    fn seems_gone(&self, shard: usize, claimant: &Claimant) -> bool {
+        claimant.presence() == Presence::Gone
+            || self.stores.sessions[shard].is_local() && claimant.ran_before_reboot()
     }
 
     fn entry(&self, shard: usize, view: View, id: KeyId, row: Row) -> Result<Entry, Error> {
@@ -294,13 +359,12 @@ impl Operator {
         };
         let ClaimRecord { lock, key, summary, claimant, claimed_at, reclaimed } =
             Record::from_bytes(&row.record)?;
-        let rebooted = self.stores.sessions[shard].is_local() && claimant.ran_before_reboot();
         let state = if row.abandoned {
             State::Abandoned
-        } else if rebooted || claimant.presence() == Presence::Gone {
-            State::EdgeGone
-        } else if is_running(&view, &row, &claimant) {
+        } else if !view.is_silent(row.last_heard) {
             State::Running
+        } else if self.seems_gone(shard, &claimant) {
+            State::EdgeGone
         } else {
             State::EdgeSilent
         };

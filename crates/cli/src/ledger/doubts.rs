@@ -1,12 +1,14 @@
 //! The commands that find payments in doubt and settle them.
 
+use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
+use bstr::ByteVec;
 use bytes::Bytes;
-use larkwire_ledger::operator::{Entry, Operator, Resolution, State, Unsettled};
+use larkwire_ledger::operator::{Entry, Operator, Resolution, ResolveError, State, Unsettled};
 use larkwire_ledger::{Key, Options, Response};
 use serde_json::{Value, json};
 
@@ -28,14 +30,14 @@ pub(super) enum Command {
 
 #[derive(clap::Args)]
 pub(super) struct Selector {
-    /// The idempotency key
-    key: String,
+    /// The idempotency key, as it was sent or as `list` prints it
+    key: OsString,
     /// Its host, if the key is in use on several
     #[arg(long)]
     host: Option<String>,
     /// Its user, on a route that scopes keys by user
     #[arg(long, requires = "host")]
-    user: Option<String>,
+    user: Option<OsString>,
 }
 
 #[derive(clap::Args)]
@@ -43,6 +45,9 @@ pub(super) struct Selector {
 pub(super) struct Resolve {
     #[command(flatten)]
     selector: Selector,
+    /// The attempt that was looked into, as `list` and `show` name it. No later attempt is then settled
+    #[arg(long, value_name = "ID", value_parser = |id: &str| u64::from_str_radix(id, 16))]
+    claim: Option<u64>,
     /// It ran. Retries get --body if it is given, and are otherwise told that it is done
     #[arg(long, group = "outcome")]
     ran: bool,
@@ -58,75 +63,151 @@ pub(super) struct Resolve {
     /// A header of that response
     #[arg(short = 'H', long, requires = "body", value_name = "NAME: VALUE", value_parser = parse_header)]
     header: Vec<(Bytes, Bytes)>,
-    /// State that the edge's machine has been destroyed or rebooted since. If it was only paused or cut off, the
+    /// State that the edge's machine has been destroyed or rebooted since this claim was made. If it was only paused or cut off, the
     /// payment can run twice
     #[arg(long, conflicts_with = "ran", value_name = "HOST_NAME")]
     destroyed_machine: Option<String>,
 }
 
 pub(super) async fn run(command: Command, location: &str, json: bool) -> anyhow::Result<ExitCode> {
-    let open = async || Operator::open(location).await;
-    let pick = |value: Value, text: String| if json { value.to_string() } else { text };
-    let lines: Vec<String> = match command {
+    let mut operator = Operator::open(location).await?;
+    let lines: Vec<(Value, String)> = match command {
         Command::List { all } => {
-            let mut claims = open().await?.list().await?;
+            let mut claims = operator.list().await?;
             claims.retain(|claim| all || claim.state != State::Running);
-            if claims.is_empty() && !json {
-                eprintln!("No payment is in doubt.");
-            }
-            claims.iter().map(|claim| pick(claim_json(claim), claim_text(claim))).collect()
+            claims.iter().map(|claim| (claim_json(claim), claim_text(claim))).collect()
         }
         Command::Show(selector) => {
-            let entries = selector.find(&mut open().await?).await?;
-            entries
-                .iter()
-                .map(|entry| describe(&selector.key, entry))
-                .map(|(value, text)| pick(value, text))
-                .collect()
+            let entries = selector.find(&mut operator).await?;
+            entries.iter().map(|entry| describe(&selector.name(), entry)).collect()
         }
         Command::Resolve(resolve) => {
-            let mut operator = open().await?;
-            let (key, outcome) = (&resolve.selector.key, if resolve.ran { "ran" } else { "did not run" });
-            let (resolution, claim) =
-                (resolve.resolution()?, resolve.selector.find_claim(&mut operator).await?);
-            operator.resolve(&claim, resolution).await.with_context(|| format!("cannot settle {key}"))?;
-            vec![pick(json!({ "key": key, "ran": resolve.ran }), format!("Settled {key}: it {outcome}."))]
+            resolve.settle(&mut operator).await?;
+            let (key, outcome) = (resolve.selector.name(), if resolve.ran { "ran" } else { "did not run" });
+            vec![(json!({ "key": key, "ran": resolve.ran }), format!("Settled {key}: it {outcome}."))]
         }
     };
-    for line in lines {
-        process::print(line + "\n")?;
+    if lines.is_empty() {
+        eprintln!("No payment is in doubt in {}.", operator.name());
+    } else if !json {
+        eprintln!("Ledger: {}", operator.name());
+    }
+    for (mut value, text) in lines {
+        value["ledger"] = operator.name().into();
+        process::print(if json { value.to_string() } else { text } + "\n")?;
     }
     Ok(ExitCode::SUCCESS)
 }
 
 impl Selector {
-    async fn find(&self, operator: &mut Operator) -> anyhow::Result<Vec<Entry>> {
-        let entries = match &self.host {
-            None => operator.find(self.key.as_bytes()).await?,
-            Some(host) => {
-                let key = Key::new(host, self.user.as_deref().map(str::as_bytes), self.key.as_bytes())?;
-                operator.get(&key).await?.into_iter().collect()
-            }
-        };
-        ensure!(
-            !entries.is_empty(),
-            "{} is not in the ledger: it never ran, was released, has expired, or was lost in a restore",
-            self.key
-        );
-        Ok(entries)
+    fn name(&self) -> String {
+        printable(self.key.as_encoded_bytes())
     }
 
-    async fn find_claim(&self, operator: &mut Operator) -> anyhow::Result<Unsettled> {
-        let mut claims = self.find(operator).await?.into_iter().filter_map(Entry::into_unsettled);
-        match (claims.next(), claims.next()) {
-            (Some(claim), None) => Ok(claim),
-            (None, _) => bail!("{} is already settled", self.key),
-            _ => bail!("{} is claimed under several hosts or users; choose with --host and --user", self.key),
+    async fn find(&self, operator: &mut Operator) -> anyhow::Result<Vec<Entry>> {
+        let users =
+            self.user.as_ref().map_or(vec![None], |user| readings(user).into_iter().map(Some).collect());
+        let (mut anywhere, mut chosen) = (Vec::new(), Vec::new());
+        for text in readings(&self.key) {
+            anywhere.extend(operator.find(&text).await?);
+            let Some(host) = &self.host else { continue };
+            // The ledger holds nothing under a name that is no key.
+            for key in users.iter().filter_map(|user| Key::new(&host_name(host), user.as_deref(), &text).ok())
+            {
+                chosen.extend(operator.get(&key).await?);
+            }
         }
+        let (key, ledger) = (self.name(), operator.name());
+        ensure!(
+            !anywhere.is_empty(),
+            "{key} is not in the ledger {ledger}. That does not say whether it ran: it may be in another ledger, or \
+             have been released, have expired or have been lost in a restore"
+        );
+        ensure!(
+            self.host.is_none() || !chosen.is_empty(),
+            "{key} is in the ledger {ledger}, but under another host or user; `show` finds it without --host and --user"
+        );
+        Ok(if self.host.is_some() { chosen } else { anywhere })
     }
 }
 
+/// What a key or user on the command line can stand for: itself, and the bytes that `list` prints in that way.
+fn readings(text: &OsStr) -> Vec<Vec<u8>> {
+    let text = text.as_encoded_bytes();
+    let mut readings = vec![text.to_vec(), unescaped(text)];
+    readings.dedup();
+    readings
+}
+
+/// Undoes [`escaped`].
+fn unescaped(text: &[u8]) -> Vec<u8> {
+    str::from_utf8(text).map_or_else(|_| text.to_vec(), Vec::unescape_bytes)
+}
+
+/// Phones choose keys, so all but printable ASCII is escaped on its way to a terminal.
+pub(super) fn escaped(bytes: &[u8]) -> String {
+    let escape = |&byte: &u8| match byte {
+        b'"' | b'\'' => char::from(byte).to_string(),
+        _ => byte.escape_ascii().to_string(),
+    };
+    bytes.iter().map(escape).collect()
+}
+
+/// Bytes as text. Those that are not UTF-8 are escaped, so that they can be given back.
+pub(super) fn printable(bytes: &[u8]) -> String {
+    str::from_utf8(bytes).map_or_else(|_| escaped(bytes), str::to_owned)
+}
+
+pub(super) fn is_spelling(text: &[u8], bytes: &[u8]) -> bool {
+    text == bytes || text == printable(bytes).as_bytes()
+}
+
+/// The ledger's name for a host. Clients and backends may write it with a port or a final dot.
+pub(super) fn host_name(host: &str) -> String {
+    let authority = host.parse::<http::uri::Authority>();
+    authority.as_ref().map_or(host, |it| it.host()).trim_end_matches('.').to_ascii_lowercase()
+}
+
+/// A write whose answer is lost may have been applied.
+pub(super) fn may_have_settled(claim: &Unsettled, error: larkwire_ledger::Error) -> anyhow::Error {
+    let (key, id) = (escaped(claim.key.text()), claim_id(claim));
+    anyhow::Error::new(error).context(format!("it is not known whether claim {id} on {key} was settled"))
+}
+
 impl Resolve {
+    async fn settle(&self, operator: &mut Operator) -> anyhow::Result<()> {
+        let (key, resolution) = (self.selector.name(), self.resolution()?);
+        let entries = self.selector.find(operator).await?;
+        let mut claims: Vec<_> = entries.into_iter().filter_map(Entry::into_unsettled).collect();
+        ensure!(!claims.is_empty(), "{key} is already settled");
+        if let Some(id) = self.claim {
+            claims.retain(|claim| claim.id() == id);
+            ensure!(
+                !claims.is_empty(),
+                "claim {id:016x} has ended, and {key} is now held by another attempt"
+            );
+        }
+        let claim = &claims[0];
+        if self.claim.is_none() {
+            ensure!(
+                claims.len() == 1
+                    && (self.selector.host.is_some() || !operator.is_used_elsewhere(&claim.key).await?),
+                "{key} is in use on several hosts or by several users; choose with --claim, or with --host and --user"
+            );
+            ensure!(
+                self.ran || !operator.was_freed(&claim.key).await?,
+                "{key} was freed before, so this may be a later attempt, and it may have run; look it up in the backend's \
+                 records again, and name it with --claim as `show` prints it"
+            );
+        }
+        match operator.resolve(claim, resolution).await {
+            Err(ResolveError::Ledger(error)) if error != larkwire_ledger::Error::Superseded => {
+                Err(may_have_settled(claim, error))
+            }
+            result => result.with_context(|| format!("cannot settle {key}")),
+        }
+    }
+
     fn resolution(&self) -> anyhow::Result<Resolution> {
         if self.did_not_run {
             return Ok(Resolution::DidNotRun { destroyed_machine: self.destroyed_machine.clone() });
@@ -163,29 +244,34 @@ fn describe(key: &str, entry: &Entry) -> (Value, String) {
     }
 }
 
+pub(super) fn claim_id(claim: &Unsettled) -> String {
+    format!("{:016x}", claim.id())
+}
+
 pub(super) fn claim_json(claim: &Unsettled) -> Value {
     json!({
-        "key": String::from_utf8_lossy(claim.key.text()),
+        "key": printable(claim.key.text()),
         "host": claim.key.host(),
-        "user": claim.key.user().map(String::from_utf8_lossy),
+        "user": claim.key.user().map(printable),
         "request": claim.request,
-        "claim": format!("{:016x}", claim.id()),
+        "claim": claim_id(claim),
         "state": state_words(claim.state).0,
         "claimed_at": claim.claimed_at.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs(),
         "machine": claim.claimant.machine,
+        "edge": format!("{:016x}", claim.claimant.id()),
         "pid": claim.claimant.pid,
         "reclaimed": claim.reclaimed,
     })
 }
 
-/// Phones chose most of this text, so it is escaped on its way to a terminal.
 fn claim_text(claim: &Unsettled) -> String {
-    let user = claim.key.user().map(|user| format!(" by {}", user.escape_ascii())).unwrap_or_default();
+    let user = claim.key.user().map(|user| format!(" by {}", escaped(user))).unwrap_or_default();
     format!(
-        "{}  {} on {}{user}\n    claimed {} s ago by process {} on {}; {}",
-        claim.key.text().escape_ascii(),
+        "{}  {} on {}{user}\n    claim {}, made {} s ago by process {} on {}; {}",
+        escaped(claim.key.text()),
         claim.request.escape_debug(),
         claim.key.host().escape_debug(),
+        claim_id(claim),
         claim.claimed_at.elapsed().unwrap_or_default().as_secs(),
         claim.claimant.pid,
         claim.claimant.machine.escape_debug(),

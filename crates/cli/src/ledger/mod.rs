@@ -1,8 +1,13 @@
 //! `larkwire ledger`: finds and settles payments in doubt, adds shards, and runs a gatherer.
 
 mod doubts;
+mod evidence;
+mod export;
+mod listing;
+mod locations;
 mod reconcile;
 mod records;
+mod traces;
 
 use std::net::SocketAddr;
 use std::process::ExitCode;
@@ -13,16 +18,17 @@ use larkwire_ledger::operator::Operator;
 use larkwire_ledger::{Gatherer, Growth, SLOTS};
 use serde_json::{Value, json};
 
+use self::locations::Locations;
 use crate::{process, values};
 
 /// One thread cannot keep up with the links of 400 edges at 10,000 payments a second.
 const GATHERER_THREADS: usize = 3;
 
 #[derive(clap::Args)]
+#[command(mut_subcommands(<Locations as clap::Args>::augment_args))]
 pub(crate) struct Args {
-    /// A SQLite file or a postgres:// URL. Repeat it for each shard [default: the edge's, in the user's state folder]
-    #[arg(long, global = true, env = "LARKWIRE_LEDGER", hide_env_values = true, value_name = "FILE_OR_URL")]
-    ledger: Vec<String>,
+    #[command(flatten)]
+    ledger: Locations,
     /// Print one JSON object a line
     #[arg(long, global = true)]
     json: bool,
@@ -86,7 +92,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<ExitCode> {
     let default = || Some(larkwire_ledger::default_path()?.display().to_string());
-    let location = larkwire_ledger::join_locations(ledger)
+    let location = larkwire_ledger::join_locations(ledger.0)
         .or_else(default)
         .context("there is no home folder; give --ledger")?;
     let open = async || Operator::open(&location).await;

@@ -1,29 +1,40 @@
 //! `larkwire ledger reconcile`: settles every payment in doubt that a backend's records speak of.
 
-use std::collections::{HashMap, HashSet};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use larkwire_ledger::Key;
 use larkwire_ledger::operator::{Operator, Resolution, ResolveError, State, Unsettled};
-use serde_json::{Map, Value, json};
+use serde_json::json;
 
-use super::doubts::{claim_json, state_words};
-use super::records::{self, Record};
+use super::doubts::{claim_json, escaped, may_have_settled};
+use super::evidence::{self, Finding, TRACE};
+use super::export::Extent;
+use super::listing::Listing;
 use crate::process;
+
+/// Some file systems keep a file's time only to this.
+const FILE_TIME_STEP: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 1 if a payment that the records speak of could not be settled.")]
 pub(super) struct Args {
-    /// The backend's records, or - for standard input: a key on each line, CSV with a heading, or JSON objects.
+    /// The backend's records, or - for standard input: a key on each line, a table with a heading, or JSON objects.
     /// The fields are key, and if need be ran, status, body, content_type, host and user
     records: PathBuf,
-    /// The output of `ledger list --json` from before the records were exported. Its payments that the records lack
-    /// did not run
+    /// The output of `ledger list --json` from before the records were exported. Only its payments can be freed
+    #[arg(long, value_name = "LIST", conflicts_with = "rest_did_not_run")]
+    list: Option<PathBuf>,
+    /// As --list, and its payments that the records lack did not run. This needs --count, unless the records are one
+    /// JSON array or end in psql's count of rows
     #[arg(long, value_name = "LIST")]
     rest_did_not_run: Option<PathBuf>,
-    /// State that this machine was destroyed or rebooted before the records were exported. May be repeated
+    /// How many records the backend counts for this export. If the file has another number, nothing is changed
+    #[arg(long, value_name = "RECORDS")]
+    count: Option<u64>,
+    /// State that this machine was destroyed or rebooted after its payments began, and before they were listed. May be
+    /// repeated
     #[arg(long, value_name = "HOST_NAME")]
     destroyed_machine: Vec<String>,
     /// Say what would be done, and change nothing
@@ -31,44 +42,45 @@ pub(super) struct Args {
     dry_run: bool,
 }
 
-/// What the records say of one doubt. Of several, the last of these counts, which is the one that cannot pay twice.
-enum Evidence {
-    None,
-    DidNotRun,
-    Unclear(&'static str),
-    Ran(Resolution),
+/// What is known of an export as a whole.
+struct Export {
+    listing: Option<Listing>,
+    is_whole: bool,
+    /// Unknown for a pipe.
+    written_at: Option<SystemTime>,
 }
 
 pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Result<ExitCode> {
+    eprintln!("Ledger: {}", operator.name());
     let mut doubts = operator.list().await?;
     doubts.retain(|claim| claim.state != State::Running);
     // Both files are read whole first, so that a bad line changes nothing.
-    let evidence = args.weigh(&doubts)?;
+    let (evidence, extent) = evidence::gather(&args.records, &doubts)?;
+    let export = args.export(&extent)?;
 
     let (mut settled, mut refused) = (0, 0);
     for (claim, evidence) in doubts.iter().zip(evidence) {
-        let machine = args.destroyed_machine.iter().find(|machine| **machine == claim.claimant.machine);
-        let resolution = match evidence {
-            Evidence::None => continue,
-            Evidence::DidNotRun => Ok(Resolution::DidNotRun { destroyed_machine: machine.cloned() }),
-            Evidence::Unclear(why) => Err(why.to_owned()),
-            Evidence::Ran(resolution) => Ok(resolution),
-        };
+        let lacks_scope = evidence.lacks_scope();
+        let Some(mut resolution) = args.decide(claim, evidence.weigh(), &export) else { continue };
+        if resolution.is_ok() && lacks_scope && operator.is_used_elsewhere(&claim.key).await? {
+            resolution =
+                Err("its key is also in use on another host or by another user; add `host` to the records");
+        }
         let ran = !matches!(resolution, Ok(Resolution::DidNotRun { .. }));
         let result = match resolution {
             Ok(resolution) if args.dry_run => claim.allows(&resolution).map_err(|error| error.to_string()),
             Ok(resolution) => match operator.resolve(claim, resolution).await {
                 Err(ResolveError::Ledger(error)) if error != larkwire_ledger::Error::Superseded => {
-                    Err(error)?
+                    return Err(may_have_settled(claim, error));
                 }
                 result => result.map_err(|error| error.to_string()),
             },
-            Err(why) => Err(why),
+            Err(why) => Err(why.to_owned()),
         };
-        let (key, mut line) = (claim.key.text().escape_ascii(), claim_json(claim));
+        let (key, mut line) = (escaped(claim.key.text()), claim_json(claim));
         let words = match &result {
             Ok(()) => format!("{key}  {}", if ran { "ran" } else { "did not run" }),
-            Err(why) => format!("{key}  stays in doubt: {}", why.escape_debug()),
+            Err(why) => format!("{key}  stays in doubt: {}", why.replace(char::is_control, " ")),
         };
         (line["settled"], line["ran"], line["error"]) =
             (result.is_ok().into(), json!(result.is_ok().then_some(ran)), json!(result.as_ref().err()));
@@ -85,108 +97,63 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
 }
 
 impl Args {
-    fn weigh(&self, doubts: &[Unsettled]) -> Result<Vec<Evidence>> {
-        let mut by_key: HashMap<&[u8], Vec<usize>> = HashMap::new();
-        for (index, claim) in doubts.iter().enumerate() {
-            by_key.entry(claim.key.text()).or_default().push(index);
-        }
-        let (mut evidence, mut count): (Vec<_>, _) = (doubts.iter().map(|_| Evidence::None).collect(), 0);
-        let mut has_lookalike: HashMap<_, _> =
-            by_key.keys().map(|key| (letters_and_digits(key), false)).collect();
-        records::read(&self.records, |record| {
-            count += 1;
-            let key = Key::bare_text(record.key.as_bytes());
-            let Some(same_key) = by_key.get(&key[..]) else {
-                has_lookalike.entry(letters_and_digits(&key)).and_modify(|has| *has = true);
-                return;
-            };
-            let fitting: Vec<_> =
-                same_key.iter().filter(|&&index| fits(&record, &doubts[index].key)).collect();
-            for &&index in &fitting {
-                let new = match &record.ran {
-                    _ if record.user.is_none() && doubts[index].key.user().is_some() => {
-                        Evidence::Unclear("its key belongs to a user, and the record names none")
-                    }
-                    _ if fitting.len() > 1 => {
-                        Evidence::Unclear("its key is in doubt on several hosts, and the record names none")
-                    }
-                    Some(resolution) => Evidence::Ran(resolution.clone()),
-                    None => Evidence::DidNotRun,
-                };
-                if new.rank() > evidence[index].rank() {
-                    evidence[index] = new;
-                }
+    fn export(&self, extent: &Extent) -> Result<Export> {
+        let (name, rows) = (self.records.display(), extent.rows);
+        match self.count {
+            Some(count) => {
+                ensure!(rows == count, "{name} holds {rows} records, and not {count}; export it again")
             }
-        })?;
-        if let Some(path) = &self.rest_did_not_run {
-            ensure!(count > 0, "{} holds no record, as after an export that failed", self.records.display());
-            let listed = self.beyond_sending(path)?;
-            for (claim, evidence) in doubts.iter().zip(&mut evidence) {
-                if matches!(evidence, Evidence::None)
-                    && claim_json(claim).as_object().is_some_and(|it| listed.contains(&name(it)))
-                {
-                    *evidence = match has_lookalike[&letters_and_digits(claim.key.text())] {
-                        true => Evidence::Unclear(
-                            "a record has its key in another case or with other punctuation",
-                        ),
-                        false => Evidence::DidNotRun,
-                    };
-                }
-            }
+            None => ensure!(
+                rows > 0 || self.rest_did_not_run.is_none(),
+                "{name} holds no record, as after an export that failed; if the backend has none, add --count 0"
+            ),
         }
-        Ok(evidence)
+        let list = self.list.as_ref().or(self.rest_did_not_run.as_ref());
+        let file = self.records.metadata().ok().filter(std::fs::Metadata::is_file);
+        Ok(Export {
+            listing: list.map(|list| Listing::read(list, &self.destroyed_machine)).transpose()?,
+            is_whole: extent.is_closed || self.count.is_some(),
+            written_at: file.and_then(|file| file.modified().ok()),
+        })
     }
 
-    /// The listed claims that could no longer be sent. Any other may have run since the records were exported.
-    fn beyond_sending(&self, list: &Path) -> Result<HashSet<Vec<Option<String>>>> {
-        let mut listed = HashSet::new();
-        records::read_fields(list, |claim| {
-            let state = records::text(&claim, "state");
-            ensure!(
-                state.is_some() && claim.contains_key("claim"),
-                "it is not from `larkwire ledger list --json`"
-            );
-            let has_ended = [State::Abandoned, State::EdgeGone]
-                .iter()
-                .any(|it| state.as_deref() == Some(state_words(*it).0));
-            if has_ended
-                || records::text(&claim, "machine").is_some_and(|it| self.destroyed_machine.contains(&it))
-            {
-                listed.insert(name(&claim));
+    /// How to settle a doubt, or why it stays. `None` if neither file speaks of it.
+    fn decide(
+        &self,
+        claim: &Unsettled,
+        finding: Finding,
+        export: &Export,
+    ) -> Option<Result<Resolution, &'static str>> {
+        let listed = |test: fn(&Listing, &Unsettled) -> bool| {
+            export.listing.as_ref().is_some_and(|it| test(it, claim))
+        };
+        let (had_ended, of_successor) = (listed(Listing::had_ended), listed(Listing::may_be_of_a_successor));
+        Some(Err(match finding {
+            Finding::Ran(outcome) => return Some(Ok(outcome)),
+            Finding::Unclear(why) => why,
+            Finding::Lacking { .. } if self.rest_did_not_run.is_none() || !(had_ended || of_successor) => {
+                return None;
             }
-            Ok(())
-        })?;
-        Ok(listed)
+            Finding::Lacking { has_trace: true } => TRACE,
+            Finding::Lacking { .. } if !export.is_whole => {
+                "the records lack it, but nothing shows that they are whole; give the backend's own count with --count"
+            }
+            _ if export.listing.is_none() => {
+                "a record does not say which attempt did not run; give --list, from before the export"
+            }
+            _ if of_successor => {
+                "another edge had its machine's name before it, so it may have started after the machine came back"
+            }
+            _ if !had_ended => {
+                "this attempt had not ended when the doubts were listed; list and export again"
+            }
+            _ if export.written_at.is_some_and(|at| at + FILE_TIME_STEP < claim.claimed_at) => {
+                "the file of records is older than this attempt; export it again"
+            }
+            Finding::DidNotRun | Finding::Lacking { .. } => {
+                let machine = self.destroyed_machine.iter().find(|it| **it == claim.claimant.machine);
+                return Some(Ok(Resolution::DidNotRun { destroyed_machine: machine.cloned() }));
+            }
+        }))
     }
-}
-
-impl Evidence {
-    fn rank(&self) -> u8 {
-        match self {
-            Self::None => 0,
-            Self::DidNotRun => 1,
-            Self::Unclear(_) => 2,
-            Self::Ran(_) => 3,
-        }
-    }
-}
-
-/// What is left of a key in an export that changes its case, drops its dashes or puts marks around it.
-fn letters_and_digits(key: &[u8]) -> Vec<u8> {
-    key.iter().filter(|byte| byte.is_ascii_alphanumeric()).map(u8::to_ascii_lowercase).collect()
-}
-
-/// A backend sees the host as the client wrote it, with any port or final dot.
-fn fits(record: &Record, key: &Key) -> bool {
-    let is_host = |host: &str| {
-        let authority = host.parse::<http::uri::Authority>();
-        authority.is_ok_and(|it| it.host().trim_end_matches('.').eq_ignore_ascii_case(key.host()))
-    };
-    record.host.as_deref().is_none_or(is_host)
-        && record.user.as_ref().zip(key.user()).is_none_or(|(named, user)| named.as_bytes() == user)
-}
-
-/// Tells a claim from any other, and from a later one on the same key.
-fn name(claim: &Map<String, Value>) -> Vec<Option<String>> {
-    ["key", "host", "user", "claim"].map(|field| records::text(claim, field)).into()
 }

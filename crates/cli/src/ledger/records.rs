@@ -1,122 +1,41 @@
-//! Reads a backend's records of payments, in the forms in which databases and spreadsheets export them.
-
-use std::io::{BufRead, BufReader, Read};
-use std::path::Path;
+//! What one row of a backend's export says of a payment.
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use larkwire_ledger::operator::Resolution;
 use larkwire_ledger::{Key, Response};
-use serde_json::{Map, Value};
 
-use super::doubts::{parse_header, ran_with};
+use super::doubts::{host_name, is_spelling, parse_header, ran_with};
+use super::export::{Field, KEY_COLUMNS, Row, utf8};
 
-const KEY_COLUMNS: [&str; 2] = ["idempotency_key", "key"];
+/// These ask for the request to be sent again (RFC 9110 section 15, RFC 6585, RFC 8470). So a record with one may be
+/// of an attempt before the one that is in doubt.
+const ASKS_AGAIN: [u16; 14] = [307, 308, 401, 407, 408, 411, 417, 421, 425, 426, 428, 429, 431, 511];
 
-/// What the backend says of one key.
-pub(super) struct Record {
-    pub(super) key: String,
-    pub(super) host: Option<String>,
-    pub(super) user: Option<String>,
-    /// `None` if it did not run.
-    pub(super) ran: Option<Resolution>,
+pub(super) struct Record<'a> {
+    /// Without its quotes.
+    pub(super) key: Vec<u8>,
+    pub(super) host: Option<&'a str>,
+    pub(super) user: Option<&'a [u8]>,
+    pub(super) says: Says,
 }
 
-type Fields = Map<String, Value>;
-
-/// Hands over the records one by one, so the file may be of any size. `-` is standard input.
-pub(super) fn read(path: &Path, mut take: impl FnMut(Record)) -> Result<()> {
-    read_fields(path, |fields| Record::new(&fields).map(&mut take))
+pub(super) enum Says {
+    Ran(Resolution),
+    DidNotRun,
+    TurnedAway,
 }
 
-/// Each record's fields by their names: from JSON objects, from CSV with a heading, or from a list of keys.
-pub(super) fn read_fields(path: &Path, mut take: impl FnMut(Fields) -> Result<()>) -> Result<()> {
-    let mut read = || {
-        let input: Box<dyn Read> = match path.to_str() {
-            Some("-") => Box::new(std::io::stdin()),
-            _ => Box::new(std::fs::File::open(path)?),
+impl<'a> Record<'a> {
+    pub(super) fn new(row: &Row<'a>) -> Result<Self> {
+        let key = key(row)?;
+        let ran = row.field("ran")?.and(Some(row.text("ran")?.unwrap_or_default().to_lowercase()));
+        let has_run = match ran.as_deref() {
+            None | Some("true" | "t" | "yes" | "1") => true,
+            Some("false" | "f" | "no" | "0") => false,
+            Some(other) => bail!("`ran` is {other:?}, and not true or false"),
         };
-        let (mut input, mut first) = (BufReader::new(input), Vec::new());
-        while first.trim_ascii().is_empty() && input.read_until(b'\n', &mut first)? > 0 {
-            first = first.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&first).into();
-        }
-        ensure!(!first.contains(&0), "it is UTF-16 or binary; save it as UTF-8");
-        let input = (&first[..]).chain(input);
-        match first.trim_ascii_start().first() {
-            Some(b'{' | b'[') => read_json(input, &mut take),
-            _ => read_csv(input, &first, &mut take),
-        }
-    };
-    read().with_context(|| format!("cannot use {}", path.display()))
-}
-
-fn read_json(input: impl Read, take: &mut impl FnMut(Fields) -> Result<()>) -> Result<()> {
-    let mut count = 0;
-    for value in serde_json::Deserializer::from_reader(input).into_iter() {
-        for record in match value? {
-            Value::Array(records) => records,
-            record => vec![record],
-        } {
-            count += 1;
-            let Value::Object(fields) = record else { bail!("record {count} is not an object") };
-            let fields = fields.into_iter().map(|(name, value)| (column(&name), value));
-            take(fields.collect()).with_context(|| format!("record {count}"))?;
-        }
-    }
-    Ok(())
-}
-
-fn read_csv(input: impl Read, first: &[u8], take: &mut impl FnMut(Fields) -> Result<()>) -> Result<()> {
-    let delimiter =
-        [b',', b';', b'\t'].into_iter().find(|delimiter| first.contains(delimiter)).unwrap_or(b',');
-    let mut reader = csv::ReaderBuilder::new();
-    reader.has_headers(false).flexible(true).delimiter(delimiter);
-    let mut heading: Option<Vec<String>> = None;
-    for row in reader.from_reader(input).into_records() {
-        let row = row?;
-        let line = row.position().map_or(0, csv::Position::line);
-        if row.iter().all(|cell| cell.trim().is_empty()) {
-            continue;
-        }
-        let names = match &heading {
-            Some(names) => names,
-            None if row.iter().any(|cell| KEY_COLUMNS.contains(&&*column(cell))) => {
-                heading = Some(row.iter().map(column).collect());
-                continue;
-            }
-            None if row.len() == 1 => heading.insert(vec!["key".into()]),
-            None => bail!("its first line names no column `key` or `idempotency_key`"),
-        };
-        ensure!(row.len() == names.len(), "line {line} has {} fields, and not {}", row.len(), names.len());
-        take(names.iter().cloned().zip(row.iter().map(Value::from)).collect())
-            .with_context(|| format!("line {line}"))?;
-    }
-    Ok(())
-}
-
-fn column(name: &str) -> String {
-    name.trim().to_lowercase().replace(['-', ' '], "_")
-}
-
-/// A field as text, unless it is missing or empty.
-pub(super) fn text(fields: &Fields, name: &str) -> Option<String> {
-    match fields.get(name)? {
-        Value::Null => None,
-        Value::String(text) => Some(text.clone()).filter(|text| !text.trim().is_empty()),
-        other => Some(other.to_string()),
-    }
-}
-
-impl Record {
-    fn new(fields: &Fields) -> Result<Self> {
-        let word = |name| text(fields, name).map(|text| text.trim().to_owned());
-        let has_run =
-            match fields.get("ran").map(|_| word("ran").unwrap_or_default().to_lowercase()).as_deref() {
-                None | Some("true" | "t" | "yes" | "1") => true,
-                Some("false" | "f" | "no" | "0") => false,
-                Some(other) => bail!("`ran` is {other:?}, and not true or false"),
-            };
-        let status = match word("status") {
+        let status = match row.text("status")? {
             None => 200,
             Some(status) => {
                 (status.parse().ok().filter(|status| (200..600).contains(status))).with_context(|| {
@@ -124,24 +43,59 @@ impl Record {
                 })?
             }
         };
-        let response = |body: String| {
-            let is_json = fields["body"].is_object() || fields["body"].is_array();
-            let kind = word("content_type").or_else(|| is_json.then(|| "application/json".into()));
-            let headers = kind.iter().map(|kind| parse_header(&format!("content-type: {kind}")));
-            ran_with(Response { status, headers: headers.collect::<Result<_>>()?, body: Bytes::from(body) })
+        let says = match outcome(row, status)? {
+            _ if !has_run => Says::DidNotRun,
+            _ if ASKS_AGAIN.contains(&status) => Says::TurnedAway,
+            outcome => Says::Ran(outcome),
         };
-        let ran = text(fields, "body").map_or(Ok(Resolution::RanUnstored(status)), response)?;
-        let key = KEY_COLUMNS.into_iter().find_map(word).context("it has no `key` or `idempotency_key`")?;
-        // It would match no doubt, and the payment that it speaks of could be freed as one that did not run.
-        ensure!(
-            !key.contains(char::is_control),
-            "its key {key:?} has a control character; export the keys as plain text"
-        );
-        ensure!(
-            Key::bare_text(key.as_bytes()).len() <= Key::MAX_BYTES,
-            "its key is over {} bytes",
-            Key::MAX_BYTES
-        );
-        Ok(Self { key, host: word("host"), user: word("user"), ran: has_run.then_some(ran) })
+        Ok(Self { key, host: row.text("host")?, user: row.word("user")?, says })
     }
+
+    /// Whether it names no host or user but the key's.
+    pub(super) fn fits(&self, key: &Key) -> bool {
+        self.host.is_none_or(|host| host_name(host) == key.host())
+            && self.user.zip(key.user()).is_none_or(|(named, user)| is_spelling(named, user))
+    }
+}
+
+fn key(row: &Row<'_>) -> Result<Vec<u8>> {
+    let name = KEY_COLUMNS[usize::from(row.field(KEY_COLUMNS[0])?.is_none())];
+    let key = match row.field(name)? {
+        Some(Field::Json(source)) if source.parse::<f64>().is_ok() => {
+            ensure!(
+                !source.contains(['.', 'e', 'E']),
+                "its key {source} may be rounded; export it as a string"
+            );
+            Some(source.as_bytes())
+        }
+        _ => row.word(name)?,
+    };
+    let key = Key::bare_text(key.context("it has no `key` or `idempotency_key`")?);
+    let text = String::from_utf8_lossy(&key);
+    ensure!(
+        !key.iter().any(u8::is_ascii_control),
+        "its key {text:?} has a control character; export the keys as plain text"
+    );
+    ensure!(
+        !(text.contains('+') && text.replace(',', ".").parse::<f64>().is_ok() && !text.starts_with('+')),
+        "its key {text} is a rounded number; export the keys as text"
+    );
+    ensure!(key.len() <= Key::MAX_BYTES, "its key is over {} bytes", Key::MAX_BYTES);
+    Ok(key)
+}
+
+fn outcome(row: &Row<'_>, status: u16) -> Result<Resolution> {
+    let (body, is_json) = match row.field("body")? {
+        Some(Field::Json(source)) if source.starts_with(['{', '[']) => (source, true),
+        _ if row.word("body")?.is_none() => return Ok(Resolution::RanUnstored(status)),
+        Some(Field::Inexact(_, how)) => {
+            bail!("its `body` may be {how}, which this form of file does not tell; export CSV or JSON")
+        }
+        Some(Field::Text(text)) => (utf8("body", text)?, false),
+        _ => (row.text("body")?.unwrap_or_default(), false),
+    };
+    let kind = row.text("content_type")?.or(is_json.then_some("application/json"));
+    let headers = kind.iter().map(|kind| parse_header(&format!("content-type: {kind}")));
+    let body = Bytes::copy_from_slice(body.as_bytes());
+    ran_with(Response { status, headers: headers.collect::<Result<_>>()?, body })
 }

@@ -111,7 +111,9 @@ async fn one_command_settles_many_doubts_from_the_backends_records() {
         {"key": key(4), "ran": false}, {"key": key(4), "ran": true},
         {"key": key(5), "host": "food.example"}, {"key": key(9)},
     ]);
-    let (succeeded, output) = run(&["reconcile", &file("records.json", json.to_string().as_bytes())]).await;
+    let list = file("doubts.json", run(&["list", "--json"]).await.1.as_bytes());
+    let (succeeded, output) =
+        run(&["reconcile", &file("records.json", json.to_string().as_bytes()), "--list", &list]).await;
     assert!(
         !succeeded && output.contains("several hosts") && output.contains("Settled 3 of 299"),
         "{output}"
@@ -127,13 +129,13 @@ async fn one_command_settles_many_doubts_from_the_backends_records() {
     doubt("rides.example", 300).await;
     assert!(!run(&["reconcile", &file("empty", b""), "--rest-did-not-run", &list]).await.0);
     let mangled =
-        [key(7).to_uppercase(), key(8).replace('-', ""), format!("'{}\u{200b}", key(10))].join("\n");
+        [key(7).to_uppercase(), key(8).replace('-', ""), format!("'{}\u{200b}\n", key(10))].join("\n");
     let (succeeded, output) =
         run(&["reconcile", &file("mangled", mangled.as_bytes()), "--rest-did-not-run", &list, "--dry-run"])
             .await;
     assert!(!succeeded && output.matches("in another case").count() == 3, "{output}");
     let keys = file("keys.txt", (100..250).map(|n| key(n) + "\n").collect::<String>().as_bytes());
-    assert!(run(&["reconcile", &keys, "--rest-did-not-run", &list]).await.0);
+    assert!(run(&["reconcile", &keys, "--rest-did-not-run", &list, "--count", "150"]).await.0);
     let expected = [Status::Absent, Status::Unstored { status: 200 }, Status::InDoubt, Status::InDoubt];
     assert_eq!([status(99).await, status(100).await, status(6).await, status(300).await], expected);
     assert_eq!(run(&["list", "--json"]).await.1.lines().count(), 2);

@@ -3,6 +3,7 @@
 mod backend;
 mod demo;
 mod descriptors;
+mod doubts;
 mod edge;
 mod faults;
 mod fleet;

@@ -246,6 +246,15 @@ pub fn check_stores(location: &str) -> Result<(), Error> {
     })
 }
 
+/// A ledger's location for a person to read: each file's whole path, and each URL's servers and database.
+pub(crate) fn name(location: &str) -> Result<String, Error> {
+    let name = |location| match is_postgres(location) {
+        true => postgres::name(location),
+        false => Ok(std::path::absolute(location).unwrap_or(location.into()).display().to_string()),
+    };
+    Ok(locations(location).into_iter().map(name).collect::<Result<Vec<_>, _>>()?.join(" and "))
+}
+
 fn warn_if_outlasted(retention: Duration, on_record: i64) {
     if on_record > clock::millis(retention).saturating_add(clock::slack(retention)) {
         tracing::warn!(

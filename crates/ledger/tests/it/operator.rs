@@ -45,6 +45,27 @@ async fn a_paused_edge_is_not_gone_but_a_killed_one_is(location: &str) {
     pay(&ledger, &attempt("a")).await;
 }
 
+/// A clone of a machine sees this: its kernel knows no such process, but the edge's heartbeats go on.
+#[tokio::test]
+async fn an_edge_that_is_still_heard_from_is_not_gone_whatever_this_kernel_says() {
+    let folder = tempfile::tempdir().unwrap();
+    let location = folder.path().join("ledger.db").display().to_string();
+    PausedEdge::with_claim(&location).await.0.kill().await.unwrap();
+    let set_heard = |offset: i64| {
+        let sql = "UPDATE sessions SET heard = (SELECT now FROM ledger) + ?";
+        assert!(rusqlite::Connection::open(&location).unwrap().execute(sql, [offset]).unwrap() > 0);
+    };
+    // Every heartbeat of the next hour.
+    set_heard(3_600_000);
+    let mut operator = Operator::open(&location).await.unwrap();
+    let claim = only_claim(&mut operator).await;
+    assert_eq!(claim.state, State::Running);
+    assert_eq!(operator.resolve(&claim, DID_NOT_RUN).await, Err(ResolveError::Running));
+
+    set_heard(0);
+    assert_eq!(only_claim(&mut operator).await.state, State::EdgeGone);
+}
+
 async fn an_edge_that_wakes_cannot_overwrite_an_operators_answer(location: &str) {
     let edge = PausedEdge::with_claim(location).await;
     let mut operator = Operator::open(location).await.unwrap();

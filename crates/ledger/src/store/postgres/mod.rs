@@ -25,6 +25,7 @@ use self::connection::Connection;
 pub use self::gather::Gatherer;
 use self::gather::{Batch, Pipeline, Search};
 use self::servers::Servers;
+pub(super) use self::target::name;
 use super::{Answer, Fence, Header, IfMissing, Op, Outcome, Pending, Table};
 use crate::key::KeyId;
 use crate::{Error, clock};

@@ -57,6 +57,17 @@ impl Target {
     }
 }
 
+/// The URL without its account and its parameters, either of which may hold a password.
+pub(crate) fn name(url: &str) -> Result<String, Error> {
+    let Target { servers, config, .. } = Target::parse(url)?;
+    let servers: Vec<_> = servers.iter().map(Server::to_string).collect();
+    Ok(format!(
+        "postgres://{}/{}",
+        servers.join(","),
+        config.get_dbname().or(config.get_user()).unwrap_or_default()
+    ))
+}
+
 fn servers(config: &Config) -> Result<Vec<Server>, String> {
     let (hosts, ports) = (config.get_hosts(), config.get_ports());
     if hosts.is_empty() || !config.get_hostaddrs().is_empty() {

@@ -1,0 +1,111 @@
+//! Gathers what an export says of each doubt.
+
+use std::collections::HashMap;
+use std::path::Path;
+
+use anyhow::Result;
+use larkwire_ledger::operator::{Resolution, Unsettled};
+
+use super::doubts::printable;
+use super::export::{self, Extent};
+use super::records::{Record, Says};
+use super::traces::Traces;
+
+/// All that the rows say of one doubt.
+#[derive(Default)]
+pub(super) struct Evidence {
+    ran: Option<Resolution>,
+    did_not_run: bool,
+    turned_away: bool,
+    /// Why a record that may be about it cannot be used.
+    unclear: Option<&'static str>,
+    /// A record names its host, and its user if it has one. The others with its key are then of other payments.
+    names_scope: bool,
+    /// A record that was used could as well be about another payment with the same key.
+    lacks_scope: bool,
+    other_scope: bool,
+    has_trace: bool,
+}
+
+pub(super) enum Finding {
+    Ran(Resolution),
+    DidNotRun,
+    Unclear(&'static str),
+    /// No record is about it. The flag says whether its key seems to be in the export all the same.
+    Lacking {
+        has_trace: bool,
+    },
+}
+
+pub(super) const TRACE: &str =
+    "the records have its key in another column or row, in another case or otherwise changed; look at them";
+
+pub(super) fn gather(records: &Path, doubts: &[Unsettled]) -> Result<(Vec<Evidence>, Extent)> {
+    let mut by_key: HashMap<Vec<u8>, Vec<usize>> = HashMap::new();
+    for (index, claim) in doubts.iter().enumerate() {
+        let mut spellings = vec![claim.key.text().to_vec(), printable(claim.key.text()).into_bytes()];
+        spellings.dedup();
+        spellings.into_iter().for_each(|spelling| by_key.entry(spelling).or_default().push(index));
+    }
+    let mut traces = Traces::of(doubts.iter().map(|claim| claim.key.text()))?;
+    let mut evidence: Vec<_> = doubts.iter().map(|_| Evidence::default()).collect();
+    let extent = export::read(records, |row| {
+        let record = Record::new(row)?;
+        let same_key = by_key.get(&record.key).map_or(&[][..], Vec::as_slice);
+        traces.search(row.raw, same_key.first().map_or(&record.key, |&index| doubts[index].key.text()));
+        let fitting = same_key.iter().filter(|&&index| record.fits(&doubts[index].key)).count();
+        for &index in same_key {
+            evidence[index].add(&record, &doubts[index], fitting);
+        }
+        Ok(())
+    })?;
+    for (evidence, claim) in evidence.iter_mut().zip(doubts) {
+        evidence.has_trace = traces.has(claim.key.text());
+    }
+    Ok((evidence, extent))
+}
+
+impl Evidence {
+    /// `fitting` counts the doubts that the record could be about.
+    fn add(&mut self, record: &Record<'_>, claim: &Unsettled, fitting: usize) {
+        if !record.fits(&claim.key) {
+            self.other_scope = true;
+        } else if record.user.is_none() && claim.key.user().is_some() {
+            self.unclear = Some("its key belongs to a user, and the record names none");
+        } else if fitting > 1 {
+            self.unclear = Some("its key is in doubt on several hosts, and the record names none");
+        } else {
+            let names_scope = record.host.is_some() && record.user.is_some() == claim.key.user().is_some();
+            *(if names_scope { &mut self.names_scope } else { &mut self.lacks_scope }) = true;
+            match &record.says {
+                Says::Ran(outcome) if self.ran.as_ref().is_some_and(|known| known != outcome) => {
+                    self.unclear = Some("its records give different responses; keep only the last attempt's");
+                }
+                Says::Ran(outcome) => self.ran = Some(outcome.clone()),
+                Says::DidNotRun => self.did_not_run = true,
+                Says::TurnedAway => self.turned_away = true,
+            }
+        }
+    }
+
+    /// Whether it holds only if no other payment has the same key.
+    pub(super) fn lacks_scope(&self) -> bool {
+        self.lacks_scope
+    }
+
+    pub(super) fn weigh(self) -> Finding {
+        match self {
+            Self { unclear: Some(why), .. } => Finding::Unclear(why),
+            Self { ran: Some(outcome), .. } => Finding::Ran(outcome),
+            Self { other_scope: true, names_scope: false, .. } => Finding::Unclear(
+                "a record has its key with another `host` or `user`; if that column means something else, leave it out",
+            ),
+            Self { turned_away: true, .. } => Finding::Unclear(
+                "its record has a status that asks for another attempt, so it may be of an earlier one",
+            ),
+            Self { did_not_run: true, has_trace: true, .. } => Finding::Unclear(TRACE),
+            Self { did_not_run: true, .. } => Finding::DidNotRun,
+            Self { has_trace, .. } => Finding::Lacking { has_trace },
+        }
+    }
+}

@@ -1,0 +1,408 @@
+//! A doubt is settled only on evidence about that very attempt.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::time::{Duration, SystemTime};
+
+use larkwire_lab::stage::Stage;
+use larkwire_ledger::{
+    Attempt, Caller, Claim, Decision, Key, Ledger, Options, Payment, Reclaim, Response, Status,
+};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::stage;
+
+const HOST: &str = "rides.example";
+const A: &str = "0b9f6c1e-5d0a-4a57-9f0e-3c1d2b7a8e44";
+const B: &str = "7c2e91d4-66b1-4f0c-8a3d-5e9b0f1a2c77";
+const C: &str = "e41a07b3-2f9c-4d68-b150-98c6d3e2f0ab";
+const RAN: Status = Status::Unstored { status: 201 };
+const FREE_THE_REST: &str = "--rest-did-not-run doubts.json";
+
+#[tokio::test]
+async fn the_manuals_commands_work_as_printed() {
+    let manual = include_str!("../../../../docs/doubts.md");
+    let commands: Vec<_> = manual.lines().filter(|line| line.starts_with("    larkwire ")).collect();
+    let (single, many) = commands.split_at(5);
+    let expected = [Status::InDoubt, Status::InDoubt, receipt("{}", true), Status::Unstored { status: 200 }];
+    for (command, expected) in single.iter().zip(expected.into_iter().chain([Status::Absent])) {
+        let desk = Desk::with_doubts(&[A]).await;
+        desk.write("receipt.json", "{}");
+        desk.shell(&command.replace("KEY", A).replace("ID", &desk.claim_id().await)).await;
+        assert_eq!(desk.status(A).await, expected, "{command}");
+    }
+    let desk = Desk::with_doubts(&[A, B]).await;
+    desk.write("records.csv", format!("key,status\n{A},201\n"));
+    for command in many {
+        assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
+        desk.shell(&command.replace("COUNT", "1")).await;
+    }
+    assert_eq!(desk.statuses([A, B]).await, [RAN, Status::Absent]);
+}
+
+#[tokio::test]
+async fn the_plain_output_of_databases_is_read() {
+    let rule = "-".repeat(38);
+    for (export, count) in [
+        (
+            format!(
+                "           idempotency_key            | status \n{rule}+--------\n {A} |    201\n(1 row)\n\n"
+            ),
+            "",
+        ),
+        (format!("idempotency_key|status\n{A}|201\n(1 row)\n"), ""),
+        (format!("[{{\"idempotencyKey\":\"{A}\",\"status\":201}}]"), ""),
+        (format!("idempotency_key|status\n{A}|201\n"), "--count 1"),
+        (
+            format!(
+                "+{rule}+--------+\n| key | status |\n+{rule}+--------+\n| {A} | 201    |\n+{rule}+--------+\n"
+            ),
+            "--count 1",
+        ),
+        (format!("\"key\"\t\"status\"\r\n\"{A}\"\t\"201\"\r\n"), "--count 1"),
+        (format!("key;amount, EUR;status\r{A};7,40;201\r"), "--count 1"),
+        (format!("key,status,cents\r\n{C},201,5\r\nkey,status,cents\r\n{A},201,740"), "--count 2"),
+    ] {
+        let desk = Desk::with_doubts(&[A, B]).await;
+        desk.reconcile(&export, &format!("{FREE_THE_REST} {count}")).await.unwrap();
+        assert_eq!(desk.statuses([A, B]).await, [RAN, Status::Absent], "{export}");
+    }
+}
+
+#[tokio::test]
+async fn rows_that_cannot_be_split_change_nothing() {
+    let desk = Desk::with_doubts(&[A, B]).await;
+    for (export, cause) in [
+        (format!("Payments of 7 January\r\nkey;status\r\n{A};201\r\n"), "line 1: it is not one key"),
+        (format!("Payments\r\nkey\r\n{A}\r\n"), "line 2: it is not one key"),
+        (format!("{A}|201\n"), "begin the file with a heading"),
+        (format!("key status\n{A} 201\n"), "begin the file with a heading"),
+        ("ERROR:  relation \"payments\" does not exist\n".into(), "it is not one key"),
+        (format!("key,status,status\n{A},201,500\n"), "`status` twice"),
+        (format!("{{\"key\":\"{A}\",\"key\":\"{B}\"}}\n"), "`key` twice"),
+        (format!(" key | body \n-----+------\n {A} | paid\n(1 row)\n"), "padded"),
+        (format!("key\tbody\n{A}\tpaid\\nin full\n"), "escaped"),
+        (format!("key|status\n{A}|201\n(2 rows)\n"), "counts 2 rows"),
+    ] {
+        desk.refuses(&export, FREE_THE_REST, cause).await;
+        assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt], "{export}");
+    }
+}
+
+#[tokio::test]
+async fn a_stray_quote_hides_no_row() {
+    let desk = Desk::with_doubts(&[A]).await;
+    let export = format!("key,status,note\n{C},201,\"Airport run\n{A},201,home\n");
+    desk.refuses(&export, FREE_THE_REST, "line 2: a field's quotes").await;
+    let closed_by_chance = format!("{export}{B},201,a screen of 5\"\n");
+    desk.refuses(&closed_by_chance, &format!("{FREE_THE_REST} --count 1"), "another column or row").await;
+    desk.reconcile(&export.replace(',', "\t"), FREE_THE_REST).await.unwrap();
+    assert_eq!(desk.status(A).await, RAN);
+}
+
+#[tokio::test]
+async fn an_export_that_is_cut_anywhere_frees_nothing_and_stores_no_half() {
+    let desk = Desk::with_doubts(&[A, B]).await;
+    for export in [
+        format!("key,status,body\n{A},201,\"paid,\n740\"\n{B},201,paid 740\n"),
+        format!("{A}\n{B}\n"),
+        format!("{{\"key\":\"{A}\"}}\n{{\"key\":\"{B}\"}}"),
+    ] {
+        // Cuts inside a key are all alike, so only those near its ends are tried.
+        let in_a_key =
+            |end: usize| [A, B].iter().any(|key| (2..35).any(|at| export[..end].ends_with(&key[..at])));
+        for end in (0..export.len()).filter(|&end| !in_a_key(end)) {
+            let output =
+                desk.reconcile(&export[..end], &format!("{FREE_THE_REST} --dry-run")).await.unwrap_err();
+            assert!(!output.contains("  did not run") && !output.contains(&format!("{B}  ran")), "{output}");
+            desk.reconcile(&export[..end], &format!("{FREE_THE_REST} --count 2")).await.unwrap_err();
+        }
+    }
+    assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
+    desk.reconcile("", &format!("{FREE_THE_REST} --count 0")).await.unwrap();
+    assert_eq!(desk.statuses([A, B]).await, [Status::Absent, Status::Absent]);
+}
+
+#[tokio::test]
+async fn a_key_that_the_export_has_moved_or_changed_is_not_freed() {
+    let number = "02027010705210092345678";
+    for (key, record) in [
+        (A, json!({"key": 9, "request": format!("POST /pay?id=%22{A}%22")})),
+        (A, json!({"key": format!("\\x{}", A.replace('-', ""))})),
+        (A, json!({"key": A[..32]})),
+        ("c2VjcmV0+b3JkZXI/MQ==", json!({"key": "c2VjcmV0%2Bb3JkZXI%2FMQ%3D%3D"})),
+        (number, json!({"key": "2027010705210092345678"})),
+        (number, json!({"key": "2027010705210090000000"})),
+    ] {
+        let desk = Desk::with_doubts(&[key, B]).await;
+        desk.refuses(&json!([record]).to_string(), FREE_THE_REST, "otherwise changed").await;
+        assert_eq!(desk.statuses([key, B]).await, [Status::InDoubt, Status::Absent], "{record}");
+    }
+}
+
+#[tokio::test]
+async fn a_record_with_another_host_keeps_its_key_in_doubt() {
+    let desk = Desk::with_doubts(&[A]).await;
+    let export = json!([{"key": A, "host": "pay-3.internal"}]).to_string();
+    desk.refuses(&export, FREE_THE_REST, "another `host`").await;
+    assert_eq!(desk.status(A).await, Status::InDoubt);
+}
+
+#[tokio::test]
+async fn json_is_taken_as_it_is_written() {
+    let (number, body) = ("2027010705210012345678", r#"{"receipt":123456789012345678901234,"fee":0.10}"#);
+    let desk = Desk::with_doubts(&[number]).await;
+    desk.refuses(r#"[{"key":2.027010705210012e+21}]"#, FREE_THE_REST, "rounded").await;
+    desk.refuses("key;status\n2,02701E+21;201\n", FREE_THE_REST, "rounded").await;
+    desk.reconcile(&format!(r#"[{{"key":{number},"status":201,"body":{body}}}]"#), FREE_THE_REST)
+        .await
+        .unwrap();
+    assert_eq!(desk.status(number).await, receipt(body, true));
+}
+
+#[tokio::test]
+async fn a_key_that_is_a_typed_value_is_refused() {
+    let desk = Desk::with_doubts(&[A]).await;
+    for key in [json!({"S": A}), json!({"$uuid": A}), json!([A])] {
+        desk.refuses(&json!([{"key": key}]).to_string(), FREE_THE_REST, "plain string").await;
+    }
+    assert_eq!(desk.status(A).await, Status::InDoubt);
+}
+
+#[tokio::test]
+async fn a_repeated_reconcile_leaves_a_later_attempt_alone() {
+    let (desk, export) = (Desk::with_doubts(&[A]).await, format!("key,ran\n{A},false\n"));
+    desk.reconcile(&export, FREE_THE_REST).await.unwrap();
+    desk.doubt(&attempt(HOST, A)).await;
+    desk.refuses(&export, FREE_THE_REST, "list and export again").await;
+    desk.refuses(&export, "", "give --list").await;
+
+    desk.list("").await;
+    let records = std::fs::File::open(desk.stage.file("records")).unwrap();
+    records.set_modified(SystemTime::now() - Duration::from_secs(3600)).unwrap();
+    assert!(desk.run("reconcile records --list doubts.json").await.unwrap_err().contains("older than"));
+    assert_eq!(desk.status(A).await, Status::InDoubt);
+    desk.reconcile(&export, "--list doubts.json").await.unwrap();
+    assert_eq!(desk.status(A).await, Status::Absent);
+}
+
+#[tokio::test]
+async fn a_repeated_resolve_leaves_a_later_attempt_alone() {
+    let desk = Desk::with_doubts(&[A]).await;
+    let (free, first) = (format!("resolve {A} --did-not-run"), desk.claim_id().await);
+    desk.run(&free).await.unwrap();
+    desk.doubt(&attempt(HOST, A)).await;
+    assert!(desk.run(&free).await.unwrap_err().contains("--claim"));
+    assert!(desk.run(&format!("{free} --claim {first}")).await.unwrap_err().contains("another attempt"));
+    assert_eq!(desk.status(A).await, Status::InDoubt);
+    desk.run(&format!("{free} --claim {}", desk.claim_id().await)).await.unwrap();
+    assert_eq!(desk.status(A).await, Status::Absent);
+}
+
+#[tokio::test]
+async fn a_destroyed_machines_name_does_not_cover_the_edge_that_came_after() {
+    let desk = Desk::with_doubts(&[]).await;
+    let claim = desk.claim(&attempt(HOST, A)).await;
+    let mut listed: Value = desk.list("--all").await.parse().unwrap();
+    claim.abandon();
+    desk.ledger.flush().await.unwrap();
+    let flags = format!("{FREE_THE_REST} --destroyed-machine {}", listed["machine"].as_str().unwrap());
+    for state in ["running", "edge-silent"] {
+        listed["state"] = state.into();
+        desk.write("doubts.json", listed.to_string());
+        desk.reconcile(&json!([{"key": C}]).to_string(), &flags).await.unwrap();
+        assert_eq!(desk.status(A).await, Status::InDoubt, "{state}");
+    }
+}
+
+#[tokio::test]
+async fn another_hosts_payment_says_nothing_of_a_doubt() {
+    let desk = Desk::with_doubts(&[A]).await;
+    let anns = Response { status: 201, headers: vec![], body: "ann paid".into() };
+    desk.claim(&attempt("food.example", A)).await.complete(&anns).await.unwrap();
+    desk.refuses(&format!("key,status,body\n{A},201,ann paid\n"), "", "add `host`").await;
+    desk.refuses(&format!("key,ran\n{A},false\n"), FREE_THE_REST, "add `host`").await;
+    assert!(desk.run(&format!("resolve {A} --ran")).await.unwrap_err().contains("--host"));
+    assert_eq!(desk.status(A).await, Status::InDoubt);
+    let export = format!("key,host,ran\n{A},food.example,true\n{A},{HOST}:443,false\n");
+    desk.reconcile(&export, FREE_THE_REST).await.unwrap();
+    assert_eq!(desk.status(A).await, Status::Absent);
+}
+
+#[tokio::test]
+async fn an_earlier_attempts_record_is_not_stored() {
+    let desk = Desk::with_doubts(&[A]).await;
+    let (turned_away, paid) = (format!("key,status,body\n{A},401,log in\n"), format!("{A},201,paid\n"));
+    desk.refuses(&turned_away, FREE_THE_REST, "asks for another attempt").await;
+    desk.refuses(&format!("key,status,body\n{A},400,try again\n{paid}"), "", "different responses").await;
+    assert_eq!(desk.status(A).await, Status::InDoubt);
+    desk.reconcile(&format!("{turned_away}{paid}{paid}"), "").await.unwrap();
+    assert_eq!(desk.status(A).await, receipt("paid", false));
+}
+
+#[tokio::test]
+async fn a_key_that_is_not_utf8_is_taken_as_it_was_sent_and_as_it_is_printed() {
+    let key = b"caf\xe9's-order-2027-000123";
+    for way in 0..4 {
+        let desk = Desk::with_doubts(&[]).await;
+        desk.doubt(&attempt(HOST, key)).await;
+        let (text, listed) = (desk.run("list").await.unwrap(), desk.list("").await.parse::<Value>().unwrap());
+        let resolve = async |key: &[u8]| {
+            let args = [&b"resolve"[..], key, b"--ran", b"--status=201"];
+            desk.run_with(args.map(OsStr::from_bytes)).await
+        };
+        match way {
+            0 => resolve(key).await,
+            1 => resolve(text.split(' ').next().unwrap().as_bytes()).await,
+            2 => desk.reconcile(&json!({"key": listed["key"], "status": 201}).to_string(), "").await,
+            _ => {
+                desk.write("records", [&b"key,status\n"[..], key, b",201\n"].concat());
+                desk.run("reconcile records").await
+            }
+        }
+        .unwrap();
+        assert_eq!(desk.status(key).await, RAN, "way {way}");
+    }
+}
+
+#[tokio::test]
+async fn show_never_calls_a_stored_key_absent() {
+    let desk = Desk::with_doubts(&[A]).await;
+    for host in ["rides.example:8443", "Rides.Example."] {
+        assert!(desk.run(&format!("show {A} --host {host}")).await.unwrap().contains("in doubt"));
+    }
+    let anns = Attempt { key: Key::new(HOST, Some(b"ann"), b"7").unwrap(), ..attempt(HOST, A) };
+    desk.doubt(&anns).await;
+    for words in [format!("show {A} --host food.example"), format!("show 7 --host {HOST}")] {
+        assert!(desk.run(&words).await.unwrap_err().contains("under another host or user"));
+    }
+}
+
+#[tokio::test]
+async fn list_and_show_name_the_ledger_that_they_read() {
+    let desk = Desk::with_doubts(&[]).await;
+    let path = desk.stage.file("ledger.db").display().to_string();
+    let (_, said) = desk.output(["list"]).await;
+    assert!(said.contains(&path), "{said}");
+    assert!(desk.run(&format!("show {A}")).await.unwrap_err().contains(&path));
+    desk.doubt(&attempt(HOST, A)).await;
+    assert!(desk.output(["show", A]).await.1.contains(&path));
+    assert_eq!(desk.list("").await.parse::<Value>().unwrap()["ledger"], path);
+}
+
+#[tokio::test]
+async fn stores_on_both_sides_of_the_subcommand_all_count() {
+    let desk = Desk::with_doubts(&[]).await;
+    let joined = desk.run("--ledger a.db --ledger b.db join --ledger c.db").await.unwrap();
+    assert_eq!(joined.lines().count(), 3, "{joined}");
+    assert_eq!(desk.run("--ledger a.db --ledger b.db --ledger c.db shards").await, Ok(joined));
+}
+
+/// An operator's folder, with a ledger that `LARKWIRE_LEDGER` names.
+struct Desk {
+    ledger: Ledger,
+    stage: Stage,
+    _folder: TempDir,
+}
+
+impl Desk {
+    /// The doubts are listed in `doubts.json`.
+    async fn with_doubts(keys: &[&str]) -> Self {
+        let (_folder, stage) = stage();
+        let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
+        let ledger = Ledger::open(&stage.file("ledger.db").display().to_string(), options).await.unwrap();
+        let desk = Self { ledger, stage, _folder };
+        for key in keys {
+            desk.doubt(&attempt(HOST, key)).await;
+        }
+        desk.list("").await;
+        desk
+    }
+
+    async fn claim(&self, attempt: &Attempt) -> Claim {
+        match self
+            .ledger
+            .claim(attempt, &Payment::new("POST", "/charges", b""), Reclaim::Never)
+            .await
+            .unwrap()
+        {
+            Decision::Claimed(claim) => claim,
+            Decision::Refused(status) => panic!("{status:?}"),
+        }
+    }
+
+    async fn doubt(&self, attempt: &Attempt) {
+        self.claim(attempt).await.abandon();
+        self.ledger.flush().await.unwrap();
+    }
+
+    async fn status(&self, key: impl AsRef<[u8]>) -> Status {
+        self.ledger.status(&attempt(HOST, key)).await.unwrap()
+    }
+
+    async fn statuses(&self, [first, second]: [&str; 2]) -> [Status; 2] {
+        [self.status(first).await, self.status(second).await]
+    }
+
+    fn write(&self, name: &str, content: impl AsRef<[u8]>) {
+        std::fs::write(self.stage.file(name), content).unwrap();
+    }
+
+    async fn list(&self, flags: &str) -> String {
+        let listed = self.run(&format!("list --json {flags}")).await.unwrap();
+        self.write("doubts.json", &listed);
+        listed
+    }
+
+    async fn claim_id(&self) -> String {
+        self.list("").await.parse::<Value>().unwrap()["claim"].as_str().unwrap().into()
+    }
+
+    async fn reconcile(&self, export: &str, flags: &str) -> Result<String, String> {
+        self.write("records", export);
+        self.run(&format!("reconcile records {flags}")).await
+    }
+
+    async fn refuses(&self, export: &str, flags: &str, cause: &str) {
+        let output = self.reconcile(export, flags).await.expect_err(export);
+        assert!(output.contains(cause), "{export}\n{output}");
+    }
+
+    /// Standard output, or all output if the command fails.
+    async fn run(&self, words: &str) -> Result<String, String> {
+        self.run_with(words.split_whitespace()).await
+    }
+
+    async fn run_with(&self, args: impl IntoIterator<Item: AsRef<OsStr>>) -> Result<String, String> {
+        let (printed, said) = self.output(args).await;
+        printed.map_err(|printed| printed + &said)
+    }
+
+    async fn output(&self, args: impl IntoIterator<Item: AsRef<OsStr>>) -> (Result<String, String>, String) {
+        let output = self.at_desk(self.stage.command(["ledger"]).args(args)).await;
+        let [printed, said] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        (if output.status.success() { Ok(printed) } else { Err(printed) }, said)
+    }
+
+    async fn shell(&self, line: &str) {
+        let script = line.replacen("larkwire", "\"$0\"", 1);
+        let mut shell = tokio::process::Command::new("sh");
+        let output = self.at_desk(shell.args(["-c", &script, env!("CARGO_BIN_EXE_larkwire")])).await;
+        assert!(output.status.success(), "{line}: {output:?}");
+    }
+
+    async fn at_desk(&self, command: &mut tokio::process::Command) -> std::process::Output {
+        command.current_dir(self.stage.file("")).env("LARKWIRE_LEDGER", "ledger.db").output().await.unwrap()
+    }
+}
+
+fn attempt(host: &str, key: impl AsRef<[u8]>) -> Attempt {
+    let key = Key::new(host, None, key.as_ref()).unwrap();
+    Attempt { key, caller: Caller::new([], Some(b"the-retry-secret")), stamp: None, key_may_be_older: false }
+}
+
+fn receipt(body: &'static str, is_json: bool) -> Status {
+    let headers = is_json.then(|| ("content-type".into(), "application/json".into())).into_iter().collect();
+    Status::Completed(Response { status: 201, headers, body: body.into() })
+}
