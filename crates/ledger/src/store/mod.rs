@@ -13,6 +13,7 @@
 
 mod batch;
 mod file;
+mod home;
 mod location;
 mod postgres;
 mod sqlite;

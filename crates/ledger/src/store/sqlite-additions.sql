@@ -39,4 +39,7 @@ CREATE TRIGGER IF NOT EXISTS keep_proof AFTER DELETE ON settled WHEN substr(OLD.
         FROM (SELECT CAST(substr(OLD.record, -16, 8) AS INTEGER) AS size);
 END;
 
+-- Where edges have opened this ledger: see `home.rs`.
+CREATE TABLE IF NOT EXISTS homes (born INTEGER, machine BLOB) STRICT;
+
 COMMIT;

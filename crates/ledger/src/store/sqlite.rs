@@ -14,6 +14,7 @@ use rusqlite::functions::FunctionFlags;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params, TransactionBehavior, params};
 
 use super::file::{check_has_one_name, check_is_within_reach};
+use super::home::Home;
 use super::{
     ClaimRow, EXPIRY_STEP, FORMAT, Fence, Header, IfMissing, KeyOp, Op, Outcome, Row, SESSION_LIFE, Table,
 };
@@ -206,6 +207,13 @@ impl Open {
             let on_record =
                 bound_retention(&connection, clock::millis(retention), i64::MAX).map_err(failed)?;
             super::warn_if_outlasted(retention, on_record);
+            if Home::of(path).move_in(&mut connection).map_err(failed)? {
+                tracing::warn!(
+                    "{} is a copy, or has moved, so it has a new identity; if it is a backup, run \
+                     `larkwire ledger identity --change`",
+                    path.display()
+                );
+            }
         }
         connection
             .create_scalar_function(FENCE_FUNCTION, 0, FunctionFlags::SQLITE_INNOCUOUS, |_| Ok(true))

@@ -51,3 +51,25 @@ async fn a_file_that_is_mounted_without_its_folder_is_refused() {
     let _mount = Mount(&mounted);
     assert_unusable(&mounted, "mount its folder").await;
 }
+
+#[tokio::test]
+async fn copies_of_one_file_are_different_ledgers_that_keep_its_keys() {
+    let [(_image, image), (_a, a), (_b, b)] = [(); 3].map(|()| sqlite_file());
+    let first = open(&image).await;
+    pay(&first, &attempt("before")).await;
+    let identity = first.stamp().unwrap().ledger;
+    first.close().await.unwrap();
+    assert_eq!(open(&image).await.stamp().unwrap().ledger, identity);
+
+    // Birth times are only as fine as the kernel's tick.
+    tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    for copy in [&a, &b] {
+        fs::copy(&image, copy).unwrap();
+    }
+    let (a, b) = (open(&a).await, open(&b).await);
+    let handle = stamped("after", &a);
+    pay(&a, &handle).await;
+    assert_eq!(refusal(&b, &handle).await, larkwire_ledger::Status::WrongLedger);
+    assert_eq!(refusal(&b, &attempt("before")).await, paid());
+    pay(&b, &attempt("unstamped")).await;
+}
