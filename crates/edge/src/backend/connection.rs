@@ -21,6 +21,9 @@ use super::transport::{Io, SendError, piece_bytes};
 use crate::config::{BackendUrl, PoolConfig};
 use crate::head::Head;
 
+/// How much of a request may wait unsent in the kernel. With megabytes there, a slow reader would look stalled.
+const UNSENT_BYTES: u32 = 32 * 1024;
+
 /// Opens connections to one backend.
 pub(super) struct Dialer {
     pub(super) url: BackendUrl,
@@ -79,6 +82,7 @@ impl Dialer {
     async fn open_io(&self) -> io::Result<Io> {
         let tcp = TcpStream::connect((self.url.host(), self.url.port())).await?;
         tcp.set_nodelay(true)?;
+        socket2::SockRef::from(&tcp).set_tcp_notsent_lowat(UNSENT_BYTES)?;
         // After a plain close the kernel would go on sending a request that the edge has given up, perhaps
         // until an operator has settled it as not run. It would also hold the port for a minute.
         tcp.set_zero_linger()?;

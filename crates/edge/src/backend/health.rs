@@ -36,8 +36,8 @@ pub(crate) struct Backend {
     pub(super) closing: Closing,
     pub(super) spent: Spent,
     pub(super) meter: BackendMeter,
-    /// By its probes and connections alone. Its successor after a reload shares it, and so hears of a probe under way.
-    health: Arc<AtomicU8>,
+    /// By its probes and connections alone.
+    health: AtomicU8,
     /// The host of a request that it has answered, or else of one that was meant for it.
     served_host: Mutex<Option<Authority>>,
     has_served: AtomicBool,
@@ -72,15 +72,11 @@ impl Backend {
         closing: Closing,
         earlier: Option<&Self>,
     ) -> Self {
-        let health = earlier.map_or_else(Arc::default, |earlier| {
-            earlier.health.fetch_max(earlier.health() as u8, Relaxed);
-            earlier.health.clone()
-        });
         Self {
             name: url.to_string(),
             dialer: Dialer::new(url, pool),
             settings: pool.settings.clone(),
-            health,
+            health: AtomicU8::new(earlier.map_or(Health::Up, Self::health) as u8),
             served_host: earlier.and_then(|earlier| earlier.served_host.lock().clone()).into(),
             has_served: false.into(),
             suspect: AtomicBool::new(false),

@@ -5,10 +5,12 @@ use std::time::Duration;
 use h2::RecvStream;
 use http::Response;
 use larkwire::payment::Verdict::Unknown;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::{sleep, timeout};
 
 use crate::http2::Backend;
-use crate::support::{Site, long_channel, payment, request, soon};
+use crate::support::{Site, long_channel, one_route, payment, request, soon};
 
 const ACCEPTED: &str = "HTTP/1.1 202 \r\ncontent-length: 0\r\n\r\n";
 const LATER: Duration = Duration::from_millis(500);
@@ -43,6 +45,26 @@ async fn a_payments_upload_that_moves_outlasts_the_head_timeout() {
     assert_eq!(read_slowly(request.body_mut()).await, LARGE);
     respond.send_response(Response::new(()), true).unwrap();
     assert_eq!(answer.await.unwrap().gist(), (200, None));
+}
+
+/// The kernel would take megabytes at once, and hide that they move.
+#[tokio::test]
+async fn an_upload_that_an_http1_backend_reads_slowly_outlasts_the_head_timeout() {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(32 * 1024).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let (url, listener) = (format!("http://{}", socket.local_addr().unwrap()), socket.listen(128).unwrap());
+    let site = Site::start(&one_route(&[&url], "head_timeout = '6s'")).await;
+    let body = "u".repeat(6 * LARGE) + "end";
+    let answer = site.send(request("PUT", "/", &[("content-length", &body.len().to_string())], body));
+    let ((mut tcp, _), mut read) = (soon("a connection", listener.accept()).await.unwrap(), Vec::new());
+    while !read.ends_with(b"end") {
+        let more = soon("the body", tcp.read_buf(&mut read)).await.unwrap();
+        assert!(more > 0);
+        sleep(Duration::from_micros(6 * more as u64)).await;
+    }
+    tcp.write_all(ACCEPTED.as_bytes()).await.unwrap();
+    assert_eq!(answer.await.unwrap().status, 202);
 }
 
 #[tokio::test]
@@ -83,10 +105,9 @@ async fn a_drain_waits_until_an_http1_backend_has_moved_on_from_a_body() {
 
 #[tokio::test]
 async fn a_drain_waits_until_an_http2_backend_has_closed_after_a_small_body() {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("h2c://{}", listener.local_addr().unwrap());
-    let site = Site::start(&crate::support::one_route(&[&url], "")).await;
+    let site = Site::start(&one_route(&[&url], "")).await;
     let answer = site.send(request("POST", "/", &[], "10 EUR"));
     let (mut tcp, _) = soon("a connection", listener.accept()).await.unwrap();
     tcp.write_all(&[0, 0, 0, 4, 0, 0, 0, 0, 0]).await.unwrap();

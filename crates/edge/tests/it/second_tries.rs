@@ -94,6 +94,25 @@ async fn a_reload_lets_no_payment_through_to_a_failing_backend() {
 }
 
 #[tokio::test]
+async fn probes_by_the_old_settings_do_not_count_after_a_reload() {
+    let (site, mut backend) = Site::with_mock("pool.health_path = '/health'").await;
+    // It keeps the old pool in use.
+    let _held = (site.open(get("/")), backend.next().await);
+    backend.set_healthy(false);
+    site.backend_is(&backend.url, false).await;
+    backend.always("paid");
+    let _ = site
+        .edge
+        .reload(&config(site.folder.path(), &one_route(&[&backend.url], "pool.health_path = '/up'")));
+    site.backend_is(&backend.url, true).await;
+    for n in 0..100 {
+        let key = format!("the-key-of-payment-{n}");
+        assert_eq!(site.ask(with(payment(), &[("idempotency-key", &key)])).await.body, "paid");
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[tokio::test]
 async fn a_payment_takes_no_open_connection_to_an_http2_backend_that_has_frozen() {
     let mut backend = Backend::start(None, 100).await;
     let (front, address) =

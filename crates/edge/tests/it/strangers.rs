@@ -1,9 +1,12 @@
 //! One client's request must not reach, fail or hold up another's.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use http::{HeaderMap, Response};
 use http_body::Frame;
 use larkwire::payment::Verdict::{Unavailable, Unknown};
+use tokio::time::timeout;
 
 use crate::http2::Backend;
 use crate::support::{PAID, Site, channel, get, long_channel, payment, request, soon, with};
@@ -98,8 +101,8 @@ async fn uploads_that_never_come_take_no_place_from_other_requests() {
     for _ in 0..12 {
         let (upload, mut exchange) = (upload(), backend.next().await);
         exchange.read_until("start").await;
-        site.metric(&format!("larkwire_backend_waiting{{backend=\"{}\",pool=\"main\"}} 0", backend.url))
-            .await;
+        let none_waits = &format!("larkwire_backend_waiting{{backend=\"{}\",pool=\"main\"}} 0", backend.url);
+        timeout(Duration::from_secs(30), site.metric(none_waits)).await.unwrap();
         held.push((upload, exchange));
     }
     let (_sender, one_too_many) = upload();
