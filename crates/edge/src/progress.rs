@@ -84,7 +84,12 @@ impl Progress {
     }
 }
 
-/// Gives up on `future` once `has_moved` has said no for `limit`, and at most an eighth more.
+/// A process that wakes from a pause finds its timers due before it has read its sockets. So no limit ends anything
+/// until the edge has then been running for this long.
+pub(crate) const LAST_LOOK: Duration = Duration::from_millis(50);
+
+/// Gives up on `future` once `has_moved` has said no for `limit`, and at most an eighth more. A pause of the edge
+/// counts as one look.
 pub(crate) async fn unless_stalled<F: Future>(
     limit: Duration,
     has_moved: impl Fn() -> bool,
@@ -92,8 +97,9 @@ pub(crate) async fn unless_stalled<F: Future>(
 ) -> Option<F::Output> {
     const LOOKS: u32 = 8;
     let (mut future, mut quiet) = (pin!(future), 0);
-    while quiet < LOOKS {
-        if let Ok(output) = tokio::time::timeout(limit / LOOKS, &mut future).await {
+    while quiet <= LOOKS {
+        let wait = if quiet < LOOKS { limit / LOOKS } else { LAST_LOOK };
+        if let Ok(output) = tokio::time::timeout(wait, &mut future).await {
             return Some(output);
         }
         quiet = if has_moved() { 0 } else { quiet + 1 };

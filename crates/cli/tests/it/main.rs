@@ -9,6 +9,7 @@ mod faults;
 mod fleet;
 mod ledger;
 mod logging;
+mod paused_edge;
 mod qpack;
 mod request;
 mod stores;

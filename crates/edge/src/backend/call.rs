@@ -28,7 +28,7 @@ use super::upstream::{PoolKey, Sharing, Slot};
 use super::{descriptors, http2};
 use crate::config::RouteSettings;
 use crate::head::Head;
-use crate::progress::Progress;
+use crate::progress::{LAST_LOOK, Progress};
 use crate::refusal::Refusal;
 
 /// How often a request is offered again after a connection turned it down unprocessed.
@@ -241,12 +241,16 @@ impl Call<'_> {
         // One hedge for being late, and one more if the backend is then ejected.
         let (mut was_late, mut was_out) = (false, false);
         let mut moved = attempt.slot.started();
+        let mut looked = moved;
         loop {
             let now = Instant::now();
+            // Time in which the edge itself did not run is not the backend's.
+            let paused = (now - std::mem::replace(&mut looked, now)).saturating_sub(2 * LOOK_AGAIN.1);
             let age = now - attempt.slot.started();
             let has_peer = self.pool.has_healthy_besides(backend);
             let is_out = backend.health() != Health::Up && has_peer;
             moved = if progress.take_moved() { now } else { moved.max(attempt.sent.get().unwrap_or(now)) };
+            moved = (moved + paused).min(now);
             let is_starved = progress.is_starved();
             attempt.slot.set_waiting(!is_starved);
             let head_limit = match is_stream && backend.health() <= Health::Ejected {
@@ -264,6 +268,9 @@ impl Call<'_> {
                 return Waited::Overtaken(answer);
             }
             let Some(left) = left else {
+                if let Ok(outcome) = timeout(LAST_LOOK, &mut exchange).await {
+                    return Waited::Ended(outcome);
+                }
                 return if is_starved && limit == upload_limit { Waited::Starved } else { Waited::TimedOut };
             };
             if is_out && attempt.sent.get().is_none() && !attempt.slot.is_trial() {

@@ -17,7 +17,7 @@ use larkwire::semantics;
 use larkwire::server::{Http2Body, receive_http2_body, send_http2_body};
 use larkwire::{Body, BoxError};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use super::http1::MAX_HEAD_BYTES;
@@ -26,6 +26,7 @@ use super::transport::{Io, LATE_UPLOAD, SendError};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;
+use crate::progress::unless_stalled;
 
 /// The most that is read ahead of a slow client.
 pub(super) const WINDOW_BYTES: u32 = 32 * 1024;
@@ -286,7 +287,7 @@ fn coded_size(text: &[u8]) -> usize {
 async fn keep_alive(mut pings: PingPong, is_busy: impl Fn() -> bool) {
     loop {
         sleep(PING_EVERY).await;
-        if is_busy() && timeout(PING_LIMIT, pings.ping(Ping::opaque())).await.is_err() {
+        if is_busy() && unless_stalled(PING_LIMIT, || false, pings.ping(Ping::opaque())).await.is_none() {
             return;
         }
     }

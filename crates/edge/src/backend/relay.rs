@@ -3,18 +3,19 @@
 //! A backend may answer before it has read the request. The rest of the request then still goes to it, and a success
 //! ends only once it has.
 
+use std::future::pending;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use http::header::{CONNECTION, UPGRADE};
 use http::{HeaderValue, Method, Response, StatusCode};
 use http_body::{Body as HttpBody, Frame, SizeHint};
 use larkwire::semantics;
 use larkwire::server::{Allowance, Hold, Protocol};
 use larkwire::{Body, BoxError, Timeouts};
-use tokio::time::{Sleep, sleep};
 
 use super::closing::Unread;
 use super::connection::Connection;
@@ -28,7 +29,7 @@ use super::upstream::Slot;
 use crate::config::RouteSettings;
 use crate::head::Head;
 use crate::headers::{self, Removed};
-use crate::progress::Progress;
+use crate::progress::{Progress, unless_stalled};
 
 type Polled = Poll<Option<Result<Frame<Bytes>, BoxError>>>;
 
@@ -56,7 +57,7 @@ struct Relay {
     _read_ahead: Option<Hold>,
     stall_limit: Duration,
     /// Runs while the backend is the one being waited for.
-    stall: Option<Pin<Box<Sleep>>>,
+    stall: Option<BoxFuture<'static, Option<()>>>,
     progress: Progress,
     rest: Rest,
     late_upload: Option<LateUpload>,
@@ -179,7 +180,8 @@ impl Relay {
             return Poll::Ready(frame);
         }
         loop {
-            ready!(self.stall.get_or_insert_with(|| Box::pin(sleep(self.stall_limit))).as_mut().poll(cx));
+            let stall = || Box::pin(unless_stalled(self.stall_limit, || false, pending())) as _;
+            ready!(self.stall.get_or_insert_with(stall).as_mut().poll(cx));
             if !self.progress.take_moved() {
                 return Poll::Ready(Some(Err(stalled(&self.progress).into())));
             }
