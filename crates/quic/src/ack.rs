@@ -28,6 +28,8 @@ pub(crate) struct ReceivedPackets {
     due: Option<Time>,
     /// The ack-eliciting packets since the last one did.
     waiting: u64,
+    /// That frame left alone and answered several packets. Were it lost, the peer would take them for a stall.
+    is_worth_repeating: bool,
     /// `next` as of that frame, and when it left.
     reported: u64,
     reported_at: Time,
@@ -69,6 +71,7 @@ impl ReceivedPackets {
             largest_at: Time::START,
             due: None,
             waiting: 0,
+            is_worth_repeating: false,
             reported: 0,
             reported_at: Time::START,
             floor: 0,
@@ -151,6 +154,11 @@ impl ReceivedPackets {
         self.due
     }
 
+    /// Whether a packet that leaves anyway should have an ACK frame.
+    pub(crate) fn wants_a_ride(&self) -> bool {
+        self.due.is_some() || self.is_worth_repeating
+    }
+
     /// When the next leaves at the soonest, if they are to be as few as the promised delay allows.
     pub(crate) fn thinned_due(&self) -> Time {
         self.reported_at + self.policy.max_delay
@@ -191,8 +199,9 @@ impl ReceivedPackets {
         fits
     }
 
-    /// What [`Self::write`] wrote has left in packet `number`.
-    pub(crate) fn on_sent(&mut self, now: Time, number: u64) {
+    /// What [`Self::write`] wrote has left in packet `number`, as a `bare` acknowledgement or with other frames.
+    pub(crate) fn on_sent(&mut self, now: Time, number: u64, bare: bool) {
+        self.is_worth_repeating = bare && self.waiting > 1;
         (self.due, self.waiting, self.reported, self.reported_at) = (None, 0, self.next, now);
         self.raiser.get_or_insert((number, self.next));
     }

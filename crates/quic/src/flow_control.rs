@@ -91,8 +91,11 @@ impl ReceiveWindow {
         }
     }
 
-    pub(crate) fn announce(&mut self) -> u64 {
+    pub(crate) fn raise(&mut self) {
         self.announced = self.announced.max(self.target());
+    }
+
+    pub(crate) fn announced(&self) -> u64 {
         self.announced
     }
 
@@ -157,8 +160,11 @@ impl StreamCredit {
         is_worth_announcing(self.opened, self.announced, self.target, STREAMS_PART)
     }
 
-    pub(crate) fn announce(&mut self) -> u64 {
+    pub(crate) fn raise(&mut self) {
         self.announced = self.target;
+    }
+
+    pub(crate) fn announced(&self) -> u64 {
         self.announced
     }
 }

@@ -6,6 +6,7 @@ mod copies;
 mod end;
 mod frugal;
 mod net;
+mod one_loss;
 mod radio;
 mod recovery;
 mod resets;

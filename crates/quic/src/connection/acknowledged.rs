@@ -34,7 +34,7 @@ impl Quic {
             }
             self.mtu.on_acked(packet.number, packet.sent.size);
             for frame in frames {
-                self.repair.on_acked(frame);
+                self.repair.on_acked(frame, packet.sent.at);
                 match frame.content {
                     Content::Stream(range) => self.streams.on_acked(range),
                     Content::StreamControl(control) => self.streams.on_control_acked(control),

@@ -319,7 +319,7 @@ impl Quic {
             return None;
         }
         if has_ack {
-            level.space.received.on_sent(self.now, numbers.0);
+            level.space.received.on_sent(self.now, numbers.0, false);
             self.stats.sent_frames.acks += 1;
         }
         Some(packet.finish())

@@ -222,7 +222,7 @@ impl Quic {
             Frame::Timestamp(_) | Frame::Parity(_) => {
                 return Err(Code::FRAME_ENCODING_ERROR.because("a frame is of a type that was not agreed"));
             }
-            Frame::Padding | Frame::DataBlocked | Frame::StreamsBlocked => {}
+            Frame::Padding => {}
             Frame::ResetStream { id, code, final_size } => {
                 self.streams.on_reset(now, id, code, final_size)?
             }
@@ -230,7 +230,9 @@ impl Quic {
             Frame::MaxData(limit) => self.streams.on_max_data(limit),
             Frame::MaxStreamData(id, limit) => self.streams.on_max_stream_data(now, id, limit)?,
             Frame::MaxStreams(dir, limit) => self.streams.on_max_streams(dir, limit),
-            Frame::StreamDataBlocked(id) => self.streams.on_stream_data_blocked(now, id)?,
+            Frame::DataBlocked(limit) => self.streams.on_data_blocked(limit),
+            Frame::StreamDataBlocked(id, limit) => self.streams.on_stream_data_blocked(now, id, limit)?,
+            Frame::StreamsBlocked(dir, limit) => self.streams.on_streams_blocked(dir, limit),
             Frame::Crypto { offset, data } => {
                 contents.is_refused |= self.on_crypto(SpaceId::Data, offset, data)?.is_err()
             }

@@ -217,7 +217,9 @@ impl Quic {
 
     /// Whether the link has stalled. A radio keeps all that it is given meanwhile, in front of whatever comes next.
     pub(super) fn is_stalled(&self) -> bool {
-        self.space.sent.oldest().is_some_and(|oldest| self.controller.is_stalled(self.now, oldest.at))
+        // One packet that is overdue may just be lost, and a probe of the path's MTU often is.
+        let second = self.space.sent.in_flight().filter(|packet| !packet.is_mtu_probe).nth(1);
+        second.is_some_and(|packet| self.controller.is_stalled(self.now, packet.sent.at))
     }
 
     /// Whether it has stalled, and has not just begun a run of losses, in which copies are needed most.

@@ -186,7 +186,8 @@ impl Quic {
         };
         let (numbers, record) = self.space.sent.next_packet();
         let mut packet = PacketBuilder::new(out, record, header, numbers, limit)?;
-        let has_ack = ack_at.is_some() && self.space.received.write(now, packet.room() - 1, packet.out);
+        let received = &self.space.received;
+        let has_ack = received.wants_a_ride() && received.write(now, packet.room() - 1, packet.out);
         let ping = [if self.peer.takes_ack_frequency { frame::IMMEDIATE_ACK } else { frame::PING } as u8];
         if pings {
             packet.put_unreliable(&ping);
@@ -257,7 +258,7 @@ impl Quic {
         draft.seal(keys.local(), out);
         self.stats.sent_packets += 1;
         if packet.has_ack {
-            self.space.received.on_sent(now, draft.number);
+            self.space.received.on_sent(now, draft.number, !draft.eliciting);
             self.stats.sent_frames.acks += 1;
         }
         if ecn.is_some() {

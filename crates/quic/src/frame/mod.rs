@@ -71,9 +71,9 @@ pub(crate) enum Frame<'a> {
     MaxData(u64),
     MaxStreamData(StreamId, u64),
     MaxStreams(Dir, u64),
-    DataBlocked,
-    StreamDataBlocked(StreamId),
-    StreamsBlocked,
+    DataBlocked(u64),
+    StreamDataBlocked(StreamId, u64),
+    StreamsBlocked(Dir, u64),
     NewConnectionId {
         issued: IssuedId,
         retire_prior_to: u64,
@@ -147,10 +147,10 @@ impl<'a> Frames<'a> {
             MAX_DATA => Frame::MaxData(rest.varint()?),
             MAX_STREAM_DATA => Frame::MaxStreamData(StreamId(rest.varint()?), rest.varint()?),
             0x12 | 0x13 => Frame::MaxStreams(dir, rest.varint().filter(|count| *count <= MAX_STREAM_COUNT)?),
-            DATA_BLOCKED => rest.varint().map(|_| Frame::DataBlocked)?,
-            STREAM_DATA_BLOCKED => Frame::StreamDataBlocked(StreamId(rest.varint().zip(rest.varint())?.0)),
+            DATA_BLOCKED => Frame::DataBlocked(rest.varint()?),
+            STREAM_DATA_BLOCKED => Frame::StreamDataBlocked(StreamId(rest.varint()?), rest.varint()?),
             0x16 | 0x17 => {
-                rest.varint().filter(|count| *count <= MAX_STREAM_COUNT).map(|_| Frame::StreamsBlocked)?
+                Frame::StreamsBlocked(dir, rest.varint().filter(|count| *count <= MAX_STREAM_COUNT)?)
             }
             NEW_CONNECTION_ID => {
                 let sequence = rest.varint()?;

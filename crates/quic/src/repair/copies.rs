@@ -30,8 +30,8 @@ struct Watched {
     content: Content,
     plan: Plan,
     due: Time,
-    /// When the acknowledgement of the first packet is overdue.
-    overdue: Time,
+    /// When its first packet left.
+    since: Time,
     sent: u8,
 }
 
@@ -51,9 +51,13 @@ impl Copies {
 
     /// Starts to watch a frame that has just been sent, if there is room.
     pub(super) fn watch(&mut self, now: Time, content: Content, plan: Plan) {
+        if content.is_credit() {
+            // The new limit includes the old.
+            self.forget(content);
+        }
         // The rest leave half of the room to urgent frames.
         let has_room = self.watched.len() < MAX_WATCHED / if plan.care == Care::Urgent { 1 } else { 2 };
-        let mut watched = Watched { content, plan, due: now, overdue: now + plan.ack_timeout, sent: 0 };
+        let mut watched = Watched { content, plan, due: now, since: now, sent: 0 };
         if has_room && watched.schedule(now) {
             self.due = earliest(self.due, Some(watched.due));
             self.watched.push(watched);
@@ -69,8 +73,19 @@ impl Copies {
     }
 
     /// A range that was acknowledged in other pieces is found out when it is next due.
-    pub(super) fn on_acked(&mut self, content: Content) {
-        if let Some(index) = self.watched.iter().position(|watched| watched.content == content)
+    pub(super) fn on_acked(&mut self, content: Content, sent_at: Time) {
+        // Credit that left earlier was for a lower limit.
+        self.remove(|watched| {
+            watched.content == content && (watched.since <= sent_at || !content.is_credit())
+        });
+    }
+
+    pub(super) fn forget(&mut self, content: Content) {
+        self.remove(|watched| watched.content == content);
+    }
+
+    fn remove(&mut self, is_it: impl Fn(&Watched) -> bool) {
+        if let Some(index) = self.watched.iter().position(is_it)
             && Some(self.watched.remove(index).due) == self.due
         {
             self.refresh();
@@ -124,12 +139,13 @@ impl Watched {
     /// Sets the time of the next copy. Returns false if there is none.
     fn schedule(&mut self, now: Time) -> bool {
         let Plan { care, volley, ack_timeout } = self.plan;
+        let overdue = self.since + ack_timeout;
         if self.sent < volley.copies {
-            self.due = (now + volley.gap(self.sent)).min(self.overdue);
+            self.due = (now + volley.gap(self.sent)).min(overdue);
             return true;
         }
         let late = self.sent - volley.copies;
-        self.due = if late == 0 { self.overdue.max(now + ack_timeout / 8) } else { now + ack_timeout / 2 };
+        self.due = if late == 0 { overdue.max(now + ack_timeout / 8) } else { now + ack_timeout / 2 };
         late < OVERDUE_COPIES && care != Care::Bulk
     }
 }

@@ -141,9 +141,9 @@ impl Repair {
     }
 
     #[inline]
-    pub(crate) fn on_acked(&mut self, frame: &SentFrame) {
+    pub(crate) fn on_acked(&mut self, frame: &SentFrame, sent_at: Time) {
         if frame.role != Role::First(Care::Bulk) {
-            self.copies.on_acked(frame.content);
+            self.copies.on_acked(frame.content, sent_at);
         }
     }
 
@@ -184,6 +184,10 @@ impl Repair {
             if !self.paused {
                 let mut volley = self.volley(care, copies::frame_len(content), link);
                 volley.copies = volley.copies.min(link.affordable_copies(care));
+                // Any number of streams may wait for credit, so even a link's first loss must not take it.
+                if content.is_credit() && volley.copies <= 1 {
+                    volley = Volley::ONE_CLOSE_COPY;
+                }
                 self.copies.watch(link.now, content, Plan { care, volley, ack_timeout: link.ack_timeout });
             }
         }
@@ -236,7 +240,7 @@ impl Repair {
         if self.parity.is_empty() && volley.copies > 0 {
             // The loss of the last packets then shows as a gap after one round trip, and not as a timeout after three.
             volley.copies = TRAILING_PINGS;
-            self.copies.on_acked(Content::Ping);
+            self.copies.forget(Content::Ping);
             self.copies.watch(
                 link.now,
                 Content::Ping,

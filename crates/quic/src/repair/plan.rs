@@ -42,6 +42,9 @@ pub(crate) struct Volley {
 }
 
 impl Volley {
+    /// The least that hides the loss of one packet: a copy that follows sooner than an acknowledgement may.
+    pub(super) const ONE_CLOSE_COPY: Self = Self { copies: 1, timetable: &AMONG_SHORT_RUNS };
+
     /// The wait before the next copy.
     pub(super) fn gap(&self, copies_sent: u8) -> Span {
         let Timetable { sends, span_ms, bend, .. } = *self.timetable;

@@ -50,11 +50,12 @@ impl RecvStream {
     }
 
     /// The limit for a MAX_STREAM_DATA frame, unless the peer needs no more (RFC 9000 section 13.3).
-    pub(super) fn announce(&mut self, window: &ReceiveWindow) -> Option<u64> {
-        (self.state == State::Open && !self.is_final).then(|| {
-            self.announced = self.announced.max(self.target(window));
-            self.announced
-        })
+    pub(super) fn announced(&self) -> Option<u64> {
+        (self.state == State::Open && !self.is_final).then_some(self.announced)
+    }
+
+    pub(super) fn raise(&mut self, window: &ReceiveWindow) {
+        self.announced = self.announced.max(self.target(window));
     }
 
     pub(super) fn stop_code(&self) -> Option<VarInt> {
@@ -139,10 +140,6 @@ impl Streams {
         }
         self.renew_window();
         Ok(())
-    }
-
-    pub(crate) fn on_stream_data_blocked(&mut self, now: Time, id: StreamId) -> Result<(), TransportError> {
-        self.admit(now, id, Half::Receiving)
     }
 
     /// The bytes that can be read, or `None` at the stream's end, which is then forgotten, as it is after a reset.

@@ -6,6 +6,7 @@ mod peer;
 mod bounds;
 mod closing;
 mod connection_ids;
+mod credit;
 mod handshake;
 mod index;
 mod keys;
