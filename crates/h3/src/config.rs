@@ -15,7 +15,7 @@ pub struct Config {
     pub headers: qpack::Limits,
     /// How much of the peer's table our encoder uses, since it keeps a copy.
     pub encoder_table_bytes: usize,
-    /// What that may grow to, if it is more, when a flood of messages finds too little room.
+    /// What that may grow to, if it is more, when a flood of messages or a field that keeps coming finds too little room.
     pub flood_table_bytes: usize,
     /// How long the handshake may take. Once a QUIC client has answered from its address, a server allows it
     /// `silence_limit`, if that is longer.

@@ -240,6 +240,11 @@ impl<'a> Draft<'a> {
         self.state.table.remove(slot).ok_or(Refusal::NoSuchEntry)
     }
 
+    /// Uses `bytes` more of the decoder's table, or all that is left of it.
+    pub(super) fn grow_by(&mut self, bytes: usize) {
+        self.state.table.grow_to((self.table().capacity() + bytes).min(self.state.max_capacity));
+    }
+
     /// The inserts that this block is allowed to depend on.
     pub(super) fn reach(&self) -> InsertCount {
         self.state.outstanding.reach(self.message.stream, self.table().insert_count(), &self.state.peer)

@@ -64,7 +64,7 @@ pub(super) enum Entry {
 }
 
 /// A name and one value come to the 32 bytes that QPACK charges for the pair.
-const ENTRY_OVERHEAD: usize = 16;
+pub(super) const ENTRY_OVERHEAD: usize = 16;
 const HOLE_BYTES: usize = 8;
 
 impl Entry {
@@ -191,7 +191,12 @@ impl Table {
     /// The entry that `handle` was taken from, if it is still there.
     #[inline]
     pub(super) fn find(&self, handle: Handle) -> Option<&Stored> {
-        self.cells.get(handle.cell.into())?.as_ref().filter(|stored| stored.index == handle.index)
+        self.in_cell(handle.cell).filter(|stored| stored.index == handle.index)
+    }
+
+    #[inline]
+    pub(super) fn in_cell(&self, cell: u8) -> Option<&Stored> {
+        self.cells.get(cell.into())?.as_ref()
     }
 
     /// The entries of a column from variant `first` on, in order.

@@ -1,7 +1,7 @@
-//! Lets the table grow on the few connections that need it to.
+//! Lets the table grow in a flood.
 //!
 //! An entry holds its room until every block that used it is acknowledged. In a flood, values that live for less
-//! than a round trip therefore need several times the room of those in use. Elsewhere a larger table would only
+//! than a round trip therefore need several times the room of those in use. Were it always so large, it would
 //! fill with stale entries, and cost both ends memory. `journal/short-lived-values.md` has the figures.
 
 /// More unacknowledged blocks than a screen's burst of requests leaves.

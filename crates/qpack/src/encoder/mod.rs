@@ -20,14 +20,26 @@ use crate::{Error, Field, Limits, Minter, StreamId, compact};
 pub struct Encoder {
     /// Taken when the peer's limits arrive.
     max_table_bytes: Option<usize>,
-    /// What the table may grow to in a flood.
+    /// What the table may grow to.
     flood_table_bytes: usize,
     growth: Growth,
     mode: Mode,
+    /// Both ends want compact blocks, and the encoder stream has yet to say which kind it serves.
+    undecided: Option<Undecided>,
     minter: Option<Minter>,
     decoder_stream: Reassembler,
     stats: Stats,
 }
+
+#[derive(Debug)]
+struct Undecided {
+    peer: Limits,
+    capacity: usize,
+    wide_lists: u8,
+}
+
+/// A connection that begins with so many lists which compact blocks lack the slots for keeps to standard ones.
+const WIDE_LISTS: u8 = 3;
 
 #[derive(Debug)]
 enum Mode {
@@ -49,14 +61,15 @@ impl Encoder {
             flood_table_bytes: 0,
             growth: Growth::default(),
             mode: Mode::Standard { state: Box::default(), policy: Box::new(policy), plan: Vec::new() },
+            undecided: None,
             minter: None,
             decoder_stream: Reassembler::default(),
             stats: Stats::default(),
         }
     }
 
-    /// Lets it use up to `table_bytes` of the peer's table from the first flood of messages that finds too little
-    /// room. Call it before [`set_peer_limits`](Self::set_peer_limits).
+    /// Lets it use up to `table_bytes` of the peer's table once a flood of messages, or a field that keeps
+    /// coming, finds too little room. Call it before [`set_peer_limits`](Self::set_peer_limits).
     #[must_use]
     pub fn growing_to(self, table_bytes: usize) -> Self {
         Self { flood_table_bytes: table_bytes, ..self }
@@ -85,11 +98,25 @@ impl Encoder {
         let capacity = limits.table_bytes.min(max_table_bytes);
         self.flood_table_bytes = self.flood_table_bytes.min(limits.table_bytes).max(capacity);
         if limits.compact && capacity >= compact::MIN_TABLE_BYTES {
-            let outstanding = std::mem::take(&mut state.outstanding);
-            let encoder = compact::Encoder::new(capacity, self.flood_table_bytes, limits, outstanding);
-            self.mode = Mode::Compact(Box::new(encoder));
+            self.undecided = Some(Undecided { peer: limits, capacity, wide_lists: 0 });
         } else {
             (state.peer, state.max_capacity) = (limits, capacity);
+        }
+    }
+
+    /// Picks the kind of block for the rest of the connection. Until then, lists go as literals.
+    #[cold]
+    fn decide(&mut self, Undecided { peer, capacity, wide_lists }: Undecided, fields: &[Field]) {
+        let Mode::Standard { state, .. } = &mut self.mode else { return };
+        if !compact::lacks_slots_for(fields) {
+            let outstanding = std::mem::take(&mut state.outstanding);
+            let encoder = compact::Encoder::new(capacity, self.flood_table_bytes, peer, outstanding);
+            self.mode = Mode::Compact(Box::new(encoder));
+        } else if wide_lists + 1 < WIDE_LISTS {
+            self.undecided = Some(Undecided { peer, capacity, wide_lists: wide_lists + 1 });
+        } else {
+            // Such lists need about all of the usual table.
+            (state.peer, state.max_capacity) = (peer, self.flood_table_bytes);
         }
     }
 
@@ -108,6 +135,9 @@ impl Encoder {
         block: &mut Vec<u8>,
         instructions: &mut Vec<u8>,
     ) {
+        if let Some(undecided) = self.undecided.take() {
+            self.decide(undecided, fields);
+        }
         let (block_start, instructions_start) = (block.len(), instructions.len());
         let grow = self.growth.is_due(self.open_sections(), self.stats.refused_inserts);
         let stats = &mut self.stats;

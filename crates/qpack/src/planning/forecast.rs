@@ -128,6 +128,11 @@ impl Usage {
         self.repeats() > 0
     }
 
+    /// Whether it has come so often, and for so long, that its rate is a record and no longer a forecast.
+    pub(crate) fn is_proven(&self) -> bool {
+        self.late >= COUNTED_REPEATS
+    }
+
     /// Lists since the first sighting.
     pub(crate) fn age(&self, moment: Moment) -> u32 {
         moment.since(self.first)

@@ -37,13 +37,14 @@ fn compression_holds_in_every_window_of_a_flood() {
 }
 
 #[test]
-fn the_table_grows_only_in_a_flood_and_only_as_far_as_the_peer_allows() {
+fn the_table_grows_only_when_it_is_short_and_only_as_far_as_the_peer_allows() {
     let growing = || Encoder::new(2048).growing_to(1 << 20);
     let sent = |run: Run| run.samples.iter().map(|sample| sample.sent).sum::<usize>();
     for compact in [false, true] {
         let limits = Limits { table_bytes: 8192, ..limits(compact) };
         let (link, calm) = (Link::new(120, 0.0), Rider::new(1).panning(120));
-        let [fixed, grown] = [Encoder::new(2048), growing()].map(|encoder| link.run(encoder, limits, &calm));
+        let [fixed, grown] = [Encoder::new(4096), Encoder::new(4096).growing_to(1 << 20)]
+            .map(|encoder| link.run(encoder, limits, &calm));
         assert_eq!(fixed.stats.inserts, grown.stats.inserts);
 
         let link = Link::new(300, 0.05);

@@ -2,6 +2,7 @@
 //! modules each hold the tests of one topic.
 
 mod agreement;
+mod apps;
 mod chaos;
 mod compact;
 mod failures;

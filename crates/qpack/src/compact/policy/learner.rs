@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use super::claims::Claim;
 use super::common::{Common, INSERT_BITS};
 use super::generalise::{Outline, generalise};
 use crate::compact::bits::Count;
@@ -13,6 +14,8 @@ use crate::planning::forecast::Usage;
 
 /// How many values of each kind are learned from.
 const KEPT_SAMPLES: usize = 8;
+/// A pattern has proved itself once so many values went as literals for want of it.
+const PROVING_SAMPLES: usize = 6;
 /// How many times over a pattern is expected to repeat what it would have saved on the samples:
 /// one that betters another, and one for values that have none.
 const HIT_HORIZON: f32 = 1.5;
@@ -137,6 +140,10 @@ impl Learner {
         let habits = replaced.first().map(|&(_, cell)| common.residents[cell].hole_habits.clone());
         let saving = super::literal_bits(&group[0].value).saturating_sub(new_bits[0].unwrap_or(0));
         let usage = Usage::since(moment, moment.since(group[0].seen) as f32 / (group.len() - 1) as f32);
+        if !hit && group.len() >= PROVING_SAMPLES {
+            let claim = Claim { bytes: entry.size(), gain: saving as f32 * usage.rate(moment) };
+            common.residents.make_way(column, claim, moment, draft);
+        }
         let Some(stored) = common.residents.admit(column, 1..VARIANTS, entry, saving, usage, moment, draft)
         else {
             return false;

@@ -3,6 +3,7 @@
 //! Sizes here are in bits. No decision can break agreement: the [encoder state](super::encoder_state) checks each
 //! change, and the [writer](super::write) each choice.
 
+mod claims;
 mod common;
 mod generalise;
 mod learner;
@@ -10,16 +11,17 @@ mod residents;
 mod shapes;
 mod words;
 
+use self::claims::Claim;
 use self::common::{Common, INSERT_BITS, literal_bits};
 use self::learner::Learner;
 use self::shapes::Shapes;
 use self::words::Words;
 use super::encoder_state::{Draft, Fit};
 use super::pattern::Pattern;
-use super::table::{Column, Entry, Handle, Stored, VARIANTS};
+use super::table::{Column, ENTRY_OVERHEAD, Entry, Handle, MAX_ENTRIES, Stored, VARIANTS};
 use super::write::{Choice, Plan};
 use crate::Sensitivity;
-use crate::planning::forecast::Usage;
+use crate::planning::forecast::{Moment, Usage};
 use crate::planning::names::{Name, Names};
 
 #[derive(Debug, Default)]
@@ -39,6 +41,10 @@ struct Home {
     constant: Option<Handle>,
     usage: Option<Usage>,
     learner: Learner,
+    /// Where the name's further lines live, in a list that has more than [`COLUMN_LINES`] of them.
+    annex: Option<Box<Home>>,
+    /// In a name's first home: how many lines of it came before the latest, in that one's list.
+    earlier_lines: u8,
 }
 
 /// The best entries for one value.
@@ -51,6 +57,10 @@ struct Fits {
 
 /// About what it costs a block to name a variant that its template does not.
 const VARIANT_BITS: usize = 5;
+/// The lines of one list that share a column, as cookies do. Its other variants are for values that change.
+const COLUMN_LINES: u8 = 24;
+/// A name's rate is known once it has been around for so many lists.
+const PROVING_LISTS: u32 = 16;
 
 impl Policy {
     pub(super) fn plan(&mut self, draft: &mut Draft<'_>) -> Plan {
@@ -84,11 +94,13 @@ impl Policy {
     fn choose(&mut self, position: usize, draft: &mut Draft<'_>, bolder: &mut Vec<Fit>) -> Choice {
         let (field, common) = (draft.field(position), &mut self.common);
         let name = self.names.next(&field.name);
-        let column = name.state.settle(&field.name, draft, common);
+        name.state.count_line(common.moment);
+        let column = name.settle(position, draft, common);
         let Some((home, _)) = column.filter(|_| field.is_indexable(name.credential)) else {
             return Choice { column, fit: None };
         };
-        if let Some(fit) = name.state.constant.and_then(|handle| draft.fit_constant(position, handle))
+        if let Some(fit) =
+            name.state.current().constant.and_then(|handle| draft.fit_constant(position, handle))
             && let resident = &mut common.residents[fit.cell()]
             && fit.slot().column == home
             && resident.is_usable(draft.risk.known_received, common.moment)
@@ -114,7 +126,7 @@ impl Name<Home> {
     ) -> Option<Fit> {
         let (field, mut fits) = (draft.field(position), Fits::default());
         fits.try_entries(position, home, true, draft, common);
-        self.state.constant = fits.acknowledged.as_ref().map(Fit::handle);
+        self.state.current().constant = fits.acknowledged.as_ref().map(Fit::handle);
         if let Some(fit) = fits.best() {
             common.residents[fit.cell()].usage.repeat(common.moment, &mut self.habits);
             if fits.pending.is_none() {
@@ -136,7 +148,14 @@ impl Name<Home> {
             if self.admit_whole(position, home, full_bits - spared, fits.best().is_some(), draft, common) {
                 fits.try_entries(position, home, true, draft, common);
             } else if public
-                && self.state.learner.consider(position, home, fits.best(), full_bits, draft, common)
+                && self.state.current().learner.consider(
+                    position,
+                    home,
+                    fits.best(),
+                    full_bits,
+                    draft,
+                    common,
+                )
             {
                 fits.try_entries(position, home, false, draft, common);
             }
@@ -177,6 +196,10 @@ impl Name<Home> {
         let gain = (hits + f32::from(usable)) * saving as f32;
         gain > cost as f32 + common.residents.rent(value.len(), draft) && {
             let entry = Entry::Value(Pattern::constant(value));
+            if usage.is_proven() {
+                let claim = Claim { bytes: entry.size(), gain: saving as f32 * usage.rate(common.moment) };
+                common.residents.make_way(column, claim, common.moment, draft);
+            }
             let admitted = common
                 .residents
                 .admit(column, 1..VARIANTS, entry, saving, usage.with_chance(hits), common.moment, draft)
@@ -189,43 +212,86 @@ impl Name<Home> {
 
 impl Home {
     #[inline]
+    fn count_line(&mut self, moment: Moment) {
+        let is_same_list = self.usage.is_some_and(|usage| usage.idle(moment) == 0);
+        self.earlier_lines = if is_same_list { (self.earlier_lines + 1).min(MAX_ENTRIES as u8) } else { 0 };
+    }
+
+    /// The home of the latest line.
+    #[inline]
+    fn current(&mut self) -> &mut Self {
+        (0..self.earlier_lines / COLUMN_LINES).fold(self, |home, _| home.annex.get_or_insert_default())
+    }
+
+    #[inline]
     fn stored<'a>(&self, draft: &'a Draft<'_>) -> Option<&'a Stored> {
         draft.table().find(self.name?)
     }
+}
 
+impl Name<Home> {
     /// The name's column and entry, which it is given if it has none and deserves one.
     #[inline]
     fn settle(
         &mut self,
-        name: &[u8],
+        position: usize,
         draft: &mut Draft<'_>,
         common: &mut Common,
     ) -> Option<(Column, Handle)> {
-        let first_sight = self.usage.is_none();
-        let usage = self.usage.get_or_insert(Usage::since(common.moment, 1.0));
+        let home = self.state.current();
+        let first_sight = home.usage.is_none();
+        let usage = home.usage.get_or_insert(Usage::since(common.moment, 1.0));
         usage.touch(common.moment);
         let usage = *usage;
-        let stored = match self.stored(draft) {
+        let stored = match home.stored(draft) {
             Some(stored) => stored,
             // Most names stay, so while there is room they need not prove it.
             None if first_sight && draft.table().free_bytes() < draft.table().capacity() / 8 => return None,
             None => {
-                self.name = Some(Self::admit(name, usage, draft, common)?);
-                self.stored(draft)?
+                let handle = self.admit_name(position, usage, draft, common)?;
+                self.state.current().name = Some(handle);
+                draft.table().find(handle)?
             }
         };
-        common.residents[stored.cell.into()].usage = usage;
+        let resident = &mut common.residents[stored.cell.into()];
+        resident.usage = usage;
+        if !resident.is_usable(draft.risk.known_received, common.moment) {
+            return None;
+        }
         if !draft.risk.known_received.includes(stored.index) {
-            common.offer(stored.index, literal_bits(name));
+            common.offer(stored.index, literal_bits(&draft.field(position).name));
         }
         Some((stored.slot.column, stored.handle()))
     }
 
     #[cold]
-    fn admit(name: &[u8], usage: Usage, draft: &mut Draft<'_>, common: &mut Common) -> Option<Handle> {
-        let column = common.residents.vacant_column(draft, common.moment)?;
+    fn admit_name(
+        &mut self,
+        position: usize,
+        usage: Usage,
+        draft: &mut Draft<'_>,
+        common: &mut Common,
+    ) -> Option<Handle> {
+        let (name, moment) = (&draft.field(position).name, common.moment);
         let (entry, saving) = (Entry::name(name), literal_bits(name));
-        common.residents.admit(column, 0..1, entry, saving, usage, common.moment, draft).map(Stored::handle)
+        let claim = (usage.age(moment) >= PROVING_LISTS).then(|| {
+            let own = Claim { bytes: entry.size(), gain: saving as f32 * usage.rate(moment) };
+            self.with_value(own, position, draft, common)
+        });
+        let column = common.residents.vacant_column(claim, moment, draft)?;
+        claim.into_iter().for_each(|claim| common.residents.make_way(column, claim, moment, draft));
+        common.residents.admit(column, 0..1, entry, saving, usage, moment, draft).map(Stored::handle)
+    }
+
+    /// Adds a proven value's claim to its name's, since no value has an entry without one.
+    fn with_value(&mut self, name: Claim, position: usize, draft: &Draft<'_>, common: &mut Common) -> Claim {
+        let field = draft.field(position);
+        let usage = (field.is_indexable(self.credential))
+            .then(|| common.history.see(self.print.and(&field.value), common.moment, &mut self.habits));
+        usage.filter(Usage::is_proven).map_or(name, |usage| Claim {
+            bytes: name.bytes + ENTRY_OVERHEAD + field.value.len(),
+            gain: name.gain + literal_bits(&field.value) as f32 * usage.rate(common.moment),
+        })
     }
 }
 

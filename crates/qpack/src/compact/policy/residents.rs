@@ -19,17 +19,21 @@ const SPENT: f32 = 0.012;
 
 /// What the policy knows about each entry, by its cell.
 #[derive(Debug, Default)]
-pub(super) struct Residents(ChunkedList<Resident, 7>);
+pub(super) struct Residents {
+    cells: ChunkedList<Resident, 7>,
+    /// When a [claim](super::claims) last had to wait for pinned entries, and its gain.
+    pub(super) waiting: Option<(u32, f32)>,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Resident {
     pub(super) usage: Usage,
     /// Bits saved by each use.
-    saving: usize,
+    pub(super) saving: usize,
     /// A pattern's replacement. Once that is acknowledged, this one is spent.
     pub(super) successor: Option<Absolute>,
     /// When it was wanted gone but was pinned. It rests for a while, so that it can go.
-    retired: Option<u32>,
+    pub(super) retired: Option<u32>,
     /// For a pattern, how the contents of each hole have repeated.
     pub(super) hole_habits: Vec<Habits>,
 }
@@ -38,8 +42,14 @@ impl Resident {
     #[inline]
     pub(super) fn is_usable(&self, known: InsertCount, moment: Moment) -> bool {
         self.successor.is_none_or(|successor| !known.includes(successor))
-            && self.retired.is_none_or(|since| moment.lag == 0 || moment.since(since) > 4 * moment.lag)
+            && self.retired.is_none_or(|since| is_rest_over(since, moment))
     }
+}
+
+/// Whether the blocks that were in flight at `since` have had time to be acknowledged.
+#[inline]
+pub(super) fn is_rest_over(since: u32, moment: Moment) -> bool {
+    moment.lag == 0 || moment.since(since) > 4 * moment.lag
 }
 
 impl Residents {
@@ -64,31 +74,18 @@ impl Residents {
         let resident = Resident { usage, saving, ..Resident::default() };
         let worth = saving as f32 * usage.rate(moment) / entry.size() as f32 * NEWCOMER_DISCOUNT;
         let pinned = draft.pinned_cells();
-        let slot = self
-            .pick_slot(column, variants, worth, pinned, moment, draft)
+        let slot = (!self.is_outbid(saving as f32 * usage.rate(moment), moment))
+            .then(|| self.pick_slot(column, variants, worth, pinned, moment, draft))
+            .flatten()
             .filter(|&slot| self.make_room(slot, &entry, worth, pinned, moment, draft));
         if slot.is_none_or(|slot| draft.insert(slot, entry).is_err()) {
             draft.stats.refused_inserts += 1;
             return None;
         }
         let stored = draft.table().get(slot?)?;
-        self.0.grow_to(usize::from(stored.cell) + 1);
+        self.cells.grow_to(usize::from(stored.cell) + 1);
         self[stored.cell.into()] = resident;
         Some(stored)
-    }
-
-    /// An empty column. If there is none, the one that has been idle longest is emptied.
-    pub(super) fn vacant_column(&self, draft: &mut Draft<'_>, moment: Moment) -> Option<Column> {
-        let table = draft.table();
-        if let Some(column) = Column::fields().find(|&column| table.column(column, 0).next().is_none()) {
-            return Some(column);
-        }
-        let idle = |column: &Column| {
-            table.get(column.name()).map_or(u32::MAX, |name| self[name.cell.into()].usage.idle(moment))
-        };
-        let column = Column::fields().max_by_key(idle).filter(|column| idle(column) > ABANDONED_LISTS)?;
-        let slots: Vec<_> = table.column(column, 0).map(|stored| stored.slot).collect();
-        slots.into_iter().rev().all(|slot| draft.remove(slot).is_ok()).then_some(column)
     }
 
     /// The lowest variant that is free or spent, since low ones cost the fewest bits to name.
@@ -170,20 +167,18 @@ impl Residents {
     }
 }
 
-const ABANDONED_LISTS: u32 = 64;
-
 impl Index<usize> for Residents {
     type Output = Resident;
 
     #[inline]
     fn index(&self, cell: usize) -> &Resident {
-        &self.0[cell]
+        &self.cells[cell]
     }
 }
 
 impl IndexMut<usize> for Residents {
     #[inline]
     fn index_mut(&mut self, cell: usize) -> &mut Resident {
-        &mut self.0[cell]
+        &mut self.cells[cell]
     }
 }

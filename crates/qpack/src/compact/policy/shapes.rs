@@ -66,13 +66,16 @@ impl Shapes {
         let shape = self.0.entry(hasher.finish()).or_insert_with(|| Shape::new(&plan.lines, common));
         shape.record(&plan.lines, common);
 
-        let templates =
-            || draft.table().column(Column::TEMPLATES, 0).filter(|stored| plan.reach.includes(stored.index));
+        let is_usable = |stored: &&Stored| {
+            plan.reach.includes(stored.index)
+                && common.residents[stored.cell.into()].is_usable(draft.risk.known_received, common.moment)
+        };
+        let templates = || draft.table().column(Column::TEMPLATES, 0).filter(is_usable);
         let own = shape.templates.iter().flatten().find_map(|&(variant, index)| {
             draft
                 .table()
                 .get(Column::TEMPLATES.slot(variant))
-                .filter(|stored| stored.index == index && plan.reach.includes(index))
+                .filter(|stored| stored.index == index && is_usable(stored))
         });
         let priced = |stored| (layout_bits(stored, &plan.lines), stored);
         let (bits, chosen) = match own {
