@@ -11,6 +11,7 @@ mod network;
 mod one_phone;
 mod order;
 mod payments;
+mod rests;
 mod retries;
 mod scope;
 mod steering;

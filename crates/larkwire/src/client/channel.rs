@@ -68,6 +68,7 @@ impl Channel {
             let now = Instant::now();
             let (place, look_again) = {
                 let mut state = state.lock();
+                state.link.iter().filter(|link| link.may_have_idled_out()).for_each(Link::retire);
                 let link = state.link.as_ref().filter(|link| link.takes_requests());
                 // Sent past its deadline, a request could only end in doubt.
                 if link.is_some() && now >= need.deadline {

@@ -30,10 +30,13 @@ const ANSWER_SLACK: Duration = Duration::from_millis(45);
 const STALL_SLACK: [Duration; 2] = [Duration::from_millis(700), Duration::from_millis(250)];
 /// Over TCP a ping also waits behind lost and queued bytes, and at an overloaded edge behind others' packets.
 const QUEUED_ANSWER_SLACK: Duration = Duration::from_secs(1);
-/// How long after that the pings must also go unanswered before it counts as silence.
+/// How long after that, at the least, the pings must also go unanswered before it counts as silence.
 pub(super) const PING_TIME: Duration = Duration::from_millis(150);
 /// How often a silent link is pinged. QUIC's own probes back off, and would miss the end of a long tunnel.
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A request may need this long to arrive, and as many round trips more, if it meets a loss.
+const DELIVERY: (Duration, u32) = (Duration::from_secs(1), 3);
 
 /// How many open reads are remembered.
 const MAX_READS: usize = 16;
@@ -181,6 +184,16 @@ impl Link {
         !self.retired.is_cancelled() && !self.is_going_away()
     }
 
+    /// Whether the server may have dropped the connection as idle by the time a request arrives (RFC 9114 section 5.1).
+    /// Its timer runs from the last packet that it got, and ours may be late after a suspension.
+    pub(super) fn may_have_idled_out(&self) -> bool {
+        self.quic().is_some_and(|connection| {
+            let (rest, limit) =
+                (connection.last_answer().0.max(self.connected_at).elapsed(), connection.idle_timeout());
+            rest > limit - (DELIVERY.0 + connection.rtt() * DELIVERY.1).min(limit / 2)
+        })
+    }
+
     pub(super) fn is_going_away(&self) -> bool {
         match &self.wire {
             Wire::Quic(connection) => connection.is_going_away(),
@@ -229,21 +242,21 @@ impl Link {
 
     /// Waits until [`is_unanswered`](Self::is_unanswered).
     pub(super) async fn goes_unanswered(&self) {
-        self.becomes_overdue_by(Duration::ZERO).await;
+        self.becomes_overdue_by(|_| Duration::ZERO).await;
     }
 
     /// Waits until [`is_silent`](Self::is_silent).
     pub(super) async fn falls_silent(&self) {
-        self.becomes_overdue_by(PING_TIME).await;
+        self.becomes_overdue_by(Self::ping_time).await;
     }
 
     /// Sets no timer while a QUIC connection is owed no answer.
-    async fn becomes_overdue_by(&self, margin: Duration) {
+    async fn becomes_overdue_by(&self, margin: fn(&Self) -> Duration) {
         while !self.is_overdue_by(margin) {
             if let Some(connection) = self.quic() {
                 connection.owes_an_answer().await;
             }
-            sleep((self.answer_time() + margin).saturating_sub(self.silent_for())).await;
+            sleep((self.answer_time() + margin(self)).saturating_sub(self.silent_for())).await;
         }
     }
 
@@ -303,18 +316,23 @@ impl Link {
 
     /// Whether an answer is overdue by more than loss usually explains.
     pub(super) fn is_silent(&self) -> bool {
-        self.is_overdue_by(PING_TIME)
+        self.is_overdue_by(Self::ping_time)
     }
 
     /// Whether an answer is overdue, which on a lossy link is an everyday event.
     pub(super) fn is_unanswered(&self) -> bool {
-        self.is_overdue_by(Duration::ZERO)
+        self.is_overdue_by(|_| Duration::ZERO)
     }
 
-    fn is_overdue_by(&self, margin: Duration) -> bool {
+    /// The pings that follow an overdue answer need a round trip too. Until then, one lost packet explains it all.
+    fn ping_time(&self) -> Duration {
+        self.quic().map_or(PING_TIME, |connection| PING_TIME.max(connection.rtt() * 9 / 8))
+    }
+
+    fn is_overdue_by(&self, margin: fn(&Self) -> Duration) -> bool {
         // The first test settles nearly every call, and spares gathering the connection's statistics.
         let silence = self.silent_for();
-        silence >= ANSWER_SLACK && silence >= self.answer_time() + margin
+        silence >= ANSWER_SLACK && silence >= self.answer_time() + margin(self)
     }
 
     pub(super) fn answer_time(&self) -> Duration {

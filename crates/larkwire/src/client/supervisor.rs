@@ -248,7 +248,8 @@ impl Supervisor {
         if link.quic().is_some() {
             self.last_quic_was_barren = !link.has_served() && (has_failed || successor.is_none());
         }
-        if has_failed || (successor.is_none() && !link.quic().is_some_and(Connection::has_idled_out)) {
+        let was_idle = link.may_have_idled_out() || link.quic().is_some_and(Connection::has_idled_out);
+        if has_failed || (successor.is_none() && !was_idle) {
             shared.edges.lock().demote(&link.target);
         }
         if has_failed {

@@ -126,6 +126,11 @@ impl Connection {
         (state.h3.quic().acked_sent_at().into(), state.h3.quic().answered_at().into())
     }
 
+    /// How long either end keeps the connection while it hears nothing.
+    pub(crate) fn idle_timeout(&self) -> Duration {
+        self.0.session.lock().h3.quic().idle_timeout()
+    }
+
     /// Since when requests have been open without a break, and the process awake.
     pub(crate) fn listening_since(&self) -> tokio::time::Instant {
         self.0.session.lock().h3.listening_since().into()
