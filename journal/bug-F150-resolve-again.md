@@ -12,6 +12,9 @@ Reading back after the error would have passed the case, but left any other repe
 have broken every script for a first use, which is safe. The note expires as a key does, so a repeat with no `--claim` more
 than a retention later is not caught.
 
+The tester's script cuts the connection where it first sees the word `release`. A comment in SQL that is sent on connecting
+had gained that word, so the script could not run until the comment was reworded.
+
 **Cost.** Freeing a key a second time needs `--claim`.
 
 **Test.** `doubts::a_repeated_resolve_leaves_a_later_attempt_alone`.

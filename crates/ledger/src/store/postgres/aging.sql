@@ -3,7 +3,7 @@
 CREATE TABLE IF NOT EXISTS larkwire.retention (id boolean PRIMARY KEY, millis bigint NOT NULL);
 CREATE TABLE IF NOT EXISTS larkwire.gains (minute bigint PRIMARY KEY, since bigint NOT NULL, millis bigint NOT NULL);
 
--- Earlier releases left their retention in the horizon.
+-- 0.1.0 and 0.2.0 left their retention in the horizon.
 INSERT INTO larkwire.retention SELECT true, CASE WHEN horizon > 0 THEN now - horizon - 2000 ELSE 0 END
     FROM larkwire.ledger ON CONFLICT DO NOTHING;
 
