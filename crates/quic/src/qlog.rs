@@ -107,9 +107,11 @@ fn frame(frame: Frame<'_>) -> Value {
             let kind = if dir == Dir::Bi { "bidirectional" } else { "unidirectional" };
             ("max_streams", json!({"stream_type": kind, "maximum": limit}))
         }
-        Frame::DataBlocked => ("data_blocked", json!({})),
-        Frame::StreamDataBlocked(id) => ("stream_data_blocked", json!({"stream_id": id.0})),
-        Frame::StreamsBlocked => ("streams_blocked", json!({})),
+        Frame::DataBlocked(limit) => ("data_blocked", json!({"limit": limit})),
+        Frame::StreamDataBlocked(id, limit) => {
+            ("stream_data_blocked", json!({"stream_id": id.0, "limit": limit}))
+        }
+        Frame::StreamsBlocked(_, limit) => ("streams_blocked", json!({"limit": limit})),
         Frame::NewConnectionId { issued, retire_prior_to } => (
             "new_connection_id",
             json!({"sequence_number": issued.sequence, "retire_prior_to": retire_prior_to, "connection_id": hex(&issued.id)}),
