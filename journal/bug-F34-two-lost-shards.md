@@ -8,5 +8,5 @@ The operator tester found it. `--replace 1` asked for `--replace 2`, and the rev
 
 **Cost.** None.
 
-**Test.** `stores::two_lost_shards_are_replaced_together` in the command's suite. It was written after the fix; the case
-shows that the earlier program refuses the repeated flag.
+**Test.** `stores::two_lost_shards_are_replaced_together` in the command's suite. It was written after the fix, and fails
+against the program of 0.2.0.
