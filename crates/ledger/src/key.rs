@@ -45,7 +45,8 @@ impl Key {
         Ok(Self { host: host.to_ascii_lowercase(), user, text, former_user: None })
     }
 
-    /// Says that earlier releases knew the key's user by another name, under which its record may be.
+    /// Says that earlier releases knew the key's user by another name. Their records are under that, and their edges
+    /// look there.
     #[must_use]
     pub fn formerly_of(self, user: &[u8]) -> Self {
         Self { former_user: Some(Bytes::copy_from_slice(user)), ..self }

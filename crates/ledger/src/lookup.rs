@@ -92,7 +92,7 @@ impl Lookup<'_> {
             addresses.extend(self.places(shared.id_at(hop), &bare, Role::Claimed, Owner::Anyone));
         }
         if let Some(former) = bare.of_former_user().filter(|_| hop == 0) {
-            addresses.extend(self.places(former.id(), &former, Role::Read, Owner::Anyone));
+            addresses.extend(self.places(former.id(), &bare, Role::Claimed, Owner::Anyone));
         }
         if hop == 0
             && origin == Origin::Caller

@@ -166,20 +166,19 @@ impl Operator {
     /// The record of `key`.
     pub async fn get(&mut self, key: &Key) -> Result<Option<Entry>, Error> {
         let bare = key.bare();
+        // A user's claim also has rows at addresses that any user's may have.
+        let mut claims = self.find(key.text()).await?.into_iter();
+        if let Some(claim) = claims.find(|it| matches!(it, Entry::Unsettled(claim) if claim.key == bare)) {
+            return Ok(Some(claim));
+        }
         // The last hop comes first, since the others hold only redirects.
         let hops = (1..=MAX_HOPS).rev().map(|hop| bare.id_at(hop));
-        let mut ids: Vec<_> = hops.chain(key.spellings().map(|key| key.id())).collect();
-        let own = ids.len();
-        ids.extend(bare.without_user().iter().flat_map(|shared| (0..=MAX_HOPS).map(|hop| shared.id_at(hop))));
-        let mut entries = Vec::new();
+        let (ids, mut entries): (Vec<_>, _) =
+            (hops.chain(key.spellings().map(|key| key.id())).collect(), Vec::new());
         for shard in self.shards() {
-            entries.extend(self.read(shard, &ids[..own], &mut BTreeSet::new()).await?);
-            let shared = self.read(shard, &ids[own..], &mut BTreeSet::new()).await?;
-            entries.extend(shared.into_iter().filter(|entry| matches!(entry, Entry::Unsettled(_))));
+            entries.extend(self.read(shard, &ids, &mut BTreeSet::new()).await?);
         }
-        // The address without a user may hold any user's claim.
-        entries.retain(|entry| !matches!(entry, Entry::Unsettled(claim) if claim.key != bare));
-        Ok(merge_spellings(entries).into_iter().min_by_key(|entry| matches!(entry, Entry::Settled { .. })))
+        Ok(entries.into_iter().find(|it| !matches!(it, Entry::Unsettled(claim) if claim.key != bare)))
     }
 
     /// The records of the key with this text, bare or in quotes, under any host and user.

@@ -15,6 +15,7 @@ on_both_stores![
     a_cancelled_call_leaves_no_claim,
     another_request_under_the_same_key_is_a_mismatch,
     keys_of_other_hosts_and_users_are_separate,
+    a_key_is_one_under_its_users_present_and_former_name,
     either_proof_gets_the_response_and_a_stranger_learns_nothing,
     a_caller_without_proof_never_gets_a_stored_response,
     a_response_too_large_to_store_still_settles_the_key,
@@ -124,6 +125,19 @@ async fn keys_of_other_hosts_and_users_are_separate(location: &str) {
         pay(&ledger, &scoped(host, user)).await;
     }
     assert_eq!(refusal(&ledger, &scoped("A", None)).await, paid());
+}
+
+async fn a_key_is_one_under_its_users_present_and_former_name(location: &str) {
+    let ledger = open(location).await;
+    for (text, order) in [(b"1", [0, 1]), (b"2", [1, 0])] {
+        let of = |user: &[u8]| Key::new("a", Some(user), text).unwrap();
+        // A stranger has the address without a user, as an earlier release would not look there.
+        pay(&ledger, &Attempt { key: of(b"7"), caller: caller("Bearer stranger", ""), ..attempt("") }).await;
+        let keys = [of(b"1e20"), of(b"100000000000000000001").formerly_of(b"1e20")];
+        let [first, retry] = order.map(|index| Attempt { key: keys[index].clone(), ..attempt("") });
+        pay(&ledger, &first).await;
+        assert_eq!(refusal(&ledger, &retry).await, paid());
+    }
 }
 
 async fn either_proof_gets_the_response_and_a_stranger_learns_nothing(location: &str) {
