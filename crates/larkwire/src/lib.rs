@@ -18,6 +18,7 @@ mod error;
 mod http2;
 mod message;
 mod probe;
+mod rewritten;
 mod shedding;
 
 pub use larkwire_h3 as proto;

@@ -14,7 +14,7 @@ use http::uri::Scheme;
 use http::{Method, Request, Response, Uri};
 use http_body::{Body as _, Frame, SizeHint};
 use larkwire::semantics;
-use larkwire::server::{Http2Body, receive_http2_body, send_http2_body};
+use larkwire::server::{Http2Body, check_http2_sections, receive_http2_body, send_http2_body};
 use larkwire::{Body, BoxError};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -87,7 +87,7 @@ impl Http2 {
             .initial_connection_window_size(2 * STREAMS * WINDOW_BYTES)
             .data_frame_budget(SHORT_FRAME_BYTES)
             .initial_max_send_streams(0)
-            .handshake(Lingering::new(io, linger.clone()))
+            .handshake(check_http2_sections(Lingering::new(io, linger.clone()), MAX_HEAD_BYTES))
             .await?;
         // A burst sent before the backend has stated its limit would be refused, or wait unsent.
         poll_fn(|cx| match Pin::new(&mut connection).poll(cx) {

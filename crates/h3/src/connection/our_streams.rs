@@ -86,6 +86,11 @@ impl OurStreams {
         self.control.send(quic, control_frame(frame::GOAWAY, &payload));
     }
 
+    /// Whether the peer has all of the control stream, and so every GOAWAY.
+    pub(super) fn is_control_acknowledged(&self, quic: &Quic) -> bool {
+        self.control.outbox.is_empty() && self.control.id.is_some_and(|id| quic.is_acknowledged(id))
+    }
+
     pub(super) fn send_priority_update(&mut self, quic: &mut Quic, id: StreamId, priority: Priority) {
         let mut payload = Vec::new();
         put_varint(id.into(), &mut payload);

@@ -90,7 +90,9 @@ impl Connection {
         }
         if let Shutdown::Draining { first_refused, .. } = self.shutdown {
             // Closing would discard responses, or uploads that were answered early, that are still on their way.
-            let unacknowledged = self.quic.sending_streams() > self.ours.open_streams();
+            // Only the last GOAWAY proves to a client that what it sends next has not run.
+            let unacknowledged = self.quic.sending_streams() > self.ours.open_streams()
+                || self.is_server() && !self.ours.is_control_acknowledged(&self.quic);
             let silence = self.quic.unanswered_since().map(|since| now.saturating_duration_since(since));
             if unacknowledged && silence.is_none_or(|silence| silence < self.config.silence_limit) {
                 self.shutdown = Shutdown::Draining { first_refused, linger: now + SHORTEST_STEP };

@@ -1,7 +1,9 @@
-//! Bodies on HTTP/2 streams, for the client and the server alike.
+//! Bodies and header blocks on HTTP/2 streams, for the client and the server alike.
+
+#![cfg_attr(not(feature = "server"), expect(unreachable_pub, reason = "the server exports them"))]
 
 pub(crate) mod receive;
-mod send;
+pub(crate) mod sections;
+pub(crate) mod send;
 
-#[cfg_attr(not(feature = "server"), expect(unreachable_pub, reason = "the server exports it"))]
-pub use self::send::send_http2_body;
+pub use self::{sections::check_http2_sections, send::send_http2_body};

@@ -10,8 +10,9 @@ use tokio::sync::oneshot;
 
 use super::Stats;
 use super::admitted::Exchange;
-use super::memory::{Account, Hold, MemoryBudget};
+use super::memory::{Account, Hold, Level, MemoryBudget};
 use super::request_queue::{Class, Part, RequestQueue};
+use super::roster::Roster;
 use super::stats::Tally;
 use crate::driver;
 use crate::shedding::SHEDDING;
@@ -36,6 +37,9 @@ pub(super) struct Resources {
     /// Asks the worker for a round.
     pub(super) round_wanted: AtomicWaker,
     pub(super) tally: Tally,
+    pub(super) roster: Roster,
+    /// New TCP connections that wait for the worker to look for so many bytes.
+    pub(super) newcomers: Mutex<Vec<(usize, oneshot::Sender<()>)>>,
 }
 
 /// A request that waits for its turn.
@@ -62,6 +66,26 @@ impl Resources {
             queue: Mutex::new(RequestQueue::new()),
             round_wanted: AtomicWaker::new(),
             tally: Tally::default(),
+            roster: Roster::default(),
+            newcomers: Mutex::default(),
+        }
+    }
+
+    /// Opens the account of a TCP connection, for which silent connections of any protocol make way.
+    pub(super) async fn open(&self, bytes: usize) -> Option<Arc<Account>> {
+        if self.budget.is_past(Level::Connections, bytes) {
+            let (done, looked) = oneshot::channel();
+            self.newcomers.lock().push((bytes, done));
+            self.round_wanted.wake();
+            _ = looked.await;
+        }
+        self.budget.open(bytes)
+    }
+
+    /// The worker closes connections in its own turn, and may have no other reason for one.
+    pub(super) fn report_breach(&self) {
+        if self.budget.is_past(Level::Breach, 0) {
+            self.round_wanted.wake();
         }
     }
 

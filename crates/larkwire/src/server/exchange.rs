@@ -13,7 +13,7 @@ use tower_service::Service;
 use super::admission::Resources;
 use super::admitted::{Exchange, Responder};
 use super::heads::Mapped;
-use super::{Allowance, Interim, Peer, Rejected, heads};
+use super::{Allowance, Interim, Peer, Rejected, UploadLimit, heads};
 use crate::driver::{Head, Receiver, Sender};
 use crate::semantics;
 use crate::{Body, BoxError};
@@ -94,6 +94,9 @@ impl Responder {
         extensions.insert(peer);
         extensions.insert(Interim::http3(Arc::downgrade(session), id));
         extensions.insert(Allowance::new(&self.hold, Some((Arc::downgrade(session), id))));
+        if receiver.is_some() {
+            extensions.insert(UploadLimit(Arc::downgrade(session), id));
+        }
         let length = request.headers().get(header::CONTENT_LENGTH);
         let body = receiver.map(|receiver| receiver.into_body(length));
         Ok(request.map(|()| body.unwrap_or_default()))

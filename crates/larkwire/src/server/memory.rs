@@ -57,7 +57,7 @@ pub(super) enum Level {
 #[derive(Debug)]
 pub(super) struct Account {
     budget: Arc<MemoryBudget>,
-    fixed: usize,
+    fixed: AtomicUsize,
     /// What the transport held when it was last looked at.
     buffers: AtomicUsize,
     /// Its part of [`MemoryBudget::leaving`].
@@ -89,12 +89,12 @@ impl MemoryBudget {
 
     /// Opens the account of a connection whose own state takes `fixed` bytes, if there is room.
     pub(super) fn open(self: &Arc<Self>, fixed: usize) -> Option<Arc<Account>> {
-        (self.excess(Level::Connections, fixed) <= self.leaving()).then(|| {
+        (!self.is_past(Level::Connections, fixed)).then(|| {
             self.used.fetch_add(fixed, Relaxed);
             self.fixed.fetch_add(fixed, Relaxed);
             Arc::new(Account {
                 budget: self.clone(),
-                fixed,
+                fixed: fixed.into(),
                 buffers: 0.into(),
                 leaving: 0.into(),
                 requests: Default::default(),
@@ -116,6 +116,11 @@ impl MemoryBudget {
 
     pub(super) fn leaving(&self) -> usize {
         self.leaving.load(Relaxed)
+    }
+
+    /// Whether `more` bytes would leave it past `level`, even once the connections that are leaving have left.
+    pub(super) fn is_past(&self, level: Level, more: usize) -> bool {
+        self.excess(level, more) > self.leaving()
     }
 
     /// By how much `more` bytes would take it past `level`.
@@ -147,6 +152,13 @@ impl Account {
         Hold { account: self.clone(), bytes, interactive }
     }
 
+    /// Charges `bytes` more for the rest of the connection's life.
+    pub(super) fn grow(&self, bytes: usize) {
+        for count in [&self.fixed, &self.budget.fixed, &self.budget.used] {
+            count.fetch_add(bytes, Relaxed);
+        }
+    }
+
     /// Charges what the transport holds now, and fits its limits to the share.
     pub(super) fn settle(&self, h3: &mut Connection) {
         self.set_buffers(h3.buffered_bytes());
@@ -167,15 +179,15 @@ impl Account {
 
     /// All that the connection holds.
     pub(super) fn bytes(&self) -> usize {
-        self.fixed
+        self.fixed.load(Relaxed)
             + self.buffers.load(Relaxed)
             + self.requests.iter().map(|it| it.load(Relaxed)).sum::<usize>()
     }
 
     /// The connection is being closed for its memory.
     pub(super) fn evict(&self) {
-        self.leaving.store(self.bytes(), Relaxed);
-        self.budget.leaving.fetch_add(self.bytes(), Relaxed);
+        let bytes = self.bytes();
+        self.budget.leaving.fetch_add(bytes.wrapping_sub(self.leaving.swap(bytes, Relaxed)), Relaxed);
     }
 
     fn set_buffers(&self, bytes: usize) {
@@ -189,14 +201,14 @@ impl Account {
     /// The most that it may hold now.
     fn share(&self) -> usize {
         let free = self.budget.at(Level::Shares).saturating_sub(self.budget.used());
-        (free / 4).min(self.budget.connection_limit.saturating_sub(self.fixed))
+        (free / 4).min(self.budget.connection_limit.saturating_sub(self.fixed.load(Relaxed)))
     }
 }
 
 impl Drop for Account {
     fn drop(&mut self) {
-        self.budget.used.fetch_sub(self.fixed + *self.buffers.get_mut(), Relaxed);
-        self.budget.fixed.fetch_sub(self.fixed, Relaxed);
+        self.budget.used.fetch_sub(*self.fixed.get_mut() + *self.buffers.get_mut(), Relaxed);
+        self.budget.fixed.fetch_sub(*self.fixed.get_mut(), Relaxed);
         self.budget.leaving.fetch_sub(*self.leaving.get_mut(), Relaxed);
     }
 }

@@ -35,6 +35,7 @@ mod load;
 mod machine;
 mod memory;
 mod request_queue;
+mod roster;
 mod sockets;
 mod stats;
 mod steering;
@@ -42,6 +43,7 @@ mod target;
 mod tasks;
 mod tcp;
 mod upgrade;
+mod upload_limit;
 mod worker;
 
 use std::net::SocketAddr;
@@ -65,8 +67,9 @@ pub use self::memory::Hold;
 pub use self::stats::Stats;
 pub use self::target::RawTarget;
 pub use self::upgrade::Upgrade;
+pub use self::upload_limit::UploadLimit;
 pub use crate::http2::receive::{Reader as Http2Body, start as receive_http2_body};
-pub use crate::http2::send_http2_body;
+pub use crate::http2::{check_http2_sections, send_http2_body};
 use crate::tls::{self, ServerTls};
 
 /// A running server. Dropping it closes every connection at once; [`drain`](Self::drain) first to be gentle.

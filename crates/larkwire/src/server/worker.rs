@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use larkwire_h3::quic::{Endpoint, Incoming};
+use larkwire_h3::quic::{ConnectionHandle, Endpoint, Incoming};
 use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -20,7 +20,8 @@ use super::connection::Connection;
 use super::dispatcher::Dispatcher;
 use super::handshake_queue::{Decision, HandshakeQueue};
 use super::load::LoadGauge;
-use super::memory::{self, Holder, Level};
+use super::memory::{self, Account, Holder, Level};
+use super::roster::Member;
 use super::steering::Steering;
 use crate::driver::{self, Driver, Router};
 use crate::net::{Datagram, Socket};
@@ -46,6 +47,11 @@ pub(super) struct Parts {
     pub(super) siblings: Arc<[mpsc::Sender<Datagram>]>,
     pub(super) strays: mpsc::Receiver<Datagram>,
     pub(super) serving: TaskTrackerToken,
+}
+
+enum Victim {
+    Http3(ConnectionHandle, Arc<Account>),
+    Tcp(Arc<Member>),
 }
 
 pub(super) struct Worker<S, F> {
@@ -146,6 +152,10 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         self.dispatcher.run_requests();
         self.driver.end(cx, &mut self.dispatcher);
         self.make_room(cx, Level::Breach, 0);
+        let newcomers = std::mem::take(&mut *self.resources.newcomers.lock());
+        if !newcomers.is_empty() {
+            self.make_room(cx, Level::Connections, newcomers.iter().map(|(bytes, _)| bytes).sum());
+        }
         if !self.dispatcher.park(cx.waker()) {
             driver::yield_turn(cx);
         }
@@ -202,26 +212,42 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
     /// Closes connections if `wanted` more bytes would pass `level`. Only a breach closes any that are not silent.
     fn make_room(&mut self, cx: &mut Context<'_>, level: Level, wanted: usize) {
         let (budget, is_breach) = (&self.resources.budget, matches!(level, Level::Breach));
-        if budget.excess(level, wanted) <= budget.leaving() {
+        if !budget.is_past(level, wanted) {
             return;
         }
         let now = driver::now();
         if !is_breach && now < self.next_sweep {
             return;
         }
-        self.next_sweep = now + SWEEP_GAP;
         let holders = self.dispatcher.connections().map(|Connection { session, quota, .. }| Holder {
-            connection: (session.handle, quota.account.clone()),
+            connection: Victim::Http3(session.handle, quota.account.clone()),
             bytes: quota.account.bytes(),
             silent_for: now.saturating_duration_since(session.lock().h3.silent_since().unwrap_or(now)),
         });
+        let holders = holders.chain(self.resources.roster.holders(now, Victim::Tcp));
         // Each search visits every connection, so it frees enough for a while.
         let bytes = budget.excess(level, wanted + budget.limit() / 16).saturating_sub(budget.leaving());
-        for (handle, account) in memory::choose_victims(holders.collect(), bytes, is_breach) {
-            self.driver.evict(cx, handle, &mut self.dispatcher);
-            account.evict();
-            self.resources.tally.count(|stats| stats.evicted_connections += 1);
+        let victims = memory::choose_victims(holders.collect(), bytes, is_breach);
+        let count = victims.len() as u64;
+        for victim in victims {
+            match victim {
+                Victim::Http3(handle, account) => {
+                    self.driver.evict(cx, handle, &mut self.dispatcher);
+                    account.evict();
+                }
+                Victim::Tcp(member) => {
+                    member.closing.cancel();
+                    member.account.evict();
+                }
+            }
         }
+        if self.resources.budget.is_past(level, wanted + self.resources.budget.limit() / 32) {
+            self.next_sweep = now + SWEEP_GAP;
+        }
+        if count == 0 {
+            return;
+        }
+        self.resources.tally.count(|stats| stats.evicted_connections += count);
         // Their requests hold what is left of them.
         self.dispatcher.run_requests();
         driver::yield_turn(cx);

@@ -83,6 +83,11 @@ impl Quic {
         self.streams.reset(id, code);
     }
 
+    /// Whether the peer has acknowledged every byte that was written to a stream.
+    pub fn is_acknowledged(&self, id: StreamId) -> bool {
+        self.streams.is_acknowledged(id)
+    }
+
     /// How many streams have a sending half whose end or reset the peer has not acknowledged.
     pub fn sending_streams(&self) -> usize {
         self.streams.sending()

@@ -131,6 +131,10 @@ impl Streams {
         self.writers.on_room();
     }
 
+    pub(crate) fn is_acknowledged(&self, id: StreamId) -> bool {
+        self.table.send(id).is_none_or(|stream| stream.buffer.held() == 0)
+    }
+
     pub(crate) fn write(&mut self, id: StreamId, chunks: &mut &mut [Bytes]) -> Result<usize, WriteError> {
         self.table.send(id).filter(|stream| stream.is_writable()).ok_or(WriteError::ClosedStream)?;
         let offered = chunks.iter().map(|chunk| chunk.len() as u64).sum();

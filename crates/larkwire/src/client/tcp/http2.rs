@@ -15,6 +15,7 @@ use http::{Method, Request, Response};
 use http_body::{Body as _, Frame, SizeHint};
 use http_body_util::BodyExt;
 use larkwire_h3::Config;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Notify, oneshot};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -23,7 +24,7 @@ use super::errors::{from_response, from_stream, unsent};
 use super::liveness::{OpenRequest, Pings};
 use super::progress::PIECE_BYTES;
 use super::{Answer, Dialer, Stream};
-use crate::http2::{receive, send_http2_body};
+use crate::http2::{check_http2_sections, receive, send_http2_body};
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
 
 /// What a server is taken to allow until it has said (RFC 9113 section 6.5.2).
@@ -69,7 +70,7 @@ impl Http2 {
             .max_header_list_size(config.headers.section_bytes.try_into().unwrap_or(u32::MAX))
             .max_send_buffer_size(4 * PIECE_BYTES)
             .data_frame_budget(SHORT_FRAME_BYTES)
-            .handshake(stream)
+            .handshake(check_http2_sections(stream, config.headers.section_bytes))
             .await
             .map_err(|error| unsent(ErrorKind::Connect, error))?;
         let (streams, room, ending, has_ended_well) = Default::default();
@@ -119,7 +120,11 @@ impl Http2 {
 
 impl Shared {
     /// Runs the connection to its end, and passes on what h2 learns but wakes nobody for.
-    async fn drive(&self, connection: &mut Connection<Stream>, sender: Weak<SendRequest<Bytes>>) {
+    async fn drive(
+        &self,
+        connection: &mut Connection<impl AsyncRead + AsyncWrite + Unpin>,
+        sender: Weak<SendRequest<Bytes>>,
+    ) {
         let mut limit = FIRST_STREAMS;
         poll_fn(|cx| {
             let polled = Pin::new(&mut *connection).poll(cx);

@@ -15,22 +15,25 @@ use http::{Request, Response, StatusCode};
 use http_body::{Frame, SizeHint};
 use http_body_util::{Either, Empty};
 use larkwire_h3::{Config, Priority, Timeouts};
-use tokio::sync::watch;
 use tokio::time::timeout;
 use tower_service::Service;
 
 use super::front::Front;
 use super::rewrite;
+use super::socket::Limits;
 use crate::payment::{self, Verdict};
 use crate::server::admission::Quota;
-use crate::server::memory::{Account, Hold};
+use crate::server::memory::Hold;
 use crate::server::request_queue::Class;
+use crate::server::roster::Member;
 use crate::server::{Allowance, Peer, heads};
 use crate::{Body, BoxError, driver};
 
 /// What a running request is taken to hold in hyper or h2 and in the service, and for each of its fields.
 const REQUEST_BYTES: usize = 48 * 1024;
 const FIELD_BYTES: usize = 256;
+/// A field is held as it was read, as it was parsed, and as a proxy passes it on.
+const FIELD_COPIES: usize = 3;
 
 pub(super) type ResponseBody<B> = Either<Running<B>, Empty<Bytes>>;
 
@@ -39,15 +42,27 @@ pub(super) struct TcpConnection<S> {
     pub(super) config: Config,
     peer: Peer,
     quota: RefCell<Quota>,
-    /// Each running request holds a receiver, and its start counts as a change.
-    running: watch::Sender<()>,
+    pub(super) member: Arc<Member>,
+    pub(super) limits: Rc<Limits>,
 }
 
-/// A request's memory, and its count as running.
+/// A request's memory, and its count as running. Both last until its last byte has left hyper or h2.
 pub(super) struct Admission {
     hold: Hold,
     class: Class,
-    _presence: watch::Receiver<()>,
+    member: Arc<Member>,
+}
+
+impl Admission {
+    pub(super) fn is_interactive(&self) -> bool {
+        self.hold.is_interactive()
+    }
+}
+
+impl Drop for Admission {
+    fn drop(&mut self) {
+        self.member.on_request(-1);
+    }
 }
 
 pin_project_lite::pin_project! {
@@ -60,21 +75,37 @@ pin_project_lite::pin_project! {
 }
 
 impl<S> TcpConnection<S> {
-    pub(super) fn new(front: Rc<Front<S>>, config: Config, peer: Peer, account: Arc<Account>) -> Self {
-        let quota = RefCell::new(Quota::new(account, driver::now()));
-        Self { front, config, peer, quota, running: watch::Sender::new(()) }
+    pub(super) fn new(
+        front: Rc<Front<S>>,
+        config: Config,
+        peer: Peer,
+        member: Arc<Member>,
+        limits: Rc<Limits>,
+    ) -> Self {
+        let quota = RefCell::new(Quota::new(member.account.clone(), driver::now()));
+        Self { front, config, peer, quota, member, limits }
     }
 
     /// `None` if the server is too busy. Up to `window` bytes of the request's body may arrive unread.
     pub(super) fn admit(&self, request: &Request<Body>, window: usize) -> Option<Rc<Admission>> {
-        self.running.send_replace(());
         let interactive = Priority::from_lines(request.headers().get_all("priority"))
             .interactive()
             .unwrap_or(!request.method().is_safe());
-        let bytes = REQUEST_BYTES + request.headers().len() * FIELD_BYTES + window;
-        let (hold, class) =
-            self.quota.borrow_mut().admit(&self.front.resources, driver::now(), bytes, interactive)?;
-        Some(Rc::new(Admission { hold, class, _presence: self.running.subscribe() }))
+        let (uri, headers) = (request.uri(), request.headers());
+        let text = headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum::<usize>()
+            + request.method().as_str().len()
+            + uri.authority().map_or(0, |it| it.as_str().len())
+            + uri.path_and_query().map_or(0, |it| it.as_str().len());
+        let bytes = REQUEST_BYTES + section_cost(headers.len(), text) + window;
+        let admitted =
+            self.quota.borrow_mut().admit(&self.front.resources, driver::now(), bytes, interactive);
+        self.member.on_request(admitted.is_some().into());
+        self.report_breach();
+        admitted.map(|(hold, class)| Rc::new(Admission { hold, class, member: self.member.clone() }))
+    }
+
+    pub(super) fn report_breach(&self) {
+        self.front.resources.report_breach();
     }
 
     pub(super) async fn answer<B>(
@@ -98,11 +129,7 @@ impl<S> TcpConnection<S> {
             let response = service.call(request).await.map_err(Into::into)?;
             response.map(|body| Either::Left(Running { body, _admission: admission }))
         } else {
-            Response::builder()
-                .status(StatusCode::SERVICE_UNAVAILABLE)
-                .header(payment::VERDICT, Verdict::Unavailable)
-                .header(header::RETRY_AFTER, 1)
-                .body(Either::Right(Empty::new()))?
+            refusal(&request).map(|()| Either::Right(Empty::new()))
         };
         response.headers_mut().entry(header::ALT_SVC).or_insert(alt_svc);
         Ok(response)
@@ -118,31 +145,39 @@ impl<S> TcpConnection<S> {
         response.extensions().get::<Timeouts>().unwrap_or(&self.config.timeouts).body_stall
     }
 
-    pub(super) fn is_idle(&self) -> bool {
-        self.running.is_closed()
+    pub(super) fn is_draining(&self) -> bool {
+        self.front.common.draining.is_cancelled()
     }
 
-    /// Returns once the connection should take no more requests.
-    pub(super) async fn should_close(&self) {
-        let draining = self.front.common.draining.child_token();
-        draining.run_until_cancelled(self.idle_for(self.config.quic.idle_timeout)).await;
+    /// Returns once the server drains.
+    pub(super) async fn draining(&self) {
+        // Polling a token takes its lock.
+        self.front.common.draining.child_token().cancelled().await;
     }
 
-    /// Returns once a connection that is closing has waited long enough for the client.
-    pub(super) async fn must_close(&self) {
-        self.idle_for(self.config.handshake_limit).await;
+    /// Returns once no request has run for `limit`, from now on. That also bounds a head that trickles in.
+    pub(super) async fn idle_for(&self, limit: Duration) {
+        let mut activity = self.member.activity.subscribe();
+        while activity.wait_for(|activity| activity.running == 0).await.is_ok()
+            && timeout(limit, activity.changed()).await.is_ok()
+        {}
     }
+}
 
-    /// Returns once no request has run for `limit`. That also bounds a head that trickles in.
-    async fn idle_for(&self, limit: Duration) {
-        loop {
-            self.running.closed().await;
-            let mut started = self.running.subscribe();
-            if timeout(limit, started.changed()).await.is_err() {
-                return;
-            }
-        }
-    }
+/// What a head or trailers are charged, which have so many fields and bytes.
+pub(super) fn section_cost(fields: usize, bytes: usize) -> usize {
+    fields * FIELD_BYTES + bytes * FIELD_COPIES
+}
+
+/// Tells the client that its request was not processed.
+pub(super) fn refusal(request: &Request<Body>) -> Response<()> {
+    Response::builder()
+        .status(StatusCode::SERVICE_UNAVAILABLE)
+        .header(payment::VERDICT, Verdict::Unavailable)
+        .header(header::RETRY_AFTER, 1)
+        .header(header::ALT_SVC, alt_svc(request))
+        .body(())
+        .expect("the fields are valid")
 }
 
 /// Offers HTTP/3 on the port that the client used, which behind a port mapping is not the server's own.

@@ -2,15 +2,19 @@
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures_util::stream;
 use http::header::{CONNECTION, HeaderValue, UPGRADE};
 use http::{Request, Response, StatusCode};
-use http_body::Frame;
+use http_body::{Body as _, Frame, SizeHint};
 use http_body_util::{BodyExt, Either, Empty, StreamBody};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -18,68 +22,89 @@ use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
 use super::connection::{ResponseBody, TcpConnection};
-use super::rewrite::{self, MAX_FIELDS, Rewritten};
-use super::watchdog::Watchdog;
+use super::rewrite::{self, MAX_FIELDS, Position};
 use super::{BUFFER_BYTES, Stream};
+use crate::rewritten::Rewritten;
 use crate::server::Upgrade;
 use crate::{Body, BoxError};
 
-const STALLED: &str = "the client stopped reading a response";
+/// Only a response can tell a client of a drain. So one that is sending a request after another has time for the next.
+const NEXT_REQUEST: Duration = Duration::from_secs(1);
 
 /// The two directions of a connection that has switched protocols.
-type Tunnel<B> = (Watchdog<ResponseBody<B>>, mpsc::Sender<Bytes>);
+type Tunnel<B> = (ResponseBody<B>, mpsc::Sender<Bytes>);
+
+/// A request's body, which tells when all of it has been read.
+struct Upload {
+    body: Incoming,
+    has_ended: Arc<AtomicBool>,
+}
 
 pub(super) async fn serve<S, B>(client: Rc<TcpConnection<S>>, stream: Stream) -> Result<(), BoxError>
 where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
 {
-    let (stalled, tunnel) = (CancellationToken::new(), RefCell::new(None));
-    let service = hyper::service::service_fn(|request| Box::pin(answer(&client, request, &stalled, &tunnel)));
-    let (linger, head_limit) = (stream.get_ref().0.limit(), client.config.headers.section_bytes);
-    let stream = TokioIo::new(Rewritten::new(stream, rewrite::Http1::new(head_limit)));
+    let (position, requests, tunnel) = (Rc::<Position>::default(), Cell::new(0), RefCell::new(None));
+    let service = hyper::service::service_fn(|request| {
+        requests.update(|requests| requests + 1);
+        Box::pin(answer(&client, request, (requests.get(), &position), &tunnel))
+    });
+    let (linger, head_limit) = (&client.limits.linger, client.config.headers.section_bytes);
+    let stream = TokioIo::new(Rewritten::new(stream, rewrite::Http1::new(head_limit, position.clone())));
     let mut builder = http1::Builder::new();
     builder.header_read_timeout(None).max_headers(MAX_FIELDS).max_buf_size(BUFFER_BYTES.max(head_limit));
     let mut connection = builder.serve_connection(stream, service);
-    let run = async {
+    let drained = async {
+        client.draining().await;
+        if position.heads.get() == 0 {
+            // A client connects in order to send a request.
+            let mut activity = client.member.activity.subscribe();
+            _ = timeout(client.config.handshake_limit, activity.changed()).await;
+        }
+        client.idle_for(NEXT_REQUEST).await;
+        while position.is_in_head.get() {
+            client.idle_for(NEXT_REQUEST).await;
+        }
+    };
+    let is_idle = tokio::select! {
+        biased;
+        result = &mut connection => result.map(|()| false)?,
+        () = client.idle_for(client.config.quic.idle_timeout) => true,
+        () = drained => true,
+    };
+    if is_idle {
+        // An idle client is sending nothing, and would hold up a drain by not noticing the close.
+        linger.set(None);
+        Pin::new(&mut connection).graceful_shutdown();
         tokio::select! {
             result = &mut connection => result?,
-            () = client.should_close() => {
-                // An idle client is sending nothing, and would hold up a drain by not noticing the close.
-                if client.is_idle() {
-                    linger.set(None);
-                }
-                std::pin::Pin::new(&mut connection).graceful_shutdown();
-                tokio::select! {
-                    result = &mut connection => result?,
-                    () = client.must_close() => return Ok(()),
-                }
-            }
+            () = client.idle_for(client.config.handshake_limit) => return Ok(()),
         }
-        let Some(tunnel) = tunnel.take() else { return Ok(()) };
-        let parts = connection.into_parts();
-        // The tunnel reads on by itself, where lingering would take its bytes.
-        linger.set(None);
-        carry(tunnel, parts.read_buf, parts.io.into_inner(), client.config.handshake_limit).await
-    };
-    stalled.run_until_cancelled(run).await.ok_or(STALLED)?
+    }
+    let Some(tunnel) = tunnel.take() else { return Ok(()) };
+    let parts = connection.into_parts();
+    // The tunnel reads on by itself, where lingering would take its bytes.
+    linger.set(None);
+    carry(tunnel, parts.read_buf, parts.io.into_inner(), client.config.handshake_limit).await
 }
 
+/// Answers the connection's request of this `number`, counted from 1.
 async fn answer<S, B>(
     client: &TcpConnection<S>,
     request: Request<Incoming>,
-    stalled: &CancellationToken,
+    (number, position): (u64, &Position),
     tunnel: &RefCell<Option<Tunnel<B>>>,
-) -> Result<Response<Either<Watchdog<ResponseBody<B>>, Empty<Bytes>>>, BoxError>
+) -> Result<Response<Either<ResponseBody<B>, Empty<Bytes>>>, BoxError>
 where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
 {
-    let mut request = request.map(Body::new);
+    let has_ended = Arc::new(AtomicBool::new(request.body().is_end_stream()));
+    let mut request = request.map(|body| Body::new(Upload { body, has_ended: has_ended.clone() }));
     let asks_upgrade = request.headers().contains_key(UPGRADE)
         && request.headers().get_all(CONNECTION).iter().any(names_upgrade)
         && request.version() == http::Version::HTTP_11
@@ -93,16 +118,49 @@ where
         sender
     });
     let admission = client.admit(&request, 0);
-    let response = client.answer(request, admission).await?;
-    let limit = client.stall_limit(&response);
-    let response = response.map(|body| Watchdog::new(body, limit, stalled.clone()));
-    Ok(match incoming.filter(|_| response.status() == StatusCode::SWITCHING_PROTOCOLS) {
+    position.unflushed.borrow_mut().extend(admission.clone().map(|admission| admission as _));
+    let mut response = client.answer(request, admission).await?;
+    client.limits.stall.set(client.stall_limit(&response));
+    // hyper closes the connection if the rest of a body is not read, whatever the response has said. It takes time
+    // that is quadratic in the length of a head that does not come whole.
+    let is_lost = position.is_lost.get() && number >= position.heads.get();
+    let is_last = client.is_draining() || !has_ended.load(Relaxed) || is_lost;
+    let switches = response.status() == StatusCode::SWITCHING_PROTOCOLS;
+    position.on_answer(number, switches);
+    if is_last && !switches {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    Ok(match incoming.filter(|_| switches) {
         Some(incoming) => response.map(|body| {
             tunnel.replace(Some((body, incoming)));
             Either::Right(Empty::new())
         }),
         None => response.map(Either::Left),
     })
+}
+
+impl http_body::Body for Upload {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(cx)).transpose()?;
+        if frame.as_ref().is_none_or(Frame::is_trailers) || self.body.is_end_stream() {
+            self.has_ended.store(true, Relaxed);
+        }
+        Poll::Ready(frame.map(Ok))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
 }
 
 fn names_upgrade(connection: &HeaderValue) -> bool {

@@ -3,7 +3,8 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::SystemTime;
+use std::task::Poll;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use h2::server::SendResponse;
@@ -11,16 +12,21 @@ use h2::{Reason, RecvStream};
 use http::header::{CONTENT_LENGTH, DATE};
 use http::{HeaderValue, Method, Request, Response};
 use http_body::Body as _;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tower_service::Service;
 
-use super::connection::{Admission, TcpConnection};
-use super::rewrite::{self, Rewritten, STEPS_PER_TURN};
+use super::connection::{Admission, TcpConnection, refusal};
+use super::rewrite;
+use super::streams::Streams;
 use super::{BUFFER_BYTES, Stream};
 use crate::http2::receive;
+use crate::http2::sections::Observer;
+use crate::http2::send::{STALLED, send_in_turn, unless_stalled};
+use crate::rewritten::{Rewritten, STEPS_PER_TURN};
 use crate::semantics;
-use crate::server::{Interim, send_http2_body};
+use crate::server::Interim;
 use crate::{Body, BoxError, message};
 
 const STREAMS: u32 = 256;
@@ -31,6 +37,13 @@ const STREAM_WINDOW_BYTES: u32 = 96 * 1024;
 const SHORT_FRAME_BYTES: usize = 32 * STEPS_PER_TURN * 256;
 /// Further 1xx responses to one request are left out, since flow control does not hold them back.
 const MAX_INTERIM: usize = 8;
+/// Only the connection's end is sure to free [abandoned](Streams::abandoned) streams. After so many the client is asked
+/// to use a new one...
+const ABANDONED_TO_RENEW: usize = 1024;
+/// ...and after so many it has not listened.
+const ABANDONED_TO_CLOSE: usize = 4096;
+/// What the task that throws a refused request's body away takes.
+const DISCARD_BYTES: usize = 2048;
 
 pub(super) async fn serve<S, B>(client: Rc<TcpConnection<S>>, stream: Stream) -> Result<(), BoxError>
 where
@@ -38,6 +51,7 @@ where
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
 {
     let section_limit = client.config.headers.section_bytes;
+    let streams = Rc::new(Streams::new(client.member.account.clone()));
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(STREAMS)
         // Behind a lost segment, a burst of requests can arrive together with its cancellations, and h2 would end
@@ -48,60 +62,122 @@ where
         .initial_window_size(STREAM_WINDOW_BYTES)
         .data_frame_budget(SHORT_FRAME_BYTES)
         .max_send_buffer_size(BUFFER_BYTES)
-        .handshake(Rewritten::new(stream, rewrite::Http2::new(section_limit)));
-    let mut should_close = pin!(client.should_close());
-    let mut connection = tokio::select! {
-        connection = handshake => connection?,
-        () = &mut should_close => return Ok(()),
-    };
-    let (mut must_close, mut is_closing, mut streams) = (pin!(client.must_close()), false, JoinSet::new());
-    loop {
-        tokio::select! {
-            accepted = connection.accept() => {
-                let Some((request, respond)) = accepted.transpose()? else { return Ok(()) };
-                streams.spawn_local(exchange(client.clone(), request, respond));
-            }
-            Some(_) = streams.join_next() => {}
-            () = &mut should_close, if !is_closing => {
-                is_closing = true;
+        .handshake(Rewritten::new(stream, rewrite::http2(section_limit, streams.clone())));
+    // Requests come with the preface, so a drain must wait for it too.
+    let mut connection = timeout(client.config.quic.idle_timeout, handshake).await??;
+    client.limits.linger.set(Some(client.config.silence_limit));
+    let (mut draining, mut closing) = (pin!(client.draining()), pin!(client.member.closing.cancelled()));
+    let mut idle = pin!(client.idle_for(client.config.quic.idle_timeout));
+    let mut unheeded = pin!(client.idle_for(client.config.handshake_limit));
+    let (mut is_draining, mut is_announced, mut is_final, mut tasks) = (false, false, false, JoinSet::new());
+    poll_fn(|cx| {
+        while let Poll::Ready(Some(_)) = tasks.poll_join_next(cx) {}
+        if !is_draining && draining.as_mut().poll(cx).is_ready() {
+            is_draining = true;
+            // Only its close shows that the client has the last response and the last GOAWAY.
+            client.limits.linger.set(Some(Duration::MAX));
+        }
+        loop {
+            let abandoned = streams.abandoned();
+            if !is_announced
+                && (is_draining || abandoned >= ABANDONED_TO_RENEW || idle.as_mut().poll(cx).is_ready())
+            {
+                is_announced = true;
                 connection.graceful_shutdown();
             }
-            () = &mut must_close, if is_closing => return Ok(()),
+            // h2 names the last stream only once its PING is answered. A client that is asleep needs that too, as
+            // proof that what it sends on waking has not run.
+            let is_spent = abandoned >= ABANDONED_TO_CLOSE;
+            if !is_final
+                && (is_spent
+                    || closing.as_mut().poll(cx).is_ready()
+                    || is_announced && unheeded.as_mut().poll(cx).is_ready())
+            {
+                is_final = true;
+                connection.abrupt_shutdown(if is_spent {
+                    Reason::ENHANCE_YOUR_CALM
+                } else {
+                    Reason::NO_ERROR
+                });
+            }
+            match connection.poll_accept(cx)? {
+                Poll::Ready(Some((request, respond))) => {
+                    start(&client, &streams, &mut tasks, request, respond)
+                }
+                Poll::Ready(None) => return Poll::Ready(Ok(())),
+                Poll::Pending if streams.abandoned() == abandoned => return Poll::Pending,
+                Poll::Pending => {
+                    client.report_breach();
+                    cx.waker().wake_by_ref();
+                    return Poll::Pending;
+                }
+            }
         }
-    }
+    })
+    .await
 }
 
-async fn exchange<S, B>(
-    client: Rc<TcpConnection<S>>,
+/// Finds room for a request, or drops its head, before the next one is read.
+fn start<S, B>(
+    client: &Rc<TcpConnection<S>>,
+    streams: &Rc<Streams>,
+    tasks: &mut JoinSet<()>,
     request: Request<RecvStream>,
     mut respond: SendResponse<Bytes>,
 ) where
-    S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone,
-    B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
+    S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
+    B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
 {
+    let id = respond.stream_id().as_u32();
+    let gone = streams.accept(id);
     let (head, stream) = request.into_parts();
-    let length = head.headers.get(CONTENT_LENGTH).and_then(semantics::number);
+    let (length, has_body) =
+        (head.headers.get(CONTENT_LENGTH).and_then(semantics::number), !stream.is_end_stream());
     let (body, receive) = receive::start(stream, length);
     let body = Body::new(body);
     let window = body.size_hint().upper().unwrap_or(u64::MAX).min(STREAM_WINDOW_BYTES.into());
     let request = Request::from_parts(head, body);
-    let admission = client.admit(&request, window as usize);
-    // An upload may outlast its response.
-    let _admission = admission.clone();
-    let answer = async move {
-        if let Err(error) = answer(&client, request, admission, &mut respond).await {
-            tracing::debug!(%error, "an HTTP/2 request failed");
-            respond.send_reset(Reason::INTERNAL_ERROR);
+    let Some(admission) = client.admit(&request, window as usize) else {
+        let mut response = refusal(&request);
+        response.headers_mut().insert(DATE, date());
+        streams.on_answer(id);
+        if respond.send_response(response, true).is_ok() && has_body {
+            let hold = client.member.account.count(DISCARD_BYTES, false);
+            tasks.spawn_local(async move { drop((receive.await, hold)) });
         }
+        return;
     };
-    tokio::join!(biased; receive, answer);
+    if has_body {
+        streams.begin_upload(id, admission.is_interactive());
+    }
+    let (client, streams) = (client.clone(), streams.clone());
+    tasks.spawn_local(async move {
+        let answer = async {
+            if let Err(error) =
+                answer(&client, &streams, request, admission.clone(), &mut respond, gone).await
+            {
+                tracing::debug!(%error, "an HTTP/2 request failed");
+                respond.send_reset(Reason::INTERNAL_ERROR);
+                streams.on_answer(id);
+                streams.on_reset(id);
+            }
+            // With its last handle gone, h2 can reset a stream whose upload nobody wants.
+            drop(respond);
+        };
+        // An upload may outlast its response.
+        tokio::join!(biased; receive, answer);
+        streams.end_upload(id);
+    });
 }
 
+/// Returns once the last frame of the response has left h2.
 async fn answer<S, B>(
     client: &TcpConnection<S>,
+    streams: &Streams,
     mut request: Request<Body>,
-    admission: Option<Rc<Admission>>,
+    admission: Rc<Admission>,
     respond: &mut SendResponse<Bytes>,
+    gone: oneshot::Receiver<()>,
 ) -> Result<(), BoxError>
 where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone,
@@ -109,8 +185,8 @@ where
 {
     let (queue, mut interim) = mpsc::channel(MAX_INTERIM);
     request.extensions_mut().insert(Interim::http2(queue));
-    let is_head = request.method() == Method::HEAD;
-    let (mut answer, mut interim_sent) = (pin!(client.answer(request, admission)), 0);
+    let (id, is_head) = (respond.stream_id().as_u32(), request.method() == Method::HEAD);
+    let (mut answer, mut interim_sent) = (pin!(client.answer(request, Some(admission))), 0);
     let mut response = None;
     while response.is_none() || !interim.is_empty() && interim_sent < MAX_INTERIM {
         // Cancellation is checked first, so a request that was reset on arrival never reaches the service.
@@ -122,6 +198,7 @@ where
             }
             Some(head) = interim.recv(), if interim_sent < MAX_INTERIM => {
                 interim_sent += 1;
+                streams.on_answer(id);
                 respond.send_informational(head)?;
             }
             answered = &mut answer, if response.is_none() => response = Some(answered?),
@@ -129,6 +206,8 @@ where
     }
     let response = response.expect("the loop ends only with one");
     let stall_limit = client.stall_limit(&response);
+    // The socket is shared, so it allows the longest pause that any response has.
+    client.limits.stall.set(client.limits.stall.get().max(stall_limit));
     let (mut head, body) = response.into_parts();
     if head.status.is_informational() {
         return Err("a service's final response cannot be a 1xx".into());
@@ -138,10 +217,17 @@ where
     if let Some(length) = body.size_hint().exact().filter(|_| !bodiless) {
         head.headers.entry(CONTENT_LENGTH).or_insert(length.into());
     }
-    if !head.headers.contains_key(DATE) {
-        head.headers.insert(DATE, HeaderValue::try_from(httpdate::fmt_http_date(SystemTime::now()))?);
-    }
+    head.headers.entry(DATE).or_insert_with(date);
     let end = bodiless || body.is_end_stream();
+    streams.on_answer(id);
     let mut stream = respond.send_response(Response::from_parts(head, ()), end)?;
-    if end { Ok(()) } else { send_http2_body(&mut stream, body, Some(stall_limit)).await }
+    match end {
+        true => drop(body),
+        false => send_in_turn(&mut stream, body, stall_limit, || streams.progress()).await?,
+    }
+    unless_stalled(stall_limit, || streams.progress(), gone).await.map(drop).ok_or(STALLED.into())
+}
+
+fn date() -> HeaderValue {
+    HeaderValue::try_from(httpdate::fmt_http_date(SystemTime::now())).expect("a date is ASCII")
 }

@@ -5,9 +5,9 @@ mod forward;
 mod front;
 mod http1;
 mod http2;
-mod lingering;
 mod rewrite;
-mod watchdog;
+mod socket;
+mod streams;
 
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -25,8 +25,8 @@ use tower_service::Service;
 
 use self::connection::TcpConnection;
 pub(super) use self::front::Front;
-use self::lingering::Lingering;
-use super::memory::Account;
+use self::socket::Socket;
+use super::roster::{Member, Roster};
 use super::{Peer, Protocol};
 use crate::{Body, BoxError};
 
@@ -35,7 +35,16 @@ const CONNECTION_BYTES: usize = 192 * 1024;
 /// What they may buffer of one message.
 const BUFFER_BYTES: usize = 32 * 1024;
 
-type Stream = TlsStream<Lingering>;
+type Stream = TlsStream<Socket>;
+
+/// Takes a connection off the roster, also if its service panics.
+struct Listed<'a>(&'a Roster, &'a Arc<Member>);
+
+impl Drop for Listed<'_> {
+    fn drop(&mut self) {
+        self.0.leave(self.1);
+    }
+}
 
 impl<S, B> Front<S>
 where
@@ -60,13 +69,19 @@ where
     }
 
     async fn connection(self: Rc<Self>, stream: TcpStream, addr: SocketAddr) {
-        let Some(account) = self.resources.budget.open(CONNECTION_BYTES) else {
+        let Some(account) = self.resources.open(CONNECTION_BYTES).await else {
             return self.resources.tally.count(|stats| stats.refused_connections += 1);
         };
         self.resources.tally.count(|stats| stats.tcp_connections += 1);
-        let closing = self.common.closing.child_token();
-        if let Some(Err(error)) = closing.run_until_cancelled(self.serve(stream, addr, account)).await {
-            tracing::debug!(%error, %addr, "a TCP connection failed");
+        let member = self.resources.roster.join(account, self.common.closing.child_token());
+        let _listed = Listed(&self.resources.roster, &member);
+        tokio::select! {
+            // A connection that must close has one more turn, to say so.
+            biased;
+            served = self.serve(stream, addr, member.clone()) => {
+                _ = served.inspect_err(|error| tracing::debug!(%error, %addr, "a TCP connection failed"));
+            }
+            () = member.closing.cancelled() => {}
         }
         self.resources.tally.count(|stats| stats.tcp_connections -= 1);
     }
@@ -75,25 +90,22 @@ where
         self: &Rc<Self>,
         stream: TcpStream,
         addr: SocketAddr,
-        account: Arc<Account>,
+        member: Arc<Member>,
     ) -> Result<(), BoxError> {
         let settings = self.common.settings.lock().clone();
         let config = &settings.protocol;
-        stream.set_nodelay(true)?;
-        // A client that stops reading, or has gone, holds its responses no longer than it would over QUIC.
-        #[cfg(any(target_os = "linux", target_os = "android"))]
-        socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(config.silence_limit))?;
-        let handshake = TlsAcceptor::from(settings.tcp_tls.clone())
-            .accept(Lingering::new(stream, config.handshake_limit));
+        let handshake = TlsAcceptor::from(settings.tcp_tls.clone()).accept(Socket::new(stream, config)?);
         let stream = timeout(config.handshake_limit, handshake).await??;
         self.resources.tally.count(|stats| stats.handshakes += 1);
 
+        let limits = stream.get_ref().0.limits();
         let client = |protocol| {
             Rc::new(TcpConnection::new(
                 self.clone(),
                 Config::clone(config),
                 Peer::new(addr, protocol),
-                account,
+                member,
+                limits,
             ))
         };
         // Boxed, or each would carry the room for the other.

@@ -3,12 +3,17 @@
 //! It follows only framing that can be read in one way. At anything else it stops changing bytes for good, so it
 //! cannot take a part of a body for a request.
 
+use std::any::Any;
+use std::cell::{Cell, RefCell};
 use std::mem::MaybeUninit;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use httparse::Status;
 
-use super::{RAW_TARGET, Rewrite, Step};
+use super::RAW_TARGET;
+use crate::rewritten::{Rewrite, Step};
 use crate::server::target;
 
 pub(in crate::server::tcp) const MAX_FIELDS: usize = 1000;
@@ -17,6 +22,30 @@ const MAX_CHUNK_LINE_BYTES: usize = 1024;
 pub(in crate::server::tcp) struct Http1 {
     head_limit: usize,
     next: Part,
+    position: Rc<Position>,
+}
+
+/// How far a connection has come, which hyper does not say.
+#[derive(Default)]
+pub(in crate::server::tcp) struct Position {
+    /// How many heads have gone to hyper.
+    pub(in crate::server::tcp) heads: Cell<u64>,
+    /// Whether a part of another has come.
+    pub(in crate::server::tcp) is_in_head: Cell<bool>,
+    /// Whether the end of the last one's request cannot be found.
+    pub(in crate::server::tcp) is_lost: Cell<bool>,
+    /// The admissions of requests whose responses may still be in hyper's buffer.
+    pub(in crate::server::tcp) unflushed: RefCell<Vec<Rc<dyn Any>>>,
+    /// How many requests have been answered, and whether the last answer switched protocols.
+    answered: Cell<(u64, bool)>,
+    reader: Cell<Option<Waker>>,
+}
+
+impl Position {
+    pub(in crate::server::tcp) fn on_answer(&self, number: u64, switches: bool) {
+        self.answered.set((number, switches));
+        self.reader.take().into_iter().for_each(Waker::wake);
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -28,18 +57,24 @@ enum Part {
     Chunk,
     /// A trailer, or the empty line after them.
     Trailer,
+    /// The answer to the last request decides which protocol it is.
+    Upgrade,
     Unknown,
 }
 
 impl Http1 {
-    pub(in crate::server::tcp) fn new(head_limit: usize) -> Self {
-        Self { head_limit, next: Part::Head(0) }
+    pub(in crate::server::tcp) fn new(head_limit: usize, position: Rc<Position>) -> Self {
+        Self { head_limit, next: Part::Head(0), position }
     }
 
     fn head(&mut self, input: &mut BytesMut, searched: usize) -> Step {
-        if matches!(input[0], b'\r' | b'\n') {
-            return Step::Pass(1);
+        // RFC 9112 section 2.2. hyper would keep empty lines, and parse them all again for each that comes.
+        let empty = input.iter().take_while(|byte| matches!(byte, b'\r' | b'\n')).count();
+        if empty > 0 {
+            input.advance(empty);
+            return Step::Emit(Vec::new());
         }
+        self.position.is_in_head.set(true);
         let ends = |&at: &usize| {
             input[at] == b'\n' && (input[..at].ends_with(b"\n\r") || input[..at].ends_with(b"\n"))
         };
@@ -51,16 +86,16 @@ impl Http1 {
         let head = input.split_to(last + 1);
         let head = escape(&head).unwrap_or_else(|| head.to_vec());
         self.next = framing(&head).unwrap_or(Part::Unknown);
+        self.position.heads.update(|heads| heads + 1);
+        self.position.is_in_head.set(false);
         Step::Emit(head)
     }
-}
 
-impl Rewrite for Http1 {
-    fn step(&mut self, input: &mut BytesMut) -> Step {
+    fn follow(&mut self, input: &mut BytesMut) -> Step {
         let line = || input.iter().position(|&byte| byte == b'\n').map(|end| &input[..=end]);
         let (length, next) = match self.next {
             Part::Head(searched) => return self.head(input, searched),
-            Part::Unknown => return Step::PASS_ALL,
+            Part::Upgrade | Part::Unknown => return Step::PASS_ALL,
             Part::Body(length) => (length, Part::Head(0)),
             Part::Chunk | Part::Trailer => match (line(), self.next) {
                 (None, _) if input.len() < MAX_CHUNK_LINE_BYTES => return Step::NeedMore,
@@ -78,6 +113,33 @@ impl Rewrite for Http1 {
         };
         self.next = next;
         Step::Pass(length)
+    }
+}
+
+impl Rewrite for Http1 {
+    fn step(&mut self, input: &mut BytesMut) -> Step {
+        let step = self.follow(input);
+        if matches!(self.next, Part::Unknown) || matches!(step, Step::Pass(u64::MAX)) {
+            self.position.is_lost.set(true);
+        }
+        step
+    }
+
+    fn poll_ready(&mut self, cx: &mut Context<'_>, has_input: bool) -> Poll<()> {
+        if has_input && matches!(self.next, Part::Upgrade) {
+            let (answered, switches) = self.position.answered.get();
+            if answered < self.position.heads.get() {
+                self.position.reader.set(Some(cx.waker().clone()));
+                return Poll::Pending;
+            }
+            self.next = if switches { Part::Unknown } else { Part::Head(0) };
+        }
+        Poll::Ready(())
+    }
+
+    fn on_flushed(&mut self) {
+        // A response's body holds its admission until hyper has taken all of it.
+        self.position.unflushed.borrow_mut().retain(|admission| Rc::strong_count(admission) > 1);
     }
 }
 
@@ -104,6 +166,7 @@ fn framing(head: &[u8]) -> Option<Part> {
     match (framing.next(), framing.next()) {
         _ if !is_whole || request.method == Some("CONNECT") => None,
         (None, _) => Some(Part::Body(0)),
+        (Some(field), None) if field.name.eq_ignore_ascii_case("upgrade") => Some(Part::Upgrade),
         (Some(field), None) if field.name.eq_ignore_ascii_case("content-length") => {
             str::from_utf8(field.value).ok()?.parse().ok().map(Part::Body)
         }

@@ -1,0 +1,62 @@
+//! A worker's TCP connections. They run as tasks of their own, and this is how it finds those that must make way.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use super::memory::{Account, Holder};
+use crate::driver;
+
+#[derive(Default)]
+pub(super) struct Roster(Mutex<FxHashMap<usize, Arc<Member>>>);
+
+pub(super) struct Member {
+    pub(super) account: Arc<Account>,
+    pub(super) activity: watch::Sender<Activity>,
+    /// Cancelled when the connection must close at once.
+    pub(super) closing: CancellationToken,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Activity {
+    pub(super) running: usize,
+    /// When a request last came or ended.
+    pub(super) since: Instant,
+}
+
+impl Roster {
+    pub(super) fn join(&self, account: Arc<Account>, closing: CancellationToken) -> Arc<Member> {
+        let activity = watch::Sender::new(Activity { running: 0, since: driver::now() });
+        let member = Arc::new(Member { account, activity, closing });
+        self.0.lock().insert(Arc::as_ptr(&member).addr(), member.clone());
+        member
+    }
+
+    pub(super) fn leave(&self, member: &Arc<Member>) {
+        self.0.lock().remove(&Arc::as_ptr(member).addr());
+    }
+
+    /// A client that waits for an answer has nothing to say over TCP, so only one with no request is silent.
+    pub(super) fn holders<T>(&self, now: Instant, name: impl Fn(Arc<Member>) -> T) -> Vec<Holder<T>> {
+        let holder = |member: &Arc<Member>| {
+            let Activity { running, since } = *member.activity.borrow();
+            let silent_for = if running == 0 { now.saturating_duration_since(since) } else { Duration::ZERO };
+            Holder { connection: name(member.clone()), bytes: member.account.bytes(), silent_for }
+        };
+        self.0.lock().values().filter(|member| !member.closing.is_cancelled()).map(holder).collect()
+    }
+}
+
+impl Member {
+    /// A request has come or ended, which changes the number that run by `change`.
+    pub(super) fn on_request(&self, change: isize) {
+        self.activity.send_modify(|activity| {
+            *activity =
+                Activity { running: activity.running.wrapping_add_signed(change), since: driver::now() };
+        });
+    }
+}

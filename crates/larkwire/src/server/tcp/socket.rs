@@ -1,0 +1,118 @@
+//! A client's TCP socket, which notices a client that takes nothing, and closes in stages (RFC 9112 section 9.6).
+//!
+//! An HTTP/2 client sends pings and window updates for as long as it reads, and an HTTP/1.1 client may go on with
+//! an upload that has been answered. Whatever meets a closed socket draws a reset, and the kernel then discards
+//! the end of the last response.
+
+use std::cell::Cell;
+use std::io;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use larkwire_h3::Config;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Sleep, sleep};
+
+/// The kernel takes no more than this ahead of the network, so that a write shows that the client is reading.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const MAX_UNSENT_BYTES: u32 = 32 * 1024;
+
+pub(super) struct Socket {
+    stream: TcpStream,
+    limits: Rc<Limits>,
+    /// Until a response allows its client a longer pause.
+    silence_limit: Option<Duration>,
+    stalled: Option<Pin<Box<Sleep>>>,
+    lingering: Option<Pin<Box<Sleep>>>,
+}
+
+/// What the protocol above may change.
+pub(super) struct Limits {
+    /// How long a write may wait.
+    pub(super) stall: Cell<Duration>,
+    /// How long a shutdown waits for the client to close its half too.
+    pub(super) linger: Cell<Option<Duration>>,
+}
+
+impl Socket {
+    pub(super) fn new(stream: TcpStream, config: &Config) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        let limits =
+            Limits { stall: config.silence_limit.into(), linger: Some(config.handshake_limit).into() };
+        let silence_limit = Some(config.silence_limit);
+        let socket = Self { stream, limits: Rc::new(limits), silence_limit, stalled: None, lingering: None };
+        socket.set_silence_limit()?;
+        Ok(socket)
+    }
+
+    pub(super) fn limits(&self) -> Rc<Limits> {
+        self.limits.clone()
+    }
+
+    /// A client that has gone holds its responses no longer than it would over QUIC. With no limit, the kernel gives
+    /// up after its own count of retransmissions.
+    fn set_silence_limit(&self) -> io::Result<()> {
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        socket2::SockRef::from(&self.stream).set_tcp_user_timeout(self.silence_limit)?;
+        Ok(())
+    }
+}
+
+impl AsyncRead for Socket {
+    crate::forward_io!(reads to stream);
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[io::IoSlice::new(buf)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bufs: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let stall = self.limits.stall.get();
+        // Linux applies that limit to a live client's closed window too.
+        if self.silence_limit.take_if(|limit| *limit < stall).is_some() {
+            self.set_silence_limit()?;
+        }
+        if let Poll::Ready(written) = Pin::new(&mut self.stream).poll_write_vectored(cx, bufs) {
+            self.stalled = None;
+            return Poll::Ready(written);
+        }
+        ready!(self.stalled.get_or_insert_with(|| Box::pin(sleep(stall))).as_mut().poll(cx));
+        Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, "the client stopped reading")))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let Self { stream, limits, lingering: timer, .. } = self.get_mut();
+        if timer.is_none() {
+            ready!(Pin::new(&mut *stream).poll_shutdown(cx))?;
+            *timer = limits.linger.get().map(|limit| Box::pin(sleep(limit)));
+        }
+        let mut discarded = [0; 1024];
+        while timer.as_mut().is_some_and(|timer| timer.as_mut().poll(cx).is_pending()) {
+            let mut discarded = ReadBuf::new(&mut discarded);
+            if ready!(Pin::new(&mut *stream).poll_read(cx, &mut discarded)).is_err()
+                || discarded.filled().is_empty()
+            {
+                break;
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+}

@@ -1,0 +1,153 @@
+//! A drain fails no request, and tells each connection before it closes.
+
+use std::time::Duration;
+
+use http::Response;
+use larkwire::proto::Config;
+use larkwire::{Body, Outcome};
+use tokio::io::AsyncReadExt;
+use tokio::time::sleep;
+
+use crate::raw::*;
+use crate::support::*;
+
+const GRACE: Duration = Duration::from_secs(200);
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
+
+fn answering(length: usize, handshake_limit: Duration) -> Edge {
+    let mut config = Config::server();
+    config.handshake_limit = handshake_limit;
+    let service = handler(move |_| async move { Response::new(Body::from(vec![7; length])) });
+    Edge::start(service, |builder| builder.protocol(config))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_phone_in_a_tunnel_hears_of_the_drain_before_it_ends() {
+    let site = Site::new(echo());
+    let phone = site.connect().await;
+    fetch(&phone, get("/")).await.unwrap();
+    sleep(SECOND).await;
+    site.wire.set_cut(true);
+    let (drained, sent) = tokio::join!(
+        async {
+            let began = tokio::time::Instant::now();
+            site.server.drain(GRACE).await;
+            began.elapsed()
+        },
+        async {
+            sleep(2 * SECOND).await;
+            site.wire.set_cut(false);
+            phone.send(post("ride")).await
+        }
+    );
+    assert_eq!(sent.unwrap_err().outcome(), Outcome::NotProcessed);
+    assert!(drained < 10 * SECOND, "{drained:?}");
+}
+
+#[tokio::test]
+async fn an_http2_connection_that_has_yet_to_speak_is_served() {
+    let edge = answering(0, GRACE);
+    let mut client = edge.try_dial(b"h2").await.unwrap();
+    tokio::join!(edge.server.drain(GRACE), async {
+        edge.is_draining().await;
+        sleep(SECOND / 2).await;
+        send(&mut client, &[PREFACE, &frame(4, 0, 0, &[]), &request(1)].concat()).await;
+        assert_eq!(next_of(&mut client, HEADERS).await.expect("an answer").stream, 1);
+        drop(client);
+    });
+}
+
+#[tokio::test]
+async fn an_http2_client_that_sleeps_through_a_drain_finds_the_last_stream_named() {
+    // The wait for its answer ends first, or the drain does.
+    let sleep_through = async |handshake_limit| {
+        let edge = answering(0, handshake_limit);
+        let mut client = edge.http2(0).await;
+        send(&mut client, &request(1)).await;
+        next_of(&mut client, HEADERS).await.unwrap();
+        edge.server.drain(2 * HANDSHAKE_LIMIT).await;
+        let mut last = None;
+        while let Some(frame) = next_of(&mut client, GOAWAY).await {
+            last = Some(frame.payload);
+        }
+        assert_eq!(last.unwrap(), [0, 0, 0, 1, 0, 0, 0, 0]);
+    };
+    tokio::join!(sleep_through(HANDSHAKE_LIMIT), sleep_through(GRACE));
+}
+
+#[tokio::test]
+async fn responses_that_wait_for_a_slow_client_are_not_cut() {
+    let http2 = async {
+        let edge = answering(30_000, HANDSHAKE_LIMIT);
+        let mut client = edge.http2(1 << 20).await;
+        send(&mut client, &streams(250).flat_map(request).chain(credit(0, 1 << 30)).collect::<Vec<_>>())
+            .await;
+        until("the requests", || edge.server.stats().requests == 250).await;
+        tokio::join!(edge.server.drain(GRACE), async {
+            sleep(2 * HANDSHAKE_LIMIT).await;
+            let mut received = 0;
+            while received < 250 * 30_000 {
+                received += next_of(&mut client, DATA).await.expect("the rest").payload.len();
+                send(&mut client, &credit(0, 1)).await;
+            }
+            drop(client);
+        });
+    };
+    let http1 = async {
+        let edge = answering(16 * MIB, HANDSHAKE_LIMIT);
+        let mut client = edge.http1().await;
+        send(&mut client, b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await;
+        read_head(&mut client).await;
+        tokio::join!(edge.server.drain(GRACE), async {
+            sleep(2 * HANDSHAKE_LIMIT).await;
+            client.read_exact(&mut vec![0; 16 * MIB]).await.unwrap();
+        });
+    };
+    tokio::join!(http2, http1);
+}
+
+#[tokio::test]
+async fn an_http1_request_that_is_about_to_come_or_has_begun_is_served_and_told() {
+    let head = b"GET / HTTP/1.1\r\nhost: a\r\n\r\n";
+    let split_at = async |sent: usize| {
+        let edge = answering(0, GRACE);
+        let mut client = edge.http1().await;
+        if sent > 0 {
+            send(&mut client, &[head, &head[..sent]].concat()).await;
+            read_head(&mut client).await;
+        }
+        tokio::join!(edge.server.drain(GRACE), async {
+            edge.is_draining().await;
+            sleep(3 * SECOND).await;
+            send(&mut client, &head[sent..]).await;
+            let answer = read_head(&mut client).await;
+            assert!(answer.starts_with("HTTP/1.1 200") && answer.contains("connection: close"), "{answer}");
+            drop(client);
+        });
+    };
+    tokio::join!(split_at(0), split_at(20));
+}
+
+#[tokio::test]
+async fn an_http1_response_says_whether_its_connection_ends() {
+    let edge = Edge::start(
+        handler(async |request: http::Request<Body>| {
+            if request.uri() == "/read" {
+                request.into_body().bytes(6).await.unwrap();
+            }
+            Response::new(Body::empty())
+        }),
+        |builder| builder,
+    );
+    for (request, closes) in [
+        ("POST /read HTTP/1.1\r\nhost: a\r\ncontent-length: 6\r\n\r\n10 EUR", false),
+        ("POST /read HTTP/1.1\r\nhost: a\r\ntransfer-encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n", false),
+        ("POST /refuse HTTP/1.1\r\nhost: a\r\ncontent-length: 6\r\n\r\n", true),
+        ("GET / HTTP/1.1\r\nhost: a\r\nupgrade: other\r\n\r\n", false),
+        ("GET / HTTP/1.1\r\nhost: a\r\ncontent-length: 0\r\ncontent-length: 0\r\n\r\n", true),
+    ] {
+        let mut client = edge.http1().await;
+        send(&mut client, request.as_bytes()).await;
+        assert_eq!(read_head(&mut client).await.contains("connection: close"), closes, "{request}");
+    }
+}

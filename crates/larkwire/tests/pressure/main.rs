@@ -1,0 +1,12 @@
+//! A server's memory budget, drains and time limits, against clients that are slow, silent or greedy.
+
+mod drains;
+mod making_way;
+#[cfg(target_os = "linux")]
+mod memory;
+mod pauses;
+mod raw;
+#[expect(dead_code, reason = "it is shared with another suite")]
+#[path = "../it/support.rs"]
+mod support;
+mod trailers;

@@ -1,0 +1,56 @@
+//! Under pressure, the connections that cause it make way, whatever their protocol.
+
+use http::Response;
+use larkwire::Body;
+use tokio::time::sleep;
+
+use crate::raw::*;
+use crate::support::*;
+
+#[tokio::test]
+async fn tcp_load_closes_tcp_connections_and_no_phone() {
+    let (service, mut requests) = by_hand();
+    let edge = Edge::start(service, |builder| builder.memory_budget(16 * MIB));
+    let phone = edge.identity.connect(edge.server.local_addr()).await.unwrap();
+    let payment = tokio::spawn(phone.send(post("10 EUR")));
+    let (_request, answer) = requests.recv().await.unwrap();
+    let mut clients = Vec::new();
+    while let Ok(client) = edge.try_dial(b"http/1.1").await {
+        clients.push(client);
+    }
+    let head = format!("POST / HTTP/1.1\r\nhost: a\r\n{}\r\n", "x: 1\r\n".repeat(55));
+    for client in &mut clients {
+        send(client, head.as_bytes()).await;
+    }
+    until("an eviction", || edge.server.stats().evicted_connections > 0).await;
+    answer.send(Response::new(Body::empty())).unwrap();
+    assert_eq!(payment.await.unwrap().unwrap().status(), 200);
+    until("a TCP connection to close", || edge.server.stats().tcp_connections < clients.len() as u64).await;
+}
+
+#[tokio::test]
+async fn silent_connections_make_way_for_new_ones_of_any_protocol() {
+    async fn connect(edge: &Edge, alpn: &[u8]) -> Option<Box<dyn Send>> {
+        match alpn {
+            b"h3" => Some(Box::new(edge.identity.connect(edge.server.local_addr()).await.ok()?)),
+            b"h2" => {
+                let mut client = edge.try_dial(alpn).await.ok()?;
+                send(&mut client, &[PREFACE, &frame(4, 0, 0, &[])].concat()).await;
+                Some(Box::new(client))
+            }
+            _ => Some(Box::new(edge.try_dial(alpn).await.ok()?)),
+        }
+    }
+    let replace = async |old: &[u8], new: &[u8]| {
+        let edge = Edge::start(echo(), |builder| builder.memory_budget(4 * MIB));
+        let mut kept = Vec::new();
+        while let Some(client) = connect(&edge, old).await {
+            kept.push(client);
+        }
+        sleep(12 * SECOND).await;
+        for _ in 0..6 {
+            kept.push(connect(&edge, new).await.expect("a silent connection makes way"));
+        }
+    };
+    tokio::join!(replace(b"http/1.1", b"h3"), replace(b"h2", b"http/1.1"), replace(b"h3", b"h2"));
+}
