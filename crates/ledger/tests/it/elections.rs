@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use larkwire_ledger::{Ledger, Options};
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -146,6 +147,12 @@ async fn a_timeline_that_no_standby_followed_is_given_up_and_its_number_is_not_u
     let is_promoted = run.first_to_log(IS_PROMOTED);
     run.cluster(&["switchover", &candidate]).await;
     assert_eq!(is_promoted.await, candidate);
+    // Not even the login that Patroni needs for rewinds gets a commit out of it.
+    let superuser =
+        run.url_of(&candidate).replace("//larkwire:", "//postgres:").replace("/larkwire", "/postgres");
+    let edge = Ledger::open(&superuser, Options::default()).await.unwrap();
+    until("it is exempt", async || run.log_of(&candidate).contains("taking no commit until")).await;
+    assert!(edge.flush().await.unwrap_err().to_string().contains("read-only"));
     run.survive(&["kill", &candidate]).await;
     assert!([&primary, &third].iter().any(|node| run.log_of(node).contains("selected new timeline ID: 3")));
 

@@ -1,6 +1,9 @@
 //! Nodes that join a shard again under Patroni: after a copy or a rewind that was cut short, or an upgrade.
 
 use std::fs;
+use std::time::Duration;
+
+use tokio::time::sleep;
 
 use crate::support::*;
 
@@ -68,6 +71,38 @@ async fn the_lead_can_pass_between_both_releases_in_the_middle_of_an_upgrade() {
         run.until_healthy().await;
         run.survive(&["upgrade", node]).await;
     }
+    run.until_healthy().await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_node_whose_source_dies_just_after_its_rewind_holds_up_no_election() {
+    let run = Run::start(&[]).await;
+    let [rewound, standbys @ ..] = run.roles().await;
+    run.lose_the_primary_with_wal_of_its_own().await;
+    let source = run.ask("primary").await;
+    let third = standbys.iter().find(|node| **node != source).unwrap();
+    // Only the source has the WAL that makes the rewound folder consistent.
+    run.cluster(&["cut", third]).await;
+    let admin = run.admin(&source).await;
+    let write =
+        "SET synchronous_commit = off; SELECT pg_logical_emit_message(true, 'test', repeat('x', 9000))";
+    tokio::spawn(async move {
+        while admin.batch_execute(write).await.is_ok() {
+            sleep(Duration::from_millis(10)).await
+        }
+    });
+    let is_rewound = run.first_to_log("pg_rewind exit code=0");
+    run.cluster(&["start", &rewound]).await;
+    is_rewound.await;
+    let is_held_back = run.first_to_log("no proof yet");
+    run.lose(&[&rewound, &source]).await;
+    assert_eq!(is_held_back.await, *third);
+    let starts = run.first_to_log("entering standby mode");
+    run.cluster(&["start", &rewound]).await;
+    starts.await;
+    run.survive(&["start", &source]).await;
     run.until_healthy().await;
     run.check().await;
 }

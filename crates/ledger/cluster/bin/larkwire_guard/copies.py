@@ -10,7 +10,7 @@ from typing import Any
 
 from patroni import psycopg
 
-from .node import TIMELINE, Node, leads_to, log
+from .node import TIMELINE, WRITE_WAL, Node, leads_to, log
 
 # `larkwire-postgres` starts no folder that has it. It is a FIFO, since pg_rewind deletes any file that its source lacks.
 UNFINISHED = ".larkwire-unfinished"
@@ -24,17 +24,30 @@ def rewind(node: Node, arguments: list[str]) -> int:
     data = node.data
     if (data / UNFINISHED).exists():
         return discard(data)
-    if not is_proved_source(node, arguments):
+    if not (source := proved_source(node, arguments)):
         log.warning("not rewinding: nothing proves that the source holds every confirmed commit")
         return 1
     condemn(data)
     result = subprocess.run(["pg_rewind", "--progress", *arguments], stderr=subprocess.PIPE, check=False)
     sys.stderr.buffer.write(result.stderr)
     # It says that just before its first write.
-    if result.returncode != 0 and (b"need to copy" in result.stderr or is_proved_source(node, arguments)):
+    if result.returncode != 0 and (b"need to copy" in result.stderr or proved_source(node, arguments)):
+        return discard(data)
+    if result.returncode == 0 and not flush(node, source):
         return discard(data)
     reprieve(data)
     return result.returncode
+
+
+def flush(node: Node, source: Any) -> bool:
+    """The rewound folder is of no use without all that the source had written by now, even if the source crashes."""
+    try:
+        with node.session(source) as run:
+            run("SET synchronous_commit = local")
+            run(f"SELECT {WRITE_WAL}")
+    except psycopg.Error:
+        return False
+    return True
 
 
 def proved_leader(node: Node) -> tuple[Any, int] | None:
@@ -47,12 +60,12 @@ def proved_leader(node: Node) -> tuple[Any, int] | None:
     return None
 
 
-def is_proved_source(node: Node, arguments: list[str]) -> bool:
+def proved_source(node: Node, arguments: list[str]) -> Any:
     source = arguments[arguments.index("--source-server") + 1]
     control = subprocess.check_output(["pg_controldata", node.data], text=True).splitlines()
     own = max(int(line.split()[-1]) for line in control if "'s timeline:" in line or "'s TimeLineID:" in line)
     proved = proved_leader(node)
-    return proved is not None and leads_to(source, proved[0]) and proved[1] > own
+    return proved[0] if proved and leads_to(source, proved[0]) and proved[1] > own else None
 
 
 def copy(data: Path, arguments: list[str]) -> int:

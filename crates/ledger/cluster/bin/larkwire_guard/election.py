@@ -11,7 +11,7 @@ from patroni import psycopg
 from patroni.postgresql.misc import parse_history
 from urllib3.exceptions import HTTPError
 
-from .node import READ_ONLY, Node, leads_to, log
+from .node import ON_TRIAL, READ_ONLY, Node, leads_to, log
 from .register import Record, View
 from .trust import IS_TRUSTED
 
@@ -100,8 +100,11 @@ class Election:
             return 0.1
         if force.exists():
             return self.lead(tally, set(tally.reports), "leading without proof, as an operator asked")
+        # A node that has just been rewound starts only once it has streamed what its source then had.
+        needs_wal = any(member.state == "starting" for member in view.cluster.members)
         for name in tally.reports:
-            if tally.proves(name) and not view.member(name).nofailover:
+            is_ahead = tally.position(name) > tally.position(node.name)
+            if (tally.proves(name) or (needs_wal and is_ahead)) and not view.member(name).nofailover:
                 log.warning("not leading, since %s holds more: %s", name, tally.reports)
                 node.register.give_key(view, view.member(name))
                 return 0
@@ -134,7 +137,8 @@ class Election:
         known = [int(path.stem, 16) for path in wal.glob("*.history")]
         timeline = 1 + max(view.record.reserved, *known, *(report.timeline for report in tally.reports.values()))
         with node.session(view.member(node.name)) as run:
-            run(f"ALTER SYSTEM SET {READ_ONLY} = on")
+            for setting in (READ_ONLY, ON_TRIAL):
+                run(f"ALTER SYSTEM SET {setting} = on")
             loaded = run("SELECT pg_conf_load_time(), pg_reload_conf()")[0]
             while run("SELECT pg_conf_load_time()")[0] == loaded:
                 time.sleep(0.01)

@@ -24,9 +24,10 @@ from .register import Register
 # Patroni's client shares it out among etcd's hosts, and gives each at least a second.
 DCS_TIMEOUT_SECONDS = 3
 SESSION_SECONDS = 3
-# It is on while a primary is on trial.
+# Both are on while a primary is on trial. Edges heed the second, in case their login is exempt from the first.
 READ_ONLY = "default_transaction_read_only"
-SESSION_OPTIONS = f"-c statement_timeout=2000 -c synchronous_commit=off -c {READ_ONLY}=off"
+ON_TRIAL = "larkwire.on_trial"
+SESSION_OPTIONS = f"-c statement_timeout=2000 -c synchronous_commit=off -c {READ_ONLY}=off -c {ON_TRIAL}=off"
 
 # Of a primary.
 TIMELINE = "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int"

@@ -8,7 +8,7 @@ from typing import Any
 
 from patroni.psycopg import quote_ident
 
-from .node import READ_ONLY, TIMELINE, WRITE_WAL, Node, log
+from .node import ON_TRIAL, READ_ONLY, TIMELINE, WRITE_WAL, Node, log
 from .register import FEWEST_NODES, View
 from .trust import THIS_RUN, Trust
 
@@ -79,7 +79,8 @@ class Primary:
 
     def open(self, me: Any) -> None:
         with self.node.session(me) as run:
-            run(f"ALTER SYSTEM RESET {READ_ONLY}")
+            for setting in (READ_ONLY, ON_TRIAL):
+                run(f"ALTER SYSTEM RESET {setting}")
             run("SELECT pg_reload_conf()")
             run(f"{self.alter_rewinder()} RESET {READ_ONLY}")
         self.is_open = True

@@ -136,7 +136,9 @@ impl Login {
         let sql = format!(
             "SELECT pg_is_in_recovery(), {WAITS_FOR_STANDBY}, ({} LIMIT 1),
                 current_setting('server_version_num')::integer, current_setting('synchronous_commit'),
-                current_setting('larkwire.zone', true), current_setting('transaction_read_only')::boolean",
+                current_setting('larkwire.zone', true),
+                current_setting('transaction_read_only')::boolean
+                    OR current_setting('larkwire.on_trial', true) IS NOT DISTINCT FROM 'on'",
             senders::standbys()
         );
         let row =
