@@ -15,7 +15,11 @@ when it renews it, and then overwrites `/history`.
 The first version still left the shard down when the successor was killed. A standby had seen the stale primary and meant to rewind, and
 Patroni keeps such a node stopped until there is a primary, so it could not report. `larkwire-rewind` now says that it cannot rewind until there is a proved one.
 
+A fault test then failed once in a busy run. The successor died after a standby had followed it but before that was recorded, and the former primary won.
+PostgreSQL 15's `pg_rewind` goes by the last checkpoint's timeline, so it left both other nodes as they were, and neither could start. A timeline with a trusted follower now counts as
+established, and a folder that `pg_rewind` would misjudge takes a fresh copy.
+
 **Cost.** A failover also waits for the new primary's hook to start, and for a standby to replay the rest of one WAL file, up to 16 MB. Not measured by itself.
 
 **Test.** `elections::a_primary_that_wakes_to_a_vacant_key_gives_way_to_its_successors_commits`,
-`a_successor_that_dies_as_it_is_promoted_loses_nothing` and `a_timeline_that_no_standby_followed_is_given_up_and_its_number_is_not_used_again`.
+`a_successor_that_dies_as_it_is_promoted_loses_nothing`, `a_standby_that_has_followed_a_successor_on_trial_keeps_its_disk_when_that_dies` and `a_timeline_that_no_standby_followed_is_given_up_and_its_number_is_not_used_again`.

@@ -206,3 +206,33 @@ async fn a_primary_whose_disk_hangs_is_replaced_and_rejoins() {
     run.until_healthy().await;
     run.check().await;
 }
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_standby_that_has_followed_a_successor_on_trial_keeps_its_disk_when_that_dies() {
+    let run = Run::start(&[]).await;
+    let [old, standbys @ ..] = run.roles().await;
+    // With no hook on the successor, its trial lasts.
+    let hooks = standbys.each_ref().map(|node| run.file(node, "bin/larkwire-guard"));
+    let program = fs::read_to_string(&hooks[0]).unwrap();
+    let idle = program.replace("\nimport sys\n", "\nimport sys\nif 'primary' in sys.argv: sys.exit()\n");
+    hooks.iter().for_each(|hook| fs::write(hook, &idle).unwrap());
+    let follows = run.first_to_log("new target timeline is 2");
+    run.strand_wal().await;
+    run.cluster(&["pause", &old]).await;
+    run.lose(&[]).await;
+    let follower = follows.await;
+    let successor = standbys.iter().find(|node| **node != follower).unwrap();
+    let (admin, streams) =
+        (run.admin(&follower).await, "SELECT FROM pg_stat_wal_receiver WHERE received_tli = 2");
+    until("it streams", async || !admin.query(streams, &[]).await.unwrap().is_empty()).await;
+    run.cluster(&["kill", successor]).await;
+    hooks.iter().for_each(|hook| fs::write(hook, &program).unwrap());
+
+    // The former primary has more of the old timeline than either.
+    run.cluster(&["resume", &old]).await;
+    run.survive(&["start", successor]).await;
+    run.until_healthy().await;
+    assert!(!run.log_of(&follower).contains("afresh"));
+    run.check().await;
+}

@@ -28,6 +28,10 @@ def rewind(node: Node, arguments: list[str]) -> int:
         log.warning("not rewinding: nothing proves that the source holds every confirmed commit")
         return 1
     condemn(data)
+    # Before version 16, pg_rewind takes the folder to be on its last checkpoint's timeline.
+    checkpoint, latest = timelines(data)
+    if checkpoint != latest and int((data / "PG_VERSION").read_text()) < 16:
+        return discard(data)
     result = subprocess.run(["pg_rewind", "--progress", *arguments], stderr=subprocess.PIPE, check=False)
     sys.stderr.buffer.write(result.stderr)
     # It says that just before its first write.
@@ -62,10 +66,17 @@ def proved_leader(node: Node) -> tuple[Any, int] | None:
 
 def proved_source(node: Node, arguments: list[str]) -> Any:
     source = arguments[arguments.index("--source-server") + 1]
-    control = subprocess.check_output(["pg_controldata", node.data], text=True).splitlines()
-    own = max(int(line.split()[-1]) for line in control if "'s timeline:" in line or "'s TimeLineID:" in line)
+    _, own = timelines(node.data)
     proved = proved_leader(node)
     return proved[0] if proved and leads_to(source, proved[0]) and proved[1] > own else None
+
+
+def timelines(data: Path) -> tuple[int, int]:
+    """That of a stopped server's last checkpoint, and the one that it is on."""
+    lines = subprocess.check_output(["pg_controldata", data], text=True).splitlines()
+    control = {name: value for name, _, value in (line.partition(":") for line in lines)}
+    checkpoint = int(control["Latest checkpoint's TimeLineID"])
+    return checkpoint, max(checkpoint, int(control["Min recovery ending loc's timeline"]))
 
 
 def copy(data: Path, arguments: list[str]) -> int:

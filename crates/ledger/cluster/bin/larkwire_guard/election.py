@@ -49,8 +49,14 @@ class Tally:
 
     @property
     def established(self) -> int:
+        record = self.view.record
+        followers = [report for name, report in self.reports.items() if name != record.winner and report.trusted]
+        # The last winner got as far as having its followers, and all that was left was to record that.
+        had_followers = sum(record.reserved in report.ends for report in followers) >= self.view.size - 2
         timelines = (timeline for report in self.reports.values() for timeline in report.ends)
-        return max([self.view.record.established, *filter(self.view.record.may_have_confirmed, timelines)])
+        return max(
+            [record.reserved if had_followers else record.established, *filter(record.may_have_confirmed, timelines)]
+        )
 
     def position(self, name: str) -> int:
         """How much it has of the established timeline. No later one has confirmed anything."""
@@ -142,7 +148,8 @@ class Election:
             loaded = run("SELECT pg_conf_load_time(), pg_reload_conf()")[0]
             while run("SELECT pg_conf_load_time()")[0] == loaded:
                 time.sleep(0.01)
-        if not node.register.write(view, Record(tally.established, timeline, view.key_revision, sorted(members))):
+        record = Record(tally.established, timeline, node.name, view.key_revision, sorted(members))
+        if not node.register.write(view, record):
             return 0
         # PostgreSQL takes the first number that has no history file.
         for skipped in range(tally.reports[node.name].timeline + 1, timeline):

@@ -13,8 +13,9 @@ FEWEST_NODES = 3
 class Record:
     # The latest timeline on which commits may have been confirmed.
     established: int = 0
-    # The latest that an election has given out, and the revision of the leader key that its winner held.
+    # The latest that an election has given out, its winner, and the revision of the leader key that it held.
     reserved: int = 0
+    winner: str = ""
     winners_key: int = 0
     # Every node that may hold a commit. Patroni forgets one that is down.
     members: list[str] = field(default_factory=list)

@@ -120,6 +120,13 @@ impl Run {
 
     /// Returns once payments have resumed.
     pub(crate) async fn lose_the_primary_with_wal_of_its_own(&self) {
+        let primary = self.strand_wal().await;
+        self.lose(&[&primary]).await;
+        self.until_resumed(Instant::now(), "the primary's loss").await;
+    }
+
+    /// Cuts both standbys off, and has the primary write 10 MB. Returns the primary.
+    pub(crate) async fn strand_wal(&self) -> String {
         let [primary, standbys @ ..] = self.roles().await;
         let admin = self.admin(&primary).await;
         // The end of that WAL is to be in the same file as the fork.
@@ -133,8 +140,7 @@ impl Run {
             .batch_execute("SELECT pg_logical_emit_message(true, 'test', repeat('x', 10000000))")
             .await
             .unwrap();
-        self.lose(&[&primary]).await;
-        self.until_resumed(Instant::now(), "the primary's loss").await;
+        primary
     }
 
     /// Waits for the first node to log `text` from now on, and returns it.
