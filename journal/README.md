@@ -6,6 +6,8 @@ those of its day. Today's are in [performance.md](../docs/performance.md).
 The *reference workload* is a generated ride-hailing rush hour that is kept outside this repository. The built-in
 `rush-hour` of [the lab](../docs/lab.md#workloads) has the same shape, and `city` and `rural` are the lab's links.
 
+Each file named `bug-*.md` tells of one bug: who found it, its cause, the fix, the cost and the test. The testers were models.
+
 | Entry | Question |
 | --- | --- |
 | [baseline](baseline.md) | What are later versions measured against? |
