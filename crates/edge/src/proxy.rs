@@ -13,9 +13,9 @@ use http::request::Parts;
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{Method, Request, Response, StatusCode, Uri};
 use http_body::Body as _;
-use larkwire::Body;
 use larkwire::payment::{KEY, QUERY, Query, SECRET, STAMP, Verdict};
-use larkwire::server::{Interim, Peer};
+use larkwire::server::{Interim, Peer, UploadLimit};
+use larkwire::{Body, Timeouts};
 use parking_lot::Mutex;
 
 use crate::backend::Delivery;
@@ -89,6 +89,10 @@ impl tower_service::Service<Request<Body>> for Proxy {
         };
         let logged = access_log.then(|| Box::new((peer, parts.method.clone(), parts.uri.clone())));
         let visit = Visit { worker, started, route: route.as_ref().ok().cloned(), logged };
+        // The route's limits are the only ones, as they are over TCP.
+        if let Some(limit) = parts.extensions.get::<UploadLimit>().filter(|_| route.is_ok()) {
+            limit.lift();
+        }
         match query(&parts) {
             Some(Query::Stamp) => return Box::pin(ready(visit.end(visit.worker.stamp()))),
             Some(Query::Key) => {
@@ -123,6 +127,9 @@ impl Visit {
         let (status, waited) = (response.status(), self.started.elapsed());
         if let Some(route) = &self.route {
             route.meter.record(status, waited);
+            let timeouts =
+                Timeouts { head: route.rules.head_timeout(), body_stall: *route.rules.body_timeout };
+            response.extensions_mut().get_or_insert(timeouts);
         }
         if let Some((peer, method, uri)) = self.logged.as_deref() {
             // The query is left out, as it often holds a token.

@@ -21,6 +21,7 @@ mod payment_streams;
 mod payments;
 mod redirects;
 mod retries;
+mod route_limits;
 mod routes;
 mod scopes;
 mod second_tries;

@@ -54,3 +54,21 @@ async fn silent_connections_make_way_for_new_ones_of_any_protocol() {
     };
     tokio::join!(replace(b"http/1.1", b"h3"), replace(b"h2", b"http/1.1"), replace(b"h3", b"h2"));
 }
+
+#[tokio::test]
+async fn an_http2_client_that_takes_its_answers_keeps_its_connection_at_no_further_charge() {
+    let edge = Edge::start(handler(async |_| Response::new("ride".into())), |builder| builder);
+    let mut client = edge.http2(1 << 20).await;
+    let reserved = edge.server.stats().memory_reserved;
+    for batch in streams(5000).collect::<Vec<_>>().chunks(25) {
+        send(&mut client, &batch.iter().copied().flat_map(request).collect::<Vec<_>>()).await;
+        let mut open = batch.len();
+        while open > 0 {
+            let frame = next_frame(&mut client).await.unwrap();
+            assert_ne!(frame.kind, GOAWAY);
+            open -= usize::from(matches!(frame.kind, DATA | HEADERS) && frame.flags & END_STREAM != 0);
+        }
+        send(&mut client, &batch.iter().copied().flat_map(cancel).collect::<Vec<_>>()).await;
+    }
+    assert_eq!(edge.server.stats().memory_reserved, reserved);
+}

@@ -1,0 +1,11 @@
+# F131: A drain ended before a phone had heard of it
+
+The record tester found it. After a drain during a tunnel of 2 s, 14 to 20 of 40 POSTs that never ran ended as unknown.
+
+**Cause.** The connection waited for its responses to be acknowledged, and not for its GOAWAY.
+
+**Fix.** It waits for the whole control stream too.
+
+**Cost.** One phone that is out of reach makes a drain take all of `drain_timeout`, or the silence limit if that is less.
+
+**Test.** `drains::a_phone_in_a_tunnel_hears_of_the_drain_before_it_ends`.
