@@ -30,6 +30,8 @@ class Bug:
     meanwhile: str
     steady: list[str] = field(default_factory=list)
     unsteady: list[str] = field(default_factory=list)
+    # It has no case, and is known only from reasoning about the code.
+    reasoned: bool = False
     # About how long its slowest case takes. The slowest start first.
     seconds: int = 0
 

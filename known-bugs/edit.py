@@ -44,8 +44,8 @@ def unused(bugs: list[Bug]) -> list[Path]:
 def faults() -> Iterator[str]:
     groups, bugs = load()
     for bug in bugs:
-        if not bug.cases:
-            yield f"{bug.name} has no case"
+        if bool(bug.cases) == bug.reasoned:
+            yield f"{bug.name} needs either a case or `reasoned = true`"
         for case in bug.cases:
             if not os.access(CASES / case, os.X_OK):
                 yield f"{bug.name}: cases/{case} is missing, or has no run bit"

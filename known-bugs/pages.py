@@ -15,7 +15,7 @@ SHORT = 15
 PAGE = """\
 # Known issues
 
-These bugs are open, worst first. Each has a [test](../known-bugs/README.md) that shows it and is expected to fail.
+These bugs are open, worst first. A [test](../known-bugs/README.md) shows each and is expected to fail, unless its row says otherwise.
 Where another page promises otherwise, this one is right. The advice follows from each bug's trigger, and is not itself tested.
 """
 
@@ -23,7 +23,7 @@ Where another page promises otherwise, this one is right. The advice follows fro
 def readme_section(groups: dict[str, Group], bugs: list[Bug]) -> str:
     if not bugs:
         return "No bug is known to be open."
-    lines = ["Worst first. [The full list](docs/known-issues.md) has a line and a test for each open bug.", ""]
+    lines = ["Worst first. [The full list](docs/known-issues.md) has each open bug and its test.", ""]
     ranks = {name: [bug.rank for bug in bugs if bug.group == name] for name in groups}
     for name in sorted((name for name in groups if ranks[name]), key=lambda name: min(ranks[name])):
         group, members = groups[name], [bug for bug in bugs if bug.group == name]
@@ -42,7 +42,7 @@ def full_list(groups: dict[str, Group], bugs: list[Bug]) -> str:
         text += f"\n## {RANKS[rank]}\n\n| Kind | What goes wrong | Meanwhile | Test |\n| --- | --- | --- | --- |\n"
         for bug in sorted((bug for bug in bugs if bug.rank == rank), key=lambda bug: order.index(bug.group)):
             tests = ", ".join(f"[case](../known-bugs/cases/{case})" for case in bug.cases)
-            text += f"| {groups[bug.group].title} | {bug.what} | {bug.meanwhile} | {tests} |\n"
+            text += f"| {groups[bug.group].title} | {bug.what} | {bug.meanwhile} | {tests or 'None: shown by reasoning only'} |\n"
     return text
 
 

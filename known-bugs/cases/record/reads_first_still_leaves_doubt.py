@@ -1,13 +1,11 @@
 #!/usr/bin/env python3
-"""With backend_reads_body_first = true, a graceful restart of Node still leaves payments in doubt if their
-path has a name or a short ID in it (/users/NAME/pay), or with --empty if they have no body.
+"""With backend_reads_body_first = true, a graceful restart of Node still leaves payments with no body in doubt.
 
 Two Node backends are restarted in turn (SIGTERM, server.close()), 20 times, under 800 payments a second.
---control uses numbers in the path, and a body."""
+--control gives them a body.
+"""
 
 import collections
-import random
-import string
 import sys
 import threading
 
@@ -27,17 +25,11 @@ def test():
         + "[[route]]\nrequire_key=true\nbackend_reads_body_first=true",
     )
     send, sent, done = phones([PORT]), [], threading.Event()
-    empty = "--empty" in sys.argv and not CONTROL
-    body = "" if empty else "x" * int(os.environ.get("BODY", "20"))
+    body = "x" * 20 if CONTROL else ""
 
     def load():
         while not done.wait(0.001):
-            user = (
-                random.randrange(10**6)
-                if CONTROL or empty or k > 1
-                else "".join(random.choices(string.ascii_lowercase, k=8))
-            )
-            sent.append(send(len(sent) % 8, "POST", f"/users/{user}/pay", body, "keyed", op=f"p{len(sent)}"))
+            sent.append(send(len(sent) % 8, "POST", "/pay", body, "keyed", op=f"p{len(sent)}"))
 
     threading.Thread(target=load).start()
     for n in range(20):

@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
-"""A small body with no declared length is not read first if it comes 100 ms after its head, as after one lost packet.
+"""A body of 8 KiB with no declared length, which is no form, JSON or XML, goes to the backend in chunks.
 
-It then goes to the backend in chunks. Django under gunicorn takes that for an empty body and answers 200, and so does
-this backend. Over HTTP/2 a length is optional, and Node's client sends none. With --control the body is not late.
+Django under gunicorn takes that for an empty body and answers 200. Over HTTP/2 a length is optional, and Node's client sends
+none. With --control the body has 1 KiB.
 """
 
 from rig import *
+
+SIZE = 1024 if CONTROL else 8192
 
 
 def frame(kind, flags, stream, payload):
@@ -24,18 +26,18 @@ def case():
     block = b"".join(bytes([0, len(name)]) + name + bytes([len(value)]) + value for name, value in fields)
     head, body = (
         b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0, b"") + frame(1, 4, 1, block),
-        frame(0, 1, 1, b"note=hello"),
+        frame(0, 1, 1, b"x" * SIZE),
     )
-    for piece in [head + body] if CONTROL else [head, body]:
+    for piece in head, body:
         client.sendall(piece)
         time.sleep(0.3)
     time.sleep(1)
     headers = backend.seen[0].headers
     framing = {name: headers[name] for name in ("content-length", "transfer-encoding") if name in headers}
     print(
-        f"A body of 10 bytes reached the backend with {framing}. Django reads {headers.get('content-length', 0)} bytes of it"
+        f"A body of {SIZE} bytes reached the backend with {framing}. Django reads {headers.get('content-length', 0)} bytes of it"
     )
-    return headers.get("content-length") != "10"
+    return headers.get("content-length") != str(SIZE)
 
 
 main(case)
