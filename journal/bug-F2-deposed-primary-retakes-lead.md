@@ -19,6 +19,8 @@ A fault test then failed once in a busy run. The successor died after a standby 
 PostgreSQL 15's `pg_rewind` goes by the last checkpoint's timeline, so it left both other nodes as they were, and neither could start. A timeline with a trusted follower now counts as
 established, and a folder that `pg_rewind` would misjudge takes a fresh copy.
 
+The tester's case gives up if Patroni has written `/history` before the first payment, which the trial makes likelier. Its adapted copy deletes that key instead.
+
 **Cost.** A failover also waits for the new primary's hook to start, and for a standby to replay the rest of one WAL file, up to 16 MB. Not measured by itself.
 
 **Test.** `elections::a_primary_that_wakes_to_a_vacant_key_gives_way_to_its_successors_commits`,
