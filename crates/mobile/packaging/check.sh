@@ -12,14 +12,18 @@ rust=$CARGO_TARGET_DIR/rust-$version
 export PATH=$rust/bin:$PATH RUSTC_BOOTSTRAP=1 CARGO_UNSTABLE_BUILD_STD=std
 export CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0 HOST_CC=gcc CARGO_TARGET_X86_64_UNKNOWN_LINUX_GNU_LINKER=gcc
 
-# Optimising would double the time that this takes.
-unoptimised=(--quiet --locked --config profile.dev.opt-level=0 --config 'profile.dev.package."*".opt-level=0')
-
+# The tests keep the optimisation of the dev profile, without which an emulated client misses their deadlines.
+arm=(env TARGET_CC=aarch64-linux-gnu-gcc CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc
+    "CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER=qemu-aarch64 -L /usr/aarch64-linux-gnu"
+    cargo test --quiet --locked --target aarch64-unknown-linux-gnu --package larkwire)
 # qemu-user has no socket filters for the server, and cannot start the second program that two tests need.
-TARGET_CC=aarch64-linux-gnu-gcc CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc \
-    CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER="qemu-aarch64 -L /usr/aarch64-linux-gnu" \
-    cargo test "${unoptimised[@]}" --target aarch64-unknown-linux-gnu --package larkwire --lib --test client \
-    -- --skip server:: --skip proxy:: --skip suspension::
+"${arm[@]}" --lib -- --skip server::
+# The threads of one emulated process hold each other up, so each of these gets a process of its own.
+"${arm[@]}" --test client -- --list --skip server:: --skip proxy:: --skip suspension:: | sed -n 's/: test$//p' |
+    xargs --max-args=1 --max-procs=6 "${arm[@]}" --test client -- --exact
+
+# Optimising would double the time that the rest takes.
+unoptimised=(--quiet --locked --config profile.dev.opt-level=0 --config 'profile.dev.package."*".opt-level=0')
 
 # Static libraries, as linking needs the platforms' own. ring then needs only this one of their headers.
 export SDKROOT=$CARGO_TARGET_DIR/iPhoneOS.sdk
