@@ -299,6 +299,9 @@ impl Connection {
                 self.reject(id);
                 return Ok(Recv::Pending);
             }
+            Stop::Halt(Halt::Pending) if self.passes_the_bound(id) => {
+                (Code::EXCESSIVE_LOAD, Failure::unknown(Cause::HeadersTooLarge(self.most_held())))
+            }
             Stop::Halt(Halt::Pending) => return Ok(Recv::Pending),
             Stop::Halt(Halt::Truncated) => {
                 return Err(ConnectionError::violation(Code::FRAME_ERROR, "a stream ends inside a frame"));
@@ -343,6 +346,19 @@ impl Connection {
         let (waits, limit) =
             (inbound.held() > 0, if inbound.blocked.is_some() { window } else { window / 4 * 3 });
         waits && self.held > limit.max(self.config.headers.section_bytes)
+    }
+
+    /// Whether a block that waits must go, though its request may have run. Heads alone never hold so much.
+    fn passes_the_bound(&mut self, id: StreamId) -> bool {
+        self.request(id).inbound.held() > 0 && self.held > self.most_held()
+    }
+
+    /// What [`Config::decoder_memory_bound`](crate::Config::decoder_memory_bound) allows for blocks that wait, less
+    /// the one that passes it. The receive window is no bound, as it can be widened.
+    fn most_held(&self) -> usize {
+        let block = self.config.headers.section_bytes;
+        let first_window = self.config.quic.connection_window as usize;
+        self.config.quic.receive_bytes().saturating_sub(block).max(first_window.max(block) + block)
     }
 
     fn unexpected(&self, kind: u64) -> Stop {

@@ -75,3 +75,22 @@ fn events_that_wait_unread_cost_no_packet_and_are_all_there_when_asked_for() {
     let lost = pair.server().unwrap().stats().quic.lost_packets;
     assert_eq!((lost, drain(pair.now, pair.client(), id).0.len()), (0, 1400));
 }
+
+#[test]
+fn waiting_trailers_keep_to_the_decoders_bound_however_far_the_window_grows() {
+    let blocked = frame(HEADERS, &[&[0x02, 0x00][..], &[0x80; 30_000]].concat());
+    for trailers in [partial_head(29_999), blocked] {
+        let mut pair: Pair<Quic, Connection> = connect();
+        pair.server().unwrap().set_memory_limits(1 << 20, 16 << 20);
+        let message = [headers(&request("POST", &[])), trailers].concat();
+        for _ in 0..60 {
+            let id = pair.client().unwrap().start(Dir::Bi, &message);
+            run(&mut pair, SECOND);
+            assert_eq!(heads(pair.server()).len(), 1);
+            drain(pair.now, pair.server(), id);
+            run(&mut pair, SECOND);
+        }
+        let peak = pair.server().unwrap().stats().decoder_bytes_peak;
+        assert!((100_000..=Config::server().quic.receive_bytes()).contains(&peak), "{peak} bytes");
+    }
+}
