@@ -20,6 +20,8 @@ pub(super) struct Sampler {
     /// The start of the newest train's first packet in the frame at hand, and the bytes that the frame delivers.
     first: Option<Point>,
     fresh_bytes: u64,
+    /// Something has been measured since the averages were started.
+    has_begun: bool,
     passed: f64,
     delivered: f64,
     arriving: f64,
@@ -102,7 +104,13 @@ impl Sampler {
         let bytes = new.total_bytes.saturating_sub(from.total_bytes) as f64;
         let memory = (MEMORY * round).max(2.0 * packet_time).max(delay.jitter());
         let expected = bytes * self.arriving / self.passed.max(1.0);
-        let span = seconds(from.left_at, new.left_at).min(STALL_WEIGHT * memory.max(2.0 * expected));
+        let took = seconds(from.left_at, new.left_at);
+        let span = took.min(STALL_WEIGHT * memory.max(2.0 * expected));
+        // With nothing to be averaged with, a stall would be the whole estimate. If the link has slowed, the next shows it.
+        let is_first = !std::mem::replace(&mut self.has_begun, true);
+        if is_first && span < took {
+            return None;
+        }
         let kept = (-span / memory).exp();
         self.passed = self.passed * kept + bytes;
         self.delivered = self.delivered * kept + bytes.min(fresh_bytes as f64);

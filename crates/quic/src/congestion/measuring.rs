@@ -23,6 +23,14 @@ const STEEP_GAIN: f64 = 1.5;
 /// The packets that an acknowledgement may have waited for, which is no stall.
 const ACKED_TOGETHER: f64 = 8.0;
 
+/// No acknowledgement for so many round trips, of at least so many seconds each, is an outage.
+const OUTAGE_ROUNDS: f64 = 2.0;
+const LEAST_OUTAGE_ROUND: f64 = 0.1;
+/// The round trips for which a signal may flicker before it is gone.
+const FAULT_ONSET_ROUNDS: f64 = 4.0;
+/// A sender that offers less than this share of the link's rate has little to send.
+const LIGHT_SHARE: f64 = 0.25;
+
 /// What has been seen since a moment, until a packet sent after it is acknowledged.
 #[derive(Debug)]
 pub(super) struct Round {
@@ -62,6 +70,7 @@ impl Controller {
         held: Option<Span>,
         arrived: Option<Span>,
     ) {
+        self.notice_outage(now);
         self.acked_at = now;
         if newest.at < self.started_at {
             return;
@@ -105,8 +114,11 @@ impl Controller {
             return;
         }
         self.competitors.on_lost(now, sent.at, self.loss.share(), &self.delay);
+        self.notice_outage(now);
         if self.loss.on_lost(&self.review(sent)) {
-            self.back_off(now, sent.at);
+            if self.may_have_caused(now, sent) {
+                self.back_off(now, sent.at);
+            }
             self.loss.forget_evidence();
         }
         if self.loss.in_fade() {
@@ -118,6 +130,37 @@ impl Controller {
     pub(crate) fn on_congestion_mark(&mut self, now: Time, sent_at: Time) {
         self.competitors.on_lost(now, sent_at, 0.0, &self.delay);
         self.back_off(now, sent_at);
+    }
+
+    /// The path has lost packets whatever their rate, until `now`. What arrived meanwhile is no measure of the link.
+    pub(super) fn on_fault(&mut self, now: Time) {
+        if self.loss.is_swamped() {
+            return;
+        }
+        self.faulty_until = Some(now);
+        // A ceiling that was set as the fault began is its doing too.
+        let began = self.acked_at - Span::from_secs_f64(FAULT_ONSET_ROUNDS * self.round_time());
+        if self.backed_off_at.take_if(|at| *at >= began).is_some() {
+            self.ceiling = None;
+        }
+        self.loss.forget_evidence();
+    }
+
+    /// The peer is heard at `now`, which may end an outage.
+    fn notice_outage(&mut self, now: Time) {
+        let is_outage =
+            seconds(self.acked_at, now) > OUTAGE_ROUNDS * self.delay.rtt().max(LEAST_OUTAGE_ROUND);
+        if is_outage && self.faulty_until != Some(now) {
+            self.on_fault(now);
+        }
+    }
+
+    /// Whether the sender's own load can explain the loss of `sent`. If not, backing off would take what little arrived
+    /// for all that the link can carry.
+    fn may_have_caused(&self, now: Time, sent: &Sent) -> bool {
+        let offered = (self.sent_bytes - sent.total_bytes) as f64 / seconds(sent.at, now);
+        let is_light = offered < LIGHT_SHARE * self.rate();
+        self.loss.is_swamped() || !is_light && self.faulty_until.is_none_or(|until| sent.at > until)
     }
 
     /// `sent`, without its claim to a ceiling that has since proved too high.

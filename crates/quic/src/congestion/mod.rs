@@ -97,6 +97,8 @@ pub(crate) struct Controller {
     round: Round,
     /// When the sender last backed off. Packets sent before then say nothing about the new rate.
     backed_off_at: Option<Time>,
+    /// When the last outage, or fall of the MTU, ended. The losses of packets sent before then are no sign of congestion.
+    faulty_until: Option<Time>,
     /// When the path began to be measured. Older packets took another path.
     started_at: Time,
     acked_at: Time,
@@ -135,6 +137,7 @@ impl Controller {
             pacer: Pacer::new(now),
             round: Round::new(now),
             backed_off_at: None,
+            faulty_until: None,
             started_at: now,
             acked_at: now,
             is_busy: false,
@@ -161,7 +164,9 @@ impl Controller {
     }
 
     pub(crate) fn room(&mut self, now: Time, in_flight: u64, mtu: u16) -> Room {
-        self.mtu = mtu.into();
+        if u64::from(mtu) < std::mem::replace(&mut self.mtu, mtu.into()) {
+            self.on_fault(now);
+        }
         if in_flight == 0 && now - self.acked_at > RATE_LIFETIME {
             self.acked_at = now;
             self.forget_rate(now);
