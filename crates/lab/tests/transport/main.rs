@@ -2,6 +2,7 @@
 
 mod busy;
 mod citizen;
+mod comeback;
 mod copies;
 mod end;
 mod frugal;
@@ -11,5 +12,6 @@ mod radio;
 mod recovery;
 mod resets;
 mod scheduling;
+mod shares;
 mod tail;
 mod third_party;

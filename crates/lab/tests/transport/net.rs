@@ -55,7 +55,7 @@ pub(crate) struct Exchange {
     /// How long the whole response took.
     pub(crate) wait: Option<Duration>,
     /// Bytes read and written, by the direction in which they go.
-    read: [u64; 2],
+    pub(crate) read: [u64; 2],
     written: [Option<u64>; 2],
 }
 

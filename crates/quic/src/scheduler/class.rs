@@ -34,6 +34,8 @@ const AWAITED_BYTES: u64 = 64 * 1024;
 const HEAD_BYTES: u64 = 4 * 1024;
 /// RFC 9218 section 4.1.
 const DEFAULT_URGENCY: u8 = 3;
+/// One more than the level of the least urgent bulk data.
+pub(super) const LEVELS: usize = 3 + DEFAULT_URGENCY as usize + 8;
 
 /// How a stream is treated now, given its class and what has been written to it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -38,6 +38,11 @@ pub(crate) struct Place {
 impl Place {
     /// Before all new data, as waves count from 1.
     pub(crate) const RETRANSMISSION: Self = Self { wave: 0, order: 0 };
+
+    /// The back of `wave`, for a stream whose turn ended at `count`.
+    pub(crate) fn after_turn(wave: u64, count: u64) -> Self {
+        Self { wave, order: u64::from(u32::MAX) + count }
+    }
 }
 
 /// A place in the queue.
@@ -75,8 +80,7 @@ impl Queue {
     /// Queues a stream to send `bytes`. With no `place` it has had a turn, and goes to the back.
     pub(crate) fn push(&mut self, id: StreamId, level: u8, place: Option<Place>, bytes: u64) -> Turn {
         self.turns_taken += 1;
-        let back = Place { wave: self.last_wave, order: u64::from(u32::MAX) + self.turns_taken };
-        let place = place.unwrap_or(back);
+        let place = place.unwrap_or(Place::after_turn(self.last_wave, self.turns_taken));
         self.last_wave = self.last_wave.max(place.wave);
         let turn = Turn { level, place, bytes };
         let entry = (level, place, id);

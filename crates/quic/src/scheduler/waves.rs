@@ -52,6 +52,10 @@ impl Waves {
         Seat { wave: self.current, number: self.streams - 1 }
     }
 
+    pub(crate) fn current(&self) -> u64 {
+        self.current
+    }
+
     /// Takes in a bulk message of `size` bytes. Returns whether it leads its wave, unsorted.
     ///
     /// The vanguard keeps the link busy until the wave is whole. Sorting any sooner would make a race of it:

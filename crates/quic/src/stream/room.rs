@@ -3,7 +3,7 @@
 use super::Streams;
 use super::memory::CONTROL_BUFFER_BYTES;
 use super::send::SendStream;
-use crate::scheduler::{Deficit, Lane, Rank};
+use crate::scheduler::{Deficit, Lane, Place, Rank};
 use crate::stream_id::StreamId;
 
 /// The send buffer of a path that is not fast. It holds a burst of responses whole, so that they can be sorted.
@@ -27,6 +27,10 @@ pub(super) struct Writers {
     congestion_window: u64,
     /// Bytes held, by [`Lane`].
     held: [u64; 3],
+    /// The part of those that belongs to messages which may use `credit_reserve`.
+    awaited: u64,
+    /// How many writes there have been.
+    writes: u64,
     /// Bytes that count against `max_data`.
     written: u64,
     max_data: u64,
@@ -47,34 +51,49 @@ impl Writers {
     /// Some writer may have gained room.
     pub(super) fn on_room(&mut self) {
         self.room_grew = true;
+        self.deficit.end_payment();
     }
 
-    pub(super) fn block(&mut self, id: StreamId) {
+    pub(super) fn block(&mut self, id: StreamId, stream: &SendStream) {
         self.blocked.push(id);
-    }
-
-    pub(super) fn on_write(&mut self, rank: Rank, bytes: u64) {
-        self.held[rank.lane as usize] += bytes;
-        self.written += bytes;
-        if rank.lane == Lane::Bulk {
-            self.deficit.on_write(rank.level, bytes);
+        if wants_shared_room(stream) {
+            self.deficit.on_blocked(stream.rank.level);
         }
     }
 
-    pub(super) fn on_released(&mut self, lane: Lane, bytes: u64) {
-        self.held[lane as usize] -= bytes;
+    /// `stream` has just taken `bytes`, and `wave` is the newest.
+    pub(super) fn on_write(&mut self, stream: &mut SendStream, bytes: u64, wave: u64) {
+        let (Rank { level, lane, .. }, written, turn) =
+            (stream.rank, stream.buffer.written(), stream.turn_bytes());
+        self.held[lane as usize] += bytes;
+        self.awaited += awaited(stream.rank, bytes);
+        self.written += bytes;
+        self.writes += 1;
+        self.deficit.on_write(level, bytes);
+        if bytes > 0 || stream.served_at == 0 {
+            stream.served_at = self.writes;
+        }
+        if written / turn > (written - bytes) / turn {
+            stream.writing_place = Some(Place::after_turn(wave, self.writes));
+        }
+    }
+
+    pub(super) fn on_released(&mut self, rank: Rank, bytes: u64) {
+        self.held[rank.lane as usize] -= bytes;
+        self.awaited -= awaited(rank, bytes);
         self.on_room();
     }
 
-    pub(super) fn on_rerank(&mut self, from: Lane, to: Lane, held: u64) {
-        self.urgent_blocked |= to != Lane::Bulk;
-        self.held[from as usize] -= held;
-        self.held[to as usize] += held;
+    pub(super) fn on_rerank(&mut self, from: Rank, to: Rank, held: u64) {
+        self.urgent_blocked |= to.lane != Lane::Bulk;
+        self.held[from.lane as usize] -= held;
+        self.held[to.lane as usize] += held;
+        self.awaited = self.awaited - awaited(from, held) + awaited(to, held);
     }
 
     /// What was never sent takes none of the peer's credit.
     pub(super) fn on_abandoned(&mut self, id: StreamId, stream: &SendStream) {
-        self.on_released(stream.rank.lane, stream.buffer.held());
+        self.on_released(stream.rank, stream.buffer.held());
         self.written -= stream.buffer.queued();
         self.blocked.retain(|blocked| *blocked != id);
         self.woken.retain(|woken| *woken != id);
@@ -92,6 +111,11 @@ impl Writers {
 
     fn stream_queue(&self) -> u64 {
         USUAL_QUEUE_BYTES.max(self.congestion_window / 4)
+    }
+
+    fn has_room(&self, stream: &SendStream, crumbs: u64) -> bool {
+        self.buffer_room(stream) > if stream.rank.lane == Lane::Bulk { crumbs } else { 0 }
+            && self.credit(stream) > 0
     }
 
     fn buffer_room(&self, stream: &SendStream) -> u64 {
@@ -136,13 +160,27 @@ impl Writers {
     }
 
     fn credit(&self, stream: &SendStream) -> u64 {
-        let quarters = u64::from(stream.rank.quarters_to_leave);
-        let mut reserve = self.credit_reserve * quarters / 4;
-        if quarters == 4 && stream.rank.lane == Lane::Bulk {
-            reserve += self.deficit.of(stream.rank.level).min(self.credit_reserve);
-        }
-        self.max_data.saturating_sub(self.written + reserve).min(stream.limit - stream.buffer.written())
+        let left = |reserve: u64| self.max_data.saturating_sub(self.written + reserve);
+        let reserve = self.credit_reserve * u64::from(stream.rank.quarters_to_leave) / 4;
+        let credit = match self.deficit.payment(stream.rank.level) {
+            // Awaited messages have had as much of their reserve as they hold, and get it back as they are read.
+            Some(debt) => {
+                left(reserve.saturating_sub(self.awaited).max(reserve.min(self.credit_reserve / 4))).min(debt)
+            }
+            None => left(reserve),
+        };
+        credit.min(stream.limit - stream.buffer.written())
     }
+}
+
+/// `bytes`, if a stream of `rank` may take them from the credit that is kept for awaited messages.
+fn awaited(rank: Rank, bytes: u64) -> u64 {
+    if rank.lane != Lane::Control && rank.quarters_to_leave < 4 { bytes } else { 0 }
+}
+
+/// Whether others could be keeping a blocked writer waiting, and not just its own limit.
+fn wants_shared_room(stream: &SendStream) -> bool {
+    stream.buffer.written() < stream.limit
 }
 
 impl Streams {
@@ -189,38 +227,44 @@ impl Streams {
         Some(id)
     }
 
-    /// Moves the blocked streams that have room to `woken`.
+    /// Moves the blocked streams that have room to `woken`: those that are owed some, and then the rest in their turns.
     fn wake(&mut self, crumbs: u64) {
-        let Self { writers, table, .. } = self;
-        let blocked = std::mem::take(&mut writers.blocked);
-        let streams = || blocked.iter().filter_map(|id| Some((*id, table.send(*id)?)));
-        let wanting =
-            streams().filter(|(_, it)| it.rank.lane == Lane::Bulk && it.buffer.written() < it.limit);
-        writers.deficit.set_blocked(wanting.map(|(_, stream)| stream.rank.level));
-        (writers.room_grew, writers.urgent_blocked) = (false, false);
-        let mut writable = Vec::new();
-        for (id, stream) in streams() {
-            let (bulk, written) = (stream.rank.lane == Lane::Bulk, stream.buffer.written());
-            writers.urgent_blocked |= !bulk;
-            if writers.buffer_room(stream) > if bulk { crumbs } else { 0 } && writers.credit(stream) > 0 {
-                // Writers take turns as streams do, or the first would have all of the peer's credit.
-                writable.push((
-                    stream.rank.level,
-                    written / stream.turn_bytes(),
-                    written == 0,
-                    stream.first_place(),
-                    id,
-                ));
-            } else {
-                writers.blocked.push(id);
-            }
+        let mut blocked = std::mem::take(&mut self.writers.blocked);
+        blocked.retain(|id| self.table.send(*id).is_some());
+        let streams = || blocked.iter().filter_map(|id| Some((*id, self.table.send(*id)?)));
+        let wanting = || streams().filter(|(_, stream)| wants_shared_room(stream));
+        self.writers.deficit.set_blocked(wanting().map(|(_, stream)| stream.rank.level));
+        self.writers.room_grew = false;
+        self.writers.urgent_blocked = streams().any(|(_, stream)| stream.rank.lane != Lane::Bulk);
+
+        let mut woken = Vec::new();
+        while woken.is_empty()
+            && let Some(payer) = self.writers.deficit.next_payer()
+        {
+            let owed = wanting().filter(|(id, stream)| {
+                stream.rank.level > payer
+                    && self.writers.has_room(stream, crumbs)
+                    && !self.is_early(*id, stream)
+            });
+            woken.extend(owed);
+            woken.sort_unstable_by_key(|(_, stream)| stream.served_at);
         }
-        writable.sort_unstable();
-        let is_early = |id| self.table.send(id).is_some_and(|stream| self.is_early(id, stream));
-        let timely = writable.iter().take_while(|(.., id)| !is_early(*id)).count();
-        let ids = writable.iter().map(|(.., id)| *id);
-        self.writers.woken = ids.clone().take(timely).rev().collect();
-        self.writers.blocked.extend(ids.skip(timely));
+        let is_owed = |stream: &SendStream| self.writers.deficit.payment(stream.rank.level).is_some();
+        let mut rest: Vec<_> = streams()
+            .filter(|(_, stream)| !is_owed(stream) && self.writers.has_room(stream, crumbs))
+            .collect();
+        // Writers take turns as streams do, or the first would have all of the peer's credit.
+        rest.sort_unstable_by_key(|(id, stream)| {
+            let Place { wave, order } = stream.writing_place.unwrap_or_else(|| stream.first_place());
+            let has_begun_first_turn = stream.buffer.written() > 0 && stream.writing_place.is_none();
+            (stream.rank.level, wave, !has_begun_first_turn, order, *id)
+        });
+        woken.extend(rest.into_iter().take_while(|(id, stream)| !self.is_early(*id, stream)));
+        self.writers.woken = woken.iter().rev().map(|(id, _)| *id).collect();
+        let mut sorted = self.writers.woken.clone();
+        sorted.sort_unstable();
+        blocked.retain(|id| sorted.binary_search(id).is_err());
+        self.writers.blocked = blocked;
     }
 
     /// Whether a message must stay out of a crowded buffer, as its turn is far off. Otherwise the first to

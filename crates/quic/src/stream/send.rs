@@ -43,6 +43,10 @@ pub(super) struct SendStream {
     vanguard: bool,
     /// Its writer waits for room.
     pub(super) is_blocked: bool,
+    /// When its writer last got room, or first asked for it, by the count of the connection's writes.
+    pub(super) served_at: u64,
+    /// Its writer's place in line for room, once it has written a turn's worth.
+    pub(super) writing_place: Option<Place>,
     /// The length of the first write that was offered, which is a message's head.
     head: u64,
     /// The peer's flow control limit.
@@ -62,6 +66,8 @@ impl SendStream {
             seat,
             vanguard: false,
             is_blocked: false,
+            served_at: 0,
+            writing_place: None,
             head: 0,
             limit,
             reset_code: None,
@@ -142,9 +148,9 @@ impl Streams {
         let room = self.room(id);
         let stream = self.table.send_mut(id).ok_or(WriteError::ClosedStream)?;
         let taken = stream.take(chunks, room);
-        self.writers.on_write(stream.rank, taken);
+        self.writers.on_write(stream, taken, self.schedule.waves.current());
         if taken < offered && !std::mem::replace(&mut stream.is_blocked, true) {
-            self.writers.block(id);
+            self.writers.block(id, stream);
         }
         if taken > 0 && matches!(stream.class, Class::Feedback { .. }) {
             self.schedule.linger(id);
@@ -217,7 +223,7 @@ impl Streams {
         };
         let held = stream.buffer.held();
         stream.buffer.on_acked(range.span());
-        self.writers.on_released(stream.rank.lane, held - stream.buffer.held());
+        self.writers.on_released(stream.rank, held - stream.buffer.held());
         if stream.buffer.is_complete() {
             stream.leave(range.stream, &mut self.schedule.queue);
             self.close(range.stream, Half::Sending);
@@ -233,7 +239,7 @@ impl Streams {
         let held = stream.buffer.held();
         let rank = stream.class.rank(stream.buffer.written() + more, stream.head, held + more);
         let old = std::mem::replace(&mut stream.rank, rank);
-        self.writers.on_rerank(old.lane, rank.lane, held);
+        self.writers.on_rerank(old, rank, held);
         if old.level != rank.level {
             stream.leave(id, &mut self.schedule.queue);
         }
