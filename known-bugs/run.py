@@ -7,6 +7,7 @@ $LARKWIRE, $LARKWIRE_AUDIT and $LARKWIRE_RELEASED name other builds of the progr
 
 import argparse
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -90,6 +91,9 @@ class Player:
             shutil.rmtree(folder, ignore_errors=True)
         seconds = time.monotonic() - began
         result = {0: PASSES, 1: SHOWS}.get(code, LATE if seconds >= self.limit else BROKEN)
+        # Python also exits with 1 for an uncaught error, such as a missing import.
+        if result == SHOWS and re.search(r"^\w+Error: .*\s*\Z", output, re.MULTILINE):
+            result = BROKEN
         return Outcome(bug, case, result, seconds, output)
 
 

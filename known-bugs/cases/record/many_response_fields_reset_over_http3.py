@@ -15,7 +15,7 @@ def test():
     edge("e", PORT, f'[pool.p]\nbackends=["http://127.0.0.1:{PORT + 2}"]\n[[route]]\npath="/"')
     if curl(PORT, "/", "--http1.1")[0] != 200:
         raise RuntimeError("curl got no response")
-    got = [request([PORT], "/", *flags) for flags in ([], ["-d", "x", "--keyed"])]
+    got = [request([PORT], "/", *flags) for flags in ([], ["-d", "x", "--keyed", "--timeout", "10"])]
     print(got)
     return any(code and "502" not in text for code, text in got)
 

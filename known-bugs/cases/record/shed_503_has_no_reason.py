@@ -17,7 +17,17 @@ def test():
         PORT,
         f'[http3]\nconnection_memory="2MiB"\n[pool.p]\nbackends=["http://127.0.0.1:{PORT + 2}"]\n[[route]]\npath="/"',
     )
-    flags = ["-sSZ", "--http2", "-d", "x", "-o", D / "body", "-w", "%{http_code} %{size_download}\n"]
+    flags = [
+        "-sSZ",
+        "--no-progress-meter",
+        "--http2",
+        "-d",
+        "x",
+        "-o",
+        D / "body",
+        "-w",
+        "%{http_code} %{size_download}\n",
+    ]
     url = f"https://127.0.0.1:{PORT}/p[1-{2 if CONTROL else 80}]"
     got = collections.Counter(
         subprocess.check_output(
