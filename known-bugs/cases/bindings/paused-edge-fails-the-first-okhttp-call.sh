@@ -1,0 +1,3 @@
+#!/usr/bin/env bash
+# See PausedEdge.java.
+exec python3 "$(dirname "$0")/rig.py" PausedEdge.java "$@"
