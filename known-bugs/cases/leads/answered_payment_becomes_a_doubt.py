@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Hypercorn serves h2c. The handler needs no body: it charges and answers 200.
-The payment has a body of 100 kB. --control sends 10 bytes. body_timeout is 5 s, only to shorten the wait."""
+The payment has a body of 250 kB. --control sends 10 bytes. body_timeout is 5 s, only to shorten the wait."""
 
 from common import *
 
@@ -16,7 +16,7 @@ async def app(scope, receive, send):
 
 def shows():
     (FOLDER / "app.py").write_text(APP)
-    (FOLDER / "body").write_text("x" * (10 if CONTROL else 100_000))
+    (FOLDER / "body").write_text("x" * (10 if CONTROL else 250_000))
     number = port()
     start(
         sys.executable,
