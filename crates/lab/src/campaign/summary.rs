@@ -110,15 +110,12 @@ impl Summary {
         }
     }
 
-    /// A planned change may fail no read, payment or marked PUT, and a fault of the ledger nothing but payments. Any
-    /// other write can meet a connection as it closes, and the checker then demands that it has no second run.
+    /// A planned change may fail no request, and a fault of the ledger none but payments.
     fn account_for_failures(&mut self, blows: &[Blow], sightings: &[Sighting]) {
         let mut failures = BTreeMap::<_, u64>::new();
         for seen in sightings.iter().filter(|seen| !seen.answered) {
-            let spares = |blow: &&Blow| match blow.fault.is_planned() {
-                true => seen.fails_over || seen.is_payment,
-                false => blow.fault.strikes_ledger() && !seen.is_payment,
-            };
+            let spares =
+                |blow: &&Blow| blow.fault.is_planned() || (blow.fault.strikes_ledger() && !seen.is_payment);
             let around: Vec<_> = blows.iter().filter(|blow| blow.touches(seen)).collect();
             if let Some(blow) = around.first().filter(|_| around.iter().all(spares)) {
                 *failures.entry(blow.fault).or_default() += 1;
