@@ -8,9 +8,13 @@ The trust tester found it. aiohttp answered 202, and lost the body that it read 
 `connection: close` was rejected without a trial, as it lets a server close first or leave its response unframed. So was a probe
 after each write, which doubles the requests.
 
-An edge keeps 256 of them for a backend, and those that were answered with 202 or seen to be early go last. Under more load than
-that, a backend that discards an unread body with its connection has less than 30 s.
+That first fix caused a worse bug, which the edge's fix tester found. Every successful write idled for 30 s, so the 100th filled
+waitress or WEBrick, and all service stopped for 27 s. The probe is used after all, a second after the answer, and its answer closes
+the connection. An edge keeps 256 connections for a backend, of which 32 for answers that were neither a 202 nor seen to be early.
+Under more load than that, a backend that discards an unread body with its connection has less time.
 
-**Cost.** Up to 256 idle connections for each backend. Not measured.
+**Cost.** Each write holds a connection for a second more. Up to about 32 writes a second from one edge to one backend, or 256 of
+those answered with 202, each is followed by a probe. Not measured.
 
 **Test.** `late_readers::an_answered_writes_connection_stays_open_for_a_backend_that_reads_late`.
+`late_readers::answered_writes_do_not_use_up_a_backends_connections` fails on the first fix.

@@ -4,6 +4,7 @@
 //! an unread body with its connection. So such a connection stays open until the backend has moved on.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -12,6 +13,10 @@ use tokio_util::task::TaskTracker;
 
 /// How many spent HTTP/1.1 connections a backend is made to keep. Many servers have 1,024 descriptors in all.
 const MAX_SPENT: usize = 256;
+/// How many of them may have no sign of an unread body. Some servers take only 100 connections.
+const MAX_UNLIKELY: usize = 32;
+/// How long one is left alone. Under load it has lost its place by then, so few writes are followed by a probe.
+pub(super) const PROBE_AFTER: Duration = Duration::from_secs(1);
 
 /// One for an edge, across its reloads.
 #[derive(Clone, Default)]
@@ -38,10 +43,9 @@ impl Spent {
     /// Takes a place, and returns a future that ends when the place is lost.
     pub(super) fn join(&self, unread: Unread) -> oneshot::Receiver<()> {
         let ((place, lost), mut places) = (oneshot::channel(), self.0.lock());
-        if places.len() >= MAX_SPENT {
-            places.retain(|(place, _)| !place.is_closed());
-        }
-        if places.len() >= MAX_SPENT {
+        places.retain(|(place, _)| !place.is_closed());
+        let unlikely = places.iter().filter(|(_, other)| *other == Unread::Maybe).count();
+        if places.len() >= MAX_SPENT || (unread == Unread::Maybe && unlikely >= MAX_UNLIKELY) {
             let oldest = places.iter().position(|(_, other)| *other == Unread::Maybe);
             match oldest.or((unread == Unread::Likely).then_some(0)) {
                 Some(oldest) => drop(places.remove(oldest)),

@@ -16,7 +16,7 @@ use larkwire::Body;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::closing::{Closing, Spent, Unread};
+use super::closing::{Closing, PROBE_AFTER, Spent, Unread};
 use super::connection::{Connection, Dialer};
 use super::descriptors;
 use super::expect::{Expect, Habit};
@@ -112,12 +112,13 @@ impl Backend {
 
     /// Keeps a connection open while the backend may still be reading its last request's body.
     ///
-    /// A drain cannot wait for the backend's idle timeout. It sends a probe, whose answer shows that the backend has
-    /// moved on.
+    /// Many servers have few connections to give, and a drain cannot wait for their idle timeout. So a probe soon
+    /// follows, whose answer shows that the backend has moved on.
     pub(super) fn linger(self: &Arc<Self>, mut connection: Box<Http1>, unread: Unread) {
         let (backend, lost_place) = (self.clone(), self.spent.join(unread));
         let moved_on = async move {
-            if backend.closing.draining.run_until_cancelled(connection.closed()).await.is_some() {
+            let left_alone = timeout(PROBE_AFTER, connection.closed());
+            if let Some(Ok(())) = backend.closing.draining.run_until_cancelled(left_alone).await {
                 return;
             }
             match connection.is_at_rest() {

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use h2::RecvStream;
 use http::Response;
+use hyper_util::rt::TokioIo;
+use larkwire::Body;
 use larkwire::payment::Verdict::Unknown;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket};
@@ -157,5 +159,30 @@ async fn a_payments_204_or_304_from_an_http2_backend_is_whole_whatever_its_lengt
         let head = Response::builder().status(status).header("content-length", 4).body(()).unwrap();
         respond.send_response(head, false).unwrap().send_data("".into(), true).unwrap();
         assert_eq!(answer.await.unwrap().gist(), (status, None));
+    }
+}
+
+#[tokio::test]
+async fn answered_writes_do_not_use_up_a_backends_connections() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        let slots = std::sync::Arc::new(tokio::sync::Semaphore::new(20));
+        let answer = hyper::service::service_fn(async |request: http::Request<hyper::body::Incoming>| {
+            let status = if request.uri() == "/later" { 202 } else { 200 };
+            Body::new(request.into_body()).bytes(10).await.unwrap();
+            http::Response::builder().status(status).body(Body::empty())
+        });
+        loop {
+            let (slot, (tcp, _)) = (slots.clone().acquire_owned().await, listener.accept().await.unwrap());
+            let serving =
+                hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(tcp), answer);
+            tokio::spawn(async move { drop((serving.await, slot)) });
+        }
+    });
+    let site = Site::start(&one_route(&[&url], "")).await;
+    for (path, status) in [[("/", 200); 30], [("/later", 202); 30]].concat() {
+        let answer = timeout(Duration::from_secs(15), site.ask(request("POST", path, &[], "10 EUR"))).await;
+        assert_eq!(answer.expect("the backend had no slot left").status, status);
     }
 }
