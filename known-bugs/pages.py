@@ -42,7 +42,7 @@ def full_list(groups: dict[str, Group], bugs: list[Bug]) -> str:
         text += f"\n## {RANKS[rank]}\n\n| Kind | What goes wrong | Meanwhile | Test |\n| --- | --- | --- | --- |\n"
         for bug in sorted((bug for bug in bugs if bug.rank == rank), key=lambda bug: order.index(bug.group)):
             tests = ", ".join(f"[case](../known-bugs/cases/{case})" for case in bug.cases)
-            text += f"| {groups[bug.group].title} | {bug.what} | {bug.meanwhile} | {tests or 'None: shown by reasoning only'} |\n"
+            text += f"| {groups[bug.group].title} | {bug.what} | {bug.meanwhile} | {tests or 'None: known by reasoning only'} |\n"
     return text
 
 

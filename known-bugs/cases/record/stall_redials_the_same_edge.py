@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-""" "A stalled link causes no new connection to the same edge."  A stall of 3 s, in which nothing is lost, makes each phone
+"""A stall of 3 s, in which nothing is lost, makes each phone
 complete one or more new handshakes with its only edge.  --control leaves out the stall.  --tcp blocks UDP."""
 
 import sys
