@@ -31,7 +31,8 @@ def case():
     for piece in head, body:
         client.sendall(piece)
         time.sleep(0.3)
-    time.sleep(1)
+    while not backend.seen:
+        time.sleep(0.1)
     headers = backend.seen[0].headers
     framing = {name: headers[name] for name in ("content-length", "transfer-encoding") if name in headers}
     print(
