@@ -85,7 +85,7 @@ impl tower_service::Service<Request<Body>> for Proxy {
             let live = worker.live.lock();
             let route = make_absolute(&mut parts)
                 .and_then(|host| live.routes.find(&parts.method, &host, parts.uri.path()));
-            (route.cloned(), live.access_log)
+            (route, live.access_log)
         };
         let logged = access_log.then(|| Box::new((peer, parts.method.clone(), parts.uri.clone())));
         let visit = Visit { worker, started, route: route.as_ref().ok().cloned(), logged };

@@ -7,7 +7,7 @@
 //!
 //! Frameworks also drop a format from the end of a path, as in `/pay.json`, or a script from its start, as in
 //! `/index.php/pay`. Such paths are common in their own right, so those readings count only where they lead to
-//! a route that protects payments.
+//! a route that protects payments, and they only ever add restrictions.
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
@@ -32,7 +32,7 @@ pub(crate) struct Route {
     pub(crate) rules: RouteSettings,
     pub(crate) pool: Arc<Pool>,
     pub(crate) users: Option<Arc<Users>>,
-    pub(crate) meter: RouteMeter,
+    pub(crate) meter: Arc<RouteMeter>,
 }
 
 impl Routes {
@@ -40,7 +40,7 @@ impl Routes {
         let routes = config.routes.iter().map(|route| {
             let rules = route.settings.clone();
             let host = rules.host.as_ref().map_or("", |host| host.as_str());
-            let meter = metrics.route(&format!("{host}{}/", *rules.path));
+            let meter = Arc::new(metrics.route(&format!("{host}{}/", *rules.path)));
             Arc::new(Route { rules, pool: pools[&*route.pool].clone(), users: route.users.clone(), meter })
         });
         let mut routes: Vec<_> = routes.collect();
@@ -54,7 +54,7 @@ impl Routes {
         method: &Method,
         authority: &Authority,
         path: &str,
-    ) -> Result<&Arc<Route>, Refusal> {
+    ) -> Result<Arc<Route>, Refusal> {
         let host = host_name(authority);
         let route = self.find_loosely(host, path)?;
         if !starts_with(path.as_bytes(), route, b"/", <[u8]>::eq) {
@@ -69,14 +69,18 @@ impl Routes {
             }
         }
 
-        let mut chosen = route;
+        let mut chosen = route.clone();
         for reading in readings.into_iter().flatten().chain([path]).filter(|it| it.contains(['.', '%'])) {
             let loose = loosest_reading(reading).ok_or(Refusal::BAD_PATH)?;
             let meant = after_scripts(&loose).filter_map(|rest| self.longest(host, rest, b"/."));
             for other in meant.filter(|other| other.protects_more_than(route)) {
-                if Arc::ptr_eq(&other.pool, &route.pool) && !chosen.protects_more_than(other) {
-                    chosen = other;
-                } else if !method.is_safe() {
+                let shares_pool = Arc::ptr_eq(&other.pool, &route.pool);
+                // Whatever follows a script fits a route that this one was carved from.
+                let is_carved_out =
+                    !shares_pool && starts_with(route.rules.path.as_bytes(), other, b"/", <[u8]>::eq);
+                if shares_pool && !chosen.protects_more_than(other) {
+                    chosen = Arc::new(chosen.restricted_by(other));
+                } else if !method.is_safe() && !is_carved_out {
                     return Err(Refusal::BAD_PATH);
                 }
             }
@@ -102,6 +106,29 @@ impl Routes {
 }
 
 impl Route {
+    /// For a path that may reach the handler of either route: what one demands, and only what both allow.
+    fn restricted_by(&self, other: &Self) -> Self {
+        let (mut rules, others) = (self.rules.clone(), &other.rules);
+        (rules.require_key, rules.user) = (others.require_key, others.user.clone());
+        rules.hedge &= others.hedge;
+        rules.backend_deduplicates &= others.backend_deduplicates;
+        rules.backend_reads_body_first &= others.backend_reads_body_first;
+        rules.refused_statuses.retain(|own| others.refused_statuses.iter().any(|it| **it == **own));
+        rules.ignored_headers.retain(|own| others.ignored_headers.iter().any(|it| **it == **own));
+        rules.ignored_cookies.retain(|own| others.ignored_cookies.contains(own));
+        rules
+            .credential_headers
+            .get_or_insert_default()
+            .extend(others.credential_headers.iter().flatten().cloned());
+        rules
+            .credential_cookies
+            .get_or_insert_default()
+            .extend(others.credential_cookies.iter().flatten().cloned());
+        rules.credential_headers.take_if(|names| names.is_empty());
+        rules.credential_cookies.take_if(|names| names.is_empty());
+        Self { rules, pool: self.pool.clone(), users: other.users.clone(), meter: self.meter.clone() }
+    }
+
     /// Whether it demands something of a payment that `other` does not.
     fn protects_more_than(&self, other: &Self) -> bool {
         self.rules.require_key && !other.rules.require_key

@@ -111,7 +111,9 @@ pub(super) fn response(
         _ => (Rest::Dropped, Duration::ZERO),
     };
     let is_uploading = connection.is_uploading();
-    let unread = match rest == Rest::Dropped || upload.is_empty() {
+    // A gRPC response ends with its handler's status, and some gRPC servers never close a connection themselves.
+    let is_over_at_its_end = !is_uploading && is_stream && !semantics::is_event_stream(response.headers());
+    let unread = match rest == Rest::Dropped || upload.is_empty() || is_over_at_its_end {
         true => Unread::No,
         false if is_uploading || status == StatusCode::ACCEPTED => Unread::Likely,
         false => Unread::Maybe,

@@ -186,3 +186,22 @@ async fn answered_writes_do_not_use_up_a_backends_connections() {
         assert_eq!(answer.expect("the backend had no slot left").status, status);
     }
 }
+
+#[tokio::test]
+async fn a_drain_does_not_wait_for_a_grpc_backend_whose_calls_have_ended() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let site = Site::start(&one_route(&[&format!("h2c://{}", listener.local_addr().unwrap())], "")).await;
+    let answer = site.send(request("POST", "/", &[("content-type", "application/grpc")], "10 EUR"));
+    // Like grpcio, it does not close on a GOAWAY.
+    let (mut tcp, _) = soon("a connection", listener.accept()).await.unwrap();
+    tcp.write_all(&[0, 0, 0, 4, 0, 0, 0, 0, 0]).await.unwrap();
+    let mut read = Vec::new();
+    while !read.ends_with(b"10 EUR") {
+        read.push(tcp.read_u8().await.unwrap());
+    }
+    // HEADERS with status 200 and gRPC's type, which ends stream 1.
+    tcp.write_all(b"\0\0\x14\x01\x05\0\0\0\x01\x88\x0f\x10\x10application/grpc").await.unwrap();
+    assert_eq!(answer.await.unwrap().status, 200);
+    site.phone.close();
+    timeout(Duration::from_secs(20), site.edge.drain()).await.expect("it waited for the backend to close");
+}

@@ -118,3 +118,40 @@ async fn a_format_or_a_script_in_the_path_gets_the_rules_of_the_protected_route_
         assert_eq!(site.ask(request("POST", path, &[("idempotency-key", &key)], "x")).await.body, "paid");
     }
 }
+
+#[tokio::test]
+async fn a_path_that_only_looks_like_a_route_gets_none_of_its_leniency() {
+    let lenient = "require_key = true\nbackend_deduplicates = true\nrefused_statuses = [409]";
+    let (site, mut backend) = Site::with_mock(&format!("[[route]]\npath = '/pay'\n{lenient}")).await;
+    let conflict = "HTTP/1.1 409 \r\ncontent-length: 0\r\n\r\n";
+    for (n, (path, is_answered)) in
+        [("/pay.php", false), ("/legacy.php/pay", false), ("/pay.php", true)].into_iter().enumerate()
+    {
+        let key = format!("the-key-of-payment-{n}");
+        let pay =
+            || request("POST", path, &[("idempotency-key", &key), ("authorization", "Bearer ann")], "x");
+        let (first, exchange) = (site.send(pay()), backend.next().await);
+        if is_answered {
+            exchange.respond(conflict).await;
+        } else {
+            drop(exchange);
+        }
+        first.await.unwrap();
+        tokio::select! {
+            again = site.ask(pay()) => assert_eq!(again.status, if is_answered { 409 } else { 502 }),
+            _ = backend.next() => panic!("{path} was forwarded again"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_script_in_a_pool_of_its_own_is_no_way_into_the_route_that_it_was_carved_from() {
+    let (api, mut php) = (Mock::start(), Mock::start());
+    php.always("php");
+    let pools = format!("pool.api.backends = [{:?}]\npool.php.backends = [{:?}]", api.url, php.url);
+    let routes = "{ pool = 'api', require_key = true }, { path = '/cloud', pool = 'php' }, \
+                  { path = '/pay', pool = 'api', require_key = true }";
+    let site = Site::start(&format!("{pools}\nroute = [{routes}]")).await;
+    assert_eq!(site.ask(request("POST", "/cloud/index.php/login", &[], "x")).await.body, "php");
+    assert!(site.ask(request("POST", "/cloud/index.php/pay", &[], "x")).await.body.starts_with("bad_path"));
+}
