@@ -12,7 +12,7 @@ response until its request is acknowledged was dropped, as a lost acknowledgemen
 closes TCP.
 
 **Cost.** A ping after each upload of over 1 KiB to an HTTP/2 server that is not known as an edge. Streamed uploads are not
-followed, and over HTTP/1.1 a cut cannot be told from a server that declines the rest.
+followed. See also F243 and F244.
 
 **Test.** `wires::closing_waits_for_an_upload_that_was_answered_early` and
 `wires::an_early_answered_upload_is_reported_if_it_is_cut_and_not_if_it_is_declined`.

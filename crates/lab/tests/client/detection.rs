@@ -136,7 +136,7 @@ async fn an_unmarked_put_that_a_failed_edge_catches_ends_as_unknown_and_never_ru
         println!("killed: {is_killed}, {unknown} of {} unmarked PUTs failed", outcomes.len());
         assert!(outcomes.iter().flatten().all(|outcome| *outcome == Outcome::OutcomeUnknown));
         // A phone loses the report that finds its edge dead, and those that it sends before it notices the silence.
-        assert!(unknown <= if is_killed { phones.len() * 3 / 2 } else { 0 });
+        assert!(if is_killed { 1..=phones.len() * 3 / 2 } else { 0..=0 }.contains(&unknown));
 
         let runs: Vec<_> =
             world.seen().into_iter().map(|(_, head)| head.headers["x-number"].clone()).collect();

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use http::{Response, Version};
+use larkwire::client::Unkeyed;
 use larkwire::proto::Config;
 use larkwire::{ErrorKind, Outcome};
 use parking_lot::Mutex;
@@ -112,4 +113,31 @@ async fn a_connection_ends_at_the_silence_limit_and_never_while_data_flows() {
     let (flowing, silent) = tokio::join!(through(Duration::from_millis(1500)), through(10 * PATIENCE));
     assert_eq!(flowing.unwrap().len(), 1_800_000);
     assert_eq!(silent.unwrap_err().kind(), ErrorKind::Silent);
+}
+
+#[tokio::test]
+async fn an_early_answered_upload_that_arrives_during_a_graceful_shutdown_is_delivered() {
+    let site = Site::new();
+    let (listener, acceptor) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), site.acceptor(&[b"h2"]));
+    let client = site.over(Version::HTTP_2, listener.local_addr().unwrap()).build().unwrap();
+    let server = tokio::spawn(async move {
+        let stream = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
+        let mut connection = h2::server::handshake(stream).await.unwrap();
+        let (request, mut respond) = connection.accept().await.unwrap().unwrap();
+        respond.send_response(Response::new(()), true).unwrap();
+        connection.graceful_shutdown();
+        tokio::spawn(async move { while connection.accept().await.is_some() {} });
+        let (mut body, mut length) = (request.into_body(), 0);
+        while let Some(Ok(data)) = body.data().await {
+            length += data.len();
+            sleep(Duration::from_millis(1)).await;
+            _ = body.flow_control().release_capacity(data.len());
+        }
+        length
+    });
+    let mut request = post("/", vec![b'u'; 1_000_000]);
+    request.extensions_mut().insert(Unkeyed);
+    fetch(&client, request).await.unwrap();
+    client.finish_uploads().await.unwrap();
+    assert_eq!(server.await.unwrap(), 1_000_000);
 }

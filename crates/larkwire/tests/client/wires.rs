@@ -13,11 +13,12 @@ use http::{HeaderName, Request, Response, Version};
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
 use hyper_util::rt::TokioIo;
-use larkwire::client::{Builder, Keyed};
+use larkwire::client::{Builder, Keyed, Unkeyed};
 use larkwire::payment::{self, LedgerId, Stamp};
 use larkwire::tls::ServerTls;
 use larkwire::{Body, Client, ErrorKind, Outcome, Server, Timeouts};
 use rustls::crypto::CryptoProvider;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
@@ -442,4 +443,23 @@ async fn an_early_answered_upload_is_reported_if_it_is_cut_and_not_if_it_is_decl
         drop(body);
         assert_eq!(client.finish_uploads().await.is_err(), is_cut, "{wire:?}");
     }
+}
+
+#[tokio::test]
+async fn an_early_answered_upload_that_is_cut_over_http1_is_reported() {
+    let (site, listener) = (Site::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (client, acceptor) =
+        (site.over(Version::HTTP_11, listener.local_addr().unwrap()).build().unwrap(), site.acceptor(&[]));
+    let mut request = post("/", vec![b'u'; 30_000_000]);
+    request.extensions_mut().insert(Unkeyed);
+    let answer_early = async {
+        let mut stream = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
+        stream.read_u8().await.unwrap();
+        stream.write_all(b"HTTP/1.1 202 \r\ncontent-length: 0\r\n\r\n").await.unwrap();
+        stream
+    };
+    let (fetched, stream) = tokio::join!(fetch(&client, request), answer_early);
+    fetched.unwrap();
+    drop(stream);
+    assert_eq!(client.finish_uploads().await.unwrap_err().outcome(), Outcome::OutcomeUnknown);
 }

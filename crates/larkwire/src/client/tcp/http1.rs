@@ -1,10 +1,13 @@
 //! The HTTP/1.1 connections that stand in for one that carries many requests.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, HOST, TRANSFER_ENCODING};
 use http::{HeaderValue, Request, Uri};
-use http_body::Body as _;
+use http_body::{Body as _, Frame};
 use http_body_util::BodyExt;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
@@ -38,6 +41,13 @@ impl Http1 {
         if request.body().size_hint().exact().is_none() && !request.headers().contains_key(CONTENT_LENGTH) {
             request.headers_mut().insert(TRANSFER_ENCODING, HeaderValue::from_static("chunked"));
         }
+        let unsent_bytes = Arc::new(AtomicU64::new(request.body().size_hint().lower()));
+        let left = unsent_bytes.clone();
+        let count = move |frame: &Frame<Bytes>| {
+            let length = frame.data_ref().map_or(0, |data| data.len() as u64);
+            left.store(left.load(Relaxed).saturating_sub(length), Relaxed);
+        };
+        let request = request.map(|body| Body::new(body.inspect_frame(count)));
         let reused = {
             let mut idle = self.idle.lock();
             idle.retain(|sender| !sender.is_closed());
@@ -61,8 +71,8 @@ impl Http1 {
             }
             drop(open);
         });
-        // A server declines the rest by closing, which cannot be told from a failure. The kernel sends what it has.
-        let delivered = Box::pin(async { finished.await.is_ok() });
+        // A server that declines the rest by closing cannot be told from one that failed. The kernel sends what it has.
+        let delivered = Box::pin(async move { finished.await.is_ok() && unsent_bytes.load(Relaxed) == 0 });
         Ok((response.map(|body| Body::new(body.map_err(from_hyper))), delivered))
     }
 }

@@ -191,13 +191,13 @@ impl Sender {
             AbortOnDropHandle::new(tokio::spawn(async move { drop((pin!(gather).await, place)) }));
         let (shared, ended_in_time) = (faults.shared.clone(), sent.try_recv().ok());
         let delivered = async move {
-            // A ping can overtake the last of a body in h2's buffer, but not twice.
-            let is_written = match ended_in_time {
-                Some(is_written) => is_written,
-                None => sent.await.unwrap_or(false) && shared.pings.round_trip().await,
-            };
             // A server that has ended the connection in good order was done with every stream.
-            is_written && (shared.pings.round_trip().await || shared.has_ended_well.load(Relaxed))
+            let has_read = async || shared.pings.round_trip().await || shared.has_ended_well.load(Relaxed);
+            match ended_in_time {
+                Some(is_written) => is_written && has_read().await,
+                // A ping can overtake the last of a body in h2's buffer, but not twice.
+                None => sent.await.unwrap_or(false) && has_read().await && has_read().await,
+            }
         };
         let download = Download { body, faults, upload, _gathering: gathering };
         Ok((Response::from_parts(head, Body::new(download)), Box::pin(delivered)))
