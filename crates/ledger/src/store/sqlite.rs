@@ -73,10 +73,17 @@ impl Sqlite {
         let name = percent_encode(self.path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
         let file = Connection::open_with_flags(format!("file:{name}?immutable=1"), flags);
-        check_marks(
-            &self.path,
-            file.and_then(|file| marks(&file)).map_err(|error| sqlite_error(&self.path, &error))?,
-        )
+        // In a checkpoint the file is shorter than its header says, and the log has the rest. With `writable_schema`,
+        // SQLite takes such a file. Reading the header without SQLite would drop this process's locks on it.
+        let has_log = fs::canonicalize(&self.path).is_ok_and(|mut log| {
+            log.as_mut_os_string().push("-wal");
+            log.exists()
+        });
+        let marks = file.and_then(|file| {
+            file.pragma_update(None, "writable_schema", has_log)?;
+            marks(&file)
+        });
+        check_marks(&self.path, marks.map_err(|error| sqlite_error(&self.path, &error))?)
     }
 
     pub(super) fn commit(&mut self, header: &Header, ops: &[Op]) -> Result<(View, Vec<Outcome>), Error> {

@@ -73,3 +73,25 @@ async fn copies_of_one_file_are_different_ledgers_that_keep_its_keys() {
     assert_eq!(refusal(&b, &attempt("before")).await, paid());
     pay(&b, &attempt("unstamped")).await;
 }
+
+#[tokio::test]
+async fn a_file_in_the_middle_of_a_checkpoint_passes_the_check() {
+    let (folder, path) = sqlite_file();
+    let ledger = open(&path).await;
+    let db = rusqlite::Connection::open(&path).unwrap();
+    db.execute_batch("PRAGMA wal_checkpoint").unwrap();
+    let old_length = fs::metadata(&path).unwrap().len();
+    claim(&ledger, &attempt("a")).await.complete(&receipt(&"x".repeat(20_000))).await.unwrap();
+    let [copy, log] = ["copy.db", "copy.db-wal"].map(|name| folder.path().join(name).display().to_string());
+    fs::copy(format!("{path}-wal"), &log).unwrap();
+    ledger.close().await.unwrap();
+    db.execute_batch("PRAGMA wal_checkpoint").unwrap();
+    drop(db);
+    // A checkpoint writes the first page, which counts the pages, before the file grows.
+    assert!(fs::copy(&path, &copy).unwrap() > old_length);
+    fs::File::options().write(true).open(&copy).unwrap().set_len(old_length).unwrap();
+    assert_eq!(larkwire_ledger::check_stores(&copy), Ok(()));
+
+    fs::remove_file(log).unwrap();
+    assert!(larkwire_ledger::check_stores(&copy).unwrap_err().to_string().contains("malformed"));
+}
