@@ -56,6 +56,27 @@ async fn an_apps_own_key_does_not_run_again_for_a_month_after_it_expires(store: 
     until_status(&ledger, &completed, Status::Absent).await;
 }
 
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn an_upgrade_during_a_vacuum_loses_no_proof() {
+    let store = Store::postgres();
+    let Store::Postgres(server) = &store else { unreachable!() };
+    open(&store.location()).await.close().await.unwrap();
+    let vacuum = server.admin().await;
+    vacuum.batch_execute("DROP TRIGGER keep_proof ON larkwire.settled").await.unwrap();
+    vacuum.batch_execute("BEGIN; LOCK larkwire.settled IN SHARE UPDATE EXCLUSIVE MODE").await.unwrap();
+
+    let (ledger, attempt) = (open(&store.location()).await, attempt("own"));
+    pay(&ledger, &own(&attempt, &ledger)).await;
+    // Unlike `age`, this leaves the horizon to the edge.
+    store.execute(&format!("UPDATE ledger SET now = now + 2 * {DAY}; DELETE FROM gains")).await.unwrap();
+    store.upkeep().await;
+    assert_eq!(refusal(&ledger, &own(&attempt, &ledger)).await, paid());
+    vacuum.batch_execute("COMMIT").await.unwrap();
+    until_status(&ledger, &attempt, RAN).await;
+    assert_eq!(refusal(&ledger, &own(&attempt, &ledger)).await, RAN);
+}
+
 async fn a_proof_moves_with_its_slot_and_outlasts_the_retention_there(store: fn() -> Store) {
     let (stores, attempts) = ([store(), store()], many("own"));
     let alone = open(&stores[0].location()).await;

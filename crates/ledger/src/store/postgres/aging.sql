@@ -19,6 +19,10 @@ BEGIN
     NEW.horizon := greatest(OLD.horizon,
         least(NEW.horizon, NEW.now - 2000 - (SELECT millis FROM larkwire.retention WHERE id))
             - (SELECT coalesce(sum(millis), 0) FROM larkwire.gains));
+    -- An upgrade cannot add this trigger during a vacuum. A key that expired without it would lose its proof.
+    IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'larkwire.settled'::regclass AND tgname = 'keep_proof') THEN
+        NEW.horizon := OLD.horizon;
+    END IF;
     RETURN NEW;
 END
 $hold$;

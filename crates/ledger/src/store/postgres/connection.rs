@@ -97,6 +97,8 @@ pub(super) struct Connection {
     pub(super) replicated: bool,
     /// The server's setting `larkwire.zone`.
     pub(super) zone: Option<Arc<str>>,
+    /// Whether the ledger had the trigger of `proofs.sql` when it was opened. Nothing expires until it has.
+    pub(super) keeps_proofs: bool,
     /// The call of `larkwire.apply` on one batch.
     pub(super) apply: Statement,
     login: Login,
@@ -167,7 +169,9 @@ impl Login {
         let apply =
             checked_call("larkwire.apply($1, $2, $3, $4, NEEDS_STANDBY, $6, $7, $8, $9)", "", replicated);
         let (client, sweep) = (&self.client, end_stranded_batches());
-        let (apply, sweep, fingerprint) = tokio::try_join!(
+        let keeps_proofs = format!("SELECT {}", has_trigger("settled", "keep_proof"));
+        let (keeps_proofs, apply, sweep, fingerprint) = tokio::try_join!(
+            client.query_typed(&keeps_proofs, &[]),
             client.prepare(&apply),
             client.prepare(&sweep),
             client.prepare(senders::FINGERPRINT)
@@ -181,6 +185,7 @@ impl Login {
             server: self.server,
             replicated,
             zone,
+            keeps_proofs: keeps_proofs.first().is_some_and(|row| row.get(0)),
             apply,
             login: self,
             sweep,
@@ -371,7 +376,7 @@ async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<(), Erro
         format!("{} AND NOT {}", has_trigger("ledger", "note_loss"), has_trigger(table, trigger))
     };
     add(client, &lacks("ledger", "hold_horizon"), include_str!("aging.sql")).await?;
-    // Payments would queue behind a wait for a vacuum, so that leaves the work to a later connection.
+    // Payments would queue behind a wait for a vacuum, so that leaves the work to a later connection: see `upgrade.rs`.
     let is_vacuumed = "EXISTS (SELECT FROM pg_locks
         WHERE relation = 'larkwire.settled'::regclass AND mode = 'ShareUpdateExclusiveLock')";
     let can_add =

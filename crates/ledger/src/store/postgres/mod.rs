@@ -9,6 +9,7 @@ mod servers;
 mod standby;
 mod target;
 mod timeout;
+mod upgrade;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::ready;
+use tokio::task::JoinSet;
 use tokio_postgres::Row;
 use tokio_postgres::types::ToSql;
 use uuid::Uuid;
@@ -46,6 +48,8 @@ pub(super) struct Postgres {
     has_used_a_gatherer: bool,
     /// An edge's. An operator has none.
     retention: Option<Duration>,
+    url: String,
+    upgrade: Option<JoinSet<()>>,
 }
 
 /// How batches reach the primary.
@@ -61,6 +65,8 @@ impl Postgres {
             route: None,
             has_used_a_gatherer: false,
             retention,
+            url: url.into(),
+            upgrade: None,
         })
     }
 
@@ -151,6 +157,10 @@ impl Postgres {
             Some(retention) => {
                 let rows = connection.query(BOUND_RETENTION, &[&clock::millis(retention), &i64::MAX]).await?;
                 super::warn_if_outlasted(retention, rows.first().ok_or(Error::Damaged)?.get(0));
+                self.upgrade = match connection.keeps_proofs {
+                    true => None,
+                    false => Some(upgrade::finish_later(Servers::new(&self.url, IfMissing::Fail)?)),
+                };
             }
             // An operator's command has no heartbeat, and may be busy with another shard or a file for hours.
             None => _ = connection.query("SET idle_session_timeout = 0", &[]).await?,
