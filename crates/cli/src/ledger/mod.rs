@@ -61,7 +61,8 @@ enum Command {
         /// Change only that of the shard that was restored, counted from 0. Repeat it for each one
         #[arg(long, requires = "change")]
         shard: Vec<usize>,
-        /// After commits were lost, let third-party clients pay again. Their retries of lost keys then run twice
+        /// After commits were lost, let third-party clients, and apps that choose their own keys, pay again. Their
+        /// retries of lost keys then run twice
         #[arg(long, conflicts_with = "change")]
         accept_loss: bool,
     },
