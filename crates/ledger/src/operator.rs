@@ -271,7 +271,7 @@ impl Operator {
         self.stamp().await
     }
 
-    /// Lets keys with no stamp run again after commits were lost, although a retry of a lost one then runs twice.
+    /// Lets an app's own keys and keys with no stamp run again after commits were lost, although a retry of a lost one then runs twice.
     pub async fn accept_loss(&mut self) -> Result<Stamp, Error> {
         for session in &mut self.stores.sessions {
             session.accept_loss().await?;
@@ -426,7 +426,8 @@ impl Entry {
 impl Unsettled {
     /// Tells this claim from an earlier or later one on the same key.
     pub fn id(&self) -> u64 {
-        self.rows[0].token.0.cast_unsigned()
+        // Each row has a token of its own, and their order depends on how they were found.
+        self.rows.iter().map(|row| row.token.0.cast_unsigned()).fold(u64::MAX, u64::min)
     }
 
     /// Whether [`Operator::resolve`] would take `resolution`.

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
+use larkwire_ledger::Response;
 use larkwire_ledger::operator::{Operator, Resolution, ResolveError, State, Unsettled};
 use serde_json::json;
 
@@ -16,6 +17,8 @@ use crate::process;
 
 /// Some file systems keep a file's time only to this.
 const FILE_TIME_STEP: Duration = Duration::from_secs(2);
+/// A route may have any status from here on in its `refused_statuses`, which the ledger does not record.
+const FIRST_ERROR: u16 = 400;
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 1 if a payment that the records speak of could not be settled.")]
@@ -23,16 +26,20 @@ pub(super) struct Args {
     /// The backend's records, or - for standard input: a key on each line, a table with a heading, or JSON objects.
     /// The fields are key, and if need be ran, status, body, content_type, host and user
     records: PathBuf,
-    /// The output of `ledger list --json` from before the records were exported. Only its payments can be freed
+    /// The output of `ledger list --json` from before the records were exported. Only its payments can be freed.
+    /// That needs --count, unless the records are one JSON array or end in psql's count of rows
     #[arg(long, value_name = "LIST", conflicts_with = "rest_did_not_run")]
     list: Option<PathBuf>,
-    /// As --list, and its payments that the records lack did not run. This needs --count, unless the records are one
-    /// JSON array or end in psql's count of rows
+    /// As --list, and its payments that the records lack did not run
     #[arg(long, value_name = "LIST")]
     rest_did_not_run: Option<PathBuf>,
     /// How many records the backend counts for this export. If the file has another number, nothing is changed
     #[arg(long, value_name = "RECORDS")]
     count: Option<u64>,
+    /// Error statuses that no route has in its `refused_statuses`, such as 402,422. A record with any other error
+    /// status may be of an earlier attempt, and settles nothing
+    #[arg(long, value_name = "STATUSES", value_delimiter = ',')]
+    final_status: Vec<u16>,
     /// State that this machine was destroyed or rebooted after its payments began, and before they were listed. May be
     /// repeated
     #[arg(long, value_name = "HOST_NAME")]
@@ -129,15 +136,18 @@ impl Args {
         };
         let (had_ended, of_successor) = (listed(Listing::had_ended), listed(Listing::may_be_of_a_successor));
         Some(Err(match finding {
+            Finding::Ran(Resolution::Ran(Response { status, .. }) | Resolution::RanUnstored(status))
+                if status >= FIRST_ERROR && !self.final_status.contains(&status) =>
+            {
+                "its record has an error status, so it may be of an earlier attempt; if no route has that status in \
+                 refused_statuses, name it with --final-status"
+            }
             Finding::Ran(outcome) => return Some(Ok(outcome)),
             Finding::Unclear(why) => why,
             Finding::Lacking { .. } if self.rest_did_not_run.is_none() || !(had_ended || of_successor) => {
                 return None;
             }
             Finding::Lacking { has_trace: true } => TRACE,
-            Finding::Lacking { .. } if !export.is_whole => {
-                "the records lack it, but nothing shows that they are whole; give the backend's own count with --count"
-            }
             _ if export.listing.is_none() => {
                 "a record does not say which attempt did not run; give --list, from before the export"
             }
@@ -149,6 +159,10 @@ impl Args {
             }
             _ if export.written_at.is_some_and(|at| at + FILE_TIME_STEP < claim.claimed_at) => {
                 "the file of records is older than this attempt; export it again"
+            }
+            // A record that did not run may be of an earlier attempt, with this one's cut off.
+            _ if !export.is_whole => {
+                "no record says that it ran, but nothing shows that they are whole; give the backend's own count with --count"
             }
             Finding::DidNotRun | Finding::Lacking { .. } => {
                 let machine = self.destroyed_machine.iter().find(|it| **it == claim.claimant.machine);

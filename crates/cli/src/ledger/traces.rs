@@ -12,8 +12,8 @@ const SPREADSHEET_DIGITS: usize = 15;
 pub(super) struct Traces<'a> {
     keys: Vec<&'a [u8]>,
     finder: AhoCorasick,
-    /// For each of the finder's patterns, its place in `keys`.
-    owners: Vec<usize>,
+    /// The finder's patterns, sorted, each with its key's place in `keys`.
+    patterns: Vec<(Vec<u8>, usize)>,
     found: Vec<bool>,
     /// The length of the longest key in the export.
     widest: usize,
@@ -26,11 +26,15 @@ impl<'a> Traces<'a> {
         let mut keys: Vec<_> = keys.collect();
         keys.sort();
         keys.dedup();
-        let patterns =
-            keys.iter().enumerate().flat_map(|(at, key)| forms(key).into_iter().map(move |it| (at, it)));
-        let (owners, patterns): (_, Vec<_>) = patterns.unzip();
+        let mut patterns: Vec<_> = keys
+            .iter()
+            .enumerate()
+            .flat_map(|(at, key)| forms(key).into_iter().map(move |it| (it, at)))
+            .collect();
+        patterns.sort();
+        let finder = AhoCorasick::new(patterns.iter().map(|(form, _)| form))?;
         let (found, beginnings) = (vec![false; keys.len()], vec![None; keys.len()]);
-        Ok(Self { keys, finder: AhoCorasick::new(patterns)?, owners, found, widest: 0, beginnings })
+        Ok(Self { keys, finder, patterns, found, widest: 0, beginnings })
     }
 
     /// Searches a row for all keys but `own`, which the row was understood to be about.
@@ -41,14 +45,16 @@ impl<'a> Traces<'a> {
                 // `order-1` is not in `order-12`.
                 let goes_on =
                     found.end() > 0 && places.get(found.end()) == Some(&(places[found.end() - 1] + 1));
-                let owner = self.owners[found.pattern()];
+                let owner = self.patterns[found.pattern().as_usize()].1;
                 self.found[owner] |= !goes_on && self.keys[owner] != own;
             }
         }
         if own.len() >= self.widest {
             self.widest = own.len();
-            let longer = self.keys.partition_point(|key| *key <= own)..self.keys.len();
-            for at in longer.take_while(|&at| self.keys[at].starts_with(own)) {
+            let beginning = letters_and_digits(own);
+            let later = &self.patterns[self.patterns.partition_point(|(form, _)| *form < beginning)..];
+            let longer = later.iter().take_while(|(form, _)| form.starts_with(&beginning));
+            for &(_, at) in longer.filter(|&&(_, at)| self.keys[at] != own) {
                 self.beginnings[at] = Some(own.len());
             }
         }

@@ -173,7 +173,7 @@ async fn a_key_that_is_a_typed_value_is_refused() {
 #[tokio::test]
 async fn a_repeated_reconcile_leaves_a_later_attempt_alone() {
     let (desk, export) = (Desk::with_doubts(&[A]).await, format!("key,ran\n{A},false\n"));
-    desk.reconcile(&export, FREE_THE_REST).await.unwrap();
+    desk.reconcile(&export, &format!("{FREE_THE_REST} --count 1")).await.unwrap();
     desk.doubt(&attempt(HOST, A)).await;
     desk.refuses(&export, FREE_THE_REST, "list and export again").await;
     desk.refuses(&export, "", "give --list").await;
@@ -183,7 +183,7 @@ async fn a_repeated_reconcile_leaves_a_later_attempt_alone() {
     records.set_modified(SystemTime::now() - Duration::from_secs(3600)).unwrap();
     assert!(desk.run("reconcile records --list doubts.json").await.unwrap_err().contains("older than"));
     assert_eq!(desk.status(A).await, Status::InDoubt);
-    desk.reconcile(&export, "--list doubts.json").await.unwrap();
+    desk.reconcile(&export, "--list doubts.json --count 1").await.unwrap();
     assert_eq!(desk.status(A).await, Status::Absent);
 }
 
@@ -198,6 +198,54 @@ async fn a_repeated_resolve_leaves_a_later_attempt_alone() {
     assert_eq!(desk.status(A).await, Status::InDoubt);
     desk.run(&format!("{free} --claim {}", desk.claim_id().await)).await.unwrap();
     assert_eq!(desk.status(A).await, Status::Absent);
+}
+
+#[tokio::test]
+async fn a_key_in_quotes_is_resolved_by_the_id_that_was_listed() {
+    let keys: Vec<_> = (0..20).map(|n| format!("\"{A}-{n}\"")).collect();
+    let desk = Desk::with_doubts(&Vec::from_iter(keys.iter().map(String::as_str))).await;
+    for line in desk.list("").await.lines() {
+        let listed: Value = line.parse().unwrap();
+        let [key, id] = ["key", "claim"].map(|name| listed[name].as_str().unwrap());
+        assert!(desk.run(&format!("show {key} --json")).await.unwrap().contains(id));
+        desk.run(&format!("resolve {key} --did-not-run --claim {id}")).await.unwrap();
+    }
+    for key in keys {
+        assert_eq!(desk.status(key).await, Status::Absent);
+    }
+}
+
+#[tokio::test]
+async fn an_earlier_attempts_row_frees_nothing_in_an_export_that_may_be_cut() {
+    let (desk, cut) = (Desk::with_doubts(&[A]).await, format!("key,ran\n{A},false\n"));
+    for flags in [FREE_THE_REST, "--list doubts.json"] {
+        desk.refuses(&cut, flags, "--count").await;
+        desk.refuses(&cut, &format!("{flags} --count 2"), "export it again").await;
+    }
+    assert_eq!(desk.status(A).await, Status::InDoubt);
+    desk.reconcile(&format!("{cut}{A},true\n"), FREE_THE_REST).await.unwrap();
+    assert_eq!(desk.status(A).await, Status::Unstored { status: 200 });
+}
+
+#[tokio::test]
+async fn a_key_that_is_cut_and_also_changed_is_not_freed() {
+    let start = &A[..17];
+    for cell in [format!("\"{}", &A[..35]), format!("{start}..."), format!("{start}…"), start.to_uppercase()]
+    {
+        let desk = Desk::with_doubts(&[A, B]).await;
+        desk.refuses(&json!([{"key": cell}]).to_string(), FREE_THE_REST, "otherwise changed").await;
+        assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::Absent], "{cell}");
+    }
+}
+
+#[tokio::test]
+async fn a_status_that_a_route_may_refuse_with_is_stored_only_if_it_is_called_final() {
+    let (desk, export) = (Desk::with_doubts(&[A, B]).await, format!("key,status\n{A},503\n{B},402\n"));
+    desk.refuses(&export, "", "--final-status").await;
+    desk.refuses(&format!("key,status,body\n{A},503,busy\n"), "", "--final-status").await;
+    assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
+    desk.refuses(&export, "--final-status 402,422", "--final-status").await;
+    assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::Unstored { status: 402 }]);
 }
 
 #[tokio::test]
@@ -222,11 +270,11 @@ async fn another_hosts_payment_says_nothing_of_a_doubt() {
     let anns = Response { status: 201, headers: vec![], body: "ann paid".into() };
     desk.claim(&attempt("food.example", A)).await.complete(&anns).await.unwrap();
     desk.refuses(&format!("key,status,body\n{A},201,ann paid\n"), "", "add `host`").await;
-    desk.refuses(&format!("key,ran\n{A},false\n"), FREE_THE_REST, "add `host`").await;
+    desk.refuses(&format!("key,ran\n{A},false\n"), &format!("{FREE_THE_REST} --count 1"), "add `host`").await;
     assert!(desk.run(&format!("resolve {A} --ran")).await.unwrap_err().contains("--host"));
     assert_eq!(desk.status(A).await, Status::InDoubt);
     let export = format!("key,host,ran\n{A},food.example,true\n{A},{HOST}:443,false\n");
-    desk.reconcile(&export, FREE_THE_REST).await.unwrap();
+    desk.reconcile(&export, &format!("{FREE_THE_REST} --count 2")).await.unwrap();
     assert_eq!(desk.status(A).await, Status::Absent);
 }
 

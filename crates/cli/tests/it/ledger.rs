@@ -129,7 +129,7 @@ async fn one_command_settles_many_doubts_from_the_backends_records() {
     doubt("rides.example", 300).await;
     assert!(!run(&["reconcile", &file("empty", b""), "--rest-did-not-run", &list]).await.0);
     let mangled =
-        [key(7).to_uppercase(), key(8).replace('-', ""), format!("'{}\u{200b}\n", key(10))].join("\n");
+        [key(7).to_uppercase(), key(8).replace('-', ""), format!("'{}\u{200b}\n", key(31))].join("\n");
     let (succeeded, output) =
         run(&["reconcile", &file("mangled", mangled.as_bytes()), "--rest-did-not-run", &list, "--dry-run"])
             .await;
