@@ -99,6 +99,10 @@ impl Users {
         Ok(Self { keys, claim: settings.claim().into(), validation })
     }
 
+    pub(crate) fn claim(&self) -> &str {
+        &self.claim
+    }
+
     /// The user of the request's bearer token, if that is valid.
     pub(crate) fn verify(&self, headers: &HeaderMap) -> Option<User> {
         let (scheme, token) = crate::headers::only(headers, AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;

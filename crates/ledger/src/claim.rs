@@ -26,6 +26,8 @@ pub struct Claim {
     /// One for each address at which the key is on record. Most keys have one.
     pub(crate) holds: Vec<Hold>,
     pub(crate) first_spelling: Option<Bytes>,
+    /// What a redirect is locked by.
+    pub(crate) request: Box<(Key, Payment)>,
 }
 
 impl Claim {
@@ -44,12 +46,18 @@ impl Claim {
     /// Records that the request provably did not run, and was sent to another URL. Answer with `redirect` only if
     /// this succeeds.
     ///
-    /// Its retries get the same redirect, so that they all end where the payment runs. The key stays open to the
-    /// one request that follows. A claim that was taken over has to be released instead.
+    /// Its retries get the same redirect, so that they all end where the payment runs. So does anyone else with the
+    /// same key and request. The key stays open to the one request that follows. A claim that was taken over has to be released instead.
     pub async fn redirect(self, redirect: &Response) -> Result<(), Error> {
-        self.end_each(|mut hold| {
-            hold.lock.annex.iter_mut().for_each(|annex| annex.is_redirect = !hold.reclaimed);
-            hold.settle(redirect.status, Some(redirect))
+        let (name, payment) = &*self.request.clone();
+        self.end_each(|mut hold| async move {
+            if hold.is_trail {
+                return hold.release().await;
+            }
+            if !hold.reclaimed {
+                hold.lock.turn_to_redirect(&mut hold.key, hold.id, name, payment);
+            }
+            hold.settle(redirect.status, Some(redirect)).await
         })
         .await
     }
@@ -109,25 +117,30 @@ pub(crate) struct Hold {
     lock: Lock,
     key: RecordKey,
     reclaimed: bool,
+    /// It is at the key's [trail](Key::trail_id), which a redirect leaves free for the next hop.
+    pub(crate) is_trail: bool,
     on_drop: Option<KeyOp>,
 }
 
 impl Hold {
-    /// A hold on `id`, and the write that would make it real.
+    /// A hold on `id`, and the write that would make it real. Operators are not shown a copy as a second payment.
     pub(crate) fn draft(
         driver: &Driver,
         (id, name): (KeyId, &Key),
         (attempt, spelling): (&Attempt, &[u8]),
         payment: &Payment,
-        stale: Option<StaleClaim>,
+        (stale, is_copy): (Option<StaleClaim>, bool),
     ) -> (Self, KeyOp) {
         let token = Token::random();
         let previous = stale.as_ref().map(|stale| stale.token);
         let (mut lock, key) = stale.map_or_else(
-            || Lock::new(id, &attempt.caller, spelling, payment),
+            || Lock::new((id, name), &attempt.caller, spelling, payment),
             |stale| (stale.lock, stale.key),
         );
-        lock.annex.iter_mut().for_each(|annex| annex.leaves_proof |= attempt.key_may_be_older);
+        if let Some(annex) = &mut lock.annex {
+            annex.leaves_proof |= attempt.key_may_be_older;
+            annex.is_copy |= is_copy;
+        }
         let reclaimed = previous.is_some();
         let record = ClaimRecord {
             lock: lock.clone(),
@@ -142,14 +155,10 @@ impl Hold {
             None => KeyOp::Claim { token, record },
             Some(previous) => KeyOp::Reclaim { previous, token, record },
         };
-        let mut hold = Self { driver: driver.clone(), id, token, lock, key, reclaimed, on_drop: None };
+        let mut hold =
+            Self { driver: driver.clone(), id, token, lock, key, reclaimed, is_trail: false, on_drop: None };
         hold.on_drop = Some(hold.undo());
         (hold, op)
-    }
-
-    /// Keeps its settled record from being shown to operators as a second payment.
-    pub(crate) fn mark_as_copy(&mut self) {
-        self.lock.annex.iter_mut().for_each(|annex| annex.is_copy = true);
     }
 
     /// Keeps the hold only if its write took effect.

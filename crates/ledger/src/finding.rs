@@ -7,7 +7,7 @@ use crate::key::KeyId;
 use crate::record::{self, ClaimRecord, Record, SettledRecord, Stored};
 use crate::seal::{Lock, RecordKey};
 use crate::store::{ClaimRow, Row};
-use crate::{Attempt, Error, Payment, Response};
+use crate::{Attempt, Caller, Error, Payment, Response};
 
 /// What one caller may know about a key.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,6 +47,9 @@ pub(crate) enum Finding {
     InDoubt(Box<StaleClaim>),
     /// A row of [anyone](Owner::Anyone) that is about another caller or request.
     Foreign,
+    /// The key's [trail](crate::Key::trail_id) has a row, so its payment is at some hop. With a doubt come the means to
+    /// take that row over too.
+    Trail(Option<Box<StaleClaim>>),
 }
 
 /// Whose row an address holds.
@@ -54,7 +57,8 @@ pub(crate) enum Finding {
 pub(crate) enum Owner {
     /// The key's, so it bars every other use of the key.
     Key,
-    /// That of any key with the same text. It counts only for the same request of the same caller.
+    /// That of any key with the same text. It counts only for the same request of the same caller, and never
+    /// for another user.
     Anyone,
 }
 
@@ -69,14 +73,16 @@ impl Finding {
     ) -> Result<Self, Error> {
         // The caller is checked first, or a stranger could test guesses at the request.
         let admit = |lock: &Lock| {
-            let key = lock.open(id, &attempt.caller);
+            let sent = payment.filter(|_| lock.is_redirect() && owner == Owner::Key);
+            let key = lock.open(id, &attempt.caller).or_else(|| lock.open(id, &Caller::of_request(sent?)));
+            let key = key.filter(|key| owner == Owner::Key || !lock.is_another_users(key, &attempt.key));
             let is_for = |key: &RecordKey| payment.is_none_or(|payment| lock.is_for(key, payment));
             match (key, owner) {
                 (Some(key), Owner::Anyone) if is_for(&key) && !lock.is_anonymous() => Ok(key),
                 (_, Owner::Anyone) => Err(None),
-                (None, Owner::Key) => Err(Some(Status::Taken)),
                 (Some(key), _) if is_for(&key) => Ok(key),
-                (Some(_), _) if lock.is_redirect() => Err(Some(Status::Redirected(None))),
+                _ if lock.is_redirect() => Err(Some(Status::Redirected(None))),
+                (None, _) => Err(Some(Status::Taken)),
                 (Some(_), _) => Err(Some(Status::Mismatch)),
             }
         };
@@ -110,21 +116,31 @@ impl Finding {
         }
     }
 
+    /// What a row means at a key's trail. Unless it is a stranger's, the answer is the hop's to give.
+    pub(crate) fn at_trail(self) -> Self {
+        match self {
+            Self::Status(Status::Taken) | Self::Foreign | Self::Trail(_) => self,
+            Self::Status(_) => Self::Trail(None),
+            Self::InDoubt(stale) => Self::Trail(Some(stale)),
+        }
+    }
+
     /// Of the findings at a key's addresses, the one that says most about this caller's payment.
     pub(crate) fn verdict(findings: &[Self]) -> Status {
         let status = |finding: &Self| match finding {
             Self::Status(status) => status.clone(),
             Self::InDoubt(_) => Status::InDoubt,
             Self::Foreign => Status::Absent,
+            Self::Trail(_) => Status::Redirected(None),
         };
         let rank = |status: &Status| match status {
             Status::Completed(_) => 0,
             Status::Unstored { .. } | Status::Withheld => 1,
             Status::Running => 2,
             Status::InDoubt => 3,
-            Status::Redirected(Some(_)) => 4,
-            Status::Mismatch => 5,
-            Status::Taken => 6,
+            Status::Mismatch => 4,
+            Status::Taken => 5,
+            Status::Redirected(Some(_)) => 6,
             Status::Redirected(None) => 7,
             Status::Absent => u8::MAX,
             _ => 8,

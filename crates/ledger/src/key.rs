@@ -17,6 +17,8 @@ pub struct Key {
     text: Bytes,
     #[serde(skip)]
     former_user: Option<Bytes>,
+    #[serde(skip)]
+    naming: Option<Bytes>,
 }
 
 /// How many redirects one key can follow within its scope.
@@ -42,7 +44,7 @@ impl Key {
             return Err(KeyError::ScopeTooLong);
         }
         let (user, text) = (user.map(Bytes::copy_from_slice), Bytes::copy_from_slice(key));
-        Ok(Self { host: host.to_ascii_lowercase(), user, text, former_user: None })
+        Ok(Self { host: host.to_ascii_lowercase(), user, text, former_user: None, naming: None })
     }
 
     /// Says that earlier releases knew the key's user by another name. Their records are under that, and their edges
@@ -50,6 +52,18 @@ impl Key {
     #[must_use]
     pub fn formerly_of(self, user: &[u8]) -> Self {
         Self { former_user: Some(Bytes::copy_from_slice(user)), ..self }
+    }
+
+    /// Says what names the key's user, such as a claim of a token. A retry then finds its payment even if it comes
+    /// under another naming, or with no user. Two users of one naming never find each other's.
+    #[must_use]
+    pub fn named_by(self, naming: &str) -> Self {
+        Self { naming: Some(Bytes::copy_from_slice(naming.as_bytes())), ..self }
+    }
+
+    /// The key's naming and its user, if it has both.
+    pub(crate) fn named_user(&self) -> Option<[&[u8]; 2]> {
+        Some([self.naming.as_deref()?, self.user()?])
     }
 
     /// The host that the key belongs to.
@@ -99,9 +113,14 @@ impl Key {
         id
     }
 
-    /// The same key on a route that names no user, if this one has a user.
+    /// Where a payment that followed a redirect is also recorded, at whichever hop it is.
+    pub(crate) fn trail_id(&self) -> KeyId {
+        self.id_at(u8::MAX)
+    }
+
+    /// The same key on a route that names no user, if this one has a [named](Self::named_by) user.
     pub(crate) fn without_user(&self) -> Option<Self> {
-        self.user.is_some().then(|| Self { user: None, ..self.clone() })
+        self.named_user().map(|_| Self { user: None, ..self.clone() })
     }
 
     pub(crate) fn of_former_user(&self) -> Option<Self> {

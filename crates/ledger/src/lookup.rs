@@ -27,6 +27,7 @@ struct Address {
     id: KeyId,
     role: Role,
     owner: Owner,
+    is_trail: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,13 +84,24 @@ impl Lookup<'_> {
     ///
     /// A user's key also claims its address without a user, unless somebody has that. Every route looks there, so a
     /// retry finds its payment whatever has become of the route's `user`.
+    ///
+    /// The redirects that lead to a hop expire before its payment does. So a later hop also claims the key's trail, and
+    /// an empty hop is passed over while that has a row.
     fn addresses(&self, origin: Origin, hop: u8) -> Vec<Address> {
         let (mut spellings, key) = (self.attempt.key.spellings(), &self.attempt.key);
         let bare = spellings.next().expect("the bare key comes first");
         let mut addresses = self.places(bare.id_at(hop), &bare, Role::Claimed, Owner::Key);
         let home = addresses[0].shard;
-        if let Some(shared) = bare.without_user() {
+        let shared = bare.without_user();
+        if let Some(shared) = &shared {
             addresses.extend(self.places(shared.id_at(hop), &bare, Role::Claimed, Owner::Anyone));
+        }
+        if hop > 0 || origin == Origin::Caller {
+            let role = if hop > 0 { Role::Claimed } else { Role::Read };
+            for (key, owner) in [(&bare, Owner::Key)].into_iter().chain(shared.iter().zip([Owner::Anyone])) {
+                let places = self.places(key.trail_id(), &bare, role, owner);
+                addresses.extend(places.into_iter().map(|place| Address { is_trail: true, ..place }));
+            }
         }
         if let Some(former) = bare.of_former_user().filter(|_| hop == 0) {
             addresses.extend(self.places(former.id(), &bare, Role::Claimed, Owner::Anyone));
@@ -125,9 +137,11 @@ impl Lookup<'_> {
         self.check(addresses)?;
         // A stamp that looks stale most likely is, and a claim that is written for nothing would be left in
         // doubt by a crash. So would one for a key that is still on the shard that its slot is leaving.
+        // An attempt that only passes a hop must not hold the trail, or another would take that hop to be past.
         let looks_new = |address: &Address| {
             let view = self.drivers[address.shard].view();
             address.role != Role::Left
+                && !(address.is_trail && address.role == Role::Claimed)
                 && view.is_some_and(|view| self.judge_absence(address, view) == Ok(Status::Absent))
         };
         let mut findings = match addresses.iter().all(looks_new) {
@@ -152,11 +166,12 @@ impl Lookup<'_> {
                 Finding::Status(Status::Completed(_) | Status::Unstored { .. } | Status::Running)
                 | Finding::InDoubt(_) => false,
                 // It bars a new payment, but not one that has its own record.
-                Finding::Status(_) => is_doubt && !visit.was_outrun,
+                Finding::Status(_) | Finding::Trail(_) => is_doubt && !visit.was_outrun,
             });
             if is_clear {
                 let holds = visits.into_iter().filter_map(|visit| visit.hold).map(Hold::grant).collect();
-                return Ok(Decision::Claimed(Claim { holds, first_spelling }));
+                let request = Box::new((self.attempt.key.bare(), self.payment().clone()));
+                return Ok(Decision::Claimed(Claim { holds, first_spelling, request }));
             }
             findings = visits.into_iter().map(|visit| visit.finding).collect();
             if is_doubt {
@@ -164,6 +179,10 @@ impl Lookup<'_> {
                 findings = self.find(addresses).await?;
             }
         }
+    }
+
+    fn payment(&self) -> &Payment {
+        self.payment.expect("a claim is for a payment")
     }
 
     /// How the attempt that is in doubt wrote the key.
@@ -184,7 +203,7 @@ impl Lookup<'_> {
 
     fn places(&self, id: KeyId, key: &Key, role: Role, owner: Owner) -> Vec<Address> {
         let slot = self.layout.slot(id.slot());
-        let at = |shard, role| Address { shard, key: key.clone(), id, role, owner };
+        let at = |shard, role| Address { shard, key: key.clone(), id, role, owner, is_trail: false };
         [at(slot.home, role)].into_iter().chain(slot.from.map(|shard| at(shard, Role::Left))).collect()
     }
 
@@ -196,21 +215,23 @@ impl Lookup<'_> {
     /// Claims the address or takes it over, if what is `known` of it calls for that, and otherwise reads it.
     async fn hold(&self, address: &Address, known: Finding, spelling: &[u8]) -> Result<Visit, Halt> {
         let stale = match known {
-            Finding::InDoubt(stale) => Some(*stale),
-            Finding::Status(Status::Mismatch | Status::Taken) | Finding::Foreign => {
+            Finding::InDoubt(stale) | Finding::Trail(Some(stale)) => Some(*stale),
+            Finding::Status(Status::Mismatch | Status::Taken) | Finding::Foreign | Finding::Trail(None) => {
                 return self.read(address).await;
             }
             Finding::Status(_) if address.role == Role::Claimed => None,
             Finding::Status(_) => return self.read(address).await,
         };
-        let is_copy = address.owner == Owner::Anyone && stale.is_none();
-        let (driver, payment) =
-            (&self.drivers[address.shard], self.payment.expect("a claim is for a payment"));
-        let (mut hold, op) =
-            Hold::draft(driver, (address.id, &address.key), (self.attempt, spelling), payment, stale);
-        if is_copy {
-            hold.mark_as_copy();
-        }
+        let is_copy = address.is_trail || address.owner == Owner::Anyone && stale.is_none();
+        let (driver, payment) = (&self.drivers[address.shard], self.payment());
+        let (mut hold, op) = Hold::draft(
+            driver,
+            (address.id, &address.key),
+            (self.attempt, spelling),
+            payment,
+            (stale, is_copy),
+        );
+        hold.is_trail = address.is_trail;
         let (view, outcome) = self.submit(address, op).await?;
         let hold = hold.if_written(&outcome);
         let finding = self.judge(address, view, outcome.into_row().filter(|_| hold.is_none()))?;
@@ -230,7 +251,8 @@ impl Lookup<'_> {
 
     fn judge(&self, address: &Address, view: View, row: Option<Row>) -> Result<Finding, Error> {
         match row {
-            Some(row) => Finding::of_row((&view, address.id, row), self.attempt, self.payment, address.owner),
+            Some(row) => Finding::of_row((&view, address.id, row), self.attempt, self.payment, address.owner)
+                .map(|finding| if address.is_trail { finding.at_trail() } else { finding }),
             None => self.judge_absence(address, view).map(Finding::Status),
         }
     }

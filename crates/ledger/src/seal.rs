@@ -37,6 +37,11 @@ pub enum Release {
 }
 
 impl Caller {
+    /// Anyone who sends this request.
+    pub(crate) fn of_request(payment: &Payment) -> Self {
+        Self { credentials: Some(hash("request", [&payment.meaning[..]])), secret: None, earlier: Vec::new() }
+    }
+
     /// Hashes all that tells the caller from others, as names and values in a fixed order, and the retry secret.
     ///
     /// Empty values prove nothing. A caller with no proof at all can claim a key, but nobody is ever
@@ -103,15 +108,22 @@ pub(crate) struct Annex {
     pub(crate) spelling: Option<Bytes>,
     /// The request did not run, and was sent to another URL. The key goes on at its next hop.
     pub(crate) is_redirect: bool,
-    /// This row repeats a user's, at the key's address without a user. Only a settled record says so.
+    /// This row repeats another: a user's at the key's address without a user, or a hop's at its trail.
     pub(crate) is_copy: bool,
     /// The key is the app's own, so it leaves a [proof](crate::proof) when it expires.
     pub(crate) leaves_proof: bool,
+    /// The fingerprints of the key's [naming and user](Key::named_user).
+    user: Option<[[u8; 16]; 2]>,
 }
 
 impl Lock {
     /// `spelling` is the key as the backend gets it.
-    pub(crate) fn new(id: KeyId, caller: &Caller, spelling: &[u8], payment: &Payment) -> (Self, RecordKey) {
+    pub(crate) fn new(
+        (id, name): (KeyId, &Key),
+        caller: &Caller,
+        spelling: &[u8],
+        payment: &Payment,
+    ) -> (Self, RecordKey) {
         let mut proofs: Vec<_> = caller.credentials.iter().chain(&caller.secret).collect();
         let key = if proofs.is_empty() { RecordKey::PUBLIC } else { RecordKey(rand::random()) };
         let annex = Annex {
@@ -121,6 +133,7 @@ impl Lock {
             is_redirect: false,
             is_copy: false,
             leaves_proof: false,
+            user: key.user(name),
         };
         for (_, proof) in &caller.earlier {
             if annex.proofs > 0 && !proofs.contains(&proof) {
@@ -132,6 +145,29 @@ impl Lock {
         let [fingerprint, meaning] =
             [payment.digest, payment.meaning].map(|it| key.derive("fingerprint", &it));
         (Self { masked_keys, check, fingerprint, meaning: Some(meaning), annex: Some(annex) }, key)
+    }
+
+    /// Makes this the lock of a redirect, which also opens to [anyone who repeats the request](Caller::of_request).
+    /// Nothing has run, so the key must not be tied to credentials that its next hop may yet refuse.
+    pub(crate) fn turn_to_redirect(&mut self, key: &mut RecordKey, id: KeyId, name: &Key, payment: &Payment) {
+        let sender = Caller::of_request(payment);
+        if self.is_anonymous() {
+            let former = self.annex.take();
+            (*self, *key) = Self::new((id, name), &sender, name.text(), payment);
+            if let (Some(annex), Some(former)) = (&mut self.annex, former) {
+                (annex.is_copy, annex.leaves_proof) = (former.is_copy, former.leaves_proof);
+            }
+        } else if let (Some(annex), Some(proof)) = (&mut self.annex, &sender.credentials) {
+            self.masked_keys.insert(0, mask(key.0, proof, &self.check));
+            annex.proofs += 1;
+        }
+        self.annex.iter_mut().for_each(|annex| annex.is_redirect = true);
+    }
+
+    /// Whether it was written for a user who is known not to be `name`'s.
+    pub(crate) fn is_another_users(&self, key: &RecordKey, name: &Key) -> bool {
+        let users = self.annex.as_ref().and_then(|annex| annex.user).zip(key.user(name));
+        users.is_some_and(|([naming, user], [own_naming, own_user])| naming == own_naming && user != own_user)
     }
 
     /// Returns `None` to a stranger.
@@ -195,6 +231,10 @@ impl RecordKey {
 
     fn operation(&self, payment: &Payment) -> Option<[u8; 16]> {
         payment.operation.map(|operation| self.derive("fingerprint", &operation))
+    }
+
+    fn user(&self, name: &Key) -> Option<[[u8; 16]; 2]> {
+        name.named_user().map(|parts| parts.map(|part| self.derive("user", part)))
     }
 
     fn cipher(&self, token: Token) -> (aead::LessSafeKey, aead::Nonce) {

@@ -87,8 +87,56 @@ const PER_REQUEST: &[&str] = &[
 ];
 /// Parts of names that say for whom a request is made, and not just from which app or device.
 const PEOPLE: &[&str] = &[
-    "account", "caller", "customer", "email", "identity", "login", "member", "merchant", "org", "tenant",
-    "uid", "user",
+    "account",
+    "caller",
+    "customer",
+    "email",
+    "identity",
+    "login",
+    "member",
+    "merchant",
+    "org",
+    "requester",
+    "tenant",
+    "user",
+];
+/// How names end that give a trait which many people share, such as `x-user-timezone`.
+const TRAITS: &[&str] = &[
+    "agent",
+    "category",
+    "channel",
+    "city",
+    "cohort",
+    "consent",
+    "country",
+    "countrycode",
+    "currency",
+    "flags",
+    "kind",
+    "lang",
+    "language",
+    "level",
+    "locale",
+    "method",
+    "mode",
+    "offset",
+    "plan",
+    "platform",
+    "preferences",
+    "provider",
+    "region",
+    "role",
+    "roles",
+    "segment",
+    "source",
+    "status",
+    "theme",
+    "tier",
+    "time",
+    "timezone",
+    "type",
+    "tz",
+    "version",
 ];
 /// What apps send while nobody is logged in.
 const PLACEHOLDERS: &[&str] = &[
@@ -195,7 +243,10 @@ impl<'a> Part<'a> {
     fn names_somebody(&self, has_token: bool) -> bool {
         let name = Name::new(&self.name);
         let is_own_secret = name.ends_in_any(SECRETS) && !(has_token && name.ends_in_any(&["key"]));
-        self.counts && (name.has_any(PEOPLE) || is_own_secret)
+        // A UUID is taken for a person's unless its name says that it is a request's.
+        let is_request_id = name.ends_in_any(&["guid", "uuid"]) && name.has_any(PER_REQUEST);
+        let is_person = name.has_any(PEOPLE) || name.has_any(&["uid"]) && !is_request_id;
+        self.counts && (is_person && !name.ends_in_any(TRAITS) || is_own_secret)
     }
 }
 

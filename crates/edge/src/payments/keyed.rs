@@ -72,6 +72,9 @@ impl Proof {
         let user = user.transpose()?;
         let key = Key::new(host, user.as_ref().map(|user| user.id.as_bytes()), text.as_bytes());
         let mut key = key.map_err(|_| Refusal::BAD_KEY)?;
+        if let Some(users) = &route.users {
+            key = key.named_by(users.claim());
+        }
         if let Some(rounded) = user.and_then(|user| user.rounded) {
             key = key.formerly_of(rounded.as_bytes());
         }

@@ -2,10 +2,10 @@
 
 use http::Request;
 use larkwire::Body;
-use larkwire::payment::Verdict::{Completed, Invalid, Mismatch, Replayed, Running, Unknown};
+use larkwire::payment::Verdict::{Completed, Invalid, Mismatch, Replayed, Running, Taken, Unknown};
 
 use crate::payments::status_query;
-use crate::support::{Answer, KEY, Mock, PAID, Site, eventually, payment, request};
+use crate::support::{Answer, KEY, Mock, PAID, Site, eventually, payment, request, with};
 
 const NAMED: &str = "refused_statuses = [307, 308, 429]";
 
@@ -94,4 +94,70 @@ async fn a_named_redirect_to_the_same_url_frees_the_key() {
         assert_eq!(answer.gist(), (307, Some(Invalid)));
     }
     assert_eq!(exchange(&site, &mut backend, payment(), PAID).await.gist(), (201, None));
+}
+
+/// Sends the payment through `redirects` redirects to `/last`, where it is answered or left in doubt. Then the records
+/// of the redirects go, as the oldest do.
+async fn outlive_redirects(site: &Site, backend: &mut Mock, redirects: usize, response: &str) {
+    for hop in 0..redirects {
+        let to = if hop + 1 == redirects { "/last".into() } else { format!("/{}", hop + 1) };
+        exchange(site, backend, at(&format!("/{hop}")), &redirect(307, &to)).await;
+    }
+    let ledger = rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
+    ledger.execute("CREATE TEMP TABLE oldest AS SELECT id FROM settled", []).unwrap();
+    exchange(site, backend, at("/last"), response).await;
+    assert_eq!(ledger.execute("DELETE FROM settled WHERE id IN oldest", []), Ok(redirects));
+    backend.always("paid again");
+}
+
+#[tokio::test]
+async fn a_payment_is_found_after_the_redirects_that_led_to_it_have_expired() {
+    for redirects in [1, 3] {
+        for (response, retry, status) in [(PAID, Replayed, Completed), ("nonsense\r\n\r\n", Unknown, Unknown)]
+        {
+            let (site, mut backend) = Site::with_mock(&format!("{NAMED}\nrunning_wait = '1h'")).await;
+            outlive_redirects(&site, &mut backend, redirects, response).await;
+            assert_eq!(site.ask(at("/last")).await.verdict, Some(retry));
+            assert_eq!(site.ask(at("/0")).await.verdict, Some(Mismatch));
+            assert_eq!(site.ask(status_query()).await.verdict, Some(status));
+            assert_eq!(backend.requests(), redirects + 1);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_doubt_that_has_outlived_its_redirects_is_taken_over_whole() {
+    let rules = format!("{NAMED}\nrunning_wait = '1h'\nbackend_deduplicates = true");
+    let (site, mut backend) = Site::with_mock(&rules).await;
+    outlive_redirects(&site, &mut backend, 2, "nonsense\r\n\r\n").await;
+    for verdict in [None, Some(Replayed)] {
+        assert_eq!(site.ask(at("/last")).await.gist(), (200, verdict));
+    }
+    let ledger = rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
+    let claims = || ledger.query_row("SELECT count(*) FROM claims", [], |row| row.get(0));
+    eventually("no claim is left", async || claims() == Ok(0)).await;
+}
+
+#[tokio::test]
+async fn a_redirect_does_not_tie_the_key_to_the_credentials_of_its_moment() {
+    let by = |path, token: Option<&str>| {
+        let login = token.map(|token| ("authorization", token));
+        with(request("POST", path, &[("idempotency-key", KEY)], "10 EUR"), login.as_slice())
+    };
+    for (first, second) in
+        [(Some("Bearer stale"), Some("Bearer fresh")), (None, None), (None, Some("Bearer ann"))]
+    {
+        let (site, mut backend) = Site::with_mock(NAMED).await;
+        exchange(&site, &mut backend, by("/pay", first), &redirect(307, "/v2")).await;
+        exchange(&site, &mut backend, by("/v2", first), "HTTP/1.1 429 \r\ncontent-length: 0\r\n\r\n").await;
+        backend.always("paid");
+        let again = site.ask(by("/pay", second)).await;
+        assert_eq!(again.gist(), (307, Some(Invalid)), "{second:?}");
+        assert_eq!(again.headers["location"], "/v2");
+        assert_eq!(site.ask(by("/v2", second)).await.gist(), (200, None));
+        assert_eq!(
+            (site.ask(by("/v2", Some("Bearer bob"))).await.verdict, backend.requests()),
+            (Some(Taken), 3)
+        );
+    }
 }

@@ -111,8 +111,10 @@ async fn a_key_in_quotes_is_the_bare_key() {
     ];
     for (first, second) in &spellings {
         for (key, verdict) in [(first, None), (second, Some(Replayed)), (first, Some(Replayed))] {
+            // Only the status query needs the first attempt's secret. The retries have their credentials alone.
+            let secret = verdict.is_none().then_some(SECRET);
             assert_eq!(
-                site.ask(with(payment(), &[("idempotency-key", key), SECRET])).await.gist(),
+                site.ask(with(with(payment(), &[("idempotency-key", key)]), secret.as_slice())).await.gist(),
                 (200, verdict),
                 "{key}"
             );
@@ -210,8 +212,8 @@ async fn a_replay_is_in_a_coding_that_the_retry_can_read() {
     ] {
         let key = format!("{KEY}-{coding}");
         let accepting =
-            |request, list| with(request, &[("idempotency-key", &key), ("accept-encoding", list), SECRET]);
-        let first = site.open(accepting(payment(), coding));
+            |request, list| with(request, &[("idempotency-key", &key), ("accept-encoding", list)]);
+        let first = site.open(with(accepting(payment(), coding), &[SECRET]));
         let head =
             format!("HTTP/1.1 200 \r\ncontent-encoding: {coding}\r\ncontent-length: {}\r\n\r\n", coded.len());
         backend.next().await.respond([head.as_bytes(), &coded].concat()).await;
@@ -219,7 +221,8 @@ async fn a_replay_is_in_a_coding_that_the_retry_can_read() {
 
         let refused = format!("{coding};q=0, *");
         let silent = with(payment(), &[("idempotency-key", &key)]);
-        for retry in [silent, accepting(payment(), &refused), accepting(status_query(), "identity")] {
+        let question = with(accepting(status_query(), "identity"), &[SECRET]);
+        for retry in [silent, accepting(payment(), &refused), question] {
             let replay = site.ask(retry).await;
             assert_eq!((&*replay.body, replay.headers.get("content-encoding")), ("paid", None), "{coding}");
         }

@@ -101,3 +101,23 @@ async fn an_operator_frees_a_users_key_as_one_even_after_a_redirect() {
     backend.next().await.respond(PAID).await;
     assert_eq!(again.await.unwrap().gist(), (201, None));
 }
+
+#[tokio::test]
+async fn two_users_share_no_payment_even_if_nothing_else_tells_them_apart() {
+    let (folder, issuer, mut backend) =
+        (folder(), KeyPair::generate_for(&PKCS_ED25519).unwrap(), Mock::start());
+    std::fs::write(folder.path().join("jwks.json"), json!({"keys": [public_key(&issuer)]}).to_string())
+        .unwrap();
+    backend.always("paid");
+    let rules = format!("{SUB}\ncredential_headers = ['x-api-key']\nignored_headers = ['authorization']");
+    let site = Site::start_in(folder, &one_route(&[&backend.url], &rules)).await;
+    for verdict in [None, Some(Replayed)] {
+        for user in ["ann", "bob"] {
+            let token = token(&issuer, &claims(user));
+            let shared = [("x-api-key", "the-key-of-the-app"), ("larkwire-secret", "the-secret-of-the-app")];
+            let request = with(with(payment(), &shared), &[("authorization", &token)]);
+            assert_eq!(site.ask(request).await.gist(), (200, verdict), "{user}");
+        }
+    }
+    assert_eq!(backend.requests(), 2);
+}

@@ -110,6 +110,13 @@ async fn a_record_of_0_2_0_opens_to_its_caller_unless_that_release_overlooked_wh
     let site = Site::start_in(folder, &one_route(&[&backend.url], "")).await;
     for (key, header, verdict) in [
         ("with-an-app-version", ("x-app-version", "7"), Replayed),
+        ("with-an-app-version", ("x-user-timezone", "Europe/Berlin"), Replayed),
+        ("with-an-app-version", ("x-account-type", "personal"), Replayed),
+        ("with-an-app-version", ("x-login-method", "passkey"), Replayed),
+        ("with-an-app-version", ("x-correlation-guid", "1234"), Replayed),
+        ("with-an-app-version", ("x-request-uuid", "1234"), Replayed),
+        ("with-an-app-version", ("x-request-user-uuid", "bob"), Taken),
+        ("with-an-app-version", ("x-account-number", "2"), Taken),
         ("with-a-known-user", ("x-user-id", "ann"), Replayed),
         ("with-a-known-user", ("x-user-id", "bob"), Taken),
         ("with-a-tenant-slug", ("x-tenant-slug", "bob"), Taken),

@@ -118,7 +118,6 @@ async fn keys_of_other_hosts_and_users_are_separate(location: &str) {
     let ledger = open(location).await;
     let scoped = |host, user: Option<&str>| Attempt {
         key: Key::new(host, user.map(str::as_bytes), b"the-very-same-key").unwrap(),
-        caller: caller(&format!("the token of {user:?}"), ""),
         ..attempt("")
     };
     for (host, user) in [("a", None), ("b", None), ("a", Some("")), ("a", Some("b")), ("ab", Some(""))] {
