@@ -27,7 +27,7 @@ pub(crate) use self::body::read_body;
 pub(crate) use self::keyed::{Keyed, Proof};
 pub(crate) use self::stored::MAX_STORED_BYTES;
 use self::streaming::{Ended, Reply};
-use self::turns::Turns;
+use self::turns::{Lane, Turns};
 use crate::backend::Delivery;
 use crate::buffer::Buffer;
 use crate::config::File;
@@ -172,7 +172,8 @@ impl Payments {
             head.replace(&payment::KEY, key);
         }
         let step = self.metrics.at_step(Step::Backend);
-        let forwarded = forward(&head, body, route, claim.is_reclaimed(), reply).await;
+        let lane = self.turns.lane(keyed.peer);
+        let forwarded = forward(&head, body, route, claim.is_reclaimed(), reply, lane).await;
         drop(step);
 
         let _step = self.metrics.at_step(Step::Store);
@@ -272,6 +273,7 @@ async fn forward(
     route: &Route,
     is_takeover: bool,
     reply: &mut Reply,
+    lane: impl Future<Output = Lane>,
 ) -> Forwarded {
     let response = match route.pool.send(head, body.into(), Delivery::Keyed, &route.rules).await {
         Ok(response) => response,
@@ -282,7 +284,7 @@ async fn forward(
     if is_refused || is_takeover && !is_about_the_payment(response.status(), response.headers()) {
         return Forwarded::NotRun(Ok(response.map(Buffer::new)));
     }
-    let ended = match reply.collect(response, &route.rules).await {
+    let ended = match reply.collect(response, &route.rules, lane).await {
         Ok(ended) => ended,
         Err(refusal) => return Forwarded::Unknown(refusal),
     };

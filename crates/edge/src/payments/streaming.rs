@@ -3,6 +3,7 @@
 //! A head alone proves nothing, since a backend may send it before it commits. So an ordinary response is held
 //! back whole. Of a long one only the end is.
 
+use std::io::Read;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +18,9 @@ use serde::de::IgnoredAny;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::coding;
 use super::stored::MAX_STORED_BYTES;
+use super::turns::Lane;
 use crate::backend::EndsByClose;
 use crate::buffer::Buffer;
 use crate::config::RouteSettings;
@@ -34,6 +37,8 @@ const STREAM_TYPES: [&str; 7] =
     ["event-stream", "grpc", "json-seq", "jsonl", "ndjson", "stream+json", "x-mixed-replace"];
 /// A client that takes no piece of this size within `body_timeout` is left behind.
 const PIECE_BYTES: usize = 8 * 1024;
+/// The most JSON that is kept, and decoded, to see whether a response that only a close ends is whole.
+const MAX_UNFRAMED_BYTES: usize = 4 << 20;
 
 /// The way back to the client.
 pub(super) struct Reply {
@@ -68,11 +73,12 @@ impl Reply {
         Self { client: Client::Waiting(client), sent: 0, allowance, _held: None }
     }
 
-    /// Reads `response` to its end. The body itself fails if the backend stalls.
+    /// Reads `response` to its end. The body itself fails if the backend stalls. `lane` is awaited only if it is needed.
     pub(super) async fn collect(
         &mut self,
         response: Response<Body>,
         rules: &RouteSettings,
+        lane: impl Future<Output = Lane>,
     ) -> Result<Ended, Refusal> {
         let (head, mut body) = response.into_parts();
         let head = Response::from_parts(head, ());
@@ -80,6 +86,9 @@ impl Reply {
         let (began, age_limit) = (Instant::now(), if length.is_some() { SLOW_AGE } else { STREAM_AGE });
         let mut flows_at = (length.is_none() && has_type(&head, &STREAM_TYPES)).then_some(began + GRACE);
         let (mut data, mut trailers, mut total) = (Vec::new(), None, 0);
+        let is_unframed = head.extensions().get::<EndsByClose>().is_some();
+        let is_json = has_type(&head, &["/json", "+json"]) && !has_type(&head, &STREAM_TYPES);
+        let mut json = (is_unframed && is_json).then(Vec::new);
         loop {
             let frame = match flows_at.filter(|_| self.is_waiting()) {
                 Some(time) => timeout_at(time, body.frame()).await.ok(),
@@ -92,6 +101,8 @@ impl Reply {
                     Ok(piece) => {
                         total += piece.len();
                         data.extend_from_slice(&piece);
+                        json.take_if(|_| total > MAX_UNFRAMED_BYTES);
+                        json.iter_mut().for_each(|json| json.extend_from_slice(&piece));
                     }
                     Err(frame) => trailers = frame.into_trailers().ok(),
                 },
@@ -100,7 +111,8 @@ impl Reply {
                 }
                 Some(Some(Err(_))) => return Err(Refusal::BACKEND_FAILED),
             }
-            self._held = self.allowance.as_ref().map(|allowance| allowance.count(data.capacity()));
+            let held = data.capacity() + json.as_ref().map_or(0, Vec::capacity);
+            self._held = self.allowance.as_ref().map(|allowance| allowance.count(held));
             if total > MAX_STORED_BYTES {
                 self.begin_stream(&head);
             } else if began.elapsed() > age_limit {
@@ -121,9 +133,12 @@ impl Reply {
             }
         }
         let is_all = total <= MAX_STORED_BYTES;
-        if head.extensions().get::<EndsByClose>().is_some() && !(is_all && is_one_json_document(&head, &data))
-        {
-            return Err(Refusal::UNFRAMED);
+        if is_unframed {
+            let (json, codings) = (json.ok_or(Refusal::UNFRAMED)?, coding::applied(head.headers()));
+            let is_whole = lane.await.run(move || is_one_json_document(&codings, json.into())).await;
+            if !matches!(is_whole, Ok(true)) {
+                return Err(Refusal::UNFRAMED);
+            }
         }
         Ok(Ended { response: head.map(|()| Buffer::whole(data, trailers)), is_all })
     }
@@ -186,11 +201,13 @@ fn has_type(head: &Response<()>, names: &[&str]) -> bool {
 }
 
 /// An object or an array shows its own end, which no part of one does.
-fn is_one_json_document(head: &Response<()>, data: &[u8]) -> bool {
-    has_type(head, &["/json", "+json"])
-        && !has_type(head, &STREAM_TYPES)
-        && matches!(data.trim_ascii_start(), [b'{' | b'[', ..])
-        && serde_json::from_slice::<IgnoredAny>(data).is_ok()
+fn is_one_json_document(codings: &[Vec<u8>], data: Bytes) -> bool {
+    let mut text = Vec::new();
+    coding::decoder(codings, data)
+        .and_then(|decoder| decoder.take(MAX_UNFRAMED_BYTES as u64 + 1).read_to_end(&mut text).ok())
+        .is_some_and(|length| length <= MAX_UNFRAMED_BYTES)
+        && matches!(text.trim_ascii_start(), [b'{' | b'[', ..])
+        && serde_json::from_slice::<IgnoredAny>(&text).is_ok()
 }
 
 fn broken() -> Body {

@@ -1,7 +1,10 @@
 //! A payment's exchange with its backend runs to its end, and only a clean end settles the key.
 
+use std::io::Write;
 use std::time::Duration;
 
+use flate2::Compression;
+use flate2::write::GzEncoder;
 use http_body_util::BodyExt;
 use larkwire::payment::Verdict::{Completed, Replayed, Running, Unknown};
 use tokio::time::sleep;
@@ -174,4 +177,33 @@ async fn a_drain_waits_for_a_payment_that_was_answered_before_it_was_read() {
         drop(site.edge);
     };
     assert_eq!(tokio::join!(read, stop).0, 200_000);
+}
+
+#[tokio::test]
+async fn json_shows_its_own_end_even_if_it_is_compressed_or_too_long_to_store() {
+    let json = |length| format!(r#"{{"a":"{}"}}"#, "x".repeat(length)).into_bytes();
+    let cut = |data: Vec<u8>| data[..data.len() - 1].to_vec();
+    let gzip = |data: Vec<u8>, level| {
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::new(level));
+        encoder.write_all(&data).unwrap();
+        encoder.finish().unwrap()
+    };
+    for (coding, body, retry) in [
+        ("gzip", gzip(json(100), 9), Replayed),
+        ("gzip", cut(gzip(json(100), 9)), Unknown),
+        ("gzip", gzip(cut(json(100)), 9), Unknown),
+        ("gzip", gzip(json(200_000), 0), Completed),
+        ("identity", json(200_000), Completed),
+        ("identity", cut(json(200_000)), Unknown),
+    ] {
+        let (site, mut backend) = Site::with_mock(PATIENT).await;
+        let first = site.open(payment());
+        let head =
+            format!("HTTP/1.0 201 \r\ncontent-type: application/json\r\ncontent-encoding: {coding}\r\n\r\n");
+        let serve = async { begin(&mut backend, &head).await.write(&body).await };
+        let read = async { first.await.unwrap().unwrap().into_body().bytes(1 << 20).await };
+        let got = tokio::join!(serve, read).1;
+        assert_eq!(got.is_ok_and(|got| got == body), retry != Unknown, "{coding} {}", body.len());
+        assert_eq!(site.ask(payment()).await.verdict, Some(retry), "{coding} {}", body.len());
+    }
 }
