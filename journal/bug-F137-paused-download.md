@@ -9,3 +9,5 @@ The stress tester found it. Over HTTP/1.1, a pause of 75 s broke a download on a
 **Cost.** On such a connection, a client that has gone is noticed by that limit or by the kernel's count of retransmissions, and no longer after 60 s.
 
 **Test.** `pauses::a_download_may_pause_for_as_long_as_its_response_allows`.
+
+That first form caused [F259](bug-F259-vanished-tcp-phones.md), whose entry has the present rule.

@@ -18,8 +18,14 @@ they waited out the pause.
 `detection::an_unmarked_put_that_a_failed_edge_catches_ends_as_unknown_and_never_runs_twice`. My first bound for the last, one
 loss a phone, was a wrong guess: a phone can send a second report before it notices the silence.
 
-**Tests that changed.** Those that demand the failover of a PUT now mark it, and keep their limits. In the fault campaign half of
-the phones mark theirs. A planned change must still fail none of those, and the history's checker and the audit now count a second
-run of an unmarked one as a violation. An unmarked PUT that fails in a planned change is not counted: one did, with a stateless
-reset after a drain, which looks like F131. Both cases resumed the paused edge only after the PUT had returned, which now never
-happens, so they were run as copies in which a timer ends the pause.
+**Tests that changed.** Those that demand the failover of a PUT now mark it, and keep their limits. In the fault campaign half of the
+phones mark theirs, and the history's checker and the audit now count a second run of an unmarked one as a violation. For a while the
+campaign also excused an unmarked PUT that failed in a planned change. A second reader found that wider than needed, and it was taken
+back: with F131 fixed, 14 rolling restarts failed none of 111,983 requests.
+
+Both cases resumed the paused edge only after the PUT had returned, which now never happens, so they were run as copies in which a
+timer ends the pause. The record tester's copy undoes 97 of 200 writes with the old client, and none with the new. The client tester's
+copy never finished its five tries on a busy machine, as its backend timed out under the backlog. No try that ended showed the bug.
+
+The campaign's backend restarts also left a payment in doubt now and then, as they did with 0.2.0: the demo backend reset connections
+that it had not read. It now empties its queue, says `connection: close`, and lingers for 500 ms. Thirty restarts then failed nothing.

@@ -55,3 +55,28 @@ async fn a_slow_download_is_no_stall() {
     }
     client.read_exact(&mut vec![0; LENGTH - 100 * 8192]).await.unwrap();
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_client_that_vanishes_from_a_ticking_stream_is_dropped_at_the_silence_limit() {
+    let mut config = Config::server();
+    config.silence_limit = 2 * SECOND;
+    let service = handler(|_| async {
+        let (feed, body) = fed_body();
+        tokio::spawn(async move {
+            while feed.send(Ok(http_body::Frame::data("tick".into()))).await.is_ok() {
+                sleep(SECOND / 5).await;
+            }
+        });
+        let limits = Timeouts { head: 3600 * SECOND, body_stall: 3600 * SECOND };
+        Response::builder().extension(limits).body::<Body>(body).unwrap()
+    });
+    let edge = Edge::start(service, |builder| builder.protocol(config));
+    let mut client = edge.http1().await;
+    send(&mut client, b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await;
+    read_head(&mut client).await;
+    // BPF's "return 0": its kernel drops every segment, and so acknowledges none.
+    let drop_all = socket2::SockFilter::new(0x06, 0, 0, 0);
+    socket2::SockRef::from(client.get_ref().0).attach_filter(&[drop_all]).unwrap();
+    until("the connection to close", || edge.server.stats().tcp_connections == 0).await;
+}

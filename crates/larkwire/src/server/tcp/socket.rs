@@ -23,8 +23,8 @@ const MAX_UNSENT_BYTES: u32 = 32 * 1024;
 pub(super) struct Socket {
     stream: TcpStream,
     limits: Rc<Limits>,
-    /// Until a response allows its client a longer pause.
-    silence_limit: Option<Duration>,
+    silence_limit: Duration,
+    is_lifted: bool,
     stalled: Option<Pin<Box<Sleep>>>,
     lingering: Option<Pin<Box<Sleep>>>,
 }
@@ -44,9 +44,16 @@ impl Socket {
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
         let limits =
             Limits { stall: config.silence_limit.into(), linger: Some(config.handshake_limit).into() };
-        let silence_limit = Some(config.silence_limit);
-        let socket = Self { stream, limits: Rc::new(limits), silence_limit, stalled: None, lingering: None };
-        socket.set_silence_limit()?;
+        let silence_limit = config.silence_limit;
+        let socket = Self {
+            stream,
+            limits: Rc::new(limits),
+            silence_limit,
+            is_lifted: false,
+            stalled: None,
+            lingering: None,
+        };
+        socket.limit_silence(true)?;
         Ok(socket)
     }
 
@@ -56,9 +63,12 @@ impl Socket {
 
     /// A client that has gone holds its responses no longer than it would over QUIC. With no limit, the kernel gives
     /// up after its own count of retransmissions.
-    fn set_silence_limit(&self) -> io::Result<()> {
+    fn limit_silence(&self, is_limited: bool) -> io::Result<()> {
         #[cfg(any(target_os = "linux", target_os = "android"))]
-        socket2::SockRef::from(&self.stream).set_tcp_user_timeout(self.silence_limit)?;
+        socket2::SockRef::from(&self.stream)
+            .set_tcp_user_timeout(is_limited.then_some(self.silence_limit))?;
+        #[cfg(not(any(target_os = "linux", target_os = "android")))]
+        let _ = (is_limited, self.silence_limit);
         Ok(())
     }
 }
@@ -78,13 +88,18 @@ impl AsyncWrite for Socket {
         bufs: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let stall = self.limits.stall.get();
-        // Linux applies that limit to a live client's closed window too.
-        if self.silence_limit.take_if(|limit| *limit < stall).is_some() {
-            self.set_silence_limit()?;
-        }
+        // Linux applies the silence limit to a live client's closed window too. So it is lifted while a write waits,
+        // if the response allows a longer pause.
+        let allows_more = self.silence_limit < stall;
         if let Poll::Ready(written) = Pin::new(&mut self.stream).poll_write_vectored(cx, bufs) {
             self.stalled = None;
+            if std::mem::take(&mut self.is_lifted) {
+                self.limit_silence(true)?;
+            }
             return Poll::Ready(written);
+        }
+        if allows_more && !std::mem::replace(&mut self.is_lifted, true) {
+            self.limit_silence(false)?;
         }
         ready!(self.stalled.get_or_insert_with(|| Box::pin(sleep(stall))).as_mut().poll(cx));
         Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, "the client stopped reading")))
