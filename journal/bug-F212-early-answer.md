@@ -11,4 +11,6 @@ long as the upload would take at 16 kbit/s.
 **Cost.** `execute()` waits for a short response's body. The fix is not whole, as the client has no signal that an upload has
 arrived: a failure in the background is not reported, and an early response over 256 KiB that is closed still cuts its upload.
 
+This fix caused F241 and F242, whose entries say how it was narrowed.
+
 **Test.** `OkHttpBodiesTest.kt`: "an upload is whole although its early answer is closed", with and without a length.

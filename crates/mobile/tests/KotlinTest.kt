@@ -62,6 +62,7 @@ fun main(): Unit = runBlocking {
     repeatsThroughOkHttp()
     trustThroughOkHttp()
     bodiesThroughOkHttp()
+    answersThroughOkHttp()
     paymentSample()
     // OkHttp 3's threads would keep the process for a minute.
     exitProcess(if (failures == 0) 0 else 1)

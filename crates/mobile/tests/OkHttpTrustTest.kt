@@ -27,7 +27,7 @@ import okhttp3.*
 
 private val standard = trustIn(config.rootPem!!)
 
-private fun own(isSatisfied: Boolean) = object : X509TrustManager by standard {
+fun own(isSatisfied: Boolean) = object : X509TrustManager by standard {
     override fun checkServerTrusted(chain: Array<X509Certificate>, type: String) {
         standard.checkServerTrusted(chain, type)
         if (!isSatisfied) throw CertificateException("not the pinned key")
@@ -43,7 +43,7 @@ private fun checkingRevocation(): X509TrustManager {
 }
 
 /** Passes one client's UDP to the edge. Nothing listens for TCP on its port. */
-private fun withoutTcp(block: (edge: String) -> Unit) = DatagramSocket(0, InetAddress.getByName("127.0.0.1")).use { socket ->
+fun withoutTcp(block: (edge: String) -> Unit) = DatagramSocket(0, InetAddress.getByName("127.0.0.1")).use { socket ->
     val far = InetSocketAddress("127.0.0.1", config.edges[0].substringAfter(':').toInt())
     thread(isDaemon = true) {
         val sockets = HashMap<java.net.SocketAddress, DatagramSocket>()

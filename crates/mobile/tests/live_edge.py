@@ -53,6 +53,10 @@ class Backend(BaseHTTPRequestHandler):
             return self.answer(b"", 401)
         if action == "moved":
             return self.answer(b"", 307, location=f"../pay/{name}")
+        if action == "moved-to-payment":
+            return self.answer(b"", 307, location=f"/pay/{name}")
+        if action in ("quiet", "events", "lines"):
+            return self.do_GET()
         self.counts[name] += 1
         while action == "held" and not self.counts[f"{name} is released"]:
             time.sleep(0.02)
@@ -132,13 +136,12 @@ class Backend(BaseHTTPRequestHandler):
         elif action == "hang":
             self.rfile.read()
         else:
-            assert action == "events"
-            self.stream_events(name)
+            self.stream_events(name, {"events": "text/event-stream", "lines": "text/plain"}[action])
 
-    def stream_events(self, name: str) -> None:
+    def stream_events(self, name: str, content_type: str) -> None:
         """Goes on until the edge hangs up, and counts that."""
         self.send_response(200)
-        self.send_header("content-type", "text/event-stream")
+        self.send_header("content-type", content_type)
         self.send_header("cache-control", "no-cache")
         self.end_headers()
         try:

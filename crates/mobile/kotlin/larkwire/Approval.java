@@ -1,10 +1,13 @@
 package larkwire;
 
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -15,6 +18,7 @@ import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -76,6 +80,7 @@ final class Approval {
         long lifetime = 0;
         try {
             X509Certificate[] certificates = parse(peer);
+            long validFor = ACCEPTED_NANOS;
             try {
                 // An edge may have another certificate for its own name than for the request's host.
                 if (!shakeHands(factory, chain.request().url().host(), chain, peer, certificates[0])
@@ -87,6 +92,7 @@ final class Approval {
                 if (manager == null) {
                     throw unreachable;
                 }
+                validFor = unreachable.validFor;
                 socket = (SSLSocket) factory.createSocket();
                 ask(Eligibility.setting(chain, X509TrustManager.class, manager.get()), certificates);
             }
@@ -94,7 +100,7 @@ final class Approval {
             handshake = Handshake.get(
                     TlsVersion.TLS_1_3, CipherSuite.forJavaName("TLS_UNKNOWN"), Arrays.asList(certificates), Arrays.asList());
             objection = null;
-            lifetime = ACCEPTED_NANOS;
+            lifetime = validFor;
         } catch (IOException | CertificateException | RuntimeException failure) {
             objection = failure.toString();
             boolean isRefusal = failure instanceof CertificateException || failure.getCause() instanceof CertificateException;
@@ -129,12 +135,16 @@ final class Approval {
             try {
                 plain.connect(new InetSocketAddress(peer.getIp(), peer.getPort()), limits.connectTimeoutMillis());
             } catch (IOException failure) {
-                throw new NoTcp(failure);
+                throw new NoTcp(failure, ACCEPTED_NANOS);
             }
             plain.setSoTimeout(limits.readTimeoutMillis());
             plain.setTcpNoDelay(true);
             socket = (SSLSocket) factory.createSocket(plain, name, peer.getPort(), true);
-            socket.startHandshake();
+            try {
+                socket.startHandshake();
+            } catch (IOException failure) {
+                throw isOfTheNetwork(failure) ? new NoTcp(failure, REFUSED_NANOS) : failure;
+            }
             SSLSession session = socket.getSession();
             if (!session.getPeerCertificates()[0].equals(expected)) {
                 // It may be a resumed one, from before the server had this certificate.
@@ -152,9 +162,21 @@ final class Approval {
         }
     }
 
+    /** Whether a handshake met silence or a cut, which says nothing of the certificate. */
+    private static boolean isOfTheNetwork(Throwable failure) {
+        while (failure instanceof SSLException) {
+            failure = failure.getCause();
+        }
+        return failure instanceof SocketTimeoutException || failure instanceof SocketException || failure instanceof EOFException;
+    }
+
     private static final class NoTcp extends IOException {
-        NoTcp(IOException failure) {
+        /** How long the trust manager's answer stands for the factory's. */
+        final long validFor;
+
+        NoTcp(IOException failure, long validFor) {
             super("it cannot be reached over TCP", failure);
+            this.validFor = validFor;
         }
     }
 }

@@ -18,6 +18,8 @@ final class BodySource implements Source {
     private static final long DRAIN_MS = 100;
     /** Only its response's end shows that an upload has arrived. Until then it is taken to move as on GPRS. */
     private static final long SLOWEST_BYTES_PER_MS = 2;
+    /** A closed body of unknown length that falls this far behind that pace is still being written, and is ended. */
+    private static final long LAG_MS = 2000;
 
     private final BlockingCall call;
     private final Cancellation cancellation;
@@ -29,6 +31,8 @@ final class BodySource implements Source {
     private final AtomicBoolean ended = new AtomicBoolean();
     private final boolean isNeededWhole;
     private final long uploadBytes;
+    /** As its head states it, or -1. */
+    private final long length;
     private volatile IOException failure;
     private volatile Headers trailers;
     private volatile long bodyBytes;
@@ -44,12 +48,14 @@ final class BodySource implements Source {
     }
 
     /** A body that {@code isNeededWhole} is read on after it has been closed, while {@code uploadBytes} may be moving. */
-    BodySource(BlockingCall call, Cancellation cancellation, Listener listener, boolean isNeededWhole, long uploadBytes) {
+    BodySource(BlockingCall call, Cancellation cancellation, Listener listener, boolean isNeededWhole, long uploadBytes,
+            long length) {
         this.call = call;
         this.cancellation = cancellation;
         this.listener = listener;
         this.isNeededWhole = isNeededWhole;
         this.uploadBytes = uploadBytes;
+        this.length = length;
     }
 
     /** Null until the body has been read to its end. */
@@ -60,8 +66,19 @@ final class BodySource implements Source {
         return trailers;
     }
 
-    /** Reads the whole body now, before anyone else can. Its end is still to be read. */
+    /**
+     * If all of the stated length comes with the head, waits for the body's end, which only the upload can hold up.
+     * A body that is slow or cut is left to its reader.
+     */
     void readAhead() throws IOException {
+        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(DRAIN_MS);
+        while (bodyBytes < length) {
+            byte[] chunk = call.poll(deadline - System.nanoTime());
+            if (chunk == null) {
+                return;
+            }
+            take(chunk);
+        }
         try {
             while (take(call.read())) {}
         } catch (IOException failed) {
@@ -144,11 +161,17 @@ final class BodySource implements Source {
     }
 
     private void drainInBackground() {
-        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(DRAIN_MS + uploadBytes / SLOWEST_BYTES_PER_MS);
+        long closedAt = System.nanoTime();
+        long bytesBefore = bodyBytes;
+        long deadline = closedAt + TimeUnit.MILLISECONDS.toNanos(DRAIN_MS + uploadBytes / SLOWEST_BYTES_PER_MS);
         Thread draining = new Thread(() -> {
             try (BlockingCall drained = call) {
                 while (bodyBytes <= MAX_KEPT_BYTES && take(drained.read(deadline - System.nanoTime()))) {
                     unread.clear();
+                    long dueMs = LAG_MS + (bodyBytes - bytesBefore) / SLOWEST_BYTES_PER_MS;
+                    if (length < 0 && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - closedAt) > dueMs) {
+                        return;
+                    }
                 }
             } catch (IOException unfinished) {
                 // Nobody is left to tell.

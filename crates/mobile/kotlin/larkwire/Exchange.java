@@ -23,6 +23,9 @@ final class Exchange {
     private static final Pattern OF_THE_CONNECTION =
             Pattern.compile("(?i)host|connection|keep-alive|proxy-connection|transfer-encoding");
 
+    /** A body of up to this leaves with its head, so a server that has answered has it. */
+    private static final long WITH_THE_HEAD = 1024;
+
     private final LarkwireInterceptor owner;
     private final EdgeConnection connection;
     private final Events events;
@@ -114,14 +117,13 @@ final class Exchange {
         }
     }
 
-    private static Request convert(History.Entry entry, byte[] content, long timeoutMs) {
+    private Request convert(History.Entry entry, byte[] content, long timeoutMs) {
         okhttp3.Request request = entry.sent.request;
-        // An interceptor that draws a key on each pass must not change a payment's.
-        boolean isRepeat = entry.handle != null && entry.handle != entry.sent.handle();
+        boolean dropsKey = history.overridesKey(entry);
         List<Header> headers = new ArrayList<>();
         for (int index = 0; index < request.headers().size(); index++) {
             String name = request.headers().name(index);
-            if (!OF_THE_CONNECTION.matcher(name).matches() && !(isRepeat && name.equalsIgnoreCase(Outgoing.KEY))) {
+            if (!OF_THE_CONNECTION.matcher(name).matches() && !(dropsKey && name.equalsIgnoreCase(Outgoing.KEY))) {
                 headers.add(new Header(name, request.headers().value(index)));
             }
         }
@@ -171,12 +173,15 @@ final class Exchange {
             }
         };
         // A server may answer a success before it has the upload, and to release the response would cut that.
-        boolean mayBeEarly = sentBytes > 0 && !wasKeyed && head.code() < 400;
-        BodySource body = new BodySource(
-                call, cancellation, listener, mayBeEarly || entry.needsKeeping(), mayBeEarly ? sentBytes : 0);
+        boolean mayBeEarly = sentBytes > WITH_THE_HEAD && !wasKeyed && head.code() < 400 && !isEventStream(head);
         boolean hasBody = !chain.request().method().equals("HEAD") && head.code() != 204 && head.code() != 304;
         String stated = hasBody ? head.header("Content-Length") : "0";
         long length = stated != null && stated.matches("[0-9]{1,18}") ? Long.parseLong(stated) : -1;
+        BodySource body = new BodySource(
+                call, cancellation, listener, mayBeEarly || entry.needsKeeping(), mayBeEarly ? sentBytes : 0, length);
+        if (!wasKeyed && History.keepsMethod(head.code())) {
+            entry.redirect = new Kept(head.newBuilder().removeHeader("Content-Length").build(), ByteString.EMPTY);
+        }
         if (length == 0) {
             // An app need not close an empty body.
             body.read(new Buffer(), 0);
@@ -186,6 +191,12 @@ final class Exchange {
         okhttp3.Response.Builder response = withBody(head, length, body);
         Trailers.attach(response, chain.call(), body);
         return response.build();
+    }
+
+    /** To close one is the only way to end it. */
+    private static boolean isEventStream(okhttp3.Response head) {
+        MediaType type = MediaType.parse(head.header("Content-Type", ""));
+        return type != null && type.type().equals("text") && type.subtype().equals("event-stream");
     }
 
     private static okhttp3.Response.Builder withBody(okhttp3.Response head, long length, Source body) {

@@ -118,6 +118,16 @@ class BlockingCall(private val call: Call, private val isCancelled: BooleanSuppl
         throw InterruptedIOException("timeout")
     }
 
+    /** The next part of the body, if one comes within [nanos]. The request goes on, and [read] tells of its end. */
+    @Throws(IOException::class)
+    fun poll(nanos: Long): ByteArray? = await {
+        try {
+            withTimeoutOrNull(nanos.nanoseconds) { call.read(offset) }
+        } catch (_: RequestException) {
+            null
+        }
+    }?.also { offset += it.size }
+
     @Throws(IOException::class)
     fun trailers(): List<Header> = await { call.trailers() }
 

@@ -27,6 +27,8 @@ final class History {
         Handle handle;
         /** The whole response, if it was short. A request with no key has no ledger to replay it. */
         volatile Exchange.Kept kept;
+        /** The last attempt's 307 or 308, if it had no key. */
+        volatile Exchange.Kept redirect;
         /** The next attempt is to get {@link #kept}. */
         boolean isReplayed;
         private boolean mayHaveRun;
@@ -78,7 +80,7 @@ final class History {
         Entry same = last(entry -> entry.sent.hasPathOf(own) && entry.sent.hasBytesOf(own) && binds(entry, own));
         for (Entry entry : entries) {
             if (entry != same && (same == null || !same.mayHaveRun) && mayRepeat(own, entry)) {
-                throw refusal("it may repeat an earlier request of this call in another form");
+                return redirectedAgain(own);
             }
         }
         if (same == null) {
@@ -93,6 +95,23 @@ final class History {
         }
         same.sent = own;
         return same;
+    }
+
+    /** A request that was redirected to a write gets that redirect again: to send it could run the write here too. */
+    private Entry redirectedAgain(Outgoing next) throws LarkwireException {
+        Entry first = last(entry -> next.equalsAsSent(entry.sent));
+        if (first == null || first.redirect == null) {
+            throw refusal("it may repeat an earlier request of this call in another form");
+        }
+        first.kept = first.redirect;
+        first.isReplayed = true;
+        return first;
+    }
+
+    /** An interceptor that draws a key on each pass must not change that of a repeat, or of the app's own handle. */
+    synchronized boolean overridesKey(Entry entry) {
+        boolean isAppsHandle = entry.handle == original.handle() && original.request.header(Outgoing.KEY) == null;
+        return entry.handle != null && (entry.handle != entry.sent.handle() || isAppsHandle);
     }
 
     /** Whether a request with the entry's path and body has to be sent as its repeat. */
@@ -163,7 +182,7 @@ final class History {
         entry.mayHaveRun = entry.invitesRetry = true;
         entry.isUnauthorized = false;
         entry.status = 0;
-        entry.kept = null;
+        entry.kept = entry.redirect = null;
     }
 
     /** Notes a failure with no response. {@code sent} is the handle that the attempt had, or null. */

@@ -1,6 +1,7 @@
 package larkwire;
 
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -59,9 +60,17 @@ final class Upload extends RequestBody {
         return body.contentType();
     }
 
+    /** It overrides that of OkHttp 4 and 5. */
+    public boolean isOneShot() {
+        return Boolean.TRUE.equals(Internals.call(body, RequestBody.class, "isOneShot", null));
+    }
+
     @Override
     public void writeTo(BufferedSink sink) throws IOException {
         if (isSpent) {
+            if (isOneShot()) {
+                throw new ProtocolException("the request's one-shot body has already been written");
+            }
             body.writeTo(sink);
             return;
         }

@@ -1,0 +1,112 @@
+// What the interceptor's own guards must leave as it is: uploads, statuses, closing, resuming and retrying.
+import java.io.IOException
+import java.net.InetAddress
+import java.net.ProtocolException
+import java.net.ServerSocket
+import java.util.UUID
+import java.util.concurrent.TimeUnit
+import kotlin.concurrent.thread
+import kotlin.test.assertEquals
+import kotlin.test.assertFailsWith
+import kotlin.test.assertIs
+import kotlin.test.assertNotNull
+import kotlinx.coroutines.withTimeout
+import larkwire.Client
+import larkwire.Handle
+import larkwire.LarkwireInterceptor
+import larkwire.LarkwireInterceptor.Kind
+import larkwire.RequestException
+import okhttp3.*
+import okio.Buffer
+import okio.BufferedSink
+
+private class OneShot(private var parts: Int) : RequestBody() {
+    override fun contentType(): MediaType? = null
+
+    /** It overrides that of OkHttp 4 and 5. */
+    fun isOneShot() = true
+
+    override fun writeTo(sink: BufferedSink) {
+        while (parts-- > 0) sink.write(ByteArray(100_000))
+    }
+}
+
+private fun upload(path: String, size: Int) = get(path).post(RequestBody.create(null, ByteArray(size)))
+
+/** Reads each request's body that [isRead] accepts, as a logger does. */
+private fun logging(isRead: (RequestBody) -> Boolean): Settings = {
+    addNetworkInterceptor { chain ->
+        chain.request().body()!!.takeIf(isRead)?.writeTo(Buffer())
+        chain.proceed(chain.request())
+    }
+}
+
+suspend fun answersThroughOkHttp() {
+    for (size in listOf(14, 200_000)) {
+        for (action in listOf("quiet", "cut")) {
+            test("a POST of $size bytes has its status although its answer is $action") { name ->
+                val call = ours { callTimeout(10, TimeUnit.SECONDS) }.newCall(upload("/open/$action/$name", size).build())
+                assertEquals(200, call.execute().use { it.code() })
+                assertNotNull(shared.metrics(call))
+            }
+        }
+    }
+    test("an answer that is cut is an error for its reader") { name ->
+        assertFailsWith<IOException> { ours().fetch(upload("/open/cut/$name", 200_000)) }
+    }
+    for (action in listOf("events", "lines")) {
+        test("closing a POST's stream of $action ends it at the backend") { name ->
+            val call = ours().newCall(upload("/open/$action/$name", 200_000).build())
+            call.execute().use { it.body()!!.source().readUtf8Line() }
+            assertNotNull(shared.metrics(call))
+            assertEquals(1, withTimeout(20_000) { untilCount(name) })
+        }
+    }
+
+    val keying: Settings = {
+        addInterceptor { it.proceed(it.request().newBuilder().header("Idempotency-Key", "${UUID.randomUUID()}").build()) }
+    }
+    test("a handle is sent and resumed through an interceptor that draws keys") { name ->
+        val handle = client.prepare(larkwire.Request("$edge/pay/$name", "POST"))
+        for (each in listOf(handle, Handle.parse(handle.stored()))) {
+            assertEquals("200 paid 12.50", ours(settings = keying).fetch(post("/pay/$name").tag(Handle::class.java, each)))
+        }
+        assertEquals(1, count(name))
+    }
+    test("the app's own key is not dropped for another payment's handle") { name ->
+        val handle = client.prepare(larkwire.Request("$edge/pay/$name", "POST"))
+        val payment = post("/pay/$name").header("Idempotency-Key", name).tag(Handle::class.java, handle)
+        assertIs<RequestException.NotProcessed>(outcomeOf { ours().fetch(payment) })
+        assertEquals(0, count(name))
+    }
+
+    // OkHttp 3 has no one-shot bodies, follows no POST's 307, and shows no trust manager.
+    if (isOkHttp3) return
+    val careful = logging { RequestBody::class.java.getMethod("isOneShot").invoke(it) == false }
+    same("a long one-shot upload is whole beside a logger", "200 9000000", careful, isTaken = false) {
+        fetch(get("/open/upload/$it").post(OneShot(90)))
+    }
+    test("a long one-shot upload that an interceptor has used up fails") { name ->
+        assertFailsWith<ProtocolException> { ours(settings = logging { true }).fetch(get("/open/upload/$name").post(OneShot(90))) }
+    }
+    test("a retry of a POST that was redirected to a payment gets its receipt") { name ->
+        val twice: Settings = { addInterceptor { it.proceed(it.request()).close().run { it.proceed(it.request()) } } }
+        assertEquals("200 paid 12.50", ours(settings = twice).fetch(post("/open/moved-to-payment/$name")))
+        assertEquals(1, count(name))
+    }
+    for (way in listOf("silent", "cut")) {
+        test("a handshake over TCP that is $way is no refusal, and no acceptance") { name ->
+            withoutTcp { edge ->
+                ServerSocket(edge.substringAfter(':').toInt(), 50, InetAddress.getByName("127.0.0.1")).use { listener ->
+                    if (way == "cut") thread(isDaemon = true) { runCatching { while (true) listener.accept().close() } }
+                    val interceptor = LarkwireInterceptor(Client(config.copy(edges = listOf(edge))))
+                    val payment = post("/pay/$name").tag(Kind::class.java, Kind.PAYMENT)
+                    fun pay(isTrusted: Boolean) = ours(interceptor) { trust(own(isTrusted)).readTimeout(4, TimeUnit.SECONDS) }.fetch(payment)
+                    assertIs<RequestException.NotProcessed>(outcomeOf { pay(false) })
+                    assertEquals("200 paid 12.50", pay(true))
+                }
+            }
+            assertEquals(1, count(name))
+        }
+    }
+}
