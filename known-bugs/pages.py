@@ -15,7 +15,8 @@ SHORT = 15
 PAGE = """\
 # Known issues
 
-These bugs are open, worst first. A [test](../known-bugs/README.md) shows each and is expected to fail, unless its row says otherwise.
+These bugs are open, worst first. Most have a [test](../known-bugs/README.md) that shows them and is expected to fail.
+One with no test is known only by reasoning about the code, unless its row says where it was seen.
 Where another page promises otherwise, this one is right. The advice follows from each bug's trigger, and is not itself tested.
 """
 
@@ -23,7 +24,7 @@ Where another page promises otherwise, this one is right. The advice follows fro
 def readme_section(groups: dict[str, Group], bugs: list[Bug]) -> str:
     if not bugs:
         return "No bug is known to be open."
-    lines = ["Worst first. [The full list](docs/known-issues.md) has each open bug and its test.", ""]
+    lines = ["Worst first. [The full list](docs/known-issues.md) has each open bug, with advice.", ""]
     ranks = {name: [bug.rank for bug in bugs if bug.group == name] for name in groups}
     for name in sorted((name for name in groups if ranks[name]), key=lambda name: min(ranks[name])):
         group, members = groups[name], [bug for bug in bugs if bug.group == name]
@@ -42,7 +43,7 @@ def full_list(groups: dict[str, Group], bugs: list[Bug]) -> str:
         text += f"\n## {RANKS[rank]}\n\n| Kind | What goes wrong | Meanwhile | Test |\n| --- | --- | --- | --- |\n"
         for bug in sorted((bug for bug in bugs if bug.rank == rank), key=lambda bug: order.index(bug.group)):
             tests = ", ".join(f"[case](../known-bugs/cases/{case})" for case in bug.cases)
-            text += f"| {groups[bug.group].title} | {bug.what} | {bug.meanwhile} | {tests or 'None: known by reasoning only'} |\n"
+            text += f"| {groups[bug.group].title} | {bug.what} | {bug.meanwhile} | {tests or 'None yet'} |\n"
     return text
 
 

@@ -1,5 +1,6 @@
 // Two edges. The app has connected ahead of time, as docs/mobile.md suggests, and its edge then pauses. Its first OkHttp
-// call is a payment. --control: one request goes before the pause, so the certificate is already approved.
+// call is a payment, which must not wait 5 s.
+// --control: one request goes before the pause, so the certificate is already approved.
 import java.util.List;
 import larkwire.*;
 import okhttp3.*;
@@ -14,7 +15,7 @@ public class PausedEdge extends Kit {
             backend("/edge/pause");
             long began = System.nanoTime();
             String answer = tell(http, payment("/pay/ride"));
-            report(!answer.startsWith("200"), "after " + (System.nanoTime() - began) / 1000000 + " ms: " + answer + "; charges: " + count("ride"));
+            report(!answer.startsWith("200") || System.nanoTime() - began > 5e9, "after " + (System.nanoTime() - began) / 1000000 + " ms: " + answer + "; charges: " + count("ride"));
         });
     }
 }
