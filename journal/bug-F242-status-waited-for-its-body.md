@@ -13,3 +13,6 @@ its failure is not reported.
 
 **Test.** `OkHttpAnswersTest.kt`: "a POST of 14 bytes has its status although its answer is quiet", also cut, and with 200,000
 bytes.
+
+That test first failed now and then: its backend cut the answer at once, and the edge's reset could overtake the head. The backend now
+cuts half a second later. The assertions are the same.

@@ -133,6 +133,9 @@ class Backend(BaseHTTPRequestHandler):
             self.answer(gzip.compress(name.encode()), **{"content-encoding": "gzip"})
         elif action == "cut":
             self.answer(b"half", **{"content-length": "8"})
+            # An HTTP/3 reset discards a head that has yet to leave, and the tests need theirs.
+            self.wfile.flush()
+            time.sleep(0.5)
         elif action == "hang":
             self.rfile.read()
         else:

@@ -1,4 +1,4 @@
-# The retry of a redirected POST was refused
+# F254: The retry of a redirected POST was refused
 
 The client's fix tester found it. A keyless POST got a 307 to a route with `require_key`, and timed out there. The app's retry
 interceptor got an unknown outcome instead of the receipt. The fix of F84 and F87 caused it, and no release has it.
