@@ -360,13 +360,18 @@ class Workload:
         system = self.system
         listed, records = system.folder / "doubts.json", system.folder / "ran.json"
         listed.write_text(await system.operate("list", "--json"))
-        keys = {json.loads(line)["key"] for line in listed.read_text().splitlines()}
+        doubts = [json.loads(line) for line in listed.read_text().splitlines()]
+        keys = {doubt["key"]: doubt["host"] for doubt in doubts}
+        # An edge of the released version leaves no proof that it has exited, so the operator has to say so.
+        dead = {it["edge"] for it in doubts if system.setup.released and not Path(f"/proc/{it['pid']}").exists()}
         if not keys:
             return 0
         await asyncio.sleep(2)  # For requests that are still on their way to a backend.
         ran = {run["key"].strip('"') for run in load_runs(system.folder) if run["key"] and not run["refused"]}
-        records.write_text("".join(json.dumps({"key": key}) + "\n" for key in ran))
-        await system.operate("reconcile", records, "--rest-did-not-run", listed, "--count", str(len(ran)))
+        ran &= keys.keys()  # The ledger may have expired or lost the others.
+        records.write_text("".join(json.dumps({"key": key, "host": keys[key]}) + "\n" for key in ran))
+        flags = [f"--count={len(ran)}", *(f"--destroyed-edge={edge}" for edge in dead)]
+        await system.operate("reconcile", records, "--rest-did-not-run", listed, *flags)
         return len(keys)
 
 

@@ -8,6 +8,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use larkwire_edge::{BackendUrl, Config, Edge, Flags};
+use larkwire_ledger::operator::Claimant;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::allocator;
@@ -69,6 +70,7 @@ async fn serve(args: &Args, config: Config) -> anyhow::Result<ExitCode> {
     let mut hangup = signal(SignalKind::hangup())?;
     let edge = Edge::start_with(config, allocator::prepare_worker).await?;
     process::announce(format_args!("{} admin {}", edge.local_addr(), edge.admin_addr()));
+    tracing::info!("the ledger knows this edge as {:016x}", Claimant::this_process().id());
     loop {
         tokio::select! {
             () = &mut stop => break,

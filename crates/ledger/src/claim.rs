@@ -146,7 +146,7 @@ impl Hold {
             lock: lock.clone(),
             key: name.clone(),
             summary: payment.summary.clone(),
-            claimant: Claimant::this_process(),
+            claimant: Claimant::for_a_claim(),
             claimed_at: clock::unix_time().as_secs(),
             reclaimed,
         }

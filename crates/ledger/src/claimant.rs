@@ -2,8 +2,9 @@
 //!
 //! Silence proves nothing: a paused edge can wake and send. Only the kernel that ran it knows.
 
-use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::LazyLock;
+use std::{fs, io};
 
 use nix::errno::Errno;
 use nix::sys::signal::kill;
@@ -52,6 +53,17 @@ static THIS_PROCESS: LazyLock<Claimant> = LazyLock::new(|| Claimant {
 impl Claimant {
     /// Asks the kernel whether the process still exists.
     pub fn presence(&self) -> Presence {
+        match self.presence_by_id() {
+            Presence::Gone => match Mark::of(self.id()) {
+                Mark::Left => Presence::Gone,
+                Mark::Held | Mark::Missing => Presence::Unknown,
+            },
+            presence => presence,
+        }
+    }
+
+    /// What its process ID says. Machines that were started from one snapshot share all that this compares.
+    fn presence_by_id(&self) -> Presence {
         let (Some(theirs), Some(ours)) = (&self.incarnation, &THIS_PROCESS.incarnation) else {
             return Presence::Unknown;
         };
@@ -64,7 +76,6 @@ impl Claimant {
         match is_missing {
             false => Presence::Alive,
             true if self.machine == THIS_PROCESS.machine => Presence::Gone,
-            // Machines that were started from one snapshot share a boot ID and the numbers of their namespaces.
             true => Presence::Unknown,
         }
     }
@@ -75,9 +86,14 @@ impl Claimant {
         u64::from_be_bytes(*hash("claimant", [&parts[..]]).first_chunk().expect("a hash has 32 bytes"))
     }
 
-    /// Given that it ran on this machine, whether that was before a reboot. A container can have a boot
-    /// ID of its own, so all else has to match.
-    pub(crate) fn ran_before_reboot(&self) -> bool {
+    /// Given that it ran on this machine, whether it has ended. That needs no mark, which earlier releases do not leave.
+    pub(crate) fn has_ended_here(&self) -> bool {
+        self.ran_before_reboot()
+            || self.presence_by_id() == Presence::Gone && Mark::of(self.id()) != Mark::Held
+    }
+
+    /// A container can have a boot ID of its own, so all else has to match.
+    fn ran_before_reboot(&self) -> bool {
         self.incarnation.as_ref().zip(THIS_PROCESS.incarnation.as_ref()).is_some_and(|(theirs, ours)| {
             theirs.boot != ours.boot
                 && theirs.namespaces == ours.namespaces
@@ -85,8 +101,51 @@ impl Claimant {
         })
     }
 
-    pub(crate) fn this_process() -> Self {
+    /// The process that calls this.
+    pub fn this_process() -> Self {
         THIS_PROCESS.clone()
+    }
+
+    /// The same, for a claim. The first call leaves the process's [`Mark`].
+    pub(crate) fn for_a_claim() -> Self {
+        static MARK: LazyLock<Option<fs::File>> = LazyLock::new(|| {
+            let warn = |error: &_| tracing::warn!(%error, "cannot write to /dev/shm, so nothing will prove that this edge has exited");
+            THIS_PROCESS.incarnation.as_ref()?;
+            Mark::leave(THIS_PROCESS.id()).inspect_err(warn).ok()
+        });
+        LazyLock::force(&MARK);
+        Self::this_process()
+    }
+}
+
+/// An empty file that an edge makes in its machine's memory, and keeps locked. A clone of the machine from before the
+/// edge started lacks it.
+#[derive(PartialEq, Eq)]
+enum Mark {
+    Missing,
+    Held,
+    Left,
+}
+
+impl Mark {
+    fn path(claimant: u64) -> String {
+        format!("/dev/shm/larkwire-edge-{claimant:016x}")
+    }
+
+    fn leave(claimant: u64) -> io::Result<fs::File> {
+        let file = fs::File::create_new(Self::path(claimant))?;
+        file.try_lock()?;
+        // An operator may be another user.
+        file.set_permissions(fs::Permissions::from_mode(0o444))?;
+        Ok(file)
+    }
+
+    fn of(claimant: u64) -> Self {
+        match fs::File::open(Self::path(claimant)).map(|file| file.try_lock_shared()) {
+            Ok(Ok(())) => Self::Left,
+            Ok(Err(_)) => Self::Held,
+            Err(_) => Self::Missing,
+        }
     }
 }
 
@@ -136,7 +195,15 @@ mod tests {
     #[test]
     fn a_reused_process_id_is_not_taken_for_the_claimant() {
         assert_eq!(Claimant::this_process().presence(), Presence::Alive);
-        assert_eq!(altered(|incarnation| incarnation.started -= 1).presence(), Presence::Gone);
+        let earlier = altered(|incarnation| incarnation.started -= 1);
+        // This is what a clone of its machine sees, whatever that is called.
+        assert_eq!(earlier.presence(), Presence::Unknown);
+        let mark = Mark::leave(earlier.id()).unwrap();
+        assert!(earlier.presence() == Presence::Unknown && !earlier.has_ended_here());
+        mark.unlock().unwrap();
+        assert_eq!(earlier.presence(), Presence::Gone);
+        fs::remove_file(Mark::path(earlier.id())).unwrap();
+        assert!(earlier.has_ended_here());
     }
 
     #[test]
@@ -152,7 +219,7 @@ mod tests {
     fn a_clone_does_not_speak_for_the_machine_that_it_was_made_from() {
         let mut claimant = altered(|incarnation| incarnation.started -= 1);
         claimant.machine.push('x');
-        assert_eq!(claimant.presence(), Presence::Unknown);
+        assert_eq!(claimant.presence_by_id(), Presence::Unknown);
     }
 
     #[test]
@@ -161,7 +228,7 @@ mod tests {
             [altered(|incarnation| incarnation.boot.push('x')), altered(|o| o.namespaces.push('x'))]
         {
             claimant.pid = i32::MAX.cast_unsigned();
-            assert_eq!(claimant.presence(), Presence::Unknown);
+            assert_eq!(claimant.presence_by_id(), Presence::Unknown);
         }
     }
 }

@@ -11,6 +11,7 @@ use crate::key::{self, KeyId, MAX_HOPS};
 use crate::record::{ClaimRecord, Record, SettledRecord, Stored};
 use crate::seal::Lock;
 use crate::shards::Stores;
+pub use crate::store::Gaps;
 use crate::store::{self, ClaimRow, IfMissing, KeyOp, Op, Outcome, Row, Table};
 use crate::token::Token;
 use crate::{Error, Key, Options, Response, Stamp, freed};
@@ -222,6 +223,30 @@ impl Operator {
         Ok(false)
     }
 
+    /// Those of `texts` that are the key of no record, under any host or user.
+    pub async fn not_held(&mut self, mut texts: Vec<Vec<u8>>) -> Result<Vec<Vec<u8>>, Error> {
+        // Bare, and then in quotes.
+        for spelling in 0..2 {
+            for session in &mut self.stores.sessions {
+                let range = |text: &Vec<u8>| KeyId::in_any_scope(&key::spellings(text)[spelling]);
+                let mut held = session.holds_any(&Vec::from_iter(texts.iter().map(range))).await?.into_iter();
+                texts.retain(|_| held.next() != Some(true));
+            }
+        }
+        Ok(texts)
+    }
+
+    /// What may have happened to a key without leaving a record. Ask after reading the key.
+    pub async fn gaps(&mut self) -> Result<Gaps, Error> {
+        let mut all = Gaps::default();
+        for session in &mut self.stores.sessions {
+            let gaps = session.gaps().await?;
+            all.has_dropped_keys |= gaps.has_dropped_keys;
+            all.had_earlier_release |= gaps.had_earlier_release;
+        }
+        Ok(all)
+    }
+
     /// Whether an operator has freed `key`, or begun to, within the retention.
     pub async fn was_freed(&mut self, key: &Key) -> Result<bool, Error> {
         freed::is_noted(&mut self.stores, key).await
@@ -315,8 +340,8 @@ impl Operator {
         rows.into_iter().map(|(view, id, row)| self.entry(shard, view.caught_up(), id, row)).collect()
     }
 
-    /// A clone of an edge's machine has its name and its boot ID, but not its processes. So the kernel's word that an edge
-    /// is gone counts only once the ledger no longer hears from it, and this waits for that.
+    /// A snapshot of a running edge makes two of it, and only one may have exited. So the kernel's word that an edge is
+    /// gone counts only once the ledger no longer hears from it, and this waits for that.
     async fn read_once_silent(
         &mut self,
         shard: usize,
@@ -340,7 +365,7 @@ impl Operator {
 
     fn seems_gone(&self, shard: usize, claimant: &Claimant) -> bool {
         claimant.presence() == Presence::Gone
-            || self.stores.sessions[shard].is_local() && claimant.ran_before_reboot()
+            || self.stores.sessions[shard].is_local() && claimant.has_ended_here()
     }
 
     fn entry(&self, shard: usize, view: View, id: KeyId, row: Row) -> Result<Entry, Error> {

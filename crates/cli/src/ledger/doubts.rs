@@ -1,6 +1,7 @@
 //! The commands that find payments in doubt and settle them.
 
 use std::ffi::{OsStr, OsString};
+use std::num::ParseIntError;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::UNIX_EPOCH;
@@ -8,7 +9,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, ensure};
 use bstr::ByteVec;
 use bytes::Bytes;
-use larkwire_ledger::operator::{Entry, Operator, Resolution, ResolveError, State, Unsettled};
+use larkwire_ledger::operator::{Entry, Gaps, Operator, Resolution, ResolveError, State, Unsettled};
 use larkwire_ledger::{Key, Options, Response};
 use serde_json::{Value, json};
 
@@ -45,8 +46,9 @@ pub(super) struct Selector {
 pub(super) struct Resolve {
     #[command(flatten)]
     selector: Selector,
-    /// The attempt that was looked into, as `list` and `show` name it. No later attempt is then settled
-    #[arg(long, value_name = "ID", value_parser = |id: &str| u64::from_str_radix(id, 16))]
+    /// The attempt that was looked into, as `list` and `show` name it. No later attempt is then settled.
+    /// --did-not-run needs it once the ledger has expired a key, or has been used by an earlier release
+    #[arg(long, value_name = "ID", value_parser = parse_id)]
     claim: Option<u64>,
     /// It ran. Retries get --body if it is given, and are otherwise told that it is done
     #[arg(long, group = "outcome")]
@@ -199,6 +201,11 @@ impl Resolve {
                 "{key} was freed before, so this may be a later attempt, and it may have run; look it up in the backend's \
                  records again, and name it with --claim as `show` prints it"
             );
+            ensure!(
+                self.ran || operator.gaps().await? == Gaps::default(),
+                "the ledger cannot tell whether {key} was freed before, so this may be a later attempt; name the one that \
+                 you looked into with --claim, as `show` prints it"
+            );
         }
         match operator.resolve(claim, resolution).await {
             Err(ResolveError::Ledger(error)) if error != larkwire_ledger::Error::Superseded => {
@@ -244,6 +251,10 @@ fn describe(key: &str, entry: &Entry) -> (Value, String) {
     }
 }
 
+pub(super) fn parse_id(id: &str) -> Result<u64, ParseIntError> {
+    u64::from_str_radix(id, 16)
+}
+
 pub(super) fn claim_id(claim: &Unsettled) -> String {
     format!("{:016x}", claim.id())
 }
@@ -267,12 +278,13 @@ pub(super) fn claim_json(claim: &Unsettled) -> Value {
 fn claim_text(claim: &Unsettled) -> String {
     let user = claim.key.user().map(|user| format!(" by {}", escaped(user))).unwrap_or_default();
     format!(
-        "{}  {} on {}{user}\n    claim {}, made {} s ago by process {} on {}; {}",
+        "{}  {} on {}{user}\n    claim {}, made {} s ago by edge {:016x}, process {} on {}; {}",
         escaped(claim.key.text()),
         claim.request.escape_debug(),
         claim.key.host().escape_debug(),
         claim_id(claim),
         claim.claimed_at.elapsed().unwrap_or_default().as_secs(),
+        claim.claimant.id(),
         claim.claimant.pid,
         claim.claimant.machine.escape_debug(),
         state_words(claim.state).1,

@@ -4,12 +4,12 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::Result;
-use larkwire_ledger::operator::{Resolution, Unsettled};
+use larkwire_ledger::operator::{Operator, Resolution, Unsettled};
 
 use super::doubts::printable;
-use super::export::{self, Extent};
-use super::records::{Record, Says};
-use super::traces::Traces;
+use super::export::Extent;
+use super::records::{Record, Records, Says};
+use super::spelling::Spelling;
 
 /// All that the rows say of one doubt.
 #[derive(Default)]
@@ -24,50 +24,52 @@ pub(super) struct Evidence {
     /// A record that was used could as well be about another payment with the same key.
     lacks_scope: bool,
     other_scope: bool,
-    has_trace: bool,
 }
 
 pub(super) enum Finding {
     Ran(Resolution),
     DidNotRun,
     Unclear(&'static str),
-    /// No record is about it. The flag says whether its key seems to be in the export all the same.
-    Lacking {
-        has_trace: bool,
-    },
+    /// No record is about it.
+    Lacking,
 }
 
-pub(super) const TRACE: &str =
-    "the records have its key in another column or row, in another case or otherwise changed; look at them";
-
-pub(super) fn gather(records: &Path, doubts: &[Unsettled]) -> Result<(Vec<Evidence>, Extent)> {
+/// `spelling` is needed only to free a key.
+pub(super) async fn gather(
+    path: &Path,
+    doubts: &[Unsettled],
+    mut spelling: Option<&mut Spelling<'_>>,
+    operator: &mut Operator,
+) -> Result<(Vec<Evidence>, Extent)> {
     let mut by_key: HashMap<Vec<u8>, Vec<usize>> = HashMap::new();
     for (index, claim) in doubts.iter().enumerate() {
         let mut spellings = vec![claim.key.text().to_vec(), printable(claim.key.text()).into_bytes()];
         spellings.dedup();
         spellings.into_iter().for_each(|spelling| by_key.entry(spelling).or_default().push(index));
     }
-    let mut traces = Traces::of(doubts.iter().map(|claim| claim.key.text()))?;
     let mut evidence: Vec<_> = doubts.iter().map(|_| Evidence::default()).collect();
-    let extent = export::read(records, |row| {
-        let record = Record::new(row)?;
+    let mut records = Records::read(path);
+    while let Some(record) = records.next().await {
         let same_key = by_key.get(&record.key).map_or(&[][..], Vec::as_slice);
-        traces.search(row.raw, same_key.first().map_or(&record.key, |&index| doubts[index].key.text()));
         let fitting = same_key.iter().filter(|&&index| record.fits(&doubts[index].key)).count();
         for &index in same_key {
             evidence[index].add(&record, &doubts[index], fitting);
         }
-        Ok(())
-    })?;
-    for (evidence, claim) in evidence.iter_mut().zip(doubts) {
-        evidence.has_trace = traces.has(claim.key.text());
+        if let (Some(spelling), Says::Ran(_)) = (&mut spelling, record.says) {
+            let key = same_key.first().map_or(record.key, |&index| doubts[index].key.text().into());
+            spelling.add(key, operator).await?;
+        }
+    }
+    let extent = records.finish()?;
+    if let Some(spelling) = spelling {
+        spelling.check(operator).await?;
     }
     Ok((evidence, extent))
 }
 
 impl Evidence {
     /// `fitting` counts the doubts that the record could be about.
-    fn add(&mut self, record: &Record<'_>, claim: &Unsettled, fitting: usize) {
+    fn add(&mut self, record: &Record, claim: &Unsettled, fitting: usize) {
         if !record.fits(&claim.key) {
             self.other_scope = true;
         } else if record.user.is_none() && claim.key.user().is_some() {
@@ -103,9 +105,8 @@ impl Evidence {
             Self { turned_away: true, .. } => Finding::Unclear(
                 "its record has a status that asks for another attempt, so it may be of an earlier one",
             ),
-            Self { did_not_run: true, has_trace: true, .. } => Finding::Unclear(TRACE),
             Self { did_not_run: true, .. } => Finding::DidNotRun,
-            Self { has_trace, .. } => Finding::Lacking { has_trace },
+            Self { .. } => Finding::Lacking,
         }
     }
 }

@@ -7,7 +7,7 @@ mod listing;
 mod locations;
 mod reconcile;
 mod records;
-mod traces;
+mod spelling;
 
 use std::net::SocketAddr;
 use std::process::ExitCode;

@@ -1,6 +1,6 @@
 //! `larkwire ledger reconcile`: settles every payment in doubt that a backend's records speak of.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
@@ -9,16 +9,22 @@ use larkwire_ledger::Response;
 use larkwire_ledger::operator::{Operator, Resolution, ResolveError, State, Unsettled};
 use serde_json::json;
 
-use super::doubts::{claim_json, escaped, may_have_settled};
-use super::evidence::{self, Finding, TRACE};
+use super::doubts::{claim_json, escaped, host_name, may_have_settled, parse_id};
+use super::evidence::{self, Finding};
 use super::export::Extent;
 use super::listing::Listing;
+use super::spelling::Spelling;
 use crate::process;
 
 /// Some file systems keep a file's time only to this.
 const FILE_TIME_STEP: Duration = Duration::from_secs(2);
 /// A route may have any status from here on in its `refused_statuses`, which the ledger does not record.
 const FIRST_ERROR: u16 = 400;
+
+const USED_ELSEWHERE: &str =
+    "its key is also in use on another host or by another user; add `host` to the records";
+const NAMES_NO_HOST: &str = "its record may be of another host's payment, which the ledger has expired or lost; add \
+                             `host` to the records, or give --host if they are all of one host";
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 1 if a payment that the records speak of could not be settled.")]
@@ -40,18 +46,22 @@ pub(super) struct Args {
     /// status may be of an earlier attempt, and settles nothing
     #[arg(long, value_name = "STATUSES", value_delimiter = ',')]
     final_status: Vec<u16>,
-    /// State that this machine was destroyed or rebooted after its payments began, and before they were listed. May be
-    /// repeated
-    #[arg(long, value_name = "HOST_NAME")]
-    destroyed_machine: Vec<String>,
+    /// The one host that the records are about, if they have no `host` column. Other hosts' doubts are left alone
+    #[arg(long)]
+    host: Option<String>,
+    /// State that this edge was killed, or destroyed with its machine, before the doubts were listed. Take the ID from the edge's
+    /// log, since the machine's next edge has the same host name. May be repeated
+    #[arg(long, value_name = "ID", value_parser = parse_id)]
+    destroyed_edge: Vec<u64>,
     /// Say what would be done, and change nothing
     #[arg(long)]
     dry_run: bool,
 }
 
 /// What is known of an export as a whole.
-struct Export {
+struct Export<'a> {
     listing: Option<Listing>,
+    spelling: Option<Spelling<'a>>,
     is_whole: bool,
     /// Unknown for a pipe.
     written_at: Option<SystemTime>,
@@ -61,17 +71,24 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
     eprintln!("Ledger: {}", operator.name());
     let mut doubts = operator.list().await?;
     doubts.retain(|claim| claim.state != State::Running);
+    let host = args.host.as_deref().map(host_name);
+    doubts.retain(|claim| host.as_ref().is_none_or(|host| host == claim.key.host()));
     // Both files are read whole first, so that a bad line changes nothing.
-    let (evidence, extent) = evidence::gather(&args.records, &doubts)?;
-    let export = args.export(&extent)?;
+    let mut spelling = args.listed().map(|_| Spelling::new(&doubts));
+    let (evidence, extent) = evidence::gather(&args.records, &doubts, spelling.as_mut(), operator).await?;
+    let export = args.export(&extent, spelling)?;
+    let may_hide_a_host = host.is_none() && operator.gaps().await?.has_dropped_keys;
 
     let (mut settled, mut refused) = (0, 0);
     for (claim, evidence) in doubts.iter().zip(evidence) {
         let lacks_scope = evidence.lacks_scope();
         let Some(mut resolution) = args.decide(claim, evidence.weigh(), &export) else { continue };
-        if resolution.is_ok() && lacks_scope && operator.is_used_elsewhere(&claim.key).await? {
-            resolution =
-                Err("its key is also in use on another host or by another user; add `host` to the records");
+        if resolution.is_ok() && lacks_scope {
+            if operator.is_used_elsewhere(&claim.key).await? {
+                resolution = Err(USED_ELSEWHERE.into());
+            } else if may_hide_a_host {
+                resolution = Err(NAMES_NO_HOST.into());
+            }
         }
         let ran = !matches!(resolution, Ok(Resolution::DidNotRun { .. }));
         let result = match resolution {
@@ -82,7 +99,7 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
                 }
                 result => result.map_err(|error| error.to_string()),
             },
-            Err(why) => Err(why.to_owned()),
+            Err(why) => Err(why),
         };
         let (key, mut line) = (escaped(claim.key.text()), claim_json(claim));
         let words = match &result {
@@ -104,7 +121,11 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
 }
 
 impl Args {
-    fn export(&self, extent: &Extent) -> Result<Export> {
+    fn listed(&self) -> Option<&Path> {
+        self.list.as_deref().or(self.rest_did_not_run.as_deref())
+    }
+
+    fn export<'a>(&self, extent: &Extent, spelling: Option<Spelling<'a>>) -> Result<Export<'a>> {
         let (name, rows) = (self.records.display(), extent.rows);
         match self.count {
             Some(count) => {
@@ -115,10 +136,10 @@ impl Args {
                 "{name} holds no record, as after an export that failed; if the backend has none, add --count 0"
             ),
         }
-        let list = self.list.as_ref().or(self.rest_did_not_run.as_ref());
         let file = self.records.metadata().ok().filter(std::fs::Metadata::is_file);
         Ok(Export {
-            listing: list.map(|list| Listing::read(list, &self.destroyed_machine)).transpose()?,
+            listing: self.listed().map(Listing::read).transpose()?,
+            spelling,
             is_whole: extent.is_closed || self.count.is_some(),
             written_at: file.and_then(|file| file.modified().ok()),
         })
@@ -129,13 +150,11 @@ impl Args {
         &self,
         claim: &Unsettled,
         finding: Finding,
-        export: &Export,
-    ) -> Option<Result<Resolution, &'static str>> {
-        let listed = |test: fn(&Listing, &Unsettled) -> bool| {
-            export.listing.as_ref().is_some_and(|it| test(it, claim))
-        };
-        let (had_ended, of_successor) = (listed(Listing::had_ended), listed(Listing::may_be_of_a_successor));
-        Some(Err(match finding {
+        export: &Export<'_>,
+    ) -> Option<Result<Resolution, String>> {
+        let is_destroyed = self.destroyed_edge.contains(&claim.claimant.id());
+        let had_ended = export.listing.as_ref().is_some_and(|it| it.had_ended(claim, is_destroyed));
+        let why = match finding {
             Finding::Ran(Resolution::Ran(Response { status, .. }) | Resolution::RanUnstored(status))
                 if status >= FIRST_ERROR && !self.final_status.contains(&status) =>
             {
@@ -144,15 +163,9 @@ impl Args {
             }
             Finding::Ran(outcome) => return Some(Ok(outcome)),
             Finding::Unclear(why) => why,
-            Finding::Lacking { .. } if self.rest_did_not_run.is_none() || !(had_ended || of_successor) => {
-                return None;
-            }
-            Finding::Lacking { has_trace: true } => TRACE,
+            Finding::Lacking if self.rest_did_not_run.is_none() || !had_ended => return None,
             _ if export.listing.is_none() => {
                 "a record does not say which attempt did not run; give --list, from before the export"
-            }
-            _ if of_successor => {
-                "another edge had its machine's name before it, so it may have started after the machine came back"
             }
             _ if !had_ended => {
                 "this attempt had not ended when the doubts were listed; list and export again"
@@ -164,10 +177,12 @@ impl Args {
             _ if !export.is_whole => {
                 "no record says that it ran, but nothing shows that they are whole; give the backend's own count with --count"
             }
-            Finding::DidNotRun | Finding::Lacking { .. } => {
-                let machine = self.destroyed_machine.iter().find(|it| **it == claim.claimant.machine);
-                return Some(Ok(Resolution::DidNotRun { destroyed_machine: machine.cloned() }));
+            Finding::DidNotRun | Finding::Lacking => {
+                let objection = export.spelling.as_ref().and_then(|it| it.objection(claim.key.text()));
+                let destroyed_machine = is_destroyed.then(|| claim.claimant.machine.clone());
+                return Some(objection.map_or(Ok(Resolution::DidNotRun { destroyed_machine }), Err));
             }
-        }))
+        };
+        Some(Err(why.into()))
     }
 }

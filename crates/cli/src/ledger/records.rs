@@ -1,22 +1,27 @@
 //! What one row of a backend's export says of a payment.
 
+use std::path::Path;
+use std::thread::JoinHandle;
+
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use larkwire_ledger::operator::Resolution;
 use larkwire_ledger::{Key, Response};
+use tokio::sync::mpsc;
 
 use super::doubts::{host_name, is_spelling, parse_header, ran_with};
-use super::export::{Field, KEY_COLUMNS, Row, utf8};
+use super::export::{self, Extent, Field, KEY_COLUMNS, Row, utf8};
 
 /// These ask for the request to be sent again (RFC 9110 section 15, RFC 6585, RFC 8470). So a record with one may be
 /// of an attempt before the one that is in doubt.
 const ASKS_AGAIN: [u16; 14] = [307, 308, 401, 407, 408, 411, 417, 421, 425, 426, 428, 429, 431, 511];
+const READ_AHEAD: usize = 1024;
 
-pub(super) struct Record<'a> {
+pub(super) struct Record {
     /// Without its quotes.
     pub(super) key: Vec<u8>,
-    pub(super) host: Option<&'a str>,
-    pub(super) user: Option<&'a [u8]>,
+    pub(super) host: Option<String>,
+    pub(super) user: Option<Vec<u8>>,
     pub(super) says: Says,
 }
 
@@ -26,8 +31,31 @@ pub(super) enum Says {
     TurnedAway,
 }
 
-impl<'a> Record<'a> {
-    pub(super) fn new(row: &Row<'a>) -> Result<Self> {
+/// An export that is being read. That takes a thread, so that the ledger can be asked about its records meanwhile.
+pub(super) struct Records {
+    records: mpsc::Receiver<Record>,
+    reader: JoinHandle<Result<Extent>>,
+}
+
+impl Records {
+    pub(super) fn read(path: &Path) -> Self {
+        let (path, (sender, records)) = (path.to_owned(), mpsc::channel(READ_AHEAD));
+        let read = move || export::read(&path, |row| Ok(sender.blocking_send(Record::new(row)?)?));
+        Self { records, reader: std::thread::spawn(read) }
+    }
+
+    pub(super) async fn next(&mut self) -> Option<Record> {
+        self.records.recv().await
+    }
+
+    /// After the last record, says whether that was the file's end.
+    pub(super) fn finish(self) -> Result<Extent> {
+        self.reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+}
+
+impl Record {
+    fn new(row: &Row<'_>) -> Result<Self> {
         let key = key(row)?;
         let ran = row.field("ran")?.and(Some(row.text("ran")?.unwrap_or_default().to_lowercase()));
         let has_run = match ran.as_deref() {
@@ -48,13 +76,13 @@ impl<'a> Record<'a> {
             _ if ASKS_AGAIN.contains(&status) => Says::TurnedAway,
             outcome => Says::Ran(outcome),
         };
-        Ok(Self { key, host: row.text("host")?, user: row.word("user")?, says })
+        Ok(Self { key, host: row.text("host")?.map(host_name), user: row.word("user")?.map(Vec::from), says })
     }
 
     /// Whether it names no host or user but the key's.
     pub(super) fn fits(&self, key: &Key) -> bool {
-        self.host.is_none_or(|host| host_name(host) == key.host())
-            && self.user.zip(key.user()).is_none_or(|(named, user)| is_spelling(named, user))
+        self.host.as_ref().is_none_or(|host| host == key.host())
+            && self.user.as_ref().zip(key.user()).is_none_or(|(named, user)| is_spelling(named, user))
     }
 }
 

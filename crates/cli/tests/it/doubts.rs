@@ -4,21 +4,10 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::time::{Duration, SystemTime};
 
-use larkwire_lab::stage::Stage;
-use larkwire_ledger::{
-    Attempt, Caller, Claim, Decision, Key, Ledger, Options, Payment, Reclaim, Response, Status,
-};
+use larkwire_ledger::{Attempt, Key, Response, Status};
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
-use crate::stage;
-
-const HOST: &str = "rides.example";
-const A: &str = "0b9f6c1e-5d0a-4a57-9f0e-3c1d2b7a8e44";
-const B: &str = "7c2e91d4-66b1-4f0c-8a3d-5e9b0f1a2c77";
-const C: &str = "e41a07b3-2f9c-4d68-b150-98c6d3e2f0ab";
-const RAN: Status = Status::Unstored { status: 201 };
-const FREE_THE_REST: &str = "--rest-did-not-run doubts.json";
+use crate::desk::*;
 
 #[tokio::test]
 async fn the_manuals_commands_work_as_printed() {
@@ -36,7 +25,7 @@ async fn the_manuals_commands_work_as_printed() {
     desk.write("records.csv", format!("key,status\n{A},201\n"));
     for command in many {
         assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
-        desk.shell(&command.replace("COUNT", "1")).await;
+        desk.shell(&command.replace("COUNT", "1").replace("HOST", HOST)).await;
     }
     assert_eq!(desk.statuses([A, B]).await, [RAN, Status::Absent]);
 }
@@ -96,7 +85,7 @@ async fn a_stray_quote_hides_no_row() {
     let export = format!("key,status,note\n{C},201,\"Airport run\n{A},201,home\n");
     desk.refuses(&export, FREE_THE_REST, "line 2: a field's quotes").await;
     let closed_by_chance = format!("{export}{B},201,a screen of 5\"\n");
-    desk.refuses(&closed_by_chance, &format!("{FREE_THE_REST} --count 1"), "another column or row").await;
+    desk.refuses(&closed_by_chance, &format!("{FREE_THE_REST} --count 3"), "export it again").await;
     desk.reconcile(&export.replace(',', "\t"), FREE_THE_REST).await.unwrap();
     assert_eq!(desk.status(A).await, RAN);
 }
@@ -136,8 +125,8 @@ async fn a_key_that_the_export_has_moved_or_changed_is_not_freed() {
         (number, json!({"key": "2027010705210090000000"})),
     ] {
         let desk = Desk::with_doubts(&[key, B]).await;
-        desk.refuses(&json!([record]).to_string(), FREE_THE_REST, "otherwise changed").await;
-        assert_eq!(desk.statuses([key, B]).await, [Status::InDoubt, Status::Absent], "{record}");
+        desk.refuses(&json!([record]).to_string(), FREE_THE_REST, "may have changed its keys").await;
+        assert_eq!(desk.statuses([key, B]).await, [Status::InDoubt, Status::InDoubt], "{record}");
     }
 }
 
@@ -233,8 +222,8 @@ async fn a_key_that_is_cut_and_also_changed_is_not_freed() {
     for cell in [format!("\"{}", &A[..35]), format!("{start}..."), format!("{start}…"), start.to_uppercase()]
     {
         let desk = Desk::with_doubts(&[A, B]).await;
-        desk.refuses(&json!([{"key": cell}]).to_string(), FREE_THE_REST, "otherwise changed").await;
-        assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::Absent], "{cell}");
+        desk.refuses(&json!([{"key": cell}]).to_string(), FREE_THE_REST, "may have changed its keys").await;
+        assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt], "{cell}");
     }
 }
 
@@ -249,13 +238,13 @@ async fn a_status_that_a_route_may_refuse_with_is_stored_only_if_it_is_called_fi
 }
 
 #[tokio::test]
-async fn a_destroyed_machines_name_does_not_cover_the_edge_that_came_after() {
+async fn an_edge_that_acted_after_the_listing_was_not_destroyed() {
     let desk = Desk::with_doubts(&[]).await;
     let claim = desk.claim(&attempt(HOST, A)).await;
     let mut listed: Value = desk.list("--all").await.parse().unwrap();
     claim.abandon();
     desk.ledger.flush().await.unwrap();
-    let flags = format!("{FREE_THE_REST} --destroyed-machine {}", listed["machine"].as_str().unwrap());
+    let flags = format!("{FREE_THE_REST} --destroyed-edge {}", listed["edge"].as_str().unwrap());
     for state in ["running", "edge-silent"] {
         listed["state"] = state.into();
         desk.write("doubts.json", listed.to_string());
@@ -345,112 +334,4 @@ async fn stores_on_both_sides_of_the_subcommand_all_count() {
     let joined = desk.run("--ledger a.db --ledger b.db join --ledger c.db").await.unwrap();
     assert_eq!(joined.lines().count(), 3, "{joined}");
     assert_eq!(desk.run("--ledger a.db --ledger b.db --ledger c.db shards").await, Ok(joined));
-}
-
-/// An operator's folder, with a ledger that `LARKWIRE_LEDGER` names.
-struct Desk {
-    ledger: Ledger,
-    stage: Stage,
-    _folder: TempDir,
-}
-
-impl Desk {
-    /// The doubts are listed in `doubts.json`.
-    async fn with_doubts(keys: &[&str]) -> Self {
-        let (_folder, stage) = stage();
-        let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
-        let ledger = Ledger::open(&stage.file("ledger.db").display().to_string(), options).await.unwrap();
-        let desk = Self { ledger, stage, _folder };
-        for key in keys {
-            desk.doubt(&attempt(HOST, key)).await;
-        }
-        desk.list("").await;
-        desk
-    }
-
-    async fn claim(&self, attempt: &Attempt) -> Claim {
-        match self
-            .ledger
-            .claim(attempt, &Payment::new("POST", "/charges", b""), Reclaim::Never)
-            .await
-            .unwrap()
-        {
-            Decision::Claimed(claim) => claim,
-            Decision::Refused(status) => panic!("{status:?}"),
-        }
-    }
-
-    async fn doubt(&self, attempt: &Attempt) {
-        self.claim(attempt).await.abandon();
-        self.ledger.flush().await.unwrap();
-    }
-
-    async fn status(&self, key: impl AsRef<[u8]>) -> Status {
-        self.ledger.status(&attempt(HOST, key)).await.unwrap()
-    }
-
-    async fn statuses(&self, [first, second]: [&str; 2]) -> [Status; 2] {
-        [self.status(first).await, self.status(second).await]
-    }
-
-    fn write(&self, name: &str, content: impl AsRef<[u8]>) {
-        std::fs::write(self.stage.file(name), content).unwrap();
-    }
-
-    async fn list(&self, flags: &str) -> String {
-        let listed = self.run(&format!("list --json {flags}")).await.unwrap();
-        self.write("doubts.json", &listed);
-        listed
-    }
-
-    async fn claim_id(&self) -> String {
-        self.list("").await.parse::<Value>().unwrap()["claim"].as_str().unwrap().into()
-    }
-
-    async fn reconcile(&self, export: &str, flags: &str) -> Result<String, String> {
-        self.write("records", export);
-        self.run(&format!("reconcile records {flags}")).await
-    }
-
-    async fn refuses(&self, export: &str, flags: &str, cause: &str) {
-        let output = self.reconcile(export, flags).await.expect_err(export);
-        assert!(output.contains(cause), "{export}\n{output}");
-    }
-
-    /// Standard output, or all output if the command fails.
-    async fn run(&self, words: &str) -> Result<String, String> {
-        self.run_with(words.split_whitespace()).await
-    }
-
-    async fn run_with(&self, args: impl IntoIterator<Item: AsRef<OsStr>>) -> Result<String, String> {
-        let (printed, said) = self.output(args).await;
-        printed.map_err(|printed| printed + &said)
-    }
-
-    async fn output(&self, args: impl IntoIterator<Item: AsRef<OsStr>>) -> (Result<String, String>, String) {
-        let output = self.at_desk(self.stage.command(["ledger"]).args(args)).await;
-        let [printed, said] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-        (if output.status.success() { Ok(printed) } else { Err(printed) }, said)
-    }
-
-    async fn shell(&self, line: &str) {
-        let script = line.replacen("larkwire", "\"$0\"", 1);
-        let mut shell = tokio::process::Command::new("sh");
-        let output = self.at_desk(shell.args(["-c", &script, env!("CARGO_BIN_EXE_larkwire")])).await;
-        assert!(output.status.success(), "{line}: {output:?}");
-    }
-
-    async fn at_desk(&self, command: &mut tokio::process::Command) -> std::process::Output {
-        command.current_dir(self.stage.file("")).env("LARKWIRE_LEDGER", "ledger.db").output().await.unwrap()
-    }
-}
-
-fn attempt(host: &str, key: impl AsRef<[u8]>) -> Attempt {
-    let key = Key::new(host, None, key.as_ref()).unwrap();
-    Attempt { key, caller: Caller::new([], Some(b"the-retry-secret")), stamp: None, key_may_be_older: false }
-}
-
-fn receipt(body: &'static str, is_json: bool) -> Status {
-    let headers = is_json.then(|| ("content-type".into(), "application/json".into())).into_iter().collect();
-    Status::Completed(Response { status: 201, headers, body: body.into() })
 }

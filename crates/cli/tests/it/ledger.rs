@@ -130,10 +130,19 @@ async fn one_command_settles_many_doubts_from_the_backends_records() {
     assert!(!run(&["reconcile", &file("empty", b""), "--rest-did-not-run", &list]).await.0);
     let mangled =
         [key(7).to_uppercase(), key(8).replace('-', ""), format!("'{}\u{200b}\n", key(31))].join("\n");
-    let (succeeded, output) =
-        run(&["reconcile", &file("mangled", mangled.as_bytes()), "--rest-did-not-run", &list, "--dry-run"])
-            .await;
-    assert!(!succeeded && output.matches("in another case").count() == 3, "{output}");
+    let (succeeded, output) = run(&[
+        "reconcile",
+        &file("mangled", mangled.as_bytes()),
+        "--rest-did-not-run",
+        &list,
+        "--count=3",
+        "--dry-run",
+    ])
+    .await;
+    assert!(
+        !succeeded && output.contains("may have changed its keys") && output.contains("Would settle 0 of"),
+        "{output}"
+    );
     let keys = file("keys.txt", (100..250).map(|n| key(n) + "\n").collect::<String>().as_bytes());
     assert!(run(&["reconcile", &keys, "--rest-did-not-run", &list, "--count", "150"]).await.0);
     let expected = [Status::Absent, Status::Unstored { status: 200 }, Status::InDoubt, Status::InDoubt];

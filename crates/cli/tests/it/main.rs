@@ -3,10 +3,12 @@
 mod backend;
 mod demo;
 mod descriptors;
+mod desk;
 mod doubts;
 mod edge;
 mod faults;
 mod fleet;
+mod freeing;
 mod ledger;
 mod logging;
 mod paused_edge;

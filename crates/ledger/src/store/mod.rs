@@ -38,6 +38,18 @@ use crate::key::KeyId;
 
 /// The version of the tables and of the records in them.
 pub(crate) const FORMAT: i32 = 1;
+/// The low 16 bits of a session's number. In releases up to 0.2.0, all of its bits were random.
+const SESSION_MARK: i64 = 0x4c33;
+
+/// What a ledger may no longer know of its past.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Gaps {
+    /// It has expired a record, or lost commits.
+    pub has_dropped_keys: bool,
+    /// A release up to 0.2.0 has used it. Those free a doubt without leaving a note.
+    pub had_earlier_release: bool,
+}
+
 /// One process's line to the store. Its batches are applied in the order in which they are sent.
 pub(crate) struct Session {
     store: Store,
@@ -92,7 +104,7 @@ impl Session {
         } else {
             Store::Sqlite(sqlite::Sqlite::new(Path::new(location), if_missing, retention)?)
         };
-        let header = Header { session: rand::random(), sequence: 0, confirmed: 0, spare_identity: 0 };
+        let header = Header { session: new_session(), sequence: 0, confirmed: 0, spare_identity: 0 };
         Ok(Self { store, header, identity: None })
     }
 
@@ -134,7 +146,7 @@ impl Session {
                 // A rollback brings back claims that this process is done with. They would look alive for as long as
                 // it reported under the same name.
                 if self.identity.replace(view.identity).is_some_and(|known| known != view.identity) {
-                    self.header = Header { session: rand::random(), confirmed: 0, ..self.header };
+                    self.header = Header { session: new_session(), confirmed: 0, ..self.header };
                 }
             }
             (Err(_), Store::Postgres(store)) => store.disconnect(),
@@ -154,6 +166,23 @@ impl Session {
             Store::Sqlite(store) => store.scan(table, range, limit),
             Store::Postgres(store) => store.scan(table, range, limit).await,
         }
+    }
+
+    /// For each range, whether it has a row of any table.
+    pub(crate) async fn holds_any(&mut self, ranges: &[RangeInclusive<KeyId>]) -> Result<Vec<bool>, Error> {
+        match &mut self.store {
+            _ if ranges.is_empty() => Ok(Vec::new()),
+            Store::Sqlite(store) => store.holds_any(ranges),
+            Store::Postgres(store) => store.holds_any(ranges).await,
+        }
+    }
+
+    pub(crate) async fn gaps(&mut self) -> Result<Gaps, Error> {
+        let (has_dropped_keys, had_earlier_release) = match &mut self.store {
+            Store::Sqlite(store) => store.gaps(),
+            Store::Postgres(store) => store.gaps().await,
+        }?;
+        Ok(Gaps { has_dropped_keys, had_earlier_release })
     }
 
     /// Forgets that commits were lost. It is durable once a later batch is.
@@ -254,6 +283,10 @@ pub(crate) fn name(location: &str) -> Result<String, Error> {
         false => Ok(std::path::absolute(location).unwrap_or(location.into()).display().to_string()),
     };
     Ok(locations(location).into_iter().map(name).collect::<Result<Vec<_>, _>>()?.join(" and "))
+}
+
+fn new_session() -> i64 {
+    rand::random::<i64>() << 16 | SESSION_MARK
 }
 
 fn warn_if_outlasted(retention: Duration, on_record: i64) {

@@ -39,6 +39,14 @@ CREATE TRIGGER IF NOT EXISTS keep_proof AFTER DELETE ON settled WHEN substr(OLD.
         FROM (SELECT CAST(substr(OLD.record, -16, 8) AS INTEGER) AS size);
 END;
 
+-- It has a row once a key has been dropped. An earlier release may have dropped some before it was added.
+CREATE TABLE IF NOT EXISTS dropped (id INTEGER PRIMARY KEY) STRICT;
+INSERT OR IGNORE INTO dropped SELECT 1 FROM ledger
+    WHERE horizon > 0 AND NOT EXISTS (SELECT 1 FROM sqlite_schema WHERE name = 'note_drop');
+CREATE TRIGGER IF NOT EXISTS note_drop AFTER DELETE ON settled BEGIN
+    INSERT OR IGNORE INTO dropped VALUES (1);
+END;
+
 -- Where edges have opened this ledger: see `home.rs`.
 CREATE TABLE IF NOT EXISTS homes (born INTEGER, machine BLOB) STRICT;
 

@@ -16,7 +16,8 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params, Tran
 use super::file::{check_has_one_name, check_is_within_reach};
 use super::home::Home;
 use super::{
-    ClaimRow, EXPIRY_STEP, FORMAT, Fence, Header, IfMissing, KeyOp, Op, Outcome, Row, SESSION_LIFE, Table,
+    ClaimRow, EXPIRY_STEP, FORMAT, Fence, Header, IfMissing, KeyOp, Op, Outcome, Row, SESSION_LIFE,
+    SESSION_MARK, Table,
 };
 use crate::Error;
 use crate::clock::{self, Clock, SILENCE, View};
@@ -114,8 +115,25 @@ impl Sqlite {
         self.with_connection(|db| db.prepare(&sql)?.query_map(bounds, |row| row.get(0).map(KeyId))?.collect())
     }
 
+    pub(super) fn holds_any(&mut self, ranges: &[RangeInclusive<KeyId>]) -> Result<Vec<bool>, Error> {
+        let holds = |table| format!("EXISTS (SELECT 1 FROM {table} WHERE id BETWEEN ?1 AND ?2)");
+        let sql = format!("SELECT {}", ["claims", "settled", "proofs"].map(holds).join(" OR "));
+        self.with_connection(|db| {
+            let mut query = db.prepare_cached(&sql)?;
+            ranges.iter().map(|it| query.query_row([it.start().0, it.end().0], |row| row.get(0))).collect()
+        })
+    }
+
+    pub(super) fn gaps(&mut self) -> Result<(bool, bool), Error> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM dropped UNION ALL SELECT 1 FROM losses),
+                   EXISTS (SELECT 1 FROM sessions WHERE id & 65535 <> ?)";
+        self.with_connection(|db| db.query_row(sql, [SESSION_MARK], |row| row.try_into()))
+    }
+
     pub(super) fn accept_loss(&mut self) -> Result<(), Error> {
-        self.with_connection(|db| db.execute_batch("DELETE FROM losses"))
+        self.with_connection(|db| {
+            db.execute_batch("INSERT OR IGNORE INTO dropped SELECT 1 FROM losses; DELETE FROM losses")
+        })
     }
 
     pub(super) fn bound_retention(&mut self, least: i64, most: i64) -> Result<i64, Error> {

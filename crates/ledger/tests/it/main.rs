@@ -53,6 +53,7 @@ mod aging;
 mod elections;
 mod expiry;
 mod failover;
+mod gaps;
 mod gatherer;
 mod keys;
 mod locations;

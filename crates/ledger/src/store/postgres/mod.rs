@@ -28,7 +28,7 @@ pub use self::gather::Gatherer;
 use self::gather::{Batch, Pipeline, Search};
 use self::servers::Servers;
 pub(super) use self::target::name;
-use super::{Answer, Fence, Header, IfMissing, Op, Outcome, Pending, Table};
+use super::{Answer, Fence, Header, IfMissing, Op, Outcome, Pending, SESSION_MARK, Table};
 use crate::key::KeyId;
 use crate::{Error, clock};
 
@@ -103,7 +103,27 @@ impl Postgres {
         Ok(rows.iter().map(|row| KeyId(row.get::<_, Uuid>(0).into_bytes())).collect())
     }
 
+    pub(super) async fn holds_any(&mut self, ranges: &[RangeInclusive<KeyId>]) -> Result<Vec<bool>, Error> {
+        let sql = "SELECT EXISTS (SELECT FROM larkwire.claims WHERE id BETWEEN low AND high)
+                OR EXISTS (SELECT FROM larkwire.settled WHERE id BETWEEN low AND high)
+            FROM unnest($1::uuid[], $2::uuid[]) WITH ORDINALITY AS ranges (low, high, place) ORDER BY place";
+        let (lows, highs): (Vec<_>, Vec<_>) =
+            ranges.iter().map(|it| (Uuid::from_bytes(it.start().0), Uuid::from_bytes(it.end().0))).unzip();
+        Ok(self.query(sql, &[&lows, &highs]).await?.iter().map(|row| row.get(0)).collect())
+    }
+
+    pub(super) async fn gaps(&mut self) -> Result<(bool, bool), Error> {
+        let sql = "SELECT swept > 0 OR EXISTS (SELECT FROM larkwire.losses),
+            EXISTS (SELECT FROM larkwire.sessions WHERE id & 65535 <> $1) FROM larkwire.ledger";
+        let row = self.query(sql, &[&SESSION_MARK]).await?.pop().ok_or(Error::Damaged)?;
+        Ok((row.get(0), row.get(1)))
+    }
+
+    /// Any `swept` above zero says that keys have been dropped.
     pub(super) async fn accept_loss(&mut self) -> Result<(), Error> {
+        let sql =
+            "UPDATE larkwire.ledger SET swept = 1 WHERE swept = 0 AND EXISTS (SELECT FROM larkwire.losses)";
+        self.query(sql, &[]).await?;
         self.query("DELETE FROM larkwire.losses", &[]).await.map(drop)
     }
 

@@ -1,0 +1,108 @@
+//! What the ledger cannot account for frees no key.
+
+use std::time::{Duration, Instant};
+
+use larkwire_ledger::{Ledger, Options, Status};
+use serde_json::{Value, json};
+
+use crate::desk::*;
+
+#[tokio::test]
+async fn an_export_with_a_key_that_the_ledger_does_not_hold_frees_nothing() {
+    let desk = Desk::with_doubts(&[A]).await;
+    let reversed: String = A.chars().rev().collect();
+    for cell in [format!("...{}", &A[19..]), format!("{}…{}", &A[..8], &A[28..]), reversed] {
+        desk.refuses(&json!([{"key": C}, {"key": cell}]).to_string(), FREE_THE_REST, "does not hold").await;
+    }
+    // The line of the doubt's key is cut off, and the heading makes up the count.
+    desk.refuses(&format!("id\n{C}\n"), &format!("{FREE_THE_REST} --count 2"), "does not hold id").await;
+    assert_eq!(desk.status(A).await, Status::InDoubt);
+
+    // The ledger does not keep a key that was turned away.
+    let export = json!([{"key": C}, {"key": B, "status": 401}, {"key": B, "ran": false}]);
+    desk.reconcile(&export.to_string(), FREE_THE_REST).await.unwrap();
+    assert_eq!(desk.status(A).await, Status::Absent);
+}
+
+#[tokio::test]
+async fn every_record_of_a_long_export_is_looked_up() {
+    let desk = Desk::with_doubts(&[A]).await;
+    for place in [0, 255, 256, 600] {
+        let mut keys = vec![C; 601];
+        keys[place] = &A[1..];
+        desk.refuses(&(keys.join("\n") + "\n"), &format!("{FREE_THE_REST} --count 601"), &A[1..]).await;
+    }
+    desk.reconcile(&format!("{C}\n").repeat(601), &format!("{FREE_THE_REST} --count 601")).await.unwrap();
+    assert_eq!(desk.status(A).await, Status::Absent);
+}
+
+#[tokio::test]
+async fn a_key_that_may_be_cut_to_another_payments_is_not_freed() {
+    let [start, end] = [format!("{C}2"), format!("2{C}")];
+    let desk = Desk::with_doubts(&[&start, &end, A]).await;
+    desk.refuses(&json!([{"key": C}]).to_string(), FREE_THE_REST, "may have been cut").await;
+    assert_eq!(desk.statuses([&start, &end]).await, [Status::InDoubt, Status::InDoubt]);
+    assert_eq!(desk.status(A).await, Status::Absent);
+    desk.reconcile(&json!([{"key": C}, {"key": end}]).to_string(), FREE_THE_REST).await.unwrap();
+    assert_eq!(desk.status(start).await, Status::Absent);
+}
+
+#[tokio::test]
+async fn a_repeated_resolve_leaves_a_later_attempt_alone_after_the_retention() {
+    let desk = Desk::with_doubts(&[A]).await;
+    let free = format!("resolve {A} --did-not-run");
+    desk.run(&free).await.unwrap();
+    desk.doubt(&attempt(HOST, A)).await;
+    expire_all(&desk).await;
+    assert!(desk.run(&free).await.unwrap_err().contains("--claim"));
+    assert_eq!(desk.status(A).await, Status::InDoubt);
+    desk.run(&format!("{free} --claim {}", desk.claim_id().await)).await.unwrap();
+    assert_eq!(desk.status(A).await, Status::Absent);
+}
+
+#[tokio::test]
+async fn the_record_of_another_hosts_expired_payment_settles_nothing() {
+    let desk = Desk::with_doubts(&[A]).await;
+    desk.pay(&attempt("food.example", A)).await;
+    expire_all(&desk).await;
+    let export = json!([{"key": A, "status": 201}]).to_string();
+    desk.refuses(&export, "", "--host").await;
+    desk.reconcile(&export, &format!("{FREE_THE_REST} --host food.example")).await.unwrap();
+    assert_eq!(desk.status(A).await, Status::InDoubt);
+    desk.reconcile(&export, &format!("--host {HOST}:443")).await.unwrap();
+    assert_eq!(desk.status(A).await, RAN);
+}
+
+#[tokio::test]
+async fn a_destroyed_edge_is_named_by_its_id_and_not_by_its_machine() {
+    let desk = Desk::with_doubts(&[]).await;
+    let _claim = desk.claim(&attempt(HOST, A)).await;
+    desk.ledger.close().await.unwrap();
+    let listed: Value = loop {
+        match desk.list("").await.parse() {
+            Ok(silent) => break silent,
+            Err(_) => tokio::time::sleep(Duration::from_millis(500)).await,
+        }
+    };
+    let [machine, edge] = ["machine", "edge"].map(|name| listed[name].as_str().unwrap());
+    let export = json!([{"key": C}]).to_string();
+    desk.refuses(&export, &format!("{FREE_THE_REST} --destroyed-machine {machine}"), "--destroyed-edge")
+        .await;
+    // The machine's earlier edge says nothing of this one.
+    assert_eq!(desk.reconcile(&export, &format!("{FREE_THE_REST} --destroyed-edge 7")).await, Ok("".into()));
+    desk.refuses(&export, &format!("{FREE_THE_REST} --destroyed-edge {edge}"), "still exists").await;
+}
+
+/// Waits until everything that is settled by now has expired.
+async fn expire_all(desk: &Desk) {
+    let last = attempt(HOST, "the-last-key-to-expire");
+    desk.pay(&last).await;
+    let options = Options { retention: Duration::from_secs(1), ..Options::default() };
+    let _edge = Ledger::open(&desk.stage.file("ledger.db").display().to_string(), options).await.unwrap();
+    desk.run("retention --shorten 1s").await.unwrap();
+    let start = Instant::now();
+    while desk.ledger.status(&last).await != Ok(Status::Absent) {
+        assert!(start.elapsed() < Duration::from_secs(120), "the keys do not expire");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
