@@ -4,6 +4,7 @@
 #     bench/debian13.sh DIR PACKAGE...
 #
 # Each of their programs then starts as DIR/bin/NAME, on Debian 13's own C library. The folder can be moved.
+# With SUITE=trixie-backports, the packages come from there.
 # It needs apt and Debian's archive keys (debian-archive-keyring). DEBIAN_MIRROR overrides apt's mirror.
 set -euo pipefail
 
@@ -17,12 +18,14 @@ mirror=${DEBIAN_MIRROR:-$(apt-get indextargets --no-release-info --format '$(REP
 
 mkdir -p "$dir"/{apt/{lists,archives}/partial,root,bin}
 touch "$dir/apt/status"
-echo "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] $mirror trixie main" >"$dir/apt/sources.list"
+for suite in trixie ${SUITE:-}; do
+    echo "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] $mirror $suite main"
+done >"$dir/apt/sources.list"
 apt=(apt-get -qq -o "Dir::State=$dir/apt" -o "Dir::State::status=$dir/apt/status" -o "Dir::Cache=$dir/apt"
     -o "Dir::Etc::SourceList=$dir/apt/sources.list" -o Dir::Etc::SourceParts=- -o Acquire::Languages=none
     -o "APT::Sandbox::User=$(id -un)" -o APT::Update::Post-Invoke::= -o Acquire::Retries=3)
 "${apt[@]}" update
-"${apt[@]}" install --download-only --no-install-recommends --yes libc6 "$@"
+"${apt[@]}" install --download-only --no-install-recommends --target-release "${SUITE:-trixie}" --yes libc6 "$@"
 for package in "$dir"/apt/archives/*.deb; do
     dpkg-deb --extract "$package" "$dir/root"
 done

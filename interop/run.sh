@@ -13,7 +13,9 @@ shared=$PWD/../shared
 mkdir -p "$peers"
 
 bench/debian13.sh "$peers/ngtcp2" ngtcp2-client ngtcp2-server
-bench/debian13.sh "$peers/nginx" nginx curl
+bench/debian13.sh "$peers/nginx" nginx
+# This curl's QUIC is ngtcp2. That of Debian 13 itself can hang with any server: see README.md.
+SUITE=trixie-backports bench/debian13.sh "$peers/curl" curl
 [[ -x $peers/venv/bin/pip ]] || python3 -m venv "$peers/venv"
 "$peers/venv/bin/pip" install --quiet --disable-pip-version-check --requirement interop/requirements.txt
 if ! command -v chromium >/dev/null; then
@@ -43,6 +45,7 @@ cargo build --release --manifest-path bench/Cargo.toml --target-dir bench/target
 RELEASED=${RELEASED:-$(interop/build-released.sh "$peers/released")}
 export RELEASED
 
-export PATH=$PWD/target/release:$PWD/bench/target/release:$peers/ngtcp2/bin:$peers/nginx/bin:$peers/venv/bin:$PATH
+export PATH=$peers/curl/bin:$peers/ngtcp2/bin:$peers/nginx/bin:$peers/venv/bin:$PATH
+PATH=$PWD/target/release:$PWD/bench/target/release:$PATH
 # Tests that share a module's servers stay in one process (conftest.py).
 pytest -p no:cacheprovider --numprocesses=auto --maxprocesses=10 --dist=loadgroup -rfEs interop "$@"

@@ -3,13 +3,10 @@
 import hashlib
 import os
 import subprocess
-import tempfile
 import time
-from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, suppress
-from itertools import takewhile
 from socketserver import StreamRequestHandler, ThreadingTCPServer
 from threading import Thread
 
@@ -85,27 +82,6 @@ def digest(data: bytes) -> bytes:
     return data if len(data) < 100 else hashlib.sha256(data).digest()
 
 
-def run_curl(command: list[str | bytes], upload: bytes) -> bool:
-    """Returns whether it succeeded.
-
-    If a timer fires during its QUIC handshake, curl 8.14 marks its encoder stream as blocked and never writes to it.
-    No server could decode its request then, so a run that says so is replaced. Any other failure counts.
-    """
-    with tempfile.TemporaryFile() as source:
-        source.write(upload)
-        while True:
-            source.seek(0)
-            traced = [*command, "--verbose", "--trace-config", "http/3"]
-            with subprocess.Popen(traced, stdin=source, stderr=subprocess.PIPE, env=ENVIRONMENT) as curl:
-                assert curl.stderr
-                handshake = takewhile(lambda line: b"handshake complete" not in line, curl.stderr)
-                if not any(b"to QUIC blocked" in line for line in handshake):
-                    trace = deque(curl.stderr, 3)
-                    assert curl.wait() >= 0, trace
-                    return curl.returncode == 0
-                curl.kill()
-
-
 def send(rig: Rig, backend: Backend, port: int, number: int, version: str) -> Seen:
     case, run = CASES[number], f"{number}-{version}-{port}"
     heads, body = rig.folder / f"{run}.head", rig.folder / f"{run}.body"
@@ -117,13 +93,15 @@ def send(rig: Rig, backend: Backend, port: int, number: int, version: str) -> Se
         command += ["--header", field.replace("{run}", run)]
     if case.body is not None and "--upload-file" not in case.curl:
         command += ["--data-binary", "@-"]
-    whole = run_curl(command, case.body or b"")
+    done = subprocess.run(command, input=case.body or b"", capture_output=True, env=ENVIRONMENT, check=False)
+    assert heads.exists(), done
     blocks = [block.split(b"\r\n") for block in heads.read_bytes().split(b"\r\n\r\n") if block.startswith(b"HTTP/")]
     statuses = [int(block[0].split()[1]) for block in blocks]
-    seen: Seen = {"whole": whole, "interim": statuses[:-1], "status": statuses[-1:] and statuses[-1]}
+    seen: Seen = {"whole": done.returncode == 0, "interim": statuses[:-1], "status": statuses[-1:] and statuses[-1]}
     # A proxy's own error page is its own affair.
     if blocks and statuses[-1] != 502:
         seen["fields"] = [pair for pair in parse_fields(blocks[-1][1:]) if pair[0] not in RESPONSE_OWN]
+        seen["trailers"] = heads.read_bytes().rpartition(b"\r\n\r\n")[2]
         seen["body"] = digest(body.read_bytes()) if body.exists() and case.method != "HEAD" else b""
     body.unlink(missing_ok=True)
     return seen | backend.seen.get(run, {"request": None})

@@ -172,11 +172,10 @@ CASES = [
         script=[head(200, CHUNKED), b"3\nabc\n0\n\n"],
         rule=Rule("Parsers disagree on where such a chunk ends", {"whole": False}),
     ),
-    # Over HTTP/3, curl writes them out with the body.
     Case(
         "trailers",
         script=[head(200, CHUNKED, "trailer: sum"), chunk(b"abc"), b"0\r\nsum: 1\r\n\r\n"],
-        rule=Rule("nginx drops them", {"whole": True, "body": b"abcsum: 1\r\n"}, ("3",)),
+        rule=Rule("nginx drops them", {"whole": True, "body": b"abc", "trailers": b"sum: 1\r\n"}, ("2", "3")),
     ),
     Case("status 999", script=[response(999)]),
     Case(
