@@ -68,12 +68,9 @@ def test_a_page_and_its_requests_load_with_both_tables_in_use(rig: Rig, mirror: 
     assert median(received) < len(POLICY) / 2
     sent = [size for _, size in sorted(stream_bytes.items())]
     bursts, singles = sent[:240], sent[240:]
+    assert median(bursts) < len(POLICY) / 2
     # With prompt acknowledgements these are references alone, in 23 bytes. Late ones leave no room for inserts.
     assert len(singles) > 40 and median(singles) < 40
-    # A burst is encoded before any of it can be acknowledged. So in some, even on a link that loses nothing,
-    # Chromium fills its table and cannot put the token back. Later ones must recover.
-    assert min(median(bursts[first : first + 30]) for first in range(120, 240, 30)) < len(POLICY) / 2
-    # One good burst can be luck, so the room that the edge offers them is checked too.
     kinds = json.loads(lines[0].rstrip(",") + "}")["constants"]["logEventTypes"]
     offer = next(entry["params"] for entry in entries if entry["type"] == kinds["HTTP3_SETTINGS_RECEIVED"])
     assert offer["SETTINGS_QPACK_MAX_TABLE_CAPACITY"] >= 4096 and offer["SETTINGS_QPACK_BLOCKED_STREAMS"] >= 100

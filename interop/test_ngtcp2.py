@@ -59,15 +59,7 @@ def test_its_client_gets_every_answer_from_the_edge(rig: Rig, port: int, events:
     # It may use the table only once it has our SETTINGS. The answers then take over a second of the link.
     flags.append("--delay-stream=500ms")
     urls = [f"https://localhost:{port}{path}" for path in paths]
-    # The edge updates keys too, at a random packet. If it has just done so, ngtcp2 may not (RFC 9001 section 6.5),
-    # and its example program then quits by itself. Only such a run, which says nothing of the edge, is repeated.
-    for _ in range(10):
-        log = run("gtlsclient", *flags, *events, HOST, port, *urls).stderr
-        before, refused, _ = log.partition("ngtcp2_conn_initiate_key_update: ERR_INVALID_STATE")
-        if not (refused and "con rotate keys" in before):
-            break
-        for download in downloads.iterdir():
-            download.unlink()
+    log = run("gtlsclient", *flags, *events, HOST, port, *urls).stderr
 
     heads = {head["x-path"]: (head[":status"], head["x-policy"]) for head in header_lists(log)}
     assert heads == dict.fromkeys(paths, ("200", POLICY))

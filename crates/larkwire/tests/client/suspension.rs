@@ -16,8 +16,7 @@ use tokio::time::sleep;
 
 use crate::Firewall;
 
-/// Long enough for a busy machine to stop the app before it passes.
-const LIMIT: Duration = Duration::from_secs(10);
+const LIMIT: Duration = Duration::from_secs(4);
 const APP: &str = "LARKWIRE_TEST_APP";
 /// More than a socket's buffer holds.
 const BODY_BYTES: usize = 600_000;
