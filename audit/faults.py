@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import closing
 
 from relay import Relay
-from system import EDGES, PATIENCE, Process, System
+from system import EDGES, PATIENCE, Process, System, run
 
 Fault = Callable[[], Awaitable[None]]
 
@@ -38,59 +38,61 @@ class Faults:
         return [fault(name) for name in names]
 
     async def strike(self, process: Process, name: str) -> None:
-        self.system.note(f"{name} {process.name}")
-        if name == "pause":
-            process.send(signal.SIGSTOP)
-            await self.a_while()
-            process.send(signal.SIGCONT)
-        elif name == "reload":
-            process.send(signal.SIGHUP)
-        else:
-            await process.stop(signal.SIGTERM if name == "restart" else signal.SIGKILL)
-            if name == "kill":
+        with self.system.fault(f"{name} {process.name}", process.child.pid if process.child else None):
+            if name == "pause":
+                process.send(signal.SIGSTOP)
                 await self.a_while()
-            await process.start()
+                process.send(signal.SIGCONT)
+            elif name == "reload":
+                process.send(signal.SIGHUP)
+            else:
+                await process.stop(signal.SIGTERM if name == "restart" else signal.SIGKILL)
+                if name == "kill":
+                    await self.a_while()
+                await process.start()
 
-    async def cut(self, relay: Relay) -> None:
-        relay.open.clear()
-        await self.a_while()
-        relay.open.set()
+    async def cut(self, relay: Relay, name: str) -> None:
+        with self.system.fault(name):
+            relay.open.clear()
+            await self.a_while()
+            relay.open.set()
 
     async def cut_from_phones(self) -> None:
         if self.system.links:
             await self.strike(self.random.choice(self.system.links), "pause")
         else:
-            self.system.note("cut an edge from phones")
-            await self.cut(self.random.choice(self.system.fronts))
+            await self.cut(self.random.choice(self.system.fronts), "cut an edge from phones")
 
     async def cut_from_behind(self) -> None:
-        self.system.note("cut edge0 from backends and PostgreSQL")
-        await self.cut(self.system.behind)
+        await self.cut(self.system.behind, "middlebox holds")
 
     async def drop_connections(self) -> None:
         """For 5 s a middlebox keeps ending connections to backends, most of them with a reset."""
-        self.system.note("drop connections to backends")
-        for _ in range(25):
-            await asyncio.sleep(self.random.uniform(0, 0.4))
-            self.system.behind.drop(0.3, self.random.random() < 0.8, self.random)
+        with self.system.fault("middlebox drops"):
+            for _ in range(25):
+                await asyncio.sleep(self.random.uniform(0, 0.4))
+                self.system.behind.drop(0.3, self.random.random() < 0.8, self.random)
 
     async def reject_connections(self) -> None:
-        self.system.note("reject connections to backends")
-        await self.system.behind.reject(self.random.choice([0.05, 0.3, 1]))
+        with self.system.fault("middlebox rejects"):
+            await self.system.behind.reject(self.random.choice([0.05, 0.3, 1]))
 
     async def slow_down_backend(self, seconds: float) -> None:
-        self.system.note("slow backend0")
-        self.system.backends[0].send(signal.SIGUSR1)
-        await asyncio.sleep(seconds)
+        with self.system.fault("slow backend0"):
+            self.system.backends[0].send(signal.SIGUSR1)
+            await asyncio.sleep(seconds)
 
     async def pause_all(self, processes: list[Process], seconds: float, name: str) -> None:
         for process in processes:
             process.send(signal.SIGSTOP)
-        self.system.note(name)
-        await asyncio.sleep(seconds)
-        for process in processes:
-            process.send(signal.SIGCONT)
-        self.system.note("healthy")
+        with self.system.fault(name):
+            await asyncio.sleep(seconds)
+            for process in processes:
+                process.send(signal.SIGCONT)
+
+    async def block_udp(self) -> None:
+        """Long enough for phones to move to TCP."""
+        await self.pause_all(self.system.links, 12, "block UDP")
 
     async def tunnel(self) -> None:
         """Shorter than the client's silence limit of 10 s."""
@@ -104,10 +106,10 @@ class Faults:
                 assert edge.child
                 resource.prlimit(edge.child.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
-        self.system.note("full disk")
-        limit(0)
-        await self.a_while()
-        limit(resource.RLIM_INFINITY)
+        with self.system.fault("full disk"):
+            limit(0)
+            await self.a_while()
+            limit(resource.RLIM_INFINITY)
 
     async def kill_all_edges(self) -> None:
         await asyncio.gather(*(self.strike(edge, "kill") for edge in self.system.edges))
@@ -133,21 +135,53 @@ class Faults:
         if name.startswith("old-disk"):
             await cluster("save", node)
             await asyncio.sleep(6)
-        self.system.note(f"{name} node{node}")
         first, last = {"pause": ("pause", "resume"), "cut": ("cut", "heal")}.get(
             name.removesuffix("-briefly"), ("kill", "start")
         )
-        await cluster(first, node)
-        if "disk" in name:
-            await cluster("restore" if name.startswith("old-disk") else "wipe", node)
-        if name.endswith("briefly"):
-            await asyncio.sleep(self.random.uniform(2, 7))  # While its standbys are giving it up.
-        elif not name.endswith("disk"):
-            await asyncio.sleep(30)  # Past Patroni's lease.
-        await cluster(last, node)
+        with self.system.fault(f"{name} node{node}"):
+            await cluster(first, node)
+            if "disk" in name:
+                await cluster("restore" if name.startswith("old-disk") else "wipe", node)
+            if name.endswith("briefly"):
+                await asyncio.sleep(self.random.uniform(2, 7))  # While its standbys are giving it up.
+            elif not name.endswith("disk"):
+                await asyncio.sleep(30)  # Past Patroni's lease.
+            await cluster(last, node)
+            await self.recovery()
+
+    async def recovery(self) -> None:
         await asyncio.sleep(3)
-        await cluster("healthy", "--wait", PATIENCE)
-        self.system.note("healthy")
+        await self.system.cluster("healthy", "--wait", PATIENCE)
+
+    async def leave_a_laggard(self) -> None:
+        """One standby lags, the other dies, and then the primary. Only the laggard is up, and it must not lead."""
+        cluster = self.system.cluster
+        primary = int(await cluster("primary"))
+        behind, ahead = self.random.sample([node for node in range(3) if node != primary], 2)
+        with self.system.fault(f"laggard node{behind}"):
+            await cluster("cut", behind)
+            await asyncio.sleep(1)
+            await cluster("kill", ahead)
+            await asyncio.sleep(1.2)  # For Patroni to drop it from the voters.
+            await cluster("kill", primary)
+            # An edge that stayed up would notice a loss, and refuse the retries that show it.
+            await asyncio.gather(asyncio.sleep(7), *(self.strike(edge, "crash") for edge in self.system.edges))
+            await cluster("heal", behind)
+            await asyncio.sleep(30)
+            await asyncio.gather(cluster("start", ahead), cluster("start", primary))
+            await self.recovery()
+
+    async def restore_shard(self) -> None:
+        """As docs/ledger.md says to restore a dump, while the edges stay up."""
+        system = self.system
+        url, dump = self.random.choice(system.ledger), system.folder / "backup.sql"
+        url += "&target_session_attrs=read-write"
+        await run("pg_dump", "--schema=larkwire", f"--file={dump}", url)
+        await asyncio.sleep(12)
+        with system.fault("restore a shard"):
+            drop = "--command=DROP TABLE IF EXISTS larkwire.sessions; DROP SCHEMA IF EXISTS larkwire CASCADE"
+            await run("psql", url, "--single-transaction", "--set=ON_ERROR_STOP=1", drop, f"--file={dump}")
+            await system.operate("identity", "--change")
 
     async def lose_sqlite(self, restore: bool) -> None:
         """The edges' machine dies, and returns with an old disk or an empty one."""
@@ -159,14 +193,14 @@ class Faults:
 
         await asyncio.to_thread(copy)
         await asyncio.sleep(12)
-        system.note("old-disk sqlite" if restore else "empty-disk sqlite")
-        await asyncio.gather(*(edge.stop() for edge in system.edges))
-        for path in system.folder.glob("ledger.db*"):
-            path.unlink()
-        if restore:
-            shutil.copy(backup, ledger)
-            await system.operate("identity", "--change")
-        await asyncio.gather(*(edge.start() for edge in system.edges))
+        with system.fault("old-disk sqlite" if restore else "empty-disk sqlite"):
+            await asyncio.gather(*(edge.stop() for edge in system.edges))
+            for path in system.folder.glob("ledger.db*"):
+                path.unlink()
+            if restore:
+                shutil.copy(backup, ledger)
+                await system.operate("identity", "--change")
+            await asyncio.gather(*(edge.start() for edge in system.edges))
 
     async def roll(self) -> None:
         """Restarts one edge at a time, with today's program and today's list of shards."""
@@ -179,8 +213,8 @@ class Faults:
     async def grow(self) -> None:
         system = self.system
         system.shards_in_use = system.setup.shards
-        system.note("join")
-        await system.operate("join")
+        with system.fault("join"):
+            await system.operate("join")
         await self.roll()
-        system.note("spread")
-        await system.operate("spread")
+        with system.fault("spread"):
+            await system.operate("spread")

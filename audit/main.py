@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import os
 import random
 import shutil
 import sys
@@ -18,6 +19,9 @@ from scenes import play, scenes
 from seeded import seeded_violations
 from system import Programs, die_with_parent
 
+# So many that no process of a scene should wait long for one, which would break the rules of time.
+CORES_A_SCENE = 4
+
 
 @dataclass(frozen=True)
 class Result:
@@ -31,9 +35,11 @@ def parser() -> argparse.ArgumentParser:
     top.add_argument("scenes", nargs="*", metavar="SCENE", help=f"default: all of {', '.join(scenes(None))}")
     top.add_argument("--traces", type=Path, metavar="FOLDER", help="recorded links; default: generated ones")
     top.add_argument("--seed", type=int, default=random.randrange(10**6), help="for requests, faults and links")
+    jobs = max(1, len(os.sched_getaffinity(0)) // CORES_A_SCENE)
+    top.add_argument("--jobs", type=int, default=jobs, help=f"scenes at once; default: {jobs}")
     top.add_argument("--keep", action="store_true", help="keep the records of scenes that pass, too")
     top.add_argument("--judge", type=Path, metavar="FOLDER", help="only check the records of an earlier run")
-    top.add_argument("--programs", nargs=4, required=True, help=argparse.SUPPRESS)
+    top.add_argument("--programs", nargs=5, required=True, help=argparse.SUPPRESS)
     return top
 
 
@@ -41,7 +47,8 @@ def audit(name: str, folder: Path, args: argparse.Namespace) -> Result:
     start = time.monotonic()
     if not args.judge:
         folder.mkdir()
-        new, released = Programs(*args.programs[:2]), Programs(*args.programs[2:])
+        *programs, cluster = args.programs
+        new, released = (Programs(larkwire, actors, cluster) for larkwire, actors in (programs[:2], programs[2:]))
         scene = scenes(args.traces and args.traces.resolve())[name]
         asyncio.run(play(scene, folder, new, released, args.seed + 10 * list(scenes(None)).index(name)))
     record, cases = Record.load(folder), {}
@@ -59,9 +66,9 @@ def summary(record: Record) -> str:
     facts, outcomes = record.facts, Counter(send.outcome for send in record.sends)
     peaks, totals = Counter[str](facts["peaks"]), Counter[str](facts["totals"])
     return (
-        f"{sum(fault != 'healthy' for _, fault in facts['faults'])} faults, {len(record.sends)} requests "
+        f"{len(facts['faults'])} faults, {len(record.sends)} requests "
         f"({outcomes['NotProcessed']} not processed, {outcomes['OutcomeUnknown']} unknown), "
-        f"{len(record.payments)} payments ({facts.get('doubts')} in doubt), {totals['backend_hedges_total']} hedges, "
+        f"{len(record.payments)} payments ({len(facts['doubts'])} in doubt), {totals['backend_hedges_total']} hedges, "
         f"headers {rules.median_compression(record):.1%}, {peaks['blocked_streams_peak']:.0f} blocked, "
         f"{peaks['charged'] / rules.MIB:.0f} MiB charged, {peaks['resident'] / rules.MIB:.0f} resident"
     )
@@ -91,14 +98,14 @@ def main() -> int:
     names = args.scenes or [name for name in scenes(None) if not args.judge or (folder / name).exists()]
     print(f"Seed {args.seed}. Records and logs go to {folder}.", flush=True)
     results = {}
-    with ProcessPoolExecutor(len(names), initializer=die_with_parent) as pool:
+    with ProcessPoolExecutor(args.jobs, initializer=die_with_parent) as pool:
         playing = {pool.submit(audit, name, folder / name, args): name for name in names}
         for done in as_completed(playing):
             results[playing[done]] = done.result()
             print(f"{playing[done]}: {done.result().summary}", flush=True)
     whole = not (args.scenes or args.judge)
     right = report("Correctness", [*rules.CORRECTNESS, seeded_violations], results, whole)
-    report("Time and availability, which a busy machine can break", rules.TIMING, results, whole)
+    right &= report("Time and availability", rules.TIMING, results, whole)
     print(f"\n{'Passed' if right else 'FAILED'} in {time.monotonic() - start:.0f} s.")
     return 0 if right else 1
 

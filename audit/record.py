@@ -1,7 +1,7 @@
 """What a scene writes down: what phones sent and got, what backends ran, and what was seen of the edges."""
 
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import asdict, dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -11,6 +11,33 @@ Fields = list[list[str]]
 Json = dict[str, Any]
 
 DEADLINE = 30
+
+
+@dataclass(frozen=True)
+class Plan:
+    """What a request tells the backend to do. Times are in ms."""
+
+    size: int
+    status: int = 200
+    # This much of the body is the same each time that the call runs, so that a splice of two runs shows.
+    same: int = 0
+    # Whether a header tells the runs apart.
+    named: int = 1
+    chunked: int = 0
+    wait: int = 0
+    # One run in four waits this much longer, which draws a hedge.
+    straggle: int = 0
+    # Between the pieces of the body.
+    gap: int = 0
+    # The body breaks off halfway.
+    broken: int = 0
+    # The handler acts on the head alone. With 1 it never reads the request's body, and with 2 only after its wait.
+    # With 3 it answers at once, and reads the body later.
+    eager: int = 0
+    # The response is an event stream.
+    events: int = 0
+    # Over HTTP/1.1 the response has neither a length nor chunks.
+    unframed: int = 0
 
 
 @dataclass
@@ -23,8 +50,9 @@ class Order:
     method: str
     target: str
     headers: Fields
-    # The record holds its SHA-256.
+    # The record holds its SHA-256 and its size.
     body: str = ""
+    size: int = 0
     # send, stream (the body), keyed (the extension), prepare (and send), resume or status.
     verb: str = "send"
     handle: str | None = None
@@ -34,6 +62,10 @@ class Order:
     # load, sweep (once all faults have ended) or settled (once the operator has settled every doubt).
     phase: str = "load"
     send: str = ""
+
+    @property
+    def plan(self) -> Plan:
+        return Plan(**json.loads(dict(self.headers)["x-plan"]))
 
 
 @dataclass
@@ -59,6 +91,11 @@ class Send:
     def answered(self) -> bool:
         """It got a whole response that claims to be a backend's, and is no refusal."""
         return self.outcome == "Response" and self.verdict in (None, "replayed") and self.ending["status"] != 401
+
+    @property
+    def called_completed(self) -> bool:
+        """It was told that the payment ran, and got no response."""
+        return self.verdict == "completed" or "completed" in f"{self.outcome} {self.ending.get('error')}".lower()
 
     def __str__(self) -> str:
         ending = f"{self.outcome} {self.ending.get('status', '')} {self.verdict or ''} {self.ending.get('error', '')}"
@@ -91,13 +128,18 @@ class Record:
     def effects(self, call: str) -> list[Json]:
         return [run for run in self.runs_of[call] if not run["refused"]]
 
-    def cpu_during(self, send: Send) -> str:
-        schedules = self.facts["schedules"]
-        samples = schedules[send.order.phone % len(schedules)]
-        first = max((sample for sample in samples if sample[0] <= send.began), default=samples[0])
-        last = min((sample for sample in samples if sample[0] >= send.ended), default=samples[-1])
-        seconds, ran, waited = (after - before for before, after in zip(first, last, strict=True))
-        return f"In those {seconds:.1f} s the phones' two threads ran {ran:.1f} s, and waited {waited:.1f} s for a CPU"
+    def faults(self, *names: str) -> list[Json]:
+        """Those whose names begin with one of these."""
+        return [fault for fault in self.facts["faults"] if fault["name"].startswith(names)]
+
+    def cpu_between(self, start: float, end: float) -> str:
+        """Tells a process that was late from one that was given no CPU."""
+        waits = Counter[str]()
+        for began, ended, waited in self.facts["waits"]:
+            if began < end and ended > start:
+                waits.update(waited)
+        longest = ", ".join(f"{name} {seconds:.2f} s" for name, seconds in waits.most_common(4))
+        return f"Waits for a CPU in those {end - start:.1f} s: {longest or 'none'}"
 
     @staticmethod
     def load(folder: Path) -> "Record":
@@ -112,7 +154,11 @@ def save(folder: Path, sends: list[Send], facts: Json) -> None:
 
 
 def load_runs(folder: Path) -> list[Json]:
-    return [run for path in sorted(folder.glob("runs-*.jsonl")) for run in lines(path)]
+    runs: dict[int, Json] = {}
+    for path in sorted(folder.glob("runs-*.jsonl")):
+        for line in lines(path):
+            runs.setdefault(line["run"], {"backend": path.stem.replace("runs-", "backend")}).update(line)
+    return list(runs.values())
 
 
 def lines(path: Path) -> list[Json]:

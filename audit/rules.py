@@ -14,6 +14,13 @@ Rule = Callable[[Record], Cases]
 MIB = 1 << 20
 # What an edge takes beside its account: the program's own data, stacks, the ledger's cache and the allocator's slack.
 OVERHEAD = 32 * MIB
+# A body of this size leaves with its head.
+PACKET_BYTES = 1000
+# What an app that wakes gets, to read what has arrived.
+WAKING_SECONDS = 2
+STORED_BYTES = 64 << 10
+# The longest that a payment takes from its claim to its record, with no fault, and a second for the rounding of `list`.
+PAYMENT_SECONDS = 4
 FRAMING = {"content-length", "transfer-encoding", "connection"}
 ADDED_TO_REQUESTS = FRAMING | {"host", "expect", "via", "x-forwarded-for", "x-forwarded-proto", "x-forwarded-host"}
 ADDED_TO_RESPONSES = FRAMING | {"date", "alt-svc"}
@@ -38,18 +45,23 @@ def is_from_backend(send: Send) -> bool:
     return status is not None and (send.verdict in (None, "replayed") or status == 401)
 
 
+def is_unfinished(run: Json) -> bool:
+    """The backend gave the edge no clean end."""
+    return bool(run["broken"] or run["unframed"])
+
+
 def exact_requests(record: Record) -> Cases:
-    """A backend gets the method, target, headers in order and body that a phone sent."""
+    """A backend gets the method, host, target, headers in order and body that a phone sent."""
     orders = {send.order.send: send.order for send in record.sends}
     for run in record.runs:
         if not (order := orders.get(run["send"])):
             yield f"nobody sent {run['send']}"
             continue
-        sent = without(order.headers, {"x-real-ip", "idempotency-key"})
+        sent = without(order.headers, {"x-real-ip", "idempotency-key", "host"})
         got = without(run["headers"], ADDED_TO_REQUESTS | {"idempotency-key"})
         key = dict(order.headers).get("idempotency-key", run["key"] or "").strip('"')
-        wanted = (order.method, order.target, order.body, key)
-        found = (run["method"], run["target"], run["body"] or order.body, (run["key"] or "").strip('"'))
+        wanted = (order.method, dict(order.headers).get("host", "localhost"), order.target, order.body, key)
+        found = (run["method"], run["host"], run["target"], run["body"] or order.body, (run["key"] or "").strip('"'))
         changes = [(a, b) for a, b in zip_longest([*wanted, *sent], [*found, *got]) if a != b]
         yield unless(not changes, f"{order.send} reached a backend changed: {changes[:1]}")
 
@@ -111,8 +123,34 @@ def resumable(record: Record) -> Cases:
 def posts_once(record: Record) -> Cases:
     """A write with no key is neither retried nor hedged."""
     for send in record.sends:
-        if send.order.kind == "post":
+        if send.order.kind in ("post", "edit"):
             yield unless(len(record.effects(send.order.call)) <= 1, send)
+
+
+def writes_keep_order(record: Record) -> Cases:
+    """A write that was confirmed does not run after a later one of the same phone."""
+    latest: dict[int, float] = {}
+    for send in record.sends:
+        if send.order.kind == "edit" and "status" in send.ending and is_from_backend(send):
+            times = [run["at"] for run in record.effects(send.order.call)]
+            earlier, latest[send.order.phone] = latest.get(send.order.phone, 0), max(times, default=0)
+            yield unless(earlier <= latest[send.order.phone], f"an earlier write has undone {send}")
+
+
+def whole_uploads(record: Record) -> Cases:
+    """A backend that answers with a success, and reads on, gets the whole body if the phone got the whole answer."""
+    for send in record.sends:
+        if send.answered and send.order.plan.eager == 3:
+            yield unless(any(run["body"] for run in record.effects(send.order.call)), send)
+
+
+def completed_is_true(record: Record) -> Cases:
+    """Only an operator calls a payment completed whose handler did not reach the end of its response."""
+    if "hasty" not in record.facts["marks"]:
+        for call, sends in record.payments.items():
+            told = [send for send in sends if send.called_completed or send.verdict == "replayed"]
+            if told and told[0].order.phase != "settled":
+                yield unless(any("finished" in run for run in record.effects(call)), told[0])
 
 
 def replays(record: Record) -> Cases:
@@ -124,7 +162,9 @@ def replays(record: Record) -> Cases:
         # The client of 0.1.0 hands out no handle with a response.
         can_ask = any("handle" in send.ending or "idempotency-key" in dict(send.order.headers) for send in sends)
         if can_ask and any(send.answered and send.order.phase == "load" for send in sends):
-            yield unless(asked and asked[-1].answered, (asked or sends)[-1])
+            too_large = sends[0].order.plan.size > STORED_BYTES
+            right = asked and (asked[-1].answered or (too_large and asked[-1].called_completed))
+            yield unless(right, (asked or sends)[-1])
 
 
 def absent_is_true(record: Record) -> Cases:
@@ -142,7 +182,7 @@ def doubts_settle(record: Record) -> Cases:
         for call, sends in record.payments.items():
             # One that is freed, runs and breaks off is in doubt anew.
             late = {send.order.send for send in sends if send.order.phase == "settled"}
-            anew = any(run["broken"] and run["send"] in late for run in record.effects(call))
+            anew = any(is_unfinished(run) and run["send"] in late for run in record.effects(call))
             if sends[-1].order.phase == "settled" and not anew:
                 yield unless("in_doubt" not in sends[-1].ending.get("error", ""), sends[-1])
 
@@ -150,7 +190,34 @@ def doubts_settle(record: Record) -> Cases:
 def no_needless_doubt(record: Record) -> Cases:
     """Restarts, an upgrade and faults of the ledger leave no payment in doubt."""
     if {"calm", "ledger-only"} & set(record.facts["marks"]):
-        yield unless(not record.facts.get("doubts"), f"{record.facts.get('doubts')} in doubt")
+        yield unless(not record.facts["doubts"], f"{len(record.facts['doubts'])} in doubt")
+
+
+def doubts_have_causes(record: Record) -> Cases:
+    """Each doubt's response broke off, or a fault struck its edge, its backend or the way there while it ran."""
+    if "forgetful" in record.facts["marks"]:
+        return
+    runs = {run["key"].strip('"'): run for run in sorted(record.runs, key=lambda run: -run["at"]) if run["key"]}
+    for doubt in record.facts["doubts"]:
+        run, start = runs.get(doubt["key"]), doubt["claimed_at"] - 1
+        end, causes = start + 1 + PAYMENT_SECONDS, []
+        for fault in record.facts["faults"]:
+            if fault["start"] < end and fault["end"] > start:
+                # Any fault may hold a payment up, until one that harms it.
+                end = max(end, fault["end"] + PAYMENT_SECONDS)
+                causes.append(harms(fault, doubt, run))
+        yield unless(any(causes) or (run and is_unfinished(run)), doubt)
+
+
+def harms(fault: Json, doubt: Json, run: Json | None) -> bool:
+    verb, _, victim = fault["name"].partition(" ")
+    if victim.startswith("edge"):
+        return verb in ("kill", "crash", "pause") and fault["pid"] == doubt["pid"]
+    if victim.startswith("backend"):
+        # Over HTTP/1.1, a backend that closes its port resets the connections that it has not yet accepted.
+        is_harmless = verb == "restart" and (run or "/h2c/" in doubt["request"])
+        return not is_harmless and (not run or run["backend"] == victim)
+    return bool(verb == "middlebox")
 
 
 def bounds(record: Record) -> Cases:
@@ -188,31 +255,44 @@ def survival(record: Record) -> Cases:
 
 
 def deadlines(record: Record) -> Cases:
-    """A request that is no upload has its head or its error within a second of its deadline."""
+    """A request has its head or its error within a second of its deadline."""
     for send in record.sends:
-        if send.order.kind != "post" and "suspended" not in record.facts["marks"] and "head_seconds" in send.ending:
-            seconds = send.ending["head_seconds"] - send.ending.get("prepare_seconds", 0)
-            late = seconds > send.order.deadline + 1
-            yield f"{seconds:.1f} s for {send}. {record.cpu_during(send)}" if late else None
+        if "head_seconds" not in send.ending:
+            continue
+        # Its phone may have taken the order late, as when it was suspended.
+        start = send.ending["started"] + send.ending.get("prepare_seconds", 0)
+        end = send.ending["started"] + send.ending["head_seconds"]
+        if send.order.size > PACKET_BYTES:
+            # The deadline starts again while an upload advances. Only a backend's record says when that was over.
+            if not (read := [run["at"] for run in record.runs_of[send.order.call] if not send.order.plan.eager]):
+                continue
+            start = max(start, *read)
+        due = start + send.order.deadline
+        for fault in record.faults("suspend"):
+            if fault["start"] < due + 1 and fault["end"] > start:
+                due = max(due, fault["end"] + WAKING_SECONDS)
+        yield None if end <= due + 1 else f"{end - due:.1f} s late: {send}. {record.cpu_between(due, end)}"
 
 
 def silence_limit(record: Record) -> Cases:
     """While nothing answers, a request ends within three times the limit of 10 s, and a second, whatever its deadline."""
-    for start in (at for at, fault in record.facts["faults"] if fault == "blackout"):
+    for start in (fault["start"] for fault in record.faults("blackout")):
         for send in record.sends:
             # The blackout lasts 40 s. A request that begins later may rightly see its end.
             if send.began < start + 8 and send.ended > start:
-                seconds = send.ended - max(start, send.began)
-                yield unless(seconds <= 31, f"{seconds:.1f} s for {send}. {record.cpu_during(send)}")
+                since = max(start, send.began)
+                seconds = send.ended - since
+                yield None if seconds <= 31 else f"{seconds:.1f} s for {send}. {record.cpu_between(since, send.ended)}"
 
 
 def ejections(record: Record) -> Cases:
     """Healthy backends stay in, however much their endpoints differ, and one that is slow is taken out."""
     if "healthy" in record.facts["marks"]:
-        slowed = next((at for at, fault in record.facts["faults"] if fault == "slow backend0"), math.inf)
+        slowed = min((fault["start"] for fault in record.faults("slow backend0")), default=math.inf)
         rightly = [at > slowed and backend == 0 for at, backend, _ in record.facts["ejections"]]
         yield unless(any(rightly) or slowed == math.inf, "the slow backend stayed in")
-        yield from map(unless, rightly, record.facts["ejections"])
+        for right, (at, backend, cause) in zip(rightly, record.facts["ejections"], strict=True):
+            yield unless(right, f"backend{backend} at {at:.1f}: {cause}. {record.cpu_between(at - 1, at)}")
 
 
 def nothing_fails(record: Record) -> Cases:
@@ -249,14 +329,17 @@ CORRECTNESS: list[Rule] = [
     payments_once,
     resumable,
     posts_once,
+    writes_keep_order,
+    whole_uploads,
+    completed_is_true,
     replays,
     absent_is_true,
     doubts_settle,
     no_needless_doubt,
+    doubts_have_causes,
     bounds,
     compression,
     quiet_logs,
     survival,
 ]
-# A busy machine can break these, so they do not decide the exit code.
 TIMING: list[Rule] = [deadlines, silence_limit, nothing_fails, payments_resume, ejections]

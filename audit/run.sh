@@ -1,29 +1,38 @@
 #!/usr/bin/env bash
-# Audits this checkout: see README.md. LARKWIRE_RELEASED may name a `larkwire` of the release, which is otherwise built.
+# Audits this checkout: see README.md. AUDITED may name a commit to audit in its place.
+# LARKWIRE_RELEASED may name a `larkwire` of 0.1.0, which is otherwise built.
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
-release=00a40c0
-old=$root/target/audit/released
 unset CARGO_TARGET_DIR LARKWIRE_LEDGER
 
-"$root/crates/ledger/cluster/install.sh"
-if [ ! -f "$old/Cargo.toml" ]; then
-    mkdir -p "$old"
-    git -C "$root" archive $release | tar -x -C "$old"
-fi
-# The same phones, on the released client.
-cp -a "$root/audit/actors" "$old/crates/"
+# unpack COMMIT FOLDER: prints where that commit's source is, with today's phones and backends in its FOLDER.
+unpack() {
+    local tree
+    tree=$root/target/audit/$(git -C "$root" rev-parse --short "$1")
+    if [ ! -f "$tree/Cargo.toml" ]; then
+        mkdir -p "$tree"
+        git -C "$root" archive "$1" | tar -x -C "$tree"
+    fi
+    cp -a "$root/audit/actors" "$tree/$2/"
+    echo "$tree"
+}
+
+old=$(unpack 00a40c0 crates)
+new=$root
+[ -z "${AUDITED:-}" ] || new=$(unpack "$AUDITED" audit)
+"$new/crates/ledger/cluster/install.sh"
 (
     cd "$old"
     cargo build --quiet --release -p larkwire-audit --no-default-features
     [ -n "${LARKWIRE_RELEASED:-}" ] || cargo build --quiet --release -p larkwire-cli
 ) &
-(cd "$root" && cargo build --quiet --release -p larkwire-cli -p larkwire-audit)
+(cd "$new" && cargo build --quiet --release -p larkwire-cli -p larkwire-audit)
 wait $!
 
 # Copies, so that a build meanwhile does not change what a restart runs.
 bin=$(mktemp -d)
 trap 'rm -r "$bin"' EXIT
-cp "$root"/target/release/larkwire{,-audit} "$bin"
+cp "$new"/target/release/larkwire{,-audit} "$bin"
 python3 -B "$root/audit/main.py" "$@" --programs "$bin"/larkwire{,-audit} \
-    "${LARKWIRE_RELEASED:-$old/target/release/larkwire}" "$old/target/release/larkwire-audit"
+    "${LARKWIRE_RELEASED:-$old/target/release/larkwire}" "$old/target/release/larkwire-audit" \
+    "$new/crates/ledger/cluster/cluster"

@@ -2,17 +2,23 @@
 
 import asyncio
 import contextlib
+import os
 import signal
 from collections.abc import Awaitable, Callable
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
+import doubts
 import record
 from faults import Faults
+from phones import Phones
 from system import EDGES, Programs, Setup, System
-from workload import Habits, Phones, Workload
+from witness import Witness
+from workload import Habits, Workload
 
 SECONDS = 100
+# Enough for a scene that aims at one kind of request.
+AIMED_SECONDS = 50
 CITY = "--link city --duplicate-percent 2"
 STEADY = "--link city --loss-percent 5"
 ROUGH = "--rtt-ms 10 --loss-percent 10 --reorder-percent 20 --duplicate-percent 10 --up-kbit 50000 --down-kbit 50000"
@@ -28,8 +34,8 @@ class Scene:
     habits: Habits = field(default_factory=Habits)
     # What else is promised here. `calm`: nothing fails. `ledger-only`: only the ledger is struck.
     # `forgetful`: the ledger loses commits, so replays are not promised. `compression`: headers shrink to a tenth.
-    # `suspended`: phones are, so deadlines are not promised. `failover`: an edge is always left, so no read fails.
-    # `healthy`: backends are, until one is slowed.
+    # `failover`: an edge is always left, so no read fails. `healthy`: backends are, until one is slowed.
+    # `hasty`: the operator settles doubts under load.
     marks: tuple[str, ...] = ()
 
 
@@ -69,10 +75,10 @@ async def suspensions(faults: Faults, workload: Workload) -> None:
     """Phones that are suspended acknowledge nothing, so the edges hold all that they have sent."""
     for _ in range(5):
         await asyncio.sleep(10)
-        faults.system.note("suspend phones")
-        workload.processes[0].child.send_signal(signal.SIGSTOP)
-        await faults.a_while()
-        workload.processes[0].child.send_signal(signal.SIGCONT)
+        with faults.system.fault("suspend phones"):
+            workload.processes[0].child.send_signal(signal.SIGSTOP)
+            await faults.a_while()
+            workload.processes[0].child.send_signal(signal.SIGCONT)
 
 
 async def losses(faults: Faults, _: Workload) -> None:
@@ -118,14 +124,36 @@ async def slow_backend(faults: Faults, _: Workload) -> None:
     await faults.slow_down_backend(30)
 
 
-async def hasty_operator(faults: Faults, workload: Workload) -> None:
+async def hasty_operator(faults: Faults, _: Workload) -> None:
     """The operator does not wait for the faults to end, so some doubts are those of an edge that will wake."""
     strikes = asyncio.create_task(faults.deal(SECONDS, *faults.of(faults.system.edges, "pause", "pause", "crash")))
     while not strikes.done():
         with contextlib.suppress(RuntimeError):  # The ledger may refuse, or be locked by a paused edge.
-            await workload.reconcile()
+            await doubts.reconcile(faults.system)
         await asyncio.sleep(0.5)
     await strikes
+
+
+def on_edges(*names: str) -> Script:
+    return lambda faults, _: faults.deal(AIMED_SECONDS, *faults.of(faults.system.edges, *names))
+
+
+def crashing_backends(faults: Faults, _: Workload) -> Awaitable[object]:
+    return faults.deal(AIMED_SECONDS, *faults.of(faults.system.backends, "crash"))
+
+
+def fickle_udp(faults: Faults, _: Workload) -> Awaitable[object]:
+    return faults.deal(AIMED_SECONDS, faults.block_udp)
+
+
+def laggards(faults: Faults, _: Workload) -> Awaitable[object]:
+    return faults.deal(0, faults.leave_a_laggard, faults.leave_a_laggard)
+
+
+async def restore(faults: Faults, _: Workload) -> None:
+    await asyncio.sleep(8)
+    await (faults.restore_shard() if faults.system.setup.shards else faults.lose_sqlite(True))
+    await asyncio.sleep(20)
 
 
 def upgrade(crashes: bool) -> Script:
@@ -152,16 +180,16 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
     sparse = Habits(rest=2)
     tight = Setup(CITY, memory_mib=6, connection_mib=2, blocked_streams=4, table_bytes=4096)
     return {
-        "steady": Scene(Setup(STEADY, reads_first=True), restarts, GENTLE, ("calm", "compression")),
+        "steady": Scene(Setup(STEADY), restarts, GENTLE, ("calm", "compression")),
         "edges": Scene(Setup(CITY), edges),
         "backends": Scene(Setup("--link fading", relayed=1), backends),
         "tcp": Scene(Setup(None, relayed=1), storm),
         "driving": Scene(Setup(cellular("att-driving-2016", "driving"), relayed=1), storm, sparse),
         "subway": Scene(Setup(cellular("subway-a", "subway"), relayed=1), storm, sparse),
-        "pressure": Scene(tight, suspensions, Habits(phones=40, rest=4, floods=True), ("suspended",)),
+        "pressure": Scene(tight, suspensions, Habits(phones=40, rest=4, floods=True)),
         "losses": Scene(Setup(CITY), losses, Habits(own_keys=False), ("forgetful",)),
         "expiry": Scene(Setup(CITY, retention="10s"), edges, Habits(own_keys=False), ("forgetful",)),
-        "crowd": Scene(Setup(ROUGH, relayed=1), storm, Habits(phones=200, rest=10)),
+        "crowd": Scene(Setup(ROUGH, relayed=1), storm, Habits(phones=300, rest=8)),
         "shard-nodes": Scene(Setup(CITY, 3), nodes("kill", "pause", "cut"), GENTLE, ("ledger-only",)),
         "shard-disks": Scene(
             Setup(CITY, 3), nodes("old-disk", "empty-disk", "old-disk-late"), GENTLE, ("ledger-only",)
@@ -177,11 +205,23 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
         "tunnels": Scene(Setup(CITY), tunnels, Habits(mishaps=False, rest=2), ("calm", "healthy")),
         "blackout": Scene(Setup(CITY), blackouts, Habits(rest=2, deadline=120)),
         "full-disk": Scene(Setup(CITY), full_disk, GENTLE, ("ledger-only", "healthy")),
-        "operator": Scene(Setup(CITY), hasty_operator),
+        "operator": Scene(Setup(CITY), hasty_operator, marks=("hasty",)),
         "rejections": Scene(Setup(CITY, relayed=2), rejections, Habits(eager=True)),
         "unmarked-tcp": Scene(Setup(None), edges, Habits(unmarked=True)),
         "reads-first": Scene(Setup(CITY, relayed=2, reads_first=True), middlebox),
         "shard-blips": Scene(Setup(CITY, 3), blips, GENTLE, ("ledger-only",)),
+        "steady-reads-first": Scene(Setup(STEADY, reads_first=True), restarts, GENTLE, ("calm", "compression")),
+        "redirects": Scene(Setup(CITY), on_edges("crash", "pause"), Habits(redirects=True)),
+        "edits": Scene(Setup(CITY), on_edges("pause"), Habits(phones=200, edits=True)),
+        "hosts": Scene(Setup(CITY, tcp=True), fickle_udp, Habits(hosts=True)),
+        "cuts": Scene(Setup(CITY), crashing_backends, Habits(rest=2, cuts=True)),
+        "early": Scene(Setup(CITY, backend_window=8192), on_edges("restart"), Habits(rest=2, early=True)),
+        "tenants": Scene(Setup(CITY), on_edges("reload"), Habits(tenants=True)),
+        "exports": Scene(Setup(CITY, psql=True), on_edges("crash")),
+        "own-keys-expire": Scene(Setup(CITY, retention="10s"), on_edges("restart"), marks=("forgetful",)),
+        "restore": Scene(Setup(CITY), restore, marks=("forgetful",)),
+        "shard-restore": Scene(Setup(CITY, 3), restore, marks=("forgetful",)),
+        "shard-laggard": Scene(Setup(CITY, 1), laggards),
     }
 
 
@@ -189,25 +229,32 @@ async def play(scene: Scene, folder: Path, new: Programs, released: Programs, se
     """Leaves the record in `folder`, even if the scene could not be played to its end."""
     system = System(folder, scene.setup, new, released, seed)
     workload = Workload(system, scene.habits, [])
-    facts: record.Json = {"setup": asdict(scene.setup), "marks": scene.marks, "stopped_by": None}
+    facts: record.Json = {"setup": asdict(scene.setup), "marks": scene.marks, "stopped_by": None, "doubts": []}
 
     async def script() -> None:
         await scene.script(Faults(system), workload)
 
+    def pids() -> dict[str, int]:
+        phones = {f"phones{index}": phones.child.pid for index, phones in enumerate(workload.processes)}
+        servers = {process.name: child.pid for process in system.processes() if (child := process.child)}
+        return {"audit": os.getpid(), **phones, **servers}
+
+    witness = Witness(pids)
     try:
         await system.start()
+        witness.start()
         for programs in [new, released] if scene.setup.released else [new]:
             workload.processes.append(await Phones.start(system, programs))
         watch = asyncio.create_task(system.watch())
         await workload.during(script())
         await workload.sweep("sweep", workload.payments)
-        facts["doubts"], facts["doubts_left"] = await workload.settle_doubts()
+        await workload.settle_doubts(facts)
         watch.cancel()
     except (RuntimeError, OSError, ExceptionGroup) as error:
         facts["stopped_by"] = repr(error)
     finally:
-        facts |= system.facts()
-        facts["schedules"] = [phones.schedule for phones in workload.processes]
+        witness.done.set()
+        facts |= system.facts() | {"waits": witness.waits}
         facts["crashed"]["phones"] = any(phones.child.returncode is not None for phones in workload.processes)
         await system.stop()
         for phones in workload.processes:

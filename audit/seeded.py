@@ -9,6 +9,8 @@ from record import DEADLINE, Json, Record, Send
 
 Seed = Callable[[Record], object]
 
+DOUBT = {"key": "k", "request": "POST /h2c/pay", "claimed_at": 0, "pid": 1}
+
 
 def answered(record: Record, kind: str, skip: int = 0) -> Send:
     sends = [send for send in record.sends if send.order.kind == kind and send.answered and send.verdict is None]
@@ -44,7 +46,7 @@ def ask_after(record: Record, verb: str, ending: Json, phase: str = "sweep") -> 
 
 
 def stay_in_doubt(record: Record) -> None:
-    record.facts.update(doubts=1, doubts_left=0)
+    record.facts.update(doubts=[DOUBT], doubts_left=0)
     ask_after(record, "resume", {"outcome": "OutcomeUnknown", "error": "in_doubt"}, "settled")
 
 
@@ -61,12 +63,34 @@ def dawdle(record: Record) -> None:
 
 def black_out(record: Record) -> None:
     ride = answered(record, "ride")
-    record.facts["faults"].append([ride.began, "blackout"])
+    record.facts["faults"].append({"name": "blackout", "start": ride.began})
     ride.ended += 32
 
 
 def eject(record: Record) -> None:
-    record.facts.update(marks=["healthy"], faults=[[1, "slow backend0"]], ejections=[[2, 0, "slow"], [2, 1, "slow"]])
+    faults = [{"name": "slow backend0", "start": 1}]
+    record.facts.update(marks=["healthy"], faults=faults, ejections=[[2, 0, "slow"], [2, 1, "slow"]])
+
+
+def undo_write(record: Record) -> None:
+    first, second = answered(record, "ride"), answered(record, "ride", 1)
+    run_of(record, "ride")["at"] = second.ended + 1
+    for send in first, second:
+        send.order = replace(send.order, kind="edit", phone=0)
+
+
+def cut_upload(record: Record) -> None:
+    run_of(record, "post")["body"] = None
+    post = answered(record, "post")
+    post.order = replace(post.order, headers=[["x-plan", '{"size": 0, "eager": 3}']])
+
+
+def leave_unfinished(record: Record) -> None:
+    del run_of(record, "payment")["finished"]
+
+
+def blame_another_edge(record: Record) -> None:
+    record.facts.update(doubts=[DOUBT], faults=[{"name": "crash edge1", "pid": 2, "start": 0, "end": 1}])
 
 
 def lose_handle(record: Record) -> None:
@@ -80,6 +104,7 @@ def peak(name: str) -> Seed:
 SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.exact_requests, "two headers swapped", swap_tags),
     (rules.exact_requests, "a secret forwarded", lambda r: run_of(r, "ride")["headers"].append(["larkwire-x", "1"])),
+    (rules.exact_requests, "another host", lambda r: run_of(r, "ride").update(host="127.0.0.1")),
     (rules.exact_requests, "another body", lambda r: run_of(r, "post").update(body="0")),
     (rules.exact_responses, "a spliced body", lambda r: answered(r, "tile").ending.update(body="0")),
     (rules.exact_responses, "a header lost", lambda r: answered(r, "tile").ending["headers"].remove(["x-empty", ""])),
@@ -94,15 +119,20 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.payments_once, "a key twice", lambda r: r.runs.append(run_of(r, "payment") | {"call": "other"})),
     (rules.resumable, "no handle", lose_handle),
     (rules.posts_once, "a hedged POST", lambda r: r.runs.append(run_of(r, "post"))),
+    (rules.writes_keep_order, "a write undone", undo_write),
+    (rules.whole_uploads, "an upload cut", cut_upload),
+    (rules.completed_is_true, "a handler stopped", leave_unfinished),
     (rules.replays, "a payment forgotten", forget),
     (rules.absent_is_true, "it ran", lambda r: ask_after(r, "status", {"outcome": "StatusAbsent"})),
     (rules.doubts_settle, "a doubt stays", stay_in_doubt),
-    (rules.no_needless_doubt, "a doubt", lambda r: r.facts.update(doubts=1)),
+    (rules.no_needless_doubt, "a doubt", lambda r: r.facts.update(doubts=[DOUBT])),
+    (rules.doubts_have_causes, "another edge's fault", blame_another_edge),
     *((rules.bounds, name, peak(name)) for name in ("blocked_streams_peak", "decoder_peak_bytes", "resident")),
     (rules.compression, "11%", inflate),
     (rules.quiet_logs, "a token", lambda r: r.facts["leaked"].update(edge0=True)),
     (rules.survival, "a panic", lambda r: r.facts["crashed"].update(edge0=True)),
     (rules.deadlines, "2 s late", lambda r: answered(r, "ride").ending.update(head_seconds=32)),
+    (rules.deadlines, "a late POST", lambda r: answered(r, "post").ending.update(head_seconds=60)),
     (rules.silence_limit, "32 s", black_out),
     (rules.ejections, "a healthy backend", eject),
     (rules.nothing_fails, "a ride fails", lambda r: answered(r, "ride").ending.update(outcome="OutcomeUnknown")),
@@ -115,7 +145,7 @@ def seeded_violations(record: Record) -> Iterator[str | None]:
     calls = {send.order.call for send in record.sends[2000:2600]}
     part = [send for send in record.sends if send.order.call in calls]
     runs = [run for run in record.runs if run["call"] in calls]
-    text = json.dumps([[send.endings for send in part], runs, record.facts | {"doubts": 0}])
+    text = json.dumps([[send.endings for send in part], runs, record.facts | {"doubts": [], "waits": []}])
 
     def copy() -> Record:
         endings, runs, facts = json.loads(text)

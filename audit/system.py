@@ -4,21 +4,21 @@ import asyncio
 import contextlib
 import ctypes
 import json
+import math
 import os
 import re
 import secrets
 import signal
 import time
 from collections import Counter
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
 
 from record import Json
 from relay import Relay
 
-CLUSTER = Path(__file__).resolve().parent.parent / "crates/ledger/cluster/cluster"
 PR_SET_PDEATHSIG = 1
 LIBC = ctypes.CDLL(None)
 # No step takes this long, even on a busy machine.
@@ -31,6 +31,7 @@ EDGE, LINK, ADMIN, BACKEND, GATHERER = 21001, 21002, 21003, 21004, 21005
 class Programs:
     larkwire: str
     actors: str
+    cluster: str
 
 
 def die_with_parent() -> None:
@@ -39,6 +40,8 @@ def die_with_parent() -> None:
 
 def set_up_child() -> None:
     die_with_parent()
+    # In the audit's own session, a paused process gets SIGHUP if the shell that started the audit exits.
+    os.setsid()
     # A write past the limit on a file's size then only fails, as on a full disk.
     signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
 
@@ -91,6 +94,8 @@ class Process:
 class Setup:
     # Flags for `larkwire link`. With none, UDP is blocked and phones use TCP.
     link: str | None
+    # Phones can use TCP, even though there is a link.
+    tcp: bool = field(default=False, kw_only=True)
     # With none, the ledger is on SQLite.
     shards: int = 0
     gatherers: bool = False
@@ -99,11 +104,15 @@ class Setup:
     released: bool = False
     # Routes declare `backend_reads_body_first`.
     reads_first: bool = False
+    # The operator exports the backends' records as `psql` prints them, and not as JSON.
+    psql: bool = False
     retention: str = "24h"
     memory_mib: int = 1024
     connection_mib: int = 128
     blocked_streams: int = 512
     table_bytes: int = 16384
+    # Of each HTTP/2 stream to a backend.
+    backend_window: int = 1 << 20
 
 
 class System:
@@ -120,7 +129,7 @@ class System:
         self.shards_in_use = 1 if setup.released else max(setup.shards, 1)
         self.peaks: dict[str, float] = {}
         self.totals: dict[tuple[int, str], float] = {}
-        self.faults: list[tuple[float, str]] = []
+        self.faults: list[Json] = []
 
     def host(self, index: int) -> str:
         return f"{self.network}.{100 + index}"
@@ -131,11 +140,16 @@ class System:
     def processes(self) -> list[Process]:
         return [*self.edges, *self.backends, *self.links, *self.gatherers]
 
-    def note(self, fault: str) -> None:
-        self.faults.append((round(time.time(), 1), fault))
+    @contextlib.contextmanager
+    def fault(self, name: str, pid: int | None = None) -> Iterator[None]:
+        """Writes down when a fault begins and ends."""
+        fault = {"name": name, "pid": pid, "start": time.time(), "end": math.inf}
+        self.faults.append(fault)
+        yield
+        fault["end"] = time.time()
 
     async def cluster(self, *words: str | int) -> str:
-        return await run(CLUSTER, self.folder / "cluster", *map(str, words))
+        return await run(self.new.cluster, self.folder / "cluster", *map(str, words))
 
     async def operate(self, *words: str | Path) -> str:
         ledger = " ".join(self.ledger[: self.shards_in_use])
@@ -157,7 +171,8 @@ class System:
                 self.gatherers.append(Process(folder, f"gatherer{index}", command, None))
         for index in range(BACKENDS):
             host = self.host(index)
-            command = [self.new.actors, "backend", f"{host}:{BACKEND}", str(folder / f"runs-{index}.jsonl")]
+            runs = str(folder / f"runs-{index}.jsonl")
+            command = [self.new.actors, "backend", f"{host}:{BACKEND}", runs, str(setup.backend_window)]
             self.backends.append(Process(folder, f"backend{index}", command, (host, BACKEND)))
         for index in range(EDGES):
             host = self.host(index)
@@ -165,9 +180,9 @@ class System:
             program = (self.released if setup.released else self.new).larkwire
             command = [program, "edge", f"--config={folder}/edge{index}.toml"]
             self.edges.append(Process(folder, f"edge{index}", command, (host, EDGE)))
-            if setup.link is None:
+            if setup.link is None or setup.tcp:
                 await self.fronts[index].add(host, f"{host}:{EDGE}", LINK)
-            else:
+            if setup.link:
                 ends = [f"--listen={host}:{LINK}", f"--to={host}:{EDGE}", f"--seed={self.seed + index}"]
                 command = [self.new.larkwire, "link", "--workers=1", *ends, *setup.link.split()]
                 self.links.append(Process(folder, f"link{index}", command, None))

@@ -1,7 +1,6 @@
-"""What the phones do, and how an app and an operator follow up on each payment."""
+"""What the phones do, and how an app follows up on each payment."""
 
 import asyncio
-import contextlib
 import hashlib
 import itertools
 import json
@@ -9,38 +8,15 @@ import random
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import asdict, dataclass, replace
-from pathlib import Path
 from typing import Any
 
-from record import DEADLINE, Fields, Order, Send, load_runs
-from system import PATIENCE, Programs, System, die_with_parent
+import doubts
+from phones import Phones
+from record import DEADLINE, Fields, Json, Order, Plan, Send
+from system import PATIENCE, System
 
 # After one of these reasons, asking again changes nothing.
 FINAL = ("in_doubt", "completed", "wrong_ledger", "too_old", "may_be_lost", "taken", "mismatch")
-# Past this many open requests no more begin, so that a busy machine lowers the load and piles up no orders.
-MOST_OPEN = 3000
-
-
-@dataclass(frozen=True)
-class Plan:
-    """What a request tells the backend to do. Times are in ms."""
-
-    size: int
-    status: int = 200
-    # This much of the body is the same each time that the call runs, so that a splice of two runs shows.
-    same: int = 0
-    # Whether a header tells the runs apart.
-    named: int = 1
-    chunked: int = 0
-    wait: int = 0
-    # One run in four waits this much longer, which draws a hedge.
-    straggle: int = 0
-    # Between the pieces of the body.
-    gap: int = 0
-    # The body breaks off halfway.
-    broken: int = 0
-    # The handler acts on the head alone. With 1 it never reads the request's body, and with 2 only after its wait.
-    eager: int = 0
 
 
 @dataclass(frozen=True)
@@ -59,6 +35,18 @@ class Habits:
     unmarked: bool = False
     # Phones call endpoints that take from 20 ms to 3 s, too.
     slow_endpoints: bool = False
+    # Handlers of payments and posts act, and then answer with a status that asks for another attempt.
+    redirects: bool = False
+    # Answers to payments are event streams, large, or end with their connection, and many break off or are left.
+    cuts: bool = False
+    # Handlers of payments and posts answer with a success, and read a large body later.
+    early: bool = False
+    # Requests have a `host` header that differs from their URI.
+    hosts: bool = False
+    # Callers share credentials, and other headers say who pays and what for.
+    tenants: bool = False
+    # Phones do nothing but write one version after another, with PUT and DELETE.
+    edits: bool = False
     deadline: float = DEADLINE
 
 
@@ -72,60 +60,6 @@ class Payment:
     modern: bool = True
     # The ledger knows its owner's credentials.
     provable: bool = True
-
-
-class Phones:
-    """One process of phones."""
-
-    def __init__(self, child: asyncio.subprocess.Process) -> None:
-        self.child = child
-        self.waiting: dict[str, tuple[Send, asyncio.Event]] = {}
-        self.open = 0
-        self.listener = asyncio.create_task(self.listen())
-        # The time, and the seconds that the runtime's threads have run and have waited for a CPU until then.
-        self.schedule: list[tuple[float, float, float]] = []
-        self.witness = asyncio.create_task(self.watch())
-
-    @staticmethod
-    async def start(system: System, programs: Programs) -> "Phones":
-        pipe = asyncio.subprocess.PIPE
-        command = [programs.actors, "phones", str(system.folder / "cert.pem"), system.addresses()]
-        with (system.folder / "phones.log").open("ab") as log:
-            child = await asyncio.create_subprocess_exec(
-                *command, stdin=pipe, stdout=pipe, stderr=log, limit=1 << 22, preexec_fn=die_with_parent
-            )
-        return Phones(child)
-
-    async def watch(self) -> None:
-        """The kernel's account tells a client that was late from one that was given no CPU."""
-        threads: dict[Path, list[str]] = {}
-        while await asyncio.sleep(0.25, True):
-            for thread in Path(f"/proc/{self.child.pid}/task").glob("*"):
-                with contextlib.suppress(OSError):
-                    if (thread / "comm").read_text().startswith("tokio"):
-                        threads[thread] = (thread / "schedstat").read_text().split()
-            ran, waited = (sum(int(times[column]) for times in threads.values()) / 1e9 for column in (0, 1))
-            self.schedule.append((round(time.time(), 2), round(ran, 3), round(waited, 3)))
-
-    async def listen(self) -> None:
-        assert self.child.stdout
-        async for line in self.child.stdout:
-            ending = json.loads(line)
-            send, ended = self.waiting[ending["send"]]
-            send.endings.append(ending)
-            send.ended = time.time()
-            ended.set()
-
-    async def send(self, order: Order) -> Send:
-        assert self.child.stdin
-        send = Send(replace(order, body=hashlib.sha256(order.body.encode("latin-1")).hexdigest()), time.time())
-        self.waiting[order.send] = send, (ended := asyncio.Event())
-        self.child.stdin.write(json.dumps(vars(order)).encode() + b"\n")
-        self.open += 1
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(ended.wait(), PATIENCE)
-        self.open -= 1
-        return send
 
 
 class Workload:
@@ -149,6 +83,10 @@ class Workload:
         if self.habits.slow_endpoints:
             habits += [(self.search, 0.5)]
         async with self.tasks:
+            if self.habits.edits:
+                habits = []
+                for phone in range(self.habits.phones):
+                    self.tasks.create_task(self.edit(phone))
             for phone, (habit, gap) in itertools.product(range(self.habits.phones), habits):
                 self.tasks.create_task(self.repeat(habit, phone, gap * self.habits.rest))
             await faults
@@ -156,8 +94,7 @@ class Workload:
 
     async def repeat(self, habit: Callable[[int], Coroutine[Any, Any, None]], phone: int, gap: float) -> None:
         while await asyncio.sleep(self.random.uniform(0, 2 * gap), True) and self.going:
-            if sum(process.open for process in self.processes) < MOST_OPEN:
-                self.tasks.create_task(habit(phone))
+            self.tasks.create_task(habit(phone))
 
     async def send(self, order: Order) -> Send:
         name = f"s{next(self.numbers)}"
@@ -188,6 +125,10 @@ class Workload:
             ["x-call", call],
             *extra,
         ]
+        if self.habits.hosts:
+            headers.append(["host", "api.example.com"])
+        if self.habits.tenants:
+            headers.append(["x-tenant-slug", f"fleet{phone}"])
         if self.chance(10):
             headers.insert(draw.randrange(2, 5), ["x-odd", self.odd_value()])
         if self.chance(2):
@@ -236,17 +177,37 @@ class Workload:
             plan = Plan(500, wait=min(3000, int(wait * self.random.lognormvariate(0, 0.6))))
             self.tasks.create_task(self.send(self.order("ride", phone, "GET", name, plan)))
 
-    def eagerness(self, status: int) -> int:
-        """One success with the body unread would teach the edge, for good, to trust the endpoint no more."""
-        return self.random.choice([0, 1 if status >= 400 else 2]) if self.habits.eager else 0
+    def handler(self, plan: Plan) -> Plan:
+        """How this scene's handlers of payments and posts behave."""
+        draw = self.random
+        if self.habits.eager:
+            # One success with the body unread would teach the edge, for good, to trust the endpoint no more.
+            return replace(plan, eager=draw.choice([0, 1 if plan.status >= 400 else 2]))
+        if self.habits.redirects and self.chance(30):
+            return replace(plan, status=draw.choice([303, 307, 308, 408, 417]))
+        if self.habits.early and self.chance(40):
+            return replace(plan, status=202, eager=3)
+        if self.habits.cuts and self.chance(40):
+            plan = replace(plan, size=12000, gap=200, broken=int(self.chance(30)))
+            large = replace(plan, size=150_000, gap=10)
+            return draw.choice([replace(plan, events=1, chunked=1), replace(plan, unframed=1), large])
+        return plan
 
     async def post(self, phone: int) -> None:
         """With no key, a POST must never be repeated, however late it is or whatever its status."""
         status = self.random.choice([200, 200, 201, 502, 503])
-        plan = Plan(200, status, wait=self.random.randrange(300), straggle=700, eager=self.eagerness(status))
+        plan = self.handler(Plan(200, status, wait=self.random.randrange(300), straggle=700))
+        plan = replace(plan, unframed=0)  # Only a payment is promised that the cut of such a response shows.
         order = self.order("post", phone, self.random.choice(["POST", "POST", "PATCH", "PUT"]), "notes", plan)
         size = self.random.choice([0, 100, 100, 100, 3000, 5000, 40000])
         await self.send(replace(order, body=self.text(size), verb="stream" if self.chance(15) else "send"))
+
+    async def edit(self, phone: int) -> None:
+        """Each write begins only once the one before it has ended."""
+        while await asyncio.sleep(self.random.uniform(0, 0.8), True) and self.going:
+            plan = Plan(8000, same=8000, named=0, gap=50, broken=1) if self.mishap(2) else Plan(20)
+            order = self.order("edit", phone, self.random.choice(["PUT", "PUT", "DELETE"]), f"home/{phone}", plan)
+            await self.send(replace(order, body=self.text(40)))
 
     async def flood(self, phone: int) -> None:
         """Long values that repeat for a while pin the table, and their lost inserts block streams."""
@@ -273,9 +234,12 @@ class Workload:
         key = self.text(32) if style == "own" else None
         status = draw.choice([201, 201, 201, 402, 500, 503])
         plan = Plan(draw.randint(20, 3000), status, chunked=int(self.chance(30)), wait=draw.randrange(400))
-        plan = replace(plan, broken=int(self.mishap(1)), eager=self.eagerness(status))
+        plan = self.handler(replace(plan, broken=int(self.mishap(1))))
         order = self.order("payment", phone, "POST", path, plan, *([["idempotency-key", key]] if key else []))
-        body = json.dumps({"ride": draw.randrange(1000), "cents": draw.randrange(9999)})
+        receipt = {"receipt": self.text(40000)} if plan.eager == 3 else {}
+        body = json.dumps({"ride": draw.randrange(1000), "cents": draw.randrange(9999), **receipt})
+        if plan.gap and self.chance(30):
+            order = replace(order, cancel_after=draw.uniform(0.3, 1))
         order = replace(order, body=body, verb=style if style in ("keyed", "prepare") else "send")
         # An edge of 0.1.0 does not record an `x-api-key`, so there only a handle can prove its owner.
         provable = self.modern or "authorization" in dict(order.headers)
@@ -328,7 +292,11 @@ class Workload:
         await asyncio.sleep(after)
         order, call = payment.order, f"c{next(self.numbers)}"
         order = with_header(replace(order, call=call, kind="thief"), "x-call", call)
-        if payment.last and payment.last.answered and self.chance(25):
+        answered = payment.last and payment.last.answered
+        if answered and self.habits.tenants:
+            other = self.random.choice([("x-tenant-slug", "another"), ("x-http-method-override", "DELETE")])
+            await self.send(with_header(order, *other))
+        elif answered and self.chance(25):
             await self.send(replace(order, body=order.body.replace('"cents": ', '"cents": 1')))
         else:
             await self.send(with_header(replace(order, phone=order.phone + 2), *credential(order.phone + 2)))
@@ -346,33 +314,12 @@ class Workload:
 
         await asyncio.gather(*map(ask, payments))
 
-    async def settle_doubts(self) -> tuple[int, int]:
-        """Returns the doubts before and after."""
+    async def settle_doubts(self, facts: Json) -> None:
         await asyncio.sleep(8)  # A claim is in doubt once its edge has been silent for 6 s.
-        if not (doubts := await self.reconcile()):
-            return 0, 0
-        left = len((await self.system.operate("list", "--json")).splitlines())
-        await self.sweep("settled", [p for p in self.payments if p.last and not p.last.answered])
-        return doubts, left
-
-    async def reconcile(self) -> int:
-        """Does what docs/doubts.md tells an operator to do. Returns how many doubts were listed."""
-        system = self.system
-        listed, records = system.folder / "doubts.json", system.folder / "ran.json"
-        listed.write_text(await system.operate("list", "--json"))
-        doubts = [json.loads(line) for line in listed.read_text().splitlines()]
-        keys = {doubt["key"]: doubt["host"] for doubt in doubts}
-        # An edge of the released version leaves no proof that it has exited, so the operator has to say so.
-        dead = {it["edge"] for it in doubts if system.setup.released and not Path(f"/proc/{it['pid']}").exists()}
-        if not keys:
-            return 0
-        await asyncio.sleep(2)  # For requests that are still on their way to a backend.
-        ran = {run["key"].strip('"') for run in load_runs(system.folder) if run["key"] and not run["refused"]}
-        ran &= keys.keys()  # The ledger may have expired or lost the others.
-        records.write_text("".join(json.dumps({"key": key, "host": keys[key]}) + "\n" for key in ran))
-        flags = [f"--count={len(ran)}", *(f"--destroyed-edge={edge}" for edge in dead)]
-        await system.operate("reconcile", records, "--rest-did-not-run", listed, *flags)
-        return len(keys)
+        facts["doubts"] = await doubts.reconcile(self.system)
+        facts["doubts_left"] = len(await doubts.listed(self.system))
+        if facts["doubts"]:
+            await self.sweep("settled", [p for p in self.payments if p.last and not p.last.answered])
 
 
 def is_open(payment: Payment) -> bool:

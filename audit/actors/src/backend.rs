@@ -6,11 +6,11 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use http::{HeaderValue, Request, Response};
+use http::{HeaderValue, Request, Response, Version};
 use http_body::Frame;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -20,19 +20,22 @@ use hyper_util::server::graceful::GracefulShutdown;
 use larkwire::{Body, BoxError};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
-use crate::record::{fields, sha256};
+use crate::record::{fields, now, sha256};
 
 const PIECE: usize = 4000;
+/// How long after an early answer the body is read.
+const LATE: Duration = Duration::from_millis(1500);
 
 static IS_SLOW: AtomicBool = AtomicBool::new(false);
 
 /// Serves until SIGTERM, and then finishes what it has begun. After SIGUSR1 it takes five times as long, and 100 ms more.
-pub(crate) async fn serve(address: &str, record: &str) -> Result<(), BoxError> {
+/// `window` is that of each HTTP/2 stream.
+pub(crate) async fn serve(address: &str, record: &str, window: u32) -> Result<(), BoxError> {
     let record = Arc::new(File::options().create(true).append(true).open(record)?);
     let mut stop = signal(SignalKind::terminate())?;
     let mut slow_down = signal(SignalKind::user_defined1())?;
@@ -50,7 +53,8 @@ pub(crate) async fn serve(address: &str, record: &str) -> Result<(), BoxError> {
         socket.set_nodelay(true).ok();
         let record = record.clone();
         let service = hyper::service::service_fn(move |request| answer(request, record.clone()));
-        let builder = auto::Builder::new(TokioExecutor::new());
+        let mut builder = auto::Builder::new(TokioExecutor::new());
+        builder.http2().initial_stream_window_size(window);
         tokio::spawn(open.watch(builder.serve_connection(TokioIo::new(socket), service).into_owned()));
     }
     drop(listener);
@@ -58,7 +62,12 @@ pub(crate) async fn serve(address: &str, record: &str) -> Result<(), BoxError> {
     Ok(())
 }
 
-/// The header `x-plan` says what to do: see `Plan` in `audit/workload.py`.
+/// Lines with the same `run` add to each other.
+fn write(mut record: &File, line: &Value) -> std::io::Result<()> {
+    record.write_all(format!("{line}\n").as_bytes())
+}
+
+/// The header `x-plan` says what to do: see `Plan` in `audit/record.py`.
 async fn answer(request: Request<Incoming>, record: Arc<File>) -> Result<Response<Body>, BoxError> {
     let (head, body) = request.into_parts();
     let Some(plan) = head.headers.get("x-plan") else { return Ok(Response::new(Body::empty())) };
@@ -79,7 +88,10 @@ async fn answer(request: Request<Incoming>, record: Arc<File>) -> Result<Respons
     let refused = head.headers.get("authorization").is_some_and(|token| token == "Bearer expired");
     let mut response = Response::builder()
         .status(if refused { 401 } else { plan["status"] as u16 })
-        .header("content-type", "application/octet-stream")
+        .header(
+            "content-type",
+            if plan["events"] == 1 { "text/event-stream" } else { "application/octet-stream" },
+        )
         .header("set-cookie", format!("a={call:x}; Path=/"))
         .header("set-cookie", format!("b={}", call % 7))
         .header("x-raw", HeaderValue::from_bytes(&[b'<', 0x80 | call as u8, b'\t', b'>'])?)
@@ -88,25 +100,33 @@ async fn answer(request: Request<Incoming>, record: Arc<File>) -> Result<Respons
     if plan["named"] == 1 {
         response = response.header("x-run", format!("{run:016X}"));
     }
-    if plan["chunked"] == 0 {
+    if (300..400).contains(&plan["status"]) {
+        response = response.header("location", format!("/receipts/{call:x}"));
+    }
+    let unframed = plan["unframed"] == 1 && !refused && head.version == Version::HTTP_11;
+    if unframed {
+        response = response.version(Version::HTTP_10);
+    } else if plan["chunked"] == 0 {
         response = response.header("content-length", body.len());
     }
     let response = response.body(())?;
 
     let text = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
     let line = json!({
-        "at": SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64(),
+        "run": run, "at": now(), "host": head.uri.host().or(text("host")), "unframed": unframed,
         "call": text("x-call"), "send": text("x-attempt"), "key": text("idempotency-key"), "refused": refused,
         "method": head.method.as_str(), "target": head.uri.path_and_query().map(|target| target.as_str()),
         "headers": fields(&head.headers), "body": received, "broken": plan["broken"] == 1,
         "answer": { "status": response.status().as_u16(), "headers": fields(response.headers()), "body": sha256(&body) },
     });
-    (&*record).write_all(format!("{line}\n").as_bytes())?;
+    write(&record, &line)?;
 
     let wait = plan["wait"] + if run % 4 == 0 { plan["straggle"] } else { 0 };
     sleep(Duration::from_millis(if IS_SLOW.load(Relaxed) { 5 * wait + 100 } else { wait })).await;
-    if let Some(body) = unread.filter(|_| plan["eager"] == 2) {
-        body.collect().await?;
+    match (unread, plan["eager"]) {
+        (Some(body), 2) => _ = body.collect().await?,
+        (Some(body), 3) => _ = tokio::spawn(read_late(body, run, record.clone())),
+        _ => {}
     }
     let mut pieces: Vec<Result<_, BoxError>> =
         body.chunks(PIECE).map(|piece| Ok(Frame::data(Bytes::copy_from_slice(piece)))).collect();
@@ -115,11 +135,24 @@ async fn answer(request: Request<Incoming>, record: Arc<File>) -> Result<Respons
         pieces.push(Err("broken off, as planned".into()));
     }
     let gap = Duration::from_millis(plan["gap"]);
-    let paced = stream::iter(pieces).then(move |piece| async move {
-        if !gap.is_zero() {
-            sleep(gap).await;
+    let (count, is_keyed) = (pieces.len(), text("idempotency-key").is_some());
+    let paced = stream::iter(pieces).enumerate().then(move |(index, piece)| {
+        let record = record.clone();
+        async move {
+            if !gap.is_zero() {
+                sleep(gap).await;
+            }
+            if is_keyed && index + 1 == count && piece.is_ok() {
+                write(&record, &json!({ "run": run, "finished": now() }))?;
+            }
+            piece
         }
-        piece
     });
     Ok(response.map(|()| Body::new(http_body_util::StreamBody::new(paced))))
+}
+
+async fn read_late(body: Incoming, run: u64, record: Arc<File>) -> Result<(), BoxError> {
+    sleep(LATE).await;
+    let body = sha256(&body.collect().await?.to_bytes());
+    Ok(write(&record, &json!({ "run": run, "body": body }))?)
 }

@@ -10,8 +10,8 @@ use larkwire::BoxError;
 async fn main() -> Result<(), BoxError> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        ["backend", address, record] => backend::serve(address, record).await,
+        ["backend", address, record, window] => backend::serve(address, record, window.parse()?).await,
         ["phones", root, edges] => phones::obey(root, edges).await,
-        _ => Err("usage: larkwire-audit backend ADDRESS RECORD | phones ROOT_PEM EDGE,EDGE".into()),
+        _ => Err("usage: larkwire-audit backend ADDRESS RECORD WINDOW | phones ROOT_PEM EDGE,EDGE".into()),
     }
 }

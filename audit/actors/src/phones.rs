@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::record::{Fields, bytes, fields, sha256};
+use crate::record::{Fields, bytes, fields, now, sha256};
 
 /// See `Order` in `audit/record.py`.
 #[derive(Deserialize)]
@@ -75,6 +75,7 @@ async fn exchange(client: &Client, order: &Order, ending: &mut Value) -> Result<
     let mut request = request(order).expect("the workload makes valid requests");
     let handle = || order.handle.as_ref().expect("a handle").parse().expect("a stored handle parses");
     let start = Instant::now();
+    ending["started"] = now().into();
     let head = async {
         Ok::<_, Error>(match order.verb.as_str() {
             "resume" => Ok(client.resume(&handle(), request).await?),

@@ -1,0 +1,47 @@
+"""Gives orders to a process of phones, and writes down how each ends."""
+
+import asyncio
+import contextlib
+import hashlib
+import json
+import time
+from dataclasses import replace
+
+from record import Order, Send
+from system import PATIENCE, Programs, System, set_up_child
+
+
+class Phones:
+    def __init__(self, child: asyncio.subprocess.Process) -> None:
+        self.child = child
+        self.waiting: dict[str, tuple[Send, asyncio.Event]] = {}
+        self.listener = asyncio.create_task(self.listen())
+
+    @staticmethod
+    async def start(system: System, programs: Programs) -> "Phones":
+        pipe = asyncio.subprocess.PIPE
+        command = [programs.actors, "phones", str(system.folder / "cert.pem"), system.addresses()]
+        with (system.folder / "phones.log").open("ab") as log:
+            child = await asyncio.create_subprocess_exec(
+                *command, stdin=pipe, stdout=pipe, stderr=log, limit=1 << 22, preexec_fn=set_up_child
+            )
+        return Phones(child)
+
+    async def listen(self) -> None:
+        assert self.child.stdout
+        async for line in self.child.stdout:
+            ending = json.loads(line)
+            send, ended = self.waiting[ending["send"]]
+            send.endings.append(ending)
+            send.ended = time.time()
+            ended.set()
+
+    async def send(self, order: Order) -> Send:
+        assert self.child.stdin
+        digest = hashlib.sha256(order.body.encode("latin-1")).hexdigest()
+        send = Send(replace(order, body=digest, size=len(order.body)), time.time())
+        self.waiting[order.send] = send, (ended := asyncio.Event())
+        self.child.stdin.write(json.dumps(vars(order)).encode() + b"\n")
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(ended.wait(), PATIENCE)
+        return send
