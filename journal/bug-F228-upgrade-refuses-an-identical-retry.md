@@ -10,7 +10,7 @@ The edge's fix tester found it. The fix of F47 caused it, and no release has it.
 request's UUID.
 
 It is still a judgement by name, since an old record holds no trace of such a header. A name that is not known as a trait
-costs a replay, and leaks nothing.
+costs a replay, and leaks nothing ([F47](bug-F47-another-tenant-gets-the-replay.md)).
 
 **Cost.** Callers who share a token and differ only in such a trait are one to old records, as they were to 0.2.0.
 

@@ -11,9 +11,15 @@ give each user a token of their own.
 **Fix.** A record holds fingerprints of the claim that named its user, and of the user. It never answers another user of the
 same claim. Only a key that says which claim named its user has the second row at all. The ledger's test is as it was in 0.2.0.
 
-After a restart with another claim, or with `user` added or removed, the users cannot be compared. The records from before
-then answer by the secret or the headers alone, as F46 needs.
+That left a restart with another claim, or with `user` added or removed: the two users had no claim in common to compare, and
+the shared headers opened the record. Now the record's claim is looked up in the retry's token, and a user who differs in it
+is another. A record of another scope also opens only to the retry secret, or to headers that include the token itself.
 
-**Cost.** 32 bytes more in each record of a route with `user`.
+A record of an earlier release does not say which claim named its user. If a route ignores `authorization`, and one user's new
+claim has the value of another's old one, that record cannot be told from the user's own.
 
-**Test.** `scopes::two_users_share_no_payment_even_if_nothing_else_tells_them_apart`, and that test of the ledger.
+**Cost.** 24 bytes more in each record of a route with `user`, and 4 in every record. On a route that ignores `authorization`,
+a retry with no secret gets 403 across such a restart.
+
+**Test.** `scopes::two_users_share_no_payment_even_if_nothing_else_tells_them_apart`, that test of the ledger, and
+`scope_changes::headers_that_users_share_open_no_payment_of_another_scope`.

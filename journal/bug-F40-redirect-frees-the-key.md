@@ -3,32 +3,39 @@
 The leads tester and the payments tester found it. A handler charged and then redirected with its framework's default 307, or
 timed out with 408. The edge said that it had not run, and a retry charged again.
 
-**Cause.** The default `refused_statuses` went by what the RFCs say a status means, and not by what apps do with it.
+**Cause.** The default `refused_statuses` had every status that invites another attempt, whatever apps do with it.
 
-**Fix.** The default is now `[401, 421, 429, 431]`. A status stays only if it usually comes from a check in front of the
-handler, and the same request can get past that check later.
+**Fix.** The default is now `[401, 421, 431]`. A status stays only if its definition says that the request was not applied, or
+may be repeated whatever its method, and if the same request can get past it later. A first fix kept 429 because rate limits
+usually come before the handler. That was a guess: a handler that charged and then passed on its mail service's 429 ran twice.
 
 | Status | Frees the key | Reason |
 | --- | --- | --- |
 | 307, 308 | no | Handlers redirect after acting, and 307 is the default of Starlette and others. |
-| 401 | yes | A login is checked before the handler, and a fresh token must be able to pay under the same key. |
+| 401 | yes | RFC 9110 section 15.5.2, first sentence: the request "has not been applied". |
 | 407 | no | The edge removes `proxy-authorization`, so no retry can pass. A backend that gives it is passing on somebody else's answer. |
 | 408 | no | Frameworks give it for a handler that is still running. |
 | 411, 426 | no | The edge chooses the framing and the protocol, so a retry would get the same answer. |
 | 417 | no | Apps use it for "failed". |
-| 421 | yes | A server gives it by the host's name, before it routes. |
+| 421 | yes | RFC 9110 section 15.5.20, second paragraph: a client may retry "whether or not the request method is idempotent". |
 | 425 | no | The edge never sends `early-data`, so a backend that gives it means something of its own. |
 | 428 | no | It comes from the handler, which may have begun the payment before it asks for more. |
-| 429 | yes | A rate limit is checked before the handler, and clients send the same request again. |
-| 431 | yes | The server's parser gives it. |
+| 429 | no | RFC 6585 section 4 says that there were too many requests, and how long to wait before "a new request". It says nothing of what became of this one. |
+| 431 | yes | RFC 6585 section 5, first paragraph: the server is "unwilling to process the request", which "MAY be resubmitted", with no condition on the method. |
 | 511 | no | It belongs to captive portals, so a backend can only be passing it on. |
 
-A handler that charges and then passes on another service's 401 or 429 still has to take those off its route's list.
+**No fix is possible** for a handler that charges and then answers 401, 421 or 431 against those definitions. Take two
+histories. In one, a login check refuses an expired token with 401. In the other, the handler charges and then writes the
+same bytes. The edge sees the same in both, and so does the phone. In the first, the phone must be able to pay with a fresh
+token. Whatever lets it, under the same key or a new one, charges twice in the second. Only the backend knows, so a route can
+take the status off its list.
 
 A stored redirect that is followed with its key on the same host gets 422, which says that the payment may have run. Letting
 it through was considered and dropped: the key would reach the backend twice on the edge's own reading of a status.
 
-**Cost.** A backend that redirects before it acts, as for a trailing slash, has to name 307 on its route.
+**Cost.** A backend that redirects before it acts, as for a trailing slash, has to name 307 on its route. One whose rate limit
+comes before the handler has to name 429, or a limited payment needs a new key. The case of F156 needs a 429 that frees its
+key, and now cannot run. Its copy, whose route names 307 and 429, passes.
 
 **Test.** `redirects::a_handler_that_acts_and_then_redirects_runs_once_even_if_the_client_follows` and
 `payments::by_default_only_a_status_that_means_not_applied_frees_the_key`. FastAPI under uvicorn charged once, with and

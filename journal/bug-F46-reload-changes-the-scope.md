@@ -8,14 +8,33 @@ The leads tester found it. Adding or removing `user`, changing its claim, or add
 message names the path.
 
 That alone would leave a restart, and a fleet whose edges differ. So a user's key also claims the address that it has without
-a user, unless somebody holds that. There it counts only for the same caller and request, so users still share no keys.
+a user, unless somebody holds that.
 
-After a restart with another `user`, three retries can still run again: one whose record an earlier release wrote on a route
-with `user`, one whose key another user had used first, and one with neither the retry secret nor its first credentials. The
-last gets 403 if `user` was removed.
+At first that row counted only for a caller who could open it. Three retries still ran again: one with neither the retry secret
+nor its first token, one whose key another user had used first, and one whose record an earlier release wrote. Two changes
+close them.
 
-**Cost.** A payment on a route with `user` writes two rows, each with the response. That was not measured. Its key is also
-taken on the host's routes that have no `user`.
+- **A row of another scope bars the key unless it shows that it is another payment.** Each row has fingerprints of its
+  endpoint, its claim and its user, which need no proof to read. It is another payment if the retry's token gives that claim
+  another value, or else if the endpoint differs. Without the endpoint, a guest's payment at another route could have taken a
+  key from all users.
+- **The key is also looked for under each claim of the retry's token.** A user's address depends on the claim's value, not on
+  its name, so this finds records of every release. The token need not verify, since the look opens nothing.
 
-**Test.** `scopes::a_reload_that_would_move_keys_to_another_scope_is_refused` and
-`scopes::an_edge_that_starts_with_another_scope_still_finds_the_payment`.
+Keeping each host's past settings in the ledger was rejected: earlier releases left none, and every payment would depend on
+one shard.
+
+**What is left.** Both ways miss if the retry's token no longer has the former claim among its first 32, and the row without a
+user is missing too, because an earlier release ran the payment or another user's row has come and gone. Nothing in such a
+retry then leads to its record. Under a former claim only the bare key's hops are read, and not its quoted spelling of 0.1.0,
+a note of 0.2.0, or a trail whose redirects have expired. Finding those needs a read of a range of rows, which the edge's
+batches do not have.
+
+**Cost.** A payment on a route with `user` writes two rows, each with the response. Its key is also taken on the host's routes
+that have no `user`. A key that the client did not just draw takes a read for each claim of its token. None of that was
+measured. A record of an earlier release has no fingerprints, so until it expires it refuses its key to any user with a claim
+of the same value, and one with no user refuses it to all. Whoever has a copy of the ledger and guesses a key can test guesses
+at its endpoint.
+
+**Test.** `scopes::a_reload_that_would_move_keys_to_another_scope_is_refused`,
+`scopes::an_edge_that_starts_with_another_scope_still_finds_the_payment`, and `scope_changes`, which has records of 0.2.0.

@@ -65,6 +65,7 @@ refusals! {
     UPLOAD_STALLED: Unknown, 408, "upload_stalled", "The request body stopped coming. The backend has its start, so the request may have run.";
     UNFRAMED: Unknown, 502, "unframed", "The backend gave its response neither a length nor chunks, so it may have been cut short. The request may have run.";
     REDIRECTED: Unknown, 502, "redirected", "This request was redirected, and may have run there. Send it again with its key, and follow the redirect.";
+    REDIRECTED_EARLIER: Unknown, 502, "redirected_earlier", "An earlier release of the edge redirected this request, and it may have run there. Send it with its key to where it was last redirected.";
     NOT_STORED: Running, 409, "not_stored", "The response is waiting for the ledger. Ask again with the same key.";
     IN_DOUBT: Unknown, 502, "in_doubt", "This request may have run, and no response is on record. Do not send it with a new key.";
 }

@@ -2,7 +2,7 @@
 //!
 //! The edge trusts nothing that a client merely says, so the user's ID comes from a signed JSON Web Token.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use base64::Engine;
@@ -11,10 +11,15 @@ use http::HeaderMap;
 use http::header::AUTHORIZATION;
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use larkwire::BoxError;
+use larkwire_ledger::Key;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use toml::Spanned;
+
+const DEFAULT_CLAIM: &str = "sub";
+/// Each costs the ledger a read, and anyone can write a token that is not verified.
+const MAX_ALIASES: usize = 32;
 
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,7 +32,7 @@ pub(crate) struct UserSettings {
 
 impl UserSettings {
     pub(crate) fn claim(&self) -> &str {
-        self.claim.as_deref().unwrap_or("sub")
+        self.claim.as_deref().unwrap_or(DEFAULT_CLAIM)
     }
 }
 
@@ -105,9 +110,8 @@ impl Users {
 
     /// The user of the request's bearer token, if that is valid.
     pub(crate) fn verify(&self, headers: &HeaderMap) -> Option<User> {
-        let (scheme, token) = crate::headers::only(headers, AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-        let header =
-            jsonwebtoken::decode_header(token).ok().filter(|_| scheme.eq_ignore_ascii_case("bearer"))?;
+        let token = bearer_token(headers)?;
+        let header = jsonwebtoken::decode_header(token).ok()?;
         // RFC 8725 section 2.1: a public key must never serve as a shared secret.
         if matches!(header.alg, Algorithm::HS256 | Algorithm::HS384 | Algorithm::HS512) {
             return None;
@@ -125,19 +129,46 @@ impl Users {
             .find_map(|key| jsonwebtoken::decode::<Claims>(token, &key.key, &validation).ok())?
             .claims;
         has_valid_types(&claims).then_some(())?;
-        let text = claims.get(&self.claim)?.get();
+        User::named(claims.get(&self.claim)?)
+    }
+}
+
+impl User {
+    fn named(claim: &RawValue) -> Option<Self> {
+        let text = claim.get();
         match serde_json::from_str(text).ok()? {
-            Value::String(id) if !id.is_empty() => Some(User { id, rounded: None }),
+            Value::String(id) if !id.is_empty() => Some(Self { id, rounded: None }),
             Value::Number(number) => {
-                Some(User { id: text.into(), rounded: Some(number.to_string()).filter(|it| it != text) })
+                Some(Self { id: text.into(), rounded: Some(number.to_string()).filter(|it| it != text) })
             }
             _ => None,
         }
     }
 }
 
+/// Each claim of the request's token that a route could name its user by, and that user. The token is not verified, since
+/// the route may no longer have its keys. So these say only where to look for an earlier attempt.
+pub(crate) fn aliases(headers: &HeaderMap) -> Vec<(String, String)> {
+    let payload =
+        bearer_token(headers).and_then(|token| URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok());
+    let claims: Option<Claims> = payload.and_then(|payload| serde_json::from_slice(&payload).ok());
+    let mut claims: Vec<_> = claims.into_iter().flatten().collect();
+    // RFC 7519 sections 4.1.4 to 4.1.7: these are about the token itself.
+    claims.retain(|(name, _)| !["exp", "nbf", "iat", "jti"].contains(&name.as_str()));
+    claims.sort_by_key(|(name, _)| name != DEFAULT_CLAIM);
+    let users = claims.into_iter().filter_map(|(name, value)| Some((name, User::named(&value)?)));
+    let aliases = users
+        .flat_map(|(name, user)| [user.id].into_iter().chain(user.rounded).map(move |id| (name.clone(), id)));
+    aliases.filter(|(_, id)| id.len() <= Key::MAX_BYTES).take(MAX_ALIASES).collect()
+}
+
+fn bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = crate::headers::only(headers, AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token)
+}
+
 /// As they are written, since a float would make two large numbers one.
-type Claims = HashMap<String, Box<RawValue>>;
+type Claims = BTreeMap<String, Box<RawValue>>;
 
 /// RFC 7519 sections 4.1.1 and 4.1.5. The library passes over an `nbf` that it cannot read, and takes a list of issuers.
 fn has_valid_types(claims: &Claims) -> bool {

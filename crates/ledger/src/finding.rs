@@ -5,6 +5,7 @@ use crate::claimant::{Claimant, Presence};
 use crate::clock::View;
 use crate::key::KeyId;
 use crate::record::{self, ClaimRecord, Record, SettledRecord, Stored};
+use crate::scope::Kin;
 use crate::seal::{Lock, RecordKey};
 use crate::store::{ClaimRow, Row};
 use crate::{Attempt, Caller, Error, Payment, Response};
@@ -29,6 +30,9 @@ pub enum Status {
     Withheld,
     /// It did not run here, and was sent to another URL. A retry of that request gets the redirect again.
     Redirected(Option<Response>),
+    /// 0.2.0 sent this request to another URL, where it may have run. That release kept only the first of a request's
+    /// redirects, so to repeat that one could run it at a second place.
+    RedirectedEarlier,
     /// The key was used for another method, path, query or body.
     Mismatch,
     /// The key is in use, and this caller has not shown that it is theirs.
@@ -57,9 +61,10 @@ pub(crate) enum Finding {
 pub(crate) enum Owner {
     /// The key's, so it bars every other use of the key.
     Key,
-    /// That of any key with the same text. It counts only for the same request of the same caller, and never
-    /// for another user.
+    /// That of any key with the same text. It counts unless it shows that it is about another payment.
     Anyone,
+    /// Nobody's: a row here is 0.2.0's [note](crate::Key::note_id) of a redirect.
+    Note,
 }
 
 impl Finding {
@@ -71,21 +76,10 @@ impl Finding {
         payment: Option<&Payment>,
         owner: Owner,
     ) -> Result<Self, Error> {
-        // The caller is checked first, or a stranger could test guesses at the request.
-        let admit = |lock: &Lock| {
-            let sent = payment.filter(|_| lock.is_redirect() && owner == Owner::Key);
-            let key = lock.open(id, &attempt.caller).or_else(|| lock.open(id, &Caller::of_request(sent?)));
-            let key = key.filter(|key| owner == Owner::Key || !lock.is_another_users(key, &attempt.key));
-            let is_for = |key: &RecordKey| payment.is_none_or(|payment| lock.is_for(key, payment));
-            match (key, owner) {
-                (Some(key), Owner::Anyone) if is_for(&key) && !lock.is_anonymous() => Ok(key),
-                (_, Owner::Anyone) => Err(None),
-                (Some(key), _) if is_for(&key) => Ok(key),
-                _ if lock.is_redirect() => Err(Some(Status::Redirected(None))),
-                (None, _) => Err(Some(Status::Taken)),
-                (Some(_), _) => Err(Some(Status::Mismatch)),
-            }
-        };
+        if owner == Owner::Note {
+            return Ok(Self::Status(Status::RedirectedEarlier));
+        }
+        let admit = |lock: &Lock| admit(lock, id, attempt, payment, owner);
         let refused = |status: Option<Status>| Ok(status.map_or(Self::Foreign, Self::Status));
         match row {
             Row::Claim(row) => {
@@ -140,12 +134,46 @@ impl Finding {
             Status::InDoubt => 3,
             Status::Mismatch => 4,
             Status::Taken => 5,
-            Status::Redirected(Some(_)) => 6,
-            Status::Redirected(None) => 7,
+            Status::RedirectedEarlier => 6,
+            Status::Redirected(Some(_)) => 7,
+            Status::Redirected(None) => 8,
             Status::Absent => u8::MAX,
-            _ => 8,
+            _ => 9,
         };
         findings.iter().map(status).min_by_key(rank).expect("a key has an address")
+    }
+}
+
+/// Opens a row that is the attempt's own. Otherwise it gives the refusal, or none if the row is no bar.
+fn admit(
+    lock: &Lock,
+    id: KeyId,
+    attempt: &Attempt,
+    payment: Option<&Payment>,
+    owner: Owner,
+) -> Result<RecordKey, Option<Status>> {
+    let kin = match &lock.annex {
+        Some(annex) => annex.scope.kin(&attempt.key, attempt.caller.aliases(), payment),
+        None if owner == Owner::Key => Kin::Same,
+        None => Kin::Maybe,
+    };
+    // The caller is checked first, or a stranger could test guesses at the request.
+    let key = match kin {
+        Kin::OtherUser | Kin::OtherEndpoint if owner == Owner::Anyone => return Err(None),
+        Kin::OtherUser => None,
+        Kin::Maybe if owner == Owner::Anyone && lock.is_anonymous() => None,
+        Kin::Same => lock.open(id, &attempt.caller),
+        // Within a scope the address keeps users apart. Here only the proof can.
+        Kin::Maybe | Kin::OtherEndpoint => lock.open(id, &attempt.caller.in_person()),
+    };
+    let sent = payment.filter(|_| lock.is_redirect());
+    match key.or_else(|| lock.open(id, &Caller::of_request(sent?))) {
+        Some(key) if payment.is_none_or(|payment| lock.is_for(&key, payment)) => Ok(key),
+        // It only repeats the key's own row.
+        _ if owner == Owner::Anyone && kin == Kin::Same => Err(None),
+        _ if lock.is_redirect() => Err(Some(Status::Redirected(None))),
+        None => Err(Some(Status::Taken)),
+        Some(_) => Err(Some(Status::Mismatch)),
     }
 }
 

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::Payment;
 use crate::hash::hash;
 
 /// An idempotency key within its scope: a host and, on routes that name one, a verified user.
@@ -123,8 +124,22 @@ impl Key {
         self.named_user().map(|_| Self { user: None, ..self.clone() })
     }
 
+    /// The same key as `user`'s.
+    pub(crate) fn of_user(&self, user: &[u8]) -> Self {
+        Self { user: Some(Bytes::copy_from_slice(user)), ..self.clone() }
+    }
+
+    /// Where 0.2.0 noted that it had redirected `payment`, and freed this key.
+    pub(crate) fn note_id(&self, payment: &Payment) -> KeyId {
+        let mut id = self.id();
+        let scoped = hash("redirect", [&id.0[..], &payment.meaning]);
+        id.0[7] ^= 1;
+        id.0[8..].copy_from_slice(&scoped[..8]);
+        id
+    }
+
     pub(crate) fn of_former_user(&self) -> Option<Self> {
-        self.former_user.is_some().then(|| Self { user: self.former_user.clone(), ..self.clone() })
+        self.former_user.as_ref().map(|user| self.of_user(user))
     }
 }
 

@@ -49,6 +49,7 @@ mod options;
 mod payment;
 mod proof;
 mod record;
+mod scope;
 mod seal;
 mod shards;
 mod store;

@@ -83,7 +83,8 @@ impl Lookup<'_> {
     /// Every attempt claims the bare key. While 0.1.0 edges are about, one in quotes also claims the key as it came.
     ///
     /// A user's key also claims its address without a user, unless somebody has that. Every route looks there, so a
-    /// retry finds its payment whatever has become of the route's `user`.
+    /// retry finds its payment whatever has become of the route's `user`. If somebody had, or an earlier release ran the
+    /// payment, it is found under one of the caller's aliases.
     ///
     /// The redirects that lead to a hop expire before its payment does. So a later hop also claims the key's trail, and
     /// an empty hop is passed over while that has a row.
@@ -105,6 +106,19 @@ impl Lookup<'_> {
         }
         if let Some(former) = bare.of_former_user().filter(|_| hop == 0) {
             addresses.extend(self.places(former.id(), &bare, Role::Claimed, Owner::Anyone));
+        }
+        if origin == Origin::Caller {
+            for [_, user] in self.attempt.caller.aliases() {
+                let id = bare.of_user(user).id_at(hop);
+                if addresses.iter().all(|address| address.id != id) {
+                    addresses.extend(self.places(id, &bare, Role::Read, Owner::Anyone));
+                }
+            }
+            if let Some(payment) = self.payment.filter(|_| hop == 0) {
+                for key in [&bare].into_iter().chain(&shared) {
+                    addresses.extend(self.places(key.note_id(payment), &bare, Role::Read, Owner::Note));
+                }
+            }
         }
         if hop == 0
             && origin == Origin::Caller

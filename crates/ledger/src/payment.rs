@@ -10,6 +10,8 @@ pub struct Payment {
     pub(crate) digest: [u8; 32],
     /// The same for every way of writing the request.
     pub(crate) meaning: [u8; 32],
+    /// Of its method and path.
+    pub(crate) endpoint: [u8; 32],
     /// Of the headers that say what the request does, if it has any.
     pub(crate) operation: Option<[u8; 32]>,
     /// The method and path, for operators. The query is left out, as it may hold credentials.
@@ -21,13 +23,14 @@ impl Payment {
 
     /// Hashes a whole request.
     pub fn new(method: &str, path_and_query: &str, body: &[u8]) -> Self {
-        let path = path_and_query.chars().take_while(|&c| c != '?');
+        let path = path_and_query.split_once('?').map_or(path_and_query, |(path, _)| path);
         let digest = hash("payment", [method.as_bytes(), path_and_query.as_bytes(), body]);
         Self {
             digest,
             meaning: digest,
+            endpoint: hash("endpoint", [method.as_bytes(), path.as_bytes()]),
             operation: None,
-            summary: method.chars().chain([' ']).chain(path).take(Self::SUMMARY_CHARS).collect(),
+            summary: method.chars().chain([' ']).chain(path.chars()).take(Self::SUMMARY_CHARS).collect(),
         }
     }
 
@@ -35,6 +38,12 @@ impl Payment {
     #[must_use]
     pub fn meaning<'a>(self, canonical: impl IntoIterator<Item = &'a [u8]>) -> Self {
         Self { meaning: hash("meaning", canonical), ..self }
+    }
+
+    /// Gives the canonical form of the request's method and path alone.
+    #[must_use]
+    pub fn endpoint(self, method: &str, path: &[u8]) -> Self {
+        Self { endpoint: hash("endpoint", [method.as_bytes(), path]), ..self }
     }
 
     /// Adds the names and values of the headers that say what the request does, such as a method override.

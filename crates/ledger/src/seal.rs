@@ -14,6 +14,7 @@ use crate::Key;
 use crate::hash::hash;
 use crate::key::KeyId;
 use crate::payment::Payment;
+use crate::scope::Scope;
 use crate::token::Token;
 
 /// The proofs that an attempt comes from whoever made the first. Any one of them is enough.
@@ -23,9 +24,16 @@ pub struct Caller {
     secret: Option<Proof>,
     /// How earlier releases knew this caller. They looked at less, so these open no lock of a later one.
     earlier: Vec<(Release, Proof)>,
+    /// Namings and names. They prove nothing.
+    aliases: Vec<[Bytes; 2]>,
 }
 
-type Proof = [u8; 32];
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Proof {
+    hash: [u8; 32],
+    /// Two users cannot both have it: it is the retry secret, or covers the token that names a user.
+    is_personal: bool,
+}
 
 /// A release whose records may still be on the ledger, and whose edges may still share it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +47,8 @@ pub enum Release {
 impl Caller {
     /// Anyone who sends this request.
     pub(crate) fn of_request(payment: &Payment) -> Self {
-        Self { credentials: Some(hash("request", [&payment.meaning[..]])), secret: None, earlier: Vec::new() }
+        let proof = Proof { hash: hash("request", [&payment.meaning[..]]), is_personal: false };
+        Self { credentials: Some(proof), ..Self::new([], None) }
     }
 
     /// Hashes all that tells the caller from others, as names and values in a fixed order, and the retry secret.
@@ -50,8 +59,9 @@ impl Caller {
         credentials: impl IntoIterator<Item = (&'a str, &'a [u8])>,
         retry_secret: Option<&[u8]>,
     ) -> Self {
-        let secret = retry_secret.filter(|secret| !secret.is_empty()).map(|secret| hash("secret", [secret]));
-        Self { credentials: proof_of(credentials), secret, earlier: Vec::new() }
+        let secret = retry_secret.filter(|secret| !secret.is_empty());
+        let secret = secret.map(|secret| Proof { hash: hash("secret", [secret]), is_personal: true });
+        Self { credentials: proof_of(credentials), secret, earlier: Vec::new(), aliases: Vec::new() }
     }
 
     /// Adds the credentials by which `release` knows this caller, so that its records still open, and so that its
@@ -65,6 +75,28 @@ impl Caller {
         self.earlier.extend(proof_of(credentials).map(|proof| (release, proof)));
         self
     }
+
+    /// Adds the user that a key would belong to if it were [named by](Key::named_by) `naming`. An earlier attempt may
+    /// have been, so its record is looked for there too, at the cost of a read. This opens no record.
+    #[must_use]
+    pub fn also_named(mut self, naming: &str, user: &[u8]) -> Self {
+        self.aliases.push([naming.as_bytes(), user].map(Bytes::copy_from_slice));
+        self
+    }
+
+    pub(crate) fn aliases(&self) -> impl Iterator<Item = [&[u8]; 2]> {
+        self.aliases.iter().map(|[naming, user]| [&naming[..], user])
+    }
+
+    /// Leaves out the proofs that several users may share.
+    pub(crate) fn in_person(&self) -> Self {
+        Self {
+            credentials: self.credentials.filter(|proof| proof.is_personal),
+            earlier: self.earlier.iter().copied().filter(|(_, proof)| proof.is_personal).collect(),
+            secret: self.secret,
+            aliases: Vec::new(),
+        }
+    }
 }
 
 fn proof_of<'a>(credentials: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Option<Proof> {
@@ -73,7 +105,8 @@ fn proof_of<'a>(credentials: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> O
         .filter(|(_, value)| !value.is_empty())
         .flat_map(|(name, value)| [name.as_bytes(), value])
         .collect();
-    (!parts.is_empty()).then(|| hash("credentials", parts))
+    let is_personal = parts.iter().step_by(2).any(|name| name == b"authorization");
+    (!parts.is_empty()).then(|| Proof { hash: hash("credentials", parts), is_personal })
 }
 
 impl fmt::Debug for Caller {
@@ -112,8 +145,7 @@ pub(crate) struct Annex {
     pub(crate) is_copy: bool,
     /// The key is the app's own, so it leaves a [proof](crate::proof) when it expires.
     pub(crate) leaves_proof: bool,
-    /// The fingerprints of the key's [naming and user](Key::named_user).
-    user: Option<[[u8; 16]; 2]>,
+    pub(crate) scope: Scope,
 }
 
 impl Lock {
@@ -133,7 +165,7 @@ impl Lock {
             is_redirect: false,
             is_copy: false,
             leaves_proof: false,
-            user: key.user(name),
+            scope: Scope::new(name, payment),
         };
         for (_, proof) in &caller.earlier {
             if annex.proofs > 0 && !proofs.contains(&proof) {
@@ -162,12 +194,6 @@ impl Lock {
             annex.proofs += 1;
         }
         self.annex.iter_mut().for_each(|annex| annex.is_redirect = true);
-    }
-
-    /// Whether it was written for a user who is known not to be `name`'s.
-    pub(crate) fn is_another_users(&self, key: &RecordKey, name: &Key) -> bool {
-        let users = self.annex.as_ref().and_then(|annex| annex.user).zip(key.user(name));
-        users.is_some_and(|([naming, user], [own_naming, own_user])| naming == own_naming && user != own_user)
     }
 
     /// Returns `None` to a stranger.
@@ -233,10 +259,6 @@ impl RecordKey {
         payment.operation.map(|operation| self.derive("fingerprint", &operation))
     }
 
-    fn user(&self, name: &Key) -> Option<[[u8; 16]; 2]> {
-        name.named_user().map(|parts| parts.map(|part| self.derive("user", part)))
-    }
-
     fn cipher(&self, token: Token) -> (aead::LessSafeKey, aead::Nonce) {
         let key = aead::UnboundKey::new(&aead::AES_128_GCM, &self.derive("response", &[]));
         let mut nonce = [0; aead::NONCE_LEN];
@@ -251,6 +273,6 @@ impl RecordKey {
 
 /// Its own inverse.
 fn mask(key: [u8; 16], proof: &Proof, salt: &[u8; 16]) -> [u8; 16] {
-    let pad = hash("mask", [&proof[..], salt]);
+    let pad = hash("mask", [&proof.hash[..], salt]);
     std::array::from_fn(|i| key[i] ^ pad[i])
 }

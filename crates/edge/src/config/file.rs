@@ -15,14 +15,10 @@ use toml::Spanned;
 use super::values::{BackendUrl, Header, Host, Locations, Prefix, RefusedStatus, Span, TableBytes, Target};
 use crate::users::UserSettings;
 
-/// The statuses that come from a check in front of the handler, and that the same request can get past later. Apps
-/// give others after they have acted, even 307 and 408. `journal/bug-F40-redirect-frees-the-key.md` has each reason.
-const NOT_APPLIED: [StatusCode; 4] = [
-    StatusCode::UNAUTHORIZED,
-    StatusCode::MISDIRECTED_REQUEST,
-    StatusCode::TOO_MANY_REQUESTS,
-    StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE,
-];
+/// The statuses whose definitions say that the request was not applied, or may be repeated whatever its method: RFC 9110
+/// sections 15.5.2 and 15.5.20, and RFC 6585 section 5. `journal/bug-F40-redirect-frees-the-key.md` has the others.
+const NOT_APPLIED: [StatusCode; 3] =
+    [StatusCode::UNAUTHORIZED, StatusCode::MISDIRECTED_REQUEST, StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE];
 
 #[derive(Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -120,7 +120,11 @@ impl Config {
     /// The names of the settings that differ in `new` and that a reload cannot apply.
     pub(crate) fn needing_restart(&self, new: &Self) -> Vec<&'static str> {
         let (a, b) = (&self.settings, &new.settings);
+        let has_secret_file = a.secret_file.is_some() || b.secret_file.is_some();
+        let secret = if has_secret_file { "secret_file" } else { "the secret that derives from `key`" };
         let changes = [
+            // Resets, address tokens and connection IDs keep their keys, which all derive from the secret as this does.
+            (secret, self.tls.load_balancer_key() != new.tls.load_balancer_key()),
             ("listen", self.listen != new.listen),
             ("ledger", self.ledger != new.ledger),
             ("qlog_dir", self.qlog_dir != new.qlog_dir),

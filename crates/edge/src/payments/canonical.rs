@@ -57,6 +57,7 @@ fn digest(method: &Method, uri: &Uri, headers: &HeaderMap, body: &[u8]) -> Payme
     let values = |name| headers.get_all(name).into_iter().map(move |value| (name, value.as_bytes()));
     Payment::new(method, uri.path_and_query().map_or("/", PathAndQuery::as_str), body)
         .meaning(meaning)
+        .endpoint(method, &path)
         .operation(OPERATION_HEADERS.into_iter().flat_map(values))
 }
 

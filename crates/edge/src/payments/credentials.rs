@@ -85,51 +85,27 @@ const PER_REQUEST: &[&str] = &[
     "useragent",
     "xsrf",
 ];
-/// Parts of names that say for whom a request is made, and not just from which app or device.
-const PEOPLE: &[&str] = &[
-    "account",
-    "caller",
-    "customer",
-    "email",
-    "identity",
-    "login",
-    "member",
-    "merchant",
-    "org",
-    "requester",
-    "tenant",
-    "user",
-];
-/// How names end that give a trait which many people share, such as `x-user-timezone`.
+/// The last words of names that give a trait which many people share, such as `x-user-timezone`.
 const TRAITS: &[&str] = &[
-    "agent",
-    "category",
-    "channel",
+    "build",
     "city",
-    "cohort",
     "consent",
     "country",
-    "countrycode",
     "currency",
     "flags",
-    "kind",
     "lang",
     "language",
-    "level",
     "locale",
     "method",
-    "mode",
+    "model",
     "offset",
+    "os",
     "plan",
     "platform",
     "preferences",
-    "provider",
     "region",
     "role",
     "roles",
-    "segment",
-    "source",
-    "status",
     "theme",
     "tier",
     "time",
@@ -193,16 +169,15 @@ pub(super) fn caller(headers: &HeaderMap, rules: &RouteSettings, retry_secret: O
     parts.sort_by_key(Part::field);
     let mut caller = Caller::new(parts.iter().filter(|part| part.counts).map(Part::field), retry_secret);
 
-    // Earlier releases looked at less. What they knew a caller by holds only where they overlooked nobody.
+    // Earlier releases looked at less, and their records hold no trace of the rest. So what they knew a caller by holds
+    // only if all the rest is known to name nobody.
     let is_weighed = |part: &&Part<'_>| part.old_weight != Weight::None;
-    let has_token = headers.get(AUTHORIZATION).is_some_and(|it| it.as_bytes().starts_with(b"Bearer "));
-    let names_somebody = |part: &Part<'_>| part.names_somebody(has_token);
-    if !parts.iter().filter(|part| !is_weighed(part)).any(names_somebody) {
+    if !parts.iter().filter(|part| !is_weighed(part)).any(Part::may_name_somebody) {
         caller = caller.known_to(Release::Second, parts.iter().filter(is_weighed).map(Part::field));
     }
     let (seen, overlooked): (Vec<_>, Vec<_>) = parts.iter().partition(|part| whole.contains(&part.header));
     if seen.iter().any(|part| part.old_weight == Weight::Proves)
-        && !overlooked.into_iter().any(names_somebody)
+        && !overlooked.into_iter().any(Part::may_name_somebody)
     {
         let values = |&name| headers.get_all(name).into_iter().map(move |value| (name, value.as_bytes()));
         caller = caller.known_to(Release::First, whole.iter().flat_map(values));
@@ -239,14 +214,14 @@ impl<'a> Part<'a> {
         (self.header, self.text)
     }
 
-    /// Beside a bearer token, an API key is the app's.
-    fn names_somebody(&self, has_token: bool) -> bool {
-        let name = Name::new(&self.name);
-        let is_own_secret = name.ends_in_any(SECRETS) && !(has_token && name.ends_in_any(&["key"]));
-        // A UUID is taken for a person's unless its name says that it is a request's.
-        let is_request_id = name.ends_in_any(&["guid", "uuid"]) && name.has_any(PER_REQUEST);
-        let is_person = name.has_any(PEOPLE) || name.has_any(&["uid"]) && !is_request_id;
-        self.counts && (is_person && !name.ends_in_any(TRAITS) || is_own_secret)
+    fn may_name_somebody(&self) -> bool {
+        let name = self.name.to_ascii_lowercase();
+        let mut words = name.rsplit(|sign: char| !sign.is_ascii_alphanumeric());
+        let names_nobody = match (words.next(), words.next()) {
+            (Some("id" | "guid" | "uuid"), Some("correlation" | "device" | "request" | "trace")) => true,
+            (last, _) => last.is_some_and(|word| TRAITS.contains(&word)),
+        };
+        self.counts && !self.text.is_empty() && !names_nobody
     }
 }
 

@@ -12,14 +12,19 @@ use super::credentials;
 use super::name::OPERATION_HEADERS;
 use crate::config::host_name;
 use crate::head::Head;
-use crate::headers;
 use crate::refusal::Refusal;
 use crate::routes::Route;
+use crate::{headers, users};
+
+/// About how many rows a payment reads and writes without aliases.
+const PLAIN_ROWS: u32 = 4;
 
 /// A payment or a question about one.
 pub(crate) struct Keyed {
     pub(super) attempt: Attempt,
     pub(super) origin: Origin,
+    /// How many plain questions to the ledger it counts as, since each alias of its user takes a read.
+    pub(super) weight: u32,
     /// The headers that say what it does, how its body is written, and how a replay may be.
     pub(super) formats: HeaderMap,
     /// Stands for its connection.
@@ -78,13 +83,21 @@ impl Proof {
         if let Some(rounded) = user.and_then(|user| user.rounded) {
             key = key.formerly_of(rounded.as_bytes());
         }
+        let origin = match self.drawn {
+            None | Some(Drawn::No) => Origin::Caller,
+            Some(Drawn::Fixed) => Origin::Drawn,
+            Some(Drawn::Steerable) => Origin::Steerable,
+        };
+        let secret = self.secret.as_ref().map(HeaderValue::as_bytes);
+        let (mut caller, mut rows) = (credentials::caller(&headers, &route.rules, secret), PLAIN_ROWS);
+        if origin == Origin::Caller {
+            for (claim, user) in users::aliases(&headers) {
+                (caller, rows) = (caller.also_named(&claim, user.as_bytes()), rows + 1);
+            }
+        }
         let attempt = Attempt {
             key,
-            caller: credentials::caller(
-                &headers,
-                &route.rules,
-                self.secret.as_ref().map(HeaderValue::as_bytes),
-            ),
+            caller,
             stamp: self
                 .stamp
                 .map(|stamp| larkwire_ledger::Stamp { ledger: stamp.ledger.get(), time: stamp.time }),
@@ -95,11 +108,7 @@ impl Proof {
                 || OPERATION_HEADERS.contains(&name.as_str())
         });
         let formats = formats.map(|(name, value)| (name.clone(), value.clone())).collect();
-        let origin = match self.drawn {
-            None | Some(Drawn::No) => Origin::Caller,
-            Some(Drawn::Fixed) => Origin::Drawn,
-            Some(Drawn::Steerable) => Origin::Steerable,
-        };
-        Ok(Box::new(Keyed { attempt, origin, formats, peer, allowance: head.allowance.clone() }))
+        let weight = rows / PLAIN_ROWS;
+        Ok(Box::new(Keyed { attempt, origin, weight, formats, peer, allowance: head.allowance.clone() }))
     }
 }

@@ -36,7 +36,7 @@ use crate::metrics::{Metrics, Step};
 use crate::refusal::{Answer, Refusal};
 use crate::routes::Route;
 
-/// What a payment's task holds besides its head and its bodies.
+/// What a payment's task holds besides its head and its bodies, for each unit of its weight.
 const TASK_BYTES: usize = 4096;
 /// How long a drain waits for a ledger that has yet to get an outcome. A failover takes up to 45 s.
 const LEDGER_WAIT: Duration = Duration::from_secs(60);
@@ -98,7 +98,7 @@ impl Payments {
 
     /// Says what became of a payment, without running it.
     pub(crate) async fn status(&self, keyed: &Keyed) -> Answer {
-        let place = self.turns.place(keyed.peer)?;
+        let place = self.turns.place(keyed.peer, keyed.weight)?;
         let status = self.ledger.status(&keyed.attempt).await.map_err(|error| ledger_failed(&error))?;
         drop(place);
         self.answer(status, keyed).await
@@ -113,7 +113,7 @@ impl Payments {
     ) -> Answer {
         let payment = canonical::payment(&head, &keyed, &body.data, &self.turns).await?;
         // The task outlives a request that is cancelled, and with that the request's own charge.
-        let charge = (charge, keyed.reserve(TASK_BYTES + head.text().len()).await?);
+        let charge = (charge, keyed.reserve(TASK_BYTES * keyed.weight as usize + head.text().len()).await?);
         let (client, answer) = oneshot::channel();
         self.tasks.clone().spawn_local(async move {
             let _charge = charge;
@@ -139,7 +139,7 @@ impl Payments {
         route: &Route,
         client: &oneshot::Sender<Answer>,
     ) -> Result<Decision, Refusal> {
-        let place = self.turns.place(keyed.peer)?;
+        let place = self.turns.place(keyed.peer, keyed.weight)?;
         let _step = self.metrics.at_step(Step::Claim);
         let reclaim = if route.rules.backend_deduplicates { Reclaim::InDoubt } else { Reclaim::Never };
         let deadline = Instant::now() + *route.rules.running_wait;
@@ -152,7 +152,7 @@ impl Payments {
             && !client.is_closed()
         {
             sleep(pause).await;
-            let Ok(_place) = timeout_at(deadline, self.turns.poll()).await else { break };
+            let Ok(_place) = timeout_at(deadline, self.turns.poll(keyed.weight)).await else { break };
             decision = ask().await;
             pause = (pause * 2).min(Duration::from_millis(250));
         }
@@ -245,6 +245,7 @@ impl Payments {
                 return Ok(redirect);
             }
             Status::Redirected(None) => Refusal::REDIRECTED,
+            Status::RedirectedEarlier => Refusal::REDIRECTED_EARLIER,
             Status::Unstored { .. } => Refusal::COMPLETED,
             Status::Withheld => Refusal::WITHHELD,
             Status::Absent => Refusal::ABSENT,

@@ -23,6 +23,7 @@ mod redirects;
 mod retries;
 mod route_limits;
 mod routes;
+mod scope_changes;
 mod scopes;
 mod second_tries;
 mod shards;

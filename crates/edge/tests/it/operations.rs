@@ -15,7 +15,7 @@ async fn a_reload_swaps_routes_and_certificates_under_open_connections() {
     assert!(connect(site.edge.local_addr(), folder).await.is_err());
     let pending =
         site.edge.reload(&config(folder, &format!("tcp = false\n{}", one_route(&[&new.url], "")))).unwrap();
-    assert_eq!(pending, ["tcp"]);
+    assert_eq!(pending, ["the secret that derives from `key`", "tcp"]);
 
     assert_eq!(site.ask(get("/")).await.body, "new");
     eventually("the new certificate", async || connect(site.edge.local_addr(), folder).await.is_ok()).await;
@@ -86,4 +86,17 @@ async fn the_example_alerts_and_the_manual_name_only_metrics_that_exist() {
             assert!(served.contains(&format!("# TYPE {name} ")), "{file} names {name}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_reload_names_a_new_secret_among_what_needs_a_restart() {
+    let (folder, backend) = (crate::support::folder(), Mock::start());
+    let settings = format!("secret_file = 'secret'\n{}", one_route(&[&backend.url], ""));
+    std::fs::write(folder.path().join("secret"), [1; 32]).unwrap();
+    let site = Site::start_in(folder, &settings).await;
+    let reload = || site.edge.reload(&config(site.folder.path(), &settings)).unwrap();
+    write_certificate(site.folder.path());
+    assert_eq!(reload(), [""; 0]);
+    std::fs::write(site.folder.path().join("secret"), [2; 32]).unwrap();
+    assert_eq!(reload(), ["secret_file"]);
 }

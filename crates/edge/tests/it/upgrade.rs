@@ -94,6 +94,9 @@ async fn an_old_record_opens_to_its_caller_and_not_to_a_shared_cookie() {
     }
     let all_three =
         [("idempotency-key", "known-by-all-three"), ("cookie", "lb=1; lang=en"), ("x-api-key", "ann")];
+    // The record has no trace of the API key, so only the route can say that it names nobody.
+    assert_eq!((site.ask(with(payment(), &all_three)).await.verdict, backend.requests()), (Some(Taken), 0));
+    let (site, backend, _) = upgraded("ignored_headers = ['x-api-key']").await;
     assert_eq!(
         (site.ask(with(payment(), &all_three)).await.verdict, backend.requests()),
         (Some(Replayed), 0)
@@ -117,6 +120,9 @@ async fn a_record_of_0_2_0_opens_to_its_caller_unless_that_release_overlooked_wh
         ("with-an-app-version", ("x-request-uuid", "1234"), Replayed),
         ("with-an-app-version", ("x-request-user-uuid", "bob"), Taken),
         ("with-an-app-version", ("x-account-number", "2"), Taken),
+        ("with-an-app-version", ("kunde", "bob"), Taken),
+        ("with-an-app-version", ("x-shop", "2"), Taken),
+        ("with-an-app-version", ("cookie", "firma=2"), Taken),
         ("with-a-known-user", ("x-user-id", "ann"), Replayed),
         ("with-a-known-user", ("x-user-id", "bob"), Taken),
         ("with-a-tenant-slug", ("x-tenant-slug", "bob"), Taken),
@@ -130,14 +136,23 @@ async fn a_record_of_0_2_0_opens_to_its_caller_unless_that_release_overlooked_wh
 #[tokio::test]
 async fn a_record_of_0_1_0_does_not_open_to_a_user_whom_that_release_overlooked() {
     let (site, ..) = upgraded("").await;
-    let bob = with(payment(), &[("idempotency-key", "settled-with-none"), ("x-user-id", "bob")]);
-    assert_eq!(site.ask(bob).await.verdict, Some(Taken));
+    let retry = |header| with(payment(), &[("idempotency-key", "settled-with-none"), header]);
+    for name in ["x-user-id", "kunde", "x-shop", "x-api-key", "x-client-id", "x-device-owner", "x-source"] {
+        assert_eq!(site.ask(retry((name, "bob"))).await.verdict, Some(Taken), "{name}");
+    }
+    for name in ["x-device-id", "x-app-version", "x-platform", "x-user-timezone", "traceparent"] {
+        assert_eq!(site.ask(retry((name, "7"))).await.verdict, Some(Replayed), "{name}");
+    }
+    let (site, ..) = upgraded("ignored_headers = ['x-api-key']").await;
+    assert_eq!(site.ask(retry(("x-api-key", "the-key-of-the-app"))).await.verdict, Some(Replayed));
 }
 
 /// 0.1.0 reads a record only up to its sealed response, and knows a caller by `authorization` and `cookie` alone.
 #[tokio::test]
 async fn a_new_record_opens_to_what_0_1_0_knows_of_its_caller_unless_it_names_a_user() {
-    for (header, verdict) in [(("x-device-id", "pixel"), Replayed), (("x-user-id", "ann"), Taken)] {
+    for (header, verdict) in
+        [(("x-device-id", "pixel"), Replayed), (("x-user-id", "ann"), Taken), (("kunde", "ann"), Taken)]
+    {
         let (site, mut backend) = Site::with_mock("").await;
         backend.always("paid");
         site.ask(with(payment(), &[header])).await;

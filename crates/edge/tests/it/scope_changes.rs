@@ -1,0 +1,167 @@
+//! Edges that share a ledger but scope its keys differently, as after a restart with another `user` or an upgrade.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use larkwire::Body;
+use larkwire::payment::Verdict::{self, Invalid, Mismatch, Replayed, Taken, Unknown};
+use rcgen::{KeyPair, PKCS_ED25519};
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::support::{KEY, Mock, PAID, SECRET, Site, folder, one_route, payment, request, with};
+use crate::upgrade::format_1;
+use crate::users::{claims, public_key, token};
+
+const SUB: &str = "user = { jwks = 'JWKS' }";
+const EMAIL: &str = "user = { jwks = 'JWKS', claim = 'email' }";
+const CHANGES: [(&str, &str); 4] = [("", SUB), (SUB, ""), (SUB, EMAIL), (EMAIL, SUB)];
+
+struct Issuer(KeyPair, TempDir, AtomicUsize);
+
+impl Issuer {
+    fn new() -> Self {
+        let (key, folder) = (KeyPair::generate_for(&PKCS_ED25519).unwrap(), folder());
+        std::fs::write(folder.path().join("jwks"), json!({"keys": [public_key(&key)]}).to_string()).unwrap();
+        Self(key, folder, AtomicUsize::new(0))
+    }
+
+    fn route(&self, backend: &Mock, rules: &str) -> String {
+        one_route(&[&backend.url], &rules.replace("JWKS", self.1.path().join("jwks").to_str().unwrap()))
+    }
+
+    /// A payment with a token that no other request has, and these claims besides.
+    fn payment_with(&self, more: &[(&str, &str)]) -> http::Request<Body> {
+        let mut claims = claims("");
+        claims["jti"] = self.2.fetch_add(1, Relaxed).to_string().into();
+        more.iter().for_each(|&(name, value)| claims[name] = value.into());
+        with(payment(), &[("authorization", &token(&self.0, &claims))])
+    }
+
+    fn payment_of(&self, subject: &str) -> http::Request<Body> {
+        self.payment_with(&[("sub", subject), ("email", &format!("{subject}@example.com"))])
+    }
+}
+
+fn paying_backend() -> Mock {
+    let mut backend = Mock::start();
+    backend.always("paid");
+    backend
+}
+
+fn written_by_0_2_0() -> TempDir {
+    let folder = format_1();
+    let ledger = rusqlite::Connection::open(folder.path().join("ledger.db")).unwrap();
+    ledger.execute_batch(include_str!("scopes-of-0.2.0.sql")).unwrap();
+    folder
+}
+
+async fn verdict(site: &Site, request: http::Request<Body>) -> Option<Verdict> {
+    site.ask(request).await.verdict
+}
+
+#[tokio::test]
+async fn a_retry_with_a_fresh_token_and_no_secret_does_not_run_again() {
+    for (before, after) in CHANGES {
+        let (issuer, backend) = (Issuer::new(), paying_backend());
+        let site = Site::start(&issuer.route(&backend, before)).await;
+        let restarted = site.sibling(&issuer.route(&backend, after)).await;
+        assert_eq!(verdict(&site, issuer.payment_of("7")).await, None);
+        assert_eq!(verdict(&restarted, issuer.payment_of("7")).await, Some(Taken), "{before} to {after}");
+
+        let mut question = with(issuer.payment_of("7"), &[("larkwire-query", "status")]);
+        (*question.method_mut(), *question.body_mut()) = (http::Method::OPTIONS, Body::empty());
+        assert_eq!((verdict(&restarted, question).await, backend.requests()), (Some(Taken), 1));
+    }
+}
+
+#[tokio::test]
+async fn a_retry_whose_token_has_lost_the_former_claim_does_not_run_again() {
+    let (issuer, backend) = (Issuer::new(), paying_backend());
+    let site = Site::start(&issuer.route(&backend, EMAIL)).await;
+    let restarted = site.sibling(&issuer.route(&backend, SUB)).await;
+    assert_eq!(verdict(&site, issuer.payment_of("7")).await, None);
+    assert_eq!(verdict(&restarted, issuer.payment_with(&[("sub", "7")])).await, Some(Taken));
+    assert_eq!(backend.requests(), 1);
+}
+
+#[tokio::test]
+async fn another_request_under_the_key_is_still_a_mismatch() {
+    for (before, after) in CHANGES {
+        let (issuer, backend) = (Issuer::new(), paying_backend());
+        let site = Site::start(&issuer.route(&backend, before)).await;
+        let restarted = site.sibling(&issuer.route(&backend, after)).await;
+        assert_eq!(verdict(&site, with(issuer.payment_of("7"), &[SECRET])).await, None);
+        let other = with(issuer.payment_of("7"), &[SECRET]).map(|_| "11 EUR".into());
+        assert_eq!(verdict(&restarted, other).await, Some(Mismatch), "{before} to {after}");
+    }
+}
+
+#[tokio::test]
+async fn a_payment_is_found_though_another_user_had_its_key_first() {
+    for after in ["", EMAIL] {
+        let (issuer, mut backend) = (Issuer::new(), Mock::start());
+        let site = Site::start(&issuer.route(&backend, SUB)).await;
+        let restarted = site.sibling(&issuer.route(&backend, after)).await;
+        let (bob, refused) = (site.send(issuer.payment_of("8")), backend.next().await);
+        let ann = site.send(with(issuer.payment_of("7"), &[SECRET]));
+        backend.next().await.respond(PAID).await;
+        assert_eq!(ann.await.unwrap().gist(), (201, None));
+        refused.respond("HTTP/1.1 401 \r\ncontent-length: 0\r\n\r\n").await;
+        assert_eq!(bob.await.unwrap().verdict, Some(Invalid));
+
+        backend.always("paid again");
+        assert_eq!(verdict(&restarted, with(issuer.payment_of("7"), &[SECRET])).await, Some(Replayed));
+        assert_eq!((verdict(&restarted, issuer.payment_of("7")).await, backend.requests()), (Some(Taken), 2));
+    }
+}
+
+#[tokio::test]
+async fn a_payment_that_0_2_0_ran_is_found_under_another_scope() {
+    for (key, after) in [("paid-with-no-user", SUB), ("paid-by-subject-7", ""), ("paid-by-subject-7", EMAIL)]
+    {
+        let (issuer, backend) = (Issuer::new(), paying_backend());
+        let site = Site::start_in(written_by_0_2_0(), &issuer.route(&backend, after)).await;
+        let retry = || with(issuer.payment_of("7"), &[("idempotency-key", key)]);
+        assert_eq!(verdict(&site, retry()).await, Some(Taken), "{key} {after}");
+        assert_eq!((verdict(&site, with(retry(), &[SECRET])).await, backend.requests()), (Some(Replayed), 0));
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_0_2_0_redirected_is_not_forwarded_again() {
+    let backend = paying_backend();
+    let site = Site::start_in(written_by_0_2_0(), &one_route(&[&backend.url], "")).await;
+    let key = ("idempotency-key", "sent-to-another-host");
+    for token in ["Bearer ann", "Bearer fresh"] {
+        let answer = site.ask(with(payment(), &[key, ("authorization", token)])).await;
+        assert_eq!((answer.gist(), backend.requests()), ((502, Some(Unknown)), 0));
+    }
+    let follows = request("POST", "/v2/pay", &[key, ("authorization", "Bearer ann")], "10 EUR");
+    assert_eq!(site.ask(follows).await.gist(), (200, None));
+}
+
+#[tokio::test]
+async fn headers_that_users_share_open_no_payment_of_another_scope() {
+    for (before, after) in CHANGES {
+        let (issuer, backend) = (Issuer::new(), paying_backend());
+        let route = |user| issuer.route(&backend, &format!("{user}\nignored_headers = ['authorization']"));
+        let site = Site::start(&route(before)).await;
+        let restarted = site.sibling(&route(after)).await;
+        let of = |subject| with(issuer.payment_of(subject), &[("x-api-key", "the-key-of-the-app")]);
+        assert_eq!(verdict(&site, of("7")).await, None);
+        // Bob pays where both routes name him. Otherwise the edge cannot tell him from Ann.
+        let expected = (before.is_empty() || after.is_empty()).then_some(Taken);
+        assert_eq!(verdict(&restarted, of("8")).await, expected, "{before} to {after}");
+        assert_eq!(verdict(&site, of("7")).await, Some(Replayed));
+    }
+}
+
+#[tokio::test]
+async fn routes_that_keep_their_scopes_refuse_no_user_for_anothers_key() {
+    let (issuer, backend) = (Issuer::new(), paying_backend());
+    let site = Site::start(&issuer.route(&backend, &format!("{SUB}\n[[route]]\npath = '/guest'"))).await;
+    assert_eq!(verdict(&site, request("POST", "/guest", &[("idempotency-key", KEY)], "10 EUR")).await, None);
+    assert_eq!(verdict(&site, issuer.payment_of("7")).await, None);
+    assert_eq!(verdict(&site, issuer.payment_with(&[("sub", "8"), ("team", "7")])).await, None);
+}

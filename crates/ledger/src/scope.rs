@@ -1,0 +1,76 @@
+//! Whose payment a row is, as far as that shows without the caller's proof.
+//!
+//! A route's `user` can change between two attempts. So an attempt also meets rows of other scopes, and has to tell
+//! those that may be its own payment from those that cannot be.
+
+use serde::{Deserialize, Serialize};
+
+use crate::hash::hash;
+use crate::{Key, Payment};
+
+/// Fingerprints, salted with the key's text, which no settled row holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Scope {
+    /// Of the request's method and path. Two that collide only cost a refusal.
+    endpoint: [u8; 4],
+    user: Option<User>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct User {
+    naming: [u8; 8],
+    name: [u8; 16],
+}
+
+/// What a row's scope is to an attempt.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kin {
+    /// The same.
+    Same,
+    /// Another, but the row may be the attempt's own payment.
+    Maybe,
+    /// Another user's.
+    OtherUser,
+    /// Another route's. A retry has its first attempt's endpoint.
+    OtherEndpoint,
+}
+
+impl Scope {
+    pub(crate) fn new(key: &Key, payment: &Payment) -> Self {
+        let salt = Key::bare_text(key.text());
+        let user = key.named_user().map(|user| User::new(&salt, user));
+        Self { endpoint: fingerprint(&salt, &payment.endpoint), user }
+    }
+
+    /// `aliases` are the other namings and names of `key`'s user.
+    pub(crate) fn kin<'a>(
+        &self,
+        key: &Key,
+        aliases: impl Iterator<Item = [&'a [u8]; 2]>,
+        payment: Option<&Payment>,
+    ) -> Kin {
+        let salt = Key::bare_text(key.text());
+        let own = key.named_user().map(|user| User::new(&salt, user));
+        if self.user == own {
+            return Kin::Same;
+        }
+        let mut names = own.into_iter().chain(aliases.map(|user| User::new(&salt, user)));
+        match self.user.and_then(|user| Some(names.find(|it| it.naming == user.naming)? == user)) {
+            Some(false) => Kin::OtherUser,
+            None if payment.is_some_and(|it| fingerprint(&salt, &it.endpoint) != self.endpoint) => {
+                Kin::OtherEndpoint
+            }
+            Some(true) | None => Kin::Maybe,
+        }
+    }
+}
+
+impl User {
+    fn new(salt: &[u8], [naming, name]: [&[u8]; 2]) -> Self {
+        Self { naming: fingerprint(salt, naming), name: fingerprint(salt, name) }
+    }
+}
+
+fn fingerprint<const N: usize>(salt: &[u8], part: &[u8]) -> [u8; N] {
+    *hash("scope", [salt, part]).first_chunk().expect("32 bytes")
+}
