@@ -5,24 +5,26 @@
 
 use std::task::{Context, Poll};
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use larkwire_h3::qpack::hpack::{Decoder, put_literal};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::rewritten::{Rewrite, Rewritten, Step};
 
-// RFC 9113 sections 3.4, 4.1, 4.2, 6.2 and 6.10.
+// RFC 9113 sections 3.4, 4.1, 4.2, 6.2, 6.5 and 6.10.
 const PREFACE_BYTES: u64 = 24;
 const FRAME_HEADER_BYTES: usize = 9;
 const MAX_FRAME_BYTES: usize = 16_384;
 const DATA: u8 = 0x0;
 const HEADERS: u8 = 0x1;
 const RST_STREAM: u8 = 0x3;
+const SETTINGS: u8 = 0x4;
 const CONTINUATION: u8 = 0x9;
 const END_STREAM: u8 = 0x1;
 const END_HEADERS: u8 = 0x4;
 const PADDED: u8 = 0x8;
 const PRIORITY: u8 = 0x20;
+const SETTINGS_ACK: [u8; FRAME_HEADER_BYTES] = [0, 0, 0, SETTINGS, 0x1, 0, 0, 0, 0];
 const FIELD_OVERHEAD: usize = 32;
 /// A reference to entry 0, at which h2 ends the connection with the proper GOAWAY.
 const BAD_BLOCK: [u8; 1] = [0x80];
@@ -67,6 +69,7 @@ pub(crate) struct Sections<O> {
     /// Only a server has it.
     escape: Option<Escape>,
     is_past_preface: bool,
+    ack: Ack,
     decoder: Decoder,
     /// A block whose last frame has yet to come.
     open: Option<Block>,
@@ -74,6 +77,15 @@ pub(crate) struct Sections<O> {
     has_passed_head: bool,
     /// The start of the frame header that is being written, and how many bytes come before that.
     written: (Vec<u8>, usize),
+}
+
+/// A client's acknowledgement of the server's settings. h2 enforces the default window until it has one, but a client
+/// may use the announced window first. So h2 is given one at once, and never sees the real one.
+#[derive(PartialEq)]
+enum Ack {
+    ToGive,
+    ToDrop,
+    Done,
 }
 
 struct Block {
@@ -97,6 +109,7 @@ impl<O: Observer> Sections<O> {
             observer,
             escape,
             is_past_preface: is_client,
+            ack: if is_client { Ack::Done } else { Ack::ToGive },
             decoder: Decoder::default(),
             open: None,
             has_passed_head: false,
@@ -177,6 +190,18 @@ impl<O: Observer> Rewrite for Sections<O> {
         let (length, stream) = (u32::from_be_bytes([0, a, b, c]) as usize, *stream);
         if length > MAX_FRAME_BYTES {
             return Step::PASS_ALL;
+        }
+        if self.ack == Ack::ToGive && kind == SETTINGS {
+            if input.len() < FRAME_HEADER_BYTES + length {
+                return Step::NeedMore;
+            }
+            self.ack = Ack::ToDrop;
+            return Step::Emit([&input.split_to(FRAME_HEADER_BYTES + length)[..], &SETTINGS_ACK].concat());
+        }
+        if self.ack == Ack::ToDrop && self.open.is_none() && input.starts_with(&SETTINGS_ACK) {
+            self.ack = Ack::Done;
+            input.advance(FRAME_HEADER_BYTES);
+            return Step::Emit(Vec::new());
         }
         if kind != HEADERS && self.open.is_none() {
             if kind == RST_STREAM {

@@ -6,6 +6,7 @@ mod making_way;
 mod memory;
 mod pauses;
 mod raw;
+mod settings;
 #[expect(dead_code, reason = "it is shared with another suite")]
 #[path = "../it/support.rs"]
 mod support;
