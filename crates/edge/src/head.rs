@@ -10,6 +10,7 @@ use http::uri::{Authority, PathAndQuery};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, Uri};
 use larkwire::payment::KEY;
 use larkwire::server::{Allowance, Interim, Peer, Protocol, RawTarget, Upgrade};
+use larkwire::upload_mark::{TELL, UPLOAD};
 use larkwire::{HeaderList, Sensitivity};
 
 use crate::headers::{self, Removed};
@@ -29,6 +30,8 @@ pub(crate) struct Head {
     pub(crate) length: Option<u64>,
     pub(crate) takes_trailers: bool,
     pub(crate) has_key: bool,
+    /// The client wants to be told when its upload is over.
+    pub(crate) asks_after_upload: bool,
     /// `None` for a request of the edge's own.
     pub(crate) peer: Option<Peer>,
     pub(crate) interim: Option<Interim>,
@@ -91,6 +94,7 @@ impl Head {
             length: headers::content_length(&request.headers).filter(|_| !removed.has(b"content-length")),
             takes_trailers,
             has_key: request.headers.contains_key(KEY),
+            asks_after_upload: request.headers.get(UPLOAD) == Some(&TELL),
             peer: Some(*peer),
             raw_target: request.extensions.get().cloned().map(Box::new),
             upgrade: (request.extensions.get().cloned())
@@ -113,6 +117,7 @@ impl Head {
             length: None,
             takes_trailers: false,
             has_key: false,
+            asks_after_upload: false,
             peer: None,
             interim: None,
             allowance: None,

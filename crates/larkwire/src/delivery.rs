@@ -23,6 +23,10 @@ impl Delivery {
         Self(Arc::new(Mutex::new(Some(Box::pin(delivered)))))
     }
 
+    pub(crate) fn take(response: &mut Response<Body>) -> Option<Delivered> {
+        response.extensions_mut().remove::<Self>()?.0.lock().take()
+    }
+
     /// A streamed body is left out: its end is up to the app, and may never come.
     pub(crate) fn is_owed_for(body: &Body) -> bool {
         body.as_bytes().is_some_and(|bytes| bytes.len() > WITH_THE_HEAD)
@@ -45,7 +49,7 @@ pub(crate) struct Deliveries {
 impl Deliveries {
     /// Takes the [`Delivery`] off `response`, and follows it if the server may want the rest and not say that it lacks it.
     pub(crate) fn follow(&self, response: &mut Response<Body>, is_from_an_edge: bool) {
-        let delivery = response.extensions_mut().remove::<Delivery>().and_then(|it| it.0.lock().take());
+        let delivery = Delivery::take(response);
         // An edge ends a response only after its upload.
         let Some(delivered) = delivery.filter(|_| response.status().as_u16() < 400 && !is_from_an_edge)
         else {

@@ -8,6 +8,8 @@ pub mod semantics;
 #[cfg(feature = "server")]
 pub mod server;
 pub mod tls;
+#[doc(hidden)]
+pub mod upload_mark;
 
 mod body;
 mod connection;
@@ -20,6 +22,7 @@ mod message;
 mod probe;
 mod rewritten;
 mod shedding;
+mod untimed;
 
 pub use larkwire_h3 as proto;
 pub use larkwire_h3::{Field, HeaderBytes, Sensitivity, Timeouts};

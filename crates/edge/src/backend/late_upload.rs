@@ -10,6 +10,7 @@ use larkwire::{BoxError, Error, ErrorKind, Outcome};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
+use tokio_util::task::TaskTracker;
 
 use super::closing::Unread;
 use super::connection::Connection;
@@ -35,6 +36,11 @@ impl Link {
         act(&mut self.0.0.lock())
     }
 
+    /// The tasks that a drain waits for.
+    pub(super) fn tasks(&self) -> TaskTracker {
+        self.0.1.backend().closing.tasks.clone()
+    }
+
     /// One direction has ended well. The second to do so gives the connection back.
     pub(super) fn finish(self) {
         if let Some((connection, slot, unread)) = Arc::into_inner(self.0) {
@@ -47,7 +53,7 @@ impl LateUpload {
     /// Once the response has ended, the upload may stall for `limit`.
     pub(super) fn start(link: Link, progress: Progress, limit: Duration) -> Self {
         let (go_on, told) = oneshot::channel();
-        let task = link.0.1.backend().closing.tasks.clone().spawn(async move {
+        let task = link.tasks().spawn(async move {
             {
                 let mut sent = pin!(poll_fn(|cx| link.with(|connection| connection.poll_upload(cx))));
                 tokio::select! {

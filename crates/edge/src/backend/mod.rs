@@ -23,6 +23,7 @@ mod pool;
 mod registry;
 mod relay;
 mod short_frames;
+mod told_upload;
 mod transport;
 mod tunnel;
 mod upload;

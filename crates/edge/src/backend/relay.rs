@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use http::header::{CONNECTION, UPGRADE};
+use http::header::{CONNECTION, CONTENT_LENGTH, UPGRADE};
 use http::{HeaderValue, Method, Response, StatusCode};
 use http_body::{Body as HttpBody, Frame, SizeHint};
 use larkwire::semantics;
 use larkwire::server::{Allowance, Hold, Protocol};
+use larkwire::upload_mark::{OVER, UNSIZED, UPLOAD};
 use larkwire::{Body, BoxError, Timeouts};
 
 use super::closing::Unread;
@@ -22,6 +23,7 @@ use super::connection::Connection;
 use super::delivery::Delivery;
 use super::last_byte::LastByte;
 use super::late_upload::{LateUpload, Link, stalled};
+use super::told_upload::ToldUpload;
 use super::transport::LATE_UPLOAD;
 use super::tunnel;
 use super::upload::Upload;
@@ -47,7 +49,7 @@ pub(super) enum Relayed {
     AfterBody(Response<Body>),
 }
 
-struct Relay {
+pub(super) struct Relay {
     /// What has been read and not yet passed on.
     early: Option<Result<Frame<Bytes>, BoxError>>,
     /// `None` once the body has ended.
@@ -103,8 +105,16 @@ pub(super) fn response(
         response.extensions_mut().insert(EndsByClose);
     }
 
-    let is_open_ended =
-        || delivery != Delivery::Keyed && upload.is_streamed() && semantics::is_stream(&request.header_map());
+    let is_told = request.asks_after_upload && delivery != Delivery::Keyed;
+    if is_told {
+        response.headers_mut().insert(UPLOAD, OVER);
+    }
+    let is_open_ended = || {
+        !is_told
+            && delivery != Delivery::Keyed
+            && upload.is_streamed()
+            && semantics::is_stream(&request.header_map())
+    };
     let (rest, upload_limit) = match status.as_u16() {
         200..=299 | 302 | 303 if is_open_ended() => (Rest::Sent, stall_limit.min(LATE_UPLOAD)),
         200..=299 | 302 | 303 => (Rest::Awaited, *rules.body_timeout),
@@ -147,13 +157,24 @@ pub(super) fn response(
     response.extensions_mut().insert(timeouts);
     let allowance = request.allowance.as_ref().filter(|_| relay.source.is_some());
     relay._read_ahead = allowance.map(|allowance| allowance.count(read_ahead));
+    let is_bodiless = semantics::is_bodiless(request.method == Method::HEAD, status);
+    if is_told && unread != Unread::No && !is_bodiless {
+        if is_uploading {
+            let length = response.headers_mut().remove(CONTENT_LENGTH);
+            response.headers_mut().insert(UPLOAD, length.unwrap_or(UNSIZED));
+        }
+        // Any other may be a stream that only a reset ends.
+        let may_read_on = unread == Unread::Likely || length.is_some();
+        let reads_on = relay.source.as_ref().filter(|_| may_read_on).map(Link::tasks);
+        return Relayed::Now(response.map(|()| Body::new(ToldUpload::new(relay, is_uploading, reads_on))));
+    }
     let response = response.map(|()| Body::new(relay));
     // A server that has all it needs for a response drops the body, and would take the request's end with it.
     let is_http1 =
         delivery != Delivery::Keyed && request.peer.is_some_and(|it| it.protocol == Protocol::Http1);
     match length.filter(|_| is_http1) {
         _ if unread == Unread::No => Relayed::Now(response),
-        _ if semantics::is_bodiless(request.method == Method::HEAD, status) => Relayed::AfterBody(response),
+        _ if is_bodiless => Relayed::AfterBody(response),
         Some(0) => Relayed::AfterBody(response),
         Some(length) => Relayed::Now(response.map(|body| LastByte::hold(body, length))),
         None => Relayed::Now(response),
@@ -161,6 +182,25 @@ pub(super) fn response(
 }
 
 impl Relay {
+    /// The body's next bytes while the upload goes on, and `None` once that is over.
+    pub(super) fn poll_during_upload(
+        &mut self,
+        cx: &mut Context<'_>,
+    ) -> Poll<Result<Option<Bytes>, BoxError>> {
+        while self.poll_upload(cx)?.is_pending() {
+            match Pin::new(&mut *self).poll_frame(cx)? {
+                Poll::Ready(Some(frame)) => match frame.into_data() {
+                    Ok(data) if data.is_empty() => {}
+                    Ok(data) => return Poll::Ready(Ok(Some(data))),
+                    Err(trailers) => self.early = Some(Ok(trailers)),
+                },
+                Poll::Pending if self.late_upload.is_some() => return Poll::Pending,
+                Poll::Pending | Poll::Ready(None) => {}
+            }
+        }
+        Poll::Ready(Ok(None))
+    }
+
     fn poll_backend(&mut self, cx: &mut Context<'_>) -> Polled {
         let Some(link) = &self.source else { return Poll::Ready(None) };
         let mut frame = ready!(link.with(|connection| connection.poll_frame(cx, self.allowance.as_ref())))?;

@@ -33,6 +33,7 @@ mod streaming;
 mod support;
 mod takeovers;
 mod tcp_clients;
+mod told_uploads;
 mod upgrade;
 mod users;
 mod websockets;

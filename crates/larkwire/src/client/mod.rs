@@ -18,6 +18,7 @@
 // From the request down: a `call` makes attempts, on links that a `route` gives it. Behind a route's `channel`, a
 // `supervisor` keeps one `link` alive. It replaces it with the winner of `happy_eyeballs` among the known `edges`
 // when the `failure_detector` or the `balancer` says so.
+mod after_upload;
 mod announcement;
 mod backoff;
 mod balancer;
@@ -63,6 +64,7 @@ use http::{Request, Response};
 pub use larkwire_h3::qpack::Minter;
 use tokio::time::Instant;
 
+pub use self::after_upload::AfterUpload;
 pub use self::builder::{BuildError, Builder};
 use self::call::Call;
 pub use self::metrics::{Attempts, Meter, Metrics, Stats};
@@ -77,6 +79,7 @@ use self::route::Routes;
 pub use self::saved_state::SavedState;
 pub use self::upload::REPLAY_LIMIT;
 use crate::payment::{self, Handle};
+pub use crate::untimed::UntimedBody;
 use crate::{Body, BoxError, Connection, Error, ErrorKind, Outcome};
 
 /// Sends requests. Clones share their connection, so an app needs just one.

@@ -12,6 +12,7 @@ use super::task::Shared;
 use super::waiting::Unsent;
 use crate::delivery::Delivery;
 use crate::driver::{self, Receiver};
+use crate::untimed::UntimedBody;
 use crate::{Body, Error, ErrorKind, Outcome, message};
 
 impl Shared {
@@ -22,12 +23,16 @@ impl Shared {
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
         let (is_head, owes_delivery) = (head.method == Method::HEAD, Delivery::is_owed_for(&body));
+        let is_untimed = head.extensions.get::<UntimedBody>().is_some();
         let (mut receiver, header_bytes) = self.open_stream(head, body, timeouts).await?;
         let head = poll_fn(|cx| receiver.poll_head(cx)).await?;
         let mut response = message::response(head.fields).map_err(Error::unrepresentable)?;
         response.extensions_mut().insert(header_bytes);
         if let Some(delivery) = owes_delivery.then(|| receiver.delivery()).flatten() {
             response.extensions_mut().insert(delivery);
+        }
+        if is_untimed {
+            response.extensions_mut().insert(receiver.lift_limit());
         }
         // These declare the length of a body that they do not carry (RFC 9110 section 8.6).
         let bodiless = is_head || response.status() == StatusCode::NOT_MODIFIED;

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body::{Body, Frame, SizeHint};
-use larkwire_h3::{Recv, SendError, StreamId};
+use larkwire_h3::{Recv, SendError, StreamId, Timeouts};
 
 use super::session::Slot;
 use super::{Head, Session, State};
 use crate::delivery::{Delivery, undelivered};
 use crate::semantics;
+use crate::untimed::LiftLimit;
 use crate::{BoxError, Error, ErrorKind, Outcome, message};
 
 /// How often an upload that was answered early is looked at. QUIC has no event for a stream's last acknowledgement.
@@ -78,6 +79,12 @@ impl Receiver {
         // It only looks, so dropping it cuts nothing short.
         stream.finished = true;
         Some(Delivery::new(async move { stream.delivered().await }))
+    }
+
+    pub(crate) fn lift_limit(&self) -> LiftLimit {
+        let (session, id) = (self.stream.session.clone(), self.stream.id);
+        let none = Timeouts { head: Duration::MAX, body_stall: Duration::MAX };
+        LiftLimit(Arc::new(move || session.update(|state, now| state.h3.set_timeouts(now, id, none))))
     }
 
     /// The body that follows a head, which declared this `content-length`.

@@ -1,6 +1,7 @@
 //! The client on real sockets: names, address families and the TCP fallback. Its behaviour in time is tested
 //! on emulated links, in `crates/lab/tests/client`.
 
+mod after_upload;
 mod http2;
 mod oversight;
 mod policing;

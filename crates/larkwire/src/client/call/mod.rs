@@ -13,6 +13,7 @@ use http_body::Body as _;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::after_upload;
 use super::channel::{Channel, Need};
 use super::hedge::{Answer, Hedges};
 use super::link::{Link, PING_TIME};
@@ -27,7 +28,7 @@ use super::upload::{REPLAY_LIMIT, Upload};
 use super::wait_queue::Rank;
 use crate::deadline::{Deadline, after};
 use crate::payment::{self, Drawn, Handle};
-use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts};
+use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, untimed, upload_mark};
 
 /// How long a refused request waits for another edge before it asks the first again.
 const DETOUR_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -304,8 +305,11 @@ impl Call {
             // Earlier attempts will never get the rest of the body, so what they answer is about a stalled one.
             hedges.cancel();
         }
-        // Only a payment's head differs from one attempt to the next.
         let mut head = self.head.clone();
+        let awaits_upload = self.handle.is_none() && after_upload::applies(&head, &body);
+        if awaits_upload {
+            Arc::make_mut(&mut head).headers.insert(upload_mark::UPLOAD, upload_mark::TELL);
+        }
         if let Some(handle) = &self.handle {
             SentHandle::note(&head, handle);
             let headers = &mut Arc::make_mut(&mut head).headers;
@@ -324,7 +328,14 @@ impl Call {
         }
 
         let (timeouts, this, own_link) = (self.remaining(), &*self, link.clone());
-        let mut attempt = Box::pin(async move { own_link.send(&head, body, timeouts).await });
+        let mut attempt = Box::pin(async move {
+            let mut response = own_link.send(&head, body, timeouts).await?;
+            if awaits_upload {
+                response = Box::pin(after_upload::wait(response)).await?;
+            }
+            untimed::lift_limit(&mut response);
+            Ok(response)
+        });
         // `may_duplicate` is asked late, since a streamed body may outgrow what is kept of it.
         let leave = async move {
             // The main link is idle during a detour, so its silence limit has yet to start. Sitting out the

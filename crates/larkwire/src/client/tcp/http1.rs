@@ -1,8 +1,6 @@
 //! The HTTP/1.1 connections that stand in for one that carries many requests.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, HOST, TRANSFER_ENCODING};
@@ -12,17 +10,20 @@ use http_body_util::BodyExt;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use super::errors::{from_hyper, from_unsent, unsent};
+use super::flushes::{Flushes, Waiter};
 use super::liveness::OpenRequest;
 use super::{Answer, Dialer, Stream};
+use crate::rewritten::Rewritten;
 use crate::{Body, Error, ErrorKind};
 
 /// How many idle connections are kept.
 const MAX_IDLE: usize = 8;
 
 pub(super) struct Http1 {
-    idle: Arc<Mutex<Vec<SendRequest<Body>>>>,
+    idle: Arc<Mutex<Vec<(SendRequest<Body>, Weak<Waiter>)>>>,
 }
 
 impl Http1 {
@@ -41,47 +42,52 @@ impl Http1 {
         if request.body().size_hint().exact().is_none() && !request.headers().contains_key(CONTENT_LENGTH) {
             request.headers_mut().insert(TRANSFER_ENCODING, HeaderValue::from_static("chunked"));
         }
-        let unsent_bytes = Arc::new(AtomicU64::new(request.body().size_hint().lower()));
-        let left = unsent_bytes.clone();
-        let count = move |frame: &Frame<Bytes>| {
-            let length = frame.data_ref().map_or(0, |data| data.len() as u64);
-            left.store(left.load(Relaxed).saturating_sub(length), Relaxed);
-        };
-        let request = request.map(|body| Body::new(body.inspect_frame(count)));
         let reused = {
             let mut idle = self.idle.lock();
-            idle.retain(|sender| !sender.is_closed());
+            idle.retain(|(sender, _)| !sender.is_closed());
             idle.pop()
         };
-        let mut sender = match reused {
-            Some(sender) => sender,
+        let (mut sender, waiter) = match reused {
+            Some(reused) => reused,
             None => {
                 handshake(dialer.dial().await.inspect_err(|_| dialer.going_away.cancel())?, dialer).await?
             }
         };
         sender.ready().await.map_err(|error| unsent(ErrorKind::ConnectionLost, error))?;
+        let (tell, written) = oneshot::channel();
+        let (mut tell, mut left, next_flush) =
+            (Some(tell), request.body().size_hint().exact(), waiter.clone());
+        let count = move |frame: &Frame<Bytes>| {
+            left = left.map(|left| left.saturating_sub(frame.data_ref().map_or(0, Bytes::len) as u64));
+            if let (Some(0), Some(waiter), true) = (left, next_flush.upgrade(), tell.is_some()) {
+                *waiter.lock() = tell.take();
+            }
+        };
+        let request = request.map(|body| Body::new(body.inspect_frame(count)));
         let response = sender.try_send_request(request).await.map_err(from_unsent)?;
         let idle = Arc::downgrade(&self.idle);
-        let finished = tokio::spawn(async move {
+        tokio::spawn(async move {
             // It is ready again once the request has been written, and the response read, to their ends.
             if let (Ok(()), Some(idle)) = (sender.ready().await, idle.upgrade()) {
                 let mut idle = idle.lock();
                 idle.truncate(MAX_IDLE - 1);
-                idle.push(sender);
+                idle.push((sender, waiter));
             }
             drop(open);
         });
         // A server that declines the rest by closing cannot be told from one that failed. The kernel sends what it has.
-        let delivered = Box::pin(async move { finished.await.is_ok() && unsent_bytes.load(Relaxed) == 0 });
+        let delivered = Box::pin(async move { written.await.is_ok() });
         Ok((response.map(|body| Body::new(body.map_err(from_hyper))), delivered))
     }
 }
 
-async fn handshake(stream: Stream, dialer: &Dialer) -> Result<SendRequest<Body>, Error> {
-    let started = http1::handshake(TokioIo::new(stream)).await;
+async fn handshake(stream: Stream, dialer: &Dialer) -> Result<(SendRequest<Body>, Weak<Waiter>), Error> {
+    let flushes = Flushes::default();
+    let waiter = Arc::downgrade(&flushes.0);
+    let started = http1::handshake(TokioIo::new(Rewritten::new(stream, flushes))).await;
     let (sender, connection) = started.map_err(|error| unsent(ErrorKind::Connect, error))?;
     tokio::spawn(dialer.closing.clone().run_until_cancelled_owned(connection));
-    Ok(sender)
+    Ok((sender, waiter))
 }
 
 /// Moves the authority from the URI to `Host` (RFC 9112 section 3.2.1).

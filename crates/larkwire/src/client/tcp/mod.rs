@@ -1,12 +1,15 @@
 //! The fallback for networks that block UDP: HTTP/2 or HTTP/1.1 over TLS, with the limits and outcomes of HTTP/3.
 
 mod errors;
+mod flushes;
 mod http1;
 mod http2;
 mod liveness;
 mod progress;
 
 use std::net::SocketAddr;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -28,6 +31,7 @@ use self::liveness::{Liveness, WatchedStream};
 use self::progress::{Progress, WatchedBody};
 use crate::deadline::Deadline;
 use crate::delivery::{Delivery, undelivered};
+use crate::untimed::{LiftLimit, UntimedBody};
 use crate::{Body, ConnectOptions, Error, ErrorKind, Outcome, Timeouts, semantics};
 
 pub(super) const ALPN: &[&[u8]] = &[b"h2", b"http/1.1"];
@@ -94,6 +98,7 @@ impl Tcp {
         state_length(&mut request)?;
         let (open, progress) = (self.dialer.liveness.open_request(), Progress::start());
         let owes_delivery = Delivery::is_owed_for(request.body());
+        let is_untimed = request.extensions().get::<UntimedBody>().is_some();
         let request = request.map(|body| progress.watch(body));
         let response = match &self.version {
             Version::Http1(http1) => {
@@ -117,7 +122,11 @@ impl Tcp {
                 .extensions_mut()
                 .insert(Delivery::new(async { delivered.await.then_some(()).ok_or_else(undelivered) }));
         }
-        Ok(response.map(|body| WatchedBody::wrap(body, progress, timeouts.body_stall)))
+        let is_lifted = is_untimed.then(Arc::<AtomicBool>::default);
+        if let Some(is_lifted) = is_lifted.clone() {
+            response.extensions_mut().insert(LiftLimit(Arc::new(move || is_lifted.store(true, Relaxed))));
+        }
+        Ok(response.map(|body| WatchedBody::wrap(body, progress, timeouts.body_stall, is_lifted)))
     }
 
     /// Ends it now, with whatever is open on it.

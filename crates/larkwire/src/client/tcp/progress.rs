@@ -2,6 +2,8 @@
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -89,11 +91,17 @@ pub(super) struct WatchedBody {
     upload: Progress,
     stall_limit: Duration,
     stalled: Option<Pin<Box<Deadline>>>,
+    is_lifted: Option<Arc<AtomicBool>>,
 }
 
 impl WatchedBody {
-    pub(super) fn wrap(body: Body, upload: Progress, stall_limit: Duration) -> Body {
-        Body::new(Self { body, upload, stall_limit, stalled: None })
+    pub(super) fn wrap(
+        body: Body,
+        upload: Progress,
+        stall_limit: Duration,
+        is_lifted: Option<Arc<AtomicBool>>,
+    ) -> Body {
+        Body::new(Self { body, upload, stall_limit, stalled: None, is_lifted })
     }
 }
 
@@ -108,6 +116,9 @@ impl http_body::Body for WatchedBody {
         if let Poll::Ready(next) = Pin::new(&mut self.body).poll_frame(cx) {
             self.stalled = None;
             return Poll::Ready(next);
+        }
+        if self.is_lifted.as_ref().is_some_and(|it| it.load(Relaxed)) {
+            return Poll::Pending;
         }
         let limit = self.stall_limit;
         loop {

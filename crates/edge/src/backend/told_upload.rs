@@ -1,0 +1,79 @@
+//! A success for a client that has asked to be told when its upload is over, and may then drop the response.
+
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use http_body::{Body as HttpBody, Frame, SizeHint};
+use http_body_util::BodyExt;
+use larkwire::BoxError;
+use larkwire::upload_mark::piece;
+use tokio::runtime::Handle;
+use tokio_util::task::TaskTracker;
+
+use super::relay::Relay;
+use super::transport::LATE_UPLOAD;
+
+/// The most of a dropped response that is read and thrown away.
+const MAX_DISCARDED_BYTES: usize = 8 << 20;
+
+pub(super) struct ToldUpload {
+    /// `None` only while this is dropped.
+    relay: Option<Relay>,
+    owes_mark: bool,
+    /// Set if the backend may have yet to read what it has been sent. Resetting its connection would lose that.
+    reads_on: Option<TaskTracker>,
+}
+
+impl ToldUpload {
+    pub(super) fn new(relay: Relay, owes_mark: bool, reads_on: Option<TaskTracker>) -> Self {
+        Self { relay: Some(relay), owes_mark, reads_on }
+    }
+}
+
+impl HttpBody for ToldUpload {
+    type Data = Bytes;
+    type Error = BoxError;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, BoxError>>> {
+        let this = self.get_mut();
+        let Some(relay) = &mut this.relay else { return Poll::Ready(None) };
+        if !this.owes_mark {
+            return Pin::new(relay).poll_frame(cx);
+        }
+        relay.poll_during_upload(cx).map(|data| {
+            Some(data.map(|data| {
+                this.owes_mark = data.is_some();
+                Frame::data(piece(&data.unwrap_or_default()))
+            }))
+        })
+    }
+
+    fn is_end_stream(&self) -> bool {
+        !self.owes_mark && self.relay.as_ref().is_none_or(Relay::is_end_stream)
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.relay.as_ref().filter(|_| !self.owes_mark).map(Relay::size_hint).unwrap_or_default()
+    }
+}
+
+impl Drop for ToldUpload {
+    fn drop(&mut self) {
+        let open = self.relay.take().filter(|relay| !self.owes_mark && !relay.is_end_stream());
+        let (Some(mut relay), Some(tasks), Ok(_)) = (open, &self.reads_on, Handle::try_current()) else {
+            return;
+        };
+        tasks.spawn(tokio::time::timeout(LATE_UPLOAD, async move {
+            let mut discarded = 0;
+            while discarded <= MAX_DISCARDED_BYTES
+                && let Some(Ok(frame)) = relay.frame().await
+            {
+                discarded += frame.data_ref().map_or(0, Bytes::len);
+            }
+        }));
+    }
+}

@@ -1,0 +1,73 @@
+//! A client that asks to be told when its upload is over, and then drops the response.
+
+use std::time::Duration;
+
+use http::{Request, Response};
+use http_body_util::BodyExt;
+use larkwire::Body;
+use larkwire::client::AfterUpload;
+use tokio::time::sleep;
+
+use crate::http2::Backend;
+use crate::support::{Site, request, soon};
+
+const LATER: Duration = Duration::from_millis(300);
+/// More than any window or socket holds.
+const LONG: usize = 30_000_000;
+
+fn upload(length: usize) -> Request<Body> {
+    let mut upload = request("PUT", "/", &[], vec![b'u'; length]);
+    upload.extensions_mut().insert(AfterUpload);
+    upload
+}
+
+#[tokio::test]
+async fn an_http1_backend_gets_all_of_an_upload_whose_open_answer_is_dropped() {
+    let heads = ["200 \r\ncontent-length: 9\r\n\r\n", "202 \r\ntransfer-encoding: chunked\r\n\r\n"];
+    for (length, head) in [200_000, LONG].into_iter().flat_map(|length| heads.map(|head| (length, head))) {
+        let (site, mut backend) = Site::with_mock("").await;
+        let serve = async {
+            let mut exchange = backend.next().await;
+            exchange.write(format!("HTTP/1.1 {head}")).await;
+            sleep(LATER).await;
+            (exchange.body().await.len(), exchange)
+        };
+        let (client, sent) = (site.client(), upload(length));
+        let leave = async { drop(client.send(sent).await.unwrap()) };
+        assert_eq!(tokio::join!(leave, serve).1.0, length, "{head}");
+    }
+}
+
+#[tokio::test]
+async fn an_echo_from_an_http2_backend_comes_whole_with_its_trailers() {
+    let (site, mut backend) = Backend::with_site("").await;
+    let serve = async {
+        let (mut request, mut respond) = backend.next().await;
+        assert!(!request.headers().contains_key("larkwire-upload"));
+        let mut echo = respond.send_response(Response::new(()), false).unwrap();
+        while let Some(data) = soon("the body", request.body_mut().data()).await {
+            let data = data.unwrap();
+            request.body_mut().flow_control().release_capacity(data.len()).unwrap();
+            echo.send_data(data, false).unwrap();
+        }
+        echo.send_trailers([("x-sum".parse().unwrap(), 7.into())].into_iter().collect()).unwrap();
+    };
+    let client = site.client();
+    let read = async { client.send(upload(5_000_000)).await.unwrap().into_body().collect().await.unwrap() };
+    let (echo, ()) = tokio::join!(read, serve);
+    assert_eq!(echo.trailers().unwrap()["x-sum"], "7");
+    assert!(echo.to_bytes() == vec![b'u'; 5_000_000]);
+}
+
+#[tokio::test]
+async fn a_refusal_does_not_wait_for_the_upload() {
+    let (site, mut backend) = Site::with_mock("body_timeout = '1h'").await;
+    let serve = async {
+        let mut exchange = backend.next().await;
+        exchange.write("HTTP/1.1 413 \r\ncontent-length: 9\r\n\r\n").await;
+        exchange
+    };
+    let client = site.client();
+    let (response, _open) = tokio::join!(soon("the refusal", client.send(upload(LONG))), serve);
+    assert_eq!(response.unwrap().status(), 413);
+}
