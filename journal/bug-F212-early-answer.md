@@ -2,15 +2,25 @@
 
 The second client tester found it. The app closed a 202, or OkHttp a 303, and the backend got a tenth of the upload.
 
-**Cause.** Closing a response released its stream, and with it the upload.
+**Cause.** Closing a response released its stream, and with it the upload. Only a response's end showed that an upload had arrived.
 
-**Fix.** An edge ends an early response only once the upload is over. So a success of known length, up to 256 KiB, is read to its
-end before the app gets it, and a failure there fails the call. Any other is read on in the background after it is closed, for as
-long as the upload would take at 16 kbit/s.
+**What failed.** The first fix read a closed response on in the background, for 256 KiB and as long as the upload would take at
+16 kbit/s. It caused F241 and F242, and still cut the upload behind a long, slow or endless answer. No rule in the client can tell
+an early answer from a stream that the app wants to end.
 
-**Cost.** `execute()` waits for a short response's body. The fix is not whole, as the client has no signal that an upload has
-arrived: a failure in the background is not reported, and an early response over 256 KiB that is closed still cuts its upload.
+**Fix.** The edge says when the backend has been sent everything, with a mark inside the response's body, and the client holds the
+head back until then. The guesses in the interceptor are gone. Holding the head at the edge was rejected on paper: a backend that
+writes before it reads would deadlock, unless the edge kept its response in memory. After the mark the last bytes may still be in
+the kernel, where a reset loses them. So the edge reads such a response on for up to 30 s after it is dropped. With other servers
+the client waits for [its own sign of delivery](bug-F213-exit-before-the-upload.md), which over HTTP/1.1 no longer needs the response's end.
 
-This fix caused F241 and F242, whose entries say how it was narrowed.
+**Cost.** A header each way on writes of over 1 KiB from the bindings. An early answer is seen only after its upload, as in plain
+OkHttp, and waits in memory, up to 64 MiB. With another HTTP/2 server such a write takes a ping's round trip longer. None of this was measured.
 
-**Test.** `OkHttpBodiesTest.kt`: "an upload is whole although its early answer is closed", with and without a length.
+**What cannot be fixed.** A backend has been sent a whole body, and then begins a 200 of unknown length. Either it has read the
+body and streams until it is cancelled, or it has yet to read. The edge sees the same bytes and acknowledgements in both cases. Closing must end the first
+(F241), so it ends the second too, as it does in plain OkHttp. The manual tells such a backend to answer 202.
+
+**Test.** `OkHttpUploadsTest.kt`: "an upload is whole although its early-long answer is closed", the same for events, and "an upload that stalls
+after its answer fails the call". `test_python.py`: `test_releasing_a_call_after_its_head_does_not_cut_its_upload`. Those failed before.
+`told_uploads` in the edge and `after_upload` in the client cover the other protocols.

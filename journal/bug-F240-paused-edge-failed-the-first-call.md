@@ -6,12 +6,13 @@ caused it, and no release has it.
 **Cause.** The handshake that asks the app's socket factory about a certificate timed out at the paused edge, and that counted
 as a refusal.
 
-**Fix.** A handshake that is silent or cut counts as a server with no TCP, so the app's trust manager is asked. The request is
-then sent, and fails over as any other. That answer holds for a minute, not an hour.
+**Fix.** A handshake that is silent or cut counts as a server with no TCP, so the app's trust manager is asked, and that answer
+holds for a minute. That alone left the call waiting out its read timeout, and OkHttp 3 failing, since the client saw no traffic
+and so no dead edge. While a handshake is open, the interceptor now sends a stamp query every half second. The client fails over as
+for any read, and the handshake starts again at the new edge.
 
-**Cost.** The call still waits out its read timeout first, where 0.2.0 took 124 ms. For that minute a socket factory that is
-stricter than its trust manager is not heard, as with any server that takes no TCP. OkHttp 3 shows no trust manager, and still
-fails.
+**Cost.** Half a second before the failover begins, and a query for each half second of a slow handshake. Where TCP alone is silent,
+the call still waits out its read timeout, and for a minute a socket factory that is stricter than its trust manager is not heard.
 
-**Test.** `OkHttpAnswersTest.kt`: "a handshake over TCP that is silent is no refusal, and no acceptance", and the same for a cut
-one.
+**Test.** `OkHttpTrustTest.kt`: "a paused edge does not hold up the first call". `OkHttpAnswersTest.kt`: "a handshake over TCP that is
+silent is no refusal, and no acceptance", and the same for a cut one.

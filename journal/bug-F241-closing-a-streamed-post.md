@@ -6,11 +6,12 @@ release has it.
 **Cause.** Every success of a keyless request with a body was taken as maybe early, and read on for as long as the upload might
 take.
 
-**Fix.** A body of up to 1 KiB leaves with its head, so its answer is not early. An event stream is ended at once. Any other
-response of unknown length is ended once its data lags 2 s behind 16 kbit/s. `Client::finish_uploads` was no help: it leaves out
-edges, where only the response's end shows that the backend has the upload.
+**What failed.** The first fix ended event streams at once, and other streams once they lagged behind 16 kbit/s. A silent one
+lasted until its next data.
 
-**Cost.** Closing an event stream that was sent early cuts its upload, as in 0.2.0. The rule for other streams is a guess: a
-silent one lasts until its next data, and a fast one for 256 KiB, both within the upload's allowance.
+**Fix.** The interceptor no longer reads on for an upload's sake, since [the edge says when one is over](bug-F212-early-answer.md).
 
-**Test.** `OkHttpAnswersTest.kt`: "closing a POST's stream of events ends it at the backend", and the same for lines.
+**Cost.** A response that has a length, is a 202 or began during its upload may run on at the backend for 30 s after it is closed.
+`close()` waits up to 100 ms for the rest of a keyless write's response, so that a retry can be answered.
+
+**Test.** `OkHttpAnswersTest.kt`: "closing a POST's stream of quiet-unsized ends it at the backend", and the same for events and lines.

@@ -9,7 +9,16 @@ stored as the payment's.
 key. Before that they are refused, since they might be the payment in another form.
 
 **Cost.** An interceptor that changes both the path and the body of a request with the app's key is refused, unless the new path
-ends with the old. One case is still not told apart: a token request that is sent first, to the payment's own path, with the
-payment's tags.
+ends with the old.
 
 **Test.** `OkHttpRepeatsTest.kt`: "a token request that is built from a payment does not take its key", and the test after it.
+
+## A token request to the payment's own path
+
+That fix took such a request for the payment with a signed body, and the two cannot be told apart. Both are now refused before
+they leave: the app's key goes only with the app's body, or with a copy that is equal as it is or after gunzip.
+
+**Cost.** An application interceptor can no longer sign or encrypt the body of a request with the app's handle or key. A network
+interceptor can, as it sends no other request. The app's body is written once more to compare a copy.
+
+**Test.** `OkHttpLookalikesTest.kt`: "a token request to the payment's own path does not get its key", and the test after it.

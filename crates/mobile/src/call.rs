@@ -6,7 +6,7 @@ use futures_util::FutureExt;
 use http::Extensions;
 use http_body_util::BodyExt;
 use larkwire::Body;
-use larkwire::client::{Meter, SentHandle};
+use larkwire::client::{AfterUpload, Meter, SentHandle};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -56,7 +56,7 @@ impl Drop for Report {
 
 #[uniffi::export]
 impl Call {
-    /// Waits for the response's status and headers.
+    /// Waits for the response's status and headers. A success comes only once the request's body has arrived.
     pub async fn head(&self) -> Result<Head, RequestError> {
         self.wait_for(|progress| match (&progress.head, &progress.end) {
             (Some(head), _) => Some(Ok(head.clone())),
@@ -118,6 +118,7 @@ impl Call {
     {
         let (sent, mut extensions) = (SentHandle::default(), Extensions::new());
         extensions.insert(sent.clone());
+        extensions.insert(AfterUpload);
         let response = send(extensions);
         let (progress, (taken, wanted)) = (watch::Sender::<Progress>::default(), watch::channel(0));
         let report = Report(progress.clone());

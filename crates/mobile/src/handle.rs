@@ -14,6 +14,8 @@ use crate::per_process::PerProcess;
 pub struct Handle {
     inner: payment::Handle,
     origin: Option<Arc<Origin>>,
+    /// The URL that the app gave, and the one that OkHttp was redirected to before the payment got its key.
+    redirect: Option<[String; 2]>,
 }
 
 /// What lets the first send of a prepared payment end as "not processed", while nothing else can send it.
@@ -36,7 +38,14 @@ impl Handle {
     /// Reads what `stored` gave.
     #[uniffi::constructor]
     pub fn parse(stored: &str) -> Result<Self, InvalidInput> {
-        let copy = stored.trim().parse().map(Self::sent).map_err(InvalidInput::new)?;
+        let url = |text| {
+            String::from_utf8(hex::decode(text).map_err(InvalidInput::new)?).map_err(InvalidInput::new)
+        };
+        let (inner, redirect) = match stored.trim().split('@').collect::<Vec<_>>()[..] {
+            [inner, from, to, ""] => (inner, Some([url(from)?, url(to)?])),
+            _ => (stored.trim(), None),
+        };
+        let copy = Self { redirect, ..Self::sent(inner.parse().map_err(InvalidInput::new)?) };
         for origin in
             origins().iter().filter_map(Weak::upgrade).filter(|origin| origin.key == copy.inner.key())
         {
@@ -47,7 +56,21 @@ impl Handle {
 
     /// The text to store. It holds a secret: keep it as you would a session token.
     pub fn stored(&self) -> String {
-        self.inner.clone().into()
+        let inner = String::from(self.inner.clone());
+        match &self.redirect {
+            Some([from, to]) => format!("{inner}@{}@{}@", hex::encode(from), hex::encode(to)),
+            None => inner,
+        }
+    }
+
+    /// For the bindings' own use: the same handle, for a request to `asked` that has become a payment at `reached`.
+    pub fn redirected(&self, asked: String, reached: String) -> Arc<Self> {
+        Arc::new(Self { redirect: Some([asked, reached]), ..Self::sent(self.inner.clone()) })
+    }
+
+    /// Where OkHttp sent the payment, if its request was to `url` and was redirected.
+    pub fn location(&self, url: &str) -> Option<String> {
+        self.redirect.clone().and_then(|[from, to]| (from == url).then_some(to))
     }
 
     /// The idempotency key, by which an operator can find the payment.
@@ -67,11 +90,11 @@ impl Handle {
         let mut origins = origins();
         origins.retain(|origin| origin.strong_count() > 0);
         origins.push(Arc::downgrade(&origin));
-        Self { inner, origin: Some(origin) }
+        Self { inner, origin: Some(origin), redirect: None }
     }
 
     pub(crate) fn sent(inner: payment::Handle) -> Self {
-        Self { inner, origin: None }
+        Self { inner, origin: None, redirect: None }
     }
 
     /// Notes a send. Only the first gets the extensions that make it one.

@@ -18,6 +18,8 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use http::Extensions;
 use larkwire::Timeouts;
+use larkwire::client::UntimedBody;
+use larkwire::payment::{QUERY, Query};
 
 pub use self::call::Call;
 pub use self::error::{Cause, RequestError};
@@ -136,12 +138,31 @@ impl Client {
         runtime::run(async move { Ok(client.peer(&request.map(drop)).await?.into()) }).await
     }
 
+    /// For the bindings' own use: `peer`, after a question that edges answer themselves, so that a dead one is left.
+    pub async fn live_peer(&self, request: Request) -> Result<Peer, RequestError> {
+        let (client, mut request) =
+            (self.for_request()?, request.into_http(self.config.bypass_proxy)?.map(drop));
+        let has_others = !self.edges().is_empty();
+        runtime::run(async move {
+            if has_others {
+                *request.method_mut() = Query::METHOD;
+                request.headers_mut().insert(QUERY, Query::Stamp.into());
+                // Its failure says nothing of the app's request.
+                _ = client.send(request.clone()).await;
+            }
+            Ok(client.peer(&request).await?.into())
+        })
+        .await
+    }
+
     /// For the bindings' own use: `start`, but only to servers like `accepted` and to those that `others` accepts.
+    /// The caller times the reads of its body.
     pub fn start_checked(&self, request: Request, accepted: Peer, others: Box<dyn PeerCheck>) -> Call {
         let others = Arc::from(others);
         let check = peer::check(accepted, Arc::downgrade(&others));
         Call::start(Some(others), |mut extensions| {
             extensions.insert(check);
+            extensions.insert(UntimedBody);
             request.send(self.for_request(), self.config.bypass_proxy, extensions)
         })
     }

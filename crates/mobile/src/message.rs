@@ -45,13 +45,16 @@ pub struct Request {
     pub safe_to_run_late: bool,
 }
 
-/// One header. A received value that is not UTF-8 has U+FFFD in place of its bad bytes.
+/// One header.
 #[derive(Clone, uniffi::Record)]
 pub struct Header {
     /// In lower case, when received.
     pub name: String,
     /// The value.
     pub value: String,
+    /// Each character of the value stands for one byte. That is so for a received value that is not UTF-8.
+    #[uniffi(default = false)]
+    pub is_latin1: bool,
 }
 
 /// A response's status and headers.
@@ -136,10 +139,14 @@ impl Request {
         if let Some(host) = request.uri().host() {
             proxy.check(&format!("{host}:{}", request.uri().port_u16().unwrap_or(443)))?;
         }
-        for Header { name, value } in self.headers {
+        for Header { name, value, is_latin1 } in self.headers {
             let invalid =
                 || RequestError::invalid(format!("the header {name:?} has a character that HTTP forbids"));
-            let value = HeaderValue::from_bytes(value.as_bytes()).map_err(|_| invalid())?;
+            let bytes = match is_latin1 {
+                true => value.chars().map(u8::try_from).collect::<Result<_, _>>().map_err(|_| invalid())?,
+                false => value.into_bytes(),
+            };
+            let value = HeaderValue::try_from(bytes).map_err(|_| invalid())?;
             let name = HeaderName::try_from(&name).map_err(|_| invalid())?;
             request.headers_mut().try_append(name, value).map_err(RequestError::invalid)?;
         }
@@ -205,9 +212,13 @@ impl PaymentStatus {
 }
 
 pub(crate) fn headers(map: &HeaderMap) -> Vec<Header> {
-    map.iter().map(|(name, value)| Header { name: name.to_string(), value: text(value) }).collect()
+    map.iter().map(|(name, value)| header(name, value)).collect()
 }
 
-fn text(value: &HeaderValue) -> String {
-    String::from_utf8_lossy(value.as_bytes()).into_owned()
+fn header(name: &HeaderName, value: &HeaderValue) -> Header {
+    let (value, is_latin1) = match str::from_utf8(value.as_bytes()) {
+        Ok(text) => (text.to_owned(), false),
+        Err(_) => (value.as_bytes().iter().copied().map(char::from).collect(), true),
+    };
+    Header { name: name.to_string(), value, is_latin1 }
 }

@@ -63,6 +63,8 @@ fun main(): Unit = runBlocking {
     trustThroughOkHttp()
     bodiesThroughOkHttp()
     answersThroughOkHttp()
+    uploadsThroughOkHttp()
+    lookalikesThroughOkHttp()
     paymentSample()
     // OkHttp 3's threads would keep the process for a minute.
     exitProcess(if (failures == 0) 0 else 1)

@@ -20,7 +20,7 @@ import okhttp3.*
 import okio.Buffer
 import okio.BufferedSink
 
-private class OneShot(private var parts: Int) : RequestBody() {
+class OneShot(private var parts: Int) : RequestBody() {
     override fun contentType(): MediaType? = null
 
     /** It overrides that of OkHttp 4 and 5. */
@@ -31,7 +31,7 @@ private class OneShot(private var parts: Int) : RequestBody() {
     }
 }
 
-private fun upload(path: String, size: Int) = get(path).post(RequestBody.create(null, ByteArray(size)))
+fun upload(path: String, size: Int) = get(path).post(RequestBody.create(null, ByteArray(size)))
 
 /** Reads each request's body that [isRead] accepts, as a logger does. */
 private fun logging(isRead: (RequestBody) -> Boolean): Settings = {
@@ -43,20 +43,23 @@ private fun logging(isRead: (RequestBody) -> Boolean): Settings = {
 
 suspend fun answersThroughOkHttp() {
     for (size in listOf(14, 200_000)) {
-        for (action in listOf("quiet", "cut")) {
+        for (action in listOf("quiet", "cut-later")) {
             test("a POST of $size bytes has its status although its answer is $action") { name ->
                 val call = ours { callTimeout(10, TimeUnit.SECONDS) }.newCall(upload("/open/$action/$name", size).build())
                 assertEquals(200, call.execute().use { it.code() })
+                release(name)
                 assertNotNull(shared.metrics(call))
             }
         }
     }
     test("an answer that is cut is an error for its reader") { name ->
-        assertFailsWith<IOException> { ours().fetch(upload("/open/cut/$name", 200_000)) }
+        val response = ours().newCall(upload("/open/cut-later/$name", 200_000).build()).execute()
+        release(name)
+        assertFailsWith<IOException> { response.body()!!.string() }
     }
-    for (action in listOf("events", "lines")) {
+    for (action in listOf("events", "lines", "quiet-unsized")) {
         test("closing a POST's stream of $action ends it at the backend") { name ->
-            val call = ours().newCall(upload("/open/$action/$name", 200_000).build())
+            val call = ours { readTimeout(0, TimeUnit.SECONDS) }.newCall(upload("/open/$action/$name", 200_000).build())
             call.execute().use { it.body()!!.source().readUtf8Line() }
             assertNotNull(shared.metrics(call))
             assertEquals(1, withTimeout(20_000) { untilCount(name) })

@@ -4,7 +4,6 @@ import java.nio.file.Files
 import java.util.concurrent.CompletableFuture
 import java.util.concurrent.TimeUnit
 import kotlin.concurrent.thread
-import kotlin.test.assertEquals
 import kotlinx.coroutines.runBlocking
 import okhttp3.*
 import okio.BufferedSink
@@ -37,6 +36,16 @@ suspend fun bodiesThroughOkHttp() {
         val source = open("/quiet/$it").body()!!.source().apply { timeout().timeout(200, TimeUnit.MILLISECONDS) }
         endOf { source.readByteArray() }()
     }
+    same("the read timeout does not run between reads", "last", { readTimeout(3, TimeUnit.SECONDS) }) {
+        val source = open("/paused/$it").body()!!.source().apply { readUtf8Line() }
+        Thread.sleep(4000)
+        runBlocking { release(it) }
+        source.readUtf8()
+    }
+    same("the read timeout ends a read", "IOException", { readTimeout(3, TimeUnit.SECONDS) }) {
+        endOf(open("/quiet/$it").body()!!::bytes)()
+    }
+    same("a header that is not UTF-8 has a mark for its bad byte", "/caf\uFFFD") { open("/latin1/$it").use { it.header("Location")!! } }
     same("closing a response ends a read on another thread", "IOException", { readTimeout(0, TimeUnit.SECONDS) }) {
         val response = open("/quiet/$it")
         response.body()!!.source().readUtf8Line()
@@ -62,13 +71,6 @@ suspend fun bodiesThroughOkHttp() {
         override fun writeTo(sink: BufferedSink) = throw java.io.FileNotFoundException()
     }
     same("an upload keeps its exception", "FileNotFoundException", isTaken = false) { fetch(get("/open/upload/$it").post(failing)) }
-    for (action in listOf("early", "early-unsized")) {
-        test("an upload is whole although its $action answer is closed") { name ->
-            val upload = get("/open/$action/$name").post(RequestBody.create(null, ByteArray(8_000_000))).build()
-            assertEquals(202, ours().newCall(upload).execute().use { it.code() })
-            assertEquals(8_000_000, untilCount(name))
-        }
-    }
     same("a response has its trailers", "data 7") {
         val response = open("/trailers/$it")
         "${response.body()!!.string()} ${(Response::class.java.getMethod("trailers").invoke(response) as Headers)["x-sum"]}"

@@ -21,24 +21,24 @@ import okhttp3.*
 
 private class Declined : IOException()
 
-private fun Request.Builder.marked(kind: Kind) = tag(Kind::class.java, kind)
+fun Request.Builder.marked(kind: Kind) = tag(Kind::class.java, kind)
 
-private fun Request.Builder.resuming(handle: Handle) = tag(Handle::class.java, Handle.parse(handle.stored()))
+fun Request.Builder.resuming(handle: Handle) = tag(Handle::class.java, Handle.parse(handle.stored()))
 
 private fun Request.at(change: HttpUrl.Builder.() -> Unit) = newBuilder().url(url().newBuilder().apply(change).build()).build()
 
-private fun Request.saying(body: String) = newBuilder().post(RequestBody.create(null, body)).build()
+fun Request.saying(body: String) = newBuilder().post(RequestBody.create(null, body)).build()
 
 /** The handle of the unknown outcome that [block] must end with. */
-private fun doubtOf(block: () -> Unit): Handle? {
+fun doubtOf(block: () -> Unit): Handle? {
     val causes = generateSequence<Throwable>(assertFailsWith<IOException>(block = block)) { it.cause }
     return assertIs<RequestException.OutcomeUnknown>(causes.firstOrNull { it is RequestException }).handle
 }
 
-private suspend fun prepared(path: String) = client.prepare(larkwire.Request(edge + path, "POST"))
+suspend fun prepared(path: String) = client.prepare(larkwire.Request(edge + path, "POST"))
 
 /** Reads the first response as far as it goes, and then sends [change] of the request. */
-private fun again(change: (Request) -> Request): Settings = {
+fun again(change: (Request) -> Request): Settings = {
     addInterceptor { chain ->
         runCatching { chain.proceed(chain.request()).use { it.body()!!.string() } }
         chain.proceed(change(chain.request()))

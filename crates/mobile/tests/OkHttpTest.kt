@@ -186,8 +186,8 @@ suspend fun paymentsThroughOkHttp() {
             }
             assertEquals(2, count(name))
         }
-        test("a POST to another path in the same call is its own request (keyed: $isKeyed)") { name ->
-            val other = retrying { post("$route/tips/pay/$name", "7").build() }
+        test("a POST to another path in the same call is its own request if it is tagged so (keyed: $isKeyed)") { name ->
+            val other = retrying { post("$route/tips/pay/$name", "7").marked(Kind.REPEATABLE).build() }
             assertEquals("200 paid 7", ours(settings = other).fetch(post("$route/pay/$name")))
             assertEquals(2, count(name))
         }

@@ -4,6 +4,7 @@ import java.net.DatagramPacket
 import java.net.DatagramSocket
 import java.net.InetAddress
 import java.net.InetSocketAddress
+import java.net.ServerSocket
 import java.security.cert.CertStore
 import java.security.cert.CertificateException
 import java.security.cert.CertificateFactory
@@ -12,6 +13,8 @@ import java.security.cert.PKIXBuilderParameters
 import java.security.cert.TrustAnchor
 import java.security.cert.X509CertSelector
 import java.security.cert.X509Certificate
+import java.util.concurrent.TimeUnit
+import java.util.concurrent.atomic.AtomicBoolean
 import javax.net.ssl.CertPathTrustManagerParameters
 import javax.net.ssl.SSLContext
 import javax.net.ssl.SSLPeerUnverifiedException
@@ -21,6 +24,7 @@ import javax.net.ssl.X509TrustManager
 import kotlin.concurrent.thread
 import kotlin.test.assertEquals
 import kotlin.test.assertFailsWith
+import kotlinx.coroutines.runBlocking
 import larkwire.Client
 import larkwire.LarkwireInterceptor
 import okhttp3.*
@@ -43,7 +47,7 @@ private fun checkingRevocation(): X509TrustManager {
 }
 
 /** Passes one client's UDP to the edge. Nothing listens for TCP on its port. */
-fun withoutTcp(block: (edge: String) -> Unit) = DatagramSocket(0, InetAddress.getByName("127.0.0.1")).use { socket ->
+fun withoutTcp(isPaused: () -> Boolean = { false }, block: (edge: String) -> Unit) = DatagramSocket(0, InetAddress.getByName("127.0.0.1")).use { socket ->
     val far = InetSocketAddress("127.0.0.1", config.edges[0].substringAfter(':').toInt())
     thread(isDaemon = true) {
         val sockets = HashMap<java.net.SocketAddress, DatagramSocket>()
@@ -55,7 +59,7 @@ fun withoutTcp(block: (edge: String) -> Unit) = DatagramSocket(0, InetAddress.ge
             val onward = sockets.getOrPut(near) {
                 DatagramSocket(0, far.address).apply { thread(isDaemon = true) { each { socket.send(it.apply { socketAddress = near }) } } }
             }
-            onward.send(packet.apply { socketAddress = far })
+            if (!isPaused()) onward.send(packet.apply { socketAddress = far })
         }
         sockets.values.forEach(DatagramSocket::close)
     }
@@ -89,6 +93,19 @@ suspend fun trustThroughOkHttp() {
     same("a trust manager of the app's own can accept the edge", "CN=edge", { trust(own(true)) }) {
         val leaf = newCall(get("/count/$it").build()).execute().apply { close() }.handshake()!!.peerCertificates()[0]
         (leaf as X509Certificate).subjectX500Principal.name
+    }
+    test("a paused edge does not hold up the first call") { name ->
+        val isPaused = AtomicBoolean()
+        withoutTcp(isPaused::get) { first ->
+            ServerSocket(first.substringAfter(':').toInt(), 50, InetAddress.getByName("127.0.0.1")).use {
+                val larkwire = Client(config.copy(edges = listOf(first)))
+                runBlocking { larkwire.connect() }
+                larkwire.setEdges(listOf(first) + config.edges)
+                isPaused.set(true)
+                val http = ours(LarkwireInterceptor(larkwire)) { readTimeout(60, TimeUnit.SECONDS).callTimeout(20, TimeUnit.SECONDS) }
+                assertEquals("200 paid 12.50", http.fetch(post("/pay/$name").marked(LarkwireInterceptor.Kind.PAYMENT)))
+            }
+        }
     }
     test("an edge with no TCP is used only if the trust manager accepts it") { name ->
         withoutTcp { edge ->

@@ -14,7 +14,7 @@ import sys
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -32,6 +32,7 @@ pool.fast.backends = ["http://{fast}"]
 route = [
     {{ path = "/", pool = "test", require_key = true, refused_statuses = [307, 401] }},
     {{ path = "/open", pool = "test" }},
+    {{ path = "/open/impatient", pool = "test", body_timeout = "2s" }},
     {{ path = "/bytes", pool = "fast" }},
 ]
 """
@@ -44,8 +45,10 @@ class Backend(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         _, action, name = self.path.partition("?")[0].split("/")[-3:]
-        if action in ("upload", "early", "early-unsized"):
-            return self.take_upload(action, name)
+        if action == "upload":
+            return self.take_upload()
+        if action.startswith("early"):
+            return self.answer_early(action, name)
         body = self.rfile.read(int(self.headers["content-length"] or 0))
         if action == "token":
             return self.answer(b"fresh", 200 if name == "valid" else 401)
@@ -55,11 +58,13 @@ class Backend(BaseHTTPRequestHandler):
             return self.answer(b"", 307, location=f"../pay/{name}")
         if action == "moved-to-payment":
             return self.answer(b"", 307, location=f"/pay/{name}")
-        if action in ("quiet", "events", "lines"):
+        if action == "moved-to":
+            return self.answer(b"", 307, location=self.path.partition("?")[2])
+        if action in ("quiet", "quiet-unsized", "cut-later", "events", "lines"):
             return self.do_GET()
         self.counts[name] += 1
-        while action == "held" and not self.counts[f"{name} is released"]:
-            time.sleep(0.02)
+        if action == "held":
+            self.wait_for_release(name)
         if action in ("pay", "guarded", "held"):
             self.answer(b"paid " + body)
         elif action == "pay-and-move":
@@ -82,21 +87,44 @@ class Backend(BaseHTTPRequestHandler):
     def do_PUT(self) -> None:
         self.do_POST()
 
-    def take_upload(self, action: str, name: str) -> None:
-        """Counts its bytes."""
-        if action == "upload":
-            if size := int(self.headers["content-length"] or 0):
-                return self.answer(str(len(self.rfile.read(size))).encode())
-            while part := int(self.rfile.readline(), 16):
-                size += len(self.rfile.read(part + 2)) - 2
-            self.rfile.readline()
-            return self.answer(str(size).encode())
-        if action == "early":
-            self.answer(b"accepted", 202)
-        else:
-            self.answer_in_chunks(202)
+    def wait_for_release(self, name: str) -> None:
+        while not self.counts[f"{name} is released"]:
+            time.sleep(0.02)
+
+    def take_upload(self) -> None:
+        """Answers with its size."""
+        if size := int(self.headers["content-length"] or 0):
+            return self.answer(str(len(self.rfile.read(size))).encode())
+        while part := int(self.rfile.readline(), 16):
+            size += len(self.rfile.read(part + 2)) - 2
+        self.rfile.readline()
+        return self.answer(str(size).encode())
+
+    def answer_early(self, action: str, name: str) -> None:
+        """Reads the upload a second after its answer has begun, and counts its bytes."""
+        answers: dict[str, Callable[[], None]] = {
+            "early": lambda: self.answer(b"accepted", 202),
+            "early-unsized": lambda: self.answer_in_chunks(202),
+            "early-long": lambda: self.answer(bytes(20_000_000), 202),
+            "early-events": lambda: self.stream_events(f"{name}-ended", "text/event-stream", 202),
+            "early-lines": lambda: self.stream_events(f"{name}-ended", "text/plain", 202),
+            "early-stalled": lambda: self.answer_in_chunks(202),
+        }
+        answering = threading.Thread(target=answers[action])
+        answering.start()
+        if action == "early-long":
+            answering.join()
+        if action == "early-stalled":
+            return self.wait_for_release(name)
         time.sleep(1)
-        self.counts[name] = len(self.rfile.read(int(self.headers["content-length"]))) or -1
+        self.counts[name] = self.read_upload() or -1
+        return answering.join()
+
+    def read_upload(self) -> int:
+        try:
+            return len(self.rfile.read(int(self.headers["content-length"])))
+        except ConnectionError:
+            return 0
 
     def answer_in_chunks(self, status: int) -> None:
         head = f"HTTP/1.1 {status} OK\r\ntransfer-encoding: chunked\r\ntrailer: x-sum\r\nconnection: close\r\n\r\n"
@@ -133,17 +161,29 @@ class Backend(BaseHTTPRequestHandler):
             self.answer(gzip.compress(name.encode()), **{"content-encoding": "gzip"})
         elif action == "cut":
             self.answer(b"half", **{"content-length": "8"})
-            # An HTTP/3 reset discards a head that has yet to leave, and the tests need theirs.
-            self.wfile.flush()
-            time.sleep(0.5)
+        elif action == "cut-later":
+            # An HTTP/3 reset discards a head that has yet to leave.
+            self.answer(b"half", **{"content-length": "8"})
+            self.wait_for_release(name)
+        elif action == "paused":
+            self.answer(b"first\n", **{"content-length": "10"})
+            self.wait_for_release(name)
+            self.wfile.write(b"last")
+        elif action == "quiet-unsized":
+            self.wfile.write(b"HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n6\r\nfirst\n\r\n")
+            with suppress(ConnectionError):
+                self.rfile.read()
+            self.counts[name] += 1
+        elif action == "latin1":
+            self.answer(b"", location="/caf\xe9")
         elif action == "hang":
             self.rfile.read()
         else:
             self.stream_events(name, {"events": "text/event-stream", "lines": "text/plain"}[action])
 
-    def stream_events(self, name: str, content_type: str) -> None:
+    def stream_events(self, name: str, content_type: str, status: int = 200) -> None:
         """Goes on until the edge hangs up, and counts that."""
-        self.send_response(200)
+        self.send_response(status)
         self.send_header("content-type", content_type)
         self.send_header("cache-control", "no-cache")
         self.end_headers()

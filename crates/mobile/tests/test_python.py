@@ -52,6 +52,22 @@ class Binding(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((await self.get("/header/x-id", headers=headers)).decode(), ",".join(ids))
         self.assertEqual((len(ids[0]), len(ids[1]), uuid.UUID(ids[2]).version), (32, 16, 4))
 
+    async def test_a_header_that_is_not_utf8_keeps_its_bytes(self):
+        head = (await self.client.send(Request(url=f"{URL}/latin1/x"))).head
+        location = next(header for header in head.headers if header.name == "location")
+        self.assertEqual((location.value, location.is_latin1), ("/café", True))
+        self.assertEqual(await self.get("/header/location", headers=[location]), b"/caf\xe9")
+        with self.assertRaises(RequestError.NotProcessed):
+            await self.get("/header/x-id", headers=[Header(name="x-id", value="€", is_latin1=True)])
+
+    async def test_releasing_a_call_after_its_head_does_not_cut_its_upload(self):
+        call = self.client.start(Request(url=f"{URL}/open/early/{self.name}", method="POST", body=bytes(20_000_000)))
+        self.assertEqual((await call.head()).status, 202)
+        del call
+        while not await self.count():
+            await asyncio.sleep(0.02)
+        self.assertEqual(await self.count(), 20_000_000)
+
     async def test_a_streamed_body_is_whole_even_if_reads_are_cancelled(self):
         call, body = self.client.start(Request(url=f"{URL}/bytes/3000000")), b""
         while True:

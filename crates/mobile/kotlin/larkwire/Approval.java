@@ -45,35 +45,60 @@ final class Approval {
     private static final Map<SSLSocketFactory, Map<List<Object>, Approval>> KNOWN = new WeakHashMap<>();
 
     private final CountDownLatch isDecided = new CountDownLatch(1);
+    /** Where the handshake goes. */
+    private final InetSocketAddress server;
     private long expiresAt;
     private String objection = "the handshake broke off";
     /** It carries no data. After a handshake it is closed, and has the session. */
     SSLSocket socket;
     Handshake handshake;
 
-    /** Waits for the verdict on {@code peer} as the server for the chain's request. */
-    static Approval of(Chain chain, OkHttpClient client, Peer peer, Cancellation cancellation) throws IOException, Objection {
-        Approval approval = find(chain, client, peer);
-        cancellation.await((time, unit) -> approval.isDecided.await(time, unit) ? approval : null);
-        if (approval.objection != null) {
-            String reason = "OkHttp's sslSocketFactory has not accepted " + peer.getName() + ": " + approval.objection;
-            throw new Objection(Cause.TLS, reason);
-        }
-        return approval;
+    private Approval(Peer peer) {
+        server = new InetSocketAddress(peer.getIp(), peer.getPort());
     }
 
-    private static synchronized Approval find(Chain chain, OkHttpClient client, Peer peer) {
+    /** Waits for the verdict on {@code peer} as the server for the chain's request. */
+    static Approval of(Chain chain, OkHttpClient client, Peer peer, Cancellation cancellation) throws IOException, Objection {
+        return find(chain, client, peer).await(peer, cancellation);
+    }
+
+    /** Whether there is a verdict within {@code nanos}. */
+    boolean isDecidedWithin(long nanos, Cancellation cancellation) throws IOException {
+        long began = System.nanoTime();
+        cancellation.await((time, unit) -> isDecided.await(time, unit) || System.nanoTime() - began > nanos ? this : null);
+        return isDecided.getCount() == 0;
+    }
+
+    boolean isAsking(Peer peer) {
+        return server.equals(new InetSocketAddress(peer.getIp(), peer.getPort()));
+    }
+
+    Approval await(Peer peer, Cancellation cancellation) throws IOException, Objection {
+        isDecidedWithin(Long.MAX_VALUE, cancellation);
+        if (objection != null) {
+            String reason = "OkHttp's sslSocketFactory has not accepted " + peer.getName() + ": " + objection;
+            throw new Objection(Cause.TLS, reason);
+        }
+        return this;
+    }
+
+    static synchronized Approval find(Chain chain, OkHttpClient client, Peer peer) {
         SSLSocketFactory factory = Eligibility.setting(chain, SSLSocketFactory.class, client.sslSocketFactory());
         Map<List<Object>, Approval> known = KNOWN.computeIfAbsent(factory, unused -> new HashMap<>());
         known.values().removeIf(it -> it.isDecided.getCount() == 0 && System.nanoTime() - it.expiresAt >= 0);
         ByteString certificate = ByteString.of(peer.getCertificates().get(0));
-        return known.computeIfAbsent(Arrays.asList(chain.request().url().host(), certificate), unused -> {
-            Approval approval = new Approval();
-            Thread asking = new Thread(() -> approval.decide(factory, chain, client, peer), "larkwire trust");
-            asking.setDaemon(true);
-            asking.start();
+        List<Object> subject = Arrays.asList(chain.request().url().host(), certificate);
+        Approval approval = known.get(subject);
+        // A handshake with a server that the client has left may never end.
+        if (approval != null && (approval.isDecided.getCount() == 0 || approval.isAsking(peer))) {
             return approval;
-        });
+        }
+        Approval fresh = new Approval(peer);
+        known.put(subject, fresh);
+        Thread asking = new Thread(() -> fresh.decide(factory, chain, client, peer), "larkwire trust");
+        asking.setDaemon(true);
+        asking.start();
+        return fresh;
     }
 
     private void decide(SSLSocketFactory factory, Chain chain, OkHttpClient client, Peer peer) {
@@ -133,7 +158,7 @@ final class Approval {
             throws IOException {
         try (Socket plain = new Socket(Proxy.NO_PROXY)) {
             try {
-                plain.connect(new InetSocketAddress(peer.getIp(), peer.getPort()), limits.connectTimeoutMillis());
+                plain.connect(server, limits.connectTimeoutMillis());
             } catch (IOException failure) {
                 throw new NoTcp(failure, ACCEPTED_NANOS);
             }

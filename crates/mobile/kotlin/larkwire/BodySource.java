@@ -13,13 +13,9 @@ import okio.Timeout;
 
 /** A response's body. Any thread may close it, also during a read. */
 final class BodySource implements Source {
-    static final long MAX_KEPT_BYTES = 256 << 10;
+    private static final long MAX_KEPT_BYTES = 256 << 10;
     /** How long closing waits for the rest of a body that is needed whole. OkHttp waits as long over HTTP/1.1. */
     private static final long DRAIN_MS = 100;
-    /** Only its response's end shows that an upload has arrived. Until then it is taken to move as on GPRS. */
-    private static final long SLOWEST_BYTES_PER_MS = 2;
-    /** A closed body of unknown length that falls this far behind that pace is still being written, and is ended. */
-    private static final long LAG_MS = 2000;
 
     private final BlockingCall call;
     private final Cancellation cancellation;
@@ -30,9 +26,7 @@ final class BodySource implements Source {
     private final Buffer copy = new Buffer();
     private final AtomicBoolean ended = new AtomicBoolean();
     private final boolean isNeededWhole;
-    private final long uploadBytes;
-    /** As its head states it, or -1. */
-    private final long length;
+    private final long readTimeoutMs;
     private volatile IOException failure;
     private volatile Headers trailers;
     private volatile long bodyBytes;
@@ -47,15 +41,13 @@ final class BodySource implements Source {
         void cameWhole(ByteString body);
     }
 
-    /** A body that {@code isNeededWhole} is read on after it has been closed, while {@code uploadBytes} may be moving. */
-    BodySource(BlockingCall call, Cancellation cancellation, Listener listener, boolean isNeededWhole, long uploadBytes,
-            long length) {
+    /** A body that {@code isNeededWhole} is read on for a moment after it has been closed. */
+    BodySource(BlockingCall call, Cancellation cancellation, Listener listener, boolean isNeededWhole, long readTimeoutMs) {
         this.call = call;
         this.cancellation = cancellation;
         this.listener = listener;
         this.isNeededWhole = isNeededWhole;
-        this.uploadBytes = uploadBytes;
-        this.length = length;
+        this.readTimeoutMs = readTimeoutMs;
     }
 
     /** Null until the body has been read to its end. */
@@ -64,27 +56,6 @@ final class BodySource implements Source {
             throw failure;
         }
         return trailers;
-    }
-
-    /**
-     * If all of the stated length comes with the head, waits for the body's end, which only the upload can hold up.
-     * A body that is slow or cut is left to its reader.
-     */
-    void readAhead() throws IOException {
-        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(DRAIN_MS);
-        while (bodyBytes < length) {
-            byte[] chunk = call.poll(deadline - System.nanoTime());
-            if (chunk == null) {
-                return;
-            }
-            take(chunk);
-        }
-        try {
-            while (take(call.read())) {}
-        } catch (IOException failed) {
-            end(failed);
-            throw failed;
-        }
     }
 
     @Override
@@ -107,7 +78,7 @@ final class BodySource implements Source {
     /** Gets the next chunk or the body's end, or else sets the failure. */
     private void fetch(long nanos) {
         try {
-            if (!take(call.read(cancellation.isLate() ? 0 : nanos))) {
+            if (!take(next(cancellation.isLate() ? 0 : nanos))) {
                 trailers = Exchange.headers(call.trailers());
                 end(null);
             }
@@ -118,6 +89,20 @@ final class BodySource implements Source {
             }
             failure = failure == null ? told : failure;
             end(failure);
+        }
+    }
+
+    /** As in OkHttp, the read timeout runs only while a read waits. */
+    private byte[] next(long nanos) throws IOException {
+        long limit = TimeUnit.MILLISECONDS.toNanos(readTimeoutMs);
+        if (limit == 0 || nanos <= limit) {
+            return call.read(nanos);
+        }
+        try {
+            return call.read(limit);
+        } catch (InterruptedIOException stalled) {
+            String reason = "the response's body made no progress for " + readTimeoutMs + " ms";
+            throw new LarkwireException(new RequestException.OutcomeUnknown(Cause.TIMEOUT, reason, null));
         }
     }
 
@@ -150,7 +135,7 @@ final class BodySource implements Source {
         try {
             if (isIdle && isNeededWhole && ended.compareAndSet(false, true)) {
                 listener.ended(bodyBytes, null);
-                drainInBackground();
+                drain();
             }
         } finally {
             if (isIdle) {
@@ -160,29 +145,14 @@ final class BodySource implements Source {
         end(null);
     }
 
-    private void drainInBackground() {
-        long closedAt = System.nanoTime();
-        long bytesBefore = bodyBytes;
-        long deadline = closedAt + TimeUnit.MILLISECONDS.toNanos(DRAIN_MS + uploadBytes / SLOWEST_BYTES_PER_MS);
-        Thread draining = new Thread(() -> {
-            try (BlockingCall drained = call) {
-                while (bodyBytes <= MAX_KEPT_BYTES && take(drained.read(deadline - System.nanoTime()))) {
-                    unread.clear();
-                    long dueMs = LAG_MS + (bodyBytes - bytesBefore) / SLOWEST_BYTES_PER_MS;
-                    if (length < 0 && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - closedAt) > dueMs) {
-                        return;
-                    }
-                }
-            } catch (IOException unfinished) {
-                // Nobody is left to tell.
+    private void drain() {
+        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(DRAIN_MS);
+        try (BlockingCall drained = call) {
+            while (bodyBytes <= MAX_KEPT_BYTES && take(drained.read(deadline - System.nanoTime()))) {
+                unread.clear();
             }
-        }, "larkwire drain");
-        draining.setDaemon(true);
-        draining.start();
-        try {
-            draining.join(DRAIN_MS);
-        } catch (InterruptedException interrupted) {
-            Thread.currentThread().interrupt();
+        } catch (IOException unfinished) {
+            // A repeat of its request is then refused.
         }
     }
 

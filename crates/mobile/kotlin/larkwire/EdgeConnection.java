@@ -7,6 +7,7 @@ import java.net.Proxy;
 import java.net.Socket;
 import java.net.UnknownHostException;
 import java.util.Collections;
+import java.util.concurrent.TimeUnit;
 import okhttp3.Address;
 import okhttp3.Connection;
 import okhttp3.Handshake;
@@ -23,6 +24,8 @@ import okhttp3.Route;
  */
 final class EdgeConnection implements Connection {
     private static final Protocol[] PROTOCOLS = {Protocol.HTTP_1_1, Protocol.HTTP_2, Protocol.QUIC};
+    /** How long a handshake over TCP may take before the client checks that its edge is alive. */
+    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final Client larkwire;
     private final OkHttpClient client;
@@ -36,8 +39,8 @@ final class EdgeConnection implements Connection {
     private InetSocketAddress edge;
     private Protocol protocol = Protocol.QUIC;
 
-    private EdgeConnection(Client larkwire, OkHttpClient client, Chain chain, Cancellation cancellation, Peer first)
-            throws IOException, Objection {
+    private EdgeConnection(Client larkwire, OkHttpClient client, Chain chain, Cancellation cancellation, Peer first,
+            Approval approval) {
         this.larkwire = larkwire;
         this.client = client;
         this.chain = chain;
@@ -45,7 +48,7 @@ final class EdgeConnection implements Connection {
         this.first = first;
         url = chain.request().url();
         edge = new InetSocketAddress(first.getIp(), first.getPort());
-        approval = Approval.of(chain, client, first, cancellation);
+        this.approval = approval;
     }
 
     static EdgeConnection open(LarkwireInterceptor owner, Chain chain, OkHttpClient client, Cancellation cancellation)
@@ -53,9 +56,17 @@ final class EdgeConnection implements Connection {
         HttpUrl url = chain.request().url();
         Request origin = new Request("https://" + Exchange.authority(url) + "/", "GET", Collections.emptyList(), null,
                 null, (long) chain.readTimeoutMillis());
-        Peer peer = ExtrasKt.awaitPeer(owner.client(), origin, cancellation::isDue);
+        Peer peer = ExtrasKt.awaitPeer(owner.client(), origin, false, cancellation::isDue);
         try {
-            return new EdgeConnection(owner.client(), client, chain, cancellation, peer);
+            Approval approval = Approval.find(chain, client, peer);
+            while (!approval.isDecidedWithin(PATIENCE_NANOS, cancellation)) {
+                Peer live = ExtrasKt.awaitPeer(owner.client(), origin, true, cancellation::isDue);
+                if (!approval.isAsking(live)) {
+                    peer = live;
+                    approval = Approval.find(chain, client, peer);
+                }
+            }
+            return new EdgeConnection(owner.client(), client, chain, cancellation, peer, approval.await(peer, cancellation));
         } catch (Objection objection) {
             throw owner.eligibility().warnOnce("sslSocketFactory", url, objection);
         }

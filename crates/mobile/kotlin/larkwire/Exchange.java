@@ -1,5 +1,8 @@
 package larkwire;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayList;
@@ -22,9 +25,6 @@ import okio.Source;
 final class Exchange {
     private static final Pattern OF_THE_CONNECTION =
             Pattern.compile("(?i)host|connection|keep-alive|proxy-connection|transfer-encoding");
-
-    /** A body of up to this leaves with its head, so a server that has answered has it. */
-    private static final long WITH_THE_HEAD = 1024;
 
     private final LarkwireInterceptor owner;
     private final EdgeConnection connection;
@@ -57,15 +57,18 @@ final class Exchange {
         return url.port() == 443 ? host : host + ":" + url.port();
     }
 
-    static okhttp3.Response unauthorized(okhttp3.Request request) {
+    /** An empty response of the interceptor's own, for OkHttp to follow up. */
+    static okhttp3.Response.Builder bare(okhttp3.Request request, int status) {
         okhttp3.Response.Builder head = new okhttp3.Response.Builder().request(request).protocol(Protocol.QUIC);
-        return withBody(head.code(401).message("").build(), 0, new Buffer()).build();
+        return withBody(head.code(status).message("").build(), 0, new Buffer());
     }
 
     static Headers headers(List<Header> received) {
         Headers.Builder headers = new Headers.Builder();
         for (Header header : received) {
-            headers.addUnsafeNonAscii(header.getName(), header.getValue());
+            // OkHttp itself reads every value as UTF-8.
+            String value = header.isLatin1() ? new String(header.getValue().getBytes(ISO_8859_1), UTF_8) : header.getValue();
+            headers.addUnsafeNonAscii(header.getName(), value);
         }
         return headers.build();
     }
@@ -80,7 +83,7 @@ final class Exchange {
         if (request.body() != null) {
             request.body().writeTo(content);
         }
-        History.Entry entry = history.entryFor(new Outgoing(request, appsBody, content.sha256()));
+        History.Entry entry = history.entryFor(new Outgoing(request, appsBody, content.sha256()), content);
         if (entry.isReplayed) {
             okhttp3.Response again = entry.kept.head.newBuilder().request(request).build();
             return withBody(again, entry.kept.body.size(), new Buffer().write(entry.kept.body)).build();
@@ -106,7 +109,7 @@ final class Exchange {
         history.answered(entry, received);
         wasKeyed = received.getHandle() != null;
         try {
-            return respond(chain, call, entry, head(chain, call, received, sentAt), converted.getBody().length);
+            return respond(chain, call, entry, head(chain, call, received, sentAt));
         } catch (IOException failed) {
             call.close();
             history.bodyFailed(entry);
@@ -151,8 +154,8 @@ final class Exchange {
                 .build();
     }
 
-    private okhttp3.Response respond(Chain chain, BlockingCall call, History.Entry entry, okhttp3.Response head,
-            long sentBytes) throws IOException {
+    private okhttp3.Response respond(Chain chain, BlockingCall call, History.Entry entry, okhttp3.Response head)
+            throws IOException {
         events.headReceived(connection, head);
         BodySource.Listener listener = new BodySource.Listener() {
             @Override
@@ -172,31 +175,20 @@ final class Exchange {
                 entry.kept = new Kept(head, body);
             }
         };
-        // A server may answer a success before it has the upload, and to release the response would cut that.
-        boolean mayBeEarly = sentBytes > WITH_THE_HEAD && !wasKeyed && head.code() < 400 && !isEventStream(head);
         boolean hasBody = !chain.request().method().equals("HEAD") && head.code() != 204 && head.code() != 304;
         String stated = hasBody ? head.header("Content-Length") : "0";
         long length = stated != null && stated.matches("[0-9]{1,18}") ? Long.parseLong(stated) : -1;
-        BodySource body = new BodySource(
-                call, cancellation, listener, mayBeEarly || entry.needsKeeping(), mayBeEarly ? sentBytes : 0, length);
+        BodySource body = new BodySource(call, cancellation, listener, entry.needsKeeping(), chain.readTimeoutMillis());
         if (!wasKeyed && History.keepsMethod(head.code())) {
             entry.redirect = new Kept(head.newBuilder().removeHeader("Content-Length").build(), ByteString.EMPTY);
         }
         if (length == 0) {
             // An app need not close an empty body.
             body.read(new Buffer(), 0);
-        } else if (mayBeEarly && length > 0 && length <= BodySource.MAX_KEPT_BYTES) {
-            body.readAhead();
         }
         okhttp3.Response.Builder response = withBody(head, length, body);
         Trailers.attach(response, chain.call(), body);
         return response.build();
-    }
-
-    /** To close one is the only way to end it. */
-    private static boolean isEventStream(okhttp3.Response head) {
-        MediaType type = MediaType.parse(head.header("Content-Type", ""));
-        return type != null && type.type().equals("text") && type.subtype().equals("event-stream");
     }
 
     private static okhttp3.Response.Builder withBody(okhttp3.Response head, long length, Source body) {

@@ -89,8 +89,8 @@ private fun <T> blocking(step: suspend CoroutineScope.() -> T): T = try {
 }
 
 @Throws(IOException::class)
-internal fun awaitPeer(client: Client, request: Request, isCancelled: BooleanSupplier): Peer = blocking {
-    val peer = async { client.peer(request) }
+internal fun awaitPeer(client: Client, request: Request, isLive: Boolean, isCancelled: BooleanSupplier): Peer = blocking {
+    val peer = async { if (isLive) client.livePeer(request) else client.peer(request) }
     while (withTimeoutOrNull(CANCEL_POLL_MS) { peer.join() } == null) {
         if (isCancelled.asBoolean) throw RequestException.Cancelled()
     }
@@ -117,16 +117,6 @@ class BlockingCall(private val call: Call, private val isCancelled: BooleanSuppl
     } catch (_: TimeoutCancellationException) {
         throw InterruptedIOException("timeout")
     }
-
-    /** The next part of the body, if one comes within [nanos]. The request goes on, and [read] tells of its end. */
-    @Throws(IOException::class)
-    fun poll(nanos: Long): ByteArray? = await {
-        try {
-            withTimeoutOrNull(nanos.nanoseconds) { call.read(offset) }
-        } catch (_: RequestException) {
-            null
-        }
-    }?.also { offset += it.size }
 
     @Throws(IOException::class)
     fun trailers(): List<Header> = await { call.trailers() }

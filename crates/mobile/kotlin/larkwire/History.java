@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import larkwire.LarkwireInterceptor.Kind;
+import okhttp3.HttpUrl;
+import okio.Buffer;
 
 /**
  * The requests of one OkHttp call. It keeps each write from running again, and from being denied.
@@ -19,6 +21,10 @@ final class History {
     private final List<Entry> entries = new ArrayList<>();
     /** The first handle that the app has put on a request. */
     private Handle tagged;
+    /** The app's request as it came to be sent, if it has come with its own body. */
+    private Outgoing unchanged;
+    /** The URL of the request in hand, if a 307 or 308 has led there. */
+    private HttpUrl redirectedTo;
 
     /** A request, and its repeats. */
     static final class Entry {
@@ -31,6 +37,7 @@ final class History {
         volatile Exchange.Kept redirect;
         /** The next attempt is to get {@link #kept}. */
         boolean isReplayed;
+        private HttpUrl redirectedTo;
         private boolean mayHaveRun;
         private boolean mayHaveRunBefore;
         /** The last attempt's status, or 0 if none came. */
@@ -70,13 +77,30 @@ final class History {
         tagged = tagged == null ? next.handle() : tagged;
     }
 
-    /** The entry under which {@code next} is sent or answered. It fails if there is no safe one. */
-    synchronized Entry entryFor(Outgoing next) throws LarkwireException {
+    /** Learns of the next hop. If it resumes a payment that was redirected, returns where to, and else null. */
+    synchronized String approach(okhttp3.Request request, boolean isRedirected) {
+        redirectedTo = isRedirected ? request.url() : null;
+        Outgoing next = new Outgoing(request, request.body(), null);
+        boolean mayResume = !isRedirected && next.handle() != null && next.resembles(original) && !isTaggedAsOther(next);
+        return mayResume ? next.handle().location(original.request.url().toString()) : null;
+    }
+
+    /**
+     * The entry under which {@code next} is sent or answered. It fails if there is no safe one.
+     * {@code content} is its body, or null if it is left to OkHttp.
+     */
+    synchronized Entry entryFor(Outgoing next, Buffer content) throws LarkwireException {
         boolean isOkHttpsAlone = next.isLeftToOkHttp() && next.handle() == null && last(Entry::isWriteOfLarkwire) == null;
         if (next.isRead || isOkHttpsAlone) {
             return add(next);
         }
-        Outgoing own = hasBorrowedMarks(next) ? next.withoutPaymentMarks() : next;
+        unchanged = next.hasBodyObjectOf(original) ? next : unchanged;
+        boolean isAppsPayment = hasAppsKey(next) && !isTaggedAsOther(next) && next.carriesBodyOf(original, content);
+        Outgoing own = !isAppsPayment && hasBorrowedMarks(next) ? next.withoutPaymentMarks() : next;
+        if (!isAppsPayment && hasAppsKey(own)) {
+            throw refusal("it has a payment's key, but another body than the app gave the payment."
+                    + " To change that body, use a network interceptor");
+        }
         Entry same = last(entry -> entry.sent.hasPathOf(own) && entry.sent.hasBytesOf(own) && binds(entry, own));
         for (Entry entry : entries) {
             if (entry != same && (same == null || !same.mayHaveRun) && mayRepeat(own, entry)) {
@@ -95,6 +119,16 @@ final class History {
         }
         same.sent = own;
         return same;
+    }
+
+    private boolean isTaggedAsOther(Outgoing next) {
+        return next.is(Kind.REPEATABLE) && !original.is(Kind.REPEATABLE) && !next.hasBodyObjectOf(original);
+    }
+
+    /** Whether it has the key that the app holds for the call's request. */
+    private boolean hasAppsKey(Outgoing next) {
+        boolean isTaggedLater = next.handle() != null && original.key() == null && next.hasPathOf(original);
+        return isTaggedLater || next.key() != null && next.hasMarksOf(original);
     }
 
     /** A request that was redirected to a write gets that redirect again: to send it could run the write here too. */
@@ -144,10 +178,13 @@ final class History {
             return sharesBody;
         }
         if (earlier.key() != null && entry.hasOtherKeyThan(next)) {
-            boolean mayBeDrawnAnew = original.key() == null && next.resembles(original) && earlier.resembles(original);
+            boolean mayBeDrawnAnew = original.key() == null && !original.mayRunTwice();
             return entry.invitesRetry || mayBeDrawnAnew || next.hasBodyObjectOf(earlier);
         }
-        return entry.invitesRetry || sharesBody || next.hasPathOf(earlier);
+        // An interceptor gets its token after a 401, or with no key before the app's request. Nothing else is let by.
+        boolean answersChallenge = entry.isUnauthorized || entry.status == 401;
+        boolean followsPreamble = entry.handle == null && !earlier.resembles(original) && next.resembles(original);
+        return entry.invitesRetry || sharesBody || next.hasPathOf(earlier) || !answersChallenge && !followsPreamble;
     }
 
     /** Whether it has another request's key or tags, as a token request has that was built from a payment. */
@@ -181,6 +218,7 @@ final class History {
         entry.mayHaveRunBefore = entry.mayHaveRun;
         entry.mayHaveRun = entry.invitesRetry = true;
         entry.isUnauthorized = false;
+        entry.redirectedTo = redirectedTo;
         entry.status = 0;
         entry.kept = entry.redirect = null;
     }
@@ -207,7 +245,7 @@ final class History {
         boolean isFree = head.getHeaders().contains(KEY_IS_FREE);
         note(entry, head.getStatus(), isFree);
         entry.handle = entry.mayHaveRun ? handle : entry.sent.handle();
-        tagged = tagged != null && tagged.key().equals(handle.key()) ? handle : tagged;
+        tagged = tagged != null && tagged.key().equals(handle.key()) && entry.redirectedTo == null ? handle : tagged;
     }
 
     /** For a request with no key, which only its status can speak for. */
@@ -245,11 +283,17 @@ final class History {
         }
         Predicate<Entry> isWrite = entry -> !entry.sent.isRead && entry.sent.is(Kind.REPEATABLE) == original.is(Kind.REPEATABLE);
         Predicate<Entry> isOwn = isWrite.and(entry -> entry.sent.resembles(original));
-        if (last(isOwn) == null && entries.stream().filter(isWrite).count() == 1) {
+        if (unchanged != null) {
+            isOwn = isWrite.and(entry -> entry.sent.hasBodyObjectOf(unchanged) || entry.sent.hasBytesOf(unchanged));
+        } else if (last(isOwn) == null && entries.stream().filter(isWrite).count() == 1) {
             isOwn = isWrite.and(entry -> entry.sent.isMarkedAsPayment());
         }
         Entry own = last(isOwn.and(entry -> entry.mayHaveRun));
-        return own == null ? null : own.handle;
+        if (own == null || own.handle == null) {
+            return null;
+        }
+        String asked = original.request.url().toString();
+        return own.redirectedTo == null ? own.handle : own.handle.redirected(asked, own.redirectedTo.toString());
     }
 
     /** Whether the app's handle may have run in an earlier call, and this one has yet to send it. */

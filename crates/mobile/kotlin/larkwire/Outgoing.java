@@ -1,9 +1,15 @@
 package larkwire;
 
+import java.io.IOException;
 import java.util.Objects;
 import larkwire.LarkwireInterceptor.Kind;
 import okhttp3.RequestBody;
+import okio.Buffer;
+import okio.BufferedSink;
 import okio.ByteString;
+import okio.GzipSource;
+import okio.HashingSink;
+import okio.Okio;
 
 /** One request of an OkHttp call, with what tells it from the call's others. */
 final class Outgoing {
@@ -92,6 +98,40 @@ final class Outgoing {
     /** Whether it was made from {@code other} with its body left as it was. */
     boolean hasBodyObjectOf(Outgoing other) {
         return body != null && body == other.body;
+    }
+
+    /** Whether it has {@code other}'s body, or a copy that may be zipped. {@code content} is its own as sent, or null. */
+    boolean carriesBodyOf(Outgoing other, Buffer content) {
+        if (body == other.body) {
+            return true;
+        }
+        if (content == null || other.body == null || Upload.isOneShot(other.body)) {
+            return false;
+        }
+        try {
+            boolean isZipped = "gzip".equalsIgnoreCase(request.header("Content-Encoding"));
+            long length = other.body.contentLength();
+            // One of unknown length may be a stream that this would use up.
+            if (length < 0 || !isZipped && length != content.size()) {
+                return false;
+            }
+            ByteString theirs = digest(other.body::writeTo);
+            return theirs.equals(digest) || isZipped && theirs.equals(digest(sink -> sink.writeAll(new GzipSource(content.clone()))));
+        } catch (IOException unreadable) {
+            return false;
+        }
+    }
+
+    private interface Content {
+        void writeTo(BufferedSink sink) throws IOException;
+    }
+
+    private static ByteString digest(Content content) throws IOException {
+        HashingSink hashing = HashingSink.sha256(Okio.blackhole());
+        try (BufferedSink sink = Okio.buffer(hashing)) {
+            content.writeTo(sink);
+        }
+        return hashing.hash();
     }
 
     /** OkHttp files the argument of {@code tag(Object)} under Object. */

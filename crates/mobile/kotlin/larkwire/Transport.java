@@ -27,6 +27,8 @@ final class Transport implements Interceptor {
     private Upload upload;
     /** Where a payment has been redirected to. It is hidden from the follow-ups. */
     private String heldLocation;
+    /** This pass has followed a 307 or 308. */
+    private boolean isRedirected;
     /** How many 401s have stood for a payment in doubt, so that the app could get a new token. */
     private int challenges;
 
@@ -113,6 +115,7 @@ final class Transport implements Interceptor {
         events.passBegins();
         history.meet(new Outgoing(chain.request(), null, null));
         heldLocation = null;
+        isRedirected = false;
         try {
             okhttp3.Response response = followUps.intercept(chain);
             events.passEnds();
@@ -126,15 +129,26 @@ final class Transport implements Interceptor {
             throw history.conclude(failure);
         } finally {
             if (upload != null) {
-                upload.abandon();
-                upload = null;
+                upload.rest();
             }
         }
     }
 
     @Override
     public okhttp3.Response intercept(Chain chain) throws IOException {
+        String location = history.approach(chain.request(), isRedirected);
+        okhttp3.Response response = location == null
+                ? sendByEither(chain)
+                : Exchange.bare(chain.request(), 307).header("Location", location).build();
+        isRedirected |= History.keepsMethod(response.code());
+        return response;
+    }
+
+    private okhttp3.Response sendByEither(Chain chain) throws IOException {
         try {
+            if (upload != null) {
+                upload.resumeFor(chain.request().body());
+            }
             Objection objection = null;
             for (LarkwireInterceptor owner : owners) {
                 try {
@@ -143,7 +157,7 @@ final class Transport implements Interceptor {
                     objection = raised;
                 }
             }
-            leaving = history.entryFor(new Outgoing(chain.request(), chain.request().body(), null));
+            leaving = history.entryFor(new Outgoing(chain.request(), chain.request().body(), null), null);
             if (leaving.handle != null || !leaving.sent.isRead && leaving.sent.is(LarkwireInterceptor.Kind.PAYMENT)) {
                 String reason = "this payment is safe only through Larkwire, but " + objection.getMessage();
                 throw new LarkwireException(new RequestException.NotProcessed(objection.kind, reason));
@@ -203,7 +217,7 @@ final class Transport implements Interceptor {
                 throw history.conclude(failure);
             }
             challenges++;
-            return Exchange.unauthorized(chain.request());
+            return Exchange.bare(chain.request(), 401).build();
         }
     }
 }

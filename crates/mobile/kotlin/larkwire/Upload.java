@@ -20,6 +20,8 @@ import okio.Okio;
  */
 final class Upload extends RequestBody {
     private static final long PART_BYTES = 64 << 10;
+    /** How long one that nobody has asked for is kept for a retry. Nothing tells an interceptor that none will come. */
+    private static final long REST_NANOS = TimeUnit.MINUTES.toNanos(1);
     private static final Object END = new Object();
 
     private final RequestBody body;
@@ -28,6 +30,10 @@ final class Upload extends RequestBody {
     private final BlockingQueue<Object> parts = new ArrayBlockingQueue<>(4);
     private final Buffer start = new Buffer();
     private volatile boolean isAbandoned;
+    /** When its last pass ended, or null during one. */
+    private Long restingSince;
+    /** OkHttp or Larkwire has asked for its bytes, as OkHttp by itself would have asked the body. */
+    private boolean wasAsked;
     private boolean hasEnded;
     /** The start has been let go. */
     private boolean isSpent;
@@ -41,7 +47,7 @@ final class Upload extends RequestBody {
     }
 
     boolean canStandFor(RequestBody other) {
-        return body == other && !isSpent;
+        return body == other && !isSpent && (hasEnded || !isAbandoned);
     }
 
     boolean endsWithin(long limit) throws IOException {
@@ -49,6 +55,28 @@ final class Upload extends RequestBody {
             takePart();
         }
         return hasEnded;
+    }
+
+    /** Its pass is over. A retry needs it, since the body may be unable to give its start again. */
+    synchronized void rest() {
+        restingSince = System.nanoTime();
+        isAbandoned |= isSpent;
+    }
+
+    /** Fails if {@code next} may draw on the same source, which has then lost its start to this. */
+    synchronized void resumeFor(RequestBody next) throws IOException {
+        if (canStandFor(next)) {
+            restingSince = null;
+        } else if (!wasAsked && next != null && next.contentLength() < 0) {
+            String reason = "the request was not sent, since an earlier try has read the start of an upload that this"
+                    + " one may lack. Send it in a new call, with a new body";
+            throw new LarkwireException(new RequestException.NotProcessed(Cause.INVALID_REQUEST, reason));
+        }
+    }
+
+    private synchronized boolean isWanted() {
+        isAbandoned |= restingSince != null && (System.nanoTime() - restingSince > REST_NANOS || cancellation.isDue());
+        return !isAbandoned;
     }
 
     void abandon() {
@@ -62,11 +90,16 @@ final class Upload extends RequestBody {
 
     /** It overrides that of OkHttp 4 and 5. */
     public boolean isOneShot() {
+        return isOneShot(body);
+    }
+
+    static boolean isOneShot(RequestBody body) {
         return Boolean.TRUE.equals(Internals.call(body, RequestBody.class, "isOneShot", null));
     }
 
     @Override
     public void writeTo(BufferedSink sink) throws IOException {
+        wasAsked = true;
         if (isSpent) {
             if (isOneShot()) {
                 throw new ProtocolException("the request's one-shot body has already been written");
@@ -87,6 +120,9 @@ final class Upload extends RequestBody {
 
     private void takePart() throws IOException {
         Object part = cancellation.await(parts::poll);
+        if (part instanceof Throwable) {
+            wasAsked = isSpent = true;
+        }
         if (part instanceof IOException) {
             throw (IOException) part;
         } else if (part instanceof Error) {
@@ -125,13 +161,13 @@ final class Upload extends RequestBody {
     }
 
     private boolean offer(Object part) {
-        while (!isAbandoned) {
+        while (isWanted()) {
             try {
                 if (parts.offer(part, 1, TimeUnit.SECONDS)) {
                     return true;
                 }
             } catch (InterruptedException byTheBody) {
-                // Only abandon() ends this thread, or its reader would wait for ever.
+                // Only being abandoned ends this thread, or its reader would wait for ever.
             }
         }
         return false;

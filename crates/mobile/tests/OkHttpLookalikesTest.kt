@@ -1,0 +1,90 @@
+// Requests that may be a payment in another form, and payments that end up at another URL.
+import java.util.UUID
+import java.util.concurrent.TimeUnit
+import kotlin.test.assertEquals
+import kotlin.test.assertIs
+import kotlin.test.assertNotNull
+import kotlin.test.assertNull
+import larkwire.Cause
+import larkwire.Handle
+import larkwire.LarkwireInterceptor.Kind
+import larkwire.PaymentStatus
+import larkwire.RequestException
+import okhttp3.*
+import okio.Buffer
+import okio.GzipSink
+
+private fun Request.rewritten(path: String, body: String) = saying(body).newBuilder().url(edge + path).build()
+
+private fun first(request: (Request) -> Request): Settings = {
+    addInterceptor { it.proceed(request(it.request())).close().run { it.proceed(it.request()) } }
+}
+
+private fun changing(change: Request.Builder.(content: Buffer) -> Request.Builder) = Interceptor { chain ->
+    chain.proceed(chain.request().newBuilder().change(Buffer().also(chain.request().body()!!::writeTo)).build())
+}
+
+suspend fun lookalikesThroughOkHttp() {
+    val keying = Interceptor { it.proceed(it.request().newBuilder().header("Idempotency-Key", "${UUID.randomUUID()}").build()) }
+    for (route in listOf("", "/open")) for (drawsKeys in listOf(false, true)) {
+        val withKeys: Settings = { if (drawsKeys) addInterceptor(keying) }
+        test("a success is not repeated with another path and body ($route, drawn keys: $drawsKeys)") { name ->
+            val http = ours { again { it.rewritten("$route/v2/pay/$name", "12.50 at 2") }(); withKeys() }
+            doubtOf { http.fetch(post("$route/v1/pay/$name")) }
+            assertEquals(1, count(name))
+        }
+        test("nor is one that is rewritten on each pass ($route, drawn keys: $drawsKeys)") { name ->
+            var pass = 0
+            val sealing = Interceptor { it.proceed(it.request().rewritten("$route/${++pass}/pay/$name", "sealed $pass")) }
+            doubtOf { ours { again { it }(); addInterceptor(sealing); withKeys() }.fetch(post("/rpc")) }
+            assertEquals(1, count(name))
+        }
+    }
+    test("a payment that may be the app's stops the app's, and does not lend it its handle") { name ->
+        for ((path, own) in listOf("/v2/pay/a-$name" to "/v1/pay/a-$name", "/pay/b-$name" to "/pay/b-$name")) {
+            assertNull(doubtOf { ours(settings = first { it.rewritten(path, "refresh") }).fetch(post(own).marked(Kind.PAYMENT)) })
+            assertEquals(1, count(own.substringAfterLast('/')))
+        }
+    }
+    test("a token request with no key may go before a payment") { name ->
+        assertEquals("200 paid 12.50", ours(settings = first { post("/open/token/valid", "refresh").build() }).fetch(post("/pay/$name")))
+    }
+
+    test("a token request to the payment's own path does not get its key") { name ->
+        val handle = prepared("/pay/$name")
+        val payments = listOf(post("/pay/$name").tag(Handle::class.java, handle), post("/pay/$name").header("Idempotency-Key", name))
+        for (payment in payments) {
+            val outcome = outcomeOf { ours(settings = first { it.saying("refresh") }).fetch(payment) }
+            assertEquals(Cause.INVALID_REQUEST, assertIs<RequestException.NotProcessed>(outcome).kind)
+        }
+        assertIs<PaymentStatus.Absent>(client.status(handle, larkwire.Request("$edge/pay/$name")))
+        assertEquals(0, count(name))
+    }
+    val copying = changing { post(RequestBody.create(null, it.readByteArray())) }
+    val zipping = changing { content ->
+        val zipped = Buffer().also { GzipSink(it).use { sink -> sink.write(content, content.size()) } }
+        header("Content-Encoding", "gzip").post(RequestBody.create(null, zipped.readByteArray()))
+    }
+    val sealing = changing { header("Content-Length", "6").post(RequestBody.create(null, "sealed")) }
+    test("a payment keeps its key if its body is copied, zipped, or changed by a network interceptor") { name ->
+        for (settings in listOf<Settings>({ addInterceptor(copying) }, { addInterceptor(zipping) }, { addNetworkInterceptor(sealing) })) {
+            val payment = post("/pay/$name").tag(Handle::class.java, prepared("/pay/$name"))
+            repeat(2) { assertEquals(200, ours(settings = settings).newCall(payment.build()).execute().use { it.code() }) }
+        }
+        assertEquals(3, count(name))
+    }
+
+    // OkHttp 3 follows no POST's 307.
+    if (isOkHttp3) return
+    for (host in listOf(edge, "https://backup.test")) {
+        test("a POST that was redirected into a payment at $host can be resumed") { name ->
+            val request = { post("/open/moved-to/$name?$host/held/$name") }
+            val handle = assertNotNull(doubtOf { ours { readTimeout(3, TimeUnit.SECONDS) }.fetch(request()) })
+            release(name)
+            val call = ours { addInterceptor(copying) }.newCall(request().resuming(handle).build())
+            assertEquals("paid 12.50", call.execute().body()!!.string())
+            assertEquals("200 paid 12.50", ours(settings = again { it }).fetch(request().resuming(shared.handle(call))))
+            assertEquals(1, count(name))
+        }
+    }
+}
