@@ -22,8 +22,10 @@ use crate::{Body, Error, ErrorKind};
 /// How many idle connections are kept.
 const MAX_IDLE: usize = 8;
 
+type Connection = (SendRequest<Body>, Weak<Waiter>);
+
 pub(super) struct Http1 {
-    idle: Arc<Mutex<Vec<(SendRequest<Body>, Weak<Waiter>)>>>,
+    idle: Arc<Mutex<Vec<Connection>>>,
 }
 
 impl Http1 {
@@ -81,7 +83,7 @@ impl Http1 {
     }
 }
 
-async fn handshake(stream: Stream, dialer: &Dialer) -> Result<(SendRequest<Body>, Weak<Waiter>), Error> {
+async fn handshake(stream: Stream, dialer: &Dialer) -> Result<Connection, Error> {
     let flushes = Flushes::default();
     let waiter = Arc::downgrade(&flushes.0);
     let started = http1::handshake(TokioIo::new(Rewritten::new(stream, flushes))).await;
