@@ -23,7 +23,7 @@ use super::connection::Connection;
 use super::delivery::Delivery;
 use super::last_byte::LastByte;
 use super::late_upload::{LateUpload, Link, stalled};
-use super::told_upload::ToldUpload;
+use super::told_upload::{Relaying, ToldUpload};
 use super::transport::LATE_UPLOAD;
 use super::tunnel;
 use super::upload::Upload;
@@ -49,7 +49,7 @@ pub(super) enum Relayed {
     AfterBody(Response<Body>),
 }
 
-pub(super) struct Relay {
+struct Relay {
     /// What has been read and not yet passed on.
     early: Option<Result<Frame<Bytes>, BoxError>>,
     /// `None` once the body has ended.
@@ -181,12 +181,8 @@ pub(super) fn response(
     }
 }
 
-impl Relay {
-    /// The body's next bytes while the upload goes on, and `None` once that is over.
-    pub(super) fn poll_during_upload(
-        &mut self,
-        cx: &mut Context<'_>,
-    ) -> Poll<Result<Option<Bytes>, BoxError>> {
+impl Relaying for Relay {
+    fn poll_during_upload(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<Bytes>, BoxError>> {
         while self.poll_upload(cx)?.is_pending() {
             match Pin::new(&mut *self).poll_frame(cx)? {
                 Poll::Ready(Some(frame)) => match frame.into_data() {
@@ -200,7 +196,9 @@ impl Relay {
         }
         Poll::Ready(Ok(None))
     }
+}
 
+impl Relay {
     fn poll_backend(&mut self, cx: &mut Context<'_>) -> Polled {
         let Some(link) = &self.source else { return Poll::Ready(None) };
         let mut frame = ready!(link.with(|connection| connection.poll_frame(cx, self.allowance.as_ref())))?;

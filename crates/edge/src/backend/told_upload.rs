@@ -11,27 +11,32 @@ use larkwire::upload_mark::piece;
 use tokio::runtime::Handle;
 use tokio_util::task::TaskTracker;
 
-use super::relay::Relay;
 use super::transport::LATE_UPLOAD;
 
 /// The most of a dropped response that is read and thrown away.
 const MAX_DISCARDED_BYTES: usize = 8 << 20;
 
-pub(super) struct ToldUpload {
+/// A response's body that knows of its request's upload.
+pub(super) trait Relaying: HttpBody<Data = Bytes, Error = BoxError> + Send + Unpin + 'static {
+    /// The body's next bytes while the upload goes on, and `None` once that is over.
+    fn poll_during_upload(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<Bytes>, BoxError>>;
+}
+
+pub(super) struct ToldUpload<R: Relaying> {
     /// `None` only while this is dropped.
-    relay: Option<Relay>,
+    relay: Option<R>,
     owes_mark: bool,
     /// Set if the backend may have yet to read what it has been sent. Resetting its connection would lose that.
     reads_on: Option<TaskTracker>,
 }
 
-impl ToldUpload {
-    pub(super) fn new(relay: Relay, owes_mark: bool, reads_on: Option<TaskTracker>) -> Self {
+impl<R: Relaying> ToldUpload<R> {
+    pub(super) fn new(relay: R, owes_mark: bool, reads_on: Option<TaskTracker>) -> Self {
         Self { relay: Some(relay), owes_mark, reads_on }
     }
 }
 
-impl HttpBody for ToldUpload {
+impl<R: Relaying> HttpBody for ToldUpload<R> {
     type Data = Bytes;
     type Error = BoxError;
 
@@ -53,15 +58,15 @@ impl HttpBody for ToldUpload {
     }
 
     fn is_end_stream(&self) -> bool {
-        !self.owes_mark && self.relay.as_ref().is_none_or(Relay::is_end_stream)
+        !self.owes_mark && self.relay.as_ref().is_none_or(R::is_end_stream)
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.relay.as_ref().filter(|_| !self.owes_mark).map(Relay::size_hint).unwrap_or_default()
+        self.relay.as_ref().filter(|_| !self.owes_mark).map(R::size_hint).unwrap_or_default()
     }
 }
 
-impl Drop for ToldUpload {
+impl<R: Relaying> Drop for ToldUpload<R> {
     fn drop(&mut self) {
         let open = self.relay.take().filter(|relay| !self.owes_mark && !relay.is_end_stream());
         let (Some(mut relay), Some(tasks), Ok(_)) = (open, &self.reads_on, Handle::try_current()) else {
