@@ -15,3 +15,15 @@ them, or the body ends.
 
 **Test.** `crossings::a_backend_gets_all_of_a_body_or_the_client_gets_no_success` and
 `late_readers::a_document_of_unknown_length_reaches_an_http1_backend_with_one`.
+
+## What is left, and why
+
+We tried reading every body of unknown length whole. Eight tests of the edge then failed, among them
+`streaming::an_upload_streams_before_it_ends_and_its_trailers_are_cleaned`. The manual promises that bodies stream both ways and
+are never kept on disk, and a length cannot be known before a stream ends.
+
+Nor can the edge turn the loss into an error. Take a backend that answers 200 and reads the chunks afterwards, which the manual
+promises a success, and Django behind a server that discards them to keep the connection. Both send the same bytes at the same
+times, and take all of the edge's. Refusing both would break that promise. A wait for a pause in the upload was rejected, since it
+would make the loss depend on the link. So a long body with no length stays a known issue for servers that break RFC 9112 section
+7.1.

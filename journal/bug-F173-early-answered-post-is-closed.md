@@ -18,3 +18,14 @@ those answered with 202, each is followed by a probe. Not measured.
 
 **Test.** `late_readers::an_answered_writes_connection_stays_open_for_a_backend_that_reads_late`.
 `late_readers::answered_writes_do_not_use_up_a_backends_connections` fails on the first fix.
+
+## No count closes a connection
+
+The limits of 32 and 256 were themselves the rest of this bug: past them the oldest connection was closed, read or not. They are
+gone, and so is the second's wait ([F272](bug-F272-writes-hold-connections.md)). The probe follows the answer at once, and only
+its answer, the backend's close or 30 s ends the connection. A shortage of descriptors no longer closes one either. Using the
+connection for another client's read in place of the probe was rejected: that read would wait for the late handler, or be taken
+for part of its body.
+
+**Cost.** One `OPTIONS /` for each successful write with a body, at any rate, to a backend that keeps connections alive.
+`late_readers::no_number_of_later_writes_closes_the_connection_of_a_backend_that_has_yet_to_read` fails without the change.

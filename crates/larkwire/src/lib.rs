@@ -22,6 +22,7 @@ mod message;
 mod probe;
 mod rewritten;
 mod shedding;
+mod stream_limit;
 mod untimed;
 
 pub use larkwire_h3 as proto;

@@ -16,7 +16,7 @@ use larkwire::Body;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::closing::{Closing, PROBE_AFTER, Spent, Unread};
+use super::closing::Closing;
 use super::connection::{Connection, Dialer};
 use super::descriptors;
 use super::expect::{Expect, Habit};
@@ -34,7 +34,6 @@ pub(crate) struct Backend {
     pub(super) settings: PoolSettings,
     pub(super) habit: Habit,
     pub(super) closing: Closing,
-    pub(super) spent: Spent,
     pub(super) meter: BackendMeter,
     /// By its probes and connections alone.
     health: AtomicU8,
@@ -82,7 +81,6 @@ impl Backend {
             suspect: AtomicBool::new(false),
             habit: Habit::default(),
             closing,
-            spent: Spent::default(),
             meter,
             ejected: AtomicBool::new(false),
             trial: AtomicU8::new(NO_TRIAL),
@@ -112,28 +110,17 @@ impl Backend {
 
     /// Keeps a connection open while the backend may still be reading its last request's body.
     ///
-    /// Many servers have few connections to give, and a drain cannot wait for their idle timeout. So a probe soon
+    /// Many servers have few connections to give, and a drain cannot wait for their idle timeout. So a probe
     /// follows, whose answer shows that the backend has moved on.
-    pub(super) fn linger(self: &Arc<Self>, mut connection: Box<Http1>, unread: Unread) {
-        let (backend, lost_place) = (self.clone(), self.spent.join(unread));
-        let moved_on = async move {
-            let left_alone = timeout(PROBE_AFTER, connection.closed());
-            if let Some(Ok(())) = backend.closing.draining.run_until_cancelled(left_alone).await {
-                return;
-            }
+    pub(super) fn linger(&self, mut connection: Box<Http1>) {
+        // Not the health path, which may be costly.
+        let probe = self.probe_head(None);
+        self.closing.tasks.spawn(timeout(LATE_UPLOAD, async move {
             match connection.is_at_rest() {
-                true => {
-                    drop(Box::pin(connection.send(&backend.probe_head(), Body::empty(), Expect::No)).await)
-                }
+                true => drop(Box::pin(connection.send(&probe, Body::empty(), Expect::No)).await),
                 false => connection.closed().await,
             }
-        };
-        self.closing.tasks.spawn(async move {
-            tokio::select! {
-                _ = lost_place => {}
-                _ = timeout(LATE_UPLOAD, moved_on) => {}
-            }
-        });
+        }));
     }
 
     pub(super) fn set_ejected(&self, cause: Option<&str>) {
@@ -223,20 +210,20 @@ impl Backend {
             [usize::from(self.health.load(Relaxed))]
     }
 
-    fn probe_head(&self) -> Head {
-        let path = self.settings.health_path.as_ref();
+    fn probe_head(&self, path: Option<&str>) -> Head {
         let served = self.served_host.lock().clone().filter(|_| path.is_none());
         let named =
             self.settings.server_name.as_ref().map_or(self.dialer.url.authority.as_str(), |name| name);
         let host = served.as_ref().map_or(named, Authority::as_str);
         let method = if path.is_some() { Method::GET } else { Method::OPTIONS };
-        let uri = format!("https://{host}{}", path.map_or("/", |path| path.as_str()));
+        let uri = format!("https://{host}{}", path.unwrap_or("/"));
         Head::bare(method, uri.parse().expect("the host and the path were checked"))
     }
 
     /// A health path must answer 2xx. Without one, any answer to `OPTIONS /` shows life.
     async fn ask(&self, mut connection: Connection) -> Result<(), String> {
-        let (path, head) = (self.settings.health_path.as_ref(), self.probe_head());
+        let path = self.settings.health_path.as_ref().map(|path| path.as_str());
+        let head = self.probe_head(path);
         Err(match timeout(PROBE_TIMEOUT, connection.send(&head, Body::empty(), Expect::No)).await {
             Ok(Ok(response)) if path.is_none() || response.status().is_success() => return Ok(()),
             Ok(Ok(response)) => format!("its health path answered {}", response.status()),

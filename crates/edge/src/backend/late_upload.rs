@@ -12,14 +12,13 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio_util::task::TaskTracker;
 
-use super::closing::Unread;
 use super::connection::Connection;
 use super::upstream::Slot;
 use crate::progress::Progress;
 
 /// A connection, shared by the two directions of its request. If either drops it unfinished, it is reset.
 #[derive(Clone)]
-pub(super) struct Link(Arc<(Mutex<Connection>, Slot, Unread)>);
+pub(super) struct Link(Arc<(Mutex<Connection>, Slot, bool)>);
 
 /// Dropping it ends the upload, unless it has been told to [go on](Self::go_on).
 pub(super) struct LateUpload {
@@ -28,8 +27,8 @@ pub(super) struct LateUpload {
 }
 
 impl Link {
-    pub(super) fn new(connection: Connection, slot: Slot, unread: Unread) -> Self {
-        Self(Arc::new((Mutex::new(connection), slot, unread)))
+    pub(super) fn new(connection: Connection, slot: Slot, may_be_unread: bool) -> Self {
+        Self(Arc::new((Mutex::new(connection), slot, may_be_unread)))
     }
 
     pub(super) fn with<T>(&self, act: impl FnOnce(&mut Connection) -> T) -> T {
@@ -43,8 +42,8 @@ impl Link {
 
     /// One direction has ended well. The second to do so gives the connection back.
     pub(super) fn finish(self) {
-        if let Some((connection, slot, unread)) = Arc::into_inner(self.0) {
-            slot.finish(connection.into_inner(), unread);
+        if let Some((connection, slot, may_be_unread)) = Arc::into_inner(self.0) {
+            slot.finish(connection.into_inner(), may_be_unread);
         }
     }
 }

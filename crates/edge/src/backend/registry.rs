@@ -54,7 +54,6 @@ impl Backends {
 
     /// Ends a drain. It waits until every backend has read the bodies that it has answered, or until `deadline`.
     pub(crate) async fn close(&self, deadline: Instant) {
-        self.closing.draining.cancel();
         self.upstreams.lock().iter().filter_map(|(_, it)| it.upgrade()).for_each(|it| it.retire_all());
         self.closing.tasks.close();
         let _ = timeout_at(deadline, self.closing.tasks.wait()).await;

@@ -18,7 +18,6 @@ use larkwire::server::{Allowance, Hold, Protocol};
 use larkwire::upload_mark::{OVER, UNSIZED, UPLOAD};
 use larkwire::{Body, BoxError, Timeouts};
 
-use super::closing::Unread;
 use super::connection::Connection;
 use super::delivery::Delivery;
 use super::last_byte::LastByte;
@@ -122,14 +121,10 @@ pub(super) fn response(
     };
     let is_uploading = connection.is_uploading();
     // A gRPC response ends with its handler's status, and some gRPC servers never close a connection themselves.
-    let is_over_at_its_end = !is_uploading && is_stream && !semantics::is_event_stream(response.headers());
-    let unread = match rest == Rest::Dropped || upload.is_empty() || is_over_at_its_end {
-        true => Unread::No,
-        false if is_uploading || status == StatusCode::ACCEPTED => Unread::Likely,
-        false => Unread::Maybe,
-    };
+    let is_over_at_its_end = is_stream && !semantics::is_event_stream(response.headers());
+    let may_be_unread = rest != Rest::Dropped && !upload.is_empty() && !is_over_at_its_end;
     let (length, read_ahead) = (connection.remaining(), connection.read_ahead());
-    let (link, progress) = (Link::new(connection, slot, unread), upload.progress());
+    let (link, progress) = (Link::new(connection, slot, may_be_unread), upload.progress());
     let mut relay = Relay {
         early: None,
         late_upload: is_uploading.then(|| LateUpload::start(link.clone(), progress.clone(), upload_limit)),
@@ -173,7 +168,7 @@ pub(super) fn response(
     let is_http1 =
         delivery != Delivery::Keyed && request.peer.is_some_and(|it| it.protocol == Protocol::Http1);
     match length.filter(|_| is_http1) {
-        _ if unread == Unread::No => Relayed::Now(response),
+        _ if rest == Rest::Dropped || !(may_be_unread || is_uploading) => Relayed::Now(response),
         _ if is_bodiless => Relayed::AfterBody(response),
         Some(0) => Relayed::AfterBody(response),
         Some(length) => Relayed::Now(response.map(|body| LastByte::hold(body, length))),

@@ -14,7 +14,6 @@ use std::{io, mem};
 use http::StatusCode;
 use parking_lot::Mutex;
 
-use super::closing::Unread;
 use super::connection::Connection;
 use super::descriptors::{self, Idle};
 use super::health::Backend;
@@ -248,7 +247,6 @@ impl Upstream {
 impl Idle for Upstream {
     fn close_idle(&self) {
         self.idle.lock().clear();
-        self.backend.spent.clear();
         self.retain_shared(|it| it.connection.streams() > 0);
     }
 }
@@ -339,19 +337,19 @@ impl Slot {
     }
 
     /// Keeps a connection whose request and response have ended, if it can take another request.
-    /// Otherwise it stays open while the backend may have some of the body `unread`.
-    pub(super) fn finish(self, connection: Connection, unread: Unread) {
+    /// Otherwise it stays open while the backend may have yet to read the body.
+    pub(super) fn finish(self, connection: Connection, may_be_unread: bool) {
         match connection {
             Connection::Http1(mut connection) => {
                 connection.finish();
                 if connection.is_reusable() {
                     self.upstream.idle.lock().push((connection, Instant::now()));
-                } else if unread != Unread::No {
-                    self.backend().linger(connection, unread);
+                } else if may_be_unread {
+                    self.backend().linger(connection);
                 }
             }
             Connection::Http2(connection, _) => {
-                if unread != Unread::No {
+                if may_be_unread {
                     connection.linger(&self.backend().closing.tasks);
                 }
                 for connections in self.upstream.shared.lock().iter_mut() {

@@ -1,6 +1,7 @@
 //! Backends that read a body slowly, or only after they have answered it.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use h2::RecvStream;
 use http::Response;
@@ -92,6 +93,54 @@ async fn an_answered_writes_connection_stays_open_for_a_backend_that_reads_late(
 }
 
 #[tokio::test]
+async fn no_number_of_later_writes_closes_the_connection_of_a_backend_that_has_yet_to_read() {
+    for status in [200, 202] {
+        let (site, mut backend) = Site::with_mock("").await;
+        let mut first = None;
+        for _ in 0..300 {
+            let (answer, mut exchange) =
+                (site.send(request("POST", "/", &[], "10 EUR")), backend.next().await);
+            exchange.write(format!("HTTP/1.1 {status} \r\ncontent-length: 0\r\n\r\n")).await;
+            assert_eq!(answer.await.unwrap().status, status);
+            match first {
+                None => first = Some((Instant::now(), exchange)),
+                Some(_) => drop(tokio::spawn(exchange.closed())),
+            }
+        }
+        let (answered, first) = first.unwrap();
+        let is_open = timeout(LATER, first.closed()).await.is_err();
+        assert!(is_open || answered.elapsed().as_secs() >= 29, "{status}: closed before its 30 s were over");
+    }
+}
+
+#[tokio::test]
+async fn writes_in_turn_hold_few_of_a_backends_connections_at_once() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let site = Site::start(&one_route(&[&format!("http://{}", listener.local_addr().unwrap())], "")).await;
+    let open = Arc::new(());
+    let counted = open.clone();
+    tokio::spawn(async move {
+        let answer = hyper::service::service_fn(async |request: http::Request<hyper::body::Incoming>| {
+            Body::new(request.into_body()).bytes(10).await.map(|_| Response::new(Body::empty()))
+        });
+        while let Ok((tcp, _)) = listener.accept().await {
+            let (serving, counted) = (
+                hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(tcp), answer),
+                counted.clone(),
+            );
+            tokio::spawn(async move { drop((serving.await, counted)) });
+        }
+    });
+    let mut counts = Vec::new();
+    for _ in 0..60 {
+        assert_eq!(site.ask(request("POST", "/", &[], "10 EUR")).await.status, 200);
+        counts.push(Arc::strong_count(&open) - 2);
+    }
+    counts.sort_unstable();
+    assert!(counts[30] <= 4, "{counts:?}");
+}
+
+#[tokio::test]
 async fn a_drain_waits_until_an_http1_backend_has_moved_on_from_a_body() {
     let (site, mut backend) = Site::with_mock("").await;
     let (answer, mut exchange) = (site.send(request("POST", "/", &[], "10 EUR")), backend.next().await);
@@ -167,7 +216,7 @@ async fn answered_writes_do_not_use_up_a_backends_connections() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async move {
-        let slots = std::sync::Arc::new(tokio::sync::Semaphore::new(20));
+        let slots = Arc::new(tokio::sync::Semaphore::new(20));
         let answer = hyper::service::service_fn(async |request: http::Request<hyper::body::Incoming>| {
             let status = if request.uri() == "/later" { 202 } else { 200 };
             Body::new(request.into_body()).bytes(10).await.unwrap();
@@ -189,19 +238,28 @@ async fn answered_writes_do_not_use_up_a_backends_connections() {
 
 #[tokio::test]
 async fn a_drain_does_not_wait_for_a_grpc_backend_whose_calls_have_ended() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let site = Site::start(&one_route(&[&format!("h2c://{}", listener.local_addr().unwrap())], "")).await;
-    let answer = site.send(request("POST", "/", &[("content-type", "application/grpc")], "10 EUR"));
-    // Like grpcio, it does not close on a GOAWAY.
-    let (mut tcp, _) = soon("a connection", listener.accept()).await.unwrap();
-    tcp.write_all(&[0, 0, 0, 4, 0, 0, 0, 0, 0]).await.unwrap();
-    let mut read = Vec::new();
-    while !read.ends_with(b"10 EUR") {
-        read.push(tcp.read_u8().await.unwrap());
+    for length in [0, 6000] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let site = Site::start(&one_route(&[&format!("h2c://{}", listener.local_addr().unwrap())], "")).await;
+        let answer = site.send(request(
+            "POST",
+            "/",
+            &[("content-type", "application/grpc")],
+            "u".repeat(length) + "10 EUR",
+        ));
+        // Like grpcio, it does not close on a GOAWAY.
+        let (mut tcp, _) = soon("a connection", listener.accept()).await.unwrap();
+        tcp.write_all(&[0, 0, 0, 4, 0, 0, 0, 0, 0]).await.unwrap();
+        let mut read = Vec::new();
+        while !read.ends_with(b"10 EUR") {
+            read.push(tcp.read_u8().await.unwrap());
+        }
+        // HEADERS with status 200 and gRPC's type, which ends stream 1.
+        tcp.write_all(b"\0\0\x14\x01\x05\0\0\0\x01\x88\x0f\x10\x10application/grpc").await.unwrap();
+        assert_eq!(answer.await.unwrap().status, 200);
+        site.phone.close();
+        timeout(Duration::from_secs(20), site.edge.drain())
+            .await
+            .expect("it waited for the backend to close");
     }
-    // HEADERS with status 200 and gRPC's type, which ends stream 1.
-    tcp.write_all(b"\0\0\x14\x01\x05\0\0\0\x01\x88\x0f\x10\x10application/grpc").await.unwrap();
-    assert_eq!(answer.await.unwrap().status, 200);
-    site.phone.close();
-    timeout(Duration::from_secs(20), site.edge.drain()).await.expect("it waited for the backend to close");
 }

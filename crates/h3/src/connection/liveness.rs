@@ -196,6 +196,13 @@ impl Connection {
     pub(super) fn heard(&mut self, now: Instant, unanswered_since: Option<Instant>) {
         // With no request open, little is sent, and a short run of losses makes a long silence.
         let is_watching = !self.is_server() && !self.requests.is_empty();
+        // Acknowledgements are not acknowledged, so a client that only receives would never know that it is heard.
+        if is_watching
+            && self.quic.unanswered_since().is_none()
+            && now.saturating_duration_since(self.quic.answered_at()) > self.idle_ping_interval()
+        {
+            self.quic.ping();
+        }
         let liveness = &mut self.liveness;
         liveness.last_contact = now;
         if let Some(since) =
@@ -321,7 +328,11 @@ impl Connection {
             (quiet / 4).min(LONGEST_PING_INTERVAL).max(usual)
         };
         // A peer may ask for an idle timeout that is shorter than any of these (RFC 9114 section 5.1).
-        last_contact.checked_add(interval.min((self.quic.idle_timeout() / 3).max(SHORTEST_PING_INTERVAL)))
+        last_contact.checked_add(interval.min(self.idle_ping_interval()))
+    }
+
+    fn idle_ping_interval(&self) -> Duration {
+        (self.quic.idle_timeout() / 3).max(SHORTEST_PING_INTERVAL)
     }
 
     fn silence_began(&self) -> Option<Instant> {

@@ -147,6 +147,54 @@ async fn a_handle_that_the_app_holds_keeps_its_stamp_and_only_its_first_send_can
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_first_send_is_not_called_unprocessed_once_another_call_has_taken_its_handle() {
+    for is_stored in [false, true] {
+        // The first send is refused slowly, and the other call runs the payment meanwhile.
+        let world = World::new(1, async |visit: Visit, _| match visit.earlier {
+            1 => ok(),
+            _ => {
+                pass(1000).await;
+                verdict(Verdict::Stale)
+            }
+        });
+        let phone = world.connected_phone().await;
+        let mut request = Request::post("https://api.test/payments").body("12.50").unwrap();
+        let stored = String::from(phone.client.prepare(&mut request).await.unwrap());
+        let (handle, copy) = (stored.parse::<Handle>().unwrap(), request.clone());
+        let other = async {
+            pass(500).await;
+            if is_stored { phone.client.resume(&handle, post()).await } else { phone.client.send(copy).await }
+        };
+        let (first, other) = tokio::join!(phone.client.send(request), other);
+        assert_eq!(other.unwrap().status(), 200);
+        assert_eq!(first.unwrap_err().outcome(), Outcome::OutcomeUnknown);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_that_follows_a_resume_of_its_handle_is_no_first_send() {
+    let world = World::new(1, async |visit: Visit, _| match visit.earlier {
+        0 => ok(),
+        _ => verdict(Verdict::Stale),
+    });
+    let client = world.phone().client;
+    let mut request = post();
+    let handle = client.prepare(&mut request).await.unwrap();
+    client.resume(&handle, post()).await.unwrap();
+    assert_eq!(client.send(request).await.unwrap_err().outcome(), Outcome::OutcomeUnknown);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prepared_handle_has_the_ledgers_present_stamp_however_old_the_connection() {
+    let world = World::new(1, async |_, _| {
+        Response::builder().status(204).header(STAMP, stamp(2)).body(Body::empty()).unwrap()
+    });
+    let phone = world.connected_phone().await;
+    pass(2000).await;
+    assert_eq!(phone.client.prepare(&mut post()).await.unwrap().stamp(), Some(stamp(2)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stored_handle_resumes_in_another_process_under_the_apps_own_key() {
     let world = World::new(2, async |_, _| ok());
     let mut request = post();

@@ -1,5 +1,7 @@
 //! What a server said about its ledger, and when.
 
+use std::time::Duration;
+
 use http::HeaderMap;
 use tokio::time::Instant;
 
@@ -10,7 +12,7 @@ pub(super) struct Announcement {
     /// `None` from a server that keeps no ledger.
     pub(super) stamp: Option<Stamp>,
     pub(super) heard: Instant,
-    pub(super) is_sharded: bool,
+    is_sharded: bool,
     /// The slots to draw keys from. An outdated list costs a refusal at worst, which brings a new one, as every stamp does.
     slots: Option<Slots>,
 }
@@ -30,6 +32,11 @@ impl Announcement {
             slots,
             ..Self::new(stamp)
         })
+    }
+
+    /// Whether asking could bring newer news than a slow round trip does.
+    pub(super) fn may_be_outdated(&self) -> bool {
+        self.is_sharded || self.stamp.is_some() && self.heard.elapsed() > Duration::from_secs(1)
     }
 
     pub(super) fn renewed(self) -> Self {

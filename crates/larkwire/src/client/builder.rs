@@ -168,6 +168,7 @@ impl Builder {
             minter,
             network_changes: Default::default(),
             keyed_paths: Default::default(),
+            prepared: Default::default(),
             deliveries: Default::default(),
             stats: Default::default(),
         };

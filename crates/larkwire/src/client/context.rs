@@ -8,6 +8,7 @@ use tokio::sync::watch;
 
 use super::keyed_paths::KeyedPaths;
 use super::metrics::Stats;
+use super::prepared::PreparedRequests;
 use super::proxy::Proxy;
 use crate::delivery::Deliveries;
 use crate::{ConnectOptions, Timeouts};
@@ -21,6 +22,7 @@ pub(super) struct Context {
     pub(super) minter: Minter,
     pub(super) network_changes: watch::Sender<()>,
     pub(super) keyed_paths: KeyedPaths,
+    pub(super) prepared: PreparedRequests,
     pub(super) deliveries: Deliveries,
     pub(super) stats: Mutex<Stats>,
 }

@@ -220,9 +220,12 @@ impl HappyEyeballs {
         self.next_quic = self.next_quic.max(Some(self.content_until));
     }
 
-    /// Ends the search, but gives the first link that the dials under way still bring.
+    /// Ends the search, but gives the first link that the dials under way still bring. If it went on for so long
+    /// that the edge being left was dialled, they are all dropped: that edge has been heard after all.
     pub(super) fn into_dials(self) -> impl Future<Output = Option<Link>> + Send + 'static {
-        let mut dials = self.dials;
+        let left = self.leaving.map(|(target, _)| target.address);
+        let has_dialled_left = self.tried.keys().any(|(_, address)| Some(*address) == left);
+        let mut dials = if has_dialled_left { FuturesUnordered::new() } else { self.dials };
         async move {
             loop {
                 if let (.., Ok(link)) = dials.next().await? {

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use http::request::Parts;
 use http::{Request, Response, Uri};
@@ -63,6 +63,8 @@ pub(super) struct Inner {
     abandoned: CancellationToken,
     is_dead: watch::Sender<bool>,
     used: Notify,
+    /// When the last request left, by both clocks.
+    used_at: Mutex<(Instant, SystemTime)>,
     /// The heads of the latest reads, each for as long as it could be sent again.
     reads: Mutex<VecDeque<Weak<Parts>>>,
     has_served: AtomicBool,
@@ -106,6 +108,7 @@ impl Link {
             abandoned: CancellationToken::new(),
             is_dead: watch::Sender::new(false),
             used: Notify::new(),
+            used_at: Mutex::new((Instant::now(), SystemTime::now())),
             reads: Mutex::default(),
             has_served: AtomicBool::new(false),
         })))
@@ -127,6 +130,7 @@ impl Link {
 
     async fn send_now(&self, head: &Parts, body: Body, timeouts: Timeouts) -> Result<Response<Body>, Error> {
         self.used.notify_waiters();
+        *self.used_at.lock() = (Instant::now(), SystemTime::now());
         let response = match &self.wire {
             Wire::Quic(connection) => {
                 connection.pause_repair(self.overload.is_busy());
@@ -190,8 +194,15 @@ impl Link {
         self.quic().is_some_and(|connection| {
             let (rest, limit) =
                 (connection.last_answer().0.max(self.connected_at).elapsed(), connection.idle_timeout());
-            rest > limit - (DELIVERY.0 + connection.rtt() * DELIVERY.1).min(limit / 2)
+            rest + self.time_asleep() > limit - (DELIVERY.0 + connection.rtt() * DELIVERY.1).min(limit / 2)
         })
+    }
+
+    /// Since the last request. A phone's monotonic clock stands in deep sleep. A wall clock that was put forward
+    /// looks the same, and costs a handshake.
+    fn time_asleep(&self) -> Duration {
+        let (monotonic, wall) = *self.used_at.lock();
+        wall.elapsed().unwrap_or_default().saturating_sub(monotonic.elapsed())
     }
 
     pub(super) fn is_going_away(&self) -> bool {

@@ -42,6 +42,7 @@ mod overload;
 mod oversight;
 mod payments;
 mod policing;
+mod prepared;
 mod prober;
 mod proxy;
 mod repeat;
@@ -71,8 +72,8 @@ pub use self::metrics::{Attempts, Meter, Metrics, Stats};
 #[cfg(feature = "opentelemetry")]
 pub use self::otel::MintedIds;
 pub use self::oversight::{CheckPeer, Peer, SentHandle};
-use self::payments::Prepared;
 pub use self::payments::{Keyed, Status, Unkeyed};
+use self::prepared::Prepared;
 pub use self::proxy::ProxyRefused;
 pub use self::repeat::SafeToRunLate;
 use self::route::Routes;
@@ -109,11 +110,11 @@ impl Client {
 
     /// Gives a payment its [`Handle`] before it is sent. Store the handle, then [`send`](Self::send) the request.
     ///
-    /// The handle names the edge's ledger, so this connects if need be. A key that the request already has
-    /// is kept. Otherwise, if the ledger is sharded, this takes a round trip to learn which shards work.
+    /// The handle names the edge's ledger and its time, so this takes a round trip unless the connection is new. A key
+    /// that the request already has is kept.
     ///
-    /// It carries the stamp that the connection last heard. If that is older than the ledger's retention, the
-    /// first `send` fails as [`Outcome::NotProcessed`], and the payment can be prepared anew.
+    /// Once a clone of the request has been sent, or this client has resumed the handle, every failure of the first
+    /// `send` is [`Outcome::OutcomeUnknown`].
     pub async fn prepare<B>(&self, request: &mut Request<B>) -> Result<Handle, Error> {
         if let Some(prepared) = request.extensions().get::<Prepared>() {
             return Ok(prepared.handle().clone());
@@ -135,7 +136,7 @@ impl Client {
         handle: &Handle,
         mut request: Request<impl Into<Body>>,
     ) -> Result<Response<Body>, Error> {
-        request.extensions_mut().insert(Prepared::sent(handle.clone()));
+        request.extensions_mut().insert(self.routes.context().prepared.resume(handle));
         self.send(request).await
     }
 

@@ -1,15 +1,13 @@
 //! The client's half of payments: giving a request its handle, and learning whether a server has a ledger.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-
 use http::header::{CONTENT_LENGTH, LOCATION};
 use http::request::Parts;
-use http::{HeaderValue, Method, Request, Response, StatusCode, Uri};
+use http::{Method, Request, Response, StatusCode, Uri};
 use tokio::time::{Instant, timeout_at};
 
 use super::announcement::Announcement;
 use super::link::Link;
+use super::prepared::Prepared;
 use super::retry::edge_error;
 use super::upload::REPLAY_LIMIT;
 use crate::deadline::after;
@@ -73,42 +71,8 @@ pub(super) fn status_query<B>(handle: &Handle, request: Request<B>) -> Request<B
     query.headers_mut().remove(CONTENT_LENGTH);
     // A map that is full is refused later, for its size.
     _ = query.headers_mut().try_insert(payment::QUERY, Query::Status.into());
-    query.extensions_mut().insert(Prepared::sent(handle.clone()));
+    query.extensions_mut().insert(Prepared::resumed(handle.clone()));
     query
-}
-
-/// A request extension: the handle that the app holds for this request.
-#[derive(Clone)]
-pub(super) struct Prepared {
-    handle: Handle,
-    pub(super) key_is_drawn: bool,
-    /// Shared with the request's clones, of which only one can be the first to be sent.
-    sent: Arc<AtomicBool>,
-}
-
-impl Prepared {
-    /// A handle for the app's `key`, or else for a new one that `link`'s ledger can take.
-    pub(super) fn unsent(key: Option<HeaderValue>, uri: &Uri, link: &Link, stamp: Option<Stamp>) -> Self {
-        let key_is_drawn = key.is_none();
-        let handle = match key {
-            Some(key) => Handle::with_key(key, stamp),
-            None => Handle::within(open_slots(link), stamp),
-        };
-        Self { handle: handle.at(uri), key_is_drawn, sent: Arc::new(AtomicBool::new(false)) }
-    }
-
-    pub(super) fn sent(handle: Handle) -> Self {
-        Self { handle, key_is_drawn: false, sent: Arc::new(AtomicBool::new(true)) }
-    }
-
-    pub(super) fn handle(&self) -> &Handle {
-        &self.handle
-    }
-
-    /// Marks the request as sent, and tells whether it already was.
-    pub(super) fn mark_sent(&self) -> bool {
-        self.sent.swap(true, Ordering::Relaxed)
-    }
 }
 
 /// The handle of a request for which the app has prepared none, if the app has marked it as a payment.
@@ -165,13 +129,13 @@ pub(super) fn hear(link: &Link, answer: &Response<Body>) {
     }
 }
 
-/// Like [`stamp_of`], and also learns which of the ledger's shards work now.
+/// Like [`stamp_of`], for a handle that can never take another: the stamp is new, and so is the list of shards that work.
 pub(super) async fn stamp_and_slots_of(
     link: &Link,
     uri: &Uri,
     timeouts: Timeouts,
 ) -> Result<Option<Stamp>, Error> {
-    if link.announcement.lock().is_some_and(|announcement| announcement.is_sharded) {
+    if link.announcement.lock().is_some_and(|announcement| announcement.may_be_outdated()) {
         return Box::pin(ask(link.clone(), uri.clone(), timeouts)).await;
     }
     stamp_of(link, uri, timeouts).await

@@ -12,7 +12,7 @@ use crate::payment::KEY;
 use crate::semantics::asks_for_stream;
 
 pub(super) const ORDINARY: Duration = Duration::from_secs(75);
-const STREAM: Duration = Duration::from_secs(3600 + 15);
+pub(super) const STREAM: Duration = Duration::from_secs(3600 + 15);
 
 /// A series of messages may pause for long, also before its first.
 pub(super) fn default_for(headers: &HeaderMap) -> Timeouts {

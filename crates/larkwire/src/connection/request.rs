@@ -12,6 +12,7 @@ use super::task::Shared;
 use super::waiting::Unsent;
 use crate::delivery::Delivery;
 use crate::driver::{self, Receiver};
+use crate::stream_limit::StreamLimit;
 use crate::untimed::UntimedBody;
 use crate::{Body, Error, ErrorKind, Outcome, message};
 
@@ -24,9 +25,13 @@ impl Shared {
     ) -> Result<Response<Body>, Error> {
         let (is_head, owes_delivery) = (head.method == Method::HEAD, Delivery::is_owed_for(&body));
         let is_untimed = head.extensions.get::<UntimedBody>().is_some();
+        let stream_limit = head.extensions.get::<StreamLimit>();
         let (mut receiver, header_bytes) = self.open_stream(head, body, timeouts).await?;
         let head = poll_fn(|cx| receiver.poll_head(cx)).await?;
         let mut response = message::response(head.fields).map_err(Error::unrepresentable)?;
+        if let Some(timeouts) = stream_limit.and_then(|limit| limit.after(response.headers(), timeouts)) {
+            receiver.set_timeouts(timeouts);
+        }
         response.extensions_mut().insert(header_bytes);
         if let Some(delivery) = owes_delivery.then(|| receiver.delivery()).flatten() {
             response.extensions_mut().insert(delivery);

@@ -87,6 +87,10 @@ impl Receiver {
         LiftLimit(Arc::new(move || session.update(|state, now| state.h3.set_timeouts(now, id, none))))
     }
 
+    pub(crate) fn set_timeouts(&self, timeouts: Timeouts) {
+        self.stream.session.update(|state, now| state.h3.set_timeouts(now, self.stream.id, timeouts));
+    }
+
     /// The body that follows a head, which declared this `content-length`.
     pub(crate) fn into_body(mut self, length: Option<&http::HeaderValue>) -> crate::Body {
         self.remaining = length.and_then(semantics::number);

@@ -11,10 +11,11 @@ use larkwire::client::Builder;
 use larkwire::{ErrorKind, Server};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group;
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
-use crate::wires::{fetch, post};
+use crate::wires::{PATIENCE, fetch, post};
 use crate::{Firewall, Site};
 
 fn named(site: &Site, name: &'static str) -> Server {
@@ -115,4 +116,30 @@ async fn a_server_whose_only_key_exchange_is_p384_is_reached() {
         fetch(&site.over(Version::HTTP_11, address).build().unwrap(), post("/", "")).await.unwrap(),
         "right"
     );
+}
+
+#[tokio::test]
+async fn a_dial_of_the_same_edge_is_dropped_when_the_stall_that_caused_it_ends() {
+    let (site, firewall) = (Site::new(), Firewall::default());
+    let (listener, edge) = loop {
+        let edge = site.serve_on_udp_alone();
+        if let Ok(listener) = TcpListener::bind(edge.local_addr()).await {
+            break (listener, edge);
+        }
+    };
+    let client = site.client_behind(&firewall, &[edge.local_addr()]);
+    fetch(&client, post("/", "")).await.unwrap();
+    // A slow first handshake has had its own dial.
+    while timeout(Duration::from_millis(100), listener.accept()).await.is_ok() {}
+    firewall.blocks.store(true, Relaxed);
+    let stall = async {
+        let (dialled, _) = timeout(PATIENCE, listener.accept()).await.expect("no dial came").unwrap();
+        firewall.blocks.store(false, Relaxed);
+        dialled
+    };
+    let (answer, mut dialled) = tokio::join!(fetch(&client, post("/", "")), stall);
+    answer.unwrap();
+    // Left alone, it would wait 10 s for the server's hello.
+    let closed = timeout(Duration::from_secs(5), dialled.read_to_end(&mut Vec::new())).await.is_ok();
+    assert!(closed, "the handshake went on");
 }

@@ -26,7 +26,7 @@ impl Call {
     }
 
     pub(super) fn may_restamp(&self) -> bool {
-        !self.handle_is_shared && !self.may_have_run()
+        self.prepared.is_none() && !self.may_have_run()
     }
 
     /// A new key is a new payment, so the old one must be known to nobody and must never run.
@@ -36,10 +36,14 @@ impl Call {
         self.key_is_drawn && self.may_restamp() && self.handle.as_ref().is_some_and(is_shut_out)
     }
 
-    pub(super) async fn stamp_of(&mut self, link: &Link, with_slots: bool) -> Result<Option<Stamp>, Failure> {
+    pub(super) async fn stamp_of(
+        &mut self,
+        link: &Link,
+        must_be_new: bool,
+    ) -> Result<Option<Stamp>, Failure> {
         let (uri, timeouts) = (&self.head.uri, self.remaining());
         let ask = async {
-            match with_slots {
+            match must_be_new {
                 true => payments::stamp_and_slots_of(link, uri, timeouts).await,
                 false => payments::stamp_of(link, uri, timeouts).await,
             }

@@ -20,7 +20,8 @@ use super::link::{Link, PING_TIME};
 use super::metrics::{Attempts, Meter, Metrics, raw_size};
 use super::overload;
 use super::oversight::{self, SentHandle};
-use super::payments::{self, Prepared};
+use super::payments;
+use super::prepared::Prepared;
 use super::repeat::{Past, Safeguard};
 use super::retry::{Failure, Remedy, RetryPolicy, left_behind};
 use super::route::{Route, Routes};
@@ -28,6 +29,7 @@ use super::upload::{REPLAY_LIMIT, Upload};
 use super::wait_queue::Rank;
 use crate::deadline::{Deadline, after};
 use crate::payment::{self, Drawn, Handle};
+use crate::stream_limit::StreamLimit;
 use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, untimed, upload_mark};
 
 /// How long a refused request waits for another edge before it asks the first again.
@@ -39,7 +41,7 @@ pub(super) struct Call {
     body: Upload,
     pub(super) handle: Option<Handle>,
     /// The app has a copy of the handle, so its key and stamp can never change.
-    handle_is_shared: bool,
+    prepared: Option<Prepared>,
     /// The key is the client's choice, and not the app's.
     key_is_drawn: bool,
     /// It is given a key if its route turns out to require one.
@@ -67,13 +69,15 @@ impl Call {
     pub(super) async fn new(routes: &Routes, request: Request<Body>) -> Result<Self, Error> {
         let (mut head, mut body) = request.into_parts();
         let prepared = head.extensions.remove::<Prepared>();
-        let may_have_run = prepared.as_ref().is_some_and(Prepared::mark_sent);
+        prepared.iter().for_each(Prepared::begin_call);
         let key_is_drawn = match &prepared {
-            Some(prepared) => prepared.key_is_drawn,
+            Some(prepared) => prepared.key_is_drawn(),
             None => !head.headers.contains_key(payment::KEY),
         };
-        let handle = prepared.map(|prepared| prepared.handle().clone());
-        let fail = |error| conclude(error, may_have_run, handle.as_ref());
+        let handle = prepared.as_ref().map(|prepared| prepared.handle().clone());
+        let fail = |error| {
+            conclude(error, prepared.as_ref().is_some_and(Prepared::has_other_calls), handle.as_ref())
+        };
 
         if handle.is_none() && head.headers.contains_key(payment::STAMP) {
             let cause = "the request has a handle's headers: pass the handle to `Client::resume` instead";
@@ -86,8 +90,7 @@ impl Call {
         {
             body = Box::pin(read_ahead(body, call.deadline)).await.map_err(fail)?;
         }
-        call.past = if may_have_run { Past::MayHaveRun } else { Past::NoneRan };
-        call.handle_is_shared = handle.is_some();
+        call.prepared = prepared;
         call.key_is_drawn = key_is_drawn;
         call.takes_key = payments::takes_key(&call.head, &body);
         call.handle = handle.or_else(|| payments::implicit_handle(&call.head));
@@ -108,8 +111,10 @@ impl Call {
         // The URI as the app wrote it says which machine to dial.
         let route = routes.select(&head.uri)?;
         head::settle(&mut head)?;
-        let timeouts = (head.extensions.get().copied().or(routes.context().timeouts))
-            .unwrap_or_else(|| super::timeouts::default_for(&head.headers));
+        let timeouts = head.extensions.get().copied().or(routes.context().timeouts).unwrap_or_else(|| {
+            head.extensions.insert(StreamLimit(super::timeouts::STREAM));
+            super::timeouts::default_for(&head.headers)
+        });
         let accepted = Instant::now();
         Ok(Self {
             route,
@@ -117,7 +122,7 @@ impl Call {
             head: Arc::new(head),
             body: Upload::new(Body::empty()),
             handle: None,
-            handle_is_shared: false,
+            prepared: None,
             key_is_drawn: false,
             takes_key: false,
             is_to_edges: routes.to_edges().is_some(),
@@ -137,7 +142,7 @@ impl Call {
 
     /// Makes attempts until one brings a response.
     pub(super) async fn run(&mut self) -> Result<Answer, Error> {
-        if !self.may_send_after(self.past) {
+        if !self.may_send_after(self.past()) {
             let cause = "the request's server keeps no ledger, so sending it again could run it twice";
             return Err(self.fail(Error::new(Outcome::OutcomeUnknown, ErrorKind::InvalidRequest, cause)));
         }
@@ -208,18 +213,24 @@ impl Call {
     pub(super) async fn prepare(mut self, key: Option<HeaderValue>) -> Result<Prepared, Error> {
         loop {
             let link = self.link().await?;
-            match self.stamp_of(&link, key.is_none()).await {
+            match self.stamp_of(&link, true).await {
                 Ok(stamp) => {
                     self.keep_detour();
-                    return Ok(Prepared::unsent(key, &self.head.uri, &link, stamp));
+                    return Ok(self.route.context.prepared.add(key, &self.head.uri, &link, stamp));
                 }
                 Err(failure) => self.recover(&link, failure).await?,
             }
         }
     }
 
+    /// With the other calls that have its handle, which can begin at any time.
+    fn past(&self) -> Past {
+        let has_others = self.prepared.as_ref().is_some_and(Prepared::has_other_calls);
+        self.past.max(if has_others { Past::MayHaveRun } else { Past::NoneRan })
+    }
+
     fn may_have_run(&self) -> bool {
-        self.past >= Past::MayHaveRun
+        self.past() >= Past::MayHaveRun
     }
 
     fn safeguard(&self) -> Safeguard {
@@ -315,7 +326,7 @@ impl Call {
             let headers = &mut Arc::make_mut(&mut head).headers;
             handle.apply(headers);
             if self.key_is_drawn && !self.may_have_run() && handle.stamp().is_some() {
-                let drawn = if self.handle_is_shared { Drawn::Fixed } else { Drawn::Steerable };
+                let drawn = if self.prepared.is_some() { Drawn::Fixed } else { Drawn::Steerable };
                 headers.insert(payment::DRAWN, drawn.into());
             }
         }
@@ -378,7 +389,7 @@ impl Call {
         if error.outcome() == Outcome::OutcomeUnknown {
             self.past = self.past.max(Past::MayHaveRun);
         }
-        let is_safe = self.may_send_after(self.past);
+        let is_safe = self.may_send_after(self.past());
         // Doubt about a payment is the worst result for its payer, and worth the whole deadline.
         let is_patient = self.handle.is_some() && (self.may_have_run() || self.awaits_shard);
         let pause = self.policy.pause_for(remedy, is_patient);

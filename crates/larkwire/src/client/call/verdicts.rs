@@ -49,7 +49,9 @@ impl Call {
             }
             Verdict::Unknown => (OutcomeUnknown, Remedy::BackOff(retry_after)),
             // An app that knows the key can follow a redirect with it.
-            Verdict::Invalid if status.is_redirection() && (self.handle_is_shared || !self.key_is_drawn) => {
+            Verdict::Invalid
+                if status.is_redirection() && (self.prepared.is_some() || !self.key_is_drawn) =>
+            {
                 return Ok(response);
             }
             // A 4xx would read as "it did not run", which holds for this attempt only.

@@ -31,6 +31,7 @@ use self::liveness::{Liveness, WatchedStream};
 use self::progress::{Progress, WatchedBody};
 use crate::deadline::Deadline;
 use crate::delivery::{Delivery, undelivered};
+use crate::stream_limit::StreamLimit;
 use crate::untimed::{LiftLimit, UntimedBody};
 use crate::{Body, ConnectOptions, Error, ErrorKind, Outcome, Timeouts, semantics};
 
@@ -99,6 +100,7 @@ impl Tcp {
         let (open, progress) = (self.dialer.liveness.open_request(), Progress::start());
         let owes_delivery = Delivery::is_owed_for(request.body());
         let is_untimed = request.extensions().get::<UntimedBody>().is_some();
+        let stream_limit = request.extensions().get::<StreamLimit>().copied();
         let request = request.map(|body| progress.watch(body));
         let response = match &self.version {
             Version::Http1(http1) => {
@@ -114,6 +116,7 @@ impl Tcp {
             Error::new(Outcome::OutcomeUnknown, ErrorKind::Timeout, "no response came before the deadline")
         };
         let (mut response, delivered) = response.ok_or_else(late)??;
+        let timeouts = stream_limit.and_then(|it| it.after(response.headers(), timeouts)).unwrap_or(timeouts);
         if owes_delivery {
             progress.advance();
             let (progress, stall) = (progress.clone(), timeouts.body_stall);
