@@ -123,6 +123,7 @@ pub(super) fn response(
     // A gRPC response ends with its handler's status, and some gRPC servers never close a connection themselves.
     let is_over_at_its_end = is_stream && !semantics::is_event_stream(response.headers());
     let may_be_unread = rest != Rest::Dropped && !upload.is_empty() && !is_over_at_its_end;
+    let owes_body = may_be_unread || is_uploading && rest != Rest::Dropped && !upload.is_empty();
     let (length, read_ahead) = (connection.remaining(), connection.read_ahead());
     let (link, progress) = (Link::new(connection, slot, may_be_unread), upload.progress());
     let mut relay = Relay {
@@ -153,13 +154,13 @@ pub(super) fn response(
     let allowance = request.allowance.as_ref().filter(|_| relay.source.is_some());
     relay._read_ahead = allowance.map(|allowance| allowance.count(read_ahead));
     let is_bodiless = semantics::is_bodiless(request.method == Method::HEAD, status);
-    if is_told && unread != Unread::No && !is_bodiless {
+    if is_told && owes_body && !is_bodiless {
         if is_uploading {
             let length = response.headers_mut().remove(CONTENT_LENGTH);
             response.headers_mut().insert(UPLOAD, length.unwrap_or(UNSIZED));
         }
         // Any other may be a stream that only a reset ends.
-        let may_read_on = unread == Unread::Likely || length.is_some();
+        let may_read_on = is_uploading || status == StatusCode::ACCEPTED || length.is_some();
         let reads_on = relay.source.as_ref().filter(|_| may_read_on).map(Link::tasks);
         return Relayed::Now(response.map(|()| Body::new(ToldUpload::new(relay, is_uploading, reads_on))));
     }
@@ -168,7 +169,7 @@ pub(super) fn response(
     let is_http1 =
         delivery != Delivery::Keyed && request.peer.is_some_and(|it| it.protocol == Protocol::Http1);
     match length.filter(|_| is_http1) {
-        _ if rest == Rest::Dropped || !(may_be_unread || is_uploading) => Relayed::Now(response),
+        _ if !owes_body => Relayed::Now(response),
         _ if is_bodiless => Relayed::AfterBody(response),
         Some(0) => Relayed::AfterBody(response),
         Some(length) => Relayed::Now(response.map(|body| LastByte::hold(body, length))),

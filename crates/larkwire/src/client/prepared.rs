@@ -4,12 +4,9 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
-use http::{HeaderValue, Uri};
 use parking_lot::Mutex;
 
-use super::link::Link;
-use super::payments::open_slots;
-use crate::payment::{Handle, Stamp};
+use crate::payment::Handle;
 
 /// A request extension: the handle that the app holds for this request. The request's clones share it.
 #[derive(Clone)]
@@ -52,20 +49,8 @@ impl Prepared {
 }
 
 impl PreparedRequests {
-    /// A handle for the app's `key`, or else for a new one that `link`'s ledger can take.
-    pub(super) fn add(
-        &self,
-        key: Option<HeaderValue>,
-        uri: &Uri,
-        link: &Link,
-        stamp: Option<Stamp>,
-    ) -> Prepared {
-        let key_is_drawn = key.is_none();
-        let handle = match key {
-            Some(key) => Handle::with_key(key, stamp),
-            None => Handle::within(open_slots(link), stamp),
-        };
-        let shared = Arc::new(Shared { handle: handle.at(uri), key_is_drawn, calls: 0.into() });
+    pub(super) fn add(&self, handle: Handle, key_is_drawn: bool) -> Prepared {
+        let shared = Arc::new(Shared { handle, key_is_drawn, calls: 0.into() });
         let mut requests = self.0.lock();
         requests.retain(|request| request.strong_count() > 0);
         requests.push(Arc::downgrade(&shared));

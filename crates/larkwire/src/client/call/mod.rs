@@ -216,7 +216,12 @@ impl Call {
             match self.stamp_of(&link, true).await {
                 Ok(stamp) => {
                     self.keep_detour();
-                    return Ok(self.route.context.prepared.add(key, &self.head.uri, &link, stamp));
+                    let key_is_drawn = key.is_none();
+                    let handle = match key {
+                        Some(key) => Handle::with_key(key, stamp),
+                        None => Handle::within(payments::open_slots(&link), stamp),
+                    };
+                    return Ok(self.route.context.prepared.add(handle.at(&self.head.uri), key_is_drawn));
                 }
                 Err(failure) => self.recover(&link, failure).await?,
             }
