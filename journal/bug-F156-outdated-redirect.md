@@ -5,7 +5,8 @@ the first place.
 
 **Cause.** The backend could redirect each attempt anew, while the ledger kept only the first note.
 
-**Fix.** As for [F41](bug-F41-redirect-to-another-scope.md): the first redirect is the key's record, and every retry gets it.
+**Fix.** As for [F41](bug-F41-redirect-to-another-scope.md): every claim reads its request's note, so every retry
+gets the first redirect.
 
 **Cost.** A payment cannot leave a target that stays down. Its app has to give it up.
 

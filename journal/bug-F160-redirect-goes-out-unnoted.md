@@ -4,7 +4,7 @@ The trust tester found it. After a stall of 12 s, true retries got 422.
 
 **Cause.** The note's error was ignored, and its write was dropped when it was late.
 
-**Fix.** The redirect settles the claim, as any response does, and goes out only once that has committed. See
+**Fix.** The note is written until it commits, ahead of the key's release, and the redirect goes out only then. See
 [F41](bug-F41-redirect-to-another-scope.md).
 
 **Cost.** During a stall the client gets 409 in place of the redirect.

@@ -5,9 +5,8 @@ no release has it. After a 307 and then a 401, the retry with a fresh token got 
 
 **Cause.** A redirect's record was locked like a response, though nothing had run.
 
-**Fix.** A redirect's record also opens to whoever has the key and repeats the request. Any other request goes on to the next
-hop. Once a payment holds a later hop, strangers get 403 again. The first try at this left that out, and an existing test
-caught it.
+**Fix.** A redirect's note also opens to whoever has the key and repeats the request, and it bars no other request. Once a
+payment holds the key, strangers get 403 again. The first try at this left that out, and an existing test caught it.
 
 Letting a stranger pass the redirect would have brought back F41 for a retry with a fresh token.
 

@@ -6,14 +6,13 @@ no release has it. On a route that names 307, a retry was charged again, while i
 **Cause.** The only way to a hop was the redirect before it. That is older than the payment, and a doubt never expires. The
 retry found the first hop empty, and claimed it.
 
-**Fix.** A request that follows a redirect also claims the key's *trail*, one address for all later hops, which is settled
-and expires with the payment. While the trail has a row, an empty hop is passed over.
+**Fix.** A payment is always at its key's own address, whatever redirects led to it, so nothing has to last for it to be found.
 
-Keeping redirects for longer would only have moved the day, since a doubt can stay for ever.
+The first fix added a *trail*, one more row that said that the payment was at some hop. It raced with the hop's own row
+([F267](bug-F267-copies-after-a-redirect-get-422.md)). Keeping redirects for longer would only have moved the day, since a doubt
+can stay for ever.
 
-**Cost.** A claim reads one more row, or two on a route with `user`, unless Larkwire's client has drawn the key and says that
-no attempt can have run. After a redirect, a payment takes twice the rows, and one more commit for each hop. None of that was
-measured. Such a doubt counts twice in the gauge, as in F251.
+**Cost.** Once its note has expired, a retry at the first URL gets 422. The last URL still answers it.
 
 **Test.** `redirects::a_payment_is_found_after_the_redirects_that_led_to_it_have_expired` and
 `redirects::a_doubt_that_has_outlived_its_redirects_is_taken_over_whole`.

@@ -5,22 +5,23 @@ retry at the first URL ran again.
 
 **Cause.** A redirect freed the key and left a note beside it, which was read only after a mismatch.
 
-**Fix.** The notes are gone. A redirect is the key's own record, so the first URL never forwards that request again. If the
-route names the status, the record says that it did not run, and any other request under the key goes on to the key's next
-*hop*, an address of its own in the same slot. A status query follows the hops, and says `unknown` if they lead nowhere,
-since the payment may have run in another scope.
+**Fix.** A stored redirect is the key's record, like any response. One that the route names is noted, and the key is freed only
+behind that note. Every claim that may be a retry reads its request's note, so the first URL never forwards that request again.
+A second note, of the key alone, has a status query say `unknown`, since the payment may have run in another scope.
 
-That first fix stopped reading the notes that 0.2.0 had written, so across an upgrade the bug stayed. Now each claim of a key
-that the client did not just draw reads the note too, and a request that has one gets `redirected_earlier`. Repeating the
-noted redirect was rejected: 0.2.0 kept only a request's first redirect, so the payment may have run at a later one (F156).
+A first fix did away with notes. A named redirect became the key's record, and the next request went on to a *hop* with an
+address of its own. That saved a read, and caused [F229](bug-F229-redirect-expires-before-its-payment.md) and
+[more](bug-F267-copies-after-a-redirect-get-422.md). It also left the notes of 0.2.0 unread, so across an upgrade the bug stayed.
+
+Those are now read too. 0.2.0 kept only a request's first redirect, so the payment may have run at a later one (F156). Such a
+request gets `redirected_earlier`, unless its redirect [is known to be safe](bug-F284-old-redirect-cannot-be-resumed.md).
 
 Two things are left of 0.2.0's notes, whose address is a hash of the whole request. A status query has no request, so it
 still says `absent` at the first host, as 0.2.0 did. And a note is missed if 0.2.0 hashed a compressed body as it was written.
 
-**Cost.** A payment that follows a named redirect takes one more commit for each hop. A claim takes one more read, or two on a
-route with `user`. That was not measured. A request that 0.2.0 redirected cannot start again at its first URL until the note
-expires, even if it never ran. Within one scope such a retry gets 422.
+**Cost.** A claim of a key that the client did not just draw takes one more read, or two on a route with `user`. On a route that
+names a redirect, every claim takes a second commit. Neither was measured. A request that 0.2.0 redirected, and that has not run
+on its host, cannot start again at its first URL until the note expires.
 
 **Test.** `redirects::a_payment_that_was_sent_to_another_host_is_never_forwarded_at_the_first_again`, and
-`scope_changes::a_request_that_0_2_0_redirected_is_not_forwarded_again` on a note that 0.2.0 wrote. The case passes as it is,
-and with 307 named.
+`scope_changes::a_request_that_0_2_0_redirected_is_not_forwarded_again` on a note that 0.2.0 wrote. The case passes as it is.

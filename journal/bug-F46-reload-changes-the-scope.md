@@ -26,9 +26,8 @@ one shard.
 
 **What is left.** Both ways miss if the retry's token no longer has the former claim among its first 32, and the row without a
 user is missing too, because an earlier release ran the payment or another user's row has come and gone. Nothing in such a
-retry then leads to its record. Under a former claim only the bare key's hops are read, and not its quoted spelling of 0.1.0,
-a note of 0.2.0, or a trail whose redirects have expired. Finding those needs a read of a range of rows, which the edge's
-batches do not have.
+retry then leads to its record. Under a former claim, a key of 0.1.0 is found only bare or spelt as the retry spells it,
+and a note of 0.2.0 only on a route that names a redirect.
 
 **Cost.** A payment on a route with `user` writes two rows, each with the response. Its key is also taken on the host's routes
 that have no `user`. A key that the client did not just draw takes a read for each claim of its token. None of that was

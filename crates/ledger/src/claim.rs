@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 
 use crate::claimant::Claimant;
 use crate::driver::{Driver, IfLate};
@@ -26,8 +26,8 @@ pub struct Claim {
     /// One for each address at which the key is on record. Most keys have one.
     pub(crate) holds: Vec<Hold>,
     pub(crate) first_spelling: Option<Bytes>,
-    /// What a redirect is locked by.
-    pub(crate) request: Box<(Key, Payment)>,
+    /// The shard of the bare key.
+    pub(crate) home: Driver,
 }
 
 impl Claim {
@@ -43,23 +43,34 @@ impl Claim {
         self.end_each(|hold| hold.settle(status, None)).await
     }
 
-    /// Records that the request provably did not run, and was sent to another URL. Answer with `redirect` only if
-    /// this succeeds.
+    /// Notes that the request provably did not run, and was sent to another URL, and then frees the key for the request
+    /// that follows. Answer with `redirect` only if this succeeds. `payment` must have said that it
+    /// [may redirect](Payment::may_redirect).
     ///
     /// Its retries get the same redirect, so that they all end where the payment runs. So does anyone else with the
-    /// same key and request. The key stays open to the one request that follows. A claim that was taken over has to be released instead.
-    pub async fn redirect(self, redirect: &Response) -> Result<(), Error> {
-        let (name, payment) = &*self.request.clone();
-        self.end_each(|mut hold| async move {
-            if hold.is_trail {
-                return hold.release().await;
-            }
-            if !hold.reclaimed {
-                hold.lock.turn_to_redirect(&mut hold.key, hold.id, name, payment);
-            }
+    /// same key and request. A claim that was taken over is only [released](Self::release).
+    pub async fn redirect(
+        self,
+        attempt: &Attempt,
+        payment: &Payment,
+        redirect: &Response,
+    ) -> Result<(), Error> {
+        if self.is_reclaimed() {
+            return self.release().await;
+        }
+        let (home, bare) = (self.home.clone(), attempt.key.bare());
+        let scopes = [bare.clone()].into_iter().chain(bare.without_user());
+        let notes = scopes.flat_map(|key| [Some(payment), None].map(|of| key.note_id(of))).map(async |id| {
+            let (mut hold, claim) =
+                Hold::draft(&home, (id, &bare), (attempt, bare.text()), payment, (None, false));
+            home.send(Op::Key(id, claim));
+            hold.lock.turn_to_redirect(&mut hold.key, id, &bare, payment);
             hold.settle(redirect.status, Some(redirect)).await
-        })
-        .await
+        });
+        // A shard commits in the order of submission, so the key is never free without its notes, even after a stall.
+        let (noted, released) = join(join_all(notes), self.release()).await;
+        // Only the first is the request's alone. Other requests or users may have written the others.
+        noted.into_iter().take(1).chain([released]).collect()
     }
 
     /// Whether [`complete`](Self::complete) would keep `response` for retries.
@@ -117,8 +128,6 @@ pub(crate) struct Hold {
     lock: Lock,
     key: RecordKey,
     reclaimed: bool,
-    /// It is at the key's [trail](Key::trail_id), which a redirect leaves free for the next hop.
-    pub(crate) is_trail: bool,
     on_drop: Option<KeyOp>,
 }
 
@@ -155,8 +164,7 @@ impl Hold {
             None => KeyOp::Claim { token, record },
             Some(previous) => KeyOp::Reclaim { previous, token, record },
         };
-        let mut hold =
-            Self { driver: driver.clone(), id, token, lock, key, reclaimed, is_trail: false, on_drop: None };
+        let mut hold = Self { driver: driver.clone(), id, token, lock, key, reclaimed, on_drop: None };
         hold.on_drop = Some(hold.undo());
         (hold, op)
     }

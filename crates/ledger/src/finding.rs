@@ -30,9 +30,9 @@ pub enum Status {
     Withheld,
     /// It did not run here, and was sent to another URL. A retry of that request gets the redirect again.
     Redirected(Option<Response>),
-    /// 0.2.0 sent this request to another URL, where it may have run. That release kept only the first of a request's
-    /// redirects, so to repeat that one could run it at a second place.
-    RedirectedEarlier,
+    /// The same, by 0.2.0, which noted only the first of a request's redirects. So to repeat that one could run the
+    /// payment at a second place. It is given only if the key is used up in this scope, and is safe if it stays there.
+    RedirectedEarlier(Option<Response>),
     /// The key was used for another method, path, query or body.
     Mismatch,
     /// The key is in use, and this caller has not shown that it is theirs.
@@ -51,9 +51,8 @@ pub(crate) enum Finding {
     InDoubt(Box<StaleClaim>),
     /// A row of [anyone](Owner::Anyone) that is about another caller or request.
     Foreign,
-    /// The key's [trail](crate::Key::trail_id) has a row, so its payment is at some hop. With a doubt come the means to
-    /// take that row over too.
-    Trail(Option<Box<StaleClaim>>),
+    /// The [note](crate::Key::note_id) of a redirect.
+    Note(Status),
 }
 
 /// Whose row an address holds.
@@ -63,8 +62,6 @@ pub(crate) enum Owner {
     Key,
     /// That of any key with the same text. It counts unless it shows that it is about another payment.
     Anyone,
-    /// Nobody's: a row here is 0.2.0's [note](crate::Key::note_id) of a redirect.
-    Note,
 }
 
 impl Finding {
@@ -76,9 +73,6 @@ impl Finding {
         payment: Option<&Payment>,
         owner: Owner,
     ) -> Result<Self, Error> {
-        if owner == Owner::Note {
-            return Ok(Self::Status(Status::RedirectedEarlier));
-        }
         let admit = |lock: &Lock| admit(lock, id, attempt, payment, owner);
         let refused = |status: Option<Status>| Ok(status.map_or(Self::Foreign, Self::Status));
         match row {
@@ -87,6 +81,13 @@ impl Finding {
                 match admit(&lock) {
                     Ok(_) if is_running(view, &row, &claimant) => Ok(Self::Status(Status::Running)),
                     Ok(key) => Ok(Self::InDoubt(Box::new(StaleClaim { token: row.token, lock, key, name }))),
+                    // It may be a late copy of the request that was redirected to this one.
+                    Err(Some(Status::Mismatch))
+                        if lock.annex.as_ref().is_some_and(|annex| annex.may_redirect)
+                            && is_running(view, &row, &claimant) =>
+                    {
+                        Ok(Self::Status(Status::Running))
+                    }
                     Err(status) => refused(status),
                 }
             }
@@ -96,11 +97,8 @@ impl Finding {
                 let is_sure = payment.is_some()
                     || attempt.key.user().is_some()
                     || settled.lock.has_secret_of(id, &attempt.caller);
-                let is_redirect = settled.lock.is_redirect();
                 match admit(&settled.lock) {
                     Ok(key) => Ok(Self::Status(match replay(settled, &key)? {
-                        _ if is_redirect && payment.is_none() => Status::Redirected(None),
-                        Status::Completed(redirect) if is_redirect => Status::Redirected(Some(redirect)),
                         Status::Completed(_) if !is_sure => Status::Withheld,
                         status => status,
                     })),
@@ -110,22 +108,50 @@ impl Finding {
         }
     }
 
-    /// What a row means at a key's trail. Unless it is a stranger's, the answer is the hop's to give.
-    pub(crate) fn at_trail(self) -> Self {
-        match self {
-            Self::Status(Status::Taken) | Self::Foreign | Self::Trail(_) => self,
-            Self::Status(_) => Self::Trail(None),
-            Self::InDoubt(stale) => Self::Trail(Some(stale)),
+    /// A note bars its request whoever sends it, since a retry may have fresh credentials.
+    pub(crate) fn of_note(
+        (view, id, row): (&View, KeyId, Row),
+        attempt: &Attempt,
+        payment: Option<&Payment>,
+        owner: Owner,
+    ) -> Result<Self, Error> {
+        let is_foreign = |lock: &Lock| {
+            owner == Owner::Anyone
+                && matches!(kin(lock, attempt, payment, owner), Kin::OtherUser | Kin::OtherEndpoint)
+        };
+        let settled = match row {
+            Row::Settled(bytes) => SettledRecord::from_bytes(&bytes)?,
+            Row::Claim(row) => {
+                let ClaimRecord { lock, claimant, .. } = Record::from_bytes(&row.record)?;
+                let status = if is_running(view, &row, &claimant) {
+                    Status::Running
+                } else {
+                    Status::Redirected(None)
+                };
+                return Ok(if is_foreign(&lock) { Self::Foreign } else { Self::Note(status) });
+            }
+        };
+        let lock = &settled.lock;
+        if is_foreign(lock) {
+            return Ok(Self::Foreign);
         }
+        let status = if lock.annex.is_some() { Status::Redirected } else { Status::RedirectedEarlier };
+        let key = payment.and_then(|payment| {
+            let key = lock.open(id, &attempt.caller).or_else(|| lock.open(id, &Caller::of_request(payment)));
+            key.filter(|key| lock.is_for(key, payment))
+        });
+        Ok(Self::Note(match key.map(|key| replay(settled, &key)).transpose()? {
+            Some(Status::Completed(redirect)) => status(Some(redirect)),
+            _ => status(None),
+        }))
     }
 
     /// Of the findings at a key's addresses, the one that says most about this caller's payment.
     pub(crate) fn verdict(findings: &[Self]) -> Status {
         let status = |finding: &Self| match finding {
-            Self::Status(status) => status.clone(),
+            Self::Status(status) | Self::Note(status) => status.clone(),
             Self::InDoubt(_) => Status::InDoubt,
             Self::Foreign => Status::Absent,
-            Self::Trail(_) => Status::Redirected(None),
         };
         let rank = |status: &Status| match status {
             Status::Completed(_) => 0,
@@ -134,13 +160,28 @@ impl Finding {
             Status::InDoubt => 3,
             Status::Mismatch => 4,
             Status::Taken => 5,
-            Status::RedirectedEarlier => 6,
-            Status::Redirected(Some(_)) => 7,
+            Status::Redirected(Some(_)) => 6,
+            Status::RedirectedEarlier(_) => 7,
             Status::Redirected(None) => 8,
             Status::Absent => u8::MAX,
             _ => 9,
         };
-        findings.iter().map(status).min_by_key(rank).expect("a key has an address")
+        let best = findings.iter().map(status).min_by_key(rank).expect("a key has an address");
+        let note = findings.iter().filter(|it| matches!(it, Self::Note(_))).map(status).min_by_key(rank);
+        match (best, note) {
+            // The key went to the request that followed the redirect.
+            (Status::Mismatch, Some(note)) => note,
+            (Status::RedirectedEarlier(_), _) => Status::RedirectedEarlier(None),
+            (best, _) => best,
+        }
+    }
+}
+
+fn kin(lock: &Lock, attempt: &Attempt, payment: Option<&Payment>, owner: Owner) -> Kin {
+    match &lock.annex {
+        Some(annex) => annex.scope.kin(&attempt.key, attempt.caller.aliases(), payment),
+        None if owner == Owner::Key => Kin::Same,
+        None => Kin::Maybe,
     }
 }
 
@@ -152,11 +193,7 @@ fn admit(
     payment: Option<&Payment>,
     owner: Owner,
 ) -> Result<RecordKey, Option<Status>> {
-    let kin = match &lock.annex {
-        Some(annex) => annex.scope.kin(&attempt.key, attempt.caller.aliases(), payment),
-        None if owner == Owner::Key => Kin::Same,
-        None => Kin::Maybe,
-    };
+    let kin = kin(lock, attempt, payment, owner);
     // The caller is checked first, or a stranger could test guesses at the request.
     let key = match kin {
         Kin::OtherUser | Kin::OtherEndpoint if owner == Owner::Anyone => return Err(None),
@@ -166,12 +203,10 @@ fn admit(
         // Within a scope the address keeps users apart. Here only the proof can.
         Kin::Maybe | Kin::OtherEndpoint => lock.open(id, &attempt.caller.in_person()),
     };
-    let sent = payment.filter(|_| lock.is_redirect());
-    match key.or_else(|| lock.open(id, &Caller::of_request(sent?))) {
+    match key {
         Some(key) if payment.is_none_or(|payment| lock.is_for(&key, payment)) => Ok(key),
         // It only repeats the key's own row.
         _ if owner == Owner::Anyone && kin == Kin::Same => Err(None),
-        _ if lock.is_redirect() => Err(Some(Status::Redirected(None))),
         None => Err(Some(Status::Taken)),
         Some(_) => Err(Some(Status::Mismatch)),
     }

@@ -22,9 +22,6 @@ pub struct Key {
     naming: Option<Bytes>,
 }
 
-/// How many redirects one key can follow within its scope.
-pub(crate) const MAX_HOPS: u8 = 20;
-
 impl Key {
     /// The shortest key that belongs to no user. Shorter ones would collide among many clients.
     pub const MIN_BYTES: usize = 16;
@@ -104,24 +101,14 @@ impl Key {
         spellings(&self.text).into_iter().map(|text| Self { text: text.into(), ..self.clone() })
     }
 
-    /// Where the request is recorded that follows so many redirects. All hops are in the key's own slot.
-    pub(crate) fn id_at(&self, hop: u8) -> KeyId {
-        let mut id = self.id();
-        if hop > 0 {
-            let scoped = hash("hop", [&id.0[..], &[hop]]);
-            id.0[8..].copy_from_slice(&scoped[..8]);
-        }
-        id
-    }
-
-    /// Where a payment that followed a redirect is also recorded, at whichever hop it is.
-    pub(crate) fn trail_id(&self) -> KeyId {
-        self.id_at(u8::MAX)
-    }
-
     /// The same key on a route that names no user, if this one has a [named](Self::named_by) user.
     pub(crate) fn without_user(&self) -> Option<Self> {
         self.named_user().map(|_| Self { user: None, ..self.clone() })
+    }
+
+    /// The key with `other`'s text.
+    pub(crate) fn spelt_as(&self, other: &Self) -> Self {
+        Self { text: other.text.clone(), ..self.clone() }
     }
 
     /// The same key as `user`'s.
@@ -129,10 +116,11 @@ impl Key {
         Self { user: Some(Bytes::copy_from_slice(user)), ..self.clone() }
     }
 
-    /// Where 0.2.0 noted that it had redirected `payment`, and freed this key.
-    pub(crate) fn note_id(&self, payment: &Payment) -> KeyId {
+    /// Where it is noted that `payment` was redirected under this key, or with none that some request was. Notes are in
+    /// the key's slot, but apart from its records. 0.2.0 reads and writes the first kind too.
+    pub(crate) fn note_id(&self, payment: Option<&Payment>) -> KeyId {
         let mut id = self.id();
-        let scoped = hash("redirect", [&id.0[..], &payment.meaning]);
+        let scoped = hash("redirect", [&id.0[..]].into_iter().chain(payment.map(|it| &it.meaning[..])));
         id.0[7] ^= 1;
         id.0[8..].copy_from_slice(&scoped[..8]);
         id

@@ -7,7 +7,7 @@ use crate::claim::Hold;
 use crate::clock::View;
 use crate::driver::{Driver, IfLate};
 use crate::finding::{Finding, Owner};
-use crate::key::{KeyId, MAX_HOPS};
+use crate::key::KeyId;
 use crate::shards::{Halt, Layout};
 use crate::store::{KeyOp, Op, Outcome, Row};
 use crate::{Attempt, Claim, Decision, Error, Key, Origin, Payment, Reclaim, Status};
@@ -27,7 +27,7 @@ struct Address {
     id: KeyId,
     role: Role,
     owner: Owner,
-    is_trail: bool,
+    is_note: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,6 +38,18 @@ enum Role {
     Read,
     /// The key may still be here, on the shard that its slot is leaving.
     Left,
+}
+
+/// A scope in which the attempt's key may be on record.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reach {
+    Own,
+    /// Its user's, as earlier releases named them.
+    Former,
+    /// That of no user.
+    Shared,
+    /// Its user's, by another naming.
+    Alias,
 }
 
 /// What came of one step towards a claim.
@@ -52,32 +64,16 @@ struct Visit {
 impl Lookup<'_> {
     /// What became of the key's last request, after any redirects.
     pub(crate) async fn status(&self) -> Result<Status, Halt> {
-        for hop in 0..=MAX_HOPS {
-            let mut addresses = self.addresses(Origin::Caller, hop);
-            addresses.sort_by_key(|address| address.owner != Owner::Key);
-            self.check(&addresses)?;
-            let findings = self.find(&addresses).await?;
-            // With no request to compare, a row of another scope may be about another one.
-            let own = Finding::verdict(&findings[..addresses.partition_point(|it| it.owner == Owner::Key)]);
-            match if own == Status::Absent { Finding::verdict(&findings) } else { own } {
-                Status::Redirected(_) => {}
-                // It may have run in another scope.
-                Status::Absent if hop > 0 => break,
-                status => return Ok(status),
-            }
-        }
-        Ok(Status::Redirected(None))
-    }
-
-    /// Claims the key's first hop that has not redirected some other request.
-    pub(crate) async fn claim(&self, origin: Origin, reclaim: Reclaim) -> Result<Decision, Halt> {
-        for hop in 0..=MAX_HOPS {
-            match self.claim_at(&self.addresses(origin, hop), reclaim).await? {
-                Decision::Refused(Status::Redirected(None)) => {}
-                decision => return Ok(decision),
-            }
-        }
-        Ok(Decision::Refused(Status::Mismatch))
+        let is_own = |address: &Address| address.owner == Owner::Key && !address.is_note;
+        let mut addresses = self.addresses(Origin::Caller);
+        addresses.sort_by_key(|address| !is_own(address));
+        self.check(&addresses)?;
+        let findings = self.find(&addresses).await?;
+        // With no request to compare, a row of another scope may be about another one.
+        let own = Finding::verdict(&findings[..addresses.partition_point(is_own)]);
+        let is_on_record =
+            !matches!(own, Status::Absent | Status::WrongLedger | Status::TooOld | Status::MayBeLost);
+        Ok(if is_on_record { own } else { Finding::verdict(&findings) })
     }
 
     /// Every attempt claims the bare key. While 0.1.0 edges are about, one in quotes also claims the key as it came.
@@ -86,52 +82,41 @@ impl Lookup<'_> {
     /// retry finds its payment whatever has become of the route's `user`. If somebody had, or an earlier release ran the
     /// payment, it is found under one of the caller's aliases.
     ///
-    /// The redirects that lead to a hop expire before its payment does. So a later hop also claims the key's trail, and
-    /// an empty hop is passed over while that has a row.
-    fn addresses(&self, origin: Origin, hop: u8) -> Vec<Address> {
-        let (mut spellings, key) = (self.attempt.key.spellings(), &self.attempt.key);
-        let bare = spellings.next().expect("the bare key comes first");
-        let mut addresses = self.places(bare.id_at(hop), &bare, Role::Claimed, Owner::Key);
-        let home = addresses[0].shard;
-        let shared = bare.without_user();
-        if let Some(shared) = &shared {
-            addresses.extend(self.places(shared.id_at(hop), &bare, Role::Claimed, Owner::Anyone));
-        }
-        if hop > 0 || origin == Origin::Caller {
-            let role = if hop > 0 { Role::Claimed } else { Role::Read };
-            for (key, owner) in [(&bare, Owner::Key)].into_iter().chain(shared.iter().zip([Owner::Anyone])) {
-                let places = self.places(key.trail_id(), &bare, role, owner);
-                addresses.extend(places.into_iter().map(|place| Address { is_trail: true, ..place }));
+    /// The notes of redirects come last.
+    fn addresses(&self, origin: Origin) -> Vec<Address> {
+        let (key, bare) = (&self.attempt.key, self.attempt.key.bare());
+        let may_be_old = origin == Origin::Caller;
+        let home = self.layout.slot(bare.id().slot()).home;
+        let has_spellings = may_be_old && self.layout.has_other_spellings(home, self.drivers[home].view());
+        let may_redirect = self.payment.is_some_and(|payment| payment.may_redirect);
+
+        let mut scopes = vec![(bare.clone(), Reach::Own)];
+        scopes.extend(bare.of_former_user().map(|key| (key, Reach::Former)));
+        scopes.extend(bare.without_user().map(|key| (key, Reach::Shared)));
+        for [_, user] in self.attempt.caller.aliases().filter(|_| may_be_old) {
+            if scopes.iter().all(|(known, _)| known.user() != Some(user)) {
+                scopes.push((bare.of_user(user), Reach::Alias));
             }
         }
-        if let Some(former) = bare.of_former_user().filter(|_| hop == 0) {
-            addresses.extend(self.places(former.id(), &bare, Role::Claimed, Owner::Anyone));
-        }
-        if origin == Origin::Caller {
-            for [_, user] in self.attempt.caller.aliases() {
-                let id = bare.of_user(user).id_at(hop);
-                if addresses.iter().all(|address| address.id != id) {
-                    addresses.extend(self.places(id, &bare, Role::Read, Owner::Anyone));
-                }
+        let (mut addresses, mut notes) = (Vec::new(), Vec::new());
+        for (scope, reach) in scopes {
+            let owner = if reach == Reach::Own { Owner::Key } else { Owner::Anyone };
+            let role = if reach == Reach::Alias { Role::Read } else { Role::Claimed };
+            addresses.extend(self.places(scope.id(), &bare, role, owner));
+            // An edge of 0.1.0 on this route looks under the user that it knows, and by the key as it came.
+            let is_known = matches!(reach, Reach::Own | Reach::Former);
+            for other in key.spellings().skip(1).filter(|other| has_spellings && (is_known || other == key)) {
+                let is_claimed = is_known && other == *key && self.layout.admits_old_edges();
+                let role = if is_claimed { Role::Claimed } else { Role::Read };
+                addresses.extend(self.places(scope.spelt_as(&other).id(), &other, role, owner));
             }
-            if let Some(payment) = self.payment.filter(|_| hop == 0) {
-                for key in [&bare].into_iter().chain(&shared) {
-                    addresses.extend(self.places(key.note_id(payment), &bare, Role::Read, Owner::Note));
-                }
-            }
-        }
-        if hop == 0
-            && origin == Origin::Caller
-            && self.layout.has_other_spellings(home, self.drivers[home].view())
-        {
-            for other in spellings {
-                let role =
-                    if other == *key && self.layout.admits_old_edges() { Role::Claimed } else { Role::Read };
-                addresses.extend(self.places(other.id(), &other, role, Owner::Key));
+            if may_redirect || may_be_old && reach != Reach::Alias {
+                notes.extend(self.places(scope.note_id(self.payment), &bare, Role::Read, owner));
             }
         }
         // If 0.1.0 ran two spellings as two payments, each keeps its own response.
         addresses.sort_by_key(|address| address.key != *key);
+        addresses.extend(notes.into_iter().map(|note| Address { is_note: true, ..note }));
         addresses
     }
 
@@ -147,15 +132,14 @@ impl Lookup<'_> {
         addresses.iter().all(is_ready).then_some(()).ok_or(Halt::Outdated)
     }
 
-    async fn claim_at(&self, addresses: &[Address], reclaim: Reclaim) -> Result<Decision, Halt> {
+    pub(crate) async fn claim(&self, origin: Origin, reclaim: Reclaim) -> Result<Decision, Halt> {
+        let addresses = &self.addresses(origin);
         self.check(addresses)?;
         // A stamp that looks stale most likely is, and a claim that is written for nothing would be left in
         // doubt by a crash. So would one for a key that is still on the shard that its slot is leaving.
-        // An attempt that only passes a hop must not hold the trail, or another would take that hop to be past.
         let looks_new = |address: &Address| {
             let view = self.drivers[address.shard].view();
             address.role != Role::Left
-                && !(address.is_trail && address.role == Role::Claimed)
                 && view.is_some_and(|view| self.judge_absence(address, view) == Ok(Status::Absent))
         };
         let mut findings = match addresses.iter().all(looks_new) {
@@ -165,7 +149,8 @@ impl Lookup<'_> {
         loop {
             let expected = Finding::verdict(&findings);
             let is_doubt = expected == Status::InDoubt;
-            if !(expected == Status::Absent || is_doubt && reclaim == Reclaim::InDoubt) {
+            let is_noted = findings.iter().any(|finding| matches!(finding, Finding::Note(_)));
+            if !(expected == Status::Absent || is_doubt && reclaim == Reclaim::InDoubt && !is_noted) {
                 return Ok(Decision::Refused(expected));
             }
             let first_spelling = self.first_spelling(&findings);
@@ -173,19 +158,20 @@ impl Lookup<'_> {
             let visits =
                 addresses.iter().zip(findings).map(|(address, known)| self.hold(address, known, spelling));
             // What these find is from the claim's own transaction, so it cannot be out of date.
-            let visits = try_join_all(visits).await?;
+            let visits = self.in_order(addresses, visits).await?;
             let is_clear = visits.iter().all(|visit| match visit.finding {
                 Finding::Foreign => true,
                 Finding::Status(Status::Absent) => !visit.was_outrun,
                 Finding::Status(Status::Completed(_) | Status::Unstored { .. } | Status::Running)
-                | Finding::InDoubt(_) => false,
+                | Finding::InDoubt(_)
+                | Finding::Note(_) => false,
                 // It bars a new payment, but not one that has its own record.
-                Finding::Status(_) | Finding::Trail(_) => is_doubt && !visit.was_outrun,
+                Finding::Status(_) => is_doubt && !visit.was_outrun,
             });
             if is_clear {
                 let holds = visits.into_iter().filter_map(|visit| visit.hold).map(Hold::grant).collect();
-                let request = Box::new((self.attempt.key.bare(), self.payment().clone()));
-                return Ok(Decision::Claimed(Claim { holds, first_spelling, request }));
+                let home = self.drivers[self.layout.slot(self.attempt.key.bare().id().slot()).home].clone();
+                return Ok(Decision::Claimed(Claim { holds, first_spelling, home }));
             }
             findings = visits.into_iter().map(|visit| visit.finding).collect();
             if is_doubt {
@@ -217,35 +203,47 @@ impl Lookup<'_> {
 
     fn places(&self, id: KeyId, key: &Key, role: Role, owner: Owner) -> Vec<Address> {
         let slot = self.layout.slot(id.slot());
-        let at = |shard, role| Address { shard, key: key.clone(), id, role, owner, is_trail: false };
+        let at = |shard, role| Address { shard, key: key.clone(), id, role, owner, is_note: false };
         [at(slot.home, role)].into_iter().chain(slot.from.map(|shard| at(shard, Role::Left))).collect()
     }
 
     async fn find(&self, addresses: &[Address]) -> Result<Vec<Finding>, Halt> {
-        let visits = try_join_all(addresses.iter().map(|address| self.read(address))).await?;
+        let visits = self.in_order(addresses, addresses.iter().map(|address| self.read(address))).await?;
         Ok(visits.into_iter().map(|visit| visit.finding).collect())
+    }
+
+    /// A redirect is noted before its key is freed. So notes that are read after the key's rows miss none.
+    async fn in_order(
+        &self,
+        addresses: &[Address],
+        mut visits: impl Iterator<Item = impl Future<Output = Result<Visit, Halt>>>,
+    ) -> Result<Vec<Visit>, Halt> {
+        let may_redirect = self.payment.is_some_and(|payment| payment.may_redirect);
+        let first = addresses.partition_point(|address| !(address.is_note && may_redirect));
+        let mut done = try_join_all(visits.by_ref().take(first)).await?;
+        done.extend(try_join_all(visits).await?);
+        Ok(done)
     }
 
     /// Claims the address or takes it over, if what is `known` of it calls for that, and otherwise reads it.
     async fn hold(&self, address: &Address, known: Finding, spelling: &[u8]) -> Result<Visit, Halt> {
         let stale = match known {
-            Finding::InDoubt(stale) | Finding::Trail(Some(stale)) => Some(*stale),
-            Finding::Status(Status::Mismatch | Status::Taken) | Finding::Foreign | Finding::Trail(None) => {
+            Finding::InDoubt(stale) => Some(*stale),
+            Finding::Status(Status::Mismatch | Status::Taken) | Finding::Foreign | Finding::Note(_) => {
                 return self.read(address).await;
             }
             Finding::Status(_) if address.role == Role::Claimed => None,
             Finding::Status(_) => return self.read(address).await,
         };
-        let is_copy = address.is_trail || address.owner == Owner::Anyone && stale.is_none();
+        let is_copy = address.owner == Owner::Anyone && stale.is_none();
         let (driver, payment) = (&self.drivers[address.shard], self.payment());
-        let (mut hold, op) = Hold::draft(
+        let (hold, op) = Hold::draft(
             driver,
             (address.id, &address.key),
             (self.attempt, spelling),
             payment,
             (stale, is_copy),
         );
-        hold.is_trail = address.is_trail;
         let (view, outcome) = self.submit(address, op).await?;
         let hold = hold.if_written(&outcome);
         let finding = self.judge(address, view, outcome.into_row().filter(|_| hold.is_none()))?;
@@ -264,9 +262,9 @@ impl Lookup<'_> {
     }
 
     fn judge(&self, address: &Address, view: View, row: Option<Row>) -> Result<Finding, Error> {
+        let read = if address.is_note { Finding::of_note } else { Finding::of_row };
         match row {
-            Some(row) => Finding::of_row((&view, address.id, row), self.attempt, self.payment, address.owner)
-                .map(|finding| if address.is_trail { finding.at_trail() } else { finding }),
+            Some(row) => read((&view, address.id, row), self.attempt, self.payment, address.owner),
             None => self.judge_absence(address, view).map(Finding::Status),
         }
     }

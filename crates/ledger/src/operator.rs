@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 
 pub use crate::claimant::{Claimant, Presence};
 use crate::clock::{self, View};
-use crate::key::{self, KeyId, MAX_HOPS};
+use crate::key::{self, KeyId};
 use crate::record::{ClaimRecord, Record, SettledRecord, Stored};
 use crate::seal::Lock;
 use crate::shards::Stores;
@@ -172,10 +172,7 @@ impl Operator {
         if let Some(claim) = claims.find(|it| matches!(it, Entry::Unsettled(claim) if claim.key == bare)) {
             return Ok(Some(claim));
         }
-        // The last hop comes first, since the others hold only redirects.
-        let hops = (1..=MAX_HOPS).rev().map(|hop| bare.id_at(hop));
-        let (ids, mut entries): (Vec<_>, _) =
-            (hops.chain(key.spellings().map(|key| key.id())).collect(), Vec::new());
+        let (ids, mut entries): (Vec<_>, _) = (key.spellings().map(|key| key.id()).collect(), Vec::new());
         for shard in self.shards() {
             entries.extend(self.read(shard, &ids, &mut BTreeSet::new()).await?);
         }
@@ -205,8 +202,7 @@ impl Operator {
     /// Whether another host or user has a record of the same key, so that its text alone does not name one payment.
     pub async fn is_used_elsewhere(&mut self, key: &Key) -> Result<bool, Error> {
         let bare = key.bare();
-        let hops = (1..=MAX_HOPS).map(|hop| bare.id_at(hop));
-        let own: Vec<_> = hops.chain(key.spellings().map(|key| key.id())).collect();
+        let own: Vec<_> = key.spellings().map(|key| key.id()).collect();
         for shard in self.shards() {
             let mut ids = Vec::new();
             for text in key::spellings(key.text()) {

@@ -14,6 +14,7 @@ pub struct Payment {
     pub(crate) endpoint: [u8; 32],
     /// Of the headers that say what the request does, if it has any.
     pub(crate) operation: Option<[u8; 32]>,
+    pub(crate) may_redirect: bool,
     /// The method and path, for operators. The query is left out, as it may hold credentials.
     pub(crate) summary: String,
 }
@@ -30,6 +31,7 @@ impl Payment {
             meaning: digest,
             endpoint: hash("endpoint", [method.as_bytes(), path.as_bytes()]),
             operation: None,
+            may_redirect: false,
             summary: method.chars().chain([' ']).chain(path.chars()).take(Self::SUMMARY_CHARS).collect(),
         }
     }
@@ -44,6 +46,13 @@ impl Payment {
     #[must_use]
     pub fn endpoint(self, method: &str, path: &[u8]) -> Self {
         Self { endpoint: hash("endpoint", [method.as_bytes(), path]), ..self }
+    }
+
+    /// Says whether its claim may end in a [redirect](crate::Claim::redirect). Such a claim takes a second commit, in
+    /// which it makes sure that no other attempt has just been redirected.
+    #[must_use]
+    pub fn may_redirect(self, may_redirect: bool) -> Self {
+        Self { may_redirect, ..self }
     }
 
     /// Adds the names and values of the headers that say what the request does, such as a method override.

@@ -78,7 +78,7 @@ impl SettledRecord {
             return self.into_bytes();
         }
         let response = match &self.response {
-            // A retry needs it to reach the hop at which the payment ran.
+            // A retry needs it to reach the URL at which the payment ran.
             redirect if self.lock.is_redirect() => redirect.clone(),
             Stored::ByOperator(_) => Stored::ByOperator(None),
             Stored::Nothing | Stored::Sealed { .. } => Stored::Nothing,

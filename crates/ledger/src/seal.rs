@@ -139,9 +139,11 @@ pub(crate) struct Annex {
     operation: Option<[u8; 16]>,
     /// The key as the first attempt wrote it, unless that was bare. Only a claim keeps it.
     pub(crate) spelling: Option<Bytes>,
-    /// The request did not run, and was sent to another URL. The key goes on at its next hop.
+    /// The claim may yet be given up to the request that follows a redirect.
+    pub(crate) may_redirect: bool,
+    /// This is the [note](Key::note_id) of a redirect.
     pub(crate) is_redirect: bool,
-    /// This row repeats another: a user's at the key's address without a user, or a hop's at its trail.
+    /// This row repeats another: a user's, at the key's address without a user.
     pub(crate) is_copy: bool,
     /// The key is the app's own, so it leaves a [proof](crate::proof) when it expires.
     pub(crate) leaves_proof: bool,
@@ -162,6 +164,7 @@ impl Lock {
             proofs: proofs.len(),
             operation: key.operation(payment),
             spelling: (Key::bare_text(spelling) != spelling).then(|| Bytes::copy_from_slice(spelling)),
+            may_redirect: payment.may_redirect,
             is_redirect: false,
             is_copy: false,
             leaves_proof: false,
@@ -180,7 +183,7 @@ impl Lock {
     }
 
     /// Makes this the lock of a redirect, which also opens to [anyone who repeats the request](Caller::of_request).
-    /// Nothing has run, so the key must not be tied to credentials that its next hop may yet refuse.
+    /// Nothing has run, so the key must not be tied to credentials that the next URL may yet refuse.
     pub(crate) fn turn_to_redirect(&mut self, key: &mut RecordKey, id: KeyId, name: &Key, payment: &Payment) {
         let sender = Caller::of_request(payment);
         if self.is_anonymous() {

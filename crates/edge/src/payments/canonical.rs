@@ -51,7 +51,7 @@ fn digest(method: &Method, uri: &Uri, headers: &HeaderMap, body: &[u8]) -> Payme
     let content = inflated.as_deref().unwrap_or(body);
     let kind = headers.get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok()).unwrap_or_default();
     let (form, canonical) = canonical_content(kind, content);
-    let (path, query) = (path(uri.path()), fields(uri.query().unwrap_or_default().as_bytes()));
+    let [path, query] = target(uri);
     let meaning =
         [method.as_bytes(), &path, &query, form.as_bytes(), canonical.as_deref().unwrap_or(content)];
     let values = |name| headers.get_all(name).into_iter().map(move |value| (name, value.as_bytes()));
@@ -59,6 +59,11 @@ fn digest(method: &Method, uri: &Uri, headers: &HeaderMap, body: &[u8]) -> Payme
         .meaning(meaning)
         .endpoint(method, &path)
         .operation(OPERATION_HEADERS.into_iter().flat_map(values))
+}
+
+/// The canonical path and query.
+pub(super) fn target(uri: &Uri) -> [Vec<u8>; 2] {
+    [path(uri.path()), fields(uri.query().unwrap_or_default().as_bytes())]
 }
 
 fn inflate(headers: &HeaderMap, body: &[u8]) -> Option<Vec<u8>> {

@@ -6,6 +6,7 @@ mod coding;
 mod credentials;
 mod incidental;
 mod keyed;
+mod location;
 mod name;
 mod stored;
 mod streaming;
@@ -112,6 +113,7 @@ impl Payments {
         charge: impl Sized + 'static,
     ) -> Answer {
         let payment = canonical::payment(&head, &keyed, &body.data, &self.turns).await?;
+        let payment = payment.may_redirect(route.rules.refused_statuses.iter().any(|it| it.is_redirection()));
         // The task outlives a request that is cancelled, and with that the request's own charge.
         let charge = (charge, keyed.reserve(TASK_BYTES * keyed.weight as usize + head.text().len()).await?);
         let (client, answer) = oneshot::channel();
@@ -121,7 +123,7 @@ impl Payments {
             let mut reply = Reply::new(client, keyed.allowance.clone());
             match decision {
                 Ok(Decision::Claimed(claim)) => {
-                    let answer = self.run(claim, &keyed, (head, body), &route, &mut reply).await;
+                    let answer = self.run(claim, (&keyed, &payment), (head, body), &route, &mut reply).await;
                     reply.finish(answer);
                 }
                 Ok(Decision::Refused(status)) => reply.answer(self.answer(status, &keyed).await),
@@ -163,7 +165,7 @@ impl Payments {
     async fn run(
         &self,
         claim: Claim,
-        keyed: &Keyed,
+        (keyed, payment): (&Keyed, &Payment),
         (mut head, body): (Head, Buffer),
         route: &Route,
         reply: &mut Reply,
@@ -186,7 +188,9 @@ impl Payments {
                 }
                 let redirect = answer.as_ref().ok().and_then(|refused| stored::from_redirect(refused, &head));
                 match redirect.filter(|_| !claim.is_reclaimed()) {
-                    Some(redirect) => self.committed(claim.redirect(&redirect).await)?,
+                    Some(redirect) => {
+                        self.committed(claim.redirect(&keyed.attempt, payment, &redirect).await)?
+                    }
                     // If this fails the ledger keeps trying. Either way this attempt did not run.
                     None => _ = self.committed(claim.release().await),
                 }
@@ -239,13 +243,14 @@ impl Payments {
     async fn answer(&self, status: Status, keyed: &Keyed) -> Answer {
         Err(match status {
             Status::Completed(response) => return stored::replay(response, keyed, &self.turns).await,
-            Status::Redirected(Some(redirect)) => {
-                let mut redirect = stored::replay(redirect, keyed, &self.turns).await?;
-                redirect.headers_mut().insert(payment::VERDICT, Verdict::Invalid.into());
-                return Ok(redirect);
+            Status::Redirected(Some(redirect)) => return self.redirect_again(redirect, keyed).await,
+            Status::RedirectedEarlier(Some(redirect))
+                if stored::stays_at(&redirect, keyed.attempt.key.host()) =>
+            {
+                return self.redirect_again(redirect, keyed).await;
             }
             Status::Redirected(None) => Refusal::REDIRECTED,
-            Status::RedirectedEarlier => Refusal::REDIRECTED_EARLIER,
+            Status::RedirectedEarlier(_) => Refusal::REDIRECTED_EARLIER,
             Status::Unstored { .. } => Refusal::COMPLETED,
             Status::Withheld => Refusal::WITHHELD,
             Status::Absent => Refusal::ABSENT,
@@ -257,6 +262,12 @@ impl Payments {
             Status::MayBeLost => Refusal::MAY_BE_LOST,
             Status::TooOld => Refusal::TOO_OLD,
         })
+    }
+
+    async fn redirect_again(&self, redirect: larkwire_ledger::Response, keyed: &Keyed) -> Answer {
+        let mut redirect = stored::replay(redirect, keyed, &self.turns).await?;
+        redirect.headers_mut().insert(payment::VERDICT, Verdict::Invalid.into());
+        Ok(redirect)
     }
 }
 

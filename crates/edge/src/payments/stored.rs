@@ -13,6 +13,7 @@ use larkwire::payment::{VERDICT, Verdict};
 
 use super::coding;
 use super::keyed::Keyed;
+use super::location;
 use super::turns::Turns;
 use crate::buffer::Buffer;
 use crate::head::Head;
@@ -52,10 +53,15 @@ pub(super) fn from_response(response: &Response<Buffer>) -> larkwire_ledger::Res
 /// As much of a redirect as it takes to follow it. `None` unless the response sends `request` to another URL.
 pub(super) fn from_redirect<B>(response: &Response<B>, request: &Head) -> Option<larkwire_ledger::Response> {
     let location = response.headers().get(LOCATION).filter(|_| response.status().is_redirection())?;
-    let is_elsewhere = location != request.target() && *location != request.uri.to_string();
+    let is_elsewhere = !location::is_same_request(location.as_bytes(), &request.uri);
     let headers = vec![(LOCATION.as_str().to_owned().into(), Bytes::copy_from_slice(location.as_bytes()))];
     let status = response.status().as_u16();
     is_elsewhere.then(|| larkwire_ledger::Response { status, headers, body: Bytes::new() })
+}
+
+/// Whether a redirect leads to a URL of `host`.
+pub(super) fn stays_at(redirect: &larkwire_ledger::Response, host: &str) -> bool {
+    redirect.headers.iter().any(|(name, to)| name == LOCATION.as_str() && location::stays_at(to, host))
 }
 
 /// The response to a retry. The first attempt chose the coding, and a retry may come from another library.

@@ -1,11 +1,16 @@
 //! What a redirect does to a payment's key.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures_util::future::join_all;
 use http::Request;
 use larkwire::Body;
 use larkwire::payment::Verdict::{Completed, Invalid, Mismatch, Replayed, Running, Taken, Unknown};
 
 use crate::payments::status_query;
-use crate::support::{Answer, KEY, Mock, PAID, Site, eventually, payment, request, with};
+use crate::support::{Answer, KEY, Mock, PAID, Site, eventually, one_route, payment, request, with};
 
 const NAMED: &str = "refused_statuses = [307, 308, 429]";
 
@@ -89,15 +94,82 @@ async fn a_redirect_is_withheld_until_the_ledger_has_it() {
 #[tokio::test]
 async fn a_named_redirect_to_the_same_url_frees_the_key() {
     let (site, mut backend) = Site::with_mock(NAMED).await;
-    for to in ["/pay", "https://api.test/pay"] {
+    let payment = || at("/a%2Db?to=bob&eur=10");
+    for to in [
+        "/a%2Db?to=bob&eur=10",
+        "https://api.test/a%2Db?to=bob&eur=10",
+        "/a-b?eur=10&to=bob#top",
+        "https://API.test:8443/a-b?to=bob&eur=10",
+        "//api.test/a-b?to=bob&eur=10",
+        "a-b?to=bob&eur=10",
+        "?eur=10&to=bob",
+    ] {
         let answer = exchange(&site, &mut backend, payment(), &redirect(307, to)).await;
         assert_eq!(answer.gist(), (307, Some(Invalid)));
     }
     assert_eq!(exchange(&site, &mut backend, payment(), PAID).await.gist(), (201, None));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_that_follow_redirects_at_once_all_get_the_receipt() {
+    let (site, mut backend) = Site::with_mock(NAMED).await;
+    let sibling = site.sibling(&one_route(&[&backend.url], NAMED)).await;
+    let (mut exchanges, charges) = (backend.take_exchanges(), Arc::new(AtomicUsize::new(0)));
+    let charged = charges.clone();
+    tokio::spawn(async move {
+        while let Some(exchange) = exchanges.recv().await {
+            let response = match &exchange.head[..8] {
+                b"POST /0 " => redirect(307, "/1"),
+                b"POST /1 " => redirect(307, "/2"),
+                _ => {
+                    charged.fetch_add(1, Relaxed);
+                    PAID.into()
+                }
+            };
+            tokio::spawn(exchange.respond(response));
+        }
+    });
+    let follow = async |site: &Site, key: &str| {
+        for (path, status) in [("/0", 307), ("/1", 307), ("/2", 201)] {
+            let ask = async || site.ask(with(at(path), &[("idempotency-key", key)])).await;
+            let mut answer = ask().await;
+            while answer.verdict == Some(Running) {
+                answer = ask().await;
+            }
+            assert_eq!(answer.gist().0, status, "{key} at {path}");
+        }
+    };
+    let pay = async |lane: usize| {
+        for round in 0..25 {
+            let key = format!("{KEY}-{lane}-{round}");
+            join_all([&site, &sibling, &site, &sibling].map(|site| follow(site, &key))).await;
+        }
+    };
+    join_all((0..8).map(pay)).await;
+    assert_eq!(charges.load(Relaxed), 200);
+}
+
+/// Earlier releases take any settled row at the key's own address for a payment that ran.
+#[tokio::test]
+async fn a_redirect_leaves_the_keys_own_address_to_the_payment() {
+    let ids = |site: &Site| -> Vec<Vec<u8>> {
+        let ledger = rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
+        let mut ids = ledger.prepare("SELECT id FROM settled").unwrap();
+        ids.query_map([], |row| row.get(0)).unwrap().map(Result::unwrap).collect()
+    };
+    let quoted = |path| with(at(path), &[("idempotency-key", &format!("\"{KEY}\""))]);
+    let (plain, mut backend) = Site::with_mock("").await;
+    exchange(&plain, &mut backend, quoted("/v2"), PAID).await;
+
+    let (site, mut backend) = Site::with_mock(NAMED).await;
+    exchange(&site, &mut backend, quoted("/pay"), &redirect(307, "/v2")).await;
+    assert!(ids(&plain).iter().all(|id| !ids(&site).contains(id)));
+    exchange(&site, &mut backend, quoted("/v2"), PAID).await;
+    assert!(ids(&plain).iter().all(|id| ids(&site).contains(id)));
+}
+
 /// Sends the payment through `redirects` redirects to `/last`, where it is answered or left in doubt. Then the records
-/// of the redirects go, as the oldest do.
+/// of the redirects go, as the oldest do, with the one that says that the key has had any.
 async fn outlive_redirects(site: &Site, backend: &mut Mock, redirects: usize, response: &str) {
     for hop in 0..redirects {
         let to = if hop + 1 == redirects { "/last".into() } else { format!("/{}", hop + 1) };
@@ -106,7 +178,7 @@ async fn outlive_redirects(site: &Site, backend: &mut Mock, redirects: usize, re
     let ledger = rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
     ledger.execute("CREATE TEMP TABLE oldest AS SELECT id FROM settled", []).unwrap();
     exchange(site, backend, at("/last"), response).await;
-    assert_eq!(ledger.execute("DELETE FROM settled WHERE id IN oldest", []), Ok(redirects));
+    assert_eq!(ledger.execute("DELETE FROM settled WHERE id IN oldest", []), Ok(redirects + 1));
     backend.always("paid again");
 }
 

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 use crate::support::{KEY, Mock, PAID, SECRET, Site, folder, one_route, payment, request, with};
 use crate::upgrade::format_1;
-use crate::users::{claims, public_key, token};
+use crate::users::{EDDSA, claims, public_key, signed, token};
 
 const SUB: &str = "user = { jwks = 'JWKS' }";
 const EMAIL: &str = "user = { jwks = 'JWKS', claim = 'email' }";
@@ -164,4 +164,42 @@ async fn routes_that_keep_their_scopes_refuse_no_user_for_anothers_key() {
     assert_eq!(verdict(&site, request("POST", "/guest", &[("idempotency-key", KEY)], "10 EUR")).await, None);
     assert_eq!(verdict(&site, issuer.payment_of("7")).await, None);
     assert_eq!(verdict(&site, issuer.payment_with(&[("sub", "8"), ("team", "7")])).await, None);
+}
+
+#[tokio::test]
+async fn a_payment_that_0_2_0_redirected_within_its_host_is_led_to_its_receipt() {
+    let backend = paying_backend();
+    let site = Site::start_in(written_by_0_2_0(), &one_route(&[&backend.url], "")).await;
+    let at = |path, key| {
+        request("POST", path, &[("idempotency-key", key), ("authorization", "Bearer ann")], "10 EUR")
+    };
+    let retry = site.ask(at("/pay", "moved-within-the-host")).await;
+    assert_eq!((retry.gist(), retry.headers["location"].as_bytes()), ((307, Some(Invalid)), &b"/v2/pay"[..]));
+    assert_eq!(
+        (verdict(&site, at("/v2/pay", "moved-within-the-host")).await, backend.requests()),
+        (Some(Replayed), 0)
+    );
+
+    // Here a later redirect led to the payment, and the noted one would lead to a second.
+    assert_eq!(verdict(&site, at("/v2/pay", "sent-to-another-host")).await, None);
+    assert_eq!(verdict(&site, at("/pay", "sent-to-another-host")).await, Some(Unknown));
+}
+
+#[tokio::test]
+async fn a_key_in_quotes_that_0_1_0_ran_is_found_under_another_scope() {
+    let (issuer, backend) = (Issuer::new(), paying_backend());
+    let site = Site::start_in(format_1(), &issuer.route(&backend, SUB)).await;
+    let retry = with(issuer.payment_of("7"), &[("idempotency-key", "\"settled-in-quotes\"")]);
+    assert_eq!((verdict(&site, retry).await, backend.requests()), (Some(Taken), 0));
+}
+
+#[tokio::test]
+async fn a_numeric_user_whom_an_earlier_release_rounded_is_not_charged_again() {
+    let (issuer, backend) = (Issuer::new(), paying_backend());
+    let site = Site::start_in(written_by_0_2_0(), &issuer.route(&backend, SUB)).await;
+    let token = signed(&issuer.0, EDDSA, r#""sub":112233445566778899001"#);
+    for key in ["paid-by-a-number", "\"quoted-by-a-number\"", "quoted-by-a-number"] {
+        let retry = with(payment(), &[("idempotency-key", key), ("authorization", &token)]);
+        assert_eq!((verdict(&site, retry).await, backend.requests()), (Some(Taken), 0), "{key}");
+    }
 }

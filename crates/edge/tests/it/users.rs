@@ -93,14 +93,14 @@ async fn a_token_that_does_not_verify_names_no_user() {
 }
 
 /// A token with exactly this text.
-fn signed(signer: &KeyPair, header: &str, more_claims: &str) -> String {
+pub(crate) fn signed(signer: &KeyPair, header: &str, more_claims: &str) -> String {
     let claims = format!(r#"{{"aud":"pay","exp":{},{more_claims}}}"#, get_current_timestamp() + 3600);
     let text = [header, &claims].map(|part| URL_SAFE_NO_PAD.encode(part)).join(".");
     let key = EncodingKey::from_ed_der(&signer.serialize_der());
     format!("Bearer {text}.{}", jsonwebtoken::crypto::sign(text.as_bytes(), &key, Algorithm::EdDSA).unwrap())
 }
 
-const EDDSA: &str = r#"{"alg":"EdDSA"}"#;
+pub(crate) const EDDSA: &str = r#"{"alg":"EdDSA"}"#;
 
 #[tokio::test]
 async fn every_digit_of_a_numeric_subject_counts() {

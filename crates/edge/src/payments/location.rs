@@ -1,0 +1,38 @@
+//! Where a redirect leads, in the terms by which the ledger tells requests apart.
+
+use http::Uri;
+
+use super::canonical;
+use crate::config::host_name;
+
+/// Whether the request that follows would be taken for a retry of the one to `from`.
+pub(super) fn is_same_request(location: &[u8], from: &Uri) -> bool {
+    let Some(host) = from.authority().map(host_name) else { return false };
+    resolve(location, host, from.path(), from.query())
+        .is_some_and(|to| is_at(&to, host) && canonical::target(&to) == canonical::target(from))
+}
+
+pub(super) fn stays_at(location: &[u8], host: &str) -> bool {
+    resolve(location, host, "/", None).is_some_and(|to| is_at(&to, host))
+}
+
+/// A key's scope has no port.
+fn is_at(uri: &Uri, host: &str) -> bool {
+    uri.authority().is_some_and(|authority| host_name(authority).eq_ignore_ascii_case(host))
+}
+
+/// RFC 3986 section 5.2.2. Dot segments are left in, so a location that has them counts as another URL.
+fn resolve(location: &[u8], host: &str, path: &str, query: Option<&str>) -> Option<Uri> {
+    // Browsers read a backslash as a slash.
+    let reference = str::from_utf8(location).ok().filter(|it| !it.contains('\\'))?.split('#').next()?;
+    let has_scheme = reference.split(['/', '?']).next()?.contains(':');
+    let url = match reference.as_bytes() {
+        _ if has_scheme => reference.into(),
+        [b'/', b'/', ..] => format!("https:{reference}"),
+        [b'/', ..] => format!("https://{host}{reference}"),
+        [b'?', ..] => format!("https://{host}{path}{reference}"),
+        [] => format!("https://{host}{path}?{}", query.unwrap_or_default()),
+        _ => format!("https://{host}{}/{reference}", path.rsplit_once('/')?.0),
+    };
+    url.parse().ok()
+}

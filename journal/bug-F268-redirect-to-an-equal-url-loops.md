@@ -1,0 +1,17 @@
+# F268: a redirect to an equal URL looped
+
+The third core tester found it. A backend redirected to the same query in sorted order, to a decoded path, to another port, or
+through another URL and back. The edge gave its stored redirect for ever, and the payment never ran. No release has it.
+
+**Cause.** The edge judged by bytes whether a redirect leads elsewhere, while the ledger knows a retry by its meaning.
+
+**Fix.** The `location` is resolved and compared as the ledger compares: by host, and by canonical path and query. A redirect to
+the same request frees the key, and leaves no note.
+
+**The way back through another URL still loops.** The request that comes back is the same as a retry of the first, which must get
+the first redirect. Telling them apart means following the notes to see that they close a circle, and then setting them aside.
+That was not built.
+
+**Cost.** None.
+
+**Test.** `redirects::a_named_redirect_to_the_same_url_frees_the_key`. Three of the script's four forms pass.
