@@ -70,7 +70,7 @@ async fn metrics(edge: &Running) -> String {
         info.with_label_values(&[stamp.ledger.to_string()]).set(1);
     }
     // A scrape matters most when the ledger is stuck, so it does not wait for long.
-    if let Ok(Ok(count)) = tokio::time::timeout(Duration::from_secs(1), ledger.count_in_doubt()).await {
+    if let Some(count) = ledger.latest_count_in_doubt(Duration::from_secs(1)).await {
         snapshot.gauge(
             "larkwire_payments_in_doubt",
             "Keys in the whole ledger that await an operator",

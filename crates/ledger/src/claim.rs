@@ -140,7 +140,6 @@ impl Hold {
         payment: &Payment,
         (stale, is_copy): (Option<StaleClaim>, bool),
     ) -> (Self, KeyOp) {
-        let token = Token::random();
         let previous = stale.as_ref().map(|stale| stale.token);
         let (mut lock, key) = stale.map_or_else(
             || Lock::new((id, name), &attempt.caller, spelling, payment),
@@ -150,6 +149,8 @@ impl Hold {
             annex.leaves_proof |= attempt.key_may_be_older;
             annex.is_copy |= is_copy;
         }
+        let repeats = lock.annex.as_ref().is_some_and(|annex| annex.is_copy) || *name != name.bare();
+        let token = if repeats { Token::repeating() } else { Token::random() };
         let reclaimed = previous.is_some();
         let record = ClaimRecord {
             lock: lock.clone(),

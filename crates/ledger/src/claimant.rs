@@ -159,11 +159,15 @@ impl Incarnation {
         let namespace =
             |kind| Some(fs::read_link(format!("/proc/self/ns/{kind}")).ok()?.display().to_string());
         Some(Self {
-            boot: fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned(),
+            boot: boot_id()?,
             namespaces: namespace("pid")? + &namespace("time").unwrap_or_default(),
             started: Stat::read(pid)?.started,
         })
     }
+}
+
+pub(crate) fn boot_id() -> Option<String> {
+    Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
 }
 
 struct Stat {

@@ -12,6 +12,8 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
+use crate::proof;
+
 /// A ledger's identity and a reading of its clock. A caller repeats it to say when it first tried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
@@ -64,6 +66,11 @@ impl View {
     /// Whether a key of unknown age may be among lost commits. They would all have expired in the end.
     pub(crate) fn may_have_lost_keys(&self) -> bool {
         self.lost_at.is_some_and(|at| at >= self.clock.horizon)
+    }
+
+    /// The same for an app's own key, whose [proof](crate::proof) would have outlasted it.
+    pub(crate) fn may_have_lost_proofs(&self) -> bool {
+        self.lost_at.is_some_and(|at| at + proof::LIFE >= self.clock.horizon)
     }
 
     pub(crate) fn is_silent(&self, last_heard: Option<i64>) -> bool {

@@ -56,6 +56,7 @@ struct Job {
 #[derive(Default)]
 struct Health {
     view: Option<View>,
+    viewed_at: Option<std::time::Instant>,
     /// Where the server that gave it is.
     zone: Option<Arc<str>>,
     /// When the oldest batch since the last success was sent.
@@ -99,6 +100,12 @@ impl Driver {
         self.health.lock().view
     }
 
+    /// The view, unless it is older than `period`.
+    pub(crate) fn view_within(&self, period: Duration) -> Option<View> {
+        let health = self.health.lock();
+        health.view.filter(|_| health.viewed_at.is_some_and(|at| at.elapsed() < period + HEARTBEAT))
+    }
+
     pub(crate) fn is_led_from(&self, zone: &str) -> bool {
         self.health.lock().zone.as_deref() == Some(zone)
     }
@@ -113,11 +120,11 @@ impl Driver {
         }
     }
 
-    /// Whether the last batch succeeded, and none has been out for long since.
+    /// Whether the store may be used, its last batch succeeded, and none has been out for long since.
     pub(crate) fn is_prompt(&self) -> bool {
         let health = self.health.lock();
         let is_late = health.waiting_since.is_some_and(|since| since.elapsed() > PROMPT);
-        health.view.is_some() && health.failure.is_none() && !is_late
+        health.view.is_some() && health.failure.is_none() && health.bar.is_none() && !is_late
     }
 
     /// Queues `op` at once, and waits for its commit.
@@ -319,6 +326,7 @@ impl Worker {
         match result {
             Ok(view) => {
                 (health.view, health.zone, health.waiting_since) = (Some(view), self.session.zone(), None);
+                health.viewed_at = Some(std::time::Instant::now());
             }
             Err(error) => health.failure = Some(error.clone()),
         }

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 
 use crate::driver::{Driver, IfLate};
 use crate::lookup::Lookup;
-use crate::shards::{Layout, SLOTS, Shards};
+use crate::shards::{Halt, Layout, SLOTS, Shards};
 use crate::store::{Op, Outcome};
 use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Stamp, Status, freed};
 
@@ -22,6 +23,8 @@ const STEERING_PERIOD: Duration = Duration::from_millis(50);
 pub struct Ledger {
     shards: Arc<Shards>,
     zone: Option<Arc<str>>,
+    /// The last count of doubts, unless it failed.
+    doubts: Arc<Mutex<Option<u64>>>,
 }
 
 impl Ledger {
@@ -32,7 +35,7 @@ impl Ledger {
     /// payments start once the store is back.
     pub async fn open(location: &str, options: Options) -> Result<Self, Error> {
         options.check()?;
-        Ok(Self { shards: Shards::open(location, options).await?, zone: None })
+        Ok(Self { shards: Shards::open(location, options).await?, zone: None, doubts: Arc::default() })
     }
 
     /// Says which zone this process is in, for [`preferred_slots`](Self::preferred_slots). A PostgreSQL server names
@@ -112,13 +115,18 @@ impl Ledger {
         reclaim: Reclaim,
     ) -> Result<Decision, Error> {
         let claim = self.shards.by_layout(|layout| async move {
-            let decision = self.lookup(&layout, attempt, Some(payment)).claim(origin, reclaim).await?;
+            let mut decision = self.lookup(&layout, attempt, Some(payment)).claim(origin, reclaim).await?;
             if matches!(decision, Decision::Refused(Status::TooOld))
                 && let Some(attempt) = freed::restamp(&self.shards.drivers, &layout, attempt).await?
             {
-                return self.lookup(&layout, &attempt, Some(payment)).claim(origin, reclaim).await;
+                decision = self.lookup(&layout, &attempt, Some(payment)).claim(origin, reclaim).await?;
             }
-            Ok(decision)
+            let Decision::Claimed(claim) = decision else { return Ok(decision) };
+            if let Err(halt) = self.check_absence(&layout, attempt) {
+                claim.release().await?;
+                return Err(halt);
+            }
+            Ok(Decision::Claimed(claim))
         });
         tokio::select! {
             biased;
@@ -130,21 +138,35 @@ impl Ledger {
     /// Says what became of a payment, without claiming its key.
     pub async fn status(&self, attempt: &Attempt) -> Result<Status, Error> {
         let status = |layout: Arc<Layout>| async move {
-            let status = self.lookup(&layout, attempt, None).status().await?;
+            let mut status = self.lookup(&layout, attempt, None).status().await?;
             if status == Status::TooOld
                 && let Some(attempt) = freed::restamp(&self.shards.drivers, &layout, attempt).await?
             {
-                return self.lookup(&layout, &attempt, None).status().await;
+                status = self.lookup(&layout, &attempt, None).status().await?;
+            }
+            if status == Status::Absent {
+                self.check_absence(&layout, attempt)?;
             }
             Ok(status)
         };
         self.shards.by_layout(status).await
     }
 
-    /// The number of claims in doubt in the whole ledger. It reads every unsettled claim, so ask at most
+    /// The number of payments in doubt in the whole ledger. It reads every unsettled claim, so ask at most
     /// every few seconds.
     pub async fn count_in_doubt(&self) -> Result<u64, Error> {
         Ok(try_join_all(self.shards.drivers.iter().map(count_in_doubt)).await?.into_iter().sum())
+    }
+
+    /// The same, or the count before if this one takes longer than `patience`. It then goes on in the background.
+    pub async fn latest_count_in_doubt(&self, patience: Duration) -> Option<u64> {
+        let ledger = self.clone();
+        let count = tokio::spawn(async move {
+            let count = ledger.count_in_doubt().await.ok();
+            *ledger.doubts.lock() = count;
+        });
+        let _ = timeout(patience, count).await;
+        *self.doubts.lock()
     }
 
     /// Waits until everything submitted so far is durable.
@@ -156,6 +178,15 @@ impl Ledger {
     /// ledger is left whole in its one file.
     pub async fn close(&self) -> Result<(), Error> {
         join_all(self.shards.drivers.iter().map(Driver::close)).await.into_iter().collect()
+    }
+
+    /// Replacing a shard changes the ledger's identity, so a stamp keeps a drawn key from running on both stores. Nothing
+    /// does that for another key, whose absence counts only on a store that is known to be the shard still.
+    fn check_absence(&self, layout: &Layout, attempt: &Attempt) -> Result<(), Halt> {
+        if attempt.stamp.is_none() || attempt.key_may_be_older {
+            self.shards.check_confirmed(layout)?;
+        }
+        Ok(())
     }
 
     fn lookup<'a>(

@@ -67,4 +67,4 @@ pub use options::Options;
 pub use payment::Payment;
 pub use seal::{Caller, Release};
 pub use shards::{Growth, SLOTS, Share};
-pub use store::{Gatherer, check_location, check_stores, join_locations};
+pub use store::{Gatherer, check_location, check_stores, join_locations, location_in};

@@ -284,9 +284,8 @@ impl Lookup<'_> {
                     address.shard
                 )));
             }
-            stamp if (stamp.is_none() || self.attempt.key_may_be_older) && view.may_have_lost_keys() => {
-                Status::MayBeLost
-            }
+            _ if self.attempt.key_may_be_older && view.may_have_lost_proofs() => Status::MayBeLost,
+            None if view.may_have_lost_keys() => Status::MayBeLost,
             _ => Status::Absent,
         })
     }

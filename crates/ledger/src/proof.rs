@@ -11,6 +11,9 @@
 
 use bytes::Bytes;
 
+/// The milliseconds by which a proof outlasts its record. The triggers have this number too.
+pub(crate) const LIFE: i64 = 30 * 86_400_000;
+
 const CARRIER: [u8; 8] = *b"\xf1\x9c\x00lwkp\xe7";
 const PROOF: [u8; 8] = *b"\xf1\x9c\x00lwpf\xe7";
 

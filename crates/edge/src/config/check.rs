@@ -101,18 +101,13 @@ impl Source<'_> {
             let checked = Location::try_from(ledger.clone());
             return checked.map(|it| it.0).map_err(|cause| ConfigError(format!("the ledger: {cause}")));
         }
-        let text = |path: PathBuf| {
-            path.into_os_string()
-                .into_string()
-                .map_err(|_| self.error(None, "the ledger's path is not UTF-8"))
-        };
+        let not_utf8 = || self.error(None, "the ledger's path is not UTF-8");
+        let text = |path: PathBuf| path.into_os_string().into_string().map_err(|_| not_utf8());
         let Some(shards) = &file.ledger else {
             let missing = || self.error(None, "this user has no state folder, so name a ledger");
             return text(larkwire_ledger::default_path().ok_or_else(missing)?);
         };
-        let place = |shard: &Location| {
-            if shard.contains("://") { Ok(shard.0.clone()) } else { text(self.folder.join(&shard.0)) }
-        };
+        let place = |shard: &Location| larkwire_ledger::location_in(self.folder, shard).ok_or_else(not_utf8);
         let shards = shards.0.iter().map(place).collect::<Result<Vec<_>, _>>()?;
         Ok(larkwire_ledger::join_locations(shards).unwrap_or_default())
     }

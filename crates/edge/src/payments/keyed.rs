@@ -84,7 +84,7 @@ impl Proof {
             key = key.formerly_of(rounded.as_bytes());
         }
         let origin = match self.drawn {
-            None | Some(Drawn::No) => Origin::Caller,
+            None | Some(Drawn::Earlier | Drawn::No) => Origin::Caller,
             Some(Drawn::Fixed) => Origin::Drawn,
             Some(Drawn::Steerable) => Origin::Steerable,
         };
@@ -101,7 +101,8 @@ impl Proof {
             stamp: self
                 .stamp
                 .map(|stamp| larkwire_ledger::Stamp { ledger: stamp.ledger.get(), time: stamp.time }),
-            key_may_be_older: self.drawn == Some(Drawn::No),
+            // Clients up to 0.2.0 put a stamp on an app's own key without saying so.
+            key_may_be_older: self.drawn.map_or(self.stamp.is_some(), |drawn| drawn == Drawn::No),
         };
         let formats = headers.iter().filter(|(name, _)| {
             [ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE].contains(name)

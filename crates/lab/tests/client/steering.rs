@@ -91,7 +91,9 @@ async fn a_key_that_may_have_run_is_never_drawn_again() {
     world.kill(phone.edge());
     assert_eq!(caught.await.unwrap().unwrap_err().outcome(), Outcome::OutcomeUnknown);
     assert!(world.seen().len() > 2 && keys_seen(&world).len() == 1);
-    assert!(world.seen()[1..].iter().all(|(_, head)| Drawn::from_headers(&head.headers).is_none()));
+    assert!(
+        world.seen()[1..].iter().all(|(_, head)| Drawn::from_headers(&head.headers) == Some(Drawn::Earlier))
+    );
 }
 
 #[tokio::test(start_paused = true)]

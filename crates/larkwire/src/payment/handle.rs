@@ -99,9 +99,7 @@ impl Handle {
             secret.set_sensitive(true);
             headers.insert(SECRET, secret);
             headers.insert(STAMP, stamp.into());
-            if self.key_is_the_apps {
-                headers.insert(DRAWN, Drawn::No.into());
-            }
+            headers.insert(DRAWN, if self.key_is_the_apps { Drawn::No } else { Drawn::Earlier }.into());
         }
     }
 }

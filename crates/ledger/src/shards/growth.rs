@@ -218,9 +218,9 @@ impl Growth {
 
     /// Another shard would not know to refuse the keys that may have been lost.
     async fn check_no_loss(&mut self) -> Result<(), Error> {
-        match self.stores.views().await?.iter().position(|view| view.may_have_lost_keys()) {
+        match self.stores.views().await?.iter().position(|view| view.may_have_lost_proofs()) {
             Some(shard) => Err(Error::Unusable(format!(
-                "shard {shard} has lost commits; wait out the retention, or run `larkwire ledger identity --accept-loss`"
+                "shard {shard} has lost commits; wait out the retention and 30 days more, or run `larkwire ledger identity --accept-loss`"
             ))),
             None => Ok(()),
         }

@@ -25,8 +25,6 @@ impl From<Error> for Halt {
 pub(super) struct Member {
     pub(super) identity: i64,
     pub(super) membership: Option<Membership>,
-    /// Whether this process has ever found a shard at its location, which is then no mistake in the list.
-    pub(super) was_shard: bool,
 }
 
 impl Member {
@@ -55,12 +53,9 @@ impl Layout {
     pub(super) fn new(members: &[Option<Member>], retention: Duration) -> Result<Self, Error> {
         let listed: Vec<_> = members.iter().map(|member| member.as_ref()?.membership.as_ref()).collect();
         let map = Map::agreed(&listed)?;
-        let stranger = (0..members.len()).find(|&shard| {
-            members[shard]
-                .as_ref()
-                .is_some_and(|it| it.membership.is_none() && !(it.was_shard && map.is_some()))
-                || map.is_some_and(|map| shard >= map.shards.len())
-        });
+        // A store with no map in a place that the map has stops only that place's keys.
+        let stranger = (0..members.len())
+            .find(|&shard| map.map_or(members[shard].is_some(), |map| shard >= map.shards.len()));
         if let Some(shard) = stranger {
             return Err(Error::Unavailable(Map::not_joined(shard)));
         }
@@ -88,6 +83,10 @@ impl Layout {
         };
         self.members.iter().all(Option::is_some)
             && self.members.iter().flatten().zip(&map.shards).any(differs)
+    }
+
+    pub(super) fn has_slots(&self, shard: usize) -> bool {
+        self.map.as_ref().is_some_and(|map| map.shares()[shard] > 0)
     }
 
     pub(crate) fn is_sharded(&self) -> bool {
@@ -145,7 +144,7 @@ impl Layout {
         let offset = map.shards[shard].offset;
         let (now, horizon) = (view.clock.now - offset, map.horizon.max(view.clock.horizon - offset));
         // A loss is dated by a backup's clock, so only the shard's own horizon can say that it is over.
-        let lost_at = view.may_have_lost_keys().then_some(horizon);
+        let lost_at = view.lost_at.map(|at| at - view.clock.horizon + horizon);
         View { identity, clock: Clock { now, horizon, ..view.clock }, lost_at, ..view }
     }
 

@@ -37,6 +37,8 @@ const POLL: Duration = Duration::from_millis(5);
 const RETRY: Duration = Duration::from_millis(500);
 /// How long the shards may differ before an edge mends that, at the least. An operator's command takes far less.
 const MEND_AFTER: Duration = Duration::from_secs(2);
+/// How long a shard's word on the map counts after it has stopped answering. It is longer than a failover takes.
+const CONFIRMATION_LIFE: Duration = Duration::from_secs(60);
 
 /// One process's lines to the shards, and what they last said of the map.
 pub(crate) struct Shards {
@@ -47,7 +49,6 @@ pub(crate) struct Shards {
 
 struct State {
     members: Vec<Option<Member>>,
-    were_shards: Vec<bool>,
     /// For each shard, and then for all of them, whether a thread is asking it.
     is_asking: Vec<bool>,
     has_tried_to_join: bool,
@@ -56,6 +57,8 @@ struct State {
     layout: Result<Arc<Layout>, Error>,
     /// When the layout's error is to be logged, unless it has ended by then.
     warn_at: Option<Instant>,
+    /// The same for each shard's bar.
+    warn_of_bar_at: Vec<Option<Instant>>,
     has_warned: bool,
 }
 
@@ -65,7 +68,12 @@ impl State {
         self.mend_at = Instant::now() + MEND_AFTER.mul_f64(rand::random_range(1.0..2.0));
     }
 
-    fn warn_if_due(&mut self) {
+    fn warn_if_due(&mut self, drivers: &[Driver]) {
+        for (at, driver) in self.warn_of_bar_at.iter_mut().zip(drivers) {
+            if let Some(error) = at.take_if(|at| *at <= Instant::now()).and_then(|_| driver.bar()) {
+                tracing::warn!("no payment can run on one shard: {error}");
+            }
+        }
         if let Err(error) = &self.layout
             && self.warn_at.take_if(|at| *at <= Instant::now()).is_some()
         {
@@ -84,13 +92,13 @@ impl Shards {
         let layout = Layout::new(&members, options.retention).map(Arc::new);
         let state = Mutex::new(State {
             members,
-            were_shards: vec![false; drivers.len()],
             is_asking: vec![false; drivers.len() + 1],
             has_tried_to_join: false,
             mend_at: Instant::now(),
             is_list_too_short: false,
             layout,
             warn_at: None,
+            warn_of_bar_at: vec![None; drivers.len()],
             has_warned: false,
         });
         let shards = Arc::new(Self { drivers, location: location.into(), state });
@@ -126,7 +134,7 @@ impl Shards {
         {
             self.in_background(&mut state, views.len(), async |shards| shards.join_if_new().await);
         }
-        state.warn_if_due();
+        state.warn_if_due(&self.drivers);
         let layout = state.layout.clone()?;
         if layout.can_be_mended()
             && state.mend_at <= Instant::now()
@@ -171,13 +179,38 @@ impl Shards {
         Some((layout, ready))
     }
 
+    /// Fails unless most shards have lately had the map of `layout`. A store that has been replaced does not know of that,
+    /// but every shard that stayed does.
+    pub(crate) fn check_confirmed(&self, layout: &Layout) -> Result<(), Halt> {
+        let period = CONFIRMATION_LIFE.min(self.drivers[0].options.retention);
+        let heard = || {
+            let drivers = self.drivers.iter().enumerate().filter(|(_, driver)| driver.bar().is_none());
+            drivers.filter_map(|(shard, driver)| Some((shard, driver.view_within(period)?)))
+        };
+        let is_most = |count: usize| 2 * count > self.drivers.len();
+        if !layout.is_sharded()
+            || is_most(heard().filter(|(shard, view)| layout.covers(*shard, view)).count())
+        {
+            return Ok(());
+        }
+        if is_most(heard().count()) {
+            return Err(Halt::Outdated);
+        }
+        Err(Halt::Failed(Error::Unavailable(
+            "too few shards answer to show that this one has not been replaced; until more than half do, only keys that \
+             Larkwire's client draws can run"
+                .into(),
+        )))
+    }
+
     pub(crate) fn views(&self) -> Vec<Option<View>> {
         self.drivers.iter().map(Driver::view).collect()
     }
 
     fn is_read(&self, layout: &Layout) -> bool {
         self.views().iter().enumerate().all(|(shard, view)| {
-            layout.replaced.contains(&shard) || view.is_none_or(|view| layout.covers(shard, &view))
+            layout.replaced.contains(&shard) && layout.has_slots(shard)
+                || view.is_none_or(|view| layout.covers(shard, &view))
         })
     }
 
@@ -207,12 +240,7 @@ impl Shards {
     async fn read_map(&self, shard: usize) -> Result<(), Error> {
         let mut session = Session::new(locations(&self.location)[shard], IfMissing::Fail)?;
         let (identity, membership) = Membership::read(&mut session).await?;
-        let was_shard = {
-            let was_shard = &mut self.state.lock().were_shards[shard];
-            *was_shard |= membership.is_some();
-            *was_shard
-        };
-        let member = Member { identity, membership, was_shard };
+        let member = Member { identity, membership };
         let is_current = self.drivers[shard].view().is_some_and(|view| member.is_as_in(&view));
         self.learn(shard, member);
         if !is_current {
@@ -256,13 +284,16 @@ impl Shards {
                 false => Error::Unusable(Map::not_joined(shard)),
             };
             let bar = layout.as_ref().is_ok_and(|it| it.replaced.contains(&shard)).then(cause);
-            if let (Some(error), None) = (&bar, driver.bar()) {
-                tracing::warn!("no payment can run on one shard: {error}");
+            if bar.is_some() && driver.bar().is_none() {
+                // A shard that is joining has no map for a moment, and no slots either.
+                let has_slots = layout.as_ref().is_ok_and(|it| it.has_slots(shard));
+                state.warn_of_bar_at[shard] =
+                    Some(Instant::now() + if has_slots { Duration::ZERO } else { timeout });
             }
             driver.set_bar(bar);
         }
         state.layout = layout;
-        state.warn_if_due();
+        state.warn_if_due(&self.drivers);
     }
 
     async fn join_if_new(&self) -> Result<(), Error> {

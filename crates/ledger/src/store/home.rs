@@ -7,26 +7,30 @@ use std::time::UNIX_EPOCH;
 
 use rusqlite::{Connection, OptionalExtension, TransactionBehavior, params};
 
-use crate::clock;
 use crate::hash::hash;
+use crate::{claimant, clock};
 
 /// What a copy of the file does not inherit, and a reboot, a new name or another container does not change.
 pub(super) struct Home {
-    /// The file's birth time in nanoseconds, if its file system keeps one.
+    /// The file's birth time in nanoseconds. On a file system that keeps none, its inode's number with the sign bit set.
     born: Option<i64>,
-    /// A hash of the machine's ID, if the file is on the root file system and so is cloned with the machine.
+    /// A hash of the machine's ID.
     machine: Option<[u8; 32]>,
+    /// The kernel's boot ID, if the file is on a volume. Containers with different machine IDs may share that.
+    boot: Option<String>,
 }
 
 impl Home {
     pub(super) fn of(path: &Path) -> Self {
         let (file, root) = (fs::metadata(path).ok(), fs::metadata("/").ok());
         let age = file.as_ref().and_then(|file| file.created().ok()?.duration_since(UNIX_EPOCH).ok());
-        let is_on_root = file.zip(root).is_some_and(|(file, root)| file.dev() == root.dev());
-        let machine = fs::read("/etc/machine-id").ok().filter(|id| is_on_root && !id.is_empty());
+        let born = age.and_then(|age| age.as_nanos().try_into().ok()).filter(|&born| born > 0);
+        let is_on_root = file.as_ref().zip(root).is_some_and(|(file, root)| file.dev() == root.dev());
+        let machine = fs::read("/etc/machine-id").ok().filter(|id| !id.is_empty());
         Self {
-            born: age.and_then(|age| age.as_nanos().try_into().ok()),
+            born: born.or(file.map(|file| (file.ino() | 1 << 63).cast_signed())),
             machine: machine.map(|id| hash("machine", [&id[..]])),
+            boot: claimant::boot_id().filter(|_| !is_on_root),
         }
     }
 
@@ -35,10 +39,16 @@ impl Home {
     pub(super) fn move_in(&self, db: &mut Connection) -> rusqlite::Result<bool> {
         let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
         let home = params![self.born, self.machine];
-        // What is unknown on either side counts as the same.
-        let sql = "SELECT count(*) > 0 AND NOT max(coalesce(born = ?, TRUE) AND coalesce(machine = ?, TRUE)) FROM homes";
-        let is_copy = tx.query_row(sql, home, |row| row.get(0))?;
+        // What is unknown on either side counts as the same. Earlier releases note no home, but the ledger's clock starts
+        // at the time of its making, so a file that was born after a reading of it is a copy.
+        let sql = "SELECT coalesce(
+            (SELECT NOT max(coalesce(born = ?1, TRUE) AND (coalesce(machine = ?2, TRUE) OR EXISTS (SELECT 1 FROM boots WHERE id = ?3)))
+                FROM homes),
+            ?1 / 1000000 > (SELECT min(at) FROM (SELECT now AS at FROM ledger UNION ALL SELECT heard FROM sessions)),
+            FALSE)";
+        let is_copy = tx.query_row(sql, params![self.born, self.machine, self.boot], |row| row.get(0))?;
         tx.execute("INSERT INTO homes SELECT ?, ? EXCEPT SELECT * FROM homes", home)?;
+        tx.execute("INSERT OR IGNORE INTO boots VALUES (?)", [&self.boot])?;
         if is_copy {
             let lost_at: Option<i64> =
                 tx.query_row("SELECT noticed_at FROM losses", [], |row| row.get(0)).optional()?;
@@ -66,9 +76,19 @@ mod tests {
         db.execute_batch(&(tables.concat() + "INSERT INTO losses VALUES (5)")).unwrap();
         let homes = [(1, Some(1)), (1, Some(1)), (1, Some(2)), (1, Some(2)), (1, None), (2, None), (2, None)];
         let is_copy = homes.map(|(born, machine)| {
-            Home { born: Some(born), machine: machine.map(|id| [id; 32]) }.move_in(&mut db).unwrap()
+            Home { born: Some(born), machine: machine.map(|id| [id; 32]), boot: None }
+                .move_in(&mut db)
+                .unwrap()
         });
         assert_eq!(is_copy, [false, false, true, false, false, true, false]);
         assert_eq!(db.query_row("SELECT noticed_at FROM losses", [], |row| row.get(0)), Ok(5));
+
+        // A volume: two containers, a reboot, and then a copy of its blocks on another machine.
+        let is_copy = [(3, "a"), (4, "a"), (4, "b"), (5, "c")].map(|(machine, boot)| {
+            Home { born: Some(3), machine: Some([machine; 32]), boot: Some(boot.into()) }
+                .move_in(&mut db)
+                .unwrap()
+        });
+        assert_eq!(is_copy, [true, false, false, true]);
     }
 }

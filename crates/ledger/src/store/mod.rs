@@ -147,6 +147,11 @@ impl Session {
                 // it reported under the same name.
                 if self.identity.replace(view.identity).is_some_and(|known| known != view.identity) {
                     self.header = Header { session: new_session(), confirmed: 0, ..self.header };
+                    // It also brings back the retention that was on record then.
+                    match &mut self.store {
+                        Store::Sqlite(store) => store.record_retention_again(),
+                        Store::Postgres(store) => store.record_retention_again(),
+                    }
                 }
             }
             (Err(_), Store::Postgres(store)) => store.disconnect(),
@@ -274,6 +279,16 @@ pub fn check_stores(location: &str) -> Result<(), Error> {
             Store::Postgres(_) => Ok(()),
         }
     })
+}
+
+/// A location whose relative paths start at `folder`: those of files, and those in URLs. `None` unless that is UTF-8.
+pub fn location_in(folder: &Path, location: &str) -> Option<String> {
+    let place = |location: &str| match is_postgres(location) {
+        true if folder.as_os_str().is_empty() => Some(location.into()),
+        true => Some(postgres::url_in(folder.to_str()?, location)),
+        false => folder.join(location).into_os_string().into_string().ok(),
+    };
+    join_locations(locations(location).into_iter().map(place).collect::<Option<Vec<_>>>()?)
 }
 
 /// A ledger's location for a person to read: each file's whole path, and each URL's servers and database.

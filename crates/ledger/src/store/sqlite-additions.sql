@@ -49,5 +49,6 @@ END;
 
 -- Where edges have opened this ledger: see `home.rs`.
 CREATE TABLE IF NOT EXISTS homes (born INTEGER, machine BLOB) STRICT;
+CREATE TABLE IF NOT EXISTS boots (id TEXT PRIMARY KEY NOT NULL) STRICT;
 
 COMMIT;

@@ -36,6 +36,7 @@ pub(super) struct Sqlite {
     if_missing: IfMissing,
     /// An edge's.
     retention: Option<Duration>,
+    is_retention_due: bool,
     open: Option<Box<Open>>,
 }
 
@@ -61,7 +62,7 @@ impl Sqlite {
     ) -> Result<Self, Error> {
         // SQLite reads some relative names, such as ":memory:", as requests for a database that is not kept.
         let path = std::path::absolute(path).map_err(|error| file_error(path, &error))?;
-        Ok(Self { path, if_missing, retention, open: None })
+        Ok(Self { path, if_missing, retention, is_retention_due: false, open: None })
     }
 
     /// Writes nothing, and takes no lock.
@@ -88,6 +89,10 @@ impl Sqlite {
     }
 
     pub(super) fn commit(&mut self, header: &Header, ops: &[Op]) -> Result<(View, Vec<Outcome>), Error> {
+        if let Some(retention) = self.retention.filter(|_| self.is_retention_due) {
+            self.bound_retention(clock::millis(retention), i64::MAX)?;
+            self.is_retention_due = false;
+        }
         self.with_connection(|db| {
             let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
             report_in(&tx, header)?;
@@ -138,6 +143,10 @@ impl Sqlite {
 
     pub(super) fn bound_retention(&mut self, least: i64, most: i64) -> Result<i64, Error> {
         self.with_connection(|db| bound_retention(db, least, most))
+    }
+
+    pub(super) fn record_retention_again(&mut self) {
+        self.is_retention_due = true;
     }
 
     pub(super) fn check_intact(&mut self) -> Result<(), Error> {
@@ -367,9 +376,11 @@ fn apply(db: &Connection, header: &Header, op: &Op) -> rusqlite::Result<Outcome>
             changes(db, sql, [EXPIRY_STEP])?.max(changes(db, proofs, [EXPIRY_STEP])?) == EXPIRY_STEP
         }
         Op::CountInDoubt => {
-            let sql = "SELECT count(*) FROM claims WHERE abandoned OR session NOT IN
-                       (SELECT id FROM sessions WHERE heard >= (SELECT now FROM ledger) - ?)";
-            return db.query_row(sql, [SILENCE], |row| row.get(0).map(Outcome::Count));
+            let sql = "SELECT count(*) FROM claims WHERE token & ? <> ? AND (abandoned OR session NOT IN
+                       (SELECT id FROM sessions WHERE heard >= (SELECT now FROM ledger) - ?))";
+            return db.query_row(sql, [Token::MASK, Token::REPEATS, SILENCE], |row| {
+                row.get(0).map(Outcome::Count)
+            });
         }
         Op::SetIdentity(identity) => changes(db, "UPDATE ledger SET identity = ?", [identity])? > 0,
     };

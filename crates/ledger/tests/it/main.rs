@@ -49,7 +49,10 @@ macro_rules! on_new_stores {
     };
 }
 
+mod after_restores;
 mod aging;
+mod confirmation;
+mod counts;
 mod elections;
 mod expiry;
 mod failover;
@@ -73,3 +76,4 @@ mod sqlite;
 mod stranded;
 mod streams;
 mod support;
+mod tls_files;

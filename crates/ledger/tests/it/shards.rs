@@ -172,17 +172,8 @@ async fn an_edge_with_a_wrong_list_of_shards_claims_nothing(stores: &[String; 4]
     join(&stores[..3]).await;
     pay(&open(&list(&stores[..3])).await, &attempt("a")).await;
     let [a, b, c, empty] = stores.each_ref().map(String::as_str);
-    let lists: [&[&str]; 9] = [
-        &[a],
-        &[b],
-        &[a, b],
-        &[a, c, b],
-        &[a, b, b],
-        &[a, &others[1].1, c],
-        &[a, b, empty],
-        &[empty, b, c],
-        &[a, b, c, empty],
-    ];
+    let lists: [&[&str]; 7] =
+        [&[a], &[b], &[a, b], &[a, c, b], &[a, b, b], &[a, &others[1].1, c], &[a, b, c, empty]];
     for wrong in lists {
         let options = Options { timeout: Duration::from_secs(2), ..options() };
         if let Ok(edge) = Ledger::open(&wrong.join("\n"), options).await {
@@ -191,6 +182,23 @@ async fn an_edge_with_a_wrong_list_of_shards_claims_nothing(stores: &[String; 4]
             }
             assert!(edge.stamp().is_none() && !edge.is_available());
         }
+        assert!(Operator::open(&wrong.join("\n")).await.is_err(), "{wrong:?}");
+    }
+
+    // An empty store looks like a shard that has lost its disk. It takes no key, and the others take only their own.
+    let whole = open(&list(&stores[..3])).await;
+    for wrong in [[a, b, empty], [empty, b, c]] {
+        let (edge, mut refused) = (Ledger::open(&wrong.join("\n"), options()).await.unwrap(), 0);
+        for n in 0..KEYS {
+            match edge.claim(&numbered(n), &payment(), Reclaim::Never).await {
+                Ok(decision) => {
+                    assert_eq!(whole.status(&numbered(n)).await, Ok(Status::Running));
+                    granted(decision).release().await.unwrap();
+                }
+                Err(error) => refused += usize::from(error.to_string().contains("has not joined")),
+            }
+        }
+        assert!(refused > 0 && !edge.is_available());
         assert!(Operator::open(&wrong.join("\n")).await.is_err(), "{wrong:?}");
     }
 

@@ -79,7 +79,7 @@ pub(super) fn outcome(row: &tokio_postgres::Row) -> Option<Outcome> {
             let claim = ClaimRow { token: Token(token), abandoned: abandoned != 0, last_heard, record };
             Outcome::Found(Some(Row::Claim(claim)))
         }
-        (Some(&[Some(count)]), None) => Outcome::Count(count),
+        (Some(&[_]), None) => Outcome::Count(row.try_get("doubts").ok()?),
         _ => return None,
     })
 }

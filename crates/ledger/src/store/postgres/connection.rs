@@ -23,7 +23,9 @@ use super::activity::end_stranded_batches;
 use super::senders;
 use super::target::{Server, Target};
 use super::timeout::with_timeout;
+use crate::clock::SILENCE;
 use crate::store::{FORMAT, IfMissing, check_format};
+use crate::token::Token;
 use crate::{Error, clock};
 
 /// What the ledger relies on, whatever the server's, the database's or the role's defaults are.
@@ -113,7 +115,7 @@ impl Login {
     pub(super) async fn new(target: &Target, server: usize) -> Result<Self, Error> {
         let address = &target.servers[server];
         let socket = dial(address).await.map_err(|error| Error::Unavailable(error.to_string()))?;
-        let tls = MakeTlsConnect::<Socket>::make_tls_connect(&mut target.tls.clone(), address.tls_name())
+        let tls = MakeTlsConnect::<Socket>::make_tls_connect(&mut target.tls()?, address.tls_name())
             .map_err(|error| Error::Unusable(error.to_string()))?;
         let (client, mut socket) = target.config.connect_raw(socket, tls).await.map_err(login_error)?;
 
@@ -205,8 +207,11 @@ pub(super) fn checked_call(call: &str, first_columns: &str, replicated: bool) ->
         "SELECT {first_columns} result.*, {WAITS_FOR_STANDBY} AS replicated,
             CASE WHEN applied AND results IS NOT NULL THEN larkwire.lost_at() END AS lost_at,
             CASE WHEN applied AND results IS NOT NULL THEN larkwire.map_version() END AS map_version,
-            CASE WHEN applied AND results IS NOT NULL THEN larkwire.check_restored() END
+            CASE WHEN applied AND results IS NOT NULL THEN larkwire.check_restored() END,
+            CASE WHEN cardinality(results) = 1 THEN larkwire.count_doubts({SILENCE}, {}, {}) END AS doubts
         FROM {} AS result",
+        Token::MASK,
+        Token::REPEATS,
         call.replace("NEEDS_STANDBY", &needs_standby)
     )
 }
@@ -376,6 +381,13 @@ async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<(), Erro
         format!("{} AND NOT {}", has_trigger("ledger", "note_loss"), has_trigger(table, trigger))
     };
     add(client, &lacks("ledger", "hold_horizon"), include_str!("aging.sql")).await?;
+    let lacks_count = "to_regproc('larkwire.count_doubts') IS NULL";
+    add(
+        client,
+        &format!("{} AND {lacks_count}", has_trigger("ledger", "note_loss")),
+        include_str!("doubts.sql"),
+    )
+    .await?;
     // Payments would queue behind a wait for a vacuum, so that leaves the work to a later connection: see `upgrade.rs`.
     let is_vacuumed = "EXISTS (SELECT FROM pg_locks
         WHERE relation = 'larkwire.settled'::regclass AND mode = 'ShareUpdateExclusiveLock')";

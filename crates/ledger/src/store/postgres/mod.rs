@@ -4,6 +4,7 @@ mod activity;
 mod columns;
 mod connection;
 mod gather;
+mod retention;
 mod senders;
 mod servers;
 mod standby;
@@ -27,7 +28,7 @@ use self::connection::Connection;
 pub use self::gather::Gatherer;
 use self::gather::{Batch, Pipeline, Search};
 use self::servers::Servers;
-pub(super) use self::target::name;
+pub(super) use self::target::{name, url_in};
 use super::{Answer, Fence, Header, IfMissing, Op, Outcome, Pending, SESSION_MARK, Table};
 use crate::key::KeyId;
 use crate::{Error, clock};
@@ -50,6 +51,7 @@ pub(super) struct Postgres {
     retention: Option<Duration>,
     url: String,
     upgrade: Option<JoinSet<()>>,
+    recording: Option<JoinSet<()>>,
 }
 
 /// How batches reach the primary.
@@ -67,6 +69,7 @@ impl Postgres {
             retention,
             url: url.into(),
             upgrade: None,
+            recording: None,
         })
     }
 
@@ -82,6 +85,11 @@ impl Postgres {
 
     pub(super) fn zone(&self) -> Option<Arc<str>> {
         self.servers.zone.clone()
+    }
+
+    pub(super) fn record_retention_again(&mut self) {
+        let second = self.retention.and_then(|it| Self::new(&self.url, IfMissing::Fail, Some(it)).ok());
+        self.recording = second.map(retention::record_again);
     }
 
     pub(super) fn disconnect(&mut self) {

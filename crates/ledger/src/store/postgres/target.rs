@@ -5,7 +5,7 @@ use std::fmt;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use percent_encoding::percent_decode_str;
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
@@ -19,7 +19,7 @@ use crate::Error;
 pub(super) struct Target {
     pub(super) servers: Vec<Server>,
     pub(super) config: Config,
-    pub(super) tls: MakeRustlsConnect,
+    tls: TlsOptions,
 }
 
 pub(super) struct Server {
@@ -52,8 +52,19 @@ impl Target {
             Some(other) => return Err(format!("sslmode={other} is not a mode; use verify-full or disable")),
         };
         config.ssl_mode(if encrypt { SslMode::Require } else { SslMode::Disable });
-        let roots = if encrypt { tls.load_roots()? } else { RootCertStore::empty() };
-        Ok(Self { servers, config, tls: MakeRustlsConnect::new(tls.client_config(roots)?) })
+        let target = Self { servers, config, tls };
+        target.read_tls_files()?;
+        Ok(target)
+    }
+
+    /// Each connection reads the files anew, since certificates are renewed.
+    pub(super) fn tls(&self) -> Result<MakeRustlsConnect, Error> {
+        self.read_tls_files().map(MakeRustlsConnect::new).map_err(Error::Unusable)
+    }
+
+    fn read_tls_files(&self) -> Result<ClientConfig, String> {
+        let is_plain = self.config.get_ssl_mode() == SslMode::Disable;
+        self.tls.client_config(if is_plain { RootCertStore::empty() } else { self.tls.load_roots()? })
     }
 }
 
@@ -66,6 +77,26 @@ pub(crate) fn name(url: &str) -> Result<String, Error> {
         servers.join(","),
         config.get_dbname().or(config.get_user()).unwrap_or_default()
     ))
+}
+
+/// The URL with the relative paths of its TLS files starting at `folder`.
+pub(crate) fn url_in(folder: &str, url: &str) -> String {
+    let place = |parameter: &str| match parameter.split_once('=') {
+        Some((name @ ("sslrootcert" | "sslcert" | "sslkey"), path))
+            if parameter != "sslrootcert=system" && percent_decode_str(path).next() != Some(b'/') =>
+        {
+            format!("{name}={}/{path}", utf8_percent_encode(folder, NON_ALPHANUMERIC))
+        }
+        _ => parameter.into(),
+    };
+    let (base, query) = split_query(url);
+    base.to_owned() + &query.split('&').map(place).collect::<Vec<_>>().join("&")
+}
+
+/// Splits a URL after its question mark. A password may hold one too.
+fn split_query(url: &str) -> (&str, &str) {
+    let login_end = url.find('@').unwrap_or(0);
+    url.split_at(url[login_end..].find('?').map_or(url.len(), |offset| login_end + offset + 1))
 }
 
 fn servers(config: &Config) -> Result<Vec<Server>, String> {
@@ -120,10 +151,7 @@ impl TlsOptions {
     /// Returns the URL without them.
     fn split_from(url: &str) -> Result<(String, Self), String> {
         let mut options = Self::default();
-        // A password may hold a question mark.
-        let login_end = url.find('@').unwrap_or(0);
-        let query_start = url[login_end..].find('?').map_or(url.len(), |offset| login_end + offset + 1);
-        let (base, query) = url.split_at(query_start);
+        let (base, query) = split_query(url);
         let mut rest = Vec::new();
         for parameter in query.split('&') {
             let (slot, value) = match parameter.split_once('=') {

@@ -1,0 +1,9 @@
+-- Counts the payments in doubt, without the rows that repeat another: see `token.rs`. It is added to a ledger of any format.
+CREATE FUNCTION larkwire.count_doubts(silence bigint, mask bigint, repeats bigint) RETURNS bigint
+LANGUAGE plpgsql VOLATILE AS $doubts$
+BEGIN
+    RETURN (SELECT count(*) FROM larkwire.claims AS claim WHERE token & mask <> repeats AND (abandoned OR NOT EXISTS (
+        SELECT FROM larkwire.sessions WHERE id = claim.session AND heard >= (SELECT now FROM larkwire.ledger) - silence
+    )));
+END
+$doubts$;

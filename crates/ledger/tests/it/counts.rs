@@ -1,0 +1,37 @@
+//! How many doubts an operator is told of.
+
+use std::time::Duration;
+
+use larkwire_ledger::operator::Operator;
+use larkwire_ledger::{Attempt, Key, Payment, Reclaim, Response};
+
+use crate::support::*;
+
+on_both_stores!(a_payment_with_several_rows_is_one_doubt, a_slow_count_gives_the_one_before);
+
+async fn a_payment_with_several_rows_is_one_doubt(location: &str) {
+    let ledger = open(location).await;
+    let under = |key| Attempt { key, ..attempt("") };
+    let anns = Key::new("pay.example", Some(b"ann"), b"order-1").unwrap().named_by("sub");
+    let quoted = Key::new("pay.example", None, b"\"a-key-in-quotes-1\"").unwrap();
+    for key in [anns, quoted] {
+        leave_in_doubt(&ledger, &under(key)).await;
+    }
+    let (moved, redirect) = (attempt("moved"), Response { status: 307, ..receipt("") });
+    claim(&ledger, &moved).await.redirect(&redirect).await.unwrap();
+    let second = Payment::new("POST", "/elsewhere", b"amount=12");
+    granted(ledger.claim(&moved, &second, Reclaim::Never).await.unwrap()).abandon();
+    assert_eq!(ledger.count_in_doubt().await, Ok(3));
+
+    let mut operator = Operator::open(location).await.unwrap();
+    assert_eq!(operator.list().await.unwrap().len(), 3);
+}
+
+async fn a_slow_count_gives_the_one_before(location: &str) {
+    let ledger = open(location).await;
+    leave_in_doubt(&ledger, &attempt("a")).await;
+    until("a count has ended", async || ledger.latest_count_in_doubt(Duration::ZERO).await == Some(1)).await;
+    leave_in_doubt(&ledger, &attempt("b")).await;
+    assert!(matches!(ledger.latest_count_in_doubt(Duration::ZERO).await, Some(1 | 2)));
+    assert_eq!(ledger.latest_count_in_doubt(PATIENT).await, Some(2));
+}
