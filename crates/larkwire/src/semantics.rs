@@ -18,6 +18,12 @@ pub fn is_stream(headers: &HeaderMap) -> bool {
     has_type(headers, &[EVENT_STREAM, GRPC])
 }
 
+/// Whether it is a gRPC call, or the answer to one.
+#[inline]
+pub fn is_grpc(headers: &HeaderMap) -> bool {
+    has_type(headers, &[GRPC])
+}
+
 /// Whether it is a series of server-sent events.
 #[inline]
 pub fn is_event_stream(headers: &HeaderMap) -> bool {

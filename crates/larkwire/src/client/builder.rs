@@ -162,6 +162,7 @@ impl Builder {
         let context = Context {
             quic,
             tcp,
+            has_edges: !edges.is_empty(),
             server_name: self.server_name,
             proxy,
             timeouts: self.timeouts,

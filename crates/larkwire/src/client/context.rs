@@ -16,6 +16,8 @@ use crate::{ConnectOptions, Timeouts};
 pub(super) struct Context {
     pub(super) quic: ConnectOptions,
     pub(super) tcp: Option<Arc<rustls::ClientConfig>>,
+    /// The app has named edges, and every request goes to one of them.
+    pub(super) has_edges: bool,
     pub(super) server_name: Option<String>,
     pub(super) proxy: Option<Proxy>,
     pub(super) timeouts: Option<Timeouts>,

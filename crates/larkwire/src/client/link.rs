@@ -85,9 +85,12 @@ impl Link {
         context.stats.lock().dials += 1;
         let name = context.server_name.as_deref().unwrap_or(&target.host.name);
         let (wire, announcement) = match context.tcp.as_ref().filter(|_| transport == Transport::Tcp) {
-            Some(tls) => {
-                (Wire::Tcp(Tcp::connect(target.address, name, tls.clone(), &context.quic).await?), None)
-            }
+            Some(tls) => (
+                Wire::Tcp(
+                    Tcp::connect(target.address, name, tls.clone(), &context.quic, context.has_edges).await?,
+                ),
+                None,
+            ),
             None => {
                 let mut options = context.quic.clone();
                 if is_urgent {

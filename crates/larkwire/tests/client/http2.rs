@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use http::{Response, Version};
+use http::{Request, Response, Version};
 use larkwire::client::Unkeyed;
 use larkwire::proto::Config;
 use larkwire::{ErrorKind, Outcome};
@@ -16,8 +16,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::Site;
 use crate::wires::{PATIENCE, fetch, post};
+use crate::{Firewall, Site};
 
 /// The paths that a server has taken, which retires each connection in two steps after `requests`.
 async fn retiring_server(site: &Site, requests: usize) -> (SocketAddr, Arc<Mutex<Vec<String>>>) {
@@ -140,4 +140,33 @@ async fn an_early_answered_upload_that_arrives_during_a_graceful_shutdown_is_del
     fetch(&client, request).await.unwrap();
     client.finish_uploads().await.unwrap();
     assert_eq!(server.await.unwrap(), 1_000_000);
+}
+
+/// gRPC servers end a connection at the third ping between two messages.
+#[tokio::test]
+async fn only_a_named_edge_is_pinged_during_a_grpc_call() {
+    let pings = async |kind: &'static str, is_edge: bool| {
+        let (site, listener) = (Site::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let address = listener.local_addr().unwrap();
+        let builder = site.client().tcp_fallback(true).network(Arc::new(Firewall::blocking()));
+        let client = if is_edge { builder.edge(address) } else { builder }.build().unwrap();
+        let call = Request::post(format!("https://{address}/Ride/Book")).header("content-type", kind);
+        let _call =
+            tokio::spawn(async move { client.send(call.extension(Unkeyed).body("7").unwrap()).await });
+        let mut peer = site.acceptor(&[b"h2"]).accept(listener.accept().await.unwrap().0).await.unwrap();
+        peer.write_all(&[0, 0, 0, 4, 0, 0, 0, 0, 0]).await.unwrap();
+        let (mut read, ping) = (Vec::new(), [0, 0, 8, 6, 0, 0, 0, 0, 0]);
+        let wait = if is_edge || kind != "application/grpc" { PATIENCE } else { Duration::from_secs(4) };
+        let is_pinged = async {
+            while !read.ends_with(&ping) {
+                read.push(peer.read_u8().await.unwrap());
+            }
+        };
+        timeout(wait, is_pinged).await.is_ok()
+    };
+    let grpc = "application/grpc";
+    assert_eq!(
+        tokio::join!(pings(grpc, false), pings(grpc, true), pings("text/plain", false)),
+        (false, true, true)
+    );
 }

@@ -463,3 +463,19 @@ async fn an_early_answered_upload_that_is_cut_over_http1_is_reported() {
     drop(stream);
     assert_eq!(client.finish_uploads().await.unwrap_err().outcome(), Outcome::OutcomeUnknown);
 }
+
+#[tokio::test]
+async fn a_head_of_many_fields_arrives_over_http1_too() {
+    let (site, listener) = (Site::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let wide = async |_| {
+        (0..900)
+            .fold(Response::builder(), |head, n| head.header(format!("x-{n}"), "v"))
+            .body("ok".into())
+            .unwrap()
+    };
+    let (address, server) = (site.serve_http1_on(listener, site.acceptor(&[]), wide), site.serve_with(wide));
+    let clients = BOTH.map(|wire| site.client_over(wire, &server));
+    for client in clients.into_iter().chain([site.over(Version::HTTP_11, address).build().unwrap()]) {
+        assert_eq!(client.send(post("/", "")).await.unwrap().headers()["x-899"], "v");
+    }
+}

@@ -57,7 +57,7 @@ impl Call {
         Ok(match (link.requires_key(uri), paths.requires_key(uri)) {
             (Some(true), _) | (_, Some(true)) => true,
             // A server that the app has not named as an edge is sent nothing that the app did not ask for.
-            (None, None) if self.is_to_edges => {
+            (None, None) if self.route.context.has_edges => {
                 let ask = Box::pin(payments::ask_if_key_is_required(link, uri.clone(), self.remaining()));
                 let requires_key = unless_abandoned(link, ask).await?;
                 paths.insert(uri, requires_key);

@@ -46,7 +46,6 @@ pub(super) struct Call {
     key_is_drawn: bool,
     /// It is given a key if its route turns out to require one.
     takes_key: bool,
-    is_to_edges: bool,
     /// The key's shard is down. Another takes over within a request's deadline, so that is worth waiting for.
     awaits_shard: bool,
     past: Past,
@@ -125,7 +124,6 @@ impl Call {
             prepared: None,
             key_is_drawn: false,
             takes_key: false,
-            is_to_edges: routes.to_edges().is_some(),
             awaits_shard: false,
             past: Past::NoneRan,
             has_doubted_a_refusal: false,

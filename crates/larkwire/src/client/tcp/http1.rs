@@ -21,6 +21,8 @@ use crate::{Body, Error, ErrorKind};
 
 /// How many idle connections are kept.
 const MAX_IDLE: usize = 8;
+/// hyper sets room aside for the most fields that it is to take, for each response.
+const MAX_FIELDS: usize = 8192;
 
 type Connection = (SendRequest<Body>, Weak<Waiter>);
 
@@ -86,7 +88,10 @@ impl Http1 {
 async fn handshake(stream: Stream, dialer: &Dialer) -> Result<Connection, Error> {
     let flushes = Flushes::default();
     let waiter = Arc::downgrade(&flushes.0);
-    let started = http1::handshake(TokioIo::new(Rewritten::new(stream, flushes))).await;
+    let started = http1::Builder::new()
+        .max_headers(dialer.most_fields.min(MAX_FIELDS))
+        .handshake(TokioIo::new(Rewritten::new(stream, flushes)))
+        .await;
     let (sender, connection) = started.map_err(|error| unsent(ErrorKind::Connect, error))?;
     tokio::spawn(dialer.closing.clone().run_until_cancelled_owned(connection));
     Ok((sender, waiter))

@@ -32,6 +32,8 @@ struct State {
     open_requests: usize,
     /// The later of the last sign of life and the end of the last idle spell.
     quiet_since: Option<Instant>,
+    /// The server may not be pinged, so its quiet means nothing.
+    is_left_alone: bool,
 }
 
 impl Liveness {
@@ -43,6 +45,10 @@ impl Liveness {
         }
         state.open_requests += 1;
         OpenRequest(self.clone())
+    }
+
+    pub(super) fn stop_pinging(&self) {
+        self.state.lock().is_left_alone = true;
     }
 
     pub(super) fn open_requests(&self) -> usize {
@@ -83,10 +89,13 @@ impl Liveness {
         }
     }
 
-    /// `None` while no request is open.
+    /// `None` while nothing is to be asked.
     fn quiet_for(&self) -> Option<Duration> {
         let state = self.state.lock();
-        state.quiet_since.filter(|_| state.open_requests > 0).map(|since| since.elapsed())
+        state
+            .quiet_since
+            .filter(|_| state.open_requests > 0 && !state.is_left_alone)
+            .map(|since| since.elapsed())
     }
 }
 

@@ -45,6 +45,8 @@ pub(super) struct Tcp {
     dialer: Dialer,
     version: Version,
     rtt: Duration,
+    /// The app has named the server as an edge.
+    is_edge: bool,
 }
 
 enum Version {
@@ -59,6 +61,7 @@ struct Dialer {
     /// Those of the first connection, which speak for all.
     certificates: OnceLock<Vec<CertificateDer<'static>>>,
     limit: Duration,
+    most_fields: usize,
     liveness: Arc<Liveness>,
     going_away: CancellationToken,
     closing: CancellationToken,
@@ -74,12 +77,24 @@ impl Tcp {
         name: &str,
         tls: Arc<rustls::ClientConfig>,
         options: &ConnectOptions,
+        is_edge: bool,
     ) -> Result<Self, Error> {
         let name = ServerName::try_from(name.to_owned()).map_err(|error| unsent(ErrorKind::Tls, error))?;
         let (certificates, liveness, going_away, closing) = Default::default();
         let limit = options.handshake_timeout;
-        let dialer =
-            Dialer { address, name, tls: tls.into(), certificates, limit, liveness, going_away, closing };
+        // Each field counts for 32 bytes or more (RFC 9114 section 4.2.2).
+        let most_fields = options.protocol.headers.section_bytes / 32;
+        let dialer = Dialer {
+            address,
+            name,
+            tls: tls.into(),
+            certificates,
+            limit,
+            most_fields,
+            liveness,
+            going_away,
+            closing,
+        };
         let started = Instant::now();
         let stream = dialer.dial().await?;
         // TCP and TLS took a round trip each.
@@ -88,7 +103,7 @@ impl Tcp {
             Some(b"h2") => Version::Http2(Http2::start(stream, &dialer, &options.protocol).await?),
             _ => Version::Http1(Http1::start(stream, &dialer).await?),
         };
-        Ok(Self { dialer, version, rtt })
+        Ok(Self { dialer, version, rtt, is_edge })
     }
 
     pub(super) async fn send(
@@ -97,6 +112,10 @@ impl Tcp {
         timeouts: Timeouts,
     ) -> Result<Response<Body>, Error> {
         state_length(&mut request)?;
+        // By default a gRPC server ends the connection at the third ping between two messages.
+        if !self.is_edge && semantics::is_grpc(request.headers()) {
+            self.dialer.liveness.stop_pinging();
+        }
         let (open, progress) = (self.dialer.liveness.open_request(), Progress::start());
         let owes_delivery = Delivery::is_owed_for(request.body());
         let is_untimed = request.extensions().get::<UntimedBody>().is_some();
