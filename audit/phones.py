@@ -6,14 +6,15 @@ import hashlib
 import json
 import time
 from dataclasses import replace
+from pathlib import Path
 
 from record import Order, Send
 from system import PATIENCE, Programs, System, set_up_child
 
 
 class Phones:
-    def __init__(self, child: asyncio.subprocess.Process) -> None:
-        self.child = child
+    def __init__(self, child: asyncio.subprocess.Process, log: Path) -> None:
+        self.child, self.log = child, log
         self.waiting: dict[str, tuple[Send, asyncio.Event]] = {}
         self.listener = asyncio.create_task(self.listen())
 
@@ -21,11 +22,14 @@ class Phones:
     async def start(system: System, programs: Programs) -> "Phones":
         pipe = asyncio.subprocess.PIPE
         command = [programs.actors, "phones", str(system.folder / "cert.pem"), system.addresses()]
-        with (system.folder / "phones.log").open("ab") as log:
+        with (path := system.folder / "phones.log").open("ab") as log:
             child = await asyncio.create_subprocess_exec(
                 *command, stdin=pipe, stdout=pipe, stderr=log, limit=1 << 22, preexec_fn=set_up_child
             )
-        return Phones(child)
+        return Phones(child, path)
+
+    def has_crashed(self) -> bool:
+        return self.child.returncode is not None or "panicked" in self.log.read_text()
 
     async def listen(self) -> None:
         assert self.child.stdout

@@ -16,7 +16,7 @@ MIB = 1 << 20
 OVERHEAD = 32 * MIB
 # A body of this size leaves with its head.
 PACKET_BYTES = 1000
-# What an app that wakes gets, to read what has arrived.
+# For this long after an app wakes, its connections end no request, so as to read what has arrived.
 WAKING_SECONDS = 2
 STORED_BYTES = 64 << 10
 # The longest that a payment takes from its claim to its record, with no fault, and a second for the rounding of `list`.
@@ -197,16 +197,17 @@ def doubts_have_causes(record: Record) -> Cases:
     """Each doubt's response broke off, or a fault struck its edge, its backend or the way there while it ran."""
     if "forgetful" in record.facts["marks"]:
         return
-    runs = {run["key"].strip('"'): run for run in sorted(record.runs, key=lambda run: -run["at"]) if run["key"]}
     for doubt in record.facts["doubts"]:
-        run, start = runs.get(doubt["key"]), doubt["claimed_at"] - 1
-        end, causes = start + 1 + PAYMENT_SECONDS, []
+        start, end, faults = doubt["claimed_at"] - 1, doubt["claimed_at"] + PAYMENT_SECONDS, []
         for fault in record.facts["faults"]:
             if fault["start"] < end and fault["end"] > start:
                 # Any fault may hold a payment up, until one that harms it.
                 end = max(end, fault["end"] + PAYMENT_SECONDS)
-                causes.append(harms(fault, doubt, run))
-        yield unless(any(causes) or (run and is_unfinished(run)), doubt)
+                faults.append(fault)
+        runs = (run for run in record.runs if run["key"] in (doubt["key"], f'"{doubt["key"]}"'))
+        run = next((run for run in runs if start < run["at"] < end and not run["refused"]), None)
+        is_harmed = any(harms(fault, doubt, run) for fault in faults)
+        yield unless(is_harmed or (run and is_unfinished(run)), f"{doubt['key']}, claimed at {doubt['claimed_at']}")
 
 
 def harms(fault: Json, doubt: Json, run: Json | None) -> bool:
@@ -269,7 +270,7 @@ def deadlines(record: Record) -> Cases:
             start = max(start, *read)
         due = start + send.order.deadline
         for fault in record.faults("suspend"):
-            if fault["start"] < due + 1 and fault["end"] > start:
+            if fault["start"] < due + 1 and fault["end"] + WAKING_SECONDS > start:
                 due = max(due, fault["end"] + WAKING_SECONDS)
         yield None if end <= due + 1 else f"{end - due:.1f} s late: {send}. {record.cpu_between(due, end)}"
 

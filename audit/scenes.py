@@ -255,7 +255,7 @@ async def play(scene: Scene, folder: Path, new: Programs, released: Programs, se
     finally:
         witness.done.set()
         facts |= system.facts() | {"waits": witness.waits}
-        facts["crashed"]["phones"] = any(phones.child.returncode is not None for phones in workload.processes)
+        facts["crashed"]["phones"] = any(phones.has_crashed() for phones in workload.processes)
         await system.stop()
         for phones in workload.processes:
             if phones.child.returncode is None:

@@ -283,6 +283,8 @@ class Workload:
             # The twin of a payment with the app's key has another secret, so there the token must stay.
             order = order if payment.key else with_header(order, *credential(payment.order.phone))
             order = replace(order, handle=payment.handle)
+            if not payment.handle.startswith("v1:"):  # An earlier client cannot read it.
+                order = replace(order, phone=phone - phone % len(self.processes))
             if self.chance(20):
                 await self.send(replace(order, verb="status"))
             await self.try_payment(payment, replace(order, verb="resume"))
