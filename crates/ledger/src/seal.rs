@@ -20,7 +20,7 @@ use crate::token::Token;
 /// The proofs that an attempt comes from whoever made the first. Any one of them is enough.
 #[derive(Clone)]
 pub struct Caller {
-    credentials: Option<Proof>,
+    credentials: Vec<Proof>,
     secret: Option<Proof>,
     /// How earlier releases knew this caller. They looked at less, so these open no lock of a later one.
     earlier: Vec<(Release, Proof)>,
@@ -48,7 +48,7 @@ impl Caller {
     /// Anyone who sends this request.
     pub(crate) fn of_request(payment: &Payment) -> Self {
         let proof = Proof { hash: hash("request", [&payment.meaning[..]]), is_personal: false };
-        Self { credentials: Some(proof), ..Self::new([], None) }
+        Self { credentials: vec![proof], ..Self::new([], None) }
     }
 
     /// Hashes all that tells the caller from others, as names and values in a fixed order, and the retry secret.
@@ -61,7 +61,19 @@ impl Caller {
     ) -> Self {
         let secret = retry_secret.filter(|secret| !secret.is_empty());
         let secret = secret.map(|secret| Proof { hash: hash("secret", [secret]), is_personal: true });
-        Self { credentials: proof_of(credentials), secret, earlier: Vec::new(), aliases: Vec::new() }
+        Self {
+            credentials: Vec::from_iter(proof_of(credentials)),
+            secret,
+            earlier: Vec::new(),
+            aliases: Vec::new(),
+        }
+    }
+
+    /// Adds other credentials that are as good as the first.
+    #[must_use]
+    pub fn or<'a>(mut self, credentials: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Self {
+        self.credentials.extend(proof_of(credentials));
+        self
     }
 
     /// Adds the credentials by which `release` knows this caller, so that its records still open, and so that its
@@ -91,7 +103,7 @@ impl Caller {
     /// Leaves out the proofs that several users may share.
     pub(crate) fn in_person(&self) -> Self {
         Self {
-            credentials: self.credentials.filter(|proof| proof.is_personal),
+            credentials: self.credentials.iter().copied().filter(|proof| proof.is_personal).collect(),
             earlier: self.earlier.iter().copied().filter(|(_, proof)| proof.is_personal).collect(),
             secret: self.secret,
             aliases: Vec::new(),
@@ -192,7 +204,7 @@ impl Lock {
             if let (Some(annex), Some(former)) = (&mut self.annex, former) {
                 (annex.is_copy, annex.leaves_proof) = (former.is_copy, former.leaves_proof);
             }
-        } else if let (Some(annex), Some(proof)) = (&mut self.annex, &sender.credentials) {
+        } else if let (Some(annex), Some(proof)) = (&mut self.annex, sender.credentials.first()) {
             self.masked_keys.insert(0, mask(key.0, proof, &self.check));
             annex.proofs += 1;
         }

@@ -11,7 +11,7 @@ use http::header::{AUTHORIZATION, COOKIE};
 use larkwire_ledger::{Caller, Release};
 
 use super::incidental;
-use super::name::Name;
+use super::name::{Name, words};
 use crate::config::RouteSettings;
 
 /// What the name of a header or a cookie says about its sender. Records of 0.2.0 are locked by exactly these weights.
@@ -70,6 +70,25 @@ const IDENTITIES: &[&str] = &[
 /// Parts of the names of cookies that hold a login if their value is random.
 const LOGINS: &[&str] =
     &["aspnetcorecookies", "auth", "identity", "loggedin", "login", "remember", "sess", "token"];
+/// Words in the names of cookies that are no proof, since a load balancer, a CDN or analytics may have set them.
+const PUBLIC_WORDS: &[&str] = &[
+    "backend", "cf", "cfruid", "cflb", "cfuvid", "consent", "dc", "fbp", "ga", "gat", "gcl", "gclb", "gcilb",
+    "gid", "lang", "language", "lb", "locale", "node", "nsc", "pool", "region", "route", "routeid", "server",
+    "serverid", "srv", "srvid", "theme", "tz", "upstream", "utm",
+];
+/// The same, for what can be any part of such a name.
+const PUBLIC_PARTS: &[&str] = &[
+    "affinity",
+    "awsalb",
+    "awselb",
+    "balanc",
+    "bigipserver",
+    "haproxy",
+    "ingress",
+    "sticky",
+    "traefik",
+    "xmapping",
+];
 /// Parts of names that only look like a credential's, or whose values are made anew for each attempt.
 const PER_REQUEST: &[&str] = &[
     "appcheck",
@@ -143,6 +162,8 @@ struct Part<'a> {
     text: &'a [u8],
     /// Whether a retry has to repeat it.
     counts: bool,
+    /// Whether it would have to if the route ignored nothing.
+    counts_by_default: bool,
     is_secret: bool,
     /// To 0.2.0, for which a route's lists replaced the known names.
     old_weight: Weight,
@@ -168,6 +189,10 @@ pub(super) fn caller(headers: &HeaderMap, rules: &RouteSettings, retry_secret: O
     }
     parts.sort_by_key(Part::field);
     let mut caller = Caller::new(parts.iter().filter(|part| part.counts).map(Part::field), retry_secret);
+    // An identical retry has this whatever has become of the route's lists.
+    if parts.iter().any(|part| part.counts != part.counts_by_default) {
+        caller = caller.or(parts.iter().filter(|part| part.counts_by_default).map(Part::field));
+    }
 
     // Earlier releases looked at less, and their records hold no trace of the rest. So what they knew a caller by holds
     // only if all the rest is known to name nobody.
@@ -190,11 +215,14 @@ impl<'a> Part<'a> {
         let is_listed =
             rules.credential_headers.as_ref().map(|names| names.iter().any(|it| it.as_str() == name));
         let usual = weigh_header(name);
-        let is_ignored = rules.ignored_headers.iter().any(|it| it.as_str() == name)
-            || usual == Weight::None && incidental::is_header(name);
+        let signer = incidental::signer(name, text);
+        let is_incidental = usual == Weight::None && signer.is_none() && incidental::is_header(name);
+        let is_ignored = is_incidental || rules.ignored_headers.iter().any(|it| it.as_str() == name);
         let (counts, is_secret) = judge(text, usual, is_listed, is_ignored);
         let old_weight = unless_empty(text, is_listed.map_or(usual, listed));
-        Self { header: name, name: name.into(), text, counts, is_secret, old_weight }
+        let text = signer.filter(|_| is_listed != Some(true)).unwrap_or(text);
+        let counts_by_default = counts || !is_incidental;
+        Self { header: name, name: name.into(), text, counts, counts_by_default, is_secret, old_weight }
     }
 
     fn cookie(text: &'a [u8], rules: &RouteSettings, was_weighed: bool) -> Self {
@@ -202,12 +230,13 @@ impl<'a> Part<'a> {
         let (name, value) = (String::from_utf8_lossy(name), value.strip_prefix(b"=").unwrap_or(value));
         let is_listed = rules.credential_cookies.as_ref().map(|names| names.iter().any(|it| *it == name));
         let usual = weigh_cookie(&name, value);
-        let is_ignored = rules.ignored_cookies.iter().any(|it| *it == name)
-            || usual == Weight::None && incidental::is_cookie(&name);
+        let is_incidental = usual == Weight::None && incidental::is_cookie(&name);
+        let is_ignored = is_incidental || rules.ignored_cookies.iter().any(|it| *it == name);
         let (counts, is_secret) = judge(value, usual, is_listed, is_ignored);
         let old_weight =
             unless_empty(value, is_listed.map_or(if was_weighed { usual } else { Weight::None }, listed));
-        Self { header: COOKIE.as_str(), name, text, counts, is_secret, old_weight }
+        let counts_by_default = counts || !is_incidental;
+        Self { header: COOKIE.as_str(), name, text, counts, counts_by_default, is_secret, old_weight }
     }
 
     fn field(&self) -> (&'a str, &'a [u8]) {
@@ -215,11 +244,9 @@ impl<'a> Part<'a> {
     }
 
     fn may_name_somebody(&self) -> bool {
-        let name = self.name.to_ascii_lowercase();
-        let mut words = name.rsplit(|sign: char| !sign.is_ascii_alphanumeric());
-        let names_nobody = match (words.next(), words.next()) {
-            (Some("id" | "guid" | "uuid"), Some("correlation" | "device" | "request" | "trace")) => true,
-            (last, _) => last.is_some_and(|word| TRAITS.contains(&word)),
+        let names_nobody = match &words(&self.name).iter().map(String::as_str).collect::<Vec<_>>()[..] {
+            [.., "correlation" | "device" | "request" | "trace", "id" | "guid" | "uuid"] => true,
+            words => words.last().is_some_and(|word| TRAITS.contains(word)),
         };
         self.counts && !self.text.is_empty() && !names_nobody
     }
@@ -264,8 +291,8 @@ fn weigh_cookie(label: &str, value: &[u8]) -> Weight {
     let name = Name::new(label);
     let is_random = value.len() >= RANDOM_BYTES;
     let is_login = name.ends_in_any(SECRETS) || is_random && name.has_any(LOGINS);
-    let has_incidental_word = incidental::has_cookie_word(label);
-    if name.has_any(incidental::COOKIE_PARTS) || name.has_any(PER_REQUEST) {
+    let has_incidental_word = words(label).iter().any(|word| PUBLIC_WORDS.contains(&word.as_str()));
+    if name.has_any(PUBLIC_PARTS) || name.has_any(PER_REQUEST) {
         Weight::None
     } else if is_login && !has_incidental_word {
         Weight::Proves

@@ -2,11 +2,14 @@
 //!
 //! A name that is missing here costs a replay. One too many can give a response to a stranger.
 
-use super::name::{Name, OPERATION_HEADERS};
+use super::name::{Name, OPERATION_HEADERS, words};
 
 /// What libraries, browsers and proxies write by themselves, to say how a message is written, carried or traced.
 const HEADERS: &[&str] = &[
     "accept",
+    "accept-charset",
+    "accept-encoding",
+    "accept-language",
     "amz-sdk-request",
     "b3",
     "baggage",
@@ -16,11 +19,20 @@ const HEADERS: &[&str] = &[
     "cf-ipcountry",
     "cf-ray",
     "cf-visitor",
+    "content-digest",
+    "content-disposition",
+    "content-encoding",
+    "content-language",
+    "content-length",
+    "content-md5",
+    "content-transfer-encoding",
+    "content-type",
     "date",
     "digest",
     "dnt",
     "dpop",
     "early-data",
+    "fastly-ff",
     "grpc-accept-encoding",
     "grpc-encoding",
     "grpc-previous-rpc-attempts",
@@ -34,20 +46,38 @@ const HEADERS: &[&str] = &[
     "repr-digest",
     "request-context",
     "save-data",
+    "sec-gpc",
     "sentry-trace",
     "signature-input",
+    "singularityheader",
+    "sw8",
+    "sw8-correlation",
+    "sw8-x",
     "te",
-    "traceparent",
-    "tracestate",
     "trailer",
     "via",
+    "x-amz-cf-id",
     "x-amz-date",
-    "x-cloud-trace-context",
+    "x-azure-ref",
+    "x-dynatrace",
     "x-firebase-appcheck",
+    "x-honeycomb-trace",
+    "x-newrelic-transaction",
     "x-requested-with",
+    "x-varnish",
+    "x-vercel-id",
 ];
-const HEADER_STARTS: &[&str] =
-    &["accept-", "content-", "sec-", "x-b3-", "x-datadog-", "x-envoy-", "x-forwarded-", "x-stainless-"];
+const HEADER_STARTS: &[&str] = &[
+    "ot-tracer-",
+    "sec-ch-",
+    "sec-fetch-",
+    "x-b3-",
+    "x-datadog-",
+    "x-envoy-",
+    "x-forwarded-",
+    "x-instana-",
+    "x-stainless-",
+];
 /// How the names of values end that are made anew for each attempt.
 const PER_ATTEMPT_ENDS: &[&str] = &[
     "attempt",
@@ -64,30 +94,59 @@ const PER_ATTEMPT_ENDS: &[&str] = &[
     "retry",
     "retrycount",
     "signature",
+    "spancontext",
     "spanid",
     "timestamp",
+    "tracecontext",
     "traceid",
+    "traceparent",
+    "tracestate",
     "useragent",
     "xsrftoken",
 ];
-/// Words in the names of cookies that load balancers, CDNs and analytics set, and that hold preferences.
-const COOKIE_WORDS: &[&str] = &[
-    "backend", "cf", "cfruid", "cflb", "cfuvid", "consent", "dc", "fbp", "ga", "gat", "gcl", "gclb", "gcilb",
-    "gid", "lang", "language", "lb", "locale", "node", "nsc", "pool", "region", "route", "routeid", "server",
-    "serverid", "srv", "srvid", "theme", "tz", "upstream", "utm",
-];
-/// The same, for what can be any part of such a name.
-pub(super) const COOKIE_PARTS: &[&str] = &[
-    "affinity",
+/// How the names start that load balancers give their cookies.
+const COOKIE_STARTS: &[&str] = &[
+    "applicationgatewayaffinity",
+    "arraffinity",
     "awsalb",
     "awselb",
-    "balanc",
     "bigipserver",
-    "haproxy",
-    "ingress",
-    "sticky",
-    "traefik",
+    "ingresscookie",
+    "stickysession",
     "xmapping",
+];
+/// The first words by which CDNs, analytics and load balancers mark their cookies.
+const COOKIE_MAKERS: &[&str] = &[
+    "cf", "cflb", "cfruid", "cfuvid", "fbp", "ga", "gat", "gcilb", "gcl", "gclb", "gid", "haproxy", "nsc",
+    "traefik", "utm",
+];
+/// The words for a server or a preference. A name must have no others, since an app may use any of these in its own.
+const COOKIE_WORDS: &[&str] = &[
+    "affinity",
+    "backend",
+    "balanceid",
+    "balancer",
+    "consent",
+    "dc",
+    "do",
+    "ingress",
+    "lang",
+    "language",
+    "lb",
+    "locale",
+    "node",
+    "pool",
+    "region",
+    "route",
+    "routeid",
+    "server",
+    "serverid",
+    "srv",
+    "srvid",
+    "sticky",
+    "theme",
+    "tz",
+    "upstream",
 ];
 
 /// Those that name the operation are part of the request instead.
@@ -99,11 +158,18 @@ pub(super) fn is_header(name: &str) -> bool {
 }
 
 pub(super) fn is_cookie(label: &str) -> bool {
-    let name = Name::new(label);
-    has_cookie_word(label) || name.has_any(COOKIE_PARTS) || name.ends_in_any(PER_ATTEMPT_ENDS)
+    let (name, words) = (Name::new(label), words(label));
+    name.starts_with_any(COOKIE_STARTS)
+        || name.ends_in_any(PER_ATTEMPT_ENDS)
+        || words.first().is_some_and(|first| {
+            COOKIE_MAKERS.contains(&first.as_str())
+                || words.iter().all(|word| COOKIE_WORDS.contains(&word.as_str()))
+        })
 }
 
-pub(super) fn has_cookie_word(label: &str) -> bool {
-    let mut words = label.split(|letter: char| !letter.is_ascii_alphabetic());
-    words.any(|word| COOKIE_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word)))
+/// The part of a signature's header that names the signer (RFC 9421 section 2.3, and its drafts).
+pub(super) fn signer<'a>(name: &str, value: &'a [u8]) -> Option<&'a [u8]> {
+    let is_key_id = |part: &&[u8]| part.get(..6).is_some_and(|name| name.eq_ignore_ascii_case(b"keyid="));
+    let mut parts = value.split(|byte| b";,".contains(byte)).map(<[u8]>::trim_ascii);
+    matches!(name, "signature" | "signature-input").then(|| parts.find(is_key_id))?
 }

@@ -30,7 +30,17 @@ impl Name {
         parts.iter().any(|part| self.0.contains(part))
     }
 
+    pub(super) fn starts_with_any(&self, starts: &[&str]) -> bool {
+        starts.iter().any(|start| self.0.starts_with(start))
+    }
+
     pub(super) fn ends_in_any(&self, ends: &[&str]) -> bool {
         ends.iter().any(|end| self.0.ends_with(end))
     }
+}
+
+/// A name's runs of letters, in lower case.
+pub(super) fn words(name: &str) -> Vec<String> {
+    let words = name.split(|sign: char| !sign.is_ascii_alphabetic());
+    words.filter(|word| !word.is_empty()).map(str::to_ascii_lowercase).collect()
 }

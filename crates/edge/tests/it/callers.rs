@@ -25,6 +25,19 @@ async fn callers_who_differ_in_any_header_or_cookie_of_the_app_are_two() {
             ("kunde", "ann", "bob"),
             ("cookie", "u=17", "u=18"),
             ("cookie", "requester=17", "requester=18"),
+            ("cookie", "balance_session=17", "balance_session=18"),
+            ("cookie", "__Host-mybalance-auth-token=17", "__Host-mybalance-auth-token=18"),
+            ("cookie", "affinity_sessionid=17", "affinity_sessionid=18"),
+            ("cookie", "ingress_session=17", "ingress_session=18"),
+            ("cookie", "pool_owner=17", "pool_owner=18"),
+            ("content-owner", "ann", "bob"),
+            ("sec-kunde", "ann", "bob"),
+            (
+                "signature-input",
+                r#"a=("@path");created=1;keyid="ann""#,
+                r#"a=("@path");created=1;keyid="bob""#,
+            ),
+            ("signature", r#"keyId="ann",signature="AA""#, r#"keyId="bob",signature="AA""#),
         ] {
             let verdicts = [
                 verdict_on(&site, plus(name, ann), plus(name, bob)).await,
@@ -51,10 +64,45 @@ async fn what_libraries_make_anew_for_each_attempt_does_not_hide_the_caller() {
         "x-timestamp",
         "grpc-timeout",
         "x-battery",
+        "elastic-apm-traceparent",
+        "x-dynatrace",
+        "x-instana-t",
+        "sw8",
+        "x-ot-span-context",
+        "x-amz-cf-id",
+        "x-azure-ref",
+        "content-digest",
+        "sec-fetch-site",
     ] {
         assert_eq!(verdict_on(&site, plus(name, "1"), plus(name, "2")).await, Some(Replayed), "{name}");
     }
-    assert_eq!(verdict_on(&site, plus("cookie", "seen=1"), plus("cookie", "seen=2")).await, Some(Replayed));
+    for name in [
+        "seen",
+        "AWSALBCORS",
+        "AWSELB",
+        "GCLB",
+        "ARRAffinity",
+        "ApplicationGatewayAffinityCORS",
+        "BIGipServerpool_web",
+        "SERVERID",
+        "route",
+        "INGRESSCOOKIE",
+        "NSC_wt_mc",
+        "DO-LB",
+        "__cflb",
+        "__cf_bm",
+        "sticky-session",
+        "lb_node",
+        "_ga_X1Y2",
+        "csrftoken",
+        "XSRF-TOKEN",
+        "lang",
+    ] {
+        let [first, retry] = [1, 2].map(|value| plus("cookie", &format!("{name}={value}")));
+        assert_eq!(verdict_on(&site, first, retry).await, Some(Replayed), "{name}");
+    }
+    let signed = |time| plus("signature-input", &format!(r#"a=("@path");keyid="ann";created={time}"#));
+    assert_eq!(verdict_on(&site, signed(1), signed(2)).await, Some(Replayed));
 }
 
 #[tokio::test]
@@ -76,6 +124,20 @@ async fn a_reload_that_lists_a_credential_does_not_hide_a_caller() {
     let routes = one_route(&[&backend.url], "credential_headers = ['authorization', 'ticket']");
     let _ = site.edge.reload(&config(site.folder.path(), &routes));
     assert_eq!(site.ask(plus("x-device-id", "pixel")).await.verdict, Some(Replayed));
+}
+
+#[tokio::test]
+async fn a_reload_that_changes_what_is_ignored_does_not_hide_a_caller() {
+    const IGNORING: &str = "ignored_headers = ['x-battery']\nignored_cookies = ['seen']";
+    for (before, after) in [("", IGNORING), (IGNORING, "")] {
+        let (site, mut backend) = Site::with_mock(before).await;
+        backend.always("paid");
+        let from = |user| with(payment(), &[("x-battery", "7"), ("cookie", "seen=1"), ("kunde", user)]);
+        site.ask(from("ann")).await;
+        site.edge.reload(&config(site.folder.path(), &one_route(&[&backend.url], after))).unwrap();
+        assert_eq!(site.ask(from("ann")).await.verdict, Some(Replayed), "{after}");
+        assert_eq!(site.ask(from("bob")).await.verdict, Some(Taken), "{after}");
+    }
 }
 
 #[tokio::test]
