@@ -9,9 +9,23 @@ sorts the streams, and the commit counts only if nothing but a standby matches t
 
 An ordinary role cannot see whether a stream replays. So under `*` only PostgreSQL's default names for a standby pass, and Patroni's members do not have those.
 
-Two gaps are left. A role without `pg_read_all_stats` takes a `pg_receivewal` that has a listed standby's very name for that standby. And an impostor that matches the setting
-could connect, acknowledge and leave within one commit's wait.
-
 **Cost.** One more small statement for each commit. Not measured.
 
 **Test.** `streams::a_base_backup_confirms_nothing_whatever_its_name` and `an_archiver_with_a_name_of_its_own_does_not_pass_for_any_standby`.
+
+## The rest: impostors that the edge cannot see
+
+That left two gaps. A role without `pg_read_all_stats` took a `pg_receivewal` with a standby's very name for that standby. And an impostor could connect, acknowledge and leave between two looks.
+
+**Fix.** Commits on a replicated server wait for replay (`remote_apply`). A backup or an archiver never reports any, so PostgreSQL itself ignores its word, seen or not.
+A logical subscriber does report replay, but leaves its position in its slot, which the look now includes. Whenever a look differs from the last, the edge checks the streams and
+commits once more, until one commit lies between two equal looks.
+
+Requiring `pg_read_all_stats` was the other way. It would have stopped every running replicated ledger at its upgrade, and would not have closed the second gap.
+
+One history is still not seen, by reasoning: a logical consumer with a standby's name creates a *temporary* slot after one look, reports replay of the next commit, and is gone
+before the look that the same session makes straight after that commit.
+
+**Cost.** Each commit also waits for its replay, and a query that holds up replay on all standbys holds up payments. Not measured.
+
+**Test.** `streams::an_archiver_with_a_standbys_name_confirms_nothing_for_a_role_that_cannot_tell_them_apart` and `a_subscriber_that_comes_and_goes_within_one_commit_confirms_nothing`.

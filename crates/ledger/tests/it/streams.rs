@@ -155,3 +155,57 @@ async fn a_clock_that_something_holds_up_is_reported() {
     admin.batch_execute("COMMIT").await.unwrap();
     until("it runs again", async || edge.clock_lag() < Duration::from_secs(3)).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn an_archiver_with_a_standbys_name_confirms_nothing_for_a_role_that_cannot_tell_them_apart() {
+    let server = Postgres::start(&[]);
+    let (url, _) = owners_url(&server).await;
+    let standby = server.start_standby();
+    server.reload("synchronous_standby_names = 'ANY 1 (walreceiver, db2)'").await;
+    let _archiver = Stream::start(&server, "db2", "pg_receivewal", "-D . --synchronous").await;
+    let edge = open_with(&url, Options { timeout: Duration::from_secs(4), ..options() }).await;
+    until("it commits", async || edge.flush().await.is_ok()).await;
+    drop(standby);
+    edge.claim(&attempt("a"), &payment(), Reclaim::Never).await.expect_err("no standby has it");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_subscriber_that_comes_and_goes_within_one_commit_confirms_nothing() {
+    let (server, other) = (Postgres::start(&["wal_level=logical"]), Postgres::start(&[]));
+    let (admin, subscriber) = (server.admin().await, other.admin().await);
+    admin.batch_execute("CREATE PUBLICATION nothing").await.unwrap();
+    let subscribe = format!(
+        "CREATE SUBSCRIPTION db2 CONNECTION '{}' PUBLICATION nothing WITH (enabled = false)",
+        server.url()
+    );
+    subscriber.batch_execute(&subscribe).await.unwrap();
+    let standby = server.start_standby();
+    server.reload("synchronous_standby_names = 'ANY 1 (walreceiver, db2)'").await;
+    let edge = open_with(&server.url(), Options { timeout: Duration::from_secs(8), ..options() }).await;
+    pay(&edge, &attempt("replicated")).await;
+
+    // The standby stays connected, and receives nothing more. The commit's session looks again only afterwards.
+    let receiver =
+        standby.admin().await.query_one("SELECT pid FROM pg_stat_wal_receiver", &[]).await.unwrap();
+    let _receiver = pause(receiver.get(0));
+    let come_and_go = async {
+        let waiting = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+        until("it waits", async || !admin.query(waiting, &[]).await.unwrap().is_empty()).await;
+        let _session = pause(admin.query(waiting, &[]).await.unwrap()[0].get(0));
+        let end: String =
+            admin.query_one("SELECT pg_current_wal_flush_lsn()::text", &[]).await.unwrap().get(0);
+        let is_past = format!(
+            "SELECT FROM pg_stat_replication WHERE replay_lsn >= '{end}' AND application_name = 'db2'"
+        );
+        subscriber.batch_execute("ALTER SUBSCRIPTION db2 ENABLE").await.unwrap();
+        until("it has answered", async || !admin.query(&is_past, &[]).await.unwrap().is_empty()).await;
+        subscriber.batch_execute("ALTER SUBSCRIPTION db2 DISABLE").await.unwrap();
+        let streams = "SELECT FROM pg_stat_replication WHERE application_name = 'db2'";
+        until("it is gone", async || admin.query(streams, &[]).await.unwrap().is_empty()).await;
+    };
+    let (attempt, payment) = (attempt("a"), payment());
+    let (claim, ()) = tokio::join!(edge.claim(&attempt, &payment, Reclaim::Never), come_and_go);
+    claim.expect_err("no standby has it");
+}

@@ -264,8 +264,7 @@ impl Connection {
             if let Some(streams) = streams.transpose().map_err(query_error)?
                 && *self.checked_streams.lock() != streams.get::<_, &str>(0)
             {
-                let checked = check_streams(client).await?;
-                *self.checked_streams.lock() = checked;
+                self.commit_among_checked_streams().await?;
             }
             // That warning has no code of its own and its text is translated, so every warning counts.
             match self.login.warning.lock().take() {
@@ -276,6 +275,21 @@ impl Connection {
             }
         };
         with_timeout(&self.login.name, commit).await
+    }
+
+    /// After a change of the streams, nothing shows who released a commit. So another follows it.
+    async fn commit_among_checked_streams(&self) -> Result<(), Error> {
+        let client = &self.login.client;
+        loop {
+            let checked = check_streams(client).await?;
+            client.batch_execute(senders::COMMIT_AGAIN).await.map_err(query_error)?;
+            if checked
+                == client.query_one(&self.fingerprint, &[]).await.map_err(query_error)?.get::<_, &str>(0)
+            {
+                *self.checked_streams.lock() = checked;
+                return Ok(());
+            }
+        }
     }
 
     pub(super) async fn prepare(&self, sql: &str) -> Result<Statement, Error> {
@@ -336,8 +350,9 @@ fn commit_level(facts: &Facts) -> Result<&str, Error> {
         return Err(Error::Unusable("the ledger needs PostgreSQL 14 or later".into()));
     }
     match facts.synchronous_commit.as_str() {
-        level @ ("on" | "remote_apply") => Ok(level),
-        "local" | "remote_write" if !facts.waits_for_standby => Ok("on"),
+        // Only a standby replays. A backup or an archiver reports that it has flushed.
+        "on" | "remote_apply" if facts.waits_for_standby => Ok("remote_apply"),
+        "on" | "remote_apply" | "local" | "remote_write" if !facts.waits_for_standby => Ok("on"),
         level => Err(Error::Unusable(format!(
             "synchronous_commit is {level}, which can lose payments; set it to on"
         ))),

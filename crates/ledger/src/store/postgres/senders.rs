@@ -1,5 +1,8 @@
 //! Tells standbys from whatever else streams WAL. Nobody fails over to a backup or a logical consumer, but
 //! PostgreSQL takes the word of any whose name is in `synchronous_standby_names`.
+//!
+//! Commits wait until they are replayed, which a backup or an archiver never reports, even one that passes for a
+//! standby here. A logical consumer can report that, and any role can see it.
 
 use tokio_postgres::Row;
 
@@ -25,10 +28,15 @@ const SENDERS: &str = "
 ";
 
 /// It changes whenever the answer of [`check`] can, and unlike that it is cheap enough to ask after every commit.
+/// A logical consumer that has come and gone since the last time shows in its slot.
 pub(super) const FINGERPRINT: &str = "
     SELECT current_setting('synchronous_standby_names')
         || ARRAY(SELECT (pid, write_lsn IS NULL) FROM pg_stat_get_wal_senders())::text
+        || ARRAY(SELECT confirmed_flush_lsn FROM pg_get_replication_slots() WHERE datoid IS NOT NULL AND NOT active)::text
 ";
+
+/// A commit that waits for a standby, and so for all commits before it.
+pub(super) const COMMIT_AGAIN: &str = "SELECT pg_logical_emit_message(true, 'larkwire', '')::text";
 
 /// Describes each sign of a standby.
 pub(super) fn standbys() -> String {
@@ -59,7 +67,7 @@ pub(super) fn check(survey: &Row) -> Result<String, Error> {
     let takes_any = lists(setting, "*");
     for (name, kind) in names.iter().zip(&kinds) {
         let is_named = lists(setting, name);
-        // A stream of unknown kind is taken for a standby on the operator's word.
+        // If a stream of unknown kind is no standby, commits wait.
         let is_standby = *kind == "standby" || (*kind == "stream" && is_named);
         if !is_standby && (is_named || takes_any) {
             return Err(Error::Unavailable(format!(

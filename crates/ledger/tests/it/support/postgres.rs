@@ -128,14 +128,19 @@ pub(crate) async fn connect(url: &str) -> Client {
 
 /// Stops the process that tells commits whether to wait for a standby, until the result is dropped.
 pub(crate) async fn pause_checkpointer(admin: &Client) -> impl Sized + use<> {
+    let checkpointer = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'";
+    pause(admin.query_one(checkpointer, &[]).await.unwrap().get(0))
+}
+
+/// Stops a server's process until the result is dropped.
+pub(crate) fn pause(pid: i32) -> impl Sized {
     struct Paused(Pid);
     impl Drop for Paused {
         fn drop(&mut self) {
             let _ = kill(self.0, Signal::SIGCONT);
         }
     }
-    let checkpointer = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'";
-    let pid = Pid::from_raw(admin.query_one(checkpointer, &[]).await.unwrap().get(0));
+    let pid = Pid::from_raw(pid);
     kill(pid, Signal::SIGSTOP).unwrap();
     Paused(pid)
 }
