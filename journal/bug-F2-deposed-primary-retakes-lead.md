@@ -25,3 +25,17 @@ The tester's case gives up if Patroni has written `/history` before the first pa
 
 **Test.** `elections::a_primary_that_wakes_to_a_vacant_key_gives_way_to_its_successors_commits`,
 `a_successor_that_dies_as_it_is_promoted_loses_nothing`, `a_standby_that_has_followed_a_successor_on_trial_keeps_its_disk_when_that_dies` and `a_timeline_that_no_standby_followed_is_given_up_and_its_number_is_not_used_again`.
+
+## The rest: a follower that returns with an old disk
+
+The author of the first fix saw it by reasoning. With the successor lost, the woken primary takes the key, and the follower's old disk streams from it and
+acknowledges commits until that primary's guard stops it. With that guard killed, a test showed the edges committing there, and finding that commits were lost.
+
+**Fix.** A server starts with a libpq service that is not defined, so it cannot stream. Its guard defines the service once the node is trusted or is on the established timeline.
+A node that is behind gets there by WAL that the guard reads from a proved primary, which acknowledges nothing.
+
+Putting the new timeline's history file on the old disk was considered and dropped: a standby asks for the timeline of its own position, which the replaced primary serves.
+
+**Cost.** After a start, a standby streams only once its guard runs. One that missed a failover reads the WAL up to the fork through SQL, 1 MB a session. Neither was measured.
+
+**Test.** `elections::an_old_disk_confirms_nothing_for_a_replaced_primary_that_has_yet_to_stop`.

@@ -61,9 +61,11 @@ postgresql:
   callbacks:
     on_start: larkwire-guard follow
     on_restart: larkwire-guard follow
+    on_reload: larkwire-guard follow
     on_role_change: larkwire-guard follow
   bin_name:
     postgres: larkwire-postgres
+    pg_controldata: larkwire-controldata
     pg_rewind: larkwire-rewind
     pg_basebackup: larkwire-basebackup
   basebackup:

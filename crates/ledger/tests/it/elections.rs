@@ -236,3 +236,38 @@ async fn a_standby_that_has_followed_a_successor_on_trial_keeps_its_disk_when_th
     assert!(!run.log_of(&follower).contains("afresh"));
     run.check().await;
 }
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn an_old_disk_confirms_nothing_for_a_replaced_primary_that_has_yet_to_stop() {
+    let run = Run::start(&[]).await;
+    let [old, standbys @ ..] = run.roles().await;
+    for standby in &standbys {
+        run.survive(&["save", standby]).await;
+    }
+    // However long its guard takes to notice.
+    let guards = run.end_guards(&old);
+    run.survive(&["pause", &old]).await;
+    let new = run.ask("primary").await;
+    let third = standbys.iter().find(|node| **node != new).unwrap();
+    for fault in
+        [["kill", third], ["kill", &new], ["restore", third], ["forget", "history"], ["forget", "leader"]]
+    {
+        run.cluster(&fault).await;
+    }
+    let (woken, leads) = (Instant::now(), run.first_to_log("the leader with the lock"));
+    run.cluster(&["resume", &old]).await;
+    assert_eq!(leads.await, old);
+    let follows = run.first_to_log("and following a leader");
+    run.cluster(&["start", third]).await;
+    follows.await;
+    sleep(Duration::from_secs(10)).await;
+    assert!(!run.has_confirmed_one_begun_after(woken), "a replaced primary has confirmed a payment");
+
+    let stops = run.first_to_log("larkwire-guard: stopping");
+    drop(guards);
+    stops.await;
+    run.survive(&["start", &new]).await;
+    run.until_healthy().await;
+    run.check().await;
+}

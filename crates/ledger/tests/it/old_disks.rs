@@ -10,7 +10,17 @@ const NO_PROOF: &str = "no proof yet";
 #[tokio::test]
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
 async fn a_primary_that_returns_within_its_lease_with_an_old_or_an_empty_disk_follows() {
-    let run = Run::start(&["--tag=larkwire_primary_timeout=60"]).await;
+    return_at_once(&[]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn it_follows_too_if_no_standby_ends_that_lease_early() {
+    return_at_once(&["--tag=larkwire_primary_timeout=60"]).await;
+}
+
+async fn return_at_once(flags: &[&str]) {
+    let run = Run::start(flags).await;
     for fault in ["restore", "wipe"] {
         let primary = run.ask("primary").await;
         spoil(&run, &primary, fault).await;

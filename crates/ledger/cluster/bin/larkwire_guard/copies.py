@@ -1,32 +1,48 @@
-"""The two ways in which a node's data is replaced by the primary's. Neither can be resumed if it is cut short."""
+"""The ways in which a node's data is replaced by the primary's."""
 
 import os
 import shutil
+import signal
 import subprocess
 import sys
+import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
 from patroni import psycopg
+from psycopg.conninfo import make_conninfo
 
+from . import wal
+from .folder import COPY, READY, UNFINISHED, condemn, discard, empty, replace, reprieve
 from .node import TIMELINE, WRITE_WAL, Node, leads_to, log
 
-# `larkwire-postgres` starts no folder that has it. It is a FIFO, since pg_rewind deletes any file that its source lacks.
-UNFINISHED = ".larkwire-unfinished"
-# To Patroni, a folder with only such names is empty.
-COPY = ".larkwire-copy"
-# With these, Patroni gets as far as starting the server.
-FIRST_OF_A_COPY = ("global", "PG_VERSION", "postgresql.conf", "postgresql.base.conf")
+# A second copy is begun only if the disk has this many times its size free. Other shards may share that disk.
+ROOM_FOR_A_COPY = 1.25
+RETRY_SECONDS = 5
 
 
 def rewind(node: Node, arguments: list[str]) -> int:
-    data = node.data
-    if (data / UNFINISHED).exists():
-        return discard(data)
-    if not (source := proved_source(node, arguments)):
-        log.warning("not rewinding: nothing proves that the source holds every confirmed commit")
-        return 1
+    """Until the source's timeline is established, this folder may be one of only two that hold a commit."""
+    if (node.data / UNFINISHED).exists():
+        return discard(node.data)
+    while not (node.data / READY).exists():
+        if not (proved := proved_source(node, arguments)):
+            log.warning("not rewinding: nothing proves that the source holds every confirmed commit")
+            return 1
+        source, timeline = proved
+        if node.register.read().record.established == timeline:
+            return rewind_in_place(node, source, arguments)
+        copy_beside(node, source, timeline, until_established=True)
+    replace(node.data, node.data / READY)
+    return 0
+
+
+def rewind_in_place(node: Node, source: Any, arguments: list[str]) -> int:
+    """It cannot be resumed or undone."""
+    data, start = node.data, max(wal.of_primary(node, source).values())
     condemn(data)
     # Before version 16, pg_rewind takes the folder to be on its last checkpoint's timeline.
     checkpoint, latest = timelines(data)
@@ -37,21 +53,61 @@ def rewind(node: Node, arguments: list[str]) -> int:
     # It says that just before its first write.
     if result.returncode != 0 and (b"need to copy" in result.stderr or proved_source(node, arguments)):
         return discard(data)
-    if result.returncode == 0 and not flush(node, source):
+    if result.returncode == 0 and not complete(node, source, start):
         return discard(data)
     reprieve(data)
     return result.returncode
 
 
-def flush(node: Node, source: Any) -> bool:
-    """The rewound folder is of no use without all that the source had written by now, even if the source crashes."""
+def complete(node: Node, source: Any, start: int) -> bool:
+    """The rewound folder cannot start without all that the source wrote during the rewind."""
     try:
         with node.session(source) as run:
             run("SET synchronous_commit = local")
             run(f"SELECT {WRITE_WAL}")
-    except psycopg.Error:
+        wal.fetch(node, source, wal.of_primary(node, source), start)
+    except (psycopg.Error, OSError) as error:
+        log.warning("cannot fetch the WAL that the rewind needs: %s", error)
         return False
     return True
+
+
+def copy_beside(node: Node, source: Any, timeline: int, until_established: bool = False) -> None:
+    """Leaves the data as it is, and a whole copy in READY if it can."""
+
+    def is_needed() -> bool:
+        view = node.register.read()
+        is_over = until_established and view.record.established == timeline
+        return view.holder == source.name and view.is_proved(timeline) and not is_over
+
+    size = sum(path.lstat().st_size for path in node.data.glob("base/*/*"))
+    if shutil.disk_usage(node.data).free < size * ROOM_FOR_A_COPY:
+        log.warning("waiting for another node to follow %s, since there is no room for a second copy", source.name)
+    else:
+        log.warning("copying %s beside this data folder, which may hold the only other copy of a commit", source.name)
+        with TemporaryDirectory(prefix=COPY, dir=node.data, ignore_cleanup_errors=True) as folder:
+            if back_up(node, source, Path(folder), is_needed):
+                Path(folder).rename(node.data / READY)
+                return
+    deadline = time.monotonic() + RETRY_SECONDS
+    while time.monotonic() < deadline and is_needed():
+        time.sleep(0.3)
+
+
+def back_up(node: Node, source: Any, folder: Path, is_needed: Callable[[], bool]) -> bool:
+    login = source.conn_kwargs(node.config["postgresql"]["authentication"]["replication"])
+    environment = {**os.environ, "PGPASSWORD": str(login.pop("password", ""))}
+    address = make_conninfo(**login)
+    command = ["pg_basebackup", "--no-password", "--checkpoint=fast", f"--dbname={address}", f"--pgdata={folder}"]
+    with subprocess.Popen(command, env=environment, start_new_session=True) as backup:
+        try:
+            while backup.poll() is None and is_needed():
+                time.sleep(0.3)
+        finally:
+            # Its WAL comes through a second process.
+            with suppress(ProcessLookupError):
+                os.killpg(backup.pid, signal.SIGKILL)
+    return backup.returncode == 0
 
 
 def proved_leader(node: Node) -> tuple[Any, int] | None:
@@ -64,11 +120,11 @@ def proved_leader(node: Node) -> tuple[Any, int] | None:
     return None
 
 
-def proved_source(node: Node, arguments: list[str]) -> Any:
+def proved_source(node: Node, arguments: list[str]) -> tuple[Any, int] | None:
     source = arguments[arguments.index("--source-server") + 1]
     _, own = timelines(node.data)
     proved = proved_leader(node)
-    return proved[0] if proved and leads_to(source, proved[0]) and proved[1] > own else None
+    return proved if proved and leads_to(source, proved[0]) and proved[1] > own else None
 
 
 def timelines(data: Path) -> tuple[int, int]:
@@ -82,54 +138,11 @@ def timelines(data: Path) -> tuple[int, int]:
 def copy(data: Path, arguments: list[str]) -> int:
     """Patroni has found the folder empty, or emptied it."""
     data.mkdir(0o700, parents=True, exist_ok=True)
-    empty(data / COPY)
+    for leftover in data.glob(".larkwire-*"):
+        if leftover.is_dir():
+            empty(leftover)
+            leftover.rmdir()
     if status := subprocess.call(["pg_basebackup", *arguments, f"--pgdata={data / COPY}"]):
         return status
-    condemn(data)
-    for path in sorted((data / COPY).iterdir(), key=lambda path: path.name not in FIRST_OF_A_COPY):
-        path.rename(data / path.name)
-    data.chmod((data / COPY).stat().st_mode)
-    (data / COPY).rmdir()
-    sync(data)
-    reprieve(data)
+    replace(data, data / COPY)
     return 0
-
-
-def discard(data: Path) -> int:
-    """Returns a failure, after which Patroni finds the folder empty and takes a copy."""
-    log.warning("copying the primary afresh, since this data folder cannot be used")
-    empty(data)
-    return 1
-
-
-def empty(data: Path) -> None:
-    """What lets Patroni start the server goes last, so that this is done again if it is cut short."""
-    if not data.exists():
-        return
-    for link in (data / "pg_wal", *data.glob("pg_tblspc/*")):
-        if link.is_symlink():
-            empty(link.resolve())
-    for path in sorted(data.iterdir(), key=lambda path: (path.name == UNFINISHED, path.name in FIRST_OF_A_COPY)):
-        if not path.is_dir() or path.is_symlink():
-            path.unlink()
-        elif path.name != "lost+found":
-            shutil.rmtree(path)
-
-
-def condemn(data: Path) -> None:
-    if not (data / UNFINISHED).exists():
-        os.mkfifo(data / UNFINISHED, 0o600)
-    sync(data)
-
-
-def reprieve(data: Path) -> None:
-    (data / UNFINISHED).unlink()
-    sync(data)
-
-
-def sync(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -1,6 +1,7 @@
 """The proof that the holder of the leader key has every confirmed commit."""
 
 import os
+import sys
 import time
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -8,38 +9,17 @@ from dataclasses import dataclass
 from typing import Any
 
 from patroni import psycopg
-from patroni.postgresql.misc import parse_history
 from urllib3.exceptions import HTTPError
 
+from . import wal
 from .node import ON_TRIAL, READ_ONLY, Node, leads_to, log
 from .register import Record, View
-from .trust import IS_TRUSTED
+from .wal import Report
 
 # An operator creates it in the data folder to let the node lead without proof.
 FORCE = "larkwire.force"
-
-STANDBY = f"""
-    SELECT pg_last_wal_replay_lsn() - '0/0',
-        EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
-                AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')),
-        {IS_TRUSTED},
-        ARRAY(SELECT current_setting('primary_conninfo')
-              UNION ALL SELECT conninfo FROM pg_stat_wal_receiver WHERE conninfo <> '')
-    WHERE pg_is_in_recovery()
-"""
-
-
-@dataclass(frozen=True)
-class Report:
-    """What a node holds, once it has replayed all that it has and can acknowledge nothing more."""
-
-    # Where each timeline in its history ends.
-    ends: Mapping[int, int]
-    trusted: bool
-
-    @property
-    def timeline(self) -> int:
-        return max(self.ends, default=0)
+# How long the candidate's own server may refuse to answer before the election is given up.
+DOWN_SECONDS = 3
 
 
 @dataclass(frozen=True)
@@ -80,6 +60,7 @@ class Election:
         self.pool = ThreadPoolExecutor(32)
         self.key_revision: int | None = None
         self.complaint: str | None = None
+        self.own_server_answered = time.monotonic()
 
     def step(self) -> float | None:
         node, view = self.node, self.node.register.read()
@@ -93,7 +74,8 @@ class Election:
         self.key_revision = view.key_revision
 
         me = view.member(node.name)
-        asked = {it.name: self.pool.submit(self.report, it, me) for it in view.cluster.members if it is not me}
+        others = [it for it in view.cluster.members if it.name in view.members and it is not me]
+        asked = {it.name: self.pool.submit(self.report, it, me) for it in others}
         # This node goes last, since it may still be receiving. A silent node delays nothing that needs no word of it.
         time.sleep(0.1)
         for patient in (False, True):
@@ -102,36 +84,42 @@ class Election:
             tally = Tally(view, {name: report for name, report in answers.items() if report})
             if node.name in tally.reports and tally.proves(node.name):
                 return self.lead(tally, view.members, "leading")
+        self.check_own_server(me)
         if node.name not in tally.reports:
             return 0.1
         if force.exists():
             return self.lead(tally, set(tally.reports), "leading without proof, as an operator asked")
-        # A node that has just been rewound starts only once it has streamed what its source then had.
-        needs_wal = any(member.state == "starting" for member in view.cluster.members)
-        for name in tally.reports:
-            is_ahead = tally.position(name) > tally.position(node.name)
-            if (tally.proves(name) or (needs_wal and is_ahead)) and not view.member(name).nofailover:
+        own = tally.reports[node.name]
+        for name in filter(tally.proves, tally.reports):
+            if not view.member(name).nofailover:
                 log.warning("not leading, since %s holds more: %s", name, tally.reports)
                 node.register.give_key(view, view.member(name))
                 return 0
+            if own.is_part_of(tally.reports[name].ends):
+                log.warning("fetching WAL from %s, which holds more but may not lead", name)
+                wal.fetch(node, view.member(name), tally.reports[name].ends, own.end)
+                return 1
         self.complain(tally)
         return 0.1
+
+    def check_own_server(self, me: Any) -> None:
+        """Patroni starts no server, and keeps the key, for as long as this program runs."""
+        try:
+            self.node.ask(me, "SELECT")
+            self.own_server_answered = time.monotonic()
+        except psycopg.Error as error:
+            if time.monotonic() - self.own_server_answered > DOWN_SECONDS:
+                sys.exit(f"larkwire-guard: giving up the election, since this node's server does not answer: {error}")
 
     def report(self, member: Any, candidate: Any) -> Report | None:
         try:
             if member.data.get("role") == "uninitialized" and self.node.status(member)["role"] == "uninitialized":
                 return Report({}, trusted=False)
-            with self.node.session(member, replication="database") as run:
-                timeline = int(run("IDENTIFY_SYSTEM")[1])
-                if not (standby := run(STANDBY)):
-                    return None
-                lsn, replayed_all, trusted, sources = standby
-                history = run(f"SELECT pg_read_file('pg_wal/{timeline:08X}.history')")[0] if timeline > 1 else ""
-                is_steady = replayed_all and timeline == int(run("IDENTIFY_SYSTEM")[1])
-            # A deposed primary that still runs could confirm further commits with this standby.
-            if is_steady and (member is candidate or all(leads_to(source, candidate) for source in sources)):
-                ends = {parent: end for parent, end, _ in parse_history(history)}
-                return Report({**ends, timeline: int(lsn)}, trusted)
+            if standby := wal.of_standby(self.node, member):
+                report, sources = standby
+                # A deposed primary that still runs could confirm further commits with this standby.
+                if member is candidate or all(leads_to(source, candidate) for source in sources):
+                    return report
         except (psycopg.Error, HTTPError, OSError, ValueError):
             log.debug("%s gave no report", member.name, exc_info=True)
         return None
@@ -139,8 +127,8 @@ class Election:
     def lead(self, tally: Tally, members: set[str], verdict: str) -> float | None:
         """Has the promotion begin a timeline on trial, with a number that no other node has used."""
         node, view = self.node, tally.view
-        wal = node.data / "pg_wal"
-        known = [int(path.stem, 16) for path in wal.glob("*.history")]
+        folder = node.data / "pg_wal"
+        known = [int(path.stem, 16) for path in folder.glob("*.history")]
         timeline = 1 + max(view.record.reserved, *known, *(report.timeline for report in tally.reports.values()))
         with node.session(view.member(node.name)) as run:
             for setting in (READ_ONLY, ON_TRIAL):
@@ -153,7 +141,7 @@ class Election:
             return 0
         # PostgreSQL takes the first number that has no history file.
         for skipped in range(tally.reports[node.name].timeline + 1, timeline):
-            os.close(os.open(wal / f"{skipped:08X}.history", os.O_CREAT, 0o600))
+            os.close(os.open(folder / f"{skipped:08X}.history", os.O_CREAT, 0o600))
         (node.data / FORCE).unlink(missing_ok=True)
         log.warning("%s: timeline %d follows %s", verdict, timeline, tally.reports)
         return None

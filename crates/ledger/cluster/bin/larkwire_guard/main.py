@@ -6,11 +6,10 @@ import signal
 import sys
 from pathlib import Path
 
-from . import copies
+from . import copies, folder
 from .election import win
+from .follow import follow
 from .node import Node, Settings
-from .primary import Primary
-from .standby import Standby
 from .trust import Trust
 
 CAN_REWIND_SECONDS = 4
@@ -22,12 +21,8 @@ def main(usage: str) -> None:
         case ["promote"]:
             # Threads may be waiting for a silent node, and must not hold the promotion up.
             os._exit(0 if win(Node()) else 1)
-        case ["follow", _, "primary", _]:
-            node = Node()
-            node.repeat(Primary(node).step)
-        case ["follow", _, _, _]:
-            node = Node()
-            node.repeat(Standby(node).step)
+        case ["follow", event, _, _]:
+            follow(event)
         case ["stop"]:
             Trust(Settings()).hand_on()
         case ["can-rewind"]:
@@ -35,10 +30,17 @@ def main(usage: str) -> None:
             signal.alarm(CAN_REWIND_SECONDS)
             sys.exit(copies.proved_leader(Node()) is None)
         case ["rewind", *arguments]:
+            # So that it ends what it has started.
+            signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
             sys.exit(copies.rewind(Node(), arguments))
         case ["copy", *arguments]:
             sys.exit(copies.copy(Settings().data, arguments))
-        case ["discard", folder]:
-            sys.exit(copies.discard(Path(folder)))
+        case ["discard", data]:
+            sys.exit(folder.discard(Path(data)))
+        case ["adopt", data]:
+            folder.replace(Path(data), Path(data) / folder.READY)
+            sys.exit("larkwire-guard: the data has been replaced by a copy, which Patroni will now start")
+        case ["finish", data]:
+            folder.finish(Path(data))
         case _:
             sys.exit(usage)

@@ -52,20 +52,24 @@ class Primary:
         if timeline == view.record.established:
             self.trust.earn(run)
             self.note_members(view, flushed, replayed)
-        elif len(replayed) >= view.size - 2:
+        elif len(self.followers(me, replayed)) >= view.size - 2:
             # No election here began this timeline.
             node.register.write(view, replace(view.record, established=timeline, reserved=timeline))
         return 0.5
 
-    def stand_trial(self, view: View, timeline: int, replayed: dict[str, int]) -> float:
-        node, me = self.node, view.member(self.node.name)
+    def followers(self, me: Any, replayed: dict[str, int]) -> set[str]:
+        """The members that hold all of this timeline's past, and a part of it."""
         if self.clear_of_fork is None:
             # A node that has diverged can stream only while its WAL ends in the file of the fork. It reports that
             # end as flushed, and no commit before it would wait.
-            with node.session(me) as run:
+            with self.node.session(me) as run:
                 run("SELECT pg_switch_wal()")
                 self.clear_of_fork = run(f"SELECT {WRITE_WAL}")[0]
-        followers = {name for name, lsn in replayed.items() if lsn >= self.clear_of_fork}
+        return {name for name, lsn in replayed.items() if lsn >= self.clear_of_fork}
+
+    def stand_trial(self, view: View, timeline: int, replayed: dict[str, int]) -> float:
+        node, me = self.node, view.member(self.node.name)
+        followers = self.followers(me, replayed)
         if len(followers) >= view.size - 2:
             node.register.write(view, replace(view.record, established=timeline))
             return 0
@@ -83,6 +87,7 @@ class Primary:
                 run(f"ALTER SYSTEM RESET {setting}")
             run("SELECT pg_reload_conf()")
             run(f"{self.alter_rewinder()} RESET {READ_ONLY}")
+        self.trust.open_gate()
         self.is_open = True
 
     def alter_rewinder(self) -> str:
@@ -101,7 +106,7 @@ class Primary:
 
     def note_members(self, view: View, flushed: int, replayed: dict[str, int]) -> None:
         """A member that is gone is forgotten once three or more others all hold whatever it acknowledged."""
-        members = view.members
+        members = {*view.known, *replayed, self.node.name}
         gone = members - view.present - replayed.keys() - set(view.cluster.sync.members)
         if gone != self.gone[0]:
             self.gone = (gone, flushed)

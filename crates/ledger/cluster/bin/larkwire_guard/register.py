@@ -43,8 +43,15 @@ class View:
         return {member.name for member in self.cluster.members}
 
     @property
+    def known(self) -> set[str]:
+        """Those that commits may have waited for. Until a shard has three on record, any node may be among them."""
+        founders = self.present if len(self.record.members) < FEWEST_NODES else ()
+        return {*self.record.members, *founders, *self.cluster.sync.members}
+
+    @property
     def members(self) -> set[str]:
-        return {*self.record.members, *self.present, *self.cluster.sync.members}
+        """A newcomer that is still taking its copy, or replaying it, holds no commit that counts."""
+        return self.known | {it.name for it in self.cluster.members if it.is_running or it.name == self.holder}
 
     @property
     def size(self) -> int:
@@ -53,6 +60,12 @@ class View:
     @property
     def is_paused(self) -> bool:
         return bool(self.cluster.config and self.cluster.config.data.get("pause"))
+
+    @property
+    def oldest_to_follow(self) -> int:
+        """The timeline that is established, or may be at any moment on the word of a follower that has restarted."""
+        record = self.record
+        return record.reserved if self.is_on_trial(record.reserved) else record.established
 
     def is_current(self, timeline: int) -> bool:
         """Whether that timeline may confirm commits, and no election has ended it."""
@@ -73,11 +86,13 @@ class Register:
 
     def __init__(self, dcs: Any) -> None:
         self.dcs = dcs
+        self.last_members: list[Any] = []
         self.record_key = encode(dcs.client_path("larkwire"))
         self.leader_key = encode(dcs.leader_path)
 
     def read(self) -> View:
         cluster = self.dcs.get_cluster()
+        self.last_members = cluster.members
         reads = [{"request_range": {"key": key}} for key in (self.record_key, self.leader_key)]
         answers = self.transact({"success": reads})["responses"]
         record, leader = (answer["response_range"].get("kvs", [{}])[0] for answer in answers)

@@ -7,7 +7,9 @@ from patroni import psycopg
 from patroni.postgresql.misc import parse_history
 from urllib3.exceptions import HTTPError
 
-from .copies import condemn
+from .copies import copy_beside
+from .folder import READY, UNFINISHED, condemn
+from .gate import Gate
 from .node import TIMELINE, WRITE_WAL, Node, log
 from .register import View
 from .trust import IS_TRUSTED, THIS_RUN, Trust
@@ -33,7 +35,7 @@ HEARING = f"""
 """
 PRIMARY = f"""
     SELECT pg_current_wal_flush_lsn() - '0/0', {TIMELINE},
-        (SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming')
+        ARRAY(SELECT application_name FROM pg_stat_replication WHERE state = 'streaming' AND replay_lsn IS NOT NULL)
 """
 # A file's name is its timeline, and then its position in two halves.
 OLDEST_WAL = """
@@ -60,6 +62,7 @@ class Standby:
     def __init__(self, node: Node) -> None:
         self.node = node
         self.trust = Trust(node)
+        self.gate = Gate(node, self.trust)
         self.timeout = float(node.config.get("tags", {}).get("larkwire_primary_timeout", PRIMARY_TIMEOUT_SECONDS))
         self.goal: tuple[str, int, int] | None = None
         self.key, self.replay, self.all_received, self.in_step = (Stopwatch() for _ in range(4))
@@ -70,14 +73,21 @@ class Standby:
         me, leader = view.member(node.name), view.member(view.holder)
         if not (own := node.ask(me, OWN)):
             return 0.5
+        if any((node.data / mark).exists() for mark in (READY, UNFINISHED)):
+            # The next start replaces this data, so it must acknowledge nothing more.
+            self.trust.close_gate()
+            node.rest(me, "POST", "restart", {})
+            return 0.5
         run, replayed, _ = own
         self.trust.inherit(run)
         held_for = self.key.seconds_at((view.holder, view.key_revision))
         stuck_for = self.replay.seconds_at((view.key_revision, replayed))
         if not view.holder and held_for > VACANCY_SECONDS:
             self.take_key(view, "taking the vacant key")
+        if not self.trust.is_gate_open():
+            self.gate.try_to_open(run)
         if not leader or leader is me:
-            return 0.5
+            return 0.3
         try:
             # An idle primary is made to write, so that one which cannot stands out.
             primary = node.ask(leader, f"{PRIMARY}, {WRITE_WAL}" if stuck_for > 1 else PRIMARY)
@@ -100,7 +110,7 @@ class Standby:
             return
         self.leader_answered = time.monotonic()
 
-    def catch_up(self, run: str, primary: tuple[int, int, int], stuck_for: float) -> bool:
+    def catch_up(self, run: str, primary: tuple[int, int, list[str]], stuck_for: float) -> bool:
         """The primary's position, and the word that it is the current one, have to be from after this run began."""
         node, view = self.node, self.node.register.read()
         me, (flushed, timeline, standbys) = view.member(node.name), primary
@@ -114,11 +124,14 @@ class Standby:
             return True
         if followed == timeline or stuck_for < 1:
             return False
-        if followed is None and standbys and replayed < node.ask(view.member(view.holder), OLDEST_WAL)[0]:
+        leader = view.member(view.holder)
+        if followed is None and replayed < node.ask(leader, OLDEST_WAL)[0]:
             log.warning("giving up this disk, which is older than all of the primary's WAL")
-            # Patroni's own way of emptying the folder could be cut short, and would not be resumed.
-            condemn(node.data)
-            node.rest(me, "POST", "restart", {})
+            if view.members.intersection(standbys):
+                # Patroni's own way of emptying the folder could be cut short, and would not be resumed.
+                condemn(node.data)
+            else:
+                copy_beside(node, leader, timeline)
         elif stuck_for > STALL_SECONDS and self.is_misled(timeline, replayed):
             log.warning("restarting, to leave a timeline that was given up")
             self.replay = Stopwatch()

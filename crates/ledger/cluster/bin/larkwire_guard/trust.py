@@ -1,5 +1,6 @@
 """Whether this node still holds every commit that it has vouched for. One that restarts may have an old disk."""
 
+import os
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -11,6 +12,8 @@ CAUGHT_UP = "larkwire.caught-up"
 POSTMASTER = "larkwire.postmaster"
 HANDED_ON = "larkwire.handed-on"
 HAND_ON_SECONDS = 60
+# `larkwire-postgres` removes it, and has libpq connect to nothing while this service is not defined there.
+GATE, SERVICE = "pg_service.conf", "approved-by-larkwire-guard"
 
 THIS_RUN = "extract(epoch FROM pg_postmaster_start_time())::text"
 IS_TRUSTED = f"pg_read_file('{CAUGHT_UP}', 0, 64, true) IS NOT DISTINCT FROM {THIS_RUN}"
@@ -25,13 +28,27 @@ class Trust:
         if run != self.earned_by:
             (self.node.data / POSTMASTER).write_text(identity(self.node.postmaster()))
             (self.node.data / CAUGHT_UP).write_text(run)
+            self.open_gate()
             self.earned_by = run
+
+    def open_gate(self) -> None:
+        """Lets the server stream, for as long as it runs."""
+        if not self.is_gate_open():
+            (self.node.data / GATE).write_text(f"[{SERVICE}]\n")
+
+    def close_gate(self) -> None:
+        (self.node.data / GATE).unlink(missing_ok=True)
+
+    def is_gate_open(self) -> bool:
+        gate = self.node.data / GATE
+        return gate.exists() and gate.stat().st_size > 0
 
     def hand_on(self) -> None:
         """When Patroni stops a running server and starts it again at once, the disk stays the same."""
         with suppress(FileNotFoundError):
             if (self.node.data / POSTMASTER).read_text() == identity(self.node.postmaster()):
-                (self.node.data / HANDED_ON).write_text(f"{identity(self.node.patroni.pid)} {time.monotonic()}")
+                now = time.clock_gettime(time.CLOCK_BOOTTIME)
+                (self.node.data / HANDED_ON).write_text(f"{identity(self.node.patroni.pid)} {now}")
 
     def inherit(self, run: str) -> None:
         with suppress(FileNotFoundError):
@@ -39,12 +56,17 @@ class Trust:
             # The server that is being stopped must leave it for the next.
             if (self.node.data / POSTMASTER).read_text() != identity(self.node.postmaster()):
                 (self.node.data / HANDED_ON).unlink()
-                if patroni == identity(self.node.patroni.pid) and time.monotonic() - float(when) < HAND_ON_SECONDS:
+                stopped_for = start_ticks(self.node.postmaster()) / os.sysconf("SC_CLK_TCK") - float(when)
+                if patroni == identity(self.node.patroni.pid) and stopped_for < HAND_ON_SECONDS:
                     self.earn(run)
 
 
 def identity(pid: int) -> str:
     """Unlike its ID, this is never another process's."""
     boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-    started = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
-    return f"{boot}/{pid}/{started}"
+    return f"{boot}/{pid}/{start_ticks(pid)}"
+
+
+def start_ticks(pid: int) -> int:
+    """When it began, on the clock that counts from the boot."""
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19])

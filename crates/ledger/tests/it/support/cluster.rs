@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use larkwire_ledger::operator::Operator;
 use larkwire_ledger::{Attempt, Decision, Ledger, Options, Reclaim, Stamp, Status};
+use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -108,6 +109,45 @@ impl Run {
 
     pub(crate) fn file(&self, node: &str, name: &str) -> PathBuf {
         self.folder.path().join(format!("node{node}/{name}"))
+    }
+
+    /// Gives the node's Patroni further settings, in place of those of the last call.
+    pub(crate) fn configure(&self, node: &str, settings: &str) {
+        std::fs::write(self.file(node, "conf/3-test.yml"), settings).unwrap();
+        kill(self.process("patroni", node), Signal::SIGHUP).unwrap();
+    }
+
+    /// Has one of the node's hooks begin with `line`, until the result is dropped.
+    pub(crate) fn prefix_hook(&self, node: &str, hook: &str, line: &str) -> impl Sized + use<> {
+        struct Original(PathBuf, String);
+        impl Drop for Original {
+            fn drop(&mut self) {
+                let draft = self.0.with_extension("new");
+                std::fs::copy(&self.0, &draft).unwrap();
+                std::fs::write(&draft, &self.1).unwrap();
+                std::fs::rename(draft, &self.0).unwrap();
+            }
+        }
+        let path = self.file(node, &format!("bin/{hook}"));
+        let program = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(&path, program.replacen('\n', &format!("\n{line}\n"), 1)).unwrap();
+        Original(path, program)
+    }
+
+    /// Kills the node's `larkwire-guard follow`. Any other dies as it starts, until the result is dropped.
+    pub(crate) fn end_guards(&self, node: &str) -> impl Sized + use<> {
+        let hook =
+            self.prefix_hook(node, "larkwire-guard", "import sys; 'follow' in sys.argv and sys.exit()");
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.process("patroni", node))).unwrap();
+        let children =
+            threads.filter_map(|it| std::fs::read_to_string(it.ok()?.path().join("children")).ok());
+        for child in children.collect::<String>().split_whitespace() {
+            if std::fs::read_to_string(format!("/proc/{child}/cmdline")).is_ok_and(|it| it.contains("follow"))
+            {
+                let _ = kill(Pid::from_raw(child.parse().unwrap()), Signal::SIGKILL);
+            }
+        }
+        hook
     }
 
     /// Kills the nodes, and drops whatever a cut was holding back, as a network would. It ends every cut.

@@ -1,0 +1,51 @@
+"""A server that has just started streams from nobody until its disk is known not to predate an election.
+
+Otherwise an old disk could acknowledge the commits of a primary that was replaced, and has yet to find that out.
+"""
+
+from contextlib import suppress
+from dataclasses import replace
+from typing import Any
+
+from patroni import psycopg
+
+from . import wal
+from .node import Node, log
+from .register import View
+from .trust import Trust
+
+# How much of the primary's timeline is fetched. The first record would do.
+PAST_THE_FORK = 1 << 16
+
+
+class Gate:
+    def __init__(self, node: Node, trust: Trust) -> None:
+        self.node = node
+        self.trust = trust
+        self.fetched: int | None = None
+
+    def try_to_open(self, run: str) -> None:
+        node, view = self.node, self.node.register.read()
+        if not (standby := wal.of_standby(node, view.member(node.name))):
+            return
+        own, _ = standby
+        if own.timeline < view.oldest_to_follow:
+            if view.holder != node.name and (leader := view.member(view.holder)):
+                # The leader may be down or still a standby, or have dropped that WAL. The caller sees to those.
+                with suppress(psycopg.Error):
+                    self.cross_the_fork(view, leader, own)
+        elif node.name in view.known:
+            self.trust.open_gate()
+        elif node.register.write(view, replace(view.record, members=sorted({*view.known, node.name}))):
+            # A newcomer has acknowledged nothing, so it cannot have lost anything.
+            self.trust.earn(run)
+
+    def cross_the_fork(self, view: View, leader: Any, own: wal.Report) -> None:
+        """Patroni rewinds a node that has diverged."""
+        ends = wal.of_primary(self.node, leader)
+        timeline = max(ends)
+        if view.is_proved(timeline) and own.is_part_of(ends) and self.fetched != timeline:
+            fork = max(end for it, end in ends.items() if it != timeline)
+            wal.fetch(self.node, leader, {**ends, timeline: min(ends[timeline], fork + PAST_THE_FORK)}, own.end)
+            log.warning("fetched the WAL up to timeline %d from %s", timeline, leader.name)
+            self.fetched = timeline

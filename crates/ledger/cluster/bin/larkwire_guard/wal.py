@@ -1,0 +1,115 @@
+"""Reads what WAL a node holds, and fetches WAL in a way that acknowledges none of it."""
+
+import os
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from patroni.postgresql.misc import parse_history
+
+from .folder import opened, sync
+from .node import TIMELINE, Node
+from .trust import IS_TRUSTED
+
+# Each takes a session, and has to arrive within that session's limit.
+CHUNK_BYTES = 1 << 20
+
+STANDBY = f"""
+    SELECT pg_last_wal_replay_lsn() - '0/0',
+        EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
+                AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')),
+        {IS_TRUSTED},
+        ARRAY(SELECT current_setting('primary_conninfo')
+              UNION ALL SELECT conninfo FROM pg_stat_wal_receiver WHERE conninfo <> '')
+    WHERE pg_is_in_recovery()
+"""
+
+
+@dataclass(frozen=True)
+class Report:
+    """What a node holds."""
+
+    # Where each timeline in its history ends.
+    ends: Mapping[int, int]
+    trusted: bool
+
+    @property
+    def timeline(self) -> int:
+        return max(self.ends, default=0)
+
+    @property
+    def end(self) -> int:
+        return self.ends[self.timeline]
+
+    def is_part_of(self, ends: Mapping[int, int]) -> bool:
+        return self.end <= ends.get(self.timeline, -1)
+
+
+def of_standby(node: Node, member: Any) -> tuple[Report, list[str]] | None:
+    """Its report and where it may stream from, once it has replayed all that it has."""
+    with node.session(member, replication="database") as run:
+        timeline = int(run("IDENTIFY_SYSTEM")[1])
+        if not (standby := run(STANDBY)):
+            return None
+        lsn, replayed_all, trusted, sources = standby
+        report = Report({**forks(run, timeline), timeline: int(lsn)}, trusted)
+        return (report, sources) if replayed_all and timeline == int(run("IDENTIFY_SYSTEM")[1]) else None
+
+
+def of_primary(node: Node, member: Any) -> dict[int, int]:
+    """Where each timeline in its history ends on its disk."""
+    with node.session(member) as run:
+        timeline, flushed = run(f"SELECT {TIMELINE}, pg_current_wal_flush_lsn() - '0/0'")
+        return {**forks(run, timeline), timeline: int(flushed)}
+
+
+def forks(run: Callable[[str], Any], timeline: int) -> dict[int, int]:
+    return {parent: end for parent, end, _ in parse_history(history(run, timeline))}
+
+
+def history(run: Callable[[str], Any], timeline: int) -> str:
+    """The first timeline has none, nor has a number that was skipped."""
+    return run(f"SELECT pg_read_file('pg_wal/{timeline:08X}.history', 0, {CHUNK_BYTES}, true)")[0] or ""
+
+
+def fetch(node: Node, member: Any, ends: Mapping[int, int], start: int) -> None:
+    """Extends this node's WAL, which is the member's up to `start`, to `ends`.
+
+    It writes only what streaming would, and in place, so the server may be receiving the same WAL meanwhile.
+    """
+    folder, last = node.data / "pg_wal", max(ends)
+    size = node.ask(member, "SELECT pg_size_bytes(current_setting('wal_segment_size'))")[0]
+    for first in range(start - start % size, ends[last], size):
+        # The file in which a timeline forks is named after the later one.
+        timeline = min((it for it, end in ends.items() if end >= first + size), default=last)
+        name = f"{timeline:08X}{first >> 32:08X}{first % (1 << 32) // size:08X}"
+        if not (folder / name).exists():
+            create(folder / name, bytes(size))
+        with opened(folder / name, os.O_WRONLY) as file:
+            for offset in range(0, min(size, ends[last] - first), CHUNK_BYTES):
+                length = min(CHUNK_BYTES, ends[last] - first - offset)
+                chunk = node.ask(member, f"SELECT pg_read_binary_file('pg_wal/{name}', {offset}, {length})")[0]
+                if os.pwrite(file, chunk, offset) != length:
+                    raise OSError(f"only a part of {name} was copied")
+            os.fsync(file)
+    # PostgreSQL turns to the last of an unbroken row of these, so that one comes first.
+    for timeline in range(last, 1, -1):
+        if not (path := folder / f"{timeline:08X}.history").exists():
+            with node.session(member) as run:
+                create(path, history(run, timeline).encode())
+    sync(folder)
+
+
+def create(path: Path, content: bytes) -> None:
+    """The file appears whole, unless the server has made it first."""
+    draft = path.with_name(f"xlogtemp.{os.getpid()}")
+    try:
+        draft.touch(0o600)
+        draft.write_bytes(content)
+        sync(draft)
+        with suppress(FileExistsError):
+            path.hardlink_to(draft)
+    finally:
+        draft.unlink(missing_ok=True)

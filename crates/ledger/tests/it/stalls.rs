@@ -1,0 +1,111 @@
+//! Ordinary set-ups and faults in which an election or a trial has to come to an end.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tokio::process::Command;
+use tokio::time::sleep;
+
+use crate::support::*;
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_standby_that_may_not_lead_hands_its_wal_to_the_one_that_may() {
+    let run = Run::start(&[]).await;
+    let [primary, heir, tagged] = run.roles().await;
+    let is_no_voter = run.first_to_log("quorum to 0 of 1");
+    run.configure(&tagged, "tags: {nofailover: true, failover_priority: 0}");
+    is_no_voter.await;
+    let (admin, ahead) = (run.admin(&primary).await, run.admin(&tagged).await);
+    run.cluster(&["cut", &heir]).await;
+    let write = "SET synchronous_commit = local; SELECT pg_switch_wal(); CREATE TABLE unconfirmed ()";
+    admin.batch_execute(write).await.unwrap();
+    until("it is ahead", async || ahead.batch_execute("TABLE unconfirmed").await.is_ok()).await;
+    run.lose(&[&primary]).await;
+    run.until_resumed(Instant::now(), "the primary's loss").await;
+    assert_eq!(run.ask("primary").await, heir);
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_candidate_whose_server_dies_gives_up_its_election() {
+    let run = Run::start(&[]).await;
+    let [primary, candidate, third] = run.roles().await;
+    let is_held_back = run.first_to_log("no proof yet");
+    run.lose(&[&third, &primary]).await;
+    assert_eq!(is_held_back.await, candidate);
+    let pid = fs::read_to_string(run.file(&candidate, "disk/data/postmaster.pid")).unwrap();
+    kill(Pid::from_raw(pid.lines().next().unwrap().parse().unwrap()), Signal::SIGKILL).unwrap();
+    run.cluster(&["start", &third]).await;
+    run.survive(&["start", &primary]).await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_guard_that_dies_during_a_trial_is_started_again() {
+    let run = Run::start(&[]).await;
+    let [_, candidate, _] = run.roles().await;
+    let guards = run.end_guards(&candidate);
+    run.cluster(&["switchover", &candidate]).await;
+    until("it leads", async || run.ask("primary").await == candidate).await;
+    // By then Patroni has no change of its own left to make.
+    sleep(Duration::from_secs(8)).await;
+    assert!(run.try_cluster(&["healthy"]).await.is_err());
+    drop(guards);
+    run.until_resumed(Instant::now(), "the guard's death").await;
+    run.until_healthy().await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_fourth_node_counts_only_once_it_has_its_copy() {
+    const ADD: &str = "
+import dataclasses, pathlib, sys, nodes
+old = nodes.Cluster.load(pathlib.Path(sys.argv[1]))
+hosts = [*old.settings.hosts, old.settings.hosts[0][:-1] + '3']
+new = nodes.Cluster(old.folder, dataclasses.replace(old.settings, hosts=hosts, local=[0, 1, 2, 3]))
+new.save()
+node = new.nodes()[3]
+node.prepare()
+(node.folder / 'conf/3-etcd.yml').write_text(f'etcd3: {{hosts: [\"{hosts[0]}:{nodes.ETCD}\"]}}')
+(node.folder / 'conf/4-tags.yml').write_text('tags: {nofailover: true, failover_priority: 0}')
+(node.folder / 'stall').touch()
+node.start()
+";
+    let run = Run::with_stalling_disks().await;
+    let primary = run.ask("primary").await;
+    let mut add = Command::new("python3");
+    add.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/cluster"));
+    add.env("LD_PRELOAD", run.folder.path().join("stalling_disk.so"));
+    assert!(add.args(["-B", "-c", ADD]).arg(run.folder.path()).status().await.unwrap().success());
+    until("it is halfway", async || run.file("3", "stalled").exists()).await;
+    run.survive(&["reset"]).await;
+    sleep(Duration::from_secs(2)).await;
+    run.survive(&["kill", &primary]).await;
+
+    fs::remove_file(run.file("3", "stall")).unwrap();
+    until("it has joined", async || run.log_of("3").contains("started streaming WAL")).await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn two_nodes_go_on_after_a_long_outage_of_etcd() {
+    let run = Run::start(&[]).await;
+    let [primary, standby, down] = run.roles().await;
+    run.survive(&["kill", &down]).await;
+    let is_restarted = run.first_to_log("entering standby mode");
+    let etcds = [&standby, &down].map(|node| run.process("etcd", node));
+    etcds.iter().for_each(|&etcd| kill(etcd, Signal::SIGSTOP).unwrap());
+    assert_eq!(is_restarted.await, primary);
+    // Longer than a server may stay stopped and still be trusted.
+    sleep(Duration::from_secs(61)).await;
+    etcds.iter().for_each(|&etcd| kill(etcd, Signal::SIGCONT).unwrap());
+    run.until_resumed(Instant::now(), "etcd's return").await;
+    run.check().await;
+}
