@@ -36,6 +36,9 @@ def rewind(node: Node, arguments: list[str]) -> int:
         if node.register.read().record.established == timeline:
             return rewind_in_place(node, source, arguments)
         copy_beside(node, source, timeline, until_established=True)
+        if not (node.data / READY).exists() and node.register.read().record.established != timeline:
+            # Patroni logs the reason only once this has ended. It then starts the server, and tries again.
+            return 1
     replace(node.data, node.data / READY)
     return 0
 
