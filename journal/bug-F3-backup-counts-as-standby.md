@@ -19,12 +19,12 @@ That left two gaps. A role without `pg_read_all_stats` took a `pg_receivewal` wi
 
 **Fix.** Commits on a replicated server wait for replay (`remote_apply`). A backup or an archiver never reports any, so PostgreSQL itself ignores its word, seen or not.
 A logical subscriber does report replay, but leaves its position in its slot, which the look now includes. Whenever a look differs from the last, the edge checks the streams and
-commits once more, until one commit lies between two equal looks.
+commits once more, until one commit lies between two equal looks. A slot that is read through SQL may never stand still, so three further commits among the same streams also do.
 
 Requiring `pg_read_all_stats` was the other way. It would have stopped every running replicated ledger at its upgrade, and would not have closed the second gap.
 
-One history is still not seen, by reasoning: a logical consumer with a standby's name creates a *temporary* slot after one look, reports replay of the next commit, and is gone
-before the look that the same session makes straight after that commit.
+Two histories are still not seen, by reasoning. In both, a logical consumer has a listed standby's name, reports replay, and is gone before the look that the same session makes
+straight after the commit. In one it has a *temporary* slot, made since the previous look. In the other it does so for four commits in a row, on a new connection each time, within 5 s.
 
 **Cost.** Each commit also waits for its replay, and a query that holds up replay on all standbys holds up payments. Not measured.
 

@@ -209,3 +209,30 @@ async fn a_subscriber_that_comes_and_goes_within_one_commit_confirms_nothing() {
     let (claim, ()) = tokio::join!(edge.claim(&attempt, &payment, Reclaim::Never), come_and_go);
     claim.expect_err("no standby has it");
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_slot_that_is_read_without_a_pause_stops_no_payment() {
+    let server = Postgres::start(&["wal_level=logical"]);
+    let (admin, standby) = (server.admin().await, server.start_standby());
+    // Each commit then lasts for many reads.
+    standby.reload("recovery_min_apply_delay = '100ms'").await;
+    server.reload("synchronous_standby_names = 'walreceiver'").await;
+    admin
+        .batch_execute("SELECT pg_create_logical_replication_slot('changes', 'test_decoding')")
+        .await
+        .unwrap();
+    let read = "SELECT pg_logical_slot_get_changes('changes', NULL, NULL)";
+    let read_for_ever = async {
+        loop {
+            admin.batch_execute(read).await.unwrap();
+        }
+    };
+    let pay_some = async {
+        let edge = open(&server.url()).await;
+        for key in 0..5 {
+            pay(&edge, &attempt(&key.to_string())).await;
+        }
+    };
+    tokio::select! { () = read_for_ever => (), () = pay_some => () }
+}

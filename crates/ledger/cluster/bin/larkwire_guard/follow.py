@@ -3,6 +3,7 @@
 import os
 import time
 from contextlib import suppress
+from functools import partial
 from threading import Thread
 from typing import Any
 
@@ -30,7 +31,7 @@ def follow(event: str) -> None:
         (settings.data / PULSE).write_text(identity(os.getpid()))
     Thread(target=beat, args=[settings], daemon=True).start()
     node = Node()
-    Thread(target=watch, args=[node], daemon=True).start()
+    Thread(target=node.repeat, args=[partial(watch, node, {})], daemon=True).start()
     node.repeat(Follower(node).step)
 
 
@@ -71,16 +72,14 @@ def beat(settings: Settings) -> None:
     os._exit(0)
 
 
-def watch(node: Node) -> None:
-    pulses: dict[str, Stopwatch] = {}
-    while True:
-        time.sleep(BEAT_SECONDS)
-        for member in node.register.last_members:
-            if member.name != node.name and member.conn_url:
-                try:
-                    revive_if_silent(node, member, pulses)
-                except (psycopg.Error, HTTPError, OSError):
-                    pulses.pop(member.name, None)
+def watch(node: Node, pulses: dict[str, Stopwatch]) -> float:
+    for member in node.register.last_members:
+        if member.name != node.name and member.conn_url:
+            try:
+                revive_if_silent(node, member, pulses)
+            except (psycopg.Error, HTTPError, OSError):
+                pulses.pop(member.name, None)
+    return BEAT_SECONDS
 
 
 def revive_if_silent(node: Node, member: Any, pulses: dict[str, Stopwatch]) -> None:

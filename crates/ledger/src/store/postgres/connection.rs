@@ -55,6 +55,10 @@ const SESSION_SETTINGS: &str = "
 pub(super) const LOCK_SCHEMA: &str = "PERFORM pg_advisory_xact_lock(x'6c61726b77697265'::bigint)";
 const WAITS_FOR_STANDBY: &str = "current_setting('synchronous_standby_names') <> ''";
 
+/// A slot that is read through SQL confirms nothing, and may never stand still. A consumer that streams would have
+/// to connect anew for each of this many commits, and leave unseen.
+const COMMITS_WHILE_SLOTS_MOVE: usize = 3;
+
 /// How often a connection looks for stranded batches.
 const SWEEP_PERIOD: Duration = Duration::from_secs(4);
 
@@ -280,12 +284,13 @@ impl Connection {
     /// After a change of the streams, nothing shows who released a commit. So another follows it.
     async fn commit_among_checked_streams(&self) -> Result<(), Error> {
         let client = &self.login.client;
+        let mut among_same_streams = 0;
         loop {
             let checked = check_streams(client).await?;
             client.batch_execute(senders::COMMIT_AGAIN).await.map_err(query_error)?;
-            if checked
-                == client.query_one(&self.fingerprint, &[]).await.map_err(query_error)?.get::<_, &str>(0)
-            {
+            let after: String = client.query_one(&self.fingerprint, &[]).await.map_err(query_error)?.get(0);
+            among_same_streams += usize::from(senders::are_same_streams(&checked, &after));
+            if checked == after || among_same_streams == COMMITS_WHILE_SLOTS_MOVE {
                 *self.checked_streams.lock() = checked;
                 return Ok(());
             }

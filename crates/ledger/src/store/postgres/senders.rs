@@ -32,8 +32,15 @@ const SENDERS: &str = "
 pub(super) const FINGERPRINT: &str = "
     SELECT current_setting('synchronous_standby_names')
         || ARRAY(SELECT (pid, write_lsn IS NULL) FROM pg_stat_get_wal_senders())::text
-        || ARRAY(SELECT confirmed_flush_lsn FROM pg_get_replication_slots() WHERE datoid IS NOT NULL AND NOT active)::text
+        || '|' || ARRAY(
+            SELECT confirmed_flush_lsn FROM pg_get_replication_slots() WHERE datoid IS NOT NULL AND NOT active
+        )::text
 ";
+
+/// Whether two values of [`FINGERPRINT`] differ at most in the slots.
+pub(super) fn are_same_streams(one: &str, other: &str) -> bool {
+    one.rsplit_once('|').map(|parts| parts.0) == other.rsplit_once('|').map(|parts| parts.0)
+}
 
 /// A commit that waits for a standby, and so for all commits before it.
 pub(super) const COMMIT_AGAIN: &str = "SELECT pg_logical_emit_message(true, 'larkwire', '')::text";
