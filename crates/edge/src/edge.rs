@@ -107,9 +107,19 @@ impl Edge {
         })
     }
 
-    /// Finds what would keep an edge from opening its ledger, as far as that needs no connection. It changes nothing.
+    /// Finds what would keep an edge from starting, as far as that needs no connection. It changes nothing.
     pub fn check(config: &Config) -> Result<(), StartError> {
         ledger_options(config).check()?;
+        let (admin, listen) = (config.settings.admin, config.listen);
+        let overlaps = admin.ip() == listen.ip()
+            || admin.is_ipv4() == listen.is_ipv4()
+                && [admin, listen].iter().any(|it| it.ip().is_unspecified());
+        if config.settings.tcp && admin.port() != 0 && admin.port() == listen.port() && overlaps {
+            return Err(StartError::Admin(
+                admin,
+                io::Error::new(io::ErrorKind::AddrInUse, "`listen` has that port"),
+            ));
+        }
         Ok(larkwire_ledger::check_stores(&config.ledger)?)
     }
 

@@ -66,5 +66,5 @@ pub use ledger::{Ledger, default_path};
 pub use options::Options;
 pub use payment::Payment;
 pub use seal::{Caller, Release};
-pub use shards::{Growth, SLOTS, Share};
-pub use store::{Gatherer, check_location, check_stores, join_locations, location_in};
+pub use shards::{Growth, SLOTS, Share, check_stores};
+pub use store::{Gatherer, check_location, join_locations, location_in};

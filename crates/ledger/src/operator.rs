@@ -161,7 +161,32 @@ impl Operator {
         let mut claims: Vec<_> =
             merge_spellings(entries).into_iter().filter_map(Entry::into_unsettled).collect();
         claims.sort_by_key(|claim| claim.claimed_at);
-        Ok(claims)
+        let mut open = Vec::new();
+        for claim in claims {
+            if !self.settle_if_left_behind(&claim).await? {
+                open.push(claim);
+            }
+        }
+        Ok(open)
+    }
+
+    /// An earlier release that takes a doubt over settles only the key's own row, and leaves its copies behind. This
+    /// gives them that row's outcome, and returns whether `claim` was no more than those.
+    async fn settle_if_left_behind(&mut self, claim: &Unsettled) -> Result<bool, Error> {
+        let is_copy = |row: &HeldRow| row.lock.annex.as_ref().is_some_and(|annex| annex.is_copy);
+        if claim.state == State::Running || !claim.rows.iter().all(is_copy) {
+            return Ok(false);
+        }
+        for shard in self.shards() {
+            if let [(.., Row::Settled(own))] = &self.stores.read(shard, &[claim.key.id()]).await?[..] {
+                let ran = Resolution::RanUnstored(SettledRecord::from_bytes(own)?.status);
+                return match self.resolve(claim, ran).await {
+                    Err(ResolveError::Ledger(error)) if error != Error::Superseded => Err(error),
+                    _ => Ok(true),
+                };
+            }
+        }
+        Ok(false)
     }
 
     /// The record of `key`.

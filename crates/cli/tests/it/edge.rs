@@ -133,6 +133,17 @@ async fn an_edge_warns_of_a_shard_that_has_not_joined_but_not_while_it_sets_up_n
 }
 
 #[tokio::test]
+async fn check_refuses_one_port_for_clients_and_for_the_admin() {
+    let site = Site::new().await;
+    let file = site.stage.file("one-port.toml");
+    let text = "listen = '0.0.0.0:8443'\nadmin = '127.0.0.1:8443'\ncert = 'cert.pem'\nkey = 'key.pem'\nledger = 'ledger.db'\n\
+                [pool.api]\nbackends = ['http://127.0.0.1:1']\n[[route]]\n";
+    std::fs::write(&file, text).unwrap();
+    let output = site.stage.command(["edge", "--check", "--config"]).arg(file).output().await.unwrap();
+    assert!(!output.status.success() && crate::text(&output.stderr).contains("has that port"), "{output:?}");
+}
+
+#[tokio::test]
 async fn check_refuses_a_ledger_with_which_the_edge_cannot_start() {
     let site = Site::new().await;
     for (top, ledger, cause) in [

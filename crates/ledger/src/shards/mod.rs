@@ -28,8 +28,8 @@ use self::map::{Map, Membership};
 pub(crate) use self::stores::Stores;
 use crate::clock::View;
 use crate::driver::Driver;
-use crate::store::{IfMissing, Session, locations};
-use crate::{Error, Options};
+use crate::store::{IfMissing, Session, check_store, locations};
+use crate::{Error, Options, record};
 
 /// How often a caller looks whether the map that it waits for has been read.
 const POLL: Duration = Duration::from_millis(5);
@@ -39,6 +39,14 @@ const RETRY: Duration = Duration::from_millis(500);
 const MEND_AFTER: Duration = Duration::from_secs(2);
 /// How long a shard's word on the map counts after it has stopped answering. It is longer than a failover takes.
 const CONFIRMATION_LIFE: Duration = Duration::from_secs(60);
+
+/// Finds the faults of a ledger's location that need no connection to find, and changes nothing.
+pub fn check_stores(location: &str) -> Result<(), Error> {
+    let read = |location| check_store(location)?.map(|bytes| record::decode(&bytes)).transpose();
+    let members: Vec<Option<Membership>> =
+        locations(location).into_iter().map(read).collect::<Result<_, _>>()?;
+    Map::agreed(&Vec::from_iter(members.iter().map(Option::as_ref))).map(drop)
+}
 
 /// One process's lines to the shards, and what they last said of the map.
 pub(crate) struct Shards {

@@ -271,14 +271,13 @@ impl Session {
     }
 }
 
-/// Finds the faults of a ledger's location that need no connection to find, and changes nothing.
-pub fn check_stores(location: &str) -> Result<(), Error> {
-    locations(location).into_iter().try_for_each(|location| {
-        match Session::new(location, IfMissing::Create)?.store {
-            Store::Sqlite(store) => store.check_file(),
-            Store::Postgres(_) => Ok(()),
-        }
-    })
+/// Checks one store as far as that needs no connection, and changes nothing. Returns the record of its place in a
+/// sharded ledger, if that could be read.
+pub(crate) fn check_store(location: &str) -> Result<Option<Vec<u8>>, Error> {
+    match Session::new(location, IfMissing::Create)?.store {
+        Store::Sqlite(store) => store.check_file(),
+        Store::Postgres(_) => Ok(None),
+    }
 }
 
 /// A location whose relative paths start at `folder`: those of files, and those in URLs. `None` unless that is UTF-8.

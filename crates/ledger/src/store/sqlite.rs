@@ -65,11 +65,11 @@ impl Sqlite {
         Ok(Self { path, if_missing, retention, is_retention_due: false, open: None })
     }
 
-    /// Writes nothing, and takes no lock.
-    pub(super) fn check_file(&self) -> Result<(), Error> {
+    /// Writes nothing, and holds up no edge. Returns its membership, if it has one.
+    pub(super) fn check_file(&self) -> Result<Option<Vec<u8>>, Error> {
         check_is_within_reach(&self.path).map_err(|error| file_error(&self.path, &error))?;
         if !fs::metadata(&self.path).is_ok_and(|file| file.len() > 0) {
-            return Ok(());
+            return Ok(None);
         }
         // The two marks are written before the file gets a log.
         let name = percent_encode(self.path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
@@ -85,7 +85,11 @@ impl Sqlite {
             file.pragma_update(None, "writable_schema", has_log)?;
             marks(&file)
         });
-        check_marks(&self.path, marks.map_err(|error| sqlite_error(&self.path, &error))?)
+        check_marks(&self.path, marks.map_err(|error| sqlite_error(&self.path, &error))?)?;
+        // The map may be in the log. A file that has none must not get one, which would be this user's.
+        let file =
+            Connection::open_with_flags(format!("file:{name}?immutable={}", u8::from(!has_log)), flags);
+        Ok(file.and_then(|file| file.query_row("SELECT membership FROM shard", [], |row| row.get(0))).ok())
     }
 
     pub(super) fn commit(&mut self, header: &Header, ops: &[Op]) -> Result<(View, Vec<Outcome>), Error> {

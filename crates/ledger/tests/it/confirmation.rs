@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use larkwire_ledger::operator::Operator;
-use larkwire_ledger::{Attempt, Decision, Growth, Ledger, Options, Reclaim, Status};
+use larkwire_ledger::{Attempt, Decision, Growth, Ledger, Options, Reclaim, Status, check_stores};
 
 use crate::support::*;
 
@@ -107,4 +107,48 @@ async fn copies_of_a_file_that_only_earlier_releases_have_opened_are_different_l
     pay(&a, &handle).await;
     assert_eq!(refusal(&b, &handle).await, Status::WrongLedger);
     assert_eq!(open(&image.location()).await.stamp().unwrap().ledger, identity);
+}
+
+#[tokio::test]
+async fn a_shard_is_shut_out_once_its_copy_has_taken_its_place() {
+    for place in 0..2 {
+        let (stores, copy) = ([Store::sqlite(), Store::sqlite()], Store::sqlite());
+        join_shards(&listed(&stores)).await;
+        open(&listed(&stores)).await.close().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        std::fs::copy(stores[place].location(), copy.location()).unwrap();
+        let mut moved = stores.each_ref();
+        moved[place] = &copy;
+        let version = async || stores[1 - place].number("SELECT version FROM shard").await;
+        let (before, edge) = (version().await, open(&listed(moved)).await);
+        until("the map names the copy", async || edge.stamp().is_some() && version().await > before).await;
+        pay_all(&edge, &many("paid")).await;
+
+        let outdated = Ledger::open(&listed(&stores), options()).await.unwrap();
+        assert_eq!(would_run(&outdated, &many("paid")).await, 0);
+        assert!(!outdated.shards_available()[place]);
+    }
+}
+
+#[tokio::test]
+async fn the_check_refuses_a_list_of_files_with_which_no_edge_starts() {
+    let [a, b, c, d] = [(); 4].map(|()| Store::sqlite());
+    join_shards(&listed([&a, &b])).await;
+    open(&listed([&a, &b])).await.close().await.unwrap();
+    // The second ledger's map is still in its logs.
+    let _edge = open(&listed([&c, &d])).await;
+    until("it is spread", async || d.number("SELECT coalesce(max(version), 0) FROM shard").await > 1).await;
+    let wrong = [
+        (vec![&b, &a], "order"),
+        (vec![&d, &c], "order"),
+        (vec![&a], "list them all"),
+        (vec![&a, &d], "different"),
+    ];
+    for (list, cause) in wrong {
+        let error = check_stores(&listed(list)).unwrap_err();
+        assert!(error.to_string().contains(cause), "{error}");
+    }
+    for list in [listed([&a, &b]), listed([&c, &d]), format!("{DOWN}\n{}", b.location())] {
+        assert_eq!(check_stores(&list), Ok(()));
+    }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkwire_ledger::operator::Operator;
-use larkwire_ledger::{Attempt, Key};
+use larkwire_ledger::{Attempt, Key, Reclaim};
 
 use crate::support::*;
 
@@ -30,4 +30,25 @@ async fn a_slow_count_gives_the_one_before(location: &str) {
     leave_in_doubt(&ledger, &attempt("b")).await;
     assert!(matches!(ledger.latest_count_in_doubt(Duration::ZERO).await, Some(1 | 2)));
     assert_eq!(ledger.latest_count_in_doubt(PATIENT).await, Some(2));
+}
+
+#[tokio::test]
+async fn a_takeover_by_an_earlier_release_leaves_no_doubt_listed() {
+    let store = Store::sqlite();
+    let ledger = open(&store.location()).await;
+    let key = Key::new("pay.example", Some(b"ann"), b"order-1").unwrap().named_by("sub");
+    let anns = Attempt { key, ..attempt("") };
+    leave_in_doubt(&ledger, &anns).await;
+    // Such a release neither takes the copy over nor settles it.
+    let copy = "SELECT * FROM claims WHERE token & 0xffffff = 0xc091e5";
+    store.execute(&format!("CREATE TABLE copy AS {copy}")).await.unwrap();
+    let takeover = granted(ledger.claim(&anns, &payment(), Reclaim::InDoubt).await.unwrap());
+    takeover.complete(&receipt("paid")).await.unwrap();
+    let undo = "DELETE FROM settled WHERE id IN (SELECT id FROM copy); INSERT INTO claims SELECT * FROM copy";
+    store.execute(undo).await.unwrap();
+    assert_eq!(store.number("SELECT count(*) FROM claims").await, 1);
+
+    assert!(Operator::open(&store.location()).await.unwrap().list().await.unwrap().is_empty());
+    assert_eq!(store.number("SELECT count(*) FROM claims").await, 0);
+    assert_eq!(refusal(&ledger, &anns).await, paid());
 }
