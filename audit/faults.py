@@ -205,7 +205,7 @@ class Faults:
     async def roll(self) -> None:
         """Restarts one edge at a time, with today's program and today's list of shards."""
         for index in range(EDGES):
-            await self.system.configure(index)
+            await self.system.configure(index, upgraded=True)
             self.system.edges[index].command[0] = self.system.new.larkwire
             await self.strike(self.system.edges[index], "restart")
             await asyncio.sleep(6)

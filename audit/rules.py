@@ -123,7 +123,8 @@ def resumable(record: Record) -> Cases:
 def posts_once(record: Record) -> Cases:
     """A write with no key is neither retried nor hedged."""
     for send in record.sends:
-        if send.order.kind in ("post", "edit"):
+        is_repeated_by_0_1_0 = record.facts["setup"]["released"] and send.order.method == "PUT"
+        if send.order.kind in ("post", "edit") and not is_repeated_by_0_1_0:
             yield unless(len(record.effects(send.order.call)) <= 1, send)
 
 
@@ -205,7 +206,7 @@ def doubts_have_causes(record: Record) -> Cases:
                 end = max(end, fault["end"] + PAYMENT_SECONDS)
                 faults.append(fault)
         runs = (run for run in record.runs if run["key"] in (doubt["key"], f'"{doubt["key"]}"'))
-        run = next((run for run in runs if start < run["at"] < end and not run["refused"]), None)
+        run = next((run for run in runs if start < run["at"] < end and (run["broken"] or not run["refused"])), None)
         is_harmed = any(harms(fault, doubt, run) for fault in faults)
         yield unless(is_harmed or (run and is_unfinished(run)), f"{doubt['key']}, claimed at {doubt['claimed_at']}")
 
