@@ -6,6 +6,7 @@ mod city;
 mod detection;
 mod double_runs;
 mod failover;
+mod http3;
 mod metrics;
 mod network;
 mod one_phone;
@@ -17,5 +18,8 @@ mod scope;
 mod steering;
 mod suspension;
 mod suspicion;
+mod tcp_edge;
 mod world;
 mod writes;
+
+const WIRE: http::Version = http::Version::HTTP_3;

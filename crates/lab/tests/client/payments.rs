@@ -42,8 +42,7 @@ async fn after_an_unknown_attempt(
 
 #[tokio::test(start_paused = true)]
 async fn every_attempt_carries_the_first_key_secret_and_stamp() {
-    let announce_another =
-        |world: &World, edge| world.server(edge).set_extra_settings(Stamp::to_settings(Some(stamp(2))));
+    let announce_another = |world: &World, edge| world.set_ledger(edge, 2);
     let (world, paid) = after_an_unknown_attempt(|_| ok(), announce_another).await;
     paid.unwrap();
     let [(_, first), (_, second)] = &world.seen()[..] else { panic!("two attempts") };
@@ -185,16 +184,6 @@ async fn a_send_that_follows_a_resume_of_its_handle_is_no_first_send() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_prepared_handle_has_the_ledgers_present_stamp_however_old_the_connection() {
-    let world = World::new(1, async |_, _| {
-        Response::builder().status(204).header(STAMP, stamp(2)).body(Body::empty()).unwrap()
-    });
-    let phone = world.connected_phone().await;
-    pass(2000).await;
-    assert_eq!(phone.client.prepare(&mut post()).await.unwrap().stamp(), Some(stamp(2)));
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_stored_handle_resumes_in_another_process_under_the_apps_own_key() {
     let world = World::new(2, async |_, _| ok());
     let mut request = post();
@@ -228,29 +217,6 @@ async fn asking_for_a_status_sends_nothing_that_could_run() {
             head.method == "OPTIONS" && head.headers[QUERY] == "status" && head.headers[KEY] == handle.key()
         );
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_edge_is_asked_for_its_stamp_if_it_announced_none_and_again_after_an_hour() {
-    let world =
-        World::new(1, async |visit: Visit, request: Request<Body>| match request.headers().get(QUERY) {
-            Some(_) if visit.earlier == 0 => verdict(Verdict::Unavailable),
-            Some(_) => Response::builder()
-                .status(204)
-                .header(STAMP, stamp(visit.earlier as u64))
-                .body(().into())
-                .unwrap(),
-            None => Response::new(request.headers()[STAMP].as_bytes().to_vec().into()),
-        });
-    world.server(0).set_extra_settings(Stamp::to_settings(None));
-    let phone = world.phone();
-    let mut stamps = Vec::new();
-    for _ in 0..70 {
-        stamps.push(phone.fetch(post()).await.unwrap().unwrap());
-        pass(60_000).await;
-    }
-    stamps.dedup();
-    assert_eq!((stamps.len(), &stamps[0][..]), (2, stamp(1).to_string().as_bytes()));
 }
 
 #[tokio::test(start_paused = true)]

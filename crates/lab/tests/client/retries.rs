@@ -15,9 +15,11 @@ use tokio::time::Instant;
 use tower::ServiceExt;
 
 use crate::payments::verdict;
-use crate::world::{Visit, World, get, ok, pass, post, slowly, streamed, trickle, unkeyed_post};
+use crate::world::{
+    Visit, World, get, ok, pass, post, slowly, streamed, trickle, unkeyed_post, with_a_dial, with_a_silence,
+};
 
-fn rejected() -> Response<Body> {
+pub(crate) fn rejected() -> Response<Body> {
     Response::builder().extension(Rejected).body(Body::empty()).unwrap()
 }
 
@@ -100,7 +102,7 @@ async fn all_attempts_share_one_deadline() {
     let started = Instant::now();
     let error = fetch_through_a_kill(&mut world, request, 500).await.unwrap_err();
     assert_eq!((error.kind(), world.seen().len()), (ErrorKind::Timeout, 2));
-    assert!(started.elapsed() < Duration::from_millis(5200), "{:?}", started.elapsed());
+    assert!(started.elapsed() < with_a_dial(Duration::from_millis(5200)), "{:?}", started.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
@@ -178,7 +180,7 @@ async fn an_event_stream_fails_as_soon_as_its_edge_is_left_and_keeps_failing() {
     world.kill(phone.edge());
     let killed = Instant::now();
     assert!(events.frame().await.unwrap().is_err() && events.frame().await.unwrap().is_err());
-    assert!(killed.elapsed() < Duration::from_secs(3));
+    assert!(killed.elapsed() < with_a_silence(Duration::from_secs(3)));
     assert_eq!(world.seen().len(), 1);
 }
 
@@ -245,7 +247,7 @@ async fn fetching_a_body_again_does_not_stretch_the_limit_on_a_stall() {
     let started = Instant::now();
     let error = fetch_through_a_kill(&mut world, request, 3500).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Timeout);
-    assert!(started.elapsed() < Duration::from_millis(3400 + 5000), "{:?}", started.elapsed());
+    assert!(started.elapsed() < with_a_dial(Duration::from_millis(3400 + 5000)), "{:?}", started.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
@@ -259,25 +261,6 @@ async fn a_shed_burst_is_not_repeated_at_an_overloaded_fleet_but_follows_to_an_e
         assert!(fetched.into_iter().all(|fetched| fetched.unwrap().is_ok() == has_room));
         assert_eq!(world.seen().len(), if has_room { 120 } else { 65 });
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_phone_that_is_warned_with_a_ride_sends_one_tile_of_its_next_burst() {
-    let world = World::new(1, |_: Visit, request: Request<Body>| async move {
-        let warning = Response::builder().header("larkwire-shedding", "?1").body(Body::empty()).unwrap();
-        if request.headers().contains_key("priority") { rejected() } else { warning }
-    });
-    let phone = world.phone_at(0).await;
-    phone.fetch(get()).await.unwrap().unwrap();
-    let burst = (0..60).map(|_| {
-        let mut request = get();
-        request.headers_mut().insert("priority", "u=5".parse().unwrap());
-        phone.fetch(request)
-    });
-    for fetched in join_all(burst).await {
-        assert_eq!(fetched.unwrap().unwrap_err().outcome(), Outcome::NotProcessed);
-    }
-    assert_eq!(world.seen().len(), 2);
 }
 
 #[tokio::test(start_paused = true)]

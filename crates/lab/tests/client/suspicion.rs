@@ -11,9 +11,7 @@ use larkwire::{Body, Outcome};
 use tokio::time::{Instant, timeout};
 
 use crate::payments::verdict;
-use crate::world::{
-    Phone, Visit, World, address, get, ok, pass, post, slowly, streamed, trickle, unkeyed_post,
-};
+use crate::world::{Phone, Visit, World, address, get, ok, pass, post, slowly, streamed, trickle};
 
 /// A response that no second fetch can match.
 async fn stamped(visit: Visit, _: Request<Body>) -> Response<Body> {
@@ -21,11 +19,11 @@ async fn stamped(visit: Visit, _: Request<Body>) -> Response<Body> {
 }
 
 /// Drains the phone's edge while `meanwhile` runs.
-async fn during_a_drain<T>(world: &World, phone: &Phone, meanwhile: impl Future<Output = T>) -> T {
-    tokio::join!(world.server(phone.edge()).drain(Duration::from_secs(30)), meanwhile).1
+pub(crate) async fn during_a_drain<T>(world: &World, phone: &Phone, meanwhile: impl Future<Output = T>) -> T {
+    tokio::join!(world.drain(phone.edge()), meanwhile).1
 }
 
-async fn enter_tunnel(phone: &Phone, after_ms: u64, for_ms: u64) {
+pub(crate) async fn enter_tunnel(phone: &Phone, after_ms: u64, for_ms: u64) {
     pass(after_ms).await;
     phone.radio.set_in_tunnel(true);
     pass(for_ms).await;
@@ -150,42 +148,6 @@ async fn a_payment_gets_the_answer_of_a_paused_edge_that_no_other_can_replay() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_head_from_an_edge_that_is_still_deaf_does_not_displace_the_second_attempt() {
-    let world = World::new(2, async |visit: Visit, _| {
-        pass(2000).await;
-        let body = if visit.earlier == 0 { streamed(futures_util::stream::pending()) } else { "ok".into() };
-        Response::builder().header("x-request-id", visit.earlier).body(body).unwrap()
-    });
-    let phone = world.connected_phone().await;
-    let caught = phone.fetch(get());
-    pass(200).await;
-    world.internet.deafen(address(phone.edge()));
-    assert_eq!(caught.await.unwrap().unwrap(), "ok");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_post_without_a_key_gets_its_answer_from_a_draining_edge_after_a_tunnel_or_an_unreported_network() {
-    for is_tunnel in [true, false] {
-        let world = World::new(2, async |_, _| {
-            pass(3000).await;
-            ok()
-        });
-        let phone = world.connected_phone().await;
-        let caught = phone.fetch(unkeyed_post());
-        pass(300).await;
-        let harm = async {
-            enter_tunnel(&phone, 900, if is_tunnel { 5000 } else { 0 }).await;
-            if !is_tunnel {
-                phone.radio.switch_network();
-            }
-        };
-        during_a_drain(&world, &phone, harm).await;
-        assert_eq!(caught.await.unwrap().unwrap(), "ok");
-        assert_eq!(world.seen().len(), 1);
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn an_event_stream_at_a_draining_edge_outlasts_a_tunnel() {
     for (tunnel_ms, has_moved) in (700..9000).step_by(830).flat_map(|ms| [(ms, false), (ms, true)]) {
         let world = World::new(2, async |visit: Visit, _| match visit.earlier {
@@ -207,33 +169,6 @@ async fn an_event_stream_at_a_draining_edge_outlasts_a_tunnel() {
         };
         during_a_drain(&world, &phone, harm).await;
         assert_eq!(events.await.unwrap().unwrap().len(), 12, "{tunnel_ms} ms");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn many_event_streams_make_no_more_dials_than_one() {
-    for is_killed in [true, false] {
-        let mut dials = Vec::new();
-        for streams in [1, 60] {
-            let mut world = World::new(2, async |_, _| {
-                let events = Response::builder().header("content-type", "text/event-stream");
-                events.body(trickle(["e"; 30], 1000)).unwrap()
-            });
-            let phone = world.connected_phone().await;
-            let all: Vec<_> = (0..streams).map(|_| phone.fetch(get())).collect();
-            pass(2500).await;
-            let before = phone.client.stats().dials;
-            if is_killed {
-                world.kill(phone.edge());
-            } else {
-                pause_edge(&world, &phone, 1800).await;
-            }
-            for events in all {
-                assert_eq!(events.await.unwrap().is_err(), is_killed);
-            }
-            dials.push(phone.client.stats().dials - before);
-        }
-        assert!(dials[1] <= dials[0], "killed: {is_killed}, dials: {dials:?}");
     }
 }
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use futures_util::{Stream, StreamExt};
+use futures_util::{FutureExt, Stream, StreamExt};
 use http::request::Parts;
-use http::{Request, Response};
+use http::{Request, Response, Version};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use larkwire::client::Keyed;
@@ -21,7 +21,9 @@ use larkwire_lab::link::LinkSpec;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
+use crate::WIRE;
 use crate::network::{Internet, Radio};
+use crate::tcp_edge::TcpEdge;
 
 type Handler = dyn Fn(Visit, Request<Body>) -> BoxFuture<'static, Response<Body>> + Send + Sync;
 
@@ -35,7 +37,7 @@ pub(crate) struct Visit {
 pub(crate) struct World {
     pub(crate) internet: Internet,
     pub(crate) link: LinkSpec,
-    edges: Vec<Option<Server>>,
+    edges: Vec<Option<(Server, TcpEdge)>>,
     handler: Arc<Handler>,
     seen: Arc<Mutex<Vec<(usize, Parts)>>>,
     tls: (ServerTls, ClientTls),
@@ -85,18 +87,21 @@ impl World {
         adjust: impl FnOnce(server::Builder) -> server::Builder,
     ) {
         let (handler, seen) = (self.handler.clone(), self.seen.clone());
-        let service = tower::service_fn(move |request: Request<Body>| {
+        let handle = move |request: Request<Body>| {
             let (head, body) = request.into_parts();
             let mut seen = seen.lock();
             let visit = Visit { edge, earlier: seen.len() };
             seen.push((edge, head.clone()));
-            let response = handler(visit, Request::from_parts(head, body));
-            async { Ok::<_, Infallible>(response.await) }
-        });
+            handler(visit, Request::from_parts(head, body))
+        };
+        let (socket, tcp) = (self.internet.listen(address(edge)), TcpEdge::default());
+        *tcp.stamp.lock() = Some(stamp(1));
+        if WIRE == Version::HTTP_2 {
+            tcp.serve(self.internet.accept(address(edge)), &self.tls.0, handle.clone());
+        }
+        let service = tower::service_fn(move |request| handle(request).map(Ok::<_, Infallible>));
         let server = Server::builder(self.tls.0.clone()).extra_settings(Stamp::to_settings(Some(stamp(1))));
-        let server = adjust(server);
-        self.edges[edge] =
-            Some(server.serve_on(self.internet.listen(address(edge)), address(edge), service).unwrap());
+        self.edges[edge] = Some((adjust(server).serve_on(socket, address(edge), service).unwrap(), tcp));
     }
 
     pub(crate) fn kill(&mut self, edge: usize) {
@@ -105,12 +110,31 @@ impl World {
     }
 
     pub(crate) fn server(&self, edge: usize) -> &Server {
-        self.edges[edge].as_ref().unwrap()
+        &self.edges[edge].as_ref().unwrap().0
+    }
+
+    fn tcp_edge(&self, edge: usize) -> &TcpEdge {
+        &self.edges[edge].as_ref().unwrap().1
+    }
+
+    pub(crate) async fn drain(&self, edge: usize) {
+        tokio::join!(self.server(edge).drain(Duration::from_secs(30)), self.tcp_edge(edge).drain());
+        // A kernel sends what a process has left it.
+        if WIRE == Version::HTTP_2 {
+            tokio::time::sleep(self.link.rtt).await;
+        }
+    }
+
+    /// Changes what `edge` announces to new connections.
+    pub(crate) fn set_ledger(&self, edge: usize, ledger: u64) {
+        self.server(edge).set_extra_settings(Stamp::to_settings(Some(stamp(ledger))));
+        *self.tcp_edge(edge).stamp.lock() = Some(stamp(ledger));
     }
 
     /// Makes `edge` a server that knows nothing of ledgers.
     pub(crate) fn remove_ledger(&self, edge: usize) {
         self.server(edge).set_extra_settings(Vec::new());
+        *self.tcp_edge(edge).stamp.lock() = None;
     }
 
     /// The requests that reached a handler, each with its edge.
@@ -130,6 +154,7 @@ impl World {
         let radio = Radio::new(&self.internet, &self.link, self.phones.fetch_add(1, Ordering::Relaxed));
         let builder = edges.into_iter().fold(Client::builder(), |builder, edge| builder.edge(address(edge)));
         let builder = builder.server_name("edge.test").tls(self.tls.1.clone().fresh_sessions());
+        let builder = builder.tcp_fallback(WIRE == Version::HTTP_2).bypass_proxy(true);
         Phone { client: adjust(builder.network(Arc::new(radio.clone()))).build().unwrap(), radio }
     }
 
@@ -153,7 +178,9 @@ impl World {
 impl Phone {
     /// The edge that it is connected to.
     pub(crate) fn edge(&self) -> usize {
-        usize::from(self.client.connection().expect("it is connected").remote_addr().port() - 1)
+        let peer = || self.client.peer(&get()).now_or_never().map(|peer| peer.unwrap().address);
+        let address = self.client.connection().map(|connection| connection.remote_addr());
+        usize::from(address.or_else(peer).expect("it is connected").port() - 1)
     }
 
     /// Sends a request in the background, and reads the whole response.
@@ -161,6 +188,16 @@ impl Phone {
         let client = self.client.clone();
         tokio::spawn(async move { client.send(request).await?.into_body().bytes(usize::MAX).await })
     }
+}
+
+/// A limit over HTTP/3, with what TCP adds to a dial: QUIC's head start, and two round trips.
+pub(crate) fn with_a_dial(limit: Duration) -> Duration {
+    limit + Duration::from_millis(if WIRE == Version::HTTP_2 { 600 } else { 0 })
+}
+
+/// The same, where a silence must be noticed too. Over TCP a ping follows a second of it, and is overdue after another.
+pub(crate) fn with_a_silence(limit: Duration) -> Duration {
+    with_a_dial(limit) + Duration::from_secs(if WIRE == Version::HTTP_2 { 2 } else { 0 })
 }
 
 pub(crate) fn address(edge: usize) -> SocketAddr {

@@ -88,7 +88,7 @@ impl Builder {
         self
     }
 
-    /// Sends QUIC packets through `network` in place of UDP sockets. TCP would get around it, so the fallback
+    /// Sends QUIC packets through `network` in place of UDP sockets. TCP gets around it by default, so the fallback
     /// is then off unless [`tcp_fallback`](Self::tcp_fallback) turns it on.
     pub fn network(mut self, network: Arc<dyn Network>) -> Self {
         self.network = Some(network);

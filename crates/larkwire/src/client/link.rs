@@ -139,7 +139,9 @@ impl Link {
                 connection.pause_repair(self.overload.is_busy());
                 connection.exchange(head, body, timeouts).await
             }
-            Wire::Tcp(tcp) => Box::pin(tcp.send(Request::from_parts(head.clone(), body), timeouts)).await,
+            Wire::Tcp(tcp) => Box::pin(tcp.send(Request::from_parts(head.clone(), body), timeouts))
+                .await
+                .and_then(overload::unless_shed),
         }?;
         self.overload.hear(response.headers());
         self.has_served.store(true, Relaxed);

@@ -6,14 +6,15 @@
 
 use std::time::Duration;
 
-use http::HeaderMap;
 use http::request::Parts;
+use http::{HeaderMap, Response};
 use larkwire_h3::Priority;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use crate::payment::Verdict;
 use crate::shedding::SHEDDING;
-use crate::{Error, ErrorKind, Outcome};
+use crate::{Body, Error, ErrorKind, Outcome};
 
 /// For how long after a warning the edge is taken to be overloaded.
 const BUSY_FOR: Duration = Duration::from_secs(5);
@@ -92,6 +93,15 @@ impl Overload {
         }
         result
     }
+}
+
+/// Over TCP a server turns a request away with a response. It gets the error that HTTP/3's rejection does.
+pub(super) fn unless_shed(response: Response<Body>) -> Result<Response<Body>, Error> {
+    let headers = response.headers();
+    if !headers.contains_key(SHEDDING) || Verdict::from_headers(headers) != Some(Verdict::Unavailable) {
+        return Ok(response);
+    }
+    Err(Error::new(Outcome::NotProcessed, ErrorKind::Rejected, "the server is overloaded"))
 }
 
 fn is_recent(time: Option<Instant>, within: Duration) -> bool {

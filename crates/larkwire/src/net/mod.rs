@@ -1,5 +1,6 @@
-//! Where packets go: real UDP by default, or whatever a test or an emulator puts in its place.
+//! Where packets go: real UDP and TCP by default, or whatever a test or an emulator puts in its place.
 
+mod tcp;
 mod udp;
 
 use std::cell::Cell;
@@ -10,8 +11,10 @@ use std::num::NonZeroUsize;
 use std::task::{Context, Poll};
 
 use bytes::BytesMut;
+use futures_util::future::BoxFuture;
 use larkwire_h3::quic;
 pub use noq_udp::{EcnCodepoint, Transmit};
+use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use self::udp::{Udp, UdpSocket};
 
@@ -19,7 +22,17 @@ pub use self::udp::{Udp, UdpSocket};
 pub trait Network: Debug + Send + Sync + 'static {
     /// Opens a socket that can reach `remote`: once for each connection, and again when it rebinds.
     fn open(&self, remote: SocketAddr) -> io::Result<Box<dyn Socket>>;
+
+    /// Opens a connection for the TCP fallback. By default it is a real one.
+    fn connect(&self, remote: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        Box::pin(async move { Ok(Box::new(tcp::connect(remote).await?) as _) })
+    }
 }
+
+/// A TCP connection, or what stands in for one.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static> Stream for T {}
 
 /// Sends and receives datagrams for one task.
 pub trait Socket: Send + 'static {

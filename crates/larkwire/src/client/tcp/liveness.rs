@@ -11,11 +11,11 @@ use futures_util::FutureExt;
 use h2::{Ping, PingPong};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::deadline::Deadline;
+use crate::net::Stream;
 
 /// How long HTTP/2 may be quiet, with requests open, before it is pinged.
 const PING_AFTER: Duration = Duration::from_secs(1);
@@ -82,7 +82,12 @@ impl Liveness {
                     pinged_at.insert((since, Instant::now())).1
                 }
             };
-            match limit.saturating_sub(PING_AFTER).max(PING_AFTER).checked_sub(Instant::elapsed(&asked)) {
+            match limit
+                .saturating_sub(PING_AFTER)
+                .max(PING_AFTER)
+                .checked_sub(Instant::elapsed(&asked))
+                .filter(|left| !left.is_zero())
+            {
                 Some(left) => Deadline::after(left.min(PING_AFTER)).await,
                 None => return,
             }
@@ -134,13 +139,13 @@ impl Drop for OpenRequest {
 
 /// A TCP stream that reports each sign of life.
 pub(super) struct WatchedStream {
-    stream: TcpStream,
+    stream: Box<dyn Stream>,
     liveness: Arc<Liveness>,
     was_full: bool,
 }
 
 impl WatchedStream {
-    pub(super) fn new(stream: TcpStream, liveness: Arc<Liveness>) -> Self {
+    pub(super) fn new(stream: Box<dyn Stream>, liveness: Arc<Liveness>) -> Self {
         Self { stream, liveness, was_full: false }
     }
 

@@ -18,7 +18,6 @@ use http::header::CONTENT_LENGTH;
 use http::{Method, Request, Response};
 use http_body::Body as _;
 use rustls::pki_types::{CertificateDer, ServerName};
-use tokio::net::TcpStream;
 use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -31,14 +30,12 @@ use self::liveness::{Liveness, WatchedStream};
 use self::progress::{Progress, WatchedBody};
 use crate::deadline::Deadline;
 use crate::delivery::{Delivery, undelivered};
+use crate::net::Network;
 use crate::stream_limit::StreamLimit;
 use crate::untimed::{LiftLimit, UntimedBody};
 use crate::{Body, ConnectOptions, Error, ErrorKind, Outcome, Timeouts, semantics};
 
 pub(super) const ALPN: &[&[u8]] = &[b"h2", b"http/1.1"];
-/// How much of an upload the kernel may hold unsent, ahead of pings and other requests.
-#[cfg(any(target_os = "android", target_os = "linux"))]
-const MAX_UNSENT_BYTES: u32 = 16 * 1024;
 
 /// An HTTP/2 connection, or the HTTP/1.1 connections that stand in for one.
 pub(super) struct Tcp {
@@ -55,6 +52,7 @@ enum Version {
 }
 
 struct Dialer {
+    network: Arc<dyn Network>,
     address: SocketAddr,
     name: ServerName<'static>,
     tls: TlsConnector,
@@ -85,6 +83,7 @@ impl Tcp {
         // Each field counts for 32 bytes or more (RFC 9114 section 4.2.2).
         let most_fields = options.protocol.headers.section_bytes / 32;
         let dialer = Dialer {
+            network: options.network.clone(),
             address,
             name,
             tls: tls.into(),
@@ -186,10 +185,7 @@ impl Tcp {
 impl Dialer {
     async fn dial(&self) -> Result<Stream, Error> {
         let dial = async {
-            let stream = TcpStream::connect(self.address).await?;
-            stream.set_nodelay(true)?;
-            #[cfg(any(target_os = "android", target_os = "linux"))]
-            socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+            let stream = self.network.connect(self.address).await?;
             self.tls.connect(self.name.clone(), WatchedStream::new(stream, self.liveness.clone())).await
         };
         let dialled = Deadline::after(self.limit).bound(dial).await;

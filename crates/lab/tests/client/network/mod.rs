@@ -1,5 +1,7 @@
 //! A network in memory: each phone has a radio link and a NAT, and each edge a switch to cut it off.
 
+mod streams;
+
 use std::collections::HashMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -8,9 +10,11 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use larkwire::net::{Datagram, Network, Socket, Transmit};
+use futures_util::future::BoxFuture;
+use larkwire::net::{Datagram, Network, Socket, Stream, Transmit};
 use larkwire_lab::link::{Direction, Link, LinkSpec};
 use parking_lot::Mutex;
+use tokio::io::DuplexStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until};
 
@@ -29,6 +33,8 @@ struct Hosts {
 
 struct Port {
     inbox: Inbox,
+    /// Where TCP connections go. With none, UDP passes, and otherwise it does not.
+    listener: Option<UnboundedSender<DuplexStream>>,
     /// While the edge is paused, what its kernel has queued for it.
     backlog: Option<Vec<Datagram>>,
     /// It still sends, but nothing reaches it.
@@ -43,7 +49,13 @@ impl Internet {
         let (inbox, received) = unbounded_channel();
         self.0.lock().edges.insert(
             address,
-            Port { inbox: inbox.clone(), backlog: None, deaf: false, distance: Duration::ZERO },
+            Port {
+                inbox: inbox.clone(),
+                listener: None,
+                backlog: None,
+                deaf: false,
+                distance: Duration::ZERO,
+            },
         );
         let hosts = self.0.clone();
         let send = move |to, payload: BytesMut| {
@@ -101,7 +113,7 @@ impl Internet {
     fn arrive(&self, to: SocketAddr, datagram: Datagram) {
         match self.0.lock().edges.get_mut(&to) {
             Some(Port { backlog: Some(backlog), .. }) => backlog.push(datagram),
-            Some(port) if !port.deaf => _ = port.inbox.send(datagram),
+            Some(port) if !port.deaf && port.listener.is_none() => _ = port.inbox.send(datagram),
             _ => {}
         }
     }
@@ -113,6 +125,7 @@ pub(crate) struct Radio(Arc<RadioInner>);
 
 struct RadioInner {
     internet: Internet,
+    rtt: Duration,
     up: UnboundedSender<(usize, Delivery)>,
     down: UnboundedSender<(usize, Delivery)>,
     state: Mutex<RadioState>,
@@ -150,7 +163,13 @@ impl Radio {
             ));
             sender
         });
-        Self(Arc::new(RadioInner { internet: internet.clone(), up, down, state: Mutex::default() }))
+        Self(Arc::new(RadioInner {
+            internet: internet.clone(),
+            rtt: link.rtt,
+            up,
+            down,
+            state: Mutex::default(),
+        }))
     }
 
     pub(crate) fn set_in_tunnel(&self, in_tunnel: bool) {
@@ -204,6 +223,11 @@ impl Radio {
 }
 
 impl Network for Radio {
+    fn connect(&self, edge: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        let radio = self.clone();
+        Box::pin(async move { Ok(Box::new(radio.open_stream(edge).await) as _) })
+    }
+
     fn open(&self, _: SocketAddr) -> io::Result<Box<dyn Socket>> {
         let (inbox, received) = unbounded_channel();
         let (radio, network, mut public) = (self.clone(), self.0.state.lock().network, None);
