@@ -11,3 +11,6 @@ and a blocked port look the same, and the client must get past the port.
 **Cost.** After such a stall a dial to another edge is dropped too, so there may be no standby until the next.
 
 **Test.** `reach::a_dial_of_the_same_edge_is_dropped_when_the_stall_that_caused_it_ends`.
+
+**Left.** The tester's case still shows, with 9 more handshakes. Its TCP relay accepts at once, so the server's hello and the end of
+the stall reach the client together, as they would behind a carrier's TCP proxy.
