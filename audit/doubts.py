@@ -25,7 +25,7 @@ async def reconcile(system: System) -> list[Json]:
         # An edge of 0.1.0 leaves no proof that it has exited, so the operator has to say so.
         silent = [doubt for doubt in doubts if system.setup.released and doubt["state"] == "edge-silent"]
         dead = {f"--destroyed-edge={doubt['edge']}" for doubt in silent if not Path(f"/proc/{doubt['pid']}").exists()}
-        await system.operate("reconcile", records, "--rest-did-not-run", listing, *dead)
+        await system.operate("reconcile", records, "--rest-did-not-run", listing, *dead, *["--count=0"] * (not rows))
     return doubts
 
 

@@ -67,4 +67,5 @@ Each file named `bug-*.md` tells of one bug: who found it, its cause, the fix, t
 | [phone-trust](phone-trust.md) | What does a pin prove, and what becomes of a proxy or a P-521 root? |
 | [python-exit](python-exit.md) | Why did Python abort at exit? |
 | [audit](audit.md) | Do the promises hold for an outsider, while nodes fail under load? |
+| [loosened-tests](loosened-tests.md) | Do the tests that were loosened pass as first written, and can the audit fail? |
 | [design-reading](design-reading.md) | What does a new maintainer stumble on? |

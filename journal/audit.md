@@ -4,7 +4,7 @@
 
 [The audit](../audit/README.md) was written by a model that wrote none of the product. It lists [every promise](../audit/promises.md), and plays 28 scenes with a workload, backends and a checker of its own.
 Phones write down what they send and get back, and backends each request before they answer. Rules then hold that record to the promises. Every run also puts 31 violations into one record, and all must be caught.
-Rules of time are reported apart from those of correctness, since a busy machine can break them.
+Rules of time were reported apart from those of correctness, since a busy machine can break them. [Later](loosened-tests.md) they came to decide the exit code, and scenes were added.
 
 ## What it found
 
