@@ -38,6 +38,7 @@ Twelve scenes and four rules are new. This is what the aimed ones found in c1699
 | `exports` | 80 of `payments_once` |
 | `own-keys-expire` | 564 of `payments_once` |
 | `restore` | 143 of `payments_once` |
+| `shard-restore` | 66 of `payments_once` |
 | `shard-laggard` | 122 of `payments_once` |
 
 `payments_once` counts a payment and its key apart, so those are about half as many payments. With today's code and client, these scenes broke none of those rules.
