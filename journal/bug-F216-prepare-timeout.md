@@ -4,7 +4,7 @@ The second client tester found it. A healthy payment ended as unknown after 1 s.
 
 **Cause.** The handle kept all of the prepared request's extensions.
 
-**Fix.** It keeps only the client's own. `prepare` also returns a handle that the request already has, as it does in Rust.
+**Fix.** It keeps only the client's own. It also made `prepare` return a handle that the request already had, which caused F275.
 
 **Cost.** None.
 

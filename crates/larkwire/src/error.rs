@@ -4,7 +4,8 @@ use std::error::Error as StdError;
 use std::fmt;
 use std::sync::Arc;
 
-use http::StatusCode;
+use bytes::Bytes;
+use http::{HeaderMap, StatusCode};
 use larkwire_h3::quic;
 use larkwire_h3::{Cause, ConnectionError, Failure, SendError};
 
@@ -23,6 +24,17 @@ pub struct Error {
     cause: Arc<dyn StdError + Send + Sync>,
     handle: Option<Arc<Handle>>,
     status: Option<StatusCode>,
+    refusal: Option<Refusal>,
+}
+
+/// It may hold a cookie, so it stays out of logs.
+#[derive(Clone)]
+struct Refusal(Arc<(HeaderMap, Bytes)>);
+
+impl fmt::Debug for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("..")
+    }
 }
 
 /// What became of a request that got no complete response.
@@ -65,7 +77,7 @@ pub enum ErrorKind {
 impl Error {
     /// An error of `kind`, explained by `cause`.
     pub fn new(outcome: Outcome, kind: ErrorKind, cause: impl Into<BoxError>) -> Self {
-        Self { outcome, kind, cause: cause.into().into(), handle: None, status: None }
+        Self { outcome, kind, cause: cause.into().into(), handle: None, status: None, refusal: None }
     }
 
     /// Whether the request may have run.
@@ -94,6 +106,15 @@ impl Error {
         self.status
     }
 
+    /// The headers and body of that refusal, if it had an edge's verdict. A body that is late or over 1 KiB is left empty.
+    pub fn refusal(&self) -> Option<&(HeaderMap, Bytes)> {
+        self.refusal.as_ref().map(|refusal| &*refusal.0)
+    }
+
+    pub(crate) fn with_refusal(self, headers: HeaderMap, body: Bytes) -> Self {
+        Self { refusal: Some(Refusal(Arc::new((headers, body)))), ..self }
+    }
+
     pub(crate) fn with_status(self, status: StatusCode) -> Self {
         Self { status: Some(status), ..self }
     }
@@ -120,7 +141,13 @@ impl Error {
 
     /// For a message whose head has been sent. The outcome and handle of its source are another request's.
     pub(crate) fn from_source(cause: impl Into<BoxError>) -> Self {
-        Self { outcome: Outcome::OutcomeUnknown, handle: None, status: None, ..Self::from_body(cause) }
+        Self {
+            outcome: Outcome::OutcomeUnknown,
+            handle: None,
+            status: None,
+            refusal: None,
+            ..Self::from_body(cause)
+        }
     }
 
     /// A message that HTTP/3 allows and the `http` crate cannot hold.

@@ -10,9 +10,9 @@ use larkwire::client::{AfterUpload, Meter, SentHandle};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::message::headers;
+use crate::message::{ChallengeSlot, headers};
 use crate::per_process::PerProcess;
-use crate::{Cause, Handle, Head, Header, Metrics, PeerCheck, RequestError, metrics, runtime};
+use crate::{Cause, Challenge, Handle, Head, Header, Metrics, PeerCheck, RequestError, metrics, runtime};
 
 /// What has arrived is gathered into chunks of about this size, since each costs a call across the boundary.
 const CHUNK_BYTES: usize = 64 * 1024;
@@ -25,6 +25,7 @@ pub struct Call {
     taken: watch::Sender<i64>,
     task: PerProcess<AbortOnDropHandle<()>>,
     sent: SentHandle,
+    challenge: ChallengeSlot,
     /// Held here so that the app's thread drops it.
     _check: Option<Arc<dyn PeerCheck>>,
 }
@@ -98,6 +99,11 @@ impl Call {
         self.progress.borrow().end.clone().and_then(Result::ok).unwrap_or_default()
     }
 
+    /// The 401, once `head` has failed with the cause `Unauthorized`.
+    pub fn challenge(&self) -> Option<Challenge> {
+        self.challenge.get().cloned()
+    }
+
     /// The timings and sizes so far, once the head has come.
     pub fn metrics(&self) -> Option<Metrics> {
         self.progress.borrow().meter.as_ref().map(Metrics::read)
@@ -119,6 +125,8 @@ impl Call {
         let (sent, mut extensions) = (SentHandle::default(), Extensions::new());
         extensions.insert(sent.clone());
         extensions.insert(AfterUpload);
+        let challenge = ChallengeSlot::default();
+        extensions.insert(challenge.clone());
         let response = send(extensions);
         let (progress, (taken, wanted)) = (watch::Sender::<Progress>::default(), watch::channel(0));
         let report = Report(progress.clone());
@@ -126,7 +134,7 @@ impl Call {
             let end = async { relay(response.await?, &report.0, wanted).await }.await;
             report.0.send_modify(|progress| _ = progress.end.get_or_insert(end));
         });
-        Self { progress, taken, task: PerProcess::of(task), sent, _check: check }
+        Self { progress, taken, task: PerProcess::of(task), sent, challenge, _check: check }
     }
 
     async fn wait_for<T>(&self, mut answer: impl FnMut(&Progress) -> Option<T>) -> Result<T, RequestError> {

@@ -78,6 +78,11 @@ impl Handle {
         String::from_utf8_lossy(self.inner.key().as_bytes()).into_owned()
     }
 
+    /// Whether its server keeps a ledger. Without one, a request that may have run cannot be resumed.
+    pub fn has_ledger(&self) -> bool {
+        self.inner.stamp().is_some()
+    }
+
     /// Whether it is fresh from `prepare`, so that its payment cannot have run.
     pub fn is_unused(&self) -> bool {
         self.origin.as_ref().is_some_and(|origin| origin.uses.load(Ordering::SeqCst) == 0)

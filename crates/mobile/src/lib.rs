@@ -25,7 +25,7 @@ pub use self::call::Call;
 pub use self::error::{Cause, RequestError};
 pub use self::handle::Handle;
 pub use self::invalid_input::InvalidInput;
-pub use self::message::{Head, Header, PaymentStatus, Request, Response};
+pub use self::message::{Challenge, Head, Header, PaymentStatus, Request, Response};
 pub use self::metrics::Metrics;
 pub use self::peer::{Peer, PeerCheck};
 use self::per_process::PerProcess;
@@ -155,6 +155,19 @@ impl Client {
         .await
     }
 
+    /// For the bindings' own use: if `request` would go to `stale`, has it meet the server's present certificate.
+    pub async fn forget_peer(&self, request: Request, stale: Peer) -> Result<(), RequestError> {
+        let (client, request) = (self.for_request()?, request.into_http(self.config.bypass_proxy)?);
+        runtime::run(async move {
+            let peer = client.peer(&request.map(drop)).await?;
+            if Peer::from(peer.clone()).certificates == stale.certificates {
+                client.forget_peer(&peer);
+            }
+            Ok(())
+        })
+        .await
+    }
+
     /// For the bindings' own use: `start`, but only to servers like `accepted` and to those that `others` accepts.
     /// The caller times the reads of its body.
     pub fn start_checked(&self, request: Request, accepted: Peer, others: Box<dyn PeerCheck>) -> Call {
@@ -167,11 +180,8 @@ impl Client {
         })
     }
 
-    /// Makes a payment's handle. Store it, then send the request with it.
+    /// Makes a new payment's handle, also if the request has an old one. Store it, then send the request with it.
     pub async fn prepare(&self, request: Request) -> Result<Arc<Handle>, RequestError> {
-        if let Some(handle) = request.handle {
-            return Ok(handle);
-        }
         let (client, mut request) = (self.for_request()?, request.into_http(self.config.bypass_proxy)?);
         // The handle keeps the extensions. Of this request's own, only the timeouts are used, and only now.
         if let Some(timeouts) = std::mem::take(request.extensions_mut()).remove::<Timeouts>() {

@@ -1,6 +1,6 @@
 //! Requests and responses, and their conversion to and from `http`'s types.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use http::{Extensions, HeaderMap, HeaderName, HeaderValue};
@@ -82,6 +82,18 @@ pub struct Response {
     pub metrics: Metrics,
 }
 
+/// The response behind a failure with the cause `Unauthorized`.
+#[derive(Clone, uniffi::Record)]
+pub struct Challenge {
+    /// Its headers.
+    pub headers: Vec<Header>,
+    /// Its body, or nothing if that was late or over 1 KiB.
+    pub body: Vec<u8>,
+}
+
+/// A request extension that is given the [`Challenge`].
+pub(crate) type ChallengeSlot = Arc<OnceLock<Challenge>>;
+
 /// What the ledger knows of a payment.
 #[derive(uniffi::Enum)]
 pub enum PaymentStatus {
@@ -116,14 +128,23 @@ impl Request {
         async move {
             let sent = async {
                 let (client, mut request) = ready?;
+                let slot = extensions.get::<ChallengeSlot>().cloned();
                 request.extensions_mut().extend(extensions);
-                let Some(handle) = &handle else { return Ok(client.send(request).await?) };
-                let Some(mut prepared) = first_use else {
-                    return Ok(client.resume(handle.inner(), request).await?);
+                let sent = match (&handle, first_use) {
+                    (Some(handle), None) => client.resume(handle.inner(), request).await,
+                    (_, Some(mut prepared)) => {
+                        prepared.extend(std::mem::take(request.extensions_mut()));
+                        *request.extensions_mut() = prepared;
+                        client.send(request).await
+                    }
+                    (None, None) => client.send(request).await,
                 };
-                prepared.extend(std::mem::take(request.extensions_mut()));
-                *request.extensions_mut() = prepared;
-                Ok(client.send(request).await?)
+                if let (Some(slot), Some((fields, body))) =
+                    (slot, sent.as_ref().err().and_then(|it| it.refusal()))
+                {
+                    _ = slot.set(Challenge { headers: headers(fields), body: body.to_vec() });
+                }
+                Ok(sent?)
             };
             sent.await.map_err(|error| match &handle {
                 Some(handle) if handle.has_other_uses() => handle.in_doubt(error),

@@ -65,7 +65,9 @@ fun main(): Unit = runBlocking {
     answersThroughOkHttp()
     uploadsThroughOkHttp()
     lookalikesThroughOkHttp()
+    followUpsThroughOkHttp()
     paymentSample()
+    renewalThroughOkHttp()
     // OkHttp 3's threads would keep the process for a minute.
     exitProcess(if (failures == 0) 0 else 1)
 }

@@ -1,8 +1,6 @@
 // What the interceptor's own guards must leave as it is: uploads, statuses, closing, resuming and retrying.
 import java.io.IOException
-import java.net.InetAddress
 import java.net.ProtocolException
-import java.net.ServerSocket
 import java.util.UUID
 import java.util.concurrent.TimeUnit
 import kotlin.concurrent.thread
@@ -99,15 +97,13 @@ suspend fun answersThroughOkHttp() {
     }
     for (way in listOf("silent", "cut")) {
         test("a handshake over TCP that is $way is no refusal, and no acceptance") { name ->
-            withoutTcp { edge ->
-                ServerSocket(edge.substringAfter(':').toInt(), 50, InetAddress.getByName("127.0.0.1")).use { listener ->
-                    if (way == "cut") thread(isDaemon = true) { runCatching { while (true) listener.accept().close() } }
-                    val interceptor = LarkwireInterceptor(Client(config.copy(edges = listOf(edge))))
-                    val payment = post("/pay/$name").tag(Kind::class.java, Kind.PAYMENT)
-                    fun pay(isTrusted: Boolean) = ours(interceptor) { trust(own(isTrusted)).readTimeout(4, TimeUnit.SECONDS) }.fetch(payment)
-                    assertIs<RequestException.NotProcessed>(outcomeOf { pay(false) })
-                    assertEquals("200 paid 12.50", pay(true))
-                }
+            withoutTcp { edge, listener ->
+                if (way == "cut") thread(isDaemon = true) { runCatching { while (true) listener.accept().close() } }
+                val interceptor = LarkwireInterceptor(Client(config.copy(edges = listOf(edge))))
+                val payment = post("/pay/$name").tag(Kind::class.java, Kind.PAYMENT)
+                fun pay(isTrusted: Boolean) = ours(interceptor) { trust(own(isTrusted)).readTimeout(4, TimeUnit.SECONDS) }.fetch(payment)
+                assertIs<RequestException.NotProcessed>(outcomeOf { pay(false) })
+                assertEquals("200 paid 12.50", pay(true))
             }
             assertEquals(1, count(name))
         }

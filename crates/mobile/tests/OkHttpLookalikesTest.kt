@@ -74,6 +74,34 @@ suspend fun lookalikesThroughOkHttp() {
         assertEquals(3, count(name))
     }
 
+    val rebuilding = Interceptor { chain ->
+        chain.proceed(chain.request().run { Request.Builder().url(url()).headers(headers()).method(method(), body()).build() })
+    }
+    val places = mapOf<String, Settings>(
+        "an interceptor" to { addInterceptor(rebuilding) },
+        "a network interceptor" to { addNetworkInterceptor(rebuilding) },
+        "a copying interceptor" to { addInterceptor(rebuilding).addInterceptor(copying) },
+    )
+    for ((place, settings) in places) {
+        test("a payment keeps its tags through $place that builds it afresh") { name ->
+            val handle = prepared("/pay/$name")
+            repeat(2) { assertEquals("200 paid 12.50", ours(settings = settings).fetch(post("/pay/$name").resuming(handle))) }
+            assertEquals(1, count(name))
+            assertNotNull(doubtOf { ours(settings = settings).fetch(post("/open/crash/$name").marked(Kind.PAYMENT)) })
+        }
+    }
+    test("a payment that is built afresh past knowing gets no new key") { name ->
+        val payment = post("/v1/pay/$name").resuming(prepared("/v1/pay/$name"))
+        for (path in listOf("/v1/pay/$name", "/v2/pay/$name")) {
+            doubtOf { ours { addInterceptor { it.proceed(post(path, "sealed").build()) } }.fetch(payment) }
+        }
+        assertEquals(0, count(name))
+    }
+    test("a token request with no body is not a payment with none") { name ->
+        val payment = post("/pay/$name", "").tag(Handle::class.java, prepared("/pay/$name"))
+        assertEquals("200 paid ", ours(settings = first { post("/open/token/valid", "").build() }).fetch(payment))
+    }
+
     // OkHttp 3 follows no POST's 307.
     if (isOkHttp3) return
     for (host in listOf(edge, "https://backup.test")) {

@@ -1,5 +1,6 @@
 // No request goes to a server that the app's own OkHttp client would refuse.
 import java.io.IOException
+import java.net.BindException
 import java.net.DatagramPacket
 import java.net.DatagramSocket
 import java.net.InetAddress
@@ -24,6 +25,7 @@ import javax.net.ssl.X509TrustManager
 import kotlin.concurrent.thread
 import kotlin.test.assertEquals
 import kotlin.test.assertFailsWith
+import kotlinx.coroutines.delay
 import kotlinx.coroutines.runBlocking
 import larkwire.Client
 import larkwire.LarkwireInterceptor
@@ -46,8 +48,20 @@ private fun checkingRevocation(): X509TrustManager {
     return factory.trustManagers[0] as X509TrustManager
 }
 
-/** Passes one client's UDP to the edge. Nothing listens for TCP on its port. */
-fun withoutTcp(isPaused: () -> Boolean = { false }, block: (edge: String) -> Unit) = DatagramSocket(0, InetAddress.getByName("127.0.0.1")).use { socket ->
+private fun onePort(): Pair<DatagramSocket, ServerSocket> {
+    while (true) {
+        val listener = ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"))
+        try {
+            return DatagramSocket(listener.localSocketAddress) to listener
+        } catch (_: BindException) {
+            listener.close()
+        }
+    }
+}
+
+/** Passes one client's UDP to the edge. TCP on its port goes only to `listener`. */
+fun withoutTcp(isPaused: () -> Boolean = { false }, block: (edge: String, listener: ServerSocket) -> Unit) {
+    val (socket, listener) = onePort()
     val far = InetSocketAddress("127.0.0.1", config.edges[0].substringAfter(':').toInt())
     thread(isDaemon = true) {
         val sockets = HashMap<java.net.SocketAddress, DatagramSocket>()
@@ -63,7 +77,7 @@ fun withoutTcp(isPaused: () -> Boolean = { false }, block: (edge: String) -> Uni
         }
         sockets.values.forEach(DatagramSocket::close)
     }
-    block("127.0.0.1:${socket.localPort}")
+    socket.use { listener.use { block("127.0.0.1:${socket.localPort}", listener) } }
 }
 
 suspend fun trustThroughOkHttp() {
@@ -96,19 +110,18 @@ suspend fun trustThroughOkHttp() {
     }
     test("a paused edge does not hold up the first call") { name ->
         val isPaused = AtomicBoolean()
-        withoutTcp(isPaused::get) { first ->
-            ServerSocket(first.substringAfter(':').toInt(), 50, InetAddress.getByName("127.0.0.1")).use {
-                val larkwire = Client(config.copy(edges = listOf(first)))
-                runBlocking { larkwire.connect() }
-                larkwire.setEdges(listOf(first) + config.edges)
-                isPaused.set(true)
-                val http = ours(LarkwireInterceptor(larkwire)) { readTimeout(60, TimeUnit.SECONDS).callTimeout(20, TimeUnit.SECONDS) }
-                assertEquals("200 paid 12.50", http.fetch(post("/pay/$name").marked(LarkwireInterceptor.Kind.PAYMENT)))
-            }
+        withoutTcp(isPaused::get) { first, _ ->
+            val larkwire = Client(config.copy(edges = listOf(first)))
+            runBlocking { larkwire.connect() }
+            larkwire.setEdges(listOf(first) + config.edges)
+            isPaused.set(true)
+            val http = ours(LarkwireInterceptor(larkwire)) { readTimeout(60, TimeUnit.SECONDS).callTimeout(20, TimeUnit.SECONDS) }
+            assertEquals("200 paid 12.50", http.fetch(post("/pay/$name").marked(LarkwireInterceptor.Kind.PAYMENT)))
         }
     }
     test("an edge with no TCP is used only if the trust manager accepts it") { name ->
-        withoutTcp { edge ->
+        withoutTcp { edge, listener ->
+            listener.close()
             val interceptor = LarkwireInterceptor(Client(config.copy(edges = listOf(edge))))
             val payment = post("/pay/$name").tag(LarkwireInterceptor.Kind::class.java, LarkwireInterceptor.Kind.PAYMENT)
             assertFailsWith<IOException> { ours(interceptor) { trust(own(false)) }.fetch(payment) }
@@ -116,4 +129,16 @@ suspend fun trustThroughOkHttp() {
         }
         assertEquals(if (isOkHttp3) 0 else 1, count(name))
     }
+}
+
+/** It comes last, since it gives the edge a certificate that is not on the revocation list. */
+suspend fun renewalThroughOkHttp() = test("payments go on after the edge's certificate has been renewed") { name ->
+    val interceptor = LarkwireInterceptor(Client(config))
+    val payment = post("/pay/$name").marked(LarkwireInterceptor.Kind.PAYMENT)
+    assertEquals("200 paid 12.50", ours(interceptor).fetch(payment))
+    fun certificate() = plain().newCall(get("/count/$name").build()).execute().use { it.handshake()!!.peerCertificates()[0] }
+    val old = certificate()
+    plain().fetch(get("/renew/$name"))
+    while (certificate() == old) delay(20)
+    assertEquals("200 paid 12.50", ours(interceptor).fetch(payment))
 }

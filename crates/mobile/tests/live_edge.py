@@ -1,7 +1,8 @@
 """Runs a command against a live edge: live_edge.py LARKWIRE FOLDER COMMAND...
 
 The command finds the edge's address in $EDGE, its authority in $ROOT_PEM, its pin in $PIN, and a list that revokes
-its certificate in $CRL_PEM. Paths under /bytes go to `larkwire backend`, which is fast enough to time against, and
+its certificate in $CRL_PEM. $NO_LEDGER is the backend itself, over TLS.
+Paths under /bytes go to `larkwire backend`, which is fast enough to time against, and
 the rest to the backend below. A POST needs an idempotency key, except under /open.
 """
 
@@ -9,6 +10,8 @@ import base64
 import gzip
 import hashlib
 import os
+import signal
+import ssl
 import subprocess
 import sys
 import threading
@@ -20,6 +23,11 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import ClassVar
 
+NEW = "req -x509 -newkey ed25519 -nodes"
+NEW_LEAF = (
+    f"{NEW} -keyout key.pem -out cert.pem -subj /CN=edge -CA ca.pem -CAkey ca.key"
+    " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+)
 CONFIG = """
 listen = "127.0.0.1:0"
 admin = "127.0.0.1:0"
@@ -42,6 +50,7 @@ class Backend(BaseHTTPRequestHandler):
     """Each path ends in a name that keeps one test's counts apart from another's."""
 
     counts: ClassVar[Counter[str]] = Counter()
+    renew: Callable[[], None]
 
     def do_POST(self) -> None:
         _, action, name = self.path.partition("?")[0].split("/")[-3:]
@@ -54,6 +63,8 @@ class Backend(BaseHTTPRequestHandler):
             return self.answer(b"fresh", 200 if name == "valid" else 401)
         if action == "guarded" and self.headers["authorization"] != "fresh":
             return self.answer(b"", 401)
+        if action == "challenged" and self.headers["authorization"] != "fresh":
+            return self.answer(b"expired", 401, **{"www-authenticate": 'Bearer realm="pay"'})
         if action == "moved":
             return self.answer(b"", 307, location=f"../pay/{name}")
         if action == "moved-to-payment":
@@ -65,10 +76,12 @@ class Backend(BaseHTTPRequestHandler):
         self.counts[name] += 1
         if action == "held":
             self.wait_for_release(name)
-        if action in ("pay", "guarded", "held"):
+        if action in ("pay", "guarded", "challenged", "held"):
             self.answer(b"paid " + body)
         elif action == "pay-and-move":
             self.answer(b"", 307, location=f"https://backup.test/open/pay/{name}")
+        elif action == "pay-and-go":
+            self.answer(b"", 307, location=self.path.partition("?")[2])
         elif action == "see-busy":
             self.answer(b"", 303, location=f"/busy/{name}")
         elif action == "cut":
@@ -136,6 +149,9 @@ class Backend(BaseHTTPRequestHandler):
             self.answer(str(self.counts[name]).encode())
         elif action == "release":
             self.counts[f"{name} is released"] = 1
+            self.answer(b"")
+        elif action == "renew":
+            self.renew()
             self.answer(b"")
         elif action == "busy":
             self.answer(b"busy", 503)
@@ -207,11 +223,11 @@ class Backend(BaseHTTPRequestHandler):
 
 
 @contextmanager
-def serving(*command: str) -> Iterator[str]:
+def serving(*command: str) -> Iterator[tuple[str, subprocess.Popen[str]]]:
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env={"RUST_LOG": "error"}) as server:
         try:
             assert server.stdout
-            yield server.stdout.readline().split()[2]
+            yield server.stdout.readline().split()[2], server
         finally:
             server.kill()
 
@@ -221,21 +237,35 @@ def pin(key: Path) -> str:
     return "sha256/" + base64.b64encode(hashlib.sha256(public).digest()).decode()
 
 
+def openssl(folder: Path, command: str) -> None:
+    subprocess.run(["openssl", *command.split()], cwd=folder, check=True, capture_output=True)
+
+
 def make_certificates(folder: Path) -> None:
-    new = "req -x509 -newkey ed25519 -nodes"
     (folder / "index").touch()
     (folder / "ca.cnf").write_text(
         "[ca]\ndefault_ca=it\n[it]\ndatabase=index\ndefault_md=default\ndefault_crl_days=2\n"
     )
     authority = "ca -config ca.cnf -cert ca.pem -keyfile ca.key"
-    leaf = "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
-    for command in [
-        f"{new} -keyout ca.key -out ca.pem -subj /CN=authority",
-        f"{new} -keyout key.pem -out cert.pem -subj /CN=edge -CA ca.pem -CAkey ca.key {leaf}",
-        f"{authority} -revoke cert.pem",
-        f"{authority} -gencrl -out crl.pem",
-    ]:
-        subprocess.run(["openssl", *command.split()], cwd=folder, check=True, capture_output=True)
+    openssl(folder, f"{NEW} -keyout ca.key -out ca.pem -subj /CN=authority")
+    openssl(folder, NEW_LEAF)
+    openssl(folder, f"{authority} -revoke cert.pem")
+    openssl(folder, f"{authority} -gencrl -out crl.pem")
+
+
+def renew(folder: Path, edge: subprocess.Popen[str]) -> None:
+    openssl(folder, NEW_LEAF)
+    edge.send_signal(signal.SIGHUP)
+
+
+def no_ledger(folder: Path) -> int:
+    """Serves the backend over TLS with no edge, and returns its port."""
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(folder / "cert.pem", folder / "key.pem")
+    server = ThreadingHTTPServer(("127.0.0.1", 0), Backend)
+    server.socket = tls.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    return server.server_port
 
 
 def main(larkwire: str, folder_name: str, *command: str) -> int:
@@ -243,11 +273,13 @@ def main(larkwire: str, folder_name: str, *command: str) -> int:
     make_certificates(folder)
     backend = ThreadingHTTPServer(("127.0.0.1", 0), Backend)
     threading.Thread(target=backend.serve_forever, daemon=True).start()
-    with serving(larkwire, "backend", "--listen", "127.0.0.1:0", "--threads", "1") as fast:
+    with serving(larkwire, "backend", "--listen", "127.0.0.1:0", "--threads", "1") as (fast, _):
         (folder / "edge.toml").write_text(CONFIG.format(test_port=backend.server_port, fast=fast))
-        with serving(larkwire, "edge", "--config", str(folder / "edge.toml")) as edge:
+        with serving(larkwire, "edge", "--config", str(folder / "edge.toml")) as (edge, process):
+            Backend.renew = staticmethod(lambda: renew(folder, process))
             files = {"ROOT_PEM": (folder / "ca.pem").read_text(), "CRL_PEM": (folder / "crl.pem").read_text()}
             environment = {**os.environ, **files, "EDGE": edge, "PIN": pin(folder / "key.pem")}
+            environment["NO_LEDGER"] = f"127.0.0.1:{no_ledger(folder)}"
             return subprocess.run(command, env=environment, timeout=600, check=False).returncode
 
 

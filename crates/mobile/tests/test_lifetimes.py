@@ -99,11 +99,18 @@ class Prepare(unittest.IsolatedAsyncioTestCase):
         await client.connect()
         payment = Request(url=f"{URL}/held/{name}", method="POST")
         payment.handle = await client.prepare(Request(url=payment.url, method="POST", timeout_ms=2000))
-        self.assertEqual((await client.prepare(payment)).key(), payment.handle.key())
         sending = asyncio.ensure_future(client.send(payment))
         await asyncio.sleep(2.5)
         await client.send(Request(url=f"{URL}/release/{name}"))
         self.assertEqual((await sending).head.status, 200)
+
+    async def test_each_order_gets_a_new_handle(self) -> None:
+        client, name = new_client(), uuid.uuid4()
+        payment = Request(url=f"{URL}/pay/{name}", method="POST", body=b"12.50")
+        for _ in range(2):
+            payment.handle = await client.prepare(payment)
+            await client.send(payment)
+        self.assertEqual((await client.send(Request(url=f"{URL}/count/{name}"))).body, b"2")
 
 
 if __name__ == "__main__":

@@ -172,6 +172,18 @@ impl Client {
         Ok(Peer::of(&link, self.routes.context()))
     }
 
+    /// Sends no new request over a connection that has shown `peer`'s certificates, and resumes no TLS session with it.
+    ///
+    /// A connection, and each that is resumed from it, keeps a certificate that its server has since replaced.
+    pub fn forget_peer(&self, peer: &Peer) {
+        self.routes.context().quic.tls.forget_sessions(&peer.name);
+        self.routes
+            .links()
+            .iter()
+            .filter(|link| link.certificates() == peer.certificates)
+            .for_each(|link| link.retire());
+    }
+
     /// Tells the client that the device is on another network, as when Wi-Fi gives way to cellular.
     ///
     /// Connections move to a new socket with their requests. Without this call the client recovers by itself,

@@ -112,7 +112,9 @@ pub(super) fn left_behind() -> Error {
 
 /// An error in the words of the edge that sent `response`.
 pub(super) async fn edge_error(outcome: Outcome, response: Response<Body>) -> Error {
-    refused(outcome, response.status(), &explanation(response).await)
+    let (status, headers) = (response.status(), response.headers().clone());
+    let body = explanation(response).await;
+    refused(outcome, status, &body).with_refusal(headers, body)
 }
 
 /// The body of an edge's own answer, which starts with its reason. It is empty if it comes late.

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use larkwire_h3::quic::TokenCache;
-use rustls::client::{Resumption, WebPkiServerVerifier};
+use rustls::client::{ClientSessionMemoryCache, ClientSessionStore, Resumption, WebPkiServerVerifier};
 use rustls::{ClientConfig, KeyLogFile, RootCertStore};
 
 use super::verifier::Verifier;
@@ -16,6 +16,8 @@ pub struct ClientTls {
     config: Arc<ClientConfig>,
     /// The verifier inside `config`, unless the app brought its own.
     verifier: Option<Arc<Verifier>>,
+    /// The tickets inside `config`, unless the app brought its own.
+    sessions: Option<Arc<ClientSessionMemoryCache>>,
     /// They prove our address to servers that have seen it before.
     pub(crate) tokens: TokenCache,
 }
@@ -47,7 +49,8 @@ impl ClientTls {
             ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions()?;
         let verifier = Arc::new(verifier);
         let builder = builder.dangerous().with_custom_certificate_verifier(verifier.clone());
-        Ok(Self { verifier: Some(verifier), ..Self::from_rustls(builder.with_no_client_auth()) })
+        Ok(Self { verifier: Some(verifier), ..Self::from_rustls(builder.with_no_client_auth()) }
+            .with_sessions(256))
     }
 
     /// Trusts only the certificates in a PEM file.
@@ -58,7 +61,7 @@ impl ClientTls {
     /// Uses a configuration of your own, as for client certificates. Early data is turned off.
     pub fn from_rustls(mut config: ClientConfig) -> Self {
         config.enable_early_data = false;
-        Self { config: Arc::new(config), verifier: None, tokens: TokenCache::default() }
+        Self { config: Arc::new(config), verifier: None, sessions: None, tokens: TokenCache::default() }
     }
 
     /// Accepts a server only if it is trusted and one of `pins` is its key, or has signed a path to it.
@@ -69,9 +72,10 @@ impl ClientTls {
         verifier.pins.extend(pins);
         let verifier = Arc::new(verifier);
         // A resumed handshake shows no certificate, so no ticket from before the pins may be used.
-        let mut config = Arc::unwrap_or_clone(self.fresh_sessions().config);
+        let Self { config, sessions, .. } = self.fresh_sessions();
+        let mut config = Arc::unwrap_or_clone(config);
         config.dangerous().set_certificate_verifier(verifier.clone());
-        Ok(Self { config: Arc::new(config), verifier: Some(verifier), ..self })
+        Ok(Self { config: Arc::new(config), verifier: Some(verifier), sessions, ..self })
     }
 
     /// Writes every connection's secrets to the file that `SSLKEYLOGFILE` names, if it is set.
@@ -84,9 +88,21 @@ impl ClientTls {
     /// The same trust with no tickets, as another client would have.
     #[must_use]
     pub fn fresh_sessions(&self) -> Self {
-        let mut config = ClientConfig::clone(&self.config);
-        config.resumption = Resumption::in_memory_sessions(32);
-        Self { config: Arc::new(config), verifier: self.verifier.clone(), tokens: TokenCache::default() }
+        Self { tokens: TokenCache::default(), ..self.clone() }.with_sessions(32)
+    }
+
+    fn with_sessions(mut self, count: usize) -> Self {
+        let sessions = Arc::new(ClientSessionMemoryCache::new(count));
+        Arc::make_mut(&mut self.config).resumption = Resumption::store(sessions.clone());
+        Self { sessions: Some(sessions), ..self }
+    }
+
+    /// Makes the next handshake with `name` a full one.
+    pub(crate) fn forget_sessions(&self, name: &str) {
+        if let (Some(sessions), Ok(name)) = (&self.sessions, name.to_owned().try_into()) {
+            while sessions.take_tls13_ticket(&name).is_some() {}
+            sessions.remove_tls12_session(&name);
+        }
     }
 
     /// The rustls configuration, offering the protocols in `alpn`.

@@ -12,9 +12,11 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +51,10 @@ final class Approval {
     private final InetSocketAddress server;
     private long expiresAt;
     private String objection = "the handshake broke off";
+    /** The factory has accepted the server, but that showed it another certificate. It may have been renewed. */
+    boolean isOutdated;
+    /** The clients that have dialled again for that reason. */
+    private final Set<Client> renewed = Collections.newSetFromMap(new WeakHashMap<>());
     /** It carries no data. After a handshake it is closed, and has the session. */
     SSLSocket socket;
     Handshake handshake;
@@ -67,6 +73,14 @@ final class Approval {
         long began = System.nanoTime();
         cancellation.await((time, unit) -> isDecided.await(time, unit) || System.nanoTime() - began > nanos ? this : null);
         return isDecided.getCount() == 0;
+    }
+
+    /** Has {@code larkwire} leave this certificate. A server may really have two, so that is done once for each verdict. */
+    synchronized void renew(Client larkwire, Request origin, Peer peer, Cancellation cancellation) throws IOException {
+        if (!renewed.contains(larkwire)) {
+            ExtrasKt.forgetPeer(larkwire, origin, peer, cancellation::isDue);
+            renewed.add(larkwire);
+        }
     }
 
     boolean isAsking(Peer peer) {
@@ -110,6 +124,7 @@ final class Approval {
                 // An edge may have another certificate for its own name than for the request's host.
                 if (!shakeHands(factory, chain.request().url().host(), chain, peer, certificates[0])
                         && !shakeHands(factory, peer.getName(), chain, peer, certificates[0])) {
+                    isOutdated = true;
                     throw new IOException("it has another certificate over TCP");
                 }
             } catch (NoTcp unreachable) {
@@ -129,7 +144,7 @@ final class Approval {
         } catch (IOException | CertificateException | RuntimeException failure) {
             objection = failure.toString();
             boolean isRefusal = failure instanceof CertificateException || failure.getCause() instanceof CertificateException;
-            lifetime = isRefusal ? REFUSED_NANOS : 0;
+            lifetime = isRefusal || isOutdated ? REFUSED_NANOS : 0;
         } finally {
             expiresAt = System.nanoTime() + lifetime;
             isDecided.countDown();

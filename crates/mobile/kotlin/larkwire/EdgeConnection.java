@@ -56,17 +56,28 @@ final class EdgeConnection implements Connection {
         HttpUrl url = chain.request().url();
         Request origin = new Request("https://" + Exchange.authority(url) + "/", "GET", Collections.emptyList(), null,
                 null, (long) chain.readTimeoutMillis());
-        Peer peer = ExtrasKt.awaitPeer(owner.client(), origin, false, cancellation::isDue);
-        try {
-            Approval approval = Approval.find(chain, client, peer);
-            while (!approval.isDecidedWithin(PATIENCE_NANOS, cancellation)) {
-                Peer live = ExtrasKt.awaitPeer(owner.client(), origin, true, cancellation::isDue);
-                if (!approval.isAsking(live)) {
-                    peer = live;
-                    approval = Approval.find(chain, client, peer);
+        Client larkwire = owner.client();
+        Peer peer = ExtrasKt.awaitPeer(larkwire, origin, false, cancellation::isDue);
+        Approval approval = Approval.find(chain, client, peer);
+        boolean isRenewed = false;
+        while (true) {
+            if (!approval.isDecidedWithin(PATIENCE_NANOS, cancellation)) {
+                Peer live = ExtrasKt.awaitPeer(larkwire, origin, true, cancellation::isDue);
+                if (approval.isAsking(live)) {
+                    continue;
                 }
+                peer = live;
+            } else if (approval.isOutdated && !isRenewed) {
+                isRenewed = true;
+                approval.renew(larkwire, origin, peer, cancellation);
+                peer = ExtrasKt.awaitPeer(larkwire, origin, false, cancellation::isDue);
+            } else {
+                break;
             }
-            return new EdgeConnection(owner.client(), client, chain, cancellation, peer, approval.await(peer, cancellation));
+            approval = Approval.find(chain, client, peer);
+        }
+        try {
+            return new EdgeConnection(larkwire, client, chain, cancellation, peer, approval.await(peer, cancellation));
         } catch (Objection objection) {
             throw owner.eligibility().warnOnce("sslSocketFactory", url, objection);
         }

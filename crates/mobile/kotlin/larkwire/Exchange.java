@@ -32,6 +32,7 @@ final class Exchange {
     private final History history;
     private final Cancellation cancellation;
     private boolean wasKeyed;
+    private Challenge challenge;
 
     /** A whole response, for an interceptor that sends its request again. */
     static final class Kept {
@@ -57,10 +58,20 @@ final class Exchange {
         return url.port() == 443 ? host : host + ":" + url.port();
     }
 
-    /** An empty response of the interceptor's own, for OkHttp to follow up. */
-    static okhttp3.Response.Builder bare(okhttp3.Request request, int status) {
+    /** A response of the interceptor's own, for OkHttp to follow up. */
+    static okhttp3.Response standIn(okhttp3.Request request, int status, Headers headers, byte[] body) {
         okhttp3.Response.Builder head = new okhttp3.Response.Builder().request(request).protocol(Protocol.QUIC);
-        return withBody(head.code(status).message("").build(), 0, new Buffer());
+        return withBody(head.code(status).message("").headers(headers).build(), body.length, new Buffer().write(body)).build();
+    }
+
+    /** The 401 behind a failure with the cause UNAUTHORIZED. */
+    okhttp3.Response unauthorized(okhttp3.Request request) {
+        byte[] body = challenge == null ? new byte[0] : challenge.getBody();
+        Headers.Builder headers = challenge == null ? new Headers.Builder() : headers(challenge.getHeaders()).newBuilder();
+        if (body.length == 0) {
+            headers.removeAll("Content-Encoding").removeAll("Content-Length");
+        }
+        return standIn(request, 401, headers.build(), body);
     }
 
     static Headers headers(List<Header> received) {
@@ -102,6 +113,7 @@ final class Exchange {
             received = call.head();
         } catch (LarkwireException failed) {
             history.failed(entry, failed.getOutcome(), call.handle());
+            challenge = call.challenge();
             call.close();
             events.responseFailed(failed);
             throw failed;
@@ -132,7 +144,7 @@ final class Exchange {
         }
         HttpUrl url = request.url().newBuilder().username("").password("").fragment(null).build();
         return new Request(url.toString(), request.method(), headers, content, null, timeoutMs, entry.handle,
-                entry.sent.is(Kind.PAYMENT) ? Boolean.TRUE : null, entry.sent.is(Kind.REPEATABLE));
+                history.addsKey(entry), entry.sent.is(Kind.REPEATABLE));
     }
 
     private okhttp3.Response head(Chain chain, BlockingCall call, Head received, long sentAt) throws IOException {

@@ -89,12 +89,19 @@ private fun <T> blocking(step: suspend CoroutineScope.() -> T): T = try {
 }
 
 @Throws(IOException::class)
-internal fun awaitPeer(client: Client, request: Request, isLive: Boolean, isCancelled: BooleanSupplier): Peer = blocking {
-    val peer = async { if (isLive) client.livePeer(request) else client.peer(request) }
-    while (withTimeoutOrNull(CANCEL_POLL_MS) { peer.join() } == null) {
+internal fun awaitPeer(client: Client, request: Request, isLive: Boolean, isCancelled: BooleanSupplier): Peer =
+    unlessCancelled(isCancelled) { if (isLive) client.livePeer(request) else client.peer(request) }
+
+@Throws(IOException::class)
+internal fun forgetPeer(client: Client, request: Request, stale: Peer, isCancelled: BooleanSupplier) =
+    unlessCancelled(isCancelled) { client.forgetPeer(request, stale) }
+
+private fun <T> unlessCancelled(isCancelled: BooleanSupplier, step: suspend () -> T): T = blocking {
+    val result = async { step() }
+    while (withTimeoutOrNull(CANCEL_POLL_MS) { result.join() } == null) {
         if (isCancelled.asBoolean) throw RequestException.Cancelled()
     }
-    peer.await()
+    result.await()
 }
 
 /** A [Call] for Java, which cannot call suspending functions. Any thread may close it. */
@@ -132,6 +139,8 @@ class BlockingCall(private val call: Call, private val isCancelled: BooleanSuppl
             }
         }
     }
+
+    fun challenge(): Challenge? = call.challenge()
 
     fun metrics(): Metrics? = call.metrics()
 

@@ -2,6 +2,7 @@ package larkwire;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import larkwire.LarkwireInterceptor.Kind;
@@ -21,6 +22,8 @@ final class History {
     private final List<Entry> entries = new ArrayList<>();
     /** The first handle that the app has put on a request. */
     private Handle tagged;
+    /** The request as it reached OkHttp's own stages, in this pass. */
+    private Outgoing passing;
     /** The app's request as it came to be sent, if it has come with its own body. */
     private Outgoing unchanged;
     /** The URL of the request in hand, if a 307 or 308 has led there. */
@@ -40,6 +43,8 @@ final class History {
         private HttpUrl redirectedTo;
         private boolean mayHaveRun;
         private boolean mayHaveRunBefore;
+        /** A server with no verdict has refused or redirected it. That lets a follow-up by, but proves nothing. */
+        private boolean mayHaveActed;
         /** The last attempt's status, or 0 if none came. */
         private int status;
         /** The last attempt ended in a way that makes an app try again. */
@@ -62,6 +67,11 @@ final class History {
             return next.key() != null && !next.key().equals(handle != null ? handle.key() : sent.key());
         }
 
+        private boolean leadsTo(Outgoing next) {
+            String location = redirect == null ? null : redirect.head.header("Location");
+            return location != null && next.request.url().equals(sent.request.url().resolve(location));
+        }
+
         private boolean isWriteOfLarkwire() {
             return !sent.mayRunTwice() && !sent.isLeftToOkHttp();
         }
@@ -75,12 +85,13 @@ final class History {
     /** Learns of a handle before anything can fail. */
     synchronized void meet(Outgoing next) {
         tagged = tagged == null ? next.handle() : tagged;
+        passing = next;
     }
 
     /** Learns of the next hop. If it resumes a payment that was redirected, returns where to, and else null. */
     synchronized String approach(okhttp3.Request request, boolean isRedirected) {
         redirectedTo = isRedirected ? request.url() : null;
-        Outgoing next = new Outgoing(request, request.body(), null);
+        Outgoing next = withLostTags(new Outgoing(request, request.body(), null), null);
         boolean mayResume = !isRedirected && next.handle() != null && next.resembles(original) && !isTaggedAsOther(next);
         return mayResume ? next.handle().location(original.request.url().toString()) : null;
     }
@@ -89,7 +100,11 @@ final class History {
      * The entry under which {@code next} is sent or answered. It fails if there is no safe one.
      * {@code content} is its body, or null if it is left to OkHttp.
      */
-    synchronized Entry entryFor(Outgoing next, Buffer content) throws LarkwireException {
+    synchronized Entry entryFor(Outgoing arriving, Buffer content) throws LarkwireException {
+        Outgoing next = withLostTags(arriving, content);
+        if (next != arriving && arriving.key() != null && !arriving.key().equals(next.key()) && !next.hasBodyObjectOf(original)) {
+            throw refusal("it looks like the app's payment, but has another key in place of its handle");
+        }
         boolean isOkHttpsAlone = next.isLeftToOkHttp() && next.handle() == null && last(Entry::isWriteOfLarkwire) == null;
         if (next.isRead || isOkHttpsAlone) {
             return add(next);
@@ -100,6 +115,9 @@ final class History {
         if (!isAppsPayment && hasAppsKey(own)) {
             throw refusal("it has a payment's key, but another body than the app gave the payment."
                     + " To change that body, use a network interceptor");
+        }
+        if (own.is(Kind.PAYMENT) && own.key() == null && original.key() != null) {
+            throw refusal("it may be the app's payment, but has lost its key");
         }
         Entry same = last(entry -> entry.sent.hasPathOf(own) && entry.sent.hasBytesOf(own) && binds(entry, own));
         for (Entry entry : entries) {
@@ -119,6 +137,26 @@ final class History {
         }
         same.sent = own;
         return same;
+    }
+
+    /** An interceptor that builds a request afresh drops its tags. */
+    private Outgoing withLostTags(Outgoing next, Buffer content) {
+        for (Outgoing source : Arrays.asList(passing, original)) {
+            if (next.lacksTagOf(source) && !isTaggedAsOther(next)
+                    && (next.endsWithPathOf(source) || next.carriesBodyOf(source, content))) {
+                return next.withTagsOf(source);
+            }
+        }
+        return next;
+    }
+
+    /** Whether the client is to draw a key, or null to leave that to the route. */
+    synchronized Boolean addsKey(Entry entry) {
+        if (entry.sent.is(Kind.PAYMENT)) {
+            return Boolean.TRUE;
+        }
+        // It may be the app's payment in a form that has lost its key, and under a new one that would run again.
+        return original.key() != null && !entry.sent.is(Kind.REPEATABLE) ? Boolean.FALSE : null;
     }
 
     private boolean isTaggedAsOther(Outgoing next) {
@@ -171,6 +209,10 @@ final class History {
         }
         boolean sharesBody = next.sharesBodyWith(earlier);
         if (!entry.mayHaveRun) {
+            // Many servers act before they redirect.
+            if (entry.redirect != null && (sharesBody || next.hasPathOf(earlier)) && last(it -> it.leadsTo(next)) == null) {
+                return true;
+            }
             boolean sharesKey = next.key() != null && next.hasMarksOf(earlier);
             return sharesKey && next.hasPathOf(earlier) && !sharesBody && !next.hasBytesOf(earlier);
         }
@@ -237,20 +279,24 @@ final class History {
 
     synchronized void answered(Entry entry, Head head) {
         Handle handle = head.getHandle();
-        if (handle == null) {
+        boolean isFree = head.getHeaders().contains(KEY_IS_FREE);
+        // Any other response to a payment is its stored result, whatever its status.
+        if (isFree || handle != null && (handle.hasLedger() || head.getStatus() / 100 != 4)) {
+            note(entry, head.getStatus(), isFree);
+        } else {
             answered(entry, head.getStatus());
+        }
+        if (handle == null) {
             return;
         }
-        // Any other response to a payment is its stored result, whatever its status.
-        boolean isFree = head.getHeaders().contains(KEY_IS_FREE);
-        note(entry, head.getStatus(), isFree);
         entry.handle = entry.mayHaveRun ? handle : entry.sent.handle();
         tagged = tagged != null && tagged.key().equals(handle.key()) && entry.redirectedTo == null ? handle : tagged;
     }
 
-    /** For a request with no key, which only its status can speak for. */
+    /** For a request with no ledger, which only its status can speak for. */
     synchronized void answered(Entry entry, int status) {
         note(entry, status, keepsMethod(status) || status / 100 == 4);
+        entry.mayHaveActed = true;
     }
 
     private void note(Entry entry, int status, boolean isRefusal) {
@@ -322,7 +368,7 @@ final class History {
         if (outcome instanceof RequestException.Cancelled) {
             return handle() == null ? failure : inDoubt(Cause.NETWORK, "the call was cancelled or timed out", failure);
         }
-        if (!hasUnsentResumption() && last(it -> it.mayHaveRun && (outcome != null || it.isWriteOfLarkwire())) == null) {
+        if (!hasUnsentResumption() && last(it -> (it.mayHaveRun || it.mayHaveActed) && (outcome != null || it.isWriteOfLarkwire())) == null) {
             return failure;
         }
         RequestException.NotProcessed last = (RequestException.NotProcessed) outcome;

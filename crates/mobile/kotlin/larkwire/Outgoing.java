@@ -39,6 +39,16 @@ final class Outgoing {
         return new Outgoing(bare.tag(Kind.class, kind).build(), body, digest);
     }
 
+    /** Whether {@code other} has a payment's tag that this lacks. */
+    boolean lacksTagOf(Outgoing other) {
+        return !isRead && handle() == null && (other.handle() != null || !other.isRead && other.is(Kind.PAYMENT) && !is(Kind.PAYMENT));
+    }
+
+    Outgoing withTagsOf(Outgoing other) {
+        okhttp3.Request.Builder tagged = request.newBuilder().tag(Handle.class, other.handle());
+        return new Outgoing(tagged.tag(Kind.class, other.tag(Kind.class)).build(), body, digest);
+    }
+
     boolean isLeftToOkHttp() {
         return digest == null;
     }
@@ -85,9 +95,11 @@ final class Outgoing {
 
     /** Whether an interceptor that gave {@code other} a new base URL, or else a new body, could have made this. */
     boolean resembles(Outgoing other) {
-        return hasBodyObjectOf(other)
-                || sharesBodyWith(other)
-                || request.method().equals(other.request.method()) && path().endsWith(other.path());
+        return hasBodyObjectOf(other) || sharesBodyWith(other) || endsWithPathOf(other);
+    }
+
+    boolean endsWithPathOf(Outgoing other) {
+        return request.method().equals(other.request.method()) && path().endsWith(other.path());
     }
 
     /** {@code newBuilder()} copies tags and headers, also into a request that is about something else. */
@@ -102,6 +114,10 @@ final class Outgoing {
 
     /** Whether it has {@code other}'s body, or a copy that may be zipped. {@code content} is its own as sent, or null. */
     boolean carriesBodyOf(Outgoing other, Buffer content) {
+        boolean isEmpty = body == null || OF_NOTHING.equals(digest);
+        if (isEmpty && !endsWithPathOf(other)) {
+            return false;
+        }
         if (body == other.body) {
             return true;
         }

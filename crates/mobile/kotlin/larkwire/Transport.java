@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.List;
+import okhttp3.Headers;
 import okhttp3.Interceptor;
 import okhttp3.OkHttpClient;
 import okhttp3.RequestBody;
@@ -113,7 +114,7 @@ final class Transport implements Interceptor {
     /** One pass through OkHttp's own stages. All of the app's interceptors see what this returns or throws. */
     private okhttp3.Response follow(Chain chain, Interceptor followUps) throws IOException {
         events.passBegins();
-        history.meet(new Outgoing(chain.request(), null, null));
+        history.meet(new Outgoing(chain.request(), chain.request().body(), null));
         heldLocation = null;
         isRedirected = false;
         try {
@@ -139,7 +140,7 @@ final class Transport implements Interceptor {
         String location = history.approach(chain.request(), isRedirected);
         okhttp3.Response response = location == null
                 ? sendByEither(chain)
-                : Exchange.bare(chain.request(), 307).header("Location", location).build();
+                : Exchange.standIn(chain.request(), 307, Headers.of("Location", location), new byte[0]);
         isRedirected |= History.keepsMethod(response.code());
         return response;
     }
@@ -217,7 +218,7 @@ final class Transport implements Interceptor {
                 throw history.conclude(failure);
             }
             challenges++;
-            return Exchange.bare(chain.request(), 401).build();
+            return exchange.unauthorized(chain.request());
         }
     }
 }
