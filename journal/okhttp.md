@@ -48,3 +48,6 @@ A POST with no key has no ledger behind it, and the transport cannot tell a paym
 After a failure or a 5xx, the same method and path count as a repeat, since a retry may carry a new timestamp or host.
 After a success the URL and body must match too, so that a token refresh on one GraphQL path stays its own request.
 Both guesses went wrong, and [F84](bug-F84-backup-host.md) replaced them.
+
+A success is replayed only to the app's own request, of which a call has one. An interceptor that sends its own write twice may mean
+both, as with a second token, so that is refused. The test is "an interceptor's own write is not answered with the response to its last".

@@ -46,6 +46,16 @@ suspend fun lookalikesThroughOkHttp() {
             assertEquals(1, count(own.substringAfterLast('/')))
         }
     }
+    test("an interceptor's own write is not answered with the response to its last") { name ->
+        for (route in listOf("", "/open")) {
+            val twice = Interceptor { chain ->
+                repeat(2) { chain.proceed(post("$route/pay/$name").build()).body()!!.string() }
+                chain.proceed(chain.request())
+            }
+            doubtOf { ours { addInterceptor(twice) }.fetch(get("/count/$name")) }
+        }
+        assertEquals(2, count(name))
+    }
     test("a token request with no key may go before a payment") { name ->
         assertEquals("200 paid 12.50", ours(settings = first { post("/open/token/valid", "refresh").build() }).fetch(post("/pay/$name")))
     }

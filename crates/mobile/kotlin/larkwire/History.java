@@ -128,6 +128,11 @@ final class History {
         if (same == null) {
             return add(own);
         }
+        // A call has one request of the app's, but an interceptor may mean its own to run twice.
+        boolean hasSucceeded = same.mayHaveRun && same.status != 0 && same.status < 400;
+        if (hasSucceeded && own.key() == null && !own.mayRunTwice() && !own.resembles(original)) {
+            throw refusal("one just like it has succeeded in this call");
+        }
         same.isReplayed = same.mayHaveRun && same.handle == null;
         if (same.isReplayed && (same.kept == null || !own.equalsAsSent(same.sent))) {
             throw refusal("this call has already sent it, or one like it, with no idempotency key");
