@@ -214,7 +214,9 @@ impl Head {
 impl Response {
     pub(crate) async fn read(response: http::Response<Body>) -> Result<Self, RequestError> {
         let (head, meter) = (Head::of(&response), metrics::meter(&response));
-        let body = response.into_body().bytes(WHOLE_BODY_LIMIT).await?.into();
+        let handle = response.extensions().get::<larkwire::payment::Handle>().cloned();
+        let read = response.into_body().bytes(WHOLE_BODY_LIMIT).await;
+        let body = read.map_err(|error| handle.into_iter().fold(error, larkwire::Error::with_handle))?.into();
         Ok(Self { head, body, metrics: Metrics::read(&meter) })
     }
 }

@@ -86,6 +86,9 @@ class Backend(BaseHTTPRequestHandler):
             self.answer(b"", 303, location=f"/busy/{name}")
         elif action == "cut":
             self.answer(b"half", **{"content-length": "8"})
+        elif action == "huge":
+            with suppress(ConnectionError):
+                self.answer(bytes(68_000_000))
         elif action == "fail":
             self.answer(b"failed", 500)
         elif action == "send-on":

@@ -60,6 +60,12 @@ class Binding(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(RequestError.NotProcessed):
             await self.get("/header/x-id", headers=[Header(name="x-id", value="€", is_latin1=True)])
 
+    async def test_a_payment_whose_response_is_too_long_has_its_handle(self):
+        with self.assertRaises(RequestError.OutcomeUnknown) as raised:
+            await self.client.send(self.payment("huge"))
+        self.assertEqual(raised.exception.kind, Cause.TOO_LARGE)
+        self.assertIsNotNone(raised.exception.handle)
+
     async def test_releasing_a_call_after_its_head_does_not_cut_its_upload(self):
         call = self.client.start(Request(url=f"{URL}/open/early/{self.name}", method="POST", body=bytes(20_000_000)))
         self.assertEqual((await call.head()).status, 202)
