@@ -23,8 +23,9 @@ commits once more, until one commit lies between two equal looks. A slot that is
 
 Requiring `pg_read_all_stats` was the other way. It would have stopped every running replicated ledger at its upgrade, and would not have closed the second gap.
 
-Two histories are still not seen, by reasoning. In both, a logical consumer has a listed standby's name, reports replay, and is gone before the look that the same session makes
-straight after the commit. In one it has a *temporary* slot, made since the previous look. In the other it does so for four commits in a row, on a new connection each time, within 5 s.
+One kind of history is still not seen, by reasoning. A logical consumer with a listed standby's name connects, reports the commit as replayed, and is gone before the look that the same session makes
+straight afterwards. It also leaves no lasting trace: its slot is temporary, or it reports no flush, or it does all this for four commits in a row. Without `pg_read_all_stats`, that looks like a standby's word.
+Refusing it would mean refusing every server with `wal_level = logical`. A role with that grant could check the standby's own position after each commit, which was not tried.
 
 **Cost.** Each commit also waits for its replay, and a query that holds up replay on all standbys holds up payments. Not measured.
 
