@@ -5,9 +5,12 @@ payment on it.
 
 **Cause.** h2 counts them over a connection's life, and has no setting for that.
 
-**Fix.** On their way to h2 they are given an unknown type, which it ignores. Retiring the connection after some was rejected,
-since one long stream can send them all. A frame still counts if a read ends within its first five bytes.
+**Fix.** They are dropped before h2 sees them, in the layer that already follows the frames of the server, the client and the backends. The
+credit that a padded one took is given back from there. Retiring the connection after some was rejected, since one long stream can send them all.
 
-**Cost.** A look at each frame's header. Not measured.
+The first fix changed their type in place, for backends only. It missed padded frames, and those that a read split. It is deleted.
 
-**Test.** `strangers::empty_data_frames_end_no_connection_however_many_there_are`.
+**Cost.** An empty frame on a stream that is not open is no longer an error. Speed was not measured.
+
+**Test.** `framing::empty_data_frames_end_no_connection_and_their_padding_is_given_back`, and
+`strangers::empty_data_frames_end_no_connection_however_many_there_are`.

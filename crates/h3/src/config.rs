@@ -42,7 +42,8 @@ impl Config {
             headers: qpack::Limits {
                 table_bytes: 4096,
                 blocked_streams: 100,
-                section_bytes: 64 * 1024,
+                // An edge passes on 64 KiB in 1,000 fields, each of which counts for 32 bytes more.
+                section_bytes: 100 * 1024,
                 compact: true,
             },
             encoder_table_bytes: 4096,

@@ -1,4 +1,4 @@
-//! A layer between a connection and hyper or h2, which may change what they read and sees what they write.
+//! A layer between a connection and hyper or h2, which may change what they read and add to what they write.
 
 use std::io;
 use std::mem::MaybeUninit;
@@ -20,6 +20,16 @@ pub(crate) trait Rewrite {
 
     /// Whether the library may read on. `has_input` says whether the next bytes have come.
     fn poll_ready(&mut self, cx: &mut Context<'_>, has_input: bool) -> Poll<()>;
+
+    /// What to write in place of so many bytes at the start of those that the library is about to write.
+    fn replace(&mut self, _: &[u8]) -> Option<(usize, Vec<u8>)> {
+        None
+    }
+
+    /// What to write now that the library has written all that it has.
+    fn append(&mut self) -> Vec<u8> {
+        Vec::new()
+    }
 
     /// The library has written these bytes.
     fn on_written(&mut self, _: &[u8]) {}
@@ -48,11 +58,21 @@ pub(crate) struct Rewritten<T, R> {
     emitted: Bytes,
     passing: u64,
     steps: usize,
+    /// What `R` has added, and has yet to be written.
+    added: Bytes,
 }
 
 impl<T, R> Rewritten<T, R> {
     pub(crate) fn new(io: T, rewrite: R) -> Self {
-        Self { io, rewrite, input: BytesMut::new(), emitted: Bytes::new(), passing: 0, steps: 0 }
+        Self {
+            io,
+            rewrite,
+            input: BytesMut::new(),
+            emitted: Bytes::new(),
+            passing: 0,
+            steps: 0,
+            added: Bytes::new(),
+        }
     }
 }
 
@@ -103,6 +123,18 @@ impl<T: AsyncRead + Unpin, R: Rewrite + Unpin> AsyncRead for Rewritten<T, R> {
     }
 }
 
+impl<T: AsyncWrite + Unpin, R> Rewritten<T, R> {
+    fn poll_added(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.added.is_empty() {
+            match ready!(Pin::new(&mut self.io).poll_write(cx, &self.added))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => drop(self.added.split_to(written)),
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
 impl<T: AsyncWrite + Unpin, R: Rewrite + Unpin> AsyncWrite for Rewritten<T, R> {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(cx, &[io::IoSlice::new(buf)])
@@ -113,6 +145,12 @@ impl<T: AsyncWrite + Unpin, R: Rewrite + Unpin> AsyncWrite for Rewritten<T, R> {
         cx: &mut Context<'_>,
         bufs: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        ready!(self.poll_added(cx))?;
+        let first = bufs.iter().find(|buf| !buf.is_empty());
+        if let Some((replaced, bytes)) = first.and_then(|buf| self.rewrite.replace(buf)) {
+            self.added = bytes.into();
+            return Poll::Ready(Ok(replaced));
+        }
         let written = ready!(Pin::new(&mut self.io).poll_write_vectored(cx, bufs))?;
         let mut left = written;
         for buf in bufs {
@@ -128,12 +166,16 @@ impl<T: AsyncWrite + Unpin, R: Rewrite + Unpin> AsyncWrite for Rewritten<T, R> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_added(cx))?;
+        self.added = self.rewrite.append().into();
+        ready!(self.poll_added(cx))?;
         ready!(Pin::new(&mut self.io).poll_flush(cx))?;
         self.rewrite.on_flushed();
         Poll::Ready(Ok(()))
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_added(cx))?;
         Pin::new(&mut self.io).poll_shutdown(cx)
     }
 }

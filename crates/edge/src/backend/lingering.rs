@@ -11,7 +11,6 @@ use tokio::time::{Instant, Sleep, sleep_until};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::descriptors;
-use super::short_frames::ShortFrames;
 use super::transport::Io;
 
 /// Until when the backend may still be reading a body. A drain waits for the token.
@@ -24,32 +23,18 @@ pub(super) type Linger = Arc<Mutex<Option<(Instant, TaskTrackerToken)>>>;
 /// one, the GOAWAY is followed by a wait for the backend to close.
 pub(super) struct Lingering {
     io: Io,
-    short_frames: ShortFrames,
     linger: Linger,
     timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl Lingering {
     pub(super) fn new(io: Io, linger: Linger) -> Self {
-        Self { io, short_frames: ShortFrames::default(), linger, timer: None }
+        Self { io, linger, timer: None }
     }
 }
 
 impl AsyncRead for Lingering {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buf: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        if self.short_frames.ends_turn() {
-            cx.waker().wake_by_ref();
-            return Poll::Pending;
-        }
-        let start = buf.filled().len();
-        ready!(Pin::new(&mut self.io).poll_read(cx, buf))?;
-        self.short_frames.pass(&mut buf.filled_mut()[start..]);
-        Poll::Ready(Ok(()))
-    }
+    larkwire::forward_io!(reads to io);
 }
 
 impl AsyncWrite for Lingering {

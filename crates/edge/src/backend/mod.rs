@@ -22,7 +22,6 @@ mod outlier;
 mod pool;
 mod registry;
 mod relay;
-mod short_frames;
 mod told_upload;
 mod transport;
 mod tunnel;
@@ -47,7 +46,8 @@ impl Pool {
     /// Forwards a cleaned request and returns the cleaned response. Dropping either cancels it.
     ///
     /// An error's verdict is `Unavailable` only if the request provably ran at no backend. The body of a success ends
-    /// only once the backend has all of the request, or has declined the rest.
+    /// only once the backend has all of the request, or has declined the rest. A payment's also ends once its backend
+    /// has given a whole answer other than 202, and takes no more.
     pub(crate) fn send<'a>(
         &'a self,
         head: &'a Head,

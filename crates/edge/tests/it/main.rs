@@ -34,6 +34,7 @@ mod support;
 mod takeovers;
 mod tcp_clients;
 mod told_uploads;
+mod unread_payments;
 mod upgrade;
 mod users;
 mod websockets;

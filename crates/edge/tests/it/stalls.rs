@@ -17,7 +17,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use larkwire::Body;
+use larkwire::{Body, Timeouts};
 use tokio::net::TcpSocket;
 
 use crate::support::{Answer, Mock, Site, eventually, one_route, request, soon};
@@ -32,6 +32,7 @@ const RECEIPT_BYTES: usize = 3000;
 const ORDER_BYTES: usize = 40_000;
 /// Requests this far apart do not look like a burst.
 const APART: Duration = Duration::from_millis(20);
+const HOUR: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Copy)]
 struct Stall {
@@ -74,12 +75,10 @@ async fn rides_pass(stall: Stall) {
     let site = Site::start(&one_route(&[&url], "head_timeout = '1h'\nbody_timeout = '1h'")).await;
     let mut stalled = Vec::new();
     for n in 0..STALLED {
-        stalled.push(site.open(request(
-            "GET",
-            &format!("/api/v1/maps/{}/{n}", stall.folder),
-            stall.headers,
-            (),
-        )));
+        let mut map = request("GET", &format!("/api/v1/maps/{}/{n}", stall.folder), stall.headers, ());
+        // The phone has limits too, which a busy machine would reach.
+        map.extensions_mut().insert(Timeouts { head: HOUR, body_stall: HOUR });
+        stalled.push(site.open(map));
         if stall.headers.is_empty() && n < 150 {
             tokio::time::sleep(APART).await;
         }

@@ -24,6 +24,10 @@ pub(super) enum Shutdown {
     Announced {
         until: Instant,
     },
+    /// The server has sent GOAWAY, and requests may still be open.
+    Told {
+        at: Instant,
+    },
     /// No request from `first_refused` on is served. The connection closes when the rest are over, though
     /// not before `linger`.
     Draining {
@@ -67,7 +71,7 @@ impl Connection {
         if !self.is_going_away() {
             self.events.push_back(Event::GoingAway);
         }
-        self.shutdown = Shutdown::Draining { first_refused, linger: now };
+        self.shutdown = Shutdown::Told { at: now };
         for id in self.request_ids() {
             // A response that has begun proves that its request ran, whatever the GOAWAY says.
             if u64::from(id) >= first_refused && self.requests[&id].inbound.phase == Phase::Head {
@@ -80,7 +84,9 @@ impl Connection {
         match self.shutdown {
             Shutdown::Open => None,
             Shutdown::Announced { until } => Some(until),
-            Shutdown::Draining { linger, .. } => self.requests.is_empty().then_some(linger),
+            Shutdown::Told { at: due } | Shutdown::Draining { linger: due, .. } => {
+                self.requests.is_empty().then_some(due)
+            }
         }
     }
 
@@ -88,7 +94,12 @@ impl Connection {
         if self.closed.is_some() || self.shutdown_due().is_none_or(|due| due > now) {
             return;
         }
-        if let Shutdown::Draining { first_refused, .. } = self.shutdown {
+        if let Shutdown::Told { .. } = self.shutdown {
+            // The server closes once all that it sent is acknowledged. If the client closed first and its last packets
+            // were lost, nobody would be left to answer the server, which would wait out its whole drain.
+            let linger = now + self.config.silence_limit;
+            self.shutdown = Shutdown::Draining { first_refused: NO_REQUEST_REFUSED, linger };
+        } else if let Shutdown::Draining { first_refused, .. } = self.shutdown {
             // Closing would discard responses, or uploads that were answered early, that are still on their way.
             // Only the last GOAWAY proves to a client that what it sends next has not run.
             let unacknowledged = self.quic.sending_streams() > self.ours.open_streams()

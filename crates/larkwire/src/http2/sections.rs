@@ -2,7 +2,11 @@
 //!
 //! h2 drops the fields of trailers that are past its limit, and says nothing. It also refuses some paths. Neither can
 //! be mended in place, since the peer's table would then differ from h2's.
+//!
+//! h2 also ends a connection at the 101st empty DATA frame in its life. Those are legal, and serve some peers as
+//! heartbeats. So it never sees them, and the credit that their padding took is given back from here.
 
+use std::collections::BTreeMap;
 use std::task::{Context, Poll};
 
 use bytes::{Buf, BytesMut};
@@ -19,12 +23,16 @@ const DATA: u8 = 0x0;
 const HEADERS: u8 = 0x1;
 const RST_STREAM: u8 = 0x3;
 const SETTINGS: u8 = 0x4;
+const WINDOW_UPDATE: u8 = 0x8;
 const CONTINUATION: u8 = 0x9;
 const END_STREAM: u8 = 0x1;
 const END_HEADERS: u8 = 0x4;
 const PADDED: u8 = 0x8;
 const PRIORITY: u8 = 0x20;
 const SETTINGS_ACK: [u8; FRAME_HEADER_BYTES] = [0, 0, 0, SETTINGS, 0x1, 0, 0, 0, 0];
+const MAX_CREDIT: u32 = u32::MAX >> 1;
+/// More streams than a connection can have open. A peer that is owed credit on so many is left to h2.
+const MAX_OWED_STREAMS: usize = 1024;
 const FIELD_OVERHEAD: usize = 32;
 /// A reference to entry 0, at which h2 ends the connection with the proper GOAWAY.
 const BAD_BLOCK: [u8; 1] = [0x80];
@@ -77,6 +85,8 @@ pub(crate) struct Sections<O> {
     has_passed_head: bool,
     /// The start of the frame header that is being written, and how many bytes come before that.
     written: (Vec<u8>, usize),
+    /// The credit to give back on each stream, where 0 is the connection.
+    owed: BTreeMap<u32, u32>,
 }
 
 /// A client's acknowledgement of the server's settings. h2 enforces the default window until it has one, but a client
@@ -114,7 +124,32 @@ impl<O: Observer> Sections<O> {
             open: None,
             has_passed_head: false,
             written: (Vec::new(), if is_client { PREFACE_BYTES as usize } else { 0 }),
+            owed: BTreeMap::new(),
         }
+    }
+
+    /// Drops the DATA frame of this `length` at the start of `input`, if it says nothing.
+    fn skip_empty(&mut self, input: &mut BytesMut, length: usize, flags: u8, id: u32) -> Option<Step> {
+        if flags & END_STREAM != 0 || id == 0 || self.owed.len() > MAX_OWED_STREAMS {
+            return None;
+        }
+        if flags & PADDED != 0 {
+            let padding = u8::try_from(length.checked_sub(1)?).ok()?;
+            if input.len() < FRAME_HEADER_BYTES + length {
+                return Some(Step::NeedMore);
+            }
+            if input[FRAME_HEADER_BYTES] != padding {
+                return None;
+            }
+            for id in [0, id] {
+                let owed = self.owed.entry(id).or_default();
+                *owed = MAX_CREDIT.min(*owed + length as u32);
+            }
+        } else if length > 0 {
+            return None;
+        }
+        input.advance(FRAME_HEADER_BYTES + length);
+        Some(Step::Emit(Vec::new()))
     }
 
     /// Takes in a frame of a block. `None` is an error of the connection.
@@ -207,7 +242,8 @@ impl<O: Observer> Rewrite for Sections<O> {
             if kind == RST_STREAM {
                 self.observer.on_reset(stream_id(stream));
             }
-            return Step::Pass((FRAME_HEADER_BYTES + length) as u64);
+            let skipped = (kind == DATA).then(|| self.skip_empty(input, length, flags, stream_id(stream)));
+            return skipped.flatten().unwrap_or(Step::Pass((FRAME_HEADER_BYTES + length) as u64));
         }
         if input.len() < FRAME_HEADER_BYTES + length {
             return Step::NeedMore;
@@ -223,6 +259,13 @@ impl<O: Observer> Rewrite for Sections<O> {
             return Poll::Pending;
         }
         Poll::Ready(())
+    }
+
+    fn append(&mut self) -> Vec<u8> {
+        let update = |(id, credit): (u32, u32)| {
+            [&[0, 0, 4, WINDOW_UPDATE, 0][..], &id.to_be_bytes(), &credit.to_be_bytes()].concat()
+        };
+        std::mem::take(&mut self.owed).into_iter().flat_map(update).collect()
     }
 
     fn on_written(&mut self, mut bytes: &[u8]) {

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 
 use super::Stats;
 use super::admitted::Exchange;
-use super::memory::{Account, Hold, Level, MemoryBudget};
+use super::memory::{Account, Hold, Level, MemoryBudget, Transport};
 use super::request_queue::{Class, Part, RequestQueue};
 use super::roster::Roster;
 use super::stats::Tally;
@@ -79,7 +79,7 @@ impl Resources {
             self.round_wanted.wake();
             _ = looked.await;
         }
-        self.budget.open(bytes)
+        self.budget.open(bytes, Transport::Tcp)
     }
 
     /// The worker closes connections in its own turn, and may have no other reason for one.

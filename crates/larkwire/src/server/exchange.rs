@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
-use http::{Method, Request, Response, StatusCode, header};
-use larkwire_h3::Timeouts;
+use http::{Method, Request, Response, StatusCode, header, response};
+use http_body_util::{Either, Full};
+use larkwire_h3::{SendError, Timeouts};
 use tower_service::Service;
 
 use super::admission::Resources;
 use super::admitted::{Exchange, Responder};
 use super::heads::Mapped;
-use super::{Allowance, Interim, Peer, Rejected, UploadLimit, heads};
+use super::{Allowance, Interim, Peer, Rejected, UploadLimit, heads, own_answers};
 use crate::driver::{Head, Receiver, Sender};
 use crate::semantics;
 use crate::{Body, BoxError};
@@ -118,7 +119,11 @@ fn succeeded<T>(result: Result<T, BoxError>) -> Option<T> {
 }
 
 /// Sends the head of a service's response, and returns the body if one is to follow.
-fn send_head<B: http_body::Body>(sender: &mut Sender, response: Response<B>, is_head: bool) -> Option<B> {
+fn send_head<B: http_body::Body<Data = Bytes, Error: Into<BoxError>>>(
+    sender: &mut Sender,
+    response: Response<B>,
+    is_head: bool,
+) -> Option<Either<B, Full<Bytes>>> {
     let (head, body) = response.into_parts();
     if head.extensions.get::<Rejected>().is_some() {
         sender.reject();
@@ -132,17 +137,34 @@ fn send_head<B: http_body::Body>(sender: &mut Sender, response: Response<B>, is_
         let (session, id) = sender.session();
         session.update(|state, now| state.h3.set_timeouts(now, id, timeouts));
     }
-    let bodiless = semantics::is_bodiless(is_head, head.status);
-    let end = bodiless || body.is_end_stream();
-    let fields = heads::response_fields(&head, body.size_hint().exact().filter(|_| !bodiless));
-    match sender.send_response(&fields, end) {
-        Ok(()) => (!end).then_some(body),
-        Err(larkwire_h3::SendError::Closed) => None,
+    let sent = match try_head(sender, &head, Either::Left(body), is_head) {
+        Err(SendError::TooLarge) => {
+            tracing::warn!("a service's response has a larger head than its client takes");
+            let (head, text) = own_answers::head_too_large().into_parts();
+            try_head(sender, &head, Either::Right(Full::new(text)), is_head)
+        }
+        sent => sent,
+    };
+    match sent {
+        Ok(body) => body,
+        Err(SendError::Closed) => None,
         Err(error) => {
             tracing::warn!(%error, "a service's response cannot be sent");
             None
         }
     }
+}
+
+fn try_head<B: http_body::Body>(
+    sender: &mut Sender,
+    head: &response::Parts,
+    body: B,
+    is_head: bool,
+) -> Result<Option<B>, SendError> {
+    let bodiless = semantics::is_bodiless(is_head, head.status);
+    let end = bodiless || body.is_end_stream();
+    let fields = heads::response_fields(head, body.size_hint().exact().filter(|_| !bodiless));
+    sender.send_response(&fields, end).map(|()| (!end).then_some(body))
 }
 
 fn send_status(sender: &mut Sender, status: StatusCode) {

@@ -4,6 +4,7 @@
 //! dynamic thresholds of a switch's shared buffer. One connection alone can so have plenty, a crowd of greedy
 //! ones settles at equal shares, and some is always left for a newcomer. A share has fixed parts, so that none
 //! can starve another: half for bulk requests, a quarter for interactive ones, and an eighth for each direction's buffers.
+//! Over TCP a request is charged for its buffers in advance, so interactive requests get those parts too.
 //!
 //! Credit cannot be taken back, so peers can still use more than is free. The worker then closes connections:
 //! see [`choose_victims`].
@@ -25,7 +26,7 @@ const LEAST_SEND_BUFFER: usize = 16 * KIB;
 const LEAST_RECEIVE_BUFFER: usize = 128 * KIB;
 const LEAST_INTERACTIVE: usize = 64 * KIB;
 /// A connection that has been silent for this long loses only a handshake, or has most likely gone.
-const SILENT: Duration = Duration::from_secs(10);
+pub(super) const SILENT: Duration = Duration::from_secs(10);
 
 /// One worker's memory. Only that worker changes it, unless a service moves a [`Hold`] to another thread.
 #[derive(Debug)]
@@ -53,10 +54,17 @@ pub(super) enum Level {
     Interactive = 95,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Transport {
+    Quic,
+    Tcp,
+}
+
 /// What one connection holds of a [`MemoryBudget`].
 #[derive(Debug)]
 pub(super) struct Account {
     budget: Arc<MemoryBudget>,
+    transport: Transport,
     fixed: AtomicUsize,
     /// What the transport held when it was last looked at.
     buffers: AtomicUsize,
@@ -88,12 +96,13 @@ impl MemoryBudget {
     }
 
     /// Opens the account of a connection whose own state takes `fixed` bytes, if there is room.
-    pub(super) fn open(self: &Arc<Self>, fixed: usize) -> Option<Arc<Account>> {
+    pub(super) fn open(self: &Arc<Self>, fixed: usize, transport: Transport) -> Option<Arc<Account>> {
         (!self.is_past(Level::Connections, fixed)).then(|| {
             self.used.fetch_add(fixed, Relaxed);
             self.fixed.fetch_add(fixed, Relaxed);
             Arc::new(Account {
                 budget: self.clone(),
+                transport,
                 fixed: fixed.into(),
                 buffers: 0.into(),
                 leaving: 0.into(),
@@ -136,9 +145,13 @@ impl MemoryBudget {
 impl Account {
     /// Charges `bytes` for a request, if they fit in its part of the connection's share.
     pub(super) fn reserve(self: &Arc<Self>, bytes: usize, interactive: bool) -> Option<Hold> {
-        let (part, level) = match interactive {
-            true => (LEAST_INTERACTIVE.max(self.share() / 4), Level::Interactive),
-            false => (self.share() / 2, Level::Shares),
+        let (part, level) = match (interactive, self.transport) {
+            (true, Transport::Quic) => (LEAST_INTERACTIVE.max(self.share() / 4), Level::Interactive),
+            (true, Transport::Tcp) => {
+                let least = LEAST_INTERACTIVE + LEAST_SEND_BUFFER + LEAST_RECEIVE_BUFFER;
+                (least.max(self.share() / 2), Level::Interactive)
+            }
+            (false, _) => (self.share() / 2, Level::Shares),
         };
         let held = self.requests[usize::from(interactive)].load(Relaxed);
         (held.saturating_add(bytes) <= part && self.budget.excess(level, bytes) == 0)
@@ -263,7 +276,8 @@ mod tests {
     #[test]
     fn one_connection_cannot_take_the_budget() {
         let budget = budget(64 * MIB);
-        let (greedy, modest) = (budget.open(MIB).unwrap(), budget.open(MIB).unwrap());
+        let (greedy, modest) =
+            (budget.open(MIB, Transport::Quic).unwrap(), budget.open(MIB, Transport::Quic).unwrap());
         let holds = (reserve_all(&greedy, false), reserve_all(&greedy, true));
         assert!(greedy.bytes() < 16 * MIB);
         assert!(reserve_all(&modest, true).len() >= holds.1.len() * 3 / 4);
@@ -273,7 +287,7 @@ mod tests {
 
     #[test]
     fn a_connection_keeps_to_its_own_limit_in_a_large_budget() {
-        let account = Arc::new(MemoryBudget::new(1 << 30, 2 * MIB)).open(64 * KIB).unwrap();
+        let account = Arc::new(MemoryBudget::new(1 << 30, 2 * MIB)).open(64 * KIB, Transport::Quic).unwrap();
         let _holds = (reserve_all(&account, false), reserve_all(&account, true));
         account.set_buffers(account.share() / 4);
         assert!((2 * MIB - 64 * KIB..=2 * MIB).contains(&account.bytes()), "{}", account.bytes());
@@ -282,7 +296,7 @@ mod tests {
     #[test]
     fn a_crowd_stays_in_the_budget_and_leaves_room_for_interactive_requests() {
         let budget = budget(64 * MIB);
-        let crowd: Vec<_> = (0..200).map(|_| budget.open(128 * KIB).unwrap()).collect();
+        let crowd: Vec<_> = (0..200).map(|_| budget.open(128 * KIB, Transport::Quic).unwrap()).collect();
         let _bulk: Vec<_> = crowd.iter().map(|account| reserve_all(account, false)).collect();
         assert!(crowd[199].reserve(REQUEST_BYTES, false).is_none());
         assert!(crowd[199].reserve(REQUEST_BYTES, true).is_some());

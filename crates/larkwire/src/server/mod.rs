@@ -34,6 +34,7 @@ mod interim;
 mod load;
 mod machine;
 mod memory;
+mod own_answers;
 mod request_queue;
 mod roster;
 mod sockets;
@@ -170,7 +171,7 @@ impl Settings {
     fn new(tls: &ServerTls, protocol: Config) -> Self {
         Self {
             quic_tls: tls.config(&[tls::H3]),
-            tcp_tls: tls.config(&[b"h2", b"http/1.1"]),
+            tcp_tls: tls.config(&[b"h2", b"http/1.1", b"http/1.0"]),
             protocol: Arc::new(protocol),
         }
     }

@@ -1,6 +1,8 @@
 //! A worker's TCP connections. They run as tasks of their own, and this is how it finds those that must make way.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -8,7 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::memory::{Account, Holder};
+use super::memory::{Account, Holder, SILENT};
 use crate::driver;
 
 #[derive(Default)]
@@ -17,6 +19,7 @@ pub(super) struct Roster(Mutex<FxHashMap<usize, Arc<Member>>>);
 pub(super) struct Member {
     pub(super) account: Arc<Account>,
     pub(super) activity: watch::Sender<Activity>,
+    pub(super) is_shaking_hands: AtomicBool,
     /// Cancelled when the connection must close at once.
     pub(super) closing: CancellationToken,
 }
@@ -31,7 +34,7 @@ pub(super) struct Activity {
 impl Roster {
     pub(super) fn join(&self, account: Arc<Account>, closing: CancellationToken) -> Arc<Member> {
         let activity = watch::Sender::new(Activity { running: 0, since: driver::now() });
-        let member = Arc::new(Member { account, activity, closing });
+        let member = Arc::new(Member { account, activity, is_shaking_hands: true.into(), closing });
         self.0.lock().insert(Arc::as_ptr(&member).addr(), member.clone());
         member
     }
@@ -41,13 +44,27 @@ impl Roster {
     }
 
     /// A client that waits for an answer has nothing to say over TCP, so only one with no request is silent.
-    pub(super) fn holders<T>(&self, now: Instant, name: impl Fn(Arc<Member>) -> T) -> Vec<Holder<T>> {
+    ///
+    /// A handshake costs a client nothing to begin, so no age would stop a flood of them. All that are unfinished count
+    /// as silent, but for the newest, which may hold `spared` bytes.
+    pub(super) fn holders(&self, now: Instant, mut spared: usize) -> Vec<Holder<Arc<Member>>> {
         let holder = |member: &Arc<Member>| {
             let Activity { running, since } = *member.activity.borrow();
             let silent_for = if running == 0 { now.saturating_duration_since(since) } else { Duration::ZERO };
-            Holder { connection: name(member.clone()), bytes: member.account.bytes(), silent_for }
+            Holder { connection: member.clone(), bytes: member.account.bytes(), silent_for }
         };
-        self.0.lock().values().filter(|member| !member.closing.is_cancelled()).map(holder).collect()
+        let mut holders: Vec<_> =
+            self.0.lock().values().filter(|member| !member.closing.is_cancelled()).map(holder).collect();
+        let mut unfinished: Vec<_> =
+            holders.iter_mut().filter(|holder| holder.connection.is_shaking_hands.load(Relaxed)).collect();
+        unfinished.sort_unstable_by_key(|holder| holder.silent_for);
+        for holder in unfinished {
+            if spared == 0 {
+                holder.silent_for += SILENT;
+            }
+            spared = spared.saturating_sub(holder.bytes);
+        }
+        holders
     }
 }
 

@@ -20,7 +20,7 @@ use super::connection::Connection;
 use super::dispatcher::Dispatcher;
 use super::handshake_queue::{Decision, HandshakeQueue};
 use super::load::LoadGauge;
-use super::memory::{self, Account, Holder, Level};
+use super::memory::{self, Account, Holder, Level, Transport};
 use super::roster::Member;
 use super::steering::Steering;
 use crate::driver::{self, Driver, Router};
@@ -224,7 +224,12 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             bytes: quota.account.bytes(),
             silent_for: now.saturating_duration_since(session.lock().h3.silent_since().unwrap_or(now)),
         });
-        let holders = holders.chain(self.resources.roster.holders(now, Victim::Tcp));
+        let over_tcp = self.resources.roster.holders(now, budget.limit() / 32).into_iter();
+        let holders = holders.chain(over_tcp.map(|Holder { connection, bytes, silent_for }| Holder {
+            connection: Victim::Tcp(connection),
+            bytes,
+            silent_for,
+        }));
         // Each search visits every connection, so it frees enough for a while.
         let bytes = budget.excess(level, wanted + budget.limit() / 16).saturating_sub(budget.leaving());
         let victims = memory::choose_victims(holders.collect(), bytes, is_breach);
@@ -295,7 +300,9 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
 
     fn accept(&mut self, now: Instant, incoming: Incoming) {
         let Router { endpoint, outbox, .. } = &mut self.driver.router;
-        let Some(account) = self.resources.budget.open(CONNECTION_BYTES).filter(|_| !self.draining) else {
+        let Some(account) =
+            self.resources.budget.open(CONNECTION_BYTES, Transport::Quic).filter(|_| !self.draining)
+        else {
             let refusal = endpoint.refuse(incoming, outbox.buffer());
             refusal.into_iter().for_each(|refusal| outbox.push(refusal, None));
             return self.resources.tally.count(|stats| stats.refused_connections += 1);

@@ -176,3 +176,36 @@ async fn a_panic_at_either_end_fails_that_connections_requests_and_no_others() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_short_loss_just_as_a_phone_is_done_holds_up_no_drain() {
+    for busy_for in [None, Some(15 * SECOND)] {
+        let (service, mut requests) = by_hand();
+        let site = Site::new(service);
+        let phone = site.connect().await;
+        sleep(SECOND).await;
+        let mut call = None;
+        if let Some(time) = busy_for {
+            call = Some((time, tokio::spawn(phone.send(get("/"))), requests.recv().await.unwrap().1));
+        }
+        let lose = async {
+            let mut response = None;
+            if let Some((time, sent, answer)) = call {
+                sleep(time).await;
+                answer.send(Response::default()).unwrap();
+                response = Some(sent);
+            }
+            // The server's last packet is on its way, and all that the phone says to it is lost.
+            sleep(DELAY / 2).await;
+            site.wire.set_cut(true);
+            sleep(SECOND).await;
+            site.wire.set_cut(false);
+            if let Some(response) = response {
+                assert_eq!(response.await.unwrap().unwrap().status(), 200);
+            }
+            Instant::now()
+        };
+        let ((), mended) = tokio::join!(site.server.drain(100 * SECOND), lose);
+        assert!(mended.elapsed() < 5 * SECOND, "{busy_for:?}: {:?}", mended.elapsed());
+    }
+}

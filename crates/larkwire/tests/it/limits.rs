@@ -1,41 +1,19 @@
 //! What one phone, or a crowd, can and cannot take from a server.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use http::{Request, Response};
 use http_body::Frame;
-use http_body_util::StreamBody;
-use larkwire::{Body, Connection, Error, ErrorKind, Outcome, Server};
+use larkwire::{Body, Connection, ErrorKind, Outcome, Server};
 use tokio::time::sleep;
 
 use crate::support::*;
 
 const MIB: usize = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
-
-fn with_urgency(urgency: u8) -> Request<Body> {
-    let mut request = get("/");
-    request.headers_mut().insert("priority", format!("u={urgency}").parse().unwrap());
-    request
-}
-
-/// Streams endless bodies, and counts the bytes that it has been asked for.
-fn firehose() -> (Handler, Arc<AtomicUsize>) {
-    let poured = Arc::new(AtomicUsize::new(0));
-    let counter = poured.clone();
-    let service = handler(move |_| {
-        let counter = counter.clone();
-        let chunks = futures_util::stream::repeat_with(move || {
-            counter.fetch_add(4096, Ordering::Relaxed);
-            Ok::<_, Error>(Frame::data(&[0_u8; 4096][..]))
-        });
-        std::future::ready(Response::new(Body::new(StreamBody::new(chunks))))
-    });
-    (service, poured)
-}
 
 #[tokio::test(start_paused = true)]
 async fn connections_are_refused_before_the_budget_is_broken_and_admitted_again_after() {

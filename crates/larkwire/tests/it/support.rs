@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -93,6 +94,27 @@ pub(crate) fn get(path: &str) -> Request<Body> {
 
 pub(crate) fn post(body: impl Into<Body>) -> Request<Body> {
     Request::post(format!("https://{NAME}/")).body(body.into()).unwrap()
+}
+
+pub(crate) fn with_urgency(urgency: u8) -> Request<Body> {
+    let mut request = get("/");
+    request.headers_mut().insert("priority", format!("u={urgency}").parse().unwrap());
+    request
+}
+
+/// Streams endless bodies, and counts the bytes that it has been asked for.
+pub(crate) fn firehose() -> (Handler, Arc<AtomicUsize>) {
+    let poured = Arc::new(AtomicUsize::new(0));
+    let counter = poured.clone();
+    let service = handler(move |_| {
+        let counter = counter.clone();
+        let chunks = futures_util::stream::repeat_with(move || {
+            counter.fetch_add(4096, Ordering::Relaxed);
+            Ok::<_, Error>(Frame::data(&[0_u8; 4096][..]))
+        });
+        std::future::ready(Response::new(Body::new(StreamBody::new(chunks))))
+    });
+    (service, poured)
 }
 
 /// Sends a request and reads all of its response's body.

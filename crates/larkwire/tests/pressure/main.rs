@@ -1,10 +1,13 @@
 //! A server's memory budget, drains and time limits, against clients that are slow, silent or greedy.
 
 mod drains;
+mod every_protocol;
+mod framing;
 mod making_way;
 #[cfg(target_os = "linux")]
 mod memory;
 mod pauses;
+mod phones;
 mod raw;
 mod settings;
 #[expect(dead_code, reason = "it is shared with another suite")]

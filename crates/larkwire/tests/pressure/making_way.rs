@@ -2,8 +2,12 @@
 
 use http::Response;
 use larkwire::Body;
+use larkwire::server::Allowance;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use tokio::time::sleep;
 
+use crate::phones::PROTOCOLS;
 use crate::raw::*;
 use crate::support::*;
 
@@ -71,4 +75,45 @@ async fn an_http2_client_that_takes_its_answers_keeps_its_connection_at_no_furth
         send(&mut client, &batch.iter().copied().flat_map(cancel).collect::<Vec<_>>()).await;
     }
     assert_eq!(edge.server.stats().memory_reserved, reserved);
+}
+
+#[tokio::test]
+async fn a_flood_of_unfinished_handshakes_keeps_no_client_out() {
+    for start in [&b""[..], b"\x16\x03\x01\x02\0\x01"] {
+        let edge = Edge::start(echo(), |builder| builder.memory_budget(16 * MIB));
+        let mut flood = Vec::new();
+        for protocol in PROTOCOLS {
+            for _ in 0..80 {
+                let mut stream = TcpStream::connect(edge.server.local_addr()).await.unwrap();
+                // It may have been closed already.
+                _ = stream.write_all(start).await;
+                flood.push(stream);
+            }
+            until("the flood to arrive", || {
+                let stats = edge.server.stats();
+                stats.tcp_connections + stats.evicted_connections + stats.refused_connections
+                    >= flood.len() as u64
+            })
+            .await;
+            assert_eq!(edge.phone(protocol).await.fetch(post("served")).await.unwrap(), "served");
+        }
+        assert_eq!(edge.server.stats().refused_connections, 0);
+    }
+}
+
+#[tokio::test]
+async fn an_idle_server_runs_as_many_http2_uploads_as_it_announces() {
+    let (service, mut requests) = by_hand();
+    let edge = Edge::start(service, |builder| builder.memory_budget(1024 * MIB));
+    let (mut client, mut running) = (edge.http2(65_535).await, Vec::new());
+    for stream in streams(256) {
+        send(&mut client, &frame(HEADERS, END_HEADERS, stream, POST)).await;
+        let (request, answer) = tokio::select! {
+            call = requests.recv() => call.unwrap(),
+            _ = next_of(&mut client, HEADERS) => panic!("it refused the one after {}", running.len()),
+        };
+        // What a proxy reads ahead from an HTTP/2 backend.
+        let hold = request.extensions().get::<Allowance>().unwrap().reserve(32 * 1024).await;
+        running.push((hold.expect("there is room"), request, answer));
+    }
 }

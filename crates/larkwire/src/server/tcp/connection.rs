@@ -11,9 +11,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::header::{self, HeaderValue};
 use http::uri::Authority;
-use http::{Request, Response, StatusCode};
+use http::{Request, Response};
 use http_body::{Frame, SizeHint};
-use http_body_util::{Either, Empty};
+use http_body_util::{Either, Full};
 use larkwire_h3::{Config, Priority, Timeouts};
 use tokio::time::timeout;
 use tower_service::Service;
@@ -21,12 +21,11 @@ use tower_service::Service;
 use super::front::Front;
 use super::rewrite;
 use super::socket::Limits;
-use crate::payment::{self, Verdict};
 use crate::server::admission::Quota;
 use crate::server::memory::Hold;
 use crate::server::request_queue::Class;
 use crate::server::roster::Member;
-use crate::server::{Allowance, Peer, heads};
+use crate::server::{Allowance, Peer, heads, own_answers};
 use crate::{Body, BoxError, driver};
 
 /// What a running request is taken to hold in hyper or h2 and in the service, and for each of its fields.
@@ -35,7 +34,7 @@ const FIELD_BYTES: usize = 256;
 /// A field is held as it was read, as it was parsed, and as a proxy passes it on.
 const FIELD_COPIES: usize = 3;
 
-pub(super) type ResponseBody<B> = Either<Running<B>, Empty<Bytes>>;
+pub(super) type ResponseBody<B> = Either<Running<B>, Full<Bytes>>;
 
 pub(super) struct TcpConnection<S> {
     front: Rc<Front<S>>,
@@ -129,7 +128,7 @@ impl<S> TcpConnection<S> {
             let response = service.call(request).await.map_err(Into::into)?;
             response.map(|body| Either::Left(Running { body, _admission: admission }))
         } else {
-            refusal(&request).map(|()| Either::Right(Empty::new()))
+            refusal(&request).map(|text| Either::Right(Full::new(text)))
         };
         response.headers_mut().entry(header::ALT_SVC).or_insert(alt_svc);
         Ok(response)
@@ -170,14 +169,10 @@ pub(super) fn section_cost(fields: usize, bytes: usize) -> usize {
 }
 
 /// Tells the client that its request was not processed.
-pub(super) fn refusal(request: &Request<Body>) -> Response<()> {
-    Response::builder()
-        .status(StatusCode::SERVICE_UNAVAILABLE)
-        .header(payment::VERDICT, Verdict::Unavailable)
-        .header(header::RETRY_AFTER, 1)
-        .header(header::ALT_SVC, alt_svc(request))
-        .body(())
-        .expect("the fields are valid")
+pub(super) fn refusal(request: &Request<Body>) -> Response<Bytes> {
+    let mut response = own_answers::busy();
+    response.headers_mut().insert(header::ALT_SVC, alt_svc(request));
+    response
 }
 
 /// Offers HTTP/3 on the port that the client used, which behind a port mapping is not the server's own.

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures_util::stream;
 use http::header::{CONNECTION, HeaderValue, UPGRADE};
-use http::{Request, Response, StatusCode};
+use http::{Method, Request, Response, StatusCode};
 use http_body::{Body as _, Frame, SizeHint};
 use http_body_util::{BodyExt, Either, Empty, StreamBody};
 use hyper::body::Incoming;
@@ -26,10 +26,11 @@ use tower_service::Service;
 
 use super::connection::{ResponseBody, TcpConnection};
 use super::rewrite::{self, MAX_FIELDS, Position};
+use super::trailers::{self, Trailed};
 use super::{BUFFER_BYTES, Stream};
 use crate::rewritten::Rewritten;
 use crate::server::Upgrade;
-use crate::{Body, BoxError};
+use crate::{Body, BoxError, semantics};
 
 /// Only a response can tell a client of a drain. So one that is sending a request after another has time for the next.
 const NEXT_REQUEST: Duration = Duration::from_secs(1);
@@ -96,9 +97,9 @@ where
 async fn answer<S, B>(
     client: &TcpConnection<S>,
     request: Request<Incoming>,
-    (number, position): (u64, &Position),
+    (number, position): (u64, &Rc<Position>),
     tunnel: &RefCell<Option<Tunnel<B>>>,
-) -> Result<Response<Either<ResponseBody<B>, Empty<Bytes>>>, BoxError>
+) -> Result<Response<Either<Trailed<ResponseBody<B>>, Empty<Bytes>>>, BoxError>
 where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
@@ -117,6 +118,7 @@ where
         request.extensions_mut().insert(Upgrade::new(Body::new(StreamBody::new(frames))));
         sender
     });
+    let (takes_trailers, is_head) = (trailers::are_asked_for(&request), request.method() == Method::HEAD);
     let admission = client.admit(&request, 0);
     position.unflushed.borrow_mut().extend(admission.clone().map(|admission| admission as _));
     let mut response = client.answer(request, admission).await?;
@@ -135,7 +137,10 @@ where
             tunnel.replace(Some((body, incoming)));
             Either::Right(Empty::new())
         }),
-        None => response.map(Either::Left),
+        None => {
+            let may_trail = takes_trailers && !semantics::is_bodiless(is_head, response.status());
+            trailers::allow(response, may_trail.then(|| position.clone())).map(Either::Left)
+        }
     })
 }
 

@@ -138,10 +138,12 @@ fn start<S, B>(
     let window = body.size_hint().upper().unwrap_or(u64::MAX).min(STREAM_WINDOW_BYTES.into());
     let request = Request::from_parts(head, body);
     let Some(admission) = client.admit(&request, window as usize) else {
-        let mut response = refusal(&request);
-        response.headers_mut().insert(DATE, date());
+        let ((mut head, text), is_head) = (refusal(&request).into_parts(), request.method() == Method::HEAD);
+        head.headers.insert(DATE, date());
         streams.on_answer(id);
-        if respond.send_response(response, true).is_ok() && has_body {
+        let sent = respond.send_response(Response::from_parts(head, ()), is_head);
+        let sent = sent.and_then(|mut stream| if is_head { Ok(()) } else { stream.send_data(text, true) });
+        if sent.is_ok() && has_body {
             let hold = client.member.account.count(DISCARD_BYTES, false);
             tasks.spawn_local(async move { drop((receive.await, hold)) });
         }

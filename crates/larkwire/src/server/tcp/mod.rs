@@ -8,10 +8,12 @@ mod http2;
 mod rewrite;
 mod socket;
 mod streams;
+mod trailers;
 
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -96,6 +98,7 @@ where
         let config = &settings.protocol;
         let handshake = TlsAcceptor::from(settings.tcp_tls.clone()).accept(Socket::new(stream, config)?);
         let stream = timeout(config.handshake_limit, handshake).await??;
+        member.is_shaking_hands.store(false, Relaxed);
         self.resources.tally.count(|stats| stats.handshakes += 1);
 
         let limits = stream.get_ref().0.limits();

@@ -18,6 +18,7 @@ use crate::server::target;
 
 pub(in crate::server::tcp) const MAX_FIELDS: usize = 1000;
 const MAX_CHUNK_LINE_BYTES: usize = 1024;
+const LAST_CHUNK: &[u8] = b"0\r\n";
 
 pub(in crate::server::tcp) struct Http1 {
     head_limit: usize,
@@ -36,6 +37,10 @@ pub(in crate::server::tcp) struct Position {
     pub(in crate::server::tcp) is_lost: Cell<bool>,
     /// The admissions of requests whose responses may still be in hyper's buffer.
     pub(in crate::server::tcp) unflushed: RefCell<Vec<Rc<dyn Any>>>,
+    /// A response that waits for hyper's buffer to empty.
+    pub(in crate::server::tcp) flushing: RefCell<Option<Waker>>,
+    /// The lines that belong after the last chunk, which hyper writes next.
+    pub(in crate::server::tcp) trailers: Cell<Option<Vec<u8>>>,
     /// How many requests have been answered, and whether the last answer switched protocols.
     answered: Cell<(u64, bool)>,
     reader: Cell<Option<Waker>>,
@@ -137,7 +142,13 @@ impl Rewrite for Http1 {
         Poll::Ready(())
     }
 
+    fn replace(&mut self, next: &[u8]) -> Option<(usize, Vec<u8>)> {
+        let lines = self.position.trailers.take().filter(|_| next.starts_with(LAST_CHUNK))?;
+        Some((LAST_CHUNK.len(), [LAST_CHUNK, &lines].concat()))
+    }
+
     fn on_flushed(&mut self) {
+        self.position.flushing.take().into_iter().for_each(Waker::wake);
         // A response's body holds its admission until hyper has taken all of it.
         self.position.unflushed.borrow_mut().retain(|admission| Rc::strong_count(admission) > 1);
     }

@@ -1,0 +1,61 @@
+//! Payments that a backend answers, and whose bodies it never takes.
+
+use http::Response;
+use larkwire::Body;
+use larkwire::payment::Verdict::{Replayed, Unknown};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+
+use crate::http2::Backend;
+use crate::support::{Site, one_route, payment, soon};
+
+fn large_payment() -> http::Request<Body> {
+    payment().map(|_| vec![b'u'; 250_000].into())
+}
+
+#[tokio::test]
+async fn a_whole_answer_stands_if_the_backend_takes_no_more_unless_it_is_a_202() {
+    for status in [200, 201, 202] {
+        let (site, mut backend) = Backend::with_site("body_timeout = '2s'").await;
+        let (answer, (_unread, mut respond)) = (site.send(large_payment()), backend.next().await);
+        let head = Response::builder().status(status).body(()).unwrap();
+        respond.send_response(head, false).unwrap().send_data("paid".into(), true).unwrap();
+        let (answer, retry) = (answer.await.unwrap(), site.ask(large_payment()).await);
+        if status == 202 {
+            assert_eq!((answer.gist(), retry.gist()), ((504, Some(Unknown)), (502, Some(Unknown))));
+        } else {
+            assert_eq!((answer.gist(), retry.gist()), ((status, None), (status, Some(Replayed))));
+            assert_eq!(retry.body, "paid");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_backend_that_closes_its_connection_has_answered_only_if_its_response_had_ended() {
+    for (flags, expected) in [(5, (200, None)), (4, (502, Some(Unknown)))] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let site = Site::start(&one_route(&[&format!("h2c://{}", listener.local_addr().unwrap())], "")).await;
+        let answer = site.send(large_payment());
+        let (mut tcp, _) = soon("a connection", listener.accept()).await.unwrap();
+        tcp.write_all(&[0, 0, 0, 4, 0, 0, 0, 0, 0]).await.unwrap();
+        tcp.read_exact(&mut vec![0; 65_535]).await.unwrap();
+        // HEADERS with status 200.
+        tcp.write_all(&[0, 0, 1, 1, flags, 0, 0, 0, 1, 0x88]).await.unwrap();
+        tcp.shutdown().await.unwrap();
+        assert_eq!(answer.await.unwrap().gist(), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_reset_for_a_fault_or_a_response_that_never_ends_still_leaves_a_doubt() {
+    for (is_reset, status) in [(true, 502), (false, 504)] {
+        let (site, mut backend) = Backend::with_site("body_timeout = '3s'").await;
+        let (answer, (_unread, mut respond)) = (site.send(large_payment()), backend.next().await);
+        let mut body = respond.send_response(Response::new(()), is_reset).unwrap();
+        if is_reset {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            body.send_reset(h2::Reason::INTERNAL_ERROR);
+        }
+        assert_eq!(answer.await.unwrap().gist(), (status, Some(Unknown)));
+    }
+}
