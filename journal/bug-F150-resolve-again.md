@@ -18,3 +18,16 @@ had gained that word, so the script could not run until the comment was reworded
 **Cost.** Freeing a key a second time needs `--claim`.
 
 **Test.** `doubts::a_repeated_resolve_leaves_a_later_attempt_alone`.
+
+## What was left
+
+The lack of a note was taken to mean that the key had never been freed. But notes expire, and 0.2.0 leaves none.
+
+**Fix.** A key alone names an attempt only while the ledger has forgotten nothing: it has expired no record, lost no commit, and has no session
+of an earlier release. Sessions now have 16 fixed bits in their number, so one earlier session in 65,536 passes for a new one. Notes that never
+expire would not have covered 0.2.0.
+
+**Cost.** On any ledger that is in real use, `--did-not-run` needs `--claim`. Requiring it always would be simpler, but would refuse the
+released command where it is provably safe.
+
+**Test.** `freeing::a_repeated_resolve_leaves_a_later_attempt_alone_after_the_retention` and `gaps::expiry_and_an_earlier_release_are_gaps`.

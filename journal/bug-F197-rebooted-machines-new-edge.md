@@ -15,3 +15,16 @@ apart. The flag's help now says that it vouches for the time after the claims we
 
 **Test.** `doubts::a_destroyed_machines_name_does_not_cover_the_edge_that_came_after` and
 `listing::tests::a_machines_name_covers_only_the_first_edge_that_had_it`.
+
+## What was left
+
+"The first edge of that name" was a guess, and wrong when the destroyed edge had left no claim. It is deleted.
+
+**Fix.** `reconcile` takes `--destroyed-edge ID` in place of `--destroyed-machine`. An edge logs its ID as it starts. `resolve` keeps its flag, which
+is the operator's word about one claim. Asking for the time of the destruction was rejected, since it would compare two machines' clocks.
+
+The case now passes because its flag is refused. A copy that gives the destroyed edge's ID frees that edge's claim and leaves its successor's.
+
+**Cost.** Scripts have to change the flag.
+
+**Test.** `freeing::a_destroyed_edge_is_named_by_its_id_and_not_by_its_machine`.

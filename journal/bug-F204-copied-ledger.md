@@ -18,3 +18,18 @@ copy, as on any two ledgers.
 
 **Test.** `locations::copies_of_one_file_are_different_ledgers_that_keep_its_keys`. Machines with different IDs were tried
 only in `store::home`'s unit test, which was written with the fix. No reboot was tried.
+
+## What was left
+
+**Fix.** Three more kinds of copy are noticed. The ledger's clock starts at the time of its making, so a file with no home on record is a copy if it was
+born after a reading of that clock. The machine's ID now counts on a volume too, unless the ledger has been opened under this boot ID. Where there are
+no birth times, the inode stands in.
+
+**No fix is possible** for a block copy on a machine with the same ID, or none. Its file, inode and birth time are the original's, and only the boot ID
+differs, as after a reboot. A new identity at each reboot would refuse the retries that a crash calls for, which have to be safe and to work. An image
+that only an earlier release has opened, if it is copied by blocks, likewise looks like an upgrade in place.
+
+**Cost.** A container with a new machine ID that is the first to open a volume after a reboot voids the handles that have not run.
+
+**Test.** `confirmation::copies_of_a_file_that_only_earlier_releases_have_opened_are_different_ledgers`. Volumes were tried only in `store::home`'s unit
+test, and a file system without birth times not at all.

@@ -19,3 +19,20 @@ time, unless the loss has been accepted or the retention has passed.
 **Cost.** None seen.
 
 **Test.** `restores::a_store_that_was_replaced_takes_no_payment`.
+
+## What was left
+
+An edge that reached only the old store still paid there. Only keys that no stamp vouches for could run twice, since a replacement changes the
+ledger's identity.
+
+**Fix.** Such a key runs only if more than half of the shards have answered with the edge's map within a minute, or within the retention if that is
+shorter. Replays and drawn keys go on.
+
+**No fix is possible** for the rest. An edge that reaches two of three shards sees the same whether the third is down or both were replaced, and it
+has to go on paying while one shard is down. For the length of a failover, the same holds for one of two. The refusal of lost keys covers both
+unless the operator accepts the loss, so the manual says when that is safe.
+
+**Cost.** With two shards, an outage of one for over a minute stops third-party and apps' own keys on the other. So does any outage for an edge
+that starts in it.
+
+**Test.** `confirmation::a_replaced_store_that_is_reached_alone_runs_no_key_twice` and `an_edge_that_loses_the_other_shards_soon_runs_only_drawn_keys`.

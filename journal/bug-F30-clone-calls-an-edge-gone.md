@@ -18,3 +18,20 @@ need `--destroyed-machine`.
 
 **Test.** `claimant::tests::a_clone_does_not_speak_for_the_machine_that_it_was_made_from` and
 `operator::an_edge_that_is_still_heard_from_is_not_gone_whatever_this_kernel_says`.
+
+## What was left
+
+The claim above, that all that a process can read is in the snapshot too, was wrong: what the edge writes after the snapshot is not.
+
+**Fix.** Before its first claim, an edge makes an empty file in `/dev/shm` and keeps it locked. It counts as gone only where that file is there and
+unlocked. A real clone lacks the file, and the stand-in, which shares it, sees the lock. SQLite needs only the lock to be free, since all of its
+edges are on one machine. We still tried no real clone.
+
+**No fix is possible** for a snapshot of a running edge. Take a claim from before the snapshot, with the edge killed on the clone and paused on
+the original. The clone and the ledger then hold exactly what one machine and the ledger hold when its edge was killed. Refusing both would
+leave no killed edge's payment that could be freed.
+
+**Cost.** On PostgreSQL, an edge of an earlier release is never proved gone, so its doubts need the operator's word, and a retry at its machine
+waits 6 s to learn of the doubt. Each edge process that takes a payment leaves an empty file until the next reboot.
+
+**Test.** `claimant::tests::a_reused_process_id_is_not_taken_for_the_claimant`.

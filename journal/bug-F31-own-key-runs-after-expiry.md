@@ -24,3 +24,17 @@ for the mark. Not measured. Such a key cannot be reused for 30 days.
 
 **Test.** `proofs::an_apps_own_key_does_not_run_again_for_a_month_after_it_expires` and
 `a_proof_moves_with_its_slot_and_outlasts_the_retention_there`.
+
+## What was left
+
+A key that a restore had lost was refused for one retention, where its proof would have lasted 30 days more.
+
+**Fix.** After a loss, an app's own keys are refused for those 30 days too, and `spread` waits as long. `--accept-loss` ends both.
+
+**No fix is possible** for the bound itself. A ledger of finite size has finitely many states, so after enough keys two different sets of them leave it
+in the same one. A key that is in one set and not in the other has to be refused in the first history and run in the second. Refusing both would
+refuse new payments, and only a stamp or a proof could tell them apart. The same holds for a third-party client's keys.
+
+**Cost.** An operator can no longer wait out a loss in a day if apps choose their own keys.
+
+**Test.** `after_restores::a_lost_own_key_is_refused_for_as_long_as_its_proof_would_have_lasted`.

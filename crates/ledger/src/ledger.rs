@@ -158,12 +158,13 @@ impl Ledger {
         Ok(try_join_all(self.shards.drivers.iter().map(count_in_doubt)).await?.into_iter().sum())
     }
 
-    /// The same, or the count before if this one takes longer than `patience`. It then goes on in the background.
+    /// The same for the shards that answer, if any does. If that takes longer than `patience`, it goes on in the
+    /// background, and this gives the count before.
     pub async fn latest_count_in_doubt(&self, patience: Duration) -> Option<u64> {
         let ledger = self.clone();
         let count = tokio::spawn(async move {
-            let count = ledger.count_in_doubt().await.ok();
-            *ledger.doubts.lock() = count;
+            let counts = join_all(ledger.shards.drivers.iter().map(count_in_doubt)).await;
+            *ledger.doubts.lock() = counts.into_iter().flatten().reduce(|sum, count| sum + count);
         });
         let _ = timeout(patience, count).await;
         *self.doubts.lock()

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkwire_ledger::operator::Operator;
-use larkwire_ledger::{Attempt, Key, Reclaim};
+use larkwire_ledger::{Attempt, Key, Ledger, Options, Reclaim};
 
 use crate::support::*;
 
@@ -51,4 +51,18 @@ async fn a_takeover_by_an_earlier_release_leaves_no_doubt_listed() {
     assert!(Operator::open(&store.location()).await.unwrap().list().await.unwrap().is_empty());
     assert_eq!(store.number("SELECT count(*) FROM claims").await, 0);
     assert_eq!(refusal(&ledger, &anns).await, paid());
+}
+
+#[tokio::test]
+async fn a_shard_that_is_down_hides_no_doubt_of_the_others() {
+    let stores = [Store::sqlite(), Store::sqlite()];
+    join_shards(&listed(&stores)).await;
+    let ledger = open(&listed(&stores)).await;
+    for attempt in many("doubt") {
+        leave_in_doubt(&ledger, &attempt).await;
+    }
+    let partial = format!("{}\npostgres://postgres@127.0.0.1:1/postgres", stores[0].location());
+    let edge = Ledger::open(&partial, Options::default()).await.unwrap();
+    let held = stores[0].number("SELECT count(*) FROM claims").await.cast_unsigned();
+    until("they are counted", async || edge.latest_count_in_doubt(PATIENT).await == Some(held)).await;
 }
