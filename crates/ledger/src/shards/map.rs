@@ -66,11 +66,8 @@ impl Membership {
     /// Whether, by a `newer` map, another store has taken the place of this one, whose identity is `identity`.
     pub(super) fn is_replaced(&self, identity: i64, newer: &Map) -> bool {
         let places = self.map.shards.get(self.index).zip(newer.shards.get(self.index));
-        // The store that takes a place has the map's identity before it has the map. A copy takes it with no new offset:
-        // the place's identity has then changed, and this store's has not.
-        places.is_some_and(|(own, place)| {
-            identity != place.identity && (own.offset != place.offset || own.identity == identity)
-        })
+        // The store that takes a place has the map's identity before it has the map.
+        places.is_some_and(|(own, place)| own.offset != place.offset && identity != place.identity)
     }
 
     /// Returns whether the store still had the `previous` version, and so took this one.

@@ -43,6 +43,9 @@ END;
 CREATE TABLE IF NOT EXISTS dropped (id INTEGER PRIMARY KEY) STRICT;
 INSERT OR IGNORE INTO dropped SELECT 1 FROM ledger
     WHERE horizon > 0 AND NOT EXISTS (SELECT 1 FROM sqlite_schema WHERE name = 'note_drop');
+-- Such a release kept no proofs, so a loss that lapsed under it is over.
+DELETE FROM losses WHERE noticed_at < (SELECT horizon FROM ledger)
+    AND NOT EXISTS (SELECT 1 FROM sqlite_schema WHERE name = 'note_drop');
 CREATE TRIGGER IF NOT EXISTS note_drop AFTER DELETE ON settled BEGIN
     INSERT OR IGNORE INTO dropped VALUES (1);
 END;

@@ -8,6 +8,7 @@ use larkwire_ledger::{Attempt, Growth, Options, Status};
 use crate::support::*;
 
 on_new_stores!(
+    an_upgrade_revives_no_loss_that_had_lapsed,
     a_lost_own_key_is_refused_for_as_long_as_its_proof_would_have_lasted,
     an_edge_that_stays_up_puts_its_retention_on_record_again,
 );
@@ -49,4 +50,18 @@ async fn an_edge_that_stays_up_puts_its_retention_on_record_again(store: fn() ->
     // As a restore that breaks no connection leaves it.
     store.execute("UPDATE retention SET millis = 3000; UPDATE sessions SET sequence = 0").await.unwrap();
     until("it is a day again", async || store.number("SELECT millis FROM retention").await == DAY).await;
+}
+
+async fn an_upgrade_revives_no_loss_that_had_lapsed(store: fn() -> Store) {
+    let store = store();
+    open(&store.location()).await.close().await.unwrap();
+    Operator::after_restore(&store.location(), &[]).await.unwrap();
+    store.age(2 * DAY).await;
+    let downgrade = match store {
+        Store::Sqlite(..) => "DROP TRIGGER note_drop",
+        Store::Postgres(_) => "DROP FUNCTION count_doubts",
+    };
+    store.execute(downgrade).await.unwrap();
+    let edge = open(&store.location()).await;
+    pay(&edge, &Attempt { key_may_be_older: true, ..stamped("own", &edge) }).await;
 }

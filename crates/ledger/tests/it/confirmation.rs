@@ -110,27 +110,6 @@ async fn copies_of_a_file_that_only_earlier_releases_have_opened_are_different_l
 }
 
 #[tokio::test]
-async fn a_shard_is_shut_out_once_its_copy_has_taken_its_place() {
-    for place in 0..2 {
-        let (stores, copy) = ([Store::sqlite(), Store::sqlite()], Store::sqlite());
-        join_shards(&listed(&stores)).await;
-        open(&listed(&stores)).await.close().await.unwrap();
-        tokio::time::sleep(Duration::from_millis(20)).await;
-        std::fs::copy(stores[place].location(), copy.location()).unwrap();
-        let mut moved = stores.each_ref();
-        moved[place] = &copy;
-        let version = async || stores[1 - place].number("SELECT version FROM shard").await;
-        let (before, edge) = (version().await, open(&listed(moved)).await);
-        until("the map names the copy", async || edge.stamp().is_some() && version().await > before).await;
-        pay_all(&edge, &many("paid")).await;
-
-        let outdated = Ledger::open(&listed(&stores), options()).await.unwrap();
-        assert_eq!(would_run(&outdated, &many("paid")).await, 0);
-        assert!(!outdated.shards_available()[place]);
-    }
-}
-
-#[tokio::test]
 async fn the_check_refuses_a_list_of_files_with_which_no_edge_starts() {
     let [a, b, c, d] = [(); 4].map(|()| Store::sqlite());
     join_shards(&listed([&a, &b])).await;

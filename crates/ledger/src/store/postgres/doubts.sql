@@ -7,3 +7,6 @@ BEGIN
     )));
 END
 $doubts$;
+
+-- The releases that lack this function kept no proofs, so a loss that lapsed under them is over.
+DELETE FROM larkwire.losses WHERE noticed_at < (SELECT horizon FROM larkwire.ledger);
