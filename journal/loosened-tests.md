@@ -2,13 +2,13 @@
 
 **Problem.** Six tests had been loosened after a failure. [The audit](audit.md) passed 0.2.0, which could charge twice in plain use, and its rules of time did not decide its exit code.
 
-All runs below shared 32 cores with other work, at load averages of 30 to 100.
+All runs below shared 32 cores with other work, at load averages of 30 to 150.
 
 ## The tests
 
 | Test | It had become | Now | Seen |
 | --- | --- | --- | --- |
-| The audit's `steady` | Routes with `backend_reads_body_first` | Default routes. The other form is a scene of its own | No doubt and no failure in two runs, nor in one of 0.2.0 |
+| The audit's `steady` | Routes with `backend_reads_body_first` | Default routes. The other form is a scene of its own | No doubt and no failure in three runs, nor in one of 0.2.0 |
 | The audit's `crowd` | 200 phones, and no scene passed 3,000 open requests | 300 phones, and no cap | No order outlived the harness |
 | `test_nginx.py` | curl was run again without limit | One run, of a curl on ngtcp2 | See below |
 | `test_ngtcp2.py` | Up to ten runs | One run | The edge no longer updates keys at a random packet, which was the reason |
@@ -48,6 +48,9 @@ Two rules of time broke in today's code, once each, and the waits for a CPU were
 - A healthy backend was ejected for failing more than its peers. All three failed at random, and it was compared with the luckiest over a few requests.
 - A tile ended 31.8 s into a silence. We first took it for a quiet stream, and changed the rule to suit. But its sibling ended at 30.0 s, so the silence had been noticed at once, and the rule was put back.
   Its fourth attempt seems to have left after the silence began, with a limit of its own.
+
+A later run of 24 scenes, at a load average of up to 147, broke no rule of correctness. It failed by `deadlines`: 290 of 354,440 requests were up to 3.3 s late, all in `crowd` and `pressure`.
+In each of them the phones had waited for a CPU for at least half of that time, so the machine was the cause. No run of all the scenes has passed yet, and none has had a machine to itself.
 
 **The audit's own mistakes.** The upgrade scenes had not worked since handles changed their format: phones of 0.1.0 panicked on the new ones, which nothing reported. They also needed the changelog's `ignored_headers`.
 The first `doubts_have_causes` took the run after an operator's settlement for the one in doubt. The first `deadlines` for `pressure` gave the 2 s after waking only to requests that had begun before it,
