@@ -60,13 +60,14 @@ impl Claim {
         }
         let (home, bare) = (self.home.clone(), attempt.key.bare());
         let scopes = [bare.clone()].into_iter().chain(bare.without_user());
-        let notes = scopes.flat_map(|key| [Some(payment), None].map(|of| key.note_id(of))).map(async |id| {
-            let (mut hold, claim) =
-                Hold::draft(&home, (id, &bare), (attempt, bare.text()), payment, (None, false));
-            home.send(Op::Key(id, claim));
-            hold.lock.turn_to_redirect(&mut hold.key, id, &bare, payment);
-            hold.settle(redirect.status, Some(redirect)).await
-        });
+        let notes =
+            scopes.flat_map(|key| key.note_ids(Some(payment)).chain(key.note_ids(None))).map(async |id| {
+                let (mut hold, claim) =
+                    Hold::draft(&home, (id, &bare), (attempt, bare.text()), payment, (None, false));
+                home.send(Op::Key(id, claim));
+                hold.lock.turn_to_redirect(&mut hold.key, id, &bare, payment);
+                hold.settle(redirect.status, Some(redirect)).await
+            });
         // A shard commits in the order of submission, so the key is never free without its notes, even after a stall.
         let (noted, released) = join(join_all(notes), self.release()).await;
         // Only the first is the request's alone. Other requests or users may have written the others.

@@ -51,7 +51,7 @@ pub(crate) enum Finding {
     InDoubt(Box<StaleClaim>),
     /// A row of [anyone](Owner::Anyone) that is about another caller or request.
     Foreign,
-    /// The [note](crate::Key::note_id) of a redirect.
+    /// The [note](crate::Key::note_ids) of a redirect.
     Note(Status),
 }
 
@@ -116,8 +116,7 @@ impl Finding {
         owner: Owner,
     ) -> Result<Self, Error> {
         let is_foreign = |lock: &Lock| {
-            owner == Owner::Anyone
-                && matches!(kin(lock, attempt, payment, owner), Kin::OtherUser | Kin::OtherEndpoint)
+            owner == Owner::Anyone && matches!(kin(lock, attempt, owner), Kin::OtherUser | Kin::OtherEndpoint)
         };
         let settled = match row {
             Row::Settled(bytes) => SettledRecord::from_bytes(&bytes)?,
@@ -177,9 +176,9 @@ impl Finding {
     }
 }
 
-fn kin(lock: &Lock, attempt: &Attempt, payment: Option<&Payment>, owner: Owner) -> Kin {
+fn kin(lock: &Lock, attempt: &Attempt, owner: Owner) -> Kin {
     match &lock.annex {
-        Some(annex) => annex.scope.kin(&attempt.key, attempt.caller.aliases(), payment),
+        Some(annex) => annex.scope.kin(&attempt.key, attempt.caller.aliases()),
         None if owner == Owner::Key => Kin::Same,
         None => Kin::Maybe,
     }
@@ -193,12 +192,18 @@ fn admit(
     payment: Option<&Payment>,
     owner: Owner,
 ) -> Result<RecordKey, Option<Status>> {
-    let kin = kin(lock, attempt, payment, owner);
+    let kin = kin(lock, attempt, owner);
     // The caller is checked first, or a stranger could test guesses at the request.
     let key = match kin {
         Kin::OtherUser | Kin::OtherEndpoint if owner == Owner::Anyone => return Err(None),
         Kin::OtherUser => None,
         Kin::Maybe if owner == Owner::Anyone && lock.is_anonymous() => None,
+        // An earlier release's row does not say at which path it ran, and a question has no request to compare.
+        Kin::Maybe
+            if lock.annex.is_none() && payment.is_none() && !lock.has_secret_of(id, &attempt.caller) =>
+        {
+            None
+        }
         Kin::Same => lock.open(id, &attempt.caller),
         // Within a scope the address keeps users apart. Here only the proof can.
         Kin::Maybe | Kin::OtherEndpoint => lock.open(id, &attempt.caller.in_person()),

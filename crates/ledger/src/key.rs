@@ -20,6 +20,8 @@ pub struct Key {
     former_user: Option<Bytes>,
     #[serde(skip)]
     naming: Option<Bytes>,
+    #[serde(skip)]
+    path: Bytes,
 }
 
 impl Key {
@@ -42,7 +44,14 @@ impl Key {
             return Err(KeyError::ScopeTooLong);
         }
         let (user, text) = (user.map(Bytes::copy_from_slice), Bytes::copy_from_slice(key));
-        Ok(Self { host: host.to_ascii_lowercase(), user, text, former_user: None, naming: None })
+        Ok(Self {
+            host: host.to_ascii_lowercase(),
+            user,
+            text,
+            former_user: None,
+            naming: None,
+            path: Bytes::new(),
+        })
     }
 
     /// Says that earlier releases knew the key's user by another name. Their records are under that, and their edges
@@ -57,6 +66,16 @@ impl Key {
     #[must_use]
     pub fn named_by(self, naming: &str) -> Self {
         Self { naming: Some(Bytes::copy_from_slice(naming.as_bytes())), ..self }
+    }
+
+    /// Says at which canonical path the key is used. A row of another scope is then its payment only if it has that too.
+    #[must_use]
+    pub fn at_path(self, path: &[u8]) -> Self {
+        Self { path: Bytes::copy_from_slice(path), ..self }
+    }
+
+    pub(crate) fn path(&self) -> &[u8] {
+        &self.path
     }
 
     /// The key's naming and its user, if it has both.
@@ -117,13 +136,18 @@ impl Key {
     }
 
     /// Where it is noted that `payment` was redirected under this key, or with none that some request was. Notes are in
-    /// the key's slot, but apart from its records. 0.2.0 reads and writes the first kind too.
-    pub(crate) fn note_id(&self, payment: Option<&Payment>) -> KeyId {
-        let mut id = self.id();
-        let scoped = hash("redirect", [&id.0[..]].into_iter().chain(payment.map(|it| &it.meaning[..])));
-        id.0[7] ^= 1;
-        id.0[8..].copy_from_slice(&scoped[..8]);
-        id
+    /// the key's slot, but apart from its records. A retry has the same meaning or the same bytes, so there is one for
+    /// each. 0.2.0 reads and writes the first too.
+    pub(crate) fn note_ids(&self, payment: Option<&Payment>) -> impl Iterator<Item = KeyId> + use<> {
+        let id = self.id();
+        let [meaning, digest] = [payment.map(|it| it.meaning), payment.map(|it| it.digest)];
+        [meaning].into_iter().chain((digest != meaning).then_some(digest)).map(move |request| {
+            let (scoped, mut id) =
+                (hash("redirect", [&id.0[..]].into_iter().chain(request.as_ref().map(|it| &it[..]))), id);
+            id.0[7] ^= 1;
+            id.0[8..].copy_from_slice(&scoped[..8]);
+            id
+        })
     }
 
     pub(crate) fn of_former_user(&self) -> Option<Self> {

@@ -1,6 +1,7 @@
 //! The rows that may hold one attempt's key, and the steps that read and claim them.
 
 use bytes::Bytes;
+use futures_util::TryFutureExt;
 use futures_util::future::try_join_all;
 
 use crate::claim::Hold;
@@ -111,7 +112,9 @@ impl Lookup<'_> {
                 addresses.extend(self.places(scope.spelt_as(&other).id(), &other, role, owner));
             }
             if may_redirect || may_be_old && reach != Reach::Alias {
-                notes.extend(self.places(scope.note_id(self.payment), &bare, Role::Read, owner));
+                notes.extend(
+                    scope.note_ids(self.payment).flat_map(|id| self.places(id, &bare, Role::Read, owner)),
+                );
             }
         }
         // If 0.1.0 ran two spellings as two payments, each keeps its own response.
@@ -137,12 +140,14 @@ impl Lookup<'_> {
         self.check(addresses)?;
         // A stamp that looks stale most likely is, and a claim that is written for nothing would be left in
         // doubt by a crash. So would one for a key that is still on the shard that its slot is leaving.
+        // So would one for a retry that is only to be redirected again.
+        let may_be_redirected = origin == Origin::Caller && self.payment().may_redirect;
         let looks_new = |address: &Address| {
             let view = self.drivers[address.shard].view();
             address.role != Role::Left
                 && view.is_some_and(|view| self.judge_absence(address, view) == Ok(Status::Absent))
         };
-        let mut findings = match addresses.iter().all(looks_new) {
+        let mut findings = match !may_be_redirected && addresses.iter().all(looks_new) {
             true => addresses.iter().map(|_| Finding::ABSENT).collect(),
             false => self.find(addresses).await?,
         };
@@ -158,7 +163,8 @@ impl Lookup<'_> {
             let visits =
                 addresses.iter().zip(findings).map(|(address, known)| self.hold(address, known, spelling));
             // What these find is from the claim's own transaction, so it cannot be out of date.
-            let visits = self.in_order(addresses, visits).await?;
+            let mut visits = self.in_order(addresses, visits).await?;
+            self.look_again_if_unshared(addresses, &mut visits).await?;
             let is_clear = visits.iter().all(|visit| match visit.finding {
                 Finding::Foreign => true,
                 Finding::Status(Status::Absent) => !visit.was_outrun,
@@ -179,6 +185,20 @@ impl Lookup<'_> {
                 findings = self.find(addresses).await?;
             }
         }
+    }
+
+    /// Attempts under two namings of a user meet at the address without one. If somebody else has that, each claims a row
+    /// that the other only reads, and two transactions at once would both miss. So they read again once they have written.
+    async fn look_again_if_unshared(&self, addresses: &[Address], visits: &mut [Visit]) -> Result<(), Halt> {
+        let is_unshared = addresses.iter().zip(&*visits).any(|(address, visit)| {
+            address.role == Role::Claimed && matches!(visit.finding, Finding::Foreign)
+        });
+        let unwritten = addresses
+            .iter()
+            .zip(visits)
+            .filter(|(address, visit)| is_unshared && address.role == Role::Read && visit.hold.is_none());
+        let looks = unwritten.map(|(address, visit)| self.read(address).map_ok(|again| *visit = again));
+        try_join_all(looks).await.map(drop)
     }
 
     fn payment(&self) -> &Payment {

@@ -10,8 +10,6 @@ pub struct Payment {
     pub(crate) digest: [u8; 32],
     /// The same for every way of writing the request.
     pub(crate) meaning: [u8; 32],
-    /// Of its method and path.
-    pub(crate) endpoint: [u8; 32],
     /// Of the headers that say what the request does, if it has any.
     pub(crate) operation: Option<[u8; 32]>,
     pub(crate) may_redirect: bool,
@@ -29,7 +27,6 @@ impl Payment {
         Self {
             digest,
             meaning: digest,
-            endpoint: hash("endpoint", [method.as_bytes(), path.as_bytes()]),
             operation: None,
             may_redirect: false,
             summary: method.chars().chain([' ']).chain(path.chars()).take(Self::SUMMARY_CHARS).collect(),
@@ -40,12 +37,6 @@ impl Payment {
     #[must_use]
     pub fn meaning<'a>(self, canonical: impl IntoIterator<Item = &'a [u8]>) -> Self {
         Self { meaning: hash("meaning", canonical), ..self }
-    }
-
-    /// Gives the canonical form of the request's method and path alone.
-    #[must_use]
-    pub fn endpoint(self, method: &str, path: &[u8]) -> Self {
-        Self { endpoint: hash("endpoint", [method.as_bytes(), path]), ..self }
     }
 
     /// Says whether its claim may end in a [redirect](crate::Claim::redirect). Such a claim takes a second commit, in

@@ -5,13 +5,13 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Key;
 use crate::hash::hash;
-use crate::{Key, Payment};
 
 /// Fingerprints, salted with the key's text, which no settled row holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Scope {
-    /// Of the request's method and path. Two that collide only cost a refusal.
+    /// Of the request's path. Two that collide only cost a refusal.
     endpoint: [u8; 4],
     user: Option<User>,
 }
@@ -36,19 +36,14 @@ pub(crate) enum Kin {
 }
 
 impl Scope {
-    pub(crate) fn new(key: &Key, payment: &Payment) -> Self {
+    pub(crate) fn new(key: &Key) -> Self {
         let salt = Key::bare_text(key.text());
         let user = key.named_user().map(|user| User::new(&salt, user));
-        Self { endpoint: fingerprint(&salt, &payment.endpoint), user }
+        Self { endpoint: fingerprint(&salt, key.path()), user }
     }
 
     /// `aliases` are the other namings and names of `key`'s user.
-    pub(crate) fn kin<'a>(
-        &self,
-        key: &Key,
-        aliases: impl Iterator<Item = [&'a [u8]; 2]>,
-        payment: Option<&Payment>,
-    ) -> Kin {
+    pub(crate) fn kin<'a>(&self, key: &Key, aliases: impl Iterator<Item = [&'a [u8]; 2]>) -> Kin {
         let salt = Key::bare_text(key.text());
         let own = key.named_user().map(|user| User::new(&salt, user));
         if self.user == own {
@@ -57,9 +52,7 @@ impl Scope {
         let mut names = own.into_iter().chain(aliases.map(|user| User::new(&salt, user)));
         match self.user.and_then(|user| Some(names.find(|it| it.naming == user.naming)? == user)) {
             Some(false) => Kin::OtherUser,
-            None if payment.is_some_and(|it| fingerprint(&salt, &it.endpoint) != self.endpoint) => {
-                Kin::OtherEndpoint
-            }
+            _ if fingerprint(&salt, key.path()) != self.endpoint => Kin::OtherEndpoint,
             Some(true) | None => Kin::Maybe,
         }
     }

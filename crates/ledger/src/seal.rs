@@ -180,7 +180,7 @@ impl Lock {
             is_redirect: false,
             is_copy: false,
             leaves_proof: false,
-            scope: Scope::new(name, payment),
+            scope: Scope::new(name),
         };
         for (_, proof) in &caller.earlier {
             if annex.proofs > 0 && !proofs.contains(&proof) {

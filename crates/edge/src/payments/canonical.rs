@@ -11,7 +11,6 @@ use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use http::uri::PathAndQuery;
 use http::{HeaderMap, Method, Uri};
 use larkwire_ledger::Payment;
-use percent_encoding::percent_decode;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
@@ -19,6 +18,7 @@ use super::body::MAX_BODY_BYTES;
 use super::coding;
 use super::keyed::Keyed;
 use super::name::OPERATION_HEADERS;
+use super::target::{fields, in_order_of_names, join, target};
 use super::turns::Turns;
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
@@ -57,13 +57,7 @@ fn digest(method: &Method, uri: &Uri, headers: &HeaderMap, body: &[u8]) -> Payme
     let values = |name| headers.get_all(name).into_iter().map(move |value| (name, value.as_bytes()));
     Payment::new(method, uri.path_and_query().map_or("/", PathAndQuery::as_str), body)
         .meaning(meaning)
-        .endpoint(method, &path)
         .operation(OPERATION_HEADERS.into_iter().flat_map(values))
-}
-
-/// The canonical path and query.
-pub(super) fn target(uri: &Uri) -> [Vec<u8>; 2] {
-    [path(uri.path()), fields(uri.query().unwrap_or_default().as_bytes())]
 }
 
 fn inflate(headers: &HeaderMap, body: &[u8]) -> Option<Vec<u8>> {
@@ -89,34 +83,6 @@ fn canonical_content(kind: &str, content: &[u8]) -> (&'static str, Option<Vec<u8
     } else {
         ("bytes", None)
     }
-}
-
-/// An escaped slash is not a slash, so segments are decoded one by one.
-fn path(path: &str) -> Vec<u8> {
-    join(path.split('/').map(|segment| percent_decode(segment.as_bytes()).collect()))
-}
-
-/// A query or a form. The values of one name keep their order.
-fn fields(text: &[u8]) -> Vec<u8> {
-    let decode = |text: &[u8]| -> Vec<u8> {
-        let spaced: Vec<u8> = text.iter().map(|&byte| if byte == b'+' { b' ' } else { byte }).collect();
-        percent_decode(&spaced).collect()
-    };
-    let fields = text.split(|&byte| byte == b'&').filter(|field| !field.is_empty());
-    in_order_of_names(fields.map(|field| {
-        let halves: Vec<_> = field.splitn(2, |&byte| byte == b'=').map(decode).collect();
-        (halves[0].clone(), join(halves))
-    }))
-}
-
-/// Fields such as `item[][id]` and `item[][price]` build one list by their order, so they count as one name.
-fn in_order_of_names(fields: impl Iterator<Item = (Vec<u8>, Vec<u8>)>) -> Vec<u8> {
-    let mut fields: Vec<_> = fields.collect();
-    for (name, _) in &mut fields {
-        name.truncate(name.windows(2).position(|pair| pair == b"[]").unwrap_or(name.len()));
-    }
-    fields.sort_by(|a, b| a.0.cmp(&b.0));
-    join(fields.into_iter().map(|(_, field)| field))
 }
 
 /// RFC 7578.
@@ -204,14 +170,4 @@ impl<'de> Visitor<'de> for Members {
     fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<Self::Value, M::Error> {
         std::iter::from_fn(|| map.next_entry().transpose()).collect()
     }
-}
-
-/// Each part goes in with its length, so no two lists give the same bytes.
-fn join(parts: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
-    let mut joined = Vec::new();
-    for part in parts {
-        joined.extend((part.len() as u32).to_be_bytes());
-        joined.extend(part);
-    }
-    joined
 }

@@ -104,22 +104,33 @@ const PER_ATTEMPT_ENDS: &[&str] = &[
     "useragent",
     "xsrftoken",
 ];
-/// How the names start that load balancers give their cookies.
-const COOKIE_STARTS: &[&str] = &[
+/// The names of load balancers' and CDNs' cookies. Their logins have names that start alike.
+const COOKIES: &[&str] = &[
     "applicationgatewayaffinity",
+    "applicationgatewayaffinitycors",
     "arraffinity",
+    "arraffinitysamesite",
     "awsalb",
+    "awsalbapp",
+    "awsalbcors",
+    "awsalbtg",
+    "awsalbtgcors",
     "awselb",
-    "bigipserver",
+    "awselbcors",
+    "cfbm",
+    "cfclearance",
+    "cflb",
+    "cfruid",
+    "cfuvid",
+    "gcilb",
+    "gclb",
     "ingresscookie",
     "stickysession",
-    "xmapping",
 ];
-/// The first words by which CDNs, analytics and load balancers mark their cookies.
-const COOKIE_MAKERS: &[&str] = &[
-    "cf", "cflb", "cfruid", "cfuvid", "fbp", "ga", "gat", "gcilb", "gcl", "gclb", "gid", "haproxy", "nsc",
-    "traefik", "utm",
-];
+/// How those start whose names end in a pool's.
+const COOKIE_STARTS: &[&str] = &["bigipserver", "xmapping"];
+/// The first words by which analytics mark their cookies.
+const COOKIE_MAKERS: &[&str] = &["fbp", "ga", "gat", "gcl", "gid", "utm"];
 /// The words for a server or a preference. A name must have no others, since an app may use any of these in its own.
 const COOKIE_WORDS: &[&str] = &[
     "affinity",
@@ -129,6 +140,7 @@ const COOKIE_WORDS: &[&str] = &[
     "consent",
     "dc",
     "do",
+    "haproxy",
     "ingress",
     "lang",
     "language",
@@ -145,6 +157,7 @@ const COOKIE_WORDS: &[&str] = &[
     "srvid",
     "sticky",
     "theme",
+    "traefik",
     "tz",
     "upstream",
 ];
@@ -159,7 +172,8 @@ pub(super) fn is_header(name: &str) -> bool {
 
 pub(super) fn is_cookie(label: &str) -> bool {
     let (name, words) = (Name::new(label), words(label));
-    name.starts_with_any(COOKIE_STARTS)
+    COOKIES.contains(&words.concat().as_str())
+        || name.starts_with_any(COOKIE_STARTS)
         || name.ends_in_any(PER_ATTEMPT_ENDS)
         || words.first().is_some_and(|first| {
             COOKIE_MAKERS.contains(&first.as_str())
@@ -167,9 +181,11 @@ pub(super) fn is_cookie(label: &str) -> bool {
         })
 }
 
-/// The part of a signature's header that names the signer (RFC 9421 section 2.3, and its drafts).
+/// The part of a signature's header that names the signer (RFC 9421 section 2.3, and its drafts). With several, it is
+/// all of the header.
 pub(super) fn signer<'a>(name: &str, value: &'a [u8]) -> Option<&'a [u8]> {
     let is_key_id = |part: &&[u8]| part.get(..6).is_some_and(|name| name.eq_ignore_ascii_case(b"keyid="));
-    let mut parts = value.split(|byte| b";,".contains(byte)).map(<[u8]>::trim_ascii);
-    matches!(name, "signature" | "signature-input").then(|| parts.find(is_key_id))?
+    let mut signers = value.split(|byte| b";,".contains(byte)).map(<[u8]>::trim_ascii).filter(is_key_id);
+    let first = signers.next().filter(|_| matches!(name, "signature" | "signature-input"))?;
+    Some(if signers.next().is_some() { value } else { first })
 }

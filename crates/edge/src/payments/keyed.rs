@@ -8,8 +8,8 @@ use larkwire::payment::{self, Drawn, Stamp};
 use larkwire::server::{Allowance, Hold};
 use larkwire_ledger::{Attempt, Key, Origin};
 
-use super::credentials;
 use super::name::OPERATION_HEADERS;
+use super::{credentials, target};
 use crate::config::host_name;
 use crate::head::Head;
 use crate::refusal::Refusal;
@@ -76,7 +76,7 @@ impl Proof {
         let user = route.users.as_ref().map(|users| users.verify(&headers).ok_or(Refusal::BAD_TOKEN));
         let user = user.transpose()?;
         let key = Key::new(host, user.as_ref().map(|user| user.id.as_bytes()), text.as_bytes());
-        let mut key = key.map_err(|_| Refusal::BAD_KEY)?;
+        let mut key = key.map_err(|_| Refusal::BAD_KEY)?.at_path(&target::path(head.uri.path()));
         if let Some(users) = &route.users {
             key = key.named_by(users.claim());
         }

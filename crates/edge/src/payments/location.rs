@@ -2,14 +2,14 @@
 
 use http::Uri;
 
-use super::canonical;
+use super::target::target;
 use crate::config::host_name;
 
 /// Whether the request that follows would be taken for a retry of the one to `from`.
 pub(super) fn is_same_request(location: &[u8], from: &Uri) -> bool {
     let Some(host) = from.authority().map(host_name) else { return false };
     resolve(location, host, from.path(), from.query())
-        .is_some_and(|to| is_at(&to, host) && canonical::target(&to) == canonical::target(from))
+        .is_some_and(|to| is_at(&to, host) && target(&to) == target(from))
 }
 
 pub(super) fn stays_at(location: &[u8], host: &str) -> bool {

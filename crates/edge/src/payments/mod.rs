@@ -10,6 +10,7 @@ mod location;
 mod name;
 mod stored;
 mod streaming;
+mod target;
 mod turns;
 
 use std::sync::Arc;

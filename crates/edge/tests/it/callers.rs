@@ -30,6 +30,14 @@ async fn callers_who_differ_in_any_header_or_cookie_of_the_app_are_two() {
             ("cookie", "affinity_sessionid=17", "affinity_sessionid=18"),
             ("cookie", "ingress_session=17", "ingress_session=18"),
             ("cookie", "pool_owner=17", "pool_owner=18"),
+            ("cookie", "AWSELBAuthSessionCookie-0=17", "AWSELBAuthSessionCookie-0=18"),
+            ("cookie", "NSC_AAAC=17", "NSC_AAAC=18"),
+            ("cookie", "traefik_kunde=17", "traefik_kunde=18"),
+            (
+                "signature-input",
+                r#"a=();keyid="app", b=();keyid="ann""#,
+                r#"a=();keyid="app", b=();keyid="bob""#,
+            ),
             ("content-owner", "ann", "bob"),
             ("sec-kunde", "ann", "bob"),
             (
@@ -87,7 +95,6 @@ async fn what_libraries_make_anew_for_each_attempt_does_not_hide_the_caller() {
         "SERVERID",
         "route",
         "INGRESSCOOKIE",
-        "NSC_wt_mc",
         "DO-LB",
         "__cflb",
         "__cf_bm",

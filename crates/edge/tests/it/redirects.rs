@@ -178,7 +178,7 @@ async fn outlive_redirects(site: &Site, backend: &mut Mock, redirects: usize, re
     let ledger = rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
     ledger.execute("CREATE TEMP TABLE oldest AS SELECT id FROM settled", []).unwrap();
     exchange(site, backend, at("/last"), response).await;
-    assert_eq!(ledger.execute("DELETE FROM settled WHERE id IN oldest", []), Ok(redirects + 1));
+    assert_eq!(ledger.execute("DELETE FROM settled WHERE id IN oldest", []), Ok(2 * redirects + 1));
     backend.always("paid again");
 }
 
@@ -232,4 +232,26 @@ async fn a_redirect_does_not_tie_the_key_to_the_credentials_of_its_moment() {
             (Some(Taken), 3)
         );
     }
+}
+
+#[tokio::test]
+async fn the_same_bytes_are_redirected_again_under_another_content_type() {
+    let (site, mut backend) = Site::with_mock(NAMED).await;
+    let typed = |kind| with(payment(), &[("content-type", kind)]).map(|_| "b=2&a=1".into());
+    let form = typed("application/x-www-form-urlencoded");
+    exchange(&site, &mut backend, form, &redirect(307, "https://other.test/pay")).await;
+    backend.always("paid again");
+    assert_eq!((site.ask(typed("text/plain")).await.gist(), backend.requests()), ((307, Some(Invalid)), 1));
+}
+
+/// A crash would leave such a claim in doubt.
+#[tokio::test]
+async fn a_retry_that_is_only_redirected_again_claims_nothing() {
+    let (site, mut backend) = Site::with_mock(NAMED).await;
+    exchange(&site, &mut backend, payment(), &redirect(307, "/v2")).await;
+    let ledger = rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
+    let count = "CREATE TABLE seen (n); CREATE TRIGGER see AFTER INSERT ON claims BEGIN INSERT INTO seen VALUES (1); END";
+    ledger.execute_batch(count).unwrap();
+    assert_redirected(&site, "/pay", "/v2").await;
+    assert_eq!(ledger.query_row("SELECT count(*) FROM seen", [], |row| row.get::<_, i64>(0)).unwrap(), 0);
 }

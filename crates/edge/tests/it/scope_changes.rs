@@ -203,3 +203,31 @@ async fn a_numeric_user_whom_an_earlier_release_rounded_is_not_charged_again() {
         assert_eq!((verdict(&site, retry).await, backend.requests()), (Some(Taken), 0), "{key}");
     }
 }
+
+fn to(path: &str, mut request: http::Request<Body>) -> http::Request<Body> {
+    *request.uri_mut() = format!("https://api.test{path}").parse().unwrap();
+    request
+}
+
+#[tokio::test]
+async fn a_question_is_not_answered_from_another_routes_payment() {
+    let (issuer, backend) = (Issuer::new(), paying_backend());
+    let site = Site::start(&issuer.route(&backend, &format!("[[route]]\npath = '/rides'\n{SUB}"))).await;
+    let claims = claims("7");
+    let as_ann = |path| to(path, with(payment(), &[("authorization", &token(&issuer.0, &claims))]));
+    assert_eq!(verdict(&site, as_ann("/orders")).await, None);
+    let mut question = with(as_ann("/rides"), &[("larkwire-query", "status")]);
+    (*question.method_mut(), *question.body_mut()) = (http::Method::OPTIONS, Body::empty());
+    assert_eq!(verdict(&site, question).await, Some(Verdict::Absent));
+}
+
+#[tokio::test]
+async fn a_key_that_a_colleague_used_on_another_route_is_free() {
+    let (issuer, backend) = (Issuer::new(), paying_backend());
+    let rules = format!("{SUB}\n[[route]]\npath = '/invoices'\nuser = {{ jwks = 'JWKS', claim = 'org' }}");
+    let site = Site::start(&issuer.route(&backend, &rules)).await;
+    for (path, subject) in [("/invoices", "7"), ("/rides", "8")] {
+        let request = to(path, issuer.payment_with(&[("sub", subject), ("org", "acme")]));
+        assert_eq!(site.ask(request).await.gist(), (200, None), "{path}");
+    }
+}

@@ -2,13 +2,16 @@
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use larkwire_ledger::{Attempt, Decision, Error, Key, KeyError, Options, Payment, Reclaim, Stamp, Status};
+use larkwire_ledger::{
+    Attempt, Caller, Decision, Error, Key, KeyError, Ledger, Options, Payment, Reclaim, Stamp, Status,
+};
 
 use crate::support::*;
 
 on_both_stores![
     a_key_runs_once_and_is_replayed_on_another_edge,
     edges_racing_on_the_same_keys_win_each_once,
+    edges_that_name_a_user_differently_never_both_win_a_key_that_another_had,
     asking_for_the_status_claims_nothing,
     a_released_key_can_be_claimed_again,
     a_claim_in_doubt_is_not_granted_again,
@@ -56,6 +59,25 @@ async fn edges_racing_on_the_same_keys_win_each_once(location: &str) {
         join_all(tries.map(|(edge, key)| race(edge, key))).await.into_iter().flatten().collect();
     wins.sort_unstable();
     assert_eq!(wins, Vec::from_iter(0..KEYS));
+}
+
+async fn edges_that_name_a_user_differently_never_both_win_a_key_that_another_had(location: &str) {
+    let edges = [open(location).await, open(location).await];
+    let of = |user: &str, naming: &str, order: usize| {
+        let name = |naming| format!("{user}'s {naming}");
+        let key = Key::new("pay.example", Some(name(naming).as_bytes()), order.to_string().as_bytes());
+        let named = |caller: Caller, naming| caller.also_named(naming, name(naming).as_bytes());
+        let caller = ["sub", "email"].into_iter().fold(caller(user, &format!("{user:-<16}")), named);
+        Attempt { key: key.unwrap().named_by(naming), caller, ..attempt("") }
+    };
+    for order in 0..100 {
+        pay(&edges[0], &of("bob", "sub", order)).await;
+        let race = async |(edge, naming): (&Ledger, _)| {
+            edge.claim(&of("ann", naming, order), &payment(), Reclaim::Never).await.unwrap()
+        };
+        let decisions = join_all(edges.iter().zip(["sub", "email"]).map(race)).await;
+        assert!(!decisions.iter().all(|decision| matches!(decision, Decision::Claimed(_))), "order {order}");
+    }
 }
 
 async fn asking_for_the_status_claims_nothing(location: &str) {
