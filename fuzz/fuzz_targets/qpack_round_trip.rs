@@ -42,6 +42,7 @@ libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
         ..Limits::default()
     };
     let (mut encoder, mut decoder) = (Encoder::new(limits.table_bytes), Decoder::new(limits));
+    encoder.allow_wide_table();
     encoder.set_peer_limits(limits);
     let mut values = VALUES.map(Vec::from);
     for (stream, Edit { field, at, removed, added }) in (0..).map(StreamId).zip(input.edits) {

@@ -12,6 +12,8 @@ const QPACK_BLOCKED_STREAMS: u64 = 0x07;
 const COMPACT_BLOCKS: u64 = 0x4c57_0001;
 /// The sender's transport reads PARITY frames. The value is the format's version.
 const PARITY: u64 = 0x4c57_0003;
+/// The sender's decoder takes wide tables of compact blocks.
+const WIDE_TABLE: u64 = 0x4c57_0004;
 const VERSION: u64 = 1;
 /// Has no meaning, and keeps peers in the habit of ignoring settings (RFC 9114 section 7.2.4.1).
 const RESERVED: u64 = 0x21;
@@ -30,6 +32,7 @@ impl Settings {
             (RESERVED, 0),
         ];
         pairs.extend(limits.compact.then_some((COMPACT_BLOCKS, VERSION)));
+        pairs.extend(limits.compact.then_some((WIDE_TABLE, VERSION)));
         pairs.extend(takes_parity.then_some((PARITY, VERSION)));
         pairs.extend(&config.extra_settings);
         Self(pairs)
@@ -71,6 +74,10 @@ impl Settings {
             section_bytes: self.section_bytes(),
             compact: self.get(COMPACT_BLOCKS) == Some(VERSION),
         }
+    }
+
+    pub(crate) fn takes_wide_table(&self) -> bool {
+        self.get(WIDE_TABLE) == Some(VERSION)
     }
 
     pub(crate) fn takes_parity(&self) -> bool {

@@ -83,6 +83,9 @@ impl Connection {
             if settings.takes_parity() {
                 self.quic.allow_parity();
             }
+            if settings.takes_wide_table() {
+                self.encoder.allow_wide_table();
+            }
             let limits = settings.decoder_limits();
             self.encoder.set_peer_limits(qpack::Limits {
                 compact: limits.compact && self.config.headers.compact,

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::cells::CellSet;
 use super::header::COUNT_REACH;
 use super::id::IdForm;
 use super::instruction;
@@ -27,10 +28,10 @@ pub(super) struct EncoderState {
 }
 
 /// What an unacknowledged block keeps from changing.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Default)]
 pub(super) struct Pins {
-    /// A bit for the cell of each entry that it uses.
-    pub(super) cells: u128,
+    /// The entries that it uses.
+    pub(super) cells: CellSet,
     /// The count in its header, if any, which must not wrap around before the block is read.
     pub(super) required: InsertCount,
 }
@@ -41,7 +42,7 @@ pub(super) struct Fit {
     position: usize,
     slot: Slot,
     index: Absolute,
-    cell: u8,
+    cell: u16,
     bits: usize,
     contents: Range<usize>,
 }
@@ -60,12 +61,12 @@ pub(super) struct Draft<'a> {
 
 impl EncoderState {
     pub(super) fn new(
-        capacity: usize,
+        table: Table,
         max_capacity: usize,
         peer: Limits,
         outstanding: Outstanding<Pins>,
     ) -> Self {
-        Self { table: Table::new(capacity), outstanding, max_capacity, peer, opened: false }
+        Self { table, outstanding, max_capacity, peer, opened: false }
     }
 
     pub(super) fn draft<'a>(
@@ -190,14 +191,14 @@ impl<'a> Draft<'a> {
         self.message.minter?.recognise(id, |minted| form.narrow(minted))
     }
 
-    /// A bit for the cell of each entry that a block in flight uses.
-    pub(super) fn pinned_cells(&self) -> u128 {
-        self.state.outstanding.pins().fold(0, |cells, pins| cells | pins.cells)
+    /// The entries that blocks in flight use.
+    pub(super) fn pinned_cells(&self) -> CellSet {
+        self.state.outstanding.pins().fold(CellSet::default(), |cells, pins| cells.union(&pins.cells))
     }
 
     /// Whether an entry may leave the table, given [`pinned_cells`](Self::pinned_cells).
-    pub(super) fn is_evictable(&self, stored: &Stored, pinned_cells: u128) -> bool {
-        self.risk.known_received.includes(stored.index) && pinned_cells >> stored.cell & 1 == 0
+    pub(super) fn is_evictable(&self, stored: &Stored, pinned_cells: &CellSet) -> bool {
+        self.risk.known_received.includes(stored.index) && !pinned_cells.contains(stored.cell)
     }
 
     /// Puts `entry` in `slot`, in place of whatever is there.
@@ -205,7 +206,8 @@ impl<'a> Draft<'a> {
         let table = &self.state.table;
         let wraps =
             |pins: &Pins| pins.required.0 > 0 && table.insert_count().0 + 1 >= pins.required.0 + COUNT_REACH;
-        if self.is_held(slot) || self.state.outstanding.pins().any(wraps) {
+        let is_far_ahead = table.insert_count().0 - self.risk.known_received.0 >= COUNT_REACH;
+        if is_far_ahead || self.is_held(slot) || self.state.outstanding.pins().any(wraps) {
             return Err(Refusal::Pinned);
         } else if !table.fits(slot, &entry) {
             return Err(Refusal::TooLarge);
@@ -251,7 +253,7 @@ impl<'a> Draft<'a> {
     }
 
     fn is_held(&self, slot: Slot) -> bool {
-        self.table().get(slot).is_some_and(|stored| !self.is_evictable(stored, self.pinned_cells()))
+        self.table().get(slot).is_some_and(|stored| !self.is_evictable(stored, &self.pinned_cells()))
     }
 }
 

@@ -1,7 +1,7 @@
 //! The start of a compact block.
 
 use super::bits::{BitReader, Sink};
-use super::table::{MAX_ENTRIES, VARIANTS};
+use super::table::VARIANTS;
 use crate::Fault;
 use crate::index::InsertCount;
 use crate::wire::section::unwrap_count;
@@ -13,9 +13,9 @@ pub(crate) const MARK: [u8; 2] = [0, 0b1000_0000];
 /// How many template slots a header can name.
 pub(super) const TEMPLATES: u8 = VARIANTS - 3;
 
-/// An insert count is sent modulo twice this. The decoder is never further behind, since
-/// unacknowledged entries stay in the table, and the encoder keeps it from getting this far ahead.
-pub(super) const COUNT_REACH: u64 = MAX_ENTRIES as u64;
+/// An insert count is sent modulo twice this. The encoder keeps the decoder from falling further behind,
+/// and from getting this far ahead.
+pub(super) const COUNT_REACH: u64 = 128;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Header {

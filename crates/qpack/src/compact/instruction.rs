@@ -4,8 +4,7 @@
 //! removal, or an insert whose length comes first, so that it is parsed only once it is whole.
 
 use super::bits::{BitReader, BitWriter, Sink};
-use super::layout::read_variant;
-use super::table::{Column, Entry, Slot, Table};
+use super::table::{Column, Entry, Slot, Table, Width};
 use super::{layout, literal};
 use crate::minter::Key;
 use crate::wire::primitive::{MAX_INTEGER_BYTES, Reader, put_integer};
@@ -24,19 +23,21 @@ pub(super) fn write_opening(capacity: usize, out: &mut Vec<u8>) {
 pub(crate) fn read_opening(input: &mut Reader<'_>, limits: &Limits) -> Result<Table, Fault> {
     input.byte()?;
     match usize::try_from(input.integer(8)?) {
-        Ok(capacity) if capacity <= limits.table_bytes => Ok(Table::new(capacity)),
+        Ok(capacity) if capacity <= limits.table_bytes => Ok(Table::new(capacity, Width::of(capacity))),
         _ => Err(Fault::CapacityTooLarge),
     }
 }
 
 pub(super) fn write_removal(slot: Slot, out: &mut Vec<u8>) {
-    out.extend([REMOVAL | slot.column.0, slot.variant]);
+    let (low, high) = slot.code();
+    out.extend([REMOVAL | low, high]);
 }
 
 /// Writes an insert without its length. `name` is that of the slot's column.
 pub(super) fn write_insert_body(slot: Slot, name: &[u8], entry: &Entry, out: &mut impl Sink) {
-    out.put(slot.column.0.into(), Column::BITS);
-    out.golomb(slot.variant.into(), 1);
+    let (low, high) = slot.code();
+    out.put(low.into(), Column::BITS);
+    out.golomb(high.into(), 1);
     if slot.column == Column::WORDS {
         out.flag(matches!(entry, Entry::Id(_)));
     }
@@ -81,7 +82,7 @@ pub(crate) fn longest_instruction(capacity: usize) -> usize {
 /// Reads one instruction and carries it out.
 pub(crate) fn apply(input: &mut Reader<'_>, table: &mut Table) -> Result<(), Fault> {
     if input.peek()? >= REMOVAL {
-        let slot = Column(input.byte()? - REMOVAL).slot(input.byte()?);
+        let slot = Slot::from_code(input.byte()? - REMOVAL, input.byte()?);
         return table.remove(slot).map(drop).ok_or(Fault::NoSuchEntry);
     }
     let len = usize::try_from(input.integer(7)?).ok().filter(|&len| len <= table.capacity());
@@ -92,13 +93,13 @@ pub(crate) fn apply(input: &mut Reader<'_>, table: &mut Table) -> Result<(), Fau
 }
 
 fn read_insert_body(input: &mut BitReader<'_>, room: usize) -> Result<(Slot, Entry), Fault> {
-    let column = Column(input.take(Column::BITS)? as u8);
-    let slot = column.slot(read_variant(input)?);
+    let low = input.take(Column::BITS)? as u8;
+    let slot = Slot::from_code(low, input.golomb(1)?.try_into().map_err(|_| Fault::NoSuchEntry)?);
     let text = |input: &mut BitReader<'_>| {
         let mut text = Vec::new();
         literal::read(input, &mut text, room).map(|()| text)
     };
-    let entry = match column {
+    let entry = match slot.column {
         Column::TEMPLATES => Entry::Template(layout::read_template(input)?),
         Column::KEYS => Entry::Key(Key(input.wide(128)?.to_be_bytes()), input.near(BASE_SCALE)? as u64),
         Column::WORDS if input.flag()? => {

@@ -25,6 +25,8 @@ pub(super) const MAX_TEMPLATE_LINES: usize = 128;
 /// Codes that stand where a field's column would.
 const NO_COLUMN: Column = Column(0);
 const NEVER_INDEX: Column = Column(1);
+/// The column follows, in [`Column::WIDE_BITS`].
+const ESCAPE: Column = Column(2);
 
 #[inline]
 pub(super) fn read_variant(input: &mut BitReader<'_>) -> Result<u8, Fault> {
@@ -204,8 +206,13 @@ impl Line {
 /// Names get their columns in order of first appearance, so the next one is the likeliest.
 fn write_column(column: Column, previous: &mut Column, out: &mut impl Sink) {
     out.flag(column.0 != previous.0 + 1);
-    if column.0 != previous.0 + 1 {
-        out.put(column.0.into(), Column::BITS);
+    match column.0 >> Column::BITS {
+        _ if column.0 == previous.0 + 1 => {}
+        0 => out.put(column.0.into(), Column::BITS),
+        _ => {
+            out.put(ESCAPE.0.into(), Column::BITS);
+            out.put(column.0.into(), Column::WIDE_BITS);
+        }
     }
     if column.is_field() {
         *previous = column;
@@ -213,8 +220,11 @@ fn write_column(column: Column, previous: &mut Column, out: &mut impl Sink) {
 }
 
 fn read_column(previous: &mut Column, input: &mut BitReader<'_>) -> Result<Column, Fault> {
-    let column = Column(if input.flag()? { input.take(Column::BITS)? as u8 } else { previous.0 + 1 });
-    if column.0 >> Column::BITS > 0 {
+    let mut column = Column(if input.flag()? { input.take(Column::BITS)? as u16 } else { previous.0 + 1 });
+    if column == ESCAPE {
+        column = Column(input.take(Column::WIDE_BITS)? as u16);
+    }
+    if column.0 >> Column::WIDE_BITS > 0 {
         return Err(Fault::Malformed);
     } else if column.is_field() {
         *previous = column;

@@ -13,6 +13,7 @@
 
 mod alphabet;
 mod bits;
+mod cells;
 mod decode;
 mod encoder_state;
 mod header;
@@ -26,43 +27,18 @@ mod policy;
 mod table;
 mod write;
 
-use std::cmp::Reverse;
-
 pub(crate) use decode::decode;
 pub(crate) use header::{Header, MARK};
 pub(crate) use instruction::{OPENING, apply, longest_instruction, read_opening};
-use rustc_hash::FxHashSet;
-pub(crate) use table::Table;
+pub(crate) use table::{Table, Width};
 
 use crate::planning::outstanding::Outstanding;
 use crate::planning::{Message, Stats};
 use crate::wire::instruction::DecoderInstruction;
-use crate::{Fault, Field, Limits};
+use crate::{Fault, Limits};
 
 /// A smaller table holds too little for compact blocks to pay.
 pub(crate) const MIN_TABLE_BYTES: usize = 256;
-
-/// Whether a twentieth of `fields` would find no slot, however large the table: it has only so many columns and cells.
-pub(crate) fn lacks_slots_for(fields: &[Field]) -> bool {
-    let columns = table::Column::fields().count();
-    if fields.len() <= columns {
-        return false;
-    }
-    let size = |field: &Field| field.name.len() + field.value.len();
-    let mut longest_first: Vec<_> = fields.iter().collect();
-    longest_first.sort_by_key(|field| Reverse(size(field)));
-    let (mut names, mut values, mut left_out) = (FxHashSet::default(), 0, 0);
-    for field in longest_first {
-        let names_needed = names.len() + usize::from(!names.contains(&field.name));
-        if names_needed <= columns && names_needed + values < table::MAX_ENTRIES {
-            names.insert(&field.name);
-            values += 1;
-        } else {
-            left_out += size(field);
-        }
-    }
-    20 * left_out > fields.iter().map(size).sum()
-}
 
 /// The encoder's side of a connection that uses compact blocks.
 #[derive(Debug)]
@@ -75,10 +51,12 @@ impl Encoder {
     pub(crate) fn new<P>(
         capacity: usize,
         max_capacity: usize,
+        width: Width,
         peer: Limits,
         outstanding: Outstanding<P>,
     ) -> Self {
-        let state = encoder_state::EncoderState::new(capacity, max_capacity, peer, outstanding.restart());
+        let table = Table::new(capacity, width);
+        let state = encoder_state::EncoderState::new(table, max_capacity, peer, outstanding.restart());
         Self { state, policy: Default::default() }
     }
 

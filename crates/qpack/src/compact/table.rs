@@ -6,6 +6,7 @@
 
 use std::borrow::Cow;
 
+use super::cells::{CellSet, MOST_CELLS};
 use super::pattern::{Hole, Pattern};
 use crate::Fault;
 use crate::chunked_list::ChunkedList;
@@ -13,25 +14,21 @@ use crate::index::{Absolute, InsertCount};
 use crate::minter::Key;
 use crate::static_table::StaticIndex;
 
-/// The most entries that a table holds, whatever its capacity.
-pub(super) const MAX_ENTRIES: usize = u128::BITS as usize;
 pub(super) const VARIANTS: u8 = 32;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct Column(pub(super) u8);
+pub(super) struct Column(pub(super) u16);
 
 impl Column {
+    /// The bits of a narrow table's columns. A wider table's further columns take an escape.
     pub(super) const BITS: u32 = 6;
+    pub(super) const WIDE_BITS: u32 = 9;
     pub(super) const TEMPLATES: Self = Self(0);
     /// Identifiers and long runs that several values share.
     pub(super) const WORDS: Self = Self(1);
     /// Minting keys.
     pub(super) const KEYS: Self = Self(2);
-    const FIRST_FIELD: u8 = 3;
-
-    pub(super) fn fields() -> impl Iterator<Item = Self> {
-        (Self::FIRST_FIELD..1 << Self::BITS).map(Self)
-    }
+    const FIRST_FIELD: u16 = 3;
 
     pub(super) fn is_field(self) -> bool {
         self.0 >= Self::FIRST_FIELD
@@ -50,6 +47,36 @@ impl Column {
 pub(super) struct Slot {
     pub(super) column: Column,
     pub(super) variant: u8,
+}
+
+impl Slot {
+    /// As an instruction names it: the column's low bits, and the variant under its high bits.
+    pub(super) fn code(self) -> (u8, u8) {
+        let Self { column: Column(column), variant } = self;
+        ((column % (1 << Column::BITS)) as u8, (column >> Column::BITS) as u8 * VARIANTS + variant)
+    }
+
+    pub(super) fn from_code(low: u8, high: u8) -> Self {
+        Column(u16::from(low) + (u16::from(high / VARIANTS) << Column::BITS)).slot(high % VARIANTS)
+    }
+}
+
+/// How many columns a table has. It holds twice as many entries.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Width(u16);
+
+impl Width {
+    /// What every decoder of compact blocks takes.
+    pub(crate) const NARROW: Self = Self(1 << Column::BITS);
+
+    /// A column for each field that `capacity` could hold, so that bytes run out before slots do.
+    pub(crate) fn of(capacity: usize) -> Self {
+        Self((capacity / (2 * ENTRY_OVERHEAD)).clamp(Self::NARROW.0.into(), MOST_CELLS / 2) as u16)
+    }
+
+    fn entries(self) -> usize {
+        2 * usize::from(self.0)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -103,15 +130,15 @@ pub(super) struct Stored {
     pub(super) slot: Slot,
     /// The insert that made it. Unlike the slot, this is never used again.
     pub(super) index: Absolute,
-    /// A number below [`MAX_ENTRIES`] that no other present entry has.
-    pub(super) cell: u8,
+    /// A number below [`MOST_CELLS`] that no other present entry has.
+    pub(super) cell: u16,
 }
 
 /// Finds an entry again, in half the time that its slot would take.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Handle {
     pub(super) index: Absolute,
-    pub(super) cell: u8,
+    pub(super) cell: u16,
 }
 
 impl Stored {
@@ -121,20 +148,20 @@ impl Stored {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Table {
     cells: Cells,
     rows: Rows,
     inserts: InsertCount,
     size: usize,
-    /// A bit for each cell that has an entry.
-    occupied: u128,
+    occupied: CellSet,
+    width: Width,
     capacity: usize,
     /// What the entries own.
     heap_bytes: usize,
 }
 
-/// Eight cells fill an allocation of 448 bytes, and seven rows one of 256.
+/// Eight cells fill an allocation of 448 bytes, and seven rows one of 512.
 type Cells = ChunkedList<Option<Stored>, 8>;
 type Rows = ChunkedList<Row, 7>;
 
@@ -153,12 +180,17 @@ pub(super) struct Forecast {
 #[derive(Debug, Clone, Copy, Default)]
 struct Row {
     taken: u32,
-    cells: [u8; VARIANTS as usize],
+    cells: [u16; VARIANTS as usize],
 }
 
 impl Table {
-    pub(super) fn new(capacity: usize) -> Self {
-        Self { capacity, ..Self::default() }
+    pub(super) fn new(capacity: usize, width: Width) -> Self {
+        let (cells, rows, occupied) = Default::default();
+        Self { cells, rows, inserts: InsertCount::ZERO, size: 0, occupied, width, capacity, heap_bytes: 0 }
+    }
+
+    pub(super) fn field_columns(&self) -> impl Iterator<Item = Column> + use<> {
+        (Column::FIRST_FIELD..self.width.0).map(Column)
     }
 
     pub(crate) fn insert_count(&self) -> InsertCount {
@@ -178,7 +210,7 @@ impl Table {
     }
 
     pub(super) fn free_cells(&self) -> usize {
-        self.occupied.count_zeros() as usize
+        self.width.entries() - self.occupied.len()
     }
 
     #[inline]
@@ -195,7 +227,7 @@ impl Table {
     }
 
     #[inline]
-    pub(super) fn in_cell(&self, cell: u8) -> Option<&Stored> {
+    pub(super) fn in_cell(&self, cell: u16) -> Option<&Stored> {
         self.cells.get(cell.into())?.as_ref()
     }
 
@@ -222,42 +254,46 @@ impl Table {
     }
 
     pub(super) fn insert(&mut self, slot: Slot, entry: Entry) -> Result<&Stored, Fault> {
-        if slot.variant >= VARIANTS || !self.fits(slot, &entry) {
+        if slot.variant >= VARIANTS || slot.column.0 >= self.width.0 || !self.fits(slot, &entry) {
             return Err(Fault::EntryTooLarge);
         }
         self.remove(slot);
-        let cell = self.occupied.trailing_ones() as usize;
-        self.cells.grow_to(cell + 1);
+        let cell = self.occupied.first_absent();
+        self.cells.grow_to(usize::from(cell) + 1);
         let column = usize::from(slot.column.0);
         self.rows.grow_to(column + 1);
         self.rows[column].taken |= 1 << slot.variant;
-        self.rows[column].cells[usize::from(slot.variant)] = cell as u8;
-        self.occupied |= 1 << cell;
+        self.rows[column].cells[usize::from(slot.variant)] = cell;
+        self.occupied.insert(cell);
         self.size += entry.size();
         self.heap_bytes += entry.heap_bytes();
         let index = Absolute(self.inserts.0);
         self.inserts = index.required();
-        Ok(self.cells[cell].insert(Stored { entry, slot, index, cell: cell as u8 }))
+        Ok(self.cells[cell.into()].insert(Stored { entry, slot, index, cell }))
     }
 
     pub(super) fn remove(&mut self, slot: Slot) -> Option<Stored> {
         let cell = self.get(slot)?.cell;
         let stored = self.cells[usize::from(cell)].take()?;
         self.rows[usize::from(slot.column.0)].taken &= !(1 << slot.variant);
-        self.occupied &= !(1 << cell);
+        self.occupied.remove(cell);
         self.size -= stored.entry.size();
         self.heap_bytes -= stored.entry.heap_bytes();
         Some(stored)
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
-        Cells::memory_bytes(self.cells.len()) + Rows::memory_bytes(self.rows.len()) + self.heap_bytes
+        Self::frame_bytes(self.cells.len(), self.rows.len()) + self.heap_bytes
     }
 
     /// Holes take the most heap for what they are charged.
     pub(crate) fn memory_bound(capacity: usize) -> usize {
-        Cells::memory_bytes(MAX_ENTRIES)
-            + Rows::memory_bytes(1 << Column::BITS)
+        let width = Width::of(capacity);
+        Self::frame_bytes(width.entries(), width.0.into())
             + capacity * size_of::<(u32, Hole)>().div_ceil(HOLE_BYTES)
+    }
+
+    fn frame_bytes(cells: usize, rows: usize) -> usize {
+        Cells::memory_bytes(cells) + Rows::memory_bytes(rows) + CellSet::HEAP_BYTES
     }
 }

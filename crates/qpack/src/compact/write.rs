@@ -64,7 +64,7 @@ pub(super) fn block(draft: Draft<'_>, plan: &mut Plan, out: &mut Vec<u8>) {
         out.extend(MARK);
     }
     let mut bits = BitWriter::new(out);
-    let listed = if pins.cells == 0 { Form::Detached } else { Form::Listed };
+    let listed = if pins.cells.is_empty() { Form::Detached } else { Form::Listed };
     Header { form: template.map_or(listed, |(variant, _)| Form::Template(variant)), required: pins.required }
         .write(&mut bits);
     match template {
@@ -77,7 +77,7 @@ pub(super) fn block(draft: Draft<'_>, plan: &mut Plan, out: &mut Vec<u8>) {
     if pins.required > known {
         draft.stats.count_risk(draft.message.hints, waits_for < pins.required.0 - known.0);
     }
-    if pins.cells != 0 {
+    if !pins.cells.is_empty() {
         draft.state.outstanding.open(draft.message.stream, pins.required, pins);
     }
 }
@@ -233,10 +233,10 @@ impl<'a> Uses<'a, '_> {
             return false;
         }
         if !self.draft.risk.known_received.includes(stored.index) {
-            self.waits_for += u64::from(self.pins.cells >> stored.cell & 1 == 0);
+            self.waits_for += u64::from(!self.pins.cells.contains(stored.cell));
             self.pins.required = self.pins.required.max(stored.index.required());
         }
-        self.pins.cells |= 1 << stored.cell;
+        self.pins.cells.insert(stored.cell);
         true
     }
 }

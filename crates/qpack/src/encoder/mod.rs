@@ -24,22 +24,11 @@ pub struct Encoder {
     flood_table_bytes: usize,
     growth: Growth,
     mode: Mode,
-    /// Both ends want compact blocks, and the encoder stream has yet to say which kind it serves.
-    undecided: Option<Undecided>,
+    is_peer_wide: bool,
     minter: Option<Minter>,
     decoder_stream: Reassembler,
     stats: Stats,
 }
-
-#[derive(Debug)]
-struct Undecided {
-    peer: Limits,
-    capacity: usize,
-    wide_lists: u8,
-}
-
-/// A connection that begins with so many lists which compact blocks lack the slots for keeps to standard ones.
-const WIDE_LISTS: u8 = 3;
 
 #[derive(Debug)]
 enum Mode {
@@ -61,7 +50,7 @@ impl Encoder {
             flood_table_bytes: 0,
             growth: Growth::default(),
             mode: Mode::Standard { state: Box::default(), policy: Box::new(policy), plan: Vec::new() },
-            undecided: None,
+            is_peer_wide: false,
             minter: None,
             decoder_stream: Reassembler::default(),
             stats: Stats::default(),
@@ -87,6 +76,12 @@ impl Encoder {
         encoder
     }
 
+    /// Lets compact blocks use more than 61 names and 128 entries, as every [`Decoder`](crate::Decoder) after
+    /// 0.2.0 allows. Call it before [`set_peer_limits`](Self::set_peer_limits).
+    pub fn allow_wide_table(&mut self) {
+        self.is_peer_wide = true;
+    }
+
     /// Takes the limits from the peer's SETTINGS, with `compact` set only if both ends want it.
     /// SETTINGS come once, so later calls change nothing.
     pub fn set_peer_limits(&mut self, limits: Limits) {
@@ -98,25 +93,12 @@ impl Encoder {
         let capacity = limits.table_bytes.min(max_table_bytes);
         self.flood_table_bytes = self.flood_table_bytes.min(limits.table_bytes).max(capacity);
         if limits.compact && capacity >= compact::MIN_TABLE_BYTES {
-            self.undecided = Some(Undecided { peer: limits, capacity, wide_lists: 0 });
+            let (most, outstanding) = (self.flood_table_bytes, std::mem::take(&mut state.outstanding));
+            let width = if self.is_peer_wide { compact::Width::of(most) } else { compact::Width::NARROW };
+            self.mode =
+                Mode::Compact(Box::new(compact::Encoder::new(capacity, most, width, limits, outstanding)));
         } else {
             (state.peer, state.max_capacity) = (limits, capacity);
-        }
-    }
-
-    /// Picks the kind of block for the rest of the connection. Until then, lists go as literals.
-    #[cold]
-    fn decide(&mut self, Undecided { peer, capacity, wide_lists }: Undecided, fields: &[Field]) {
-        let Mode::Standard { state, .. } = &mut self.mode else { return };
-        if !compact::lacks_slots_for(fields) {
-            let outstanding = std::mem::take(&mut state.outstanding);
-            let encoder = compact::Encoder::new(capacity, self.flood_table_bytes, peer, outstanding);
-            self.mode = Mode::Compact(Box::new(encoder));
-        } else if wide_lists + 1 < WIDE_LISTS {
-            self.undecided = Some(Undecided { peer, capacity, wide_lists: wide_lists + 1 });
-        } else {
-            // Such lists need about all of the usual table.
-            (state.peer, state.max_capacity) = (peer, self.flood_table_bytes);
         }
     }
 
@@ -135,9 +117,6 @@ impl Encoder {
         block: &mut Vec<u8>,
         instructions: &mut Vec<u8>,
     ) {
-        if let Some(undecided) = self.undecided.take() {
-            self.decide(undecided, fields);
-        }
         let (block_start, instructions_start) = (block.len(), instructions.len());
         let grow = self.growth.is_due(self.open_sections(), self.stats.refused_inserts);
         let stats = &mut self.stats;

@@ -6,7 +6,7 @@ use super::forecast::{Fingerprint, Habits};
 use crate::field::{is_credential, same};
 use crate::static_table::StaticIndex;
 
-/// Beyond this, names are forgotten. A list with more names of its own still adds them all.
+/// Names are forgotten when there are this many, beyond those in the table and those of the list at hand.
 const MAX_NAMES: usize = 192;
 
 /// The names of a connection, each with a policy's own state `T`.
@@ -15,6 +15,8 @@ pub(crate) struct Names<T> {
     /// Boxed, since names are large and the list may be half empty.
     all: Vec<Box<Name<T>>>,
     positions: FxHashMap<Box<[u8]>, usize>,
+    /// How many were kept when names were last forgotten.
+    kept: usize,
     /// The name of the previous field.
     previous: usize,
 }
@@ -34,9 +36,10 @@ pub(crate) struct Name<T> {
 impl<T: Default> Names<T> {
     /// If there are too many names, forgets all but those to `keep`.
     #[inline]
-    pub(crate) fn start_list(&mut self, keep: impl Fn(&T) -> bool) {
-        if self.all.len() > MAX_NAMES {
+    pub(crate) fn start_list(&mut self, fields: usize, keep: impl Fn(&T) -> bool) {
+        if self.all.len() > MAX_NAMES + self.kept + fields {
             self.all.retain(|name| keep(&name.state));
+            self.kept = self.all.len();
             self.all.shrink_to(MAX_NAMES);
             self.positions = self.all.iter().map(|name| name.text.clone()).zip(0..).collect();
         }

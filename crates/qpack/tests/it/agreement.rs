@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use larkwire_qpack::Field;
+use larkwire_qpack::{Field, Limits};
 use proptest::prelude::*;
 
 use crate::chaos::{self, Mode};
@@ -25,6 +25,20 @@ fn standard_blocks_arrive_exactly() {
 #[test]
 fn compact_blocks_arrive_exactly() {
     holds_for_many_seeds(Mode::Compact);
+}
+
+#[test]
+fn blocks_of_a_wide_table_arrive_exactly() {
+    let runs: Vec<_> = (0..40).map(|seed| chaos::run(Mode::Wide, seed, 400)).collect();
+    assert!(runs.iter().any(|stats| stats.inserts > 1024 && stats.risked_sections > 0));
+}
+
+#[test]
+fn a_peer_that_has_not_allowed_a_wide_table_is_sent_no_more_entries_than_a_narrow_one_holds() {
+    let mut pair = Pair::new(Limits { table_bytes: 16 * 1024, ..limits(true) });
+    let fields: Vec<_> = (0..200).map(|it| Field::new(format!("x-{it}"), format!("value-{it}"))).collect();
+    (0..10).for_each(|_| _ = pair.send(&fields));
+    assert!((122..=128).contains(&pair.decoder.insert_count()), "{}", pair.decoder.insert_count());
 }
 
 #[test]

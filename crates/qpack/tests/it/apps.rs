@@ -1,5 +1,7 @@
 //! Generated apps: a field that comes in every request ends up in the table, whatever came before it.
 
+use std::ops::Range;
+
 use larkwire_qpack::{Encoder, Field, Limits};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -19,6 +21,10 @@ struct App {
     /// Each request has one of these.
     services: Vec<Vec<Field>>,
     token_bytes: usize,
+    /// What the requests with these numbers have besides.
+    flags: (Range<usize>, Vec<Field>),
+    /// Each request has a trace's ID and a time.
+    is_traced: bool,
 }
 
 impl App {
@@ -30,11 +36,18 @@ impl App {
             Field::new("user-agent", "Rides/7.4 (Android 15; Pixel 9; build 742019)"),
             Field::new("accept-language", "en-US,en;q=0.9"),
         ];
-        Self { rng: SmallRng::seed_from_u64(seed), tags, services: vec![Vec::new()], token_bytes: 0 }
+        let (rng, flags) = (SmallRng::seed_from_u64(seed), (0..0, Vec::new()));
+        Self { rng, tags, services: vec![Vec::new()], token_bytes: 0, flags, is_traced: false }
     }
 
     fn field(&mut self, name: &str, len: usize) -> Field {
         Field::new(name.to_owned(), text(&mut self.rng, BASE64, len))
+    }
+
+    fn named_fields(&mut self, prefix: &str, count: Range<usize>, len: usize) -> Vec<Field> {
+        (0..self.rng.random_range(count))
+            .map(|number| self.field(&format!("{prefix}-{number}"), len))
+            .collect()
     }
 
     fn poll_feeds(&mut self, feeds: usize, cursor_bytes: usize) {
@@ -51,6 +64,12 @@ impl App {
             let service = if in_turn { number } else { self.rng.random_range(0..1000) };
             let mut fields = [&self.tags[..], &self.services[service % self.services.len()]].concat();
             fields.push(Field::new("x-request-id", text(&mut self.rng, HEX, 16)));
+            fields.extend(self.flags.1.iter().filter(|_| self.flags.0.contains(&number)).cloned());
+            if self.is_traced {
+                let [trace, span] = [32, 16].map(|len| text(&mut self.rng, HEX, len));
+                fields.push(Field::new("traceparent", format!("00-{trace}-{span}-01")));
+                fields.push(Field::new("x-sent-at", (1_800_000_000_000 + 25 * number).to_string()));
+            }
             let token = (number / LOGIN).checked_sub(1).filter(|_| self.token_bytes > 0);
             fields.extend(token.map(|token| tokens[token].clone()));
             Message { at_ms: (number / burst) as u64 * gap_ms, interactive: true, fields }
@@ -128,11 +147,31 @@ fn many_cookie_lines_are_all_kept() {
 }
 
 #[test]
-fn lists_with_more_names_than_the_compact_table_has_columns_stay_small() {
+fn lists_with_more_names_than_a_narrow_table_has_columns_stay_small() {
     assert_small(16 * 1024, |app| {
         for tag in 0..app.rng.random_range(62..76) {
             let tag = app.field(&format!("x-tag-{tag}"), 12);
             app.tags.push(tag);
         }
+    });
+}
+
+#[test]
+fn lists_stay_small_when_many_names_come_later() {
+    for count in [62..100, 100..260] {
+        assert_small(16 * 1024, |app| {
+            app.flags =
+                (app.rng.random_range(1..100)..REQUESTS, app.named_fields("x-tag", count.clone(), 12));
+        });
+    }
+}
+
+#[test]
+fn many_names_at_the_start_do_not_cost_later_lists_their_patterns() {
+    assert_small(16 * 1024, |app| {
+        let tags = app.named_fields("x-tag", 20..30, 12);
+        app.tags.extend(tags);
+        app.flags = (0..app.rng.random_range(3..20), app.named_fields("x-flag", 45..90, 4));
+        app.is_traced = true;
     });
 }

@@ -17,6 +17,8 @@ use crate::values::Lists;
 pub(crate) enum Mode {
     Standard,
     Compact,
+    /// Compact, with hundreds of names.
+    Wide,
     Naive,
     Reckless,
 }
@@ -24,6 +26,7 @@ pub(crate) enum Mode {
 /// Sends `count` lists, and panics unless each arrives exactly or is reset.
 pub(crate) fn run(mode: Mode, seed: u64, count: u64) -> Stats {
     let mut rng = SmallRng::seed_from_u64(seed);
+    let is_compact = matches!(mode, Mode::Compact | Mode::Wide);
     let odd_size = rng.random_range(0..=65_536);
     let limits = Limits {
         table_bytes: *[0, 31, 32, 64, 100, 256, 300, 1024, 4096, 4096, 4096, 65_536, odd_size]
@@ -31,20 +34,24 @@ pub(crate) fn run(mode: Mode, seed: u64, count: u64) -> Stats {
             .unwrap(),
         blocked_streams: *[0, 1, 2, 16, 100].choose(&mut rng).unwrap(),
         section_bytes: 1 << 20,
-        compact: mode == Mode::Compact || rng.random(),
+        compact: is_compact || rng.random(),
     };
     let own_bytes = if rng.random_bool(0.8) { usize::MAX } else { rng.random_range(0..=limits.table_bytes) };
     let mut encoder = match mode {
-        Mode::Standard | Mode::Compact => Encoder::new(own_bytes),
+        Mode::Standard | Mode::Compact | Mode::Wide => Encoder::new(own_bytes),
         Mode::Naive => Encoder::with_policy(own_bytes, Naive),
         Mode::Reckless => Encoder::with_policy(own_bytes, Reckless(SmallRng::from_rng(&mut rng))),
     };
+    if mode == Mode::Wide {
+        encoder.allow_wide_table();
+    }
     let minter = Minter::new(rng.random());
     encoder.set_minter(minter.clone());
     let mut chaos = Chaos {
         lists: Lists::new(rng.random(), minter),
         settings_after: *[0, 0, 3].choose(&mut rng).unwrap(),
-        agreed: Limits { compact: mode == Mode::Compact, ..limits },
+        agreed: Limits { compact: is_compact, ..limits },
+        is_wide: mode == Mode::Wide,
         rng,
         limits,
         encoder,
@@ -67,6 +74,7 @@ struct Chaos {
     lists: Lists,
     limits: Limits,
     agreed: Limits,
+    is_wide: bool,
     /// How many lists are sent before the decoder's SETTINGS arrive.
     settings_after: u64,
     encoder: Encoder,
@@ -144,7 +152,14 @@ impl Chaos {
             self.encoder.set_peer_limits(self.agreed);
         }
         let trailers = self.any_stream().filter(|_| self.rng.random_bool(0.1));
-        let (stream, fields) = (trailers.unwrap_or(StreamId(4 * number)), self.lists.next());
+        let (stream, mut fields) = (trailers.unwrap_or(StreamId(4 * number)), self.lists.next());
+        if self.is_wide {
+            let (first, count) = (self.rng.random_range(0..600), self.rng.random_range(0..200));
+            fields.extend(
+                (first..first + count)
+                    .map(|it| Field::new(format!("x-{it}"), format!("{it:x}-{}", number / 99))),
+            );
+        }
         let credit = if self.rng.random_bool(0.9) { usize::MAX } else { self.rng.random_range(0..60) };
         let (mut block, mut inserts) = (Vec::new(), Vec::new());
         let hints = Hints { interactive: self.rng.random(), instruction_credit: credit };

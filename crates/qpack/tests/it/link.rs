@@ -65,6 +65,7 @@ impl Link {
 
     /// Sends every message, and checks that each is decoded exactly and within the limits.
     pub(crate) fn run(&self, mut encoder: Encoder, limits: Limits, messages: &[Message]) -> Run {
+        encoder.allow_wide_table();
         encoder.set_peer_limits(limits);
         self.minter.iter().for_each(|minter| encoder.set_minter(minter.clone()));
         let mut world = World {

@@ -35,7 +35,7 @@ impl Residents {
         draft: &mut Draft<'_>,
     ) -> Option<Column> {
         let table = draft.table();
-        if let Some(column) = Column::fields().find(|&column| table.column(column, 0).next().is_none()) {
+        if let Some(column) = table.field_columns().find(|&column| table.column(column, 0).next().is_none()) {
             return Some(column);
         }
         let loss = |column: Column| match table.get(column.name()) {
@@ -44,7 +44,8 @@ impl Residents {
             }
             _ => Some(0.0f32),
         };
-        let (column, _) = Column::fields()
+        let (column, _) = table
+            .field_columns()
             .filter_map(|column| Some((column, loss(column)?)))
             .min_by(|a, b| a.1.total_cmp(&b.1))
             .filter(|&(_, loss)| loss <= claim.map_or(0.0, |claim| claim.gain * TRUST))?;
@@ -86,8 +87,8 @@ impl Residents {
         wait: bool,
         moment: Moment,
         draft: &Draft<'_>,
-    ) -> (Vec<u8>, f32) {
-        let (table, pinned) = (draft.table(), draft.pinned_cells());
+    ) -> (Vec<u16>, f32) {
+        let (table, pinned) = (draft.table(), &draft.pinned_cells());
         let own = |stored: &Stored| self.loss(stored, moment) / stored.entry.size() as f32;
         // A name goes only after its values.
         let density = |stored: &Stored| match stored.entry {
@@ -121,8 +122,8 @@ impl Residents {
     }
 
     /// Removes the entries in `cells`, in that order. If any is pinned, they all rest instead, so that they can go.
-    fn evict(&mut self, cells: &[u8], gain: f32, moment: Moment, draft: &mut Draft<'_>) -> bool {
-        let (table, pinned) = (draft.table(), draft.pinned_cells());
+    fn evict(&mut self, cells: &[u16], gain: f32, moment: Moment, draft: &mut Draft<'_>) -> bool {
+        let (table, pinned) = (draft.table(), &draft.pinned_cells());
         let entries = || cells.iter().filter_map(|&cell| table.in_cell(cell));
         if entries().all(|stored| draft.is_evictable(stored, pinned)) {
             self.waiting.take_if(|(_, other)| gain >= *other * TRUST);

@@ -16,9 +16,10 @@ use self::common::{Common, INSERT_BITS, literal_bits};
 use self::learner::Learner;
 use self::shapes::Shapes;
 use self::words::Words;
+use super::cells::MOST_CELLS;
 use super::encoder_state::{Draft, Fit};
 use super::pattern::Pattern;
-use super::table::{Column, ENTRY_OVERHEAD, Entry, Handle, MAX_ENTRIES, Stored, VARIANTS};
+use super::table::{Column, ENTRY_OVERHEAD, Entry, Handle, Stored, VARIANTS};
 use super::write::{Choice, Plan};
 use crate::Sensitivity;
 use crate::planning::forecast::{Moment, Usage};
@@ -44,7 +45,7 @@ struct Home {
     /// Where the name's further lines live, in a list that has more than [`COLUMN_LINES`] of them.
     annex: Option<Box<Home>>,
     /// In a name's first home: how many lines of it came before the latest, in that one's list.
-    earlier_lines: u8,
+    earlier_lines: u16,
 }
 
 /// The best entries for one value.
@@ -58,7 +59,7 @@ struct Fits {
 /// About what it costs a block to name a variant that its template does not.
 const VARIANT_BITS: usize = 5;
 /// The lines of one list that share a column, as cookies do. Its other variants are for values that change.
-const COLUMN_LINES: u8 = 24;
+const COLUMN_LINES: u16 = 24;
 /// A name's rate is known once it has been around for so many lists.
 const PROVING_LISTS: u32 = 16;
 
@@ -68,7 +69,7 @@ impl Policy {
         self.common.moment = self.common.moment.next(risk.open_sections, risk.interactive);
         self.common.history.start_list(fields);
         self.words.start_block();
-        self.names.start_list(|home| home.stored(draft).is_some());
+        self.names.start_list(fields, |home| home.stored(draft).is_some());
         let mut bolder = Vec::new();
         let mut choices = Vec::with_capacity(fields);
         for position in 0..fields {
@@ -214,7 +215,7 @@ impl Home {
     #[inline]
     fn count_line(&mut self, moment: Moment) {
         let is_same_list = self.usage.is_some_and(|usage| usage.idle(moment) == 0);
-        self.earlier_lines = if is_same_list { (self.earlier_lines + 1).min(MAX_ENTRIES as u8) } else { 0 };
+        self.earlier_lines = if is_same_list { (self.earlier_lines + 1).min(MOST_CELLS as u16) } else { 0 };
     }
 
     /// The home of the latest line.

@@ -3,6 +3,7 @@
 use std::ops::{Index, IndexMut, Range};
 
 use crate::chunked_list::ChunkedList;
+use crate::compact::cells::CellSet;
 use crate::compact::encoder_state::Draft;
 use crate::compact::table::{Column, Entry, Slot, Stored};
 use crate::index::{Absolute, InsertCount};
@@ -73,7 +74,7 @@ impl Residents {
     ) -> Option<&'a Stored> {
         let resident = Resident { usage, saving, ..Resident::default() };
         let worth = saving as f32 * usage.rate(moment) / entry.size() as f32 * NEWCOMER_DISCOUNT;
-        let pinned = draft.pinned_cells();
+        let pinned = &draft.pinned_cells();
         let slot = (!self.is_outbid(saving as f32 * usage.rate(moment), moment))
             .then(|| self.pick_slot(column, variants, worth, pinned, moment, draft))
             .flatten()
@@ -95,7 +96,7 @@ impl Residents {
         column: Column,
         variants: Range<u8>,
         worth: f32,
-        pinned: u128,
+        pinned: &CellSet,
         moment: Moment,
         draft: &Draft<'_>,
     ) -> Option<Slot> {
@@ -116,7 +117,7 @@ impl Residents {
         slot: Slot,
         entry: &Entry,
         worth: f32,
-        pinned: u128,
+        pinned: &CellSet,
         moment: Moment,
         draft: &mut Draft<'_>,
     ) -> bool {

@@ -60,7 +60,7 @@ impl Policy for Thrifty {
         }
         let risk = draft.risk();
         self.moment = self.moment.next(risk.open_sections, risk.interactive);
-        self.names.start_list(|_| false);
+        self.names.start_list(fields.len(), |_| false);
         self.history.start_list(fields.len());
         self.wishes.clear();
         self.newcomers.clear();
