@@ -6,12 +6,19 @@ held no stream's data.
 **Cause.** Credit got no early copy on a link that had lost little or nothing, and every upload waits for the same frame.
 
 **Fix.** Credit always gets a copy, 12 ms later at the least care. The acknowledgement of an older grant used to cancel the
-copies of a newer one, and now does not. With `repair` off there are no copies of any kind, so there a lost grant still costs a round trip.
+copies of a newer one, and now does not. That holds with `repair` off too, where a lost grant had cost up to 224 ms.
 
-The first test started its uploads on a link that had not been measured. There the loss of the very first acknowledgement cost
-46 ms, before and after the fix, since the congestion window was full. That is not mended. The test now measures the link first.
+The first attempt's test measured the link first, and so hid two more causes on a new link:
+
+- A lost first acknowledgement cost 42 ms: the next came 26 ms later, and the ramp built on that. A first flight that will fill the window now asks for one every 10 ms.
+- Credit came in steps of 32 KiB. A copy that was 12 ms late moved all later steps, and the last upload waited 70 ms for one more. While a window that cannot grow
+  holds the peer back, a step is now a 64th of it.
+
+Three ideas failed: repeating a lone acknowledgement on a timer gained nothing, limits on a fixed grid left a slip of 168 ms, and credit with every acknowledgement made it worse.
+Steps of an 8th, a 16th and a 32nd each left a few slips of 30 to 86 ms, where an upload's end fell in the step that a flight left behind.
+A 64th is under two packets of the usual window, so that is rare, but it is not impossible.
 
 **Cost.** One small packet for each grant, which is one for each 32 KiB of a slow upload. In the simulator (100 phones for 60 s,
-two seeds, geometric means over the six recorded links) waits and bytes are within 0.4%.
+two seeds, geometric means over the six recorded links) waits and bytes are within 0.4%. While such a window holds an upload back, there is a grant for each 2 KiB.
 
-**Test.** `one_loss::a_lost_grant_of_credit_delays_no_upload` loses each of the server's datagrams in turn.
+**Test.** `one_loss::a_lost_grant_of_credit_delays_no_upload` loses each of the server's datagrams in turn, on a new and a measured link, with and without repair.

@@ -27,7 +27,7 @@ pub struct Config {
     pub initial_window: u32,
     /// How long a silent connection stays open. The lower of the two ends' values holds.
     pub idle_timeout: Duration,
-    /// Whether to send copies of urgent data before it is known to be lost.
+    /// Whether to send copies of urgent data before it is known to be lost. Credit gets one either way.
     pub repair: bool,
     /// Whether a client sends its hello three times at once, which has the server answer as often. Few
     /// handshakes then need a second round trip at 8% loss, for three times the bytes. So it is only for

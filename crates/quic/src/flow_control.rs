@@ -15,6 +15,9 @@ pub(crate) fn is_worth_announcing(used: u64, announced: u64, target: u64, part: 
 
 /// The part for bytes: with nothing unread, credit returns a quarter of a window at a time.
 pub(crate) const BYTES_PART: u64 = 3;
+/// The same while the window may be what holds the peer back. Its last bytes wait for a whole step of credit, and
+/// the least slip can cost them one more, so a step of the usual window is under two packets.
+const PRESSED_BYTES_PART: u64 = 63;
 /// The part for streams.
 const STREAMS_PART: u64 = 7;
 
@@ -32,6 +35,8 @@ pub(crate) struct ReceiveWindow {
     first_size: u64,
     first_stream_size: u64,
     limit: u64,
+    /// A round trip's reading takes a quarter of it or more, and it cannot grow.
+    is_pressed: bool,
     /// When `consumed` was last compared with the clock, and what it was.
     epoch: (Time, u64),
 }
@@ -48,6 +53,7 @@ impl ReceiveWindow {
             first_size: size,
             first_stream_size: config.stream_window.into(),
             limit: size.max(config.receive_limit.into()),
+            is_pressed: false,
             epoch: (Time::START, 0),
         }
     }
@@ -75,7 +81,8 @@ impl ReceiveWindow {
     }
 
     pub(crate) fn needs_update(&self) -> bool {
-        is_worth_announcing(self.received, self.announced, self.target(), BYTES_PART)
+        let part = if self.is_pressed { PRESSED_BYTES_PART } else { BYTES_PART };
+        is_worth_announcing(self.received, self.announced, self.target(), part)
     }
 
     /// Doubles the window if a round trip's reading takes a quarter of it or more, since the peer could then soon
@@ -84,7 +91,10 @@ impl ReceiveWindow {
         let (since, before) = self.epoch;
         let read = self.consumed - before;
         if read >= self.size / 4 {
-            if (now - since).as_secs_f64() * self.size as f64 <= 4.0 * read as f64 * rtt.as_secs_f64() {
+            let is_narrow =
+                (now - since).as_secs_f64() * self.size as f64 <= 4.0 * read as f64 * rtt.as_secs_f64();
+            self.is_pressed = is_narrow && self.size == self.limit;
+            if is_narrow {
                 self.size = (2 * self.size).min(self.limit);
             }
             self.epoch = (now, self.consumed);

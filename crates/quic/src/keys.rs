@@ -175,13 +175,6 @@ impl OneRttKeys {
         Ok(Some(opened))
     }
 
-    /// Whether an early packet is the peer's, with no effect but to overwrite it.
-    pub(crate) fn is_genuine(&self, packet: &mut [u8], number_at: usize) -> bool {
-        Sealed::new(&*self.header[1], packet, number_at, 0)
-            .and_then(|sealed| sealed.open(&*self.current.remote))
-            .is_some()
-    }
-
     /// Has the keys updated as soon as that is allowed.
     pub(crate) fn request_update(&mut self) {
         self.update_at = 0;

@@ -10,6 +10,8 @@ const CANDIDATES: [u16; 4] = [1452, 1372, 1312, 1252];
 const PROBES: u8 = 3;
 /// How many times in a row long packets are lost, while short ones arrive, before the path counts as narrower.
 const BLACK_HOLE_LOSSES: u8 = 4;
+/// So many lost at once put the size in doubt: packets are short until a probe has settled it.
+const DOUBTFUL_PACKETS: u32 = 4;
 /// When to search again after that, as on a radio it is often bad luck. The wait doubles each time.
 const FIRST_RETRY: Span = Span::from_secs(5);
 /// When to search again for more than was found (RFC 8899 section 5.1.1).
@@ -80,9 +82,15 @@ impl MtuDiscovery {
         }
     }
 
-    /// Takes in the newest of the long packets that were just declared lost together.
-    pub(crate) fn on_long_lost(&mut self, now: Time, number: u64) {
-        if number < self.long_acked || self.current == BASE_MTU {
+    /// Whether the loss of a packet may be due to its size, as no later long one has arrived.
+    pub(crate) fn may_be_too_long(&self, number: u64, size: u16) -> bool {
+        size > BASE_MTU && number >= self.long_acked && self.current > BASE_MTU
+    }
+
+    /// Takes in how many such packets were just declared lost together.
+    pub(crate) fn on_long_lost(&mut self, now: Time, packets: u32) {
+        if packets >= DOUBTFUL_PACKETS {
+            *self = Self { black_holes: self.black_holes, ..Self::new(self.peer_limit) };
             return;
         }
         self.suspicious_losses += 1;

@@ -281,6 +281,13 @@ impl Connection {
     }
 
     fn sweep(&mut self, now: Instant) {
+        // On a slow link a writer waits long for room, while what it wrote before is still arriving.
+        for (&id, request) in &mut self.requests {
+            if let Some((deadline, acked_at)) = request.outbound.deadline.zip(self.quic.acknowledged_at(id)) {
+                request.outbound.deadline =
+                    acked_at.checked_add(request.timeouts.body_stall).map(|it| it.max(deadline));
+            }
+        }
         let expired =
             self.requests.iter().filter(|(_, request)| request.deadline().is_some_and(|at| at <= now));
         let expired: Vec<_> = expired.map(|(&id, request)| (id, request.inbound.phase)).collect();

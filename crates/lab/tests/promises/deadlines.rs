@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use larkwire_h3::quic::{Dir, Quic};
 use larkwire_h3::{Cause, Code, Config, Connection, ConnectionError, Recv, Timeouts};
-use larkwire_lab::link::LinkSpec;
+use larkwire_lab::link::{LinkSpec, Rates};
 use larkwire_lab::sim::Pair;
 
 use crate::harness::*;
@@ -156,4 +156,27 @@ fn a_window_full_of_unread_responses_goes_quiet() {
     let (full, later) = (sent_after(10), sent_after(10));
     // Only the answers to the client's pings, two a second.
     assert!(full > 2500 && later - full <= 20, "{full}, then {later}");
+}
+
+#[test]
+fn a_response_that_flows_on_a_slow_link_has_not_stalled() {
+    let rates = Rates { down_kbit: 100, ..LinkSpec::clean().rates };
+    let link = LinkSpec { rates, queue_bytes: Some(12_500), ..LinkSpec::clean() };
+    let mut edge = Config::server();
+    edge.timeouts.body_stall = SECOND * 3 / 2;
+    let mut pair: Pair = connect_with(link, Config::client(), edge);
+    let id = send(&mut pair, &request("GET", &[]), true);
+    run(&mut pair, SECOND);
+    respond(&mut pair, id, vec![0; 375_000], true);
+    let mut read = 0;
+    for _ in 0..600 {
+        run(&mut pair, SECOND / 10);
+        assert_eq!(failures(pair.server()), [], "after {read} bytes");
+        events(pair.client());
+        read += drain(pair.now, pair.client(), id).0.len();
+        if read == 375_000 {
+            return;
+        }
+    }
+    panic!("only {read} bytes came");
 }

@@ -248,7 +248,10 @@ fn it_follows_a_rate_that_changes_tenfold() {
         assert!(slow > 0.8 && dropped < 0.05 && delay < ms(150) && fast > 0.85);
         rises.push(risen);
     }
-    assert!(percentile(rises.clone(), 0.5) <= ms(1_300), "{rises:?}");
+    assert!(
+        percentile(rises.clone(), 0.5) <= ms(1_200) && rises.iter().all(|rise| *rise < secs(2)),
+        "{rises:?}"
+    );
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use larkwire_h3::quic::Dir;
 use larkwire_lab::link::{Direction, LinkSpec, Outage, RateChange, Rates};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -49,16 +51,14 @@ fn an_upload_flows_again_soon_after_a_flickering_signal_and_an_outage() {
 }
 
 #[test]
-fn an_upload_has_its_rate_back_once_a_fall_of_the_mtu_is_found() {
+fn an_upload_flows_again_soon_after_a_fall_of_the_mtu() {
     let times = (1..=300).map(|seed| {
         let mut net = uploading(seed, Vec::new());
         net.meddler =
             Some(Box::new(|_, datagram, _| if datagram.len() > 1_252 { Meddle::Drop } else { Meddle::Pass }));
-        // Finding it takes four rounds of losses.
-        net.run(secs(3));
         recovery(&mut net)
     });
-    assert_all_within(secs(1), times);
+    assert_all_within(ms(1_500), times);
 }
 
 #[test]
@@ -113,5 +113,27 @@ fn a_stall_during_one_small_response_does_not_slow_a_later_burst() {
         let after = burst(&mut net);
         println!("{rtt:?}: {before:.2?} before, {after:.2?} after");
         assert!(after < before * 3 / 2, "{rtt:?}: {before:?} before, {after:?} after");
+    }
+}
+
+#[test]
+fn what_the_edge_sends_to_a_quiet_phone_in_an_outage_arrives_soon_after_it() {
+    for (quiet, length) in [(1, 8), (23, 8), (9, 15), (1, 36)] {
+        let times = (0..40).map(|step| {
+            let outage = Outage { at: secs(2 + quiet), length: secs(length) + ms(97) * step };
+            let mut net = Net::with_phone(LinkSpec { outages: vec![outage], ..LinkSpec::clean() });
+            let start = net.now;
+            net.time(Ask::RIDE);
+            net.run(start + outage.at + ms(10) - net.now);
+            let (server, back) = (net.server(), start + outage.at + outage.length);
+            let events = server.open(Dir::Uni).unwrap();
+            server.write(events, &mut &mut [Bytes::from_static(b"an event")][..]).unwrap();
+            net.run(back - net.now);
+            while net.client().accept(Dir::Uni).is_none() {
+                net.run(ms(10));
+            }
+            net.now - back
+        });
+        assert_all_within(ms(1_500), times);
     }
 }

@@ -127,6 +127,15 @@ fn stale_copies_never_corrupt_a_table_that_wraps_all_the_time() {
 
 #[test]
 fn a_first_request_may_overtake_the_handshake_and_then_arrive_again() {
+    for seed in 1..=400 {
+        let mut net = Net::with_phone(LinkSpec { seed, duplicate: 0.3, reorder: 0.3, ..LinkSpec::city() });
+        let wait = net.time(Ask::upload(1_500));
+        assert!(wait < secs(10), "seed {seed}: {wait:?}");
+    }
+}
+
+#[test]
+fn a_first_request_is_answered_when_every_packet_comes_twice_in_any_order() {
     for seed in 1..=300 {
         let mut net = Net::with_phone(LinkSpec { seed, ..LinkSpec::clean() });
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);

@@ -4,8 +4,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use larkwire_h3::quic::Config;
 use larkwire_lab::link::{Direction, LinkSpec, RateChange, Rates};
 
+use crate::end::Stack;
 use crate::net::{Ask, Meddle, Net, ms, percentile, secs};
 
 /// The delay of an acknowledgement, and a packet's time on the link.
@@ -25,28 +27,42 @@ fn lose(net: &mut Net, direction: Direction, lost: Option<usize>) -> Rc<Cell<usi
 #[test]
 fn a_lost_grant_of_credit_delays_no_upload() {
     // When the server has read each upload, and how many datagrams it has sent by the last.
-    let run = |lost| {
+    let run = |lost, is_measured, repair| {
         let rates = Rates { up_kbit: 5_000, down_kbit: 20_000 };
-        let mut net = Net::with_phone(LinkSpec { rtt: ms(300), jitter: ms(0), rates, ..LinkSpec::clean() });
-        // With the link measured, it is credit that holds the uploads back, and not the congestion window.
-        net.time(Ask::upload(2_000_000));
+        let mut net = Net::new(LinkSpec { rtt: ms(300), jitter: ms(0), rates, ..LinkSpec::clean() });
+        let (mut phone, mut edge) = (Config::client(), Config::server());
+        (phone.repair, edge.repair) = (repair, repair);
+        net.add(Stack::Larkwire(phone), Stack::Larkwire(edge));
+        // On a measured link it is credit that holds the uploads back, and on a new one the congestion window too.
+        if is_measured {
+            net.time(Ask::upload(2_000_000));
+        }
         net.run(secs(1));
         let (sent, start) = (lose(&mut net, Direction::Down, lost), net.now);
         (0..30).for_each(|_| _ = net.ask(0, Ask::upload(15_000)));
         let mut arrivals = Vec::new();
         while arrivals.len() < 30 {
             net.run(ms(2));
-            let count = net.flows[0].exchanges[1..].iter().filter(|upload| upload.runs > 0).count();
+            let count =
+                net.flows[0].exchanges[is_measured.into()..].iter().filter(|upload| upload.runs > 0).count();
             arrivals.resize(count, net.now - start);
         }
         (arrivals, sent.get())
     };
-    let (clean, datagrams) = run(None);
-    for lost in 0..datagrams {
-        let slips = run(Some(lost)).0.into_iter().zip(&clean).map(|(at, clean)| at.saturating_sub(*clean));
-        let slip = percentile(slips, 1.0);
-        assert!(slip <= ALLOWED, "datagram {lost} of {datagrams} delayed an upload by {slip:?}");
+    let mut late = Vec::new();
+    for (is_measured, repair) in [(false, true), (true, true), (false, false), (true, false)] {
+        let run = |lost| run(lost, is_measured, repair);
+        let (clean, datagrams) = run(None);
+        for lost in 0..datagrams {
+            let slips =
+                run(Some(lost)).0.into_iter().zip(&clean).map(|(at, clean)| at.saturating_sub(*clean));
+            let slip = percentile(slips, 1.0);
+            if slip > ALLOWED {
+                late.push(format!("measured {is_measured}, repair {repair}: datagram {lost} cost {slip:?}"));
+            }
+        }
     }
+    assert!(late.is_empty(), "{late:#?}");
 }
 
 #[test]

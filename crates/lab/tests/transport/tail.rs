@@ -34,13 +34,16 @@ fn repair_is_under_half_a_percent_of_a_clean_link() {
 }
 
 #[test]
-fn the_standard_setting_sends_no_repair() {
+fn the_standard_setting_repairs_nothing_but_credit() {
     let without = |mut config: Config| {
         config.repair = false;
         Stack::Larkwire(config)
     };
     let mut net = Net::new(LinkSpec::city());
-    net.add(without(Config::client()), without(Config::server()));
+    // So wide that it grants no more.
+    let mut client = Config::client();
+    client.connection_window = 64 << 20;
+    net.add(without(client), without(Config::server()));
     for _ in 0..20 {
         net.ask(0, Ask::RIDE);
         net.time(Ask::download(500_000));

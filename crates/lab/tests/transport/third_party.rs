@@ -23,7 +23,7 @@ fn packets(net: &Net) -> [u64; 2] {
 }
 
 #[test]
-fn a_lost_request_is_sent_again_before_its_second_timeout() {
+fn a_lost_request_is_sent_again_before_its_timeout() {
     let p99 = |repair| {
         let mut net = stock_phone(LinkSpec::clean(), repair);
         let mut count = 0u32;
@@ -40,8 +40,7 @@ fn a_lost_request_is_sent_again_before_its_second_timeout() {
     };
     let (with, without) = (p99(true), p99(false));
     println!("p99 of a stock client's lone requests: {with:.0?} with help, {without:.0?} without");
-    // One probe timeout and two round trips, where a second timeout would take it past 600 ms.
-    assert!(with < ms(470) && without > ms(600));
+    assert!(with < ms(450) && without > ms(600));
 }
 
 #[test]

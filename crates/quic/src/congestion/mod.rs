@@ -53,6 +53,8 @@ const STALL_ROUNDS: f64 = 0.4;
 const FIRST_STALL_ROUNDS: f64 = 1.5;
 /// After a stall of so many, stalls and not losses make the longest waits.
 const LONG_STALL_ROUNDS: f64 = 2.0;
+/// How often a first flight that will fill the window asks to be acknowledged at once.
+const HURRY_INTERVAL: Span = Span::from_millis(10);
 /// Packets that urgent data may add to a full window, or send ahead of the pacer.
 const URGENT_PACKETS: u64 = 6;
 
@@ -102,6 +104,7 @@ pub(crate) struct Controller {
     /// When the path began to be measured. Older packets took another path.
     started_at: Time,
     acked_at: Time,
+    hurried_at: Time,
     /// Whether a load has been sent since the sender was last idle.
     is_busy: bool,
     /// When the link last carried a load at a fair rate.
@@ -140,6 +143,7 @@ impl Controller {
             faulty_until: None,
             started_at: now,
             acked_at: now,
+            hurried_at: now,
             is_busy: false,
             flowed_at: now,
             run_bytes: 0,
@@ -229,6 +233,16 @@ impl Controller {
             alone,
             load,
         }
+    }
+
+    /// Whether the next packet should ask to be acknowledged at once. Until the link is measured, each round trip builds
+    /// on the last, so the wait for the acknowledgement after a lost one would grow.
+    pub(crate) fn poll_hurry(&mut self, now: Time) -> bool {
+        let is_due = self.rate.is_none() && now - self.hurried_at >= HURRY_INTERVAL;
+        if is_due {
+            self.hurried_at = now;
+        }
+        is_due && self.run_bytes >= self.mtu
     }
 
     /// The sender has run out of data, or of credit.

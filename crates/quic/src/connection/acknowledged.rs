@@ -3,7 +3,6 @@
 use super::Quic;
 use crate::error::TransportError;
 use crate::frame::{Ack, Content, Control, Pending, Role};
-use crate::mtu::BASE_MTU;
 use crate::packet::SpaceId;
 use crate::recovery::Status;
 use crate::space::CryptoStream;
@@ -36,7 +35,7 @@ impl Quic {
             for frame in frames {
                 self.repair.on_acked(frame, packet.sent.at);
                 match frame.content {
-                    Content::Stream(range) => self.streams.on_acked(range),
+                    Content::Stream(range) => self.streams.on_acked(now, range),
                     Content::StreamControl(control) => self.streams.on_control_acked(control),
                     Content::Crypto { offset, len } => self.space.crypto.on_acked(offset, len),
                     Content::Control(Control::RetireConnectionId(sequence)) => {
@@ -90,7 +89,7 @@ impl Quic {
 
     /// Has the frames of lost packets sent again. The controller hears of those that left by `overtaken_until`.
     pub(super) fn detect_losses(&mut self, overtaken_until: Option<Time>) {
-        let mut long_lost = None;
+        let mut long_lost = 0;
         self.space.sent.detect_losses(self.now, self.rtt.loss_delay(), |packet, frames| {
             self.qlog.packet_lost(self.now, SpaceId::Data, packet.number);
             if packet.is_mtu_probe {
@@ -99,13 +98,15 @@ impl Quic {
                 return Status::Settled;
             }
             self.stats.lost_packets += 1;
-            long_lost = Some(packet.number).filter(|_| packet.sent.size > BASE_MTU).or(long_lost);
+            long_lost += u32::from(self.mtu.may_be_too_long(packet.number, packet.sent.size));
             for frame in frames.filter(|frame| frame.role != Role::Copy) {
                 resend(frame.content, &mut self.streams, &mut self.control, &mut self.space.crypto);
             }
             Status::Suspect
         });
-        long_lost.into_iter().for_each(|number| self.mtu.on_long_lost(self.now, number));
+        if long_lost > 0 {
+            self.mtu.on_long_lost(self.now, long_lost);
+        }
         self.space.sent.trim(overtaken_until, |packet| {
             self.repair.on_lost(packet);
             self.controller.on_lost(self.now, &packet.sent);

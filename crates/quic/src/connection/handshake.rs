@@ -87,6 +87,14 @@ pub(super) struct Level {
     pub(super) space: Space,
     /// An ack-eliciting packet must leave, even with no data.
     pub(super) probes: bool,
+    pub(super) forgeries: u64,
+}
+
+impl Level {
+    /// These keys have no successor, so once they are spent the handshake times out (RFC 9001 section 6.6).
+    pub(super) fn can_seal(&self) -> bool {
+        self.space.sent.next_number() < self.keys.local.packet.confidentiality_limit()
+    }
 }
 
 impl Setup {
@@ -120,7 +128,7 @@ impl Setup {
 
 impl Level {
     fn new(id: SpaceId, keys: Keys) -> Option<Self> {
-        Some(Self { keys, space: Space::new(id), probes: false })
+        Some(Self { keys, space: Space::new(id), probes: false, forgeries: 0 })
     }
 }
 

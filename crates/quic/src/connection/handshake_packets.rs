@@ -7,7 +7,7 @@ use super::Quic;
 use super::receive::Datagram;
 use crate::cid::ConnectionId;
 use crate::congestion::Sent;
-use crate::error::{ConnectionError, TransportError, TransportErrorCode as Code};
+use crate::error::{ConnectionError, TransportError, TransportErrorCode as Code, ensure};
 use crate::frame::{Ack, Content, Frame, Frames};
 use crate::keys::Sealed;
 use crate::mtu::BASE_MTU;
@@ -66,22 +66,16 @@ impl Quic {
     }
 
     /// Keeps a packet whose keys are still to come, or that must wait for TLS to finish (RFC 9001 section 5.7).
-    pub(super) fn keep_early(
-        &mut self,
-        datagram: Datagram,
-        id: SpaceId,
-        number_at: usize,
-        packet: &mut [u8],
-    ) {
+    pub(super) fn keep_early(&mut self, datagram: Datagram, id: SpaceId, packet: &[u8]) {
         let Some(handshake) = &mut self.handshake else { return };
         let kept: usize = handshake.early.iter().map(|(.., packet)| packet.len()).sum();
         if handshake.early.len() < EARLY_PACKETS && kept + packet.len() <= EARLY_BYTES {
             handshake.early.push((datagram.arrived, datagram.ecn, packet.to_vec()));
         }
-        if let Some(keys) = self.keys.as_ref().filter(|_| id == SpaceId::Data && !handshake.has_peer_answered)
-        {
-            handshake.has_peer_answered = keys.is_genuine(packet, number_at);
-        }
+        // Only who has had our answer knows our ID (RFC 9000 section 8.1).
+        handshake.has_peer_answered |= id == SpaceId::Data
+            && self.side.is_server()
+            && packet[1..].starts_with(&handshake.setup.local_id);
     }
 
     /// Takes in an Initial or Handshake packet. Returns whether it was genuine and new.
@@ -98,8 +92,15 @@ impl Quic {
         let Some(level) = handshake.and_then(|handshake| handshake.level(id)) else { return Ok(false) };
         let (keys, received, size) = (&level.keys.remote, &level.space.received, packet.len());
         let opened = Sealed::new(&*keys.header, packet, number_at, received.expected())
-            .and_then(|sealed| sealed.open(&*keys.packet))
-            .filter(|opened| !received.is_duplicate(opened.number));
+            .and_then(|sealed| sealed.open(&*keys.packet));
+        // RFC 9001 section 6.6.
+        level.forgeries += u64::from(opened.is_none());
+        ensure(
+            level.forgeries < keys.packet.integrity_limit(),
+            Code::AEAD_LIMIT_REACHED,
+            "too many packets were forged",
+        )?;
+        let opened = opened.filter(|opened| !received.is_duplicate(opened.number));
         let Some((opened, handshake)) = opened.zip(self.handshake.as_mut()) else { return Ok(false) };
         if handshake.peer_source.replace(source).is_none() {
             self.peer_ids.current = source;
@@ -279,7 +280,8 @@ impl Quic {
         out: &'a mut Vec<u8>,
     ) -> Option<PacketBuilder<'a>> {
         let handshake = self.handshake.as_mut()?;
-        let (numbers, record) = handshake.levels[id as usize].as_mut()?.space.sent.next_packet();
+        let (numbers, record) =
+            handshake.levels[id as usize].as_mut().filter(|level| level.can_seal())?.space.sent.next_packet();
         PacketBuilder::new(
             out,
             record,
@@ -294,7 +296,7 @@ impl Quic {
         let handshake = self.handshake.as_mut()?;
         let in_flight: u64 =
             handshake.levels.iter().flatten().map(|it| it.space.sent.bytes_in_flight()).sum();
-        let level = handshake.levels[id as usize].as_mut()?;
+        let level = handshake.levels[id as usize].as_mut().filter(|level| level.can_seal())?;
         let can_pad = id != SpaceId::Initial || limit >= usize::from(BASE_MTU);
         let has_data = level.space.crypto.is_due() && (in_flight < handshake.window || level.probes);
         let elicits = can_pad && (has_data || level.probes);

@@ -192,7 +192,7 @@ impl Quic {
         !self.established && !self.is_closed()
     }
 
-    /// Whether the peer has used keys that it can have only from our part of the handshake.
+    /// Whether the peer has used keys or an ID that it can have only from our part of the handshake.
     pub fn has_peer_answered(&self) -> bool {
         self.handshake.as_ref().is_none_or(|handshake| handshake.has_peer_answered)
     }

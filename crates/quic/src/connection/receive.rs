@@ -111,7 +111,7 @@ impl Quic {
             }
             Kind::Initial { token } if self.side.is_client() && !token.is_empty() => Ok(false),
             _ if self.handshake.as_ref().is_some_and(|handshake| handshake.awaits(id)) => {
-                self.keep_early(datagram, id, number_at, packet);
+                self.keep_early(datagram, id, packet);
                 Ok(false)
             }
             Kind::Short => self.on_short_packet(datagram, number_at, packet),

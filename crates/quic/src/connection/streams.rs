@@ -83,6 +83,11 @@ impl Quic {
         self.streams.reset(id, code);
     }
 
+    /// When the peer last acknowledged some of a stream that is still sending, or else when the connection began.
+    pub fn acknowledged_at(&self, id: StreamId) -> Option<std::time::Instant> {
+        self.streams.acked_at(id).map(|at| self.clock.instant(at))
+    }
+
     /// Whether the peer has acknowledged every byte that was written to a stream.
     pub fn is_acknowledged(&self, id: StreamId) -> bool {
         self.streams.is_acknowledged(id)

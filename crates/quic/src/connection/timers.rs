@@ -8,7 +8,7 @@ use crate::time::{Span, Time, earliest};
 
 /// How often a client that hears nothing probes, so that it notices soon when an outage ends.
 const PROBE_INTERVAL: Span = Span::from_millis(250);
-/// After this much silence, probing is left to the probe timeout.
+/// After this much silence, the peer is most likely gone.
 const PROBE_FOR: Span = Span::from_secs(60);
 /// A peer that has sent nothing for this long is taken to be waiting for nothing.
 const REST: Span = Span::from_secs(2);
@@ -19,8 +19,10 @@ const NUDGES_FOR_REQUEST: u8 = 14;
 /// So many probe timeouts in a row send data again. After that the link has most likely stalled with all of it in
 /// its queue, and a bare PING does as well.
 const TIMEOUTS_WITH_DATA: u8 = 2;
-/// The probe timeout backs off to this, or to a quarter of the silence.
-const LONGEST_PROBE_TIMEOUT: Span = Span::from_secs(2);
+/// Data must arrive this soon after an outage. A peer that is not waiting will not say when it ends.
+const RECOVERY: Span = Span::from_millis(1400);
+/// The probe timeout towards a peer that seems gone backs off to this, or to a quarter of the silence.
+const GONE_PROBE_TIMEOUT: Span = Span::from_secs(2);
 /// On a link that has had no stall, this many unanswered packets are more likely lost than held.
 const LIKELY_RUN: u32 = 10;
 
@@ -266,16 +268,20 @@ impl Quic {
     pub(super) fn quick_probe_at(&self) -> Option<Time> {
         let sent_at = self.space.sent.timed_from.filter(|_| self.is_confirmed())?;
         // If the last few acknowledgements were lost, no more will come unless something asks for one.
-        if self.space.sent.bytes_in_flight() > 4 * u64::from(self.mtu.current())
+        let is_exposed =
+            self.space.sent.bytes_in_flight() > 4 * u64::from(self.mtu.current()) && self.repair.is_needed();
+        if is_exposed
             && self.timers.nudges > 0
-            && self.repair.is_needed()
             && let Some(oldest) = self.space.sent.oldest()
         {
             let gap = (self.controller.rtt() / 4).max(self.peer.max_ack_delay);
             return Some((sent_at.max(self.timers.heard_at) + gap).max(oldest.at + self.ack_timeout()));
         }
         let since = self.timers.unanswered_since.filter(|_| self.side.is_client())?;
-        Some(sent_at + PROBE_INTERVAL.max(self.controller.rtt() * 3 / 2)).filter(|at| *at < since + PROBE_FOR)
+        // A run of losses can take the first few probes after an outage, and a whole flight waits for them.
+        let hurries = is_exposed && !self.controller.is_prone_to_stalls(self.now);
+        let interval = PROBE_INTERVAL.max(self.controller.rtt() * 3 / 2) / if hurries { 3 } else { 1 };
+        Some(sent_at + interval).filter(|at| *at < since + PROBE_FOR)
     }
 
     /// RFC 9000 section 10.1.
@@ -289,9 +295,21 @@ impl Quic {
         let sent = &self.space.sent;
         sent.loss_at().or_else(|| {
             let from = sent.timed_from.filter(|_| !sent.is_idle() && self.is_confirmed())?;
-            let longest = LONGEST_PROBE_TIMEOUT.max((from - self.timers.heard_at) / 4);
-            Some(from + self.timers.backed_off(self.probe_timeout(), longest))
+            Some(from + self.timers.backed_off(self.probe_timeout(), self.longest_probe_timeout(from)))
         })
+    }
+
+    /// What the probe timeout backs off to, for a packet sent at `sent_at`.
+    fn longest_probe_timeout(&self, sent_at: Time) -> Span {
+        if self.timers.timeouts < TIMEOUTS_WITH_DATA {
+            PROBE_FOR
+        } else if self.timers.unanswered_since.is_some_and(|since| sent_at > since + PROBE_FOR) {
+            GONE_PROBE_TIMEOUT.max((sent_at - self.timers.heard_at) / 4)
+        } else {
+            // That leaves time for the probe, its answer and the data, and on a lossy link for a second try.
+            let left = RECOVERY - (2 * self.controller.base_rtt()).min(RECOVERY);
+            left / if self.repair.has_lost() { 2 } else { 1 }
+        }
     }
 
     /// RFC 9002 section 6.2.4.

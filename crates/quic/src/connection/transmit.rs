@@ -180,6 +180,10 @@ impl Quic {
             return None;
         }
 
+        let hurries = has_bulk
+            && self.peer.takes_ack_frequency
+            && self.streams.held() > self.controller.window()
+            && self.controller.poll_hurry(now);
         let header = HeaderFields::Short {
             destination: &self.peer_ids.current,
             key_phase: self.keys.as_ref()?.phase(),
@@ -189,7 +193,7 @@ impl Quic {
         let received = &self.space.received;
         let has_ack = received.wants_a_ride() && received.write(now, packet.room() - 1, packet.out);
         let ping = [if self.peer.takes_ack_frequency { frame::IMMEDIATE_ACK } else { frame::PING } as u8];
-        if pings {
+        if pings || hurries {
             packet.put_unreliable(&ping);
         }
         if urgent && has_control {

@@ -159,10 +159,9 @@ impl Repair {
     /// Takes in the frames of a packet that has just left, and plans their copies.
     #[inline]
     pub(crate) fn on_sent(&mut self, frames: vec_deque::Iter<'_, SentFrame>, link: Conditions<'_>) {
-        if !self.enabled {
-            return;
-        }
-        for &SentFrame { content, role } in frames {
+        let enabled = self.enabled;
+        // Any number of streams may wait for credit, so it gets a copy whatever the link, and with repair off too.
+        for &SentFrame { content, role } in frames.filter(|frame| enabled || frame.content.is_credit()) {
             let care = match (role, content) {
                 (Role::First(Care::Bulk), Content::Stream(range)) => {
                     self.uncovered += u64::from(range.len);
@@ -184,8 +183,7 @@ impl Repair {
             if !self.paused {
                 let mut volley = self.volley(care, copies::frame_len(content), link);
                 volley.copies = volley.copies.min(link.affordable_copies(care));
-                // Any number of streams may wait for credit, so even a link's first loss must not take it.
-                if content.is_credit() && volley.copies <= 1 {
+                if content.is_credit() && (volley.copies <= 1 || !enabled) {
                     volley = Volley::ONE_CLOSE_COPY;
                 }
                 self.copies.watch(link.now, content, Plan { care, volley, ack_timeout: link.ack_timeout });

@@ -49,6 +49,8 @@ pub(super) struct SendStream {
     pub(super) writing_place: Option<Place>,
     /// The length of the first write that was offered, which is a message's head.
     head: u64,
+    /// When the peer last acknowledged some of it.
+    acked_at: Time,
     /// The peer's flow control limit.
     pub(super) limit: u64,
     pub(super) reset_code: Option<VarInt>,
@@ -58,6 +60,7 @@ impl SendStream {
     pub(super) fn new(limit: u64, seat: Seat) -> Self {
         Self {
             buffer: SendBuffer::default(),
+            acked_at: Time::START,
             rank: Class::DEFAULT.rank(0, 0, 0),
             turn: None,
             lost: RangeSet::default(),
@@ -135,6 +138,10 @@ impl Streams {
         self.rerank(id, 0);
         self.enqueue(id);
         self.writers.on_room();
+    }
+
+    pub(crate) fn acked_at(&self, id: StreamId) -> Option<Time> {
+        self.table.send(id).map(|stream| stream.acked_at)
     }
 
     pub(crate) fn is_acknowledged(&self, id: StreamId) -> bool {
@@ -217,12 +224,13 @@ impl Streams {
     }
 
     #[inline]
-    pub(crate) fn on_acked(&mut self, range: StreamRange) {
+    pub(crate) fn on_acked(&mut self, now: Time, range: StreamRange) {
         let Some(stream) = self.table.send_mut(range.stream).filter(|it| it.reset_code.is_none()) else {
             return;
         };
         let held = stream.buffer.held();
         stream.buffer.on_acked(range.span());
+        stream.acked_at = now;
         self.writers.on_released(stream.rank, held - stream.buffer.held());
         if stream.buffer.is_complete() {
             stream.leave(range.stream, &mut self.schedule.queue);

@@ -48,9 +48,10 @@ fn a_peer_that_is_blocked_at_an_old_limit_is_told_the_new_one_again() {
         (StreamDataBlocked(0, 1000), MaxStreamData(0, 2000)),
         (StreamsBlocked(1, 2), MaxStreams(1, 3)),
     ] {
-        assert_eq!(rig.count(|frame| *frame == grant), 1, "{grant:?}");
-        rig.send([blocked]);
+        // The grant, and its copy.
         assert_eq!(rig.count(|frame| *frame == grant), 2, "{grant:?}");
+        rig.send([blocked]);
+        assert_eq!(rig.count(|frame| *frame == grant), 3, "{grant:?}");
     }
     // One that knows the limit learns nothing from it, and might answer it for ever.
     rig.frames();

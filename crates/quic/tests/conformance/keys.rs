@@ -53,6 +53,12 @@ impl PacketKey for Weak<Box<dyn PacketKey>> {
 }
 
 fn with_weak_keys(side: Side) -> Rig {
+    let mut rig = Rig::new(side, &weak_tls());
+    rig.handshake();
+    rig
+}
+
+fn weak_tls() -> tls::Tls {
     let rustls::quic::Suite { suite, quic } = tls::initial_suite();
     let weak = Tls13CipherSuite {
         common: CipherSuiteCommon { ..suite.common },
@@ -61,9 +67,7 @@ fn with_weak_keys(side: Side) -> Rig {
     };
     let mut provider = tls::provider();
     provider.cipher_suites = vec![SupportedCipherSuite::Tls13(Box::leak(Box::new(weak)))];
-    let mut rig = Rig::new(side, &tls::Tls::new(provider, 0));
-    rig.handshake();
-    rig
+    tls::Tls::new(provider, 0)
 }
 
 fn most_uses(rig: &Rig) -> u64 {
@@ -178,4 +182,33 @@ fn an_update_waits_for_confirmation_and_for_the_last_to_be_acknowledged() {
     assert_eq!(update(&mut rig), 1);
     rig.ack_in(Data);
     assert_eq!(update(&mut rig), 2);
+}
+
+/// A server that waits for its client's Finished.
+fn in_a_handshake_with_weak_keys() -> Rig {
+    let mut rig = Rig::new(Server, &weak_tls());
+    rig.dial();
+    rig.peer.run_tls();
+    rig
+}
+
+#[test]
+fn the_handshakes_keys_are_not_used_past_their_limit() {
+    let mut rig = in_a_handshake_with_weak_keys();
+    (0..2 * LIMIT).for_each(|_| _ = rig.send_in(Handshake, [Ping]));
+    let uses = rig.packets.iter().filter(|packet| packet.space == Handshake).count() as u64;
+    assert!((LIMIT / 2..=LIMIT).contains(&uses), "{uses}");
+}
+
+#[test]
+fn too_many_forgeries_end_a_handshake() {
+    let mut rig = in_a_handshake_with_weak_keys();
+    for _ in 0..LIMIT {
+        assert!(rig.is_open());
+        let draft = rig.peer.draft(Handshake, [Ping, Padding(40)]);
+        let mut forged = rig.seal(&draft);
+        *forged.last_mut().unwrap() ^= 1;
+        rig.deliver(rig.peer.address, &forged);
+    }
+    assert!(!rig.is_open());
 }

@@ -13,6 +13,7 @@ mod keys;
 mod packets;
 mod paths;
 mod recovery;
+mod secrecy;
 mod seeded;
 mod streams;
 mod support;
