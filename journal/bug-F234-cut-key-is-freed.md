@@ -29,6 +29,4 @@ query. That was not measured.
 **Test.** `freeing::an_export_with_a_key_that_the_ledger_does_not_hold_frees_nothing`, `every_record_of_a_long_export_is_looked_up` and
 `a_key_that_may_be_cut_to_another_payments_is_not_freed`.
 
-The payments tester then showed such another way, which the deleted list had caught: an export lowered `Order-17` to another user's `order-17`. A doubt
-now also stays if a record's key differs from it only in case, marks or leading zeros. Looking each record up under its own host and user would be
-stricter, and is not done. The test is `freeing::a_key_that_may_be_folded_onto_another_payments_is_not_freed`.
+Deleting the list was a mistake, and it is back beside the new rule: see F306.

@@ -25,14 +25,14 @@ time, unless the loss has been accepted or the retention has passed.
 An edge that reached only the old store still paid there. Only keys that no stamp vouches for could run twice, since a replacement changes the
 ledger's identity.
 
-**Fix.** Such a key runs only if more than half of the shards have answered with the edge's map within a minute, or within the retention if that is
-shorter. Replays and drawn keys go on.
+**Fix.** Such a key runs only if more than half of the shards have answered with the edge's map since the key's shard last came back, and within the
+retention. Replays and drawn keys go on. At first their word lasted a minute, but then any longer outage of one of two shards stopped such keys on both.
 
-**No fix is possible** for the rest. An edge that reaches two of three shards sees the same whether the third is down or both were replaced, and it
-has to go on paying while one shard is down. For the length of a failover, the same holds for one of two. The refusal of lost keys covers both
-unless the operator accepts the loss, so the manual says when that is safe.
+**No fix is possible** for the rest. An edge that stays in touch with one shard of two sees the same whether the other is down, or it is cut off and its
+own shard was replaced. So does one that reaches two of three, both replaced. It has to go on paying while one shard is down. The refusal of lost keys
+covers a retention of that unless the operator accepts the loss, so the manual says when that is safe.
 
-**Cost.** With two shards, an outage of one for over a minute stops third-party and apps' own keys on the other. So does any outage for an edge
-that starts in it.
+**Cost.** With two shards and one down, third-party and apps' own keys stop on the other if the edge restarts, if that shard is away for 6 s too, or after a retention.
 
-**Test.** `confirmation::a_replaced_store_that_is_reached_alone_runs_no_key_twice` and `an_edge_that_loses_the_other_shards_soon_runs_only_drawn_keys`.
+**Test.** `confirmation::a_replaced_store_that_is_reached_alone_runs_no_key_twice`, `a_store_that_was_away_needs_the_others_word_again` and
+`the_other_shards_word_lasts_one_retention`.

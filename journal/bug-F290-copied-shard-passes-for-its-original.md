@@ -7,4 +7,4 @@ Third-party keys ran twice.
 
 **Not fixed.** We made a store count as replaced if its place had a new identity while it still had the one in its own map. That ended the double
 charges, 19 before and none after. But the payments tester showed that one edge which briefly listed a stale backup then shut the live shard out
-for good, so it is undone. A copy should take a place only on an operator's word, or when it is shown not to be behind.
+for good, so it is undone (F312). A copy should take a place only on an operator's word, or when it is shown not to be behind.

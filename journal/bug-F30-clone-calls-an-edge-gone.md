@@ -32,6 +32,6 @@ the original. The clone and the ledger then hold exactly what one machine and th
 leave no killed edge's payment that could be freed.
 
 **Cost.** On PostgreSQL, an edge of an earlier release is never proved gone, so its doubts need the operator's word, and a retry at its machine
-waits 6 s to learn of the doubt. Each edge process that takes a payment leaves an empty file until the next reboot.
+waits 6 s to learn of the doubt. Each edge process that takes a payment leaves an empty file, which later edges remove after a week.
 
 **Test.** `claimant::tests::a_reused_process_id_is_not_taken_for_the_claimant`.

@@ -39,5 +39,4 @@ refuse new payments, and only a stamp or a proof could tell them apart. The same
 
 **Test.** `after_restores::a_lost_own_key_is_refused_for_as_long_as_its_proof_would_have_lasted`.
 
-The payments tester found that this revived a loss that had lapsed under 0.2.0, so that an upgrade refused own keys. Such a loss is now dropped at the
-upgrade. The test is `after_restores::an_upgrade_revives_no_loss_that_had_lapsed`.
+This caused F305.

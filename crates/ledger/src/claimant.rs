@@ -2,13 +2,16 @@
 //!
 //! Silence proves nothing: a paused edge can wake and send. Only the kernel that ran it knows.
 
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
 use std::sync::LazyLock;
+use std::time::Duration;
 use std::{fs, io};
 
 use nix::errno::Errno;
 use nix::sys::signal::kill;
 use nix::unistd::{Pid, gethostname};
+use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::hash::hash;
@@ -111,6 +114,7 @@ impl Claimant {
         static MARK: LazyLock<Option<fs::File>> = LazyLock::new(|| {
             let warn = |error: &_| tracing::warn!(%error, "cannot write to /dev/shm, so nothing will prove that this edge has exited");
             THIS_PROCESS.incarnation.as_ref()?;
+            std::thread::spawn(|| Mark::sweep(Path::new(Mark::FOLDER)));
             Mark::leave(THIS_PROCESS.id()).inspect_err(warn).ok()
         });
         LazyLock::force(&MARK);
@@ -128,15 +132,45 @@ enum Mark {
 }
 
 impl Mark {
+    const FOLDER: &str = "/dev/shm";
+    const PREFIX: &str = "larkwire-edge-";
+    /// How long a mark is kept once its edge is seen to have exited. Its doubts then need an operator's word.
+    const LIFE: Duration = Duration::from_secs(7 * 86_400);
+
     fn path(claimant: u64) -> String {
-        format!("/dev/shm/larkwire-edge-{claimant:016x}")
+        format!("{}/{}{claimant:016x}", Self::FOLDER, Self::PREFIX)
+    }
+
+    /// Removes the marks of edges that exited long ago. The first sweep that finds one unlocked gives it a length, which
+    /// also dates it. Another user's are left alone.
+    fn sweep(folder: &Path) {
+        let sweep = |path: &Path| {
+            let file = fs::File::options()
+                .write(true)
+                .custom_flags(OFlags::NOFOLLOW.union(OFlags::NONBLOCK).bits().cast_signed())
+                .open(path)?;
+            file.try_lock_shared()?;
+            let state = file.metadata()?;
+            match state.len() {
+                0 => file.set_len(1),
+                _ if state.modified()?.elapsed().is_ok_and(|age| age > Self::LIFE) => fs::remove_file(path),
+                _ => Ok(()),
+            }
+        };
+        for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+            if entry.file_name().as_encoded_bytes().starts_with(Self::PREFIX.as_bytes()) {
+                let _ = sweep(&entry.path());
+            }
+        }
     }
 
     fn leave(claimant: u64) -> io::Result<fs::File> {
         let file = fs::File::create_new(Self::path(claimant))?;
-        file.try_lock()?;
+        // A sweep may hold it for a moment.
+        file.lock()?;
+        file.set_len(0)?;
         // An operator may be another user.
-        file.set_permissions(fs::Permissions::from_mode(0o444))?;
+        file.set_permissions(fs::Permissions::from_mode(0o644))?;
         Ok(file)
     }
 
@@ -208,6 +242,23 @@ mod tests {
         assert_eq!(earlier.presence(), Presence::Gone);
         fs::remove_file(Mark::path(earlier.id())).unwrap();
         assert!(earlier.has_ended_here());
+    }
+
+    #[test]
+    fn a_mark_is_removed_a_week_after_its_edge_is_seen_to_have_exited() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = ["larkwire-edge-1", "larkwire-edge-2", "other"]
+            .map(|name| fs::File::create(folder.path().join(name)).unwrap());
+        files[0].lock().unwrap();
+        let left = [true, false, true].map(|week_passes| {
+            for file in files.iter().filter(|_| week_passes) {
+                file.set_modified(std::time::SystemTime::now() - 2 * Mark::LIFE).unwrap();
+            }
+            Mark::sweep(folder.path());
+            fs::read_dir(&folder).unwrap().count()
+        });
+        assert_eq!(left, [3, 3, 2]);
+        assert!(!folder.path().join("larkwire-edge-2").exists());
     }
 
     #[test]

@@ -26,6 +26,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(20);
 const LAST_RETRY: Duration = Duration::from_millis(500);
 /// A commit takes milliseconds. After this long, work that has a choice of stores should go to another.
 const PROMPT: Duration = Duration::from_millis(400);
+/// A store that has not answered for this long may have been given up meanwhile.
+const BREAK: Duration = Duration::from_secs(6);
 /// The pause between steps of expiry, which leaves most of the session's time to payments.
 const EXPIRY_PAUSE: Duration = Duration::from_millis(10);
 
@@ -57,6 +59,8 @@ struct Job {
 struct Health {
     view: Option<View>,
     viewed_at: Option<std::time::Instant>,
+    /// When the store first answered after the last [`BREAK`].
+    in_touch_since: Option<std::time::Instant>,
     /// Where the server that gave it is.
     zone: Option<Arc<str>>,
     /// When the oldest batch since the last success was sent.
@@ -100,10 +104,12 @@ impl Driver {
         self.health.lock().view
     }
 
-    /// The view, unless it is older than `period`.
-    pub(crate) fn view_within(&self, period: Duration) -> Option<View> {
+    /// The view, if it is no older than `period`, and from about when `other` last came back or later.
+    pub(crate) fn view_alongside(&self, other: &Self, period: Duration) -> Option<View> {
+        let since = other.health.lock().in_touch_since?;
         let health = self.health.lock();
-        health.view.filter(|_| health.viewed_at.is_some_and(|at| at.elapsed() < period + HEARTBEAT))
+        let at = health.viewed_at?;
+        health.view.filter(|_| at.elapsed() < period + HEARTBEAT && at + BREAK >= since)
     }
 
     pub(crate) fn is_led_from(&self, zone: &str) -> bool {
@@ -326,7 +332,10 @@ impl Worker {
         match result {
             Ok(view) => {
                 (health.view, health.zone, health.waiting_since) = (Some(view), self.session.zone(), None);
-                health.viewed_at = Some(std::time::Instant::now());
+                let now = std::time::Instant::now();
+                if health.viewed_at.replace(now).is_none_or(|before| now - before > BREAK) {
+                    health.in_touch_since = Some(now);
+                }
             }
             Err(error) => health.failure = Some(error.clone()),
         }

@@ -185,7 +185,7 @@ impl Ledger {
     /// does that for another key, whose absence counts only on a store that is known to be the shard still.
     fn check_absence(&self, layout: &Layout, attempt: &Attempt) -> Result<(), Halt> {
         if attempt.stamp.is_none() || attempt.key_may_be_older {
-            self.shards.check_confirmed(layout)?;
+            self.shards.check_confirmed(layout, layout.slot(attempt.key.bare().id().slot()).home)?;
         }
         Ok(())
     }

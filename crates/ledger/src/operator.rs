@@ -153,6 +153,30 @@ impl Operator {
 
     /// Every unsettled claim, oldest first. The number of settled keys does not slow it.
     pub async fn list(&mut self) -> Result<Vec<Unsettled>, Error> {
+        let mut open = Vec::new();
+        for claim in self.claims().await? {
+            if self.outcome_of_leftover(&claim).await?.is_none() {
+                open.push(claim);
+            }
+        }
+        Ok(open)
+    }
+
+    /// Settles the rows that an earlier release's takeover has left behind. They are no doubts, but would hold up a move.
+    pub async fn settle_leftovers(&mut self) -> Result<(), Error> {
+        for claim in self.claims().await? {
+            if let Some(status) = self.outcome_of_leftover(&claim).await?
+                && let Err(ResolveError::Ledger(error)) =
+                    self.resolve(&claim, Resolution::RanUnstored(status)).await
+                && error != Error::Superseded
+            {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    async fn claims(&mut self) -> Result<Vec<Unsettled>, Error> {
         let mut entries = Vec::new();
         for shard in self.shards() {
             let ids = self.stores.scan(shard, Table::Claims, KeyId::ALL).await?;
@@ -161,32 +185,22 @@ impl Operator {
         let mut claims: Vec<_> =
             merge_spellings(entries).into_iter().filter_map(Entry::into_unsettled).collect();
         claims.sort_by_key(|claim| claim.claimed_at);
-        let mut open = Vec::new();
-        for claim in claims {
-            if !self.settle_if_left_behind(&claim).await? {
-                open.push(claim);
-            }
-        }
-        Ok(open)
+        Ok(claims)
     }
 
-    /// An earlier release that takes a doubt over settles only the key's own row, and leaves its copies behind. This
-    /// gives them that row's outcome, and returns whether `claim` was no more than those.
-    async fn settle_if_left_behind(&mut self, claim: &Unsettled) -> Result<bool, Error> {
+    /// An earlier release that takes a doubt over settles only the key's own row, and leaves its copies behind. This is
+    /// that row's status, if `claim` is no more than those.
+    async fn outcome_of_leftover(&mut self, claim: &Unsettled) -> Result<Option<u16>, Error> {
         let is_copy = |row: &HeldRow| row.lock.annex.as_ref().is_some_and(|annex| annex.is_copy);
         if claim.state == State::Running || !claim.rows.iter().all(is_copy) {
-            return Ok(false);
+            return Ok(None);
         }
         for shard in self.shards() {
             if let [(.., Row::Settled(own))] = &self.stores.read(shard, &[claim.key.id()]).await?[..] {
-                let ran = Resolution::RanUnstored(SettledRecord::from_bytes(own)?.status);
-                return match self.resolve(claim, ran).await {
-                    Err(ResolveError::Ledger(error)) if error != Error::Superseded => Err(error),
-                    _ => Ok(true),
-                };
+                return Ok(Some(SettledRecord::from_bytes(own)?.status));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// The record of `key`.

@@ -55,9 +55,9 @@ pub(super) async fn gather(
         for &index in same_key {
             evidence[index].add(&record, &doubts[index], fitting);
         }
-        if let (Some(spelling), Says::Ran(_)) = (&mut spelling, record.says) {
-            let key = same_key.first().map_or(record.key, |&index| doubts[index].key.text().into());
-            spelling.add(key, operator).await?;
+        if let Some(spelling) = &mut spelling {
+            let key = same_key.first().map_or(&record.key[..], |&index| doubts[index].key.text());
+            spelling.add(key, &record, operator).await?;
         }
     }
     let extent = records.finish()?;

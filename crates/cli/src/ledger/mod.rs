@@ -8,6 +8,7 @@ mod locations;
 mod reconcile;
 mod records;
 mod spelling;
+mod traces;
 
 use std::net::SocketAddr;
 use std::process::ExitCode;
@@ -108,6 +109,7 @@ async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<ExitCod
             shares(&growth, json)
         }
         Command::Spread => {
+            open().await?.settle_leftovers().await?;
             let mut growth = Growth::open_joined(&location).await?;
             growth.spread().await?;
             shares(&growth, json)

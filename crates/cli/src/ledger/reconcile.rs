@@ -74,10 +74,14 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
     let host = args.host.as_deref().map(host_name);
     doubts.retain(|claim| host.as_ref().is_none_or(|host| host == claim.key.host()));
     // Both files are read whole first, so that a bad line changes nothing.
-    let mut spelling = args.listed().map(|_| Spelling::new(&doubts));
+    let mut spelling = args.listed().map(|_| Spelling::new(&doubts)).transpose()?;
     let (evidence, extent) = evidence::gather(&args.records, &doubts, spelling.as_mut(), operator).await?;
     let export = args.export(&extent, spelling)?;
     let may_hide_a_host = host.is_none() && operator.gaps().await?.has_dropped_keys;
+
+    if !args.dry_run {
+        operator.settle_leftovers().await?;
+    }
 
     let (mut settled, mut refused) = (0, 0);
     for (claim, evidence) in doubts.iter().zip(evidence) {

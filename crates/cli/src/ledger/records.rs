@@ -23,6 +23,8 @@ pub(super) struct Record {
     pub(super) host: Option<String>,
     pub(super) user: Option<Vec<u8>>,
     pub(super) says: Says,
+    /// Its whole row.
+    pub(super) raw: Vec<u8>,
 }
 
 pub(super) enum Says {
@@ -76,7 +78,13 @@ impl Record {
             _ if ASKS_AGAIN.contains(&status) => Says::TurnedAway,
             outcome => Says::Ran(outcome),
         };
-        Ok(Self { key, host: row.text("host")?.map(host_name), user: row.word("user")?.map(Vec::from), says })
+        Ok(Self {
+            key,
+            host: row.text("host")?.map(host_name),
+            user: row.word("user")?.map(Vec::from),
+            says,
+            raw: row.raw.into(),
+        })
     }
 
     /// Whether it names no host or user but the key's.

@@ -1,15 +1,15 @@
 //! Finds out whether an export spells keys as the ledger does. Only then does a key's absence from it mean anything.
 //!
 //! An export can change a key in more ways than can be listed, and a heading or a misread row can pass for a key. So
-//! nothing is guessed: each record of a run must have a key that the ledger holds.
-
-use std::collections::{HashMap, HashSet};
+//! each record of a run must have a key that the ledger holds.
 
 use anyhow::Result;
 use bstr::ByteSlice;
 use larkwire_ledger::operator::{Operator, Unsettled};
 
 use super::doubts::escaped;
+use super::records::{Record, Says};
+use super::traces::Traces;
 
 /// How many keys the ledger is asked about at once.
 const PAGE: usize = 256;
@@ -23,31 +23,32 @@ pub(super) struct Spelling<'a> {
     widest: usize,
     /// The doubts of which one of the widest keys is a part. `order-12` can be cut to `order-1`, which is a key too.
     may_be_cut: Vec<&'a [u8]>,
-    /// The keys of the records that have the [`gist`] of a doubt's. `Order-017` can become `order-17`, which is a key too.
-    alike: HashMap<Vec<u8>, HashSet<Vec<u8>>>,
+    traces: Traces<'a>,
 }
 
 impl<'a> Spelling<'a> {
-    pub(super) fn new(doubts: &'a [Unsettled]) -> Self {
+    pub(super) fn new(doubts: &'a [Unsettled]) -> Result<Self> {
         let mut doubts: Vec<_> = doubts.iter().map(|claim| claim.key.text()).collect();
         doubts.sort_by_key(|key| std::cmp::Reverse(key.len()));
-        let alike = doubts.iter().map(|key| (gist(key), HashSet::new())).collect();
-        Self { doubts, alike, unchecked: Vec::new(), stranger: None, widest: 0, may_be_cut: Vec::new() }
+        let traces = Traces::of(doubts.iter().copied())?;
+        Ok(Self { doubts, traces, unchecked: Vec::new(), stranger: None, widest: 0, may_be_cut: Vec::new() })
     }
 
-    /// Takes the key of a record that says that it ran.
-    pub(super) async fn add(&mut self, key: Vec<u8>, operator: &mut Operator) -> Result<()> {
+    /// Takes a record, and its key as the ledger would have it.
+    pub(super) async fn add(&mut self, key: &[u8], record: &Record, operator: &mut Operator) -> Result<()> {
+        self.traces.search(&record.raw, key);
+        // The ledger keeps no key that did not run.
+        if !matches!(record.says, Says::Ran(_)) {
+            return Ok(());
+        }
         if key.len() > self.widest {
             (self.widest, self.may_be_cut) = (key.len(), Vec::new());
         }
         if key.len() == self.widest {
             let longer = self.doubts.iter().take_while(|doubt| doubt.len() > key.len());
-            self.may_be_cut.extend(longer.filter(|doubt| doubt.contains_str(&key)));
+            self.may_be_cut.extend(longer.filter(|doubt| doubt.contains_str(key)));
         }
-        if let Some(alike) = self.alike.get_mut(&gist(&key)) {
-            alike.insert(key.clone());
-        }
-        self.unchecked.push(key);
+        self.unchecked.push(key.into());
         if self.unchecked.len() == PAGE { self.check(operator).await } else { Ok(()) }
     }
 
@@ -62,27 +63,20 @@ impl<'a> Spelling<'a> {
 
     /// Why the export may hold a run of `key` under another spelling.
     pub(super) fn objection(&self, key: &[u8]) -> Option<String> {
+        if self.traces.has(key) {
+            let why = "the records have its key in another column or row, in another case or otherwise changed; look at them";
+            return Some(why.into());
+        }
         if let Some(stranger) = &self.stranger {
             return Some(format!(
                 "the ledger does not hold {}, so the export may have changed its keys; export them exactly as they were \
-                 sent, under the heading `key`, and leave out payments that the ledger has expired or lost",
+                 sent, under the heading `key`, and leave out payments that the ledger has expired or lost, and \
+                 those with one of their route's refused_statuses",
                 escaped(stranger)
             ));
-        }
-        if self.alike.get(&gist(key)).is_some_and(|alike| alike.iter().any(|other| other != key)) {
-            return Some("a record has its key in another case, or with other marks or zeros; settle it with `resolve`".into());
         }
         let why = "its key is longer than any in the records, and one of those is a part of it, so it may have been cut; \
                    settle it with `resolve`";
         self.may_be_cut.contains(&key).then(|| why.into())
     }
-}
-
-/// What is left of a key without its case, its marks and its leading zeros.
-fn gist(key: &[u8]) -> Vec<u8> {
-    key.iter()
-        .filter(|byte| byte.is_ascii_alphanumeric())
-        .skip_while(|&&byte| byte == b'0')
-        .map(u8::to_ascii_lowercase)
-        .collect()
 }

@@ -58,6 +58,13 @@ impl Desk {
         self.claim(attempt).await.complete_unstored(201).await.unwrap();
     }
 
+    /// Has some user pay under the record's key, so that the ledger holds it.
+    pub(crate) async fn hold_key_of(&self, record: &Value) {
+        let text = record["key"].as_str().map_or_else(|| record["key"].to_string(), str::to_owned);
+        let key = Key::new(HOST, Some(b"bob"), text.as_bytes()).unwrap();
+        self.pay(&Attempt { key, ..attempt(HOST, C) }).await;
+    }
+
     pub(crate) async fn doubt(&self, attempt: &Attempt) {
         self.claim(attempt).await.abandon();
         self.ledger.flush().await.unwrap();

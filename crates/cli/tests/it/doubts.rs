@@ -85,7 +85,7 @@ async fn a_stray_quote_hides_no_row() {
     let export = format!("key,status,note\n{C},201,\"Airport run\n{A},201,home\n");
     desk.refuses(&export, FREE_THE_REST, "line 2: a field's quotes").await;
     let closed_by_chance = format!("{export}{B},201,a screen of 5\"\n");
-    desk.refuses(&closed_by_chance, &format!("{FREE_THE_REST} --count 3"), "export it again").await;
+    desk.refuses(&closed_by_chance, &format!("{FREE_THE_REST} --count 1"), "another column or row").await;
     desk.reconcile(&export.replace(',', "\t"), FREE_THE_REST).await.unwrap();
     assert_eq!(desk.status(A).await, RAN);
 }
@@ -117,7 +117,7 @@ async fn an_export_that_is_cut_anywhere_frees_nothing_and_stores_no_half() {
 async fn a_key_that_the_export_has_moved_or_changed_is_not_freed() {
     let number = "02027010705210092345678";
     for (key, record) in [
-        (A, json!({"key": 9, "request": format!("POST /pay?id=%22{A}%22")})),
+        (A, json!({"key": 9999, "request": format!("POST /pay?id=%22{A}%22")})),
         (A, json!({"key": format!("\\x{}", A.replace('-', ""))})),
         (A, json!({"key": A[..32]})),
         ("c2VjcmV0+b3JkZXI/MQ==", json!({"key": "c2VjcmV0%2Bb3JkZXI%2FMQ%3D%3D"})),
@@ -125,8 +125,9 @@ async fn a_key_that_the_export_has_moved_or_changed_is_not_freed() {
         (number, json!({"key": "2027010705210090000000"})),
     ] {
         let desk = Desk::with_doubts(&[key, B]).await;
-        desk.refuses(&json!([record]).to_string(), FREE_THE_REST, "may have changed its keys").await;
-        assert_eq!(desk.statuses([key, B]).await, [Status::InDoubt, Status::InDoubt], "{record}");
+        desk.hold_key_of(&record).await;
+        desk.refuses(&json!([record]).to_string(), FREE_THE_REST, "otherwise changed").await;
+        assert_eq!(desk.statuses([key, B]).await, [Status::InDoubt, Status::Absent], "{record}");
     }
 }
 
@@ -222,8 +223,9 @@ async fn a_key_that_is_cut_and_also_changed_is_not_freed() {
     for cell in [format!("\"{}", &A[..35]), format!("{start}..."), format!("{start}…"), start.to_uppercase()]
     {
         let desk = Desk::with_doubts(&[A, B]).await;
-        desk.refuses(&json!([{"key": cell}]).to_string(), FREE_THE_REST, "may have changed its keys").await;
-        assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt], "{cell}");
+        desk.hold_key_of(&json!({"key": cell})).await;
+        desk.refuses(&json!([{"key": cell}]).to_string(), FREE_THE_REST, "otherwise changed").await;
+        assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::Absent], "{cell}");
     }
 }
 

@@ -49,7 +49,7 @@ async fn a_key_that_may_be_cut_to_another_payments_is_not_freed() {
 
 #[tokio::test]
 async fn a_key_that_may_be_folded_onto_another_payments_is_not_freed() {
-    let [upper, marked] = [C.to_uppercase(), format!("00{}", C.replace('-', "_"))];
+    let [upper, marked] = [C.to_uppercase(), format!("00-{}", C.replace('-', "_"))];
     let desk = Desk::with_doubts(&[&upper, &marked]).await;
     desk.refuses(&json!([{"key": C}]).to_string(), FREE_THE_REST, "in another case").await;
     assert_eq!(desk.statuses([upper.as_str(), &marked]).await, [Status::InDoubt, Status::InDoubt]);

@@ -140,7 +140,7 @@ async fn one_command_settles_many_doubts_from_the_backends_records() {
     ])
     .await;
     assert!(
-        !succeeded && output.contains("may have changed its keys") && output.contains("Would settle 0 of"),
+        !succeeded && output.matches("in another case").count() == 3 && output.contains("Would settle 0 of"),
         "{output}"
     );
     let keys = file("keys.txt", (100..250).map(|n| key(n) + "\n").collect::<String>().as_bytes());

@@ -37,8 +37,6 @@ const POLL: Duration = Duration::from_millis(5);
 const RETRY: Duration = Duration::from_millis(500);
 /// How long the shards may differ before an edge mends that, at the least. An operator's command takes far less.
 const MEND_AFTER: Duration = Duration::from_secs(2);
-/// How long a shard's word on the map counts after it has stopped answering. It is longer than a failover takes.
-const CONFIRMATION_LIFE: Duration = Duration::from_secs(60);
 
 /// Finds the faults of a ledger's location that need no connection to find, and changes nothing.
 pub fn check_stores(location: &str) -> Result<(), Error> {
@@ -187,13 +185,13 @@ impl Shards {
         Some((layout, ready))
     }
 
-    /// Fails unless most shards have lately had the map of `layout`. A store that has been replaced does not know of that,
-    /// but every shard that stayed does.
-    pub(crate) fn check_confirmed(&self, layout: &Layout) -> Result<(), Halt> {
-        let period = CONFIRMATION_LIFE.min(self.drivers[0].options.retention);
+    /// Fails unless most shards have had the map of `layout` since `home` last came back. A store that has been replaced does
+    /// not know of that, but every shard that stayed does. Their word lasts as long as a replacement refuses lost keys.
+    pub(crate) fn check_confirmed(&self, layout: &Layout, home: usize) -> Result<(), Halt> {
+        let (home, period) = (&self.drivers[home], self.drivers[0].options.retention);
         let heard = || {
             let drivers = self.drivers.iter().enumerate().filter(|(_, driver)| driver.bar().is_none());
-            drivers.filter_map(|(shard, driver)| Some((shard, driver.view_within(period)?)))
+            drivers.filter_map(|(shard, driver)| Some((shard, driver.view_alongside(home, period)?)))
         };
         let is_most = |count: usize| 2 * count > self.drivers.len();
         if !layout.is_sharded()

@@ -9,8 +9,9 @@ use larkwire_ledger::{Attempt, Decision, Growth, Ledger, Options, Reclaim, Statu
 use crate::support::*;
 
 on_new_stores!(
+    a_store_that_was_away_needs_the_others_word_again,
     a_replaced_store_that_is_reached_alone_runs_no_key_twice,
-    an_edge_that_loses_the_other_shards_soon_runs_only_drawn_keys,
+    the_other_shards_word_lasts_one_retention,
     an_edge_that_starts_beside_an_empty_shard_uses_the_others,
 );
 
@@ -58,7 +59,7 @@ async fn a_replaced_store_that_is_reached_alone_runs_no_key_twice(store: fn() ->
     assert_eq!(old.number("SELECT count(*) FROM claims").await, 0);
 }
 
-async fn an_edge_that_loses_the_other_shards_soon_runs_only_drawn_keys(store: fn() -> Store) {
+async fn the_other_shards_word_lasts_one_retention(store: fn() -> Store) {
     let stores = [store(), store()];
     join_shards(&listed(&stores)).await;
     // A stamp of this retention is good for longer than the test takes.
@@ -68,6 +69,24 @@ async fn an_edge_that_loses_the_other_shards_soon_runs_only_drawn_keys(store: fn
     let attempts = served(&edge, many("new")).await;
     until("they are refused", async || would_run(&edge, &attempts).await == 0).await;
     assert!(!served(&edge, attempts.clone()).await.is_empty());
+
+    stores[0].execute("ALTER TABLE out_of_reach RENAME TO sessions").await.unwrap();
+    until("they run again", async || would_run(&edge, &attempts).await == attempts.len()).await;
+}
+
+async fn a_store_that_was_away_needs_the_others_word_again(store: fn() -> Store) {
+    let stores = [store(), store()];
+    join_shards(&listed(&stores)).await;
+    let edge = open_with(&listed(&stores), hasty()).await;
+    let attempts = many("new");
+    until("they run", async || would_run(&edge, &attempts).await == attempts.len()).await;
+    for store in &stores {
+        store.execute("ALTER TABLE sessions RENAME TO out_of_reach").await.unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    stores[1].execute("ALTER TABLE out_of_reach RENAME TO sessions").await.unwrap();
+    until("it is back", async || !served(&edge, attempts.clone()).await.is_empty()).await;
+    assert_eq!(would_run(&edge, &attempts).await, 0);
 
     stores[0].execute("ALTER TABLE out_of_reach RENAME TO sessions").await.unwrap();
     until("they run again", async || would_run(&edge, &attempts).await == attempts.len()).await;
@@ -130,4 +149,18 @@ async fn the_check_refuses_a_list_of_files_with_which_no_edge_starts() {
     for list in [listed([&a, &b]), listed([&c, &d]), format!("{DOWN}\n{}", b.location())] {
         assert_eq!(check_stores(&list), Ok(()));
     }
+}
+
+#[tokio::test]
+async fn a_stray_edge_on_a_copy_does_not_shut_out_the_live_shard() {
+    let [first, live, copy] = [(); 3].map(|()| Store::sqlite());
+    join_shards(&listed([&first, &live])).await;
+    open(&listed([&first, &live])).await.close().await.unwrap();
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    std::fs::copy(live.location(), copy.location()).unwrap();
+    let version = async || first.number("SELECT version FROM shard").await;
+    let (before, stray) = (version().await, open(&listed([&first, &copy])).await);
+    until("the map names the copy", async || stray.stamp().is_some() && version().await > before).await;
+    stray.close().await.unwrap();
+    pay_all(&open(&listed([&first, &live])).await, &many("paid")).await;
 }

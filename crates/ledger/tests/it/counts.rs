@@ -48,7 +48,10 @@ async fn a_takeover_by_an_earlier_release_leaves_no_doubt_listed() {
     store.execute(undo).await.unwrap();
     assert_eq!(store.number("SELECT count(*) FROM claims").await, 1);
 
-    assert!(Operator::open(&store.location()).await.unwrap().list().await.unwrap().is_empty());
+    let mut operator = Operator::open(&store.location()).await.unwrap();
+    assert!(operator.list().await.unwrap().is_empty());
+    assert_eq!(store.number("SELECT count(*) FROM claims").await, 1);
+    operator.settle_leftovers().await.unwrap();
     assert_eq!(store.number("SELECT count(*) FROM claims").await, 0);
     assert_eq!(refusal(&ledger, &anns).await, paid());
 }

@@ -188,17 +188,19 @@ async fn an_edge_with_a_wrong_list_of_shards_claims_nothing(stores: &[String; 4]
     // An empty store looks like a shard that has lost its disk. It takes no key, and the others take only their own.
     let whole = open(&list(&stores[..3])).await;
     for wrong in [[a, b, empty], [empty, b, c]] {
-        let (edge, mut refused) = (Ledger::open(&wrong.join("\n"), options()).await.unwrap(), 0);
+        let (edge, mut refused, mut taken) =
+            (Ledger::open(&wrong.join("\n"), options()).await.unwrap(), 0, 0);
         for n in 0..KEYS {
             match edge.claim(&numbered(n), &payment(), Reclaim::Never).await {
                 Ok(decision) => {
                     assert_eq!(whole.status(&numbered(n)).await, Ok(Status::Running));
                     granted(decision).release().await.unwrap();
+                    taken += 1;
                 }
                 Err(error) => refused += usize::from(error.to_string().contains("has not joined")),
             }
         }
-        assert!(refused > 0 && !edge.is_available());
+        assert!(refused > 0 && taken > 0 && refused + taken == KEYS && !edge.is_available());
         assert!(Operator::open(&wrong.join("\n")).await.is_err(), "{wrong:?}");
     }
 

@@ -14,6 +14,8 @@ use anyhow::{Context, Result, bail, ensure};
 pub(super) const KEY_COLUMNS: [&str; 2] = ["idempotency_key", "key"];
 
 pub(super) struct Row<'a> {
+    /// All of it, as it is in the file.
+    pub(super) raw: &'a [u8],
     fields: Vec<(&'a str, Field<'a>)>,
 }
 

@@ -112,7 +112,7 @@ impl Form {
         if let Some(last) = fields.last_mut().filter(|_| !raw.last().is_some_and(is_line_end)) {
             last.1 = Field::Unended;
         }
-        Ok(Row { fields })
+        Ok(Row { raw, fields })
     }
 }
 
