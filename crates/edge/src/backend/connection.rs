@@ -20,6 +20,7 @@ use super::http2::{Http2, Refused, Stream, WINDOW_BYTES};
 use super::transport::{Io, SendError, piece_bytes};
 use crate::config::{BackendUrl, PoolConfig};
 use crate::head::Head;
+use crate::progress::unless_stalled;
 
 /// How much of a request may wait unsent in the kernel. With megabytes there, a slow reader would look stalled.
 const UNSENT_BYTES: u32 = 32 * 1024;
@@ -28,7 +29,7 @@ const UNSENT_BYTES: u32 = 32 * 1024;
 pub(super) struct Dialer {
     pub(super) url: BackendUrl,
     tls: Option<(TlsConnector, String)>,
-    pub(super) timeout: Duration,
+    timeout: Duration,
 }
 
 /// The right to send one request, and then the source of its response's body.
@@ -71,7 +72,12 @@ impl Dialer {
             let scheme = if self.url.tls { Scheme::HTTPS } else { Scheme::HTTP };
             Ok(Connection::Http2(Http2::open(io, scheme).await.map_err(io::Error::other)?, None))
         };
-        tokio::time::timeout(self.timeout, open).await?
+        self.in_time(open).await?
+    }
+
+    /// Waits for `connect_timeout`, not counting a pause of the edge.
+    pub(super) async fn in_time<T>(&self, step: impl Future<Output = T>) -> io::Result<T> {
+        unless_stalled(self.timeout, || false, step).await.ok_or(io::ErrorKind::TimedOut.into())
     }
 
     /// The most that a connection reads ahead of a response's client.

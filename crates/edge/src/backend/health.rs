@@ -25,6 +25,7 @@ use super::transport::{LATE_UPLOAD, SendError};
 use crate::config::{BackendUrl, PoolConfig, PoolSettings, RouteSettings};
 use crate::head::Head;
 use crate::metrics::BackendMeter;
+use crate::progress::unless_stalled;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -224,13 +225,17 @@ impl Backend {
     async fn ask(&self, mut connection: Connection) -> Result<(), String> {
         let path = self.settings.health_path.as_ref().map(|path| path.as_str());
         let head = self.probe_head(path);
-        Err(match timeout(PROBE_TIMEOUT, connection.send(&head, Body::empty(), Expect::No)).await {
-            Ok(Ok(response)) if path.is_none() || response.status().is_success() => return Ok(()),
-            Ok(Ok(response)) => format!("its health path answered {}", response.status()),
-            Ok(Err(SendError::Failed(error))) => format!("its probe failed: {error}"),
-            Ok(Err(_)) => "it turned its probe down".into(),
-            Err(_) => "its probe got no answer".into(),
-        })
+        Err(
+            match unless_stalled(PROBE_TIMEOUT, || false, connection.send(&head, Body::empty(), Expect::No))
+                .await
+            {
+                Some(Ok(response)) if path.is_none() || response.status().is_success() => return Ok(()),
+                Some(Ok(response)) => format!("its health path answered {}", response.status()),
+                Some(Err(SendError::Failed(error))) => format!("its probe failed: {error}"),
+                Some(Err(_)) => "it turned its probe down".into(),
+                None => "its probe got no answer".into(),
+            },
+        )
     }
 
     fn set_health(&self, health: Health, cause: &dyn Display) {

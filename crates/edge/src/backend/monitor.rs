@@ -11,6 +11,8 @@ use super::outlier::{Cause, Outliers, Sample, Standing};
 use super::upstream::Upstream;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Less than [`SLOW_PROBE`], so that a probe always has a whole look in which the edge ran.
+const LONGEST_LOOK: Duration = Duration::from_millis(150);
 const SWEEP_EVERY_LOOKS: u64 = 10;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// A backend that answers nothing for this long while requests wait is probed, if another could take them.
@@ -46,6 +48,7 @@ pub(super) fn start(members: &[Vec<Arc<Upstream>>]) {
 
 async fn watch(mut pool: Vec<Monitored>) {
     let mut outliers = Outliers::new(pool.len());
+    let (mut now, mut looked) = (Instant::now(), Instant::now());
     for look in 0.. {
         if pool.iter().flat_map(|it| &it.upstreams).all(|upstream| upstream.strong_count() == 0) {
             return;
@@ -53,7 +56,8 @@ async fn watch(mut pool: Vec<Monitored>) {
         if descriptors::are_scarce() {
             descriptors::close_idle();
         }
-        let now = Instant::now();
+        // Its clock stands still while the edge does not run, which is no silence of a backend.
+        now += std::mem::replace(&mut looked, Instant::now()).elapsed().min(LONGEST_LOOK);
         let has_peer = |pool: &[Monitored], index| {
             pool.iter().enumerate().any(|(at, it)| at != index && it.backend.health() == Health::Up)
         };

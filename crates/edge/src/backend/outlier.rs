@@ -17,6 +17,8 @@ const WAIT_MS: (f64, f64) = (10.0, 2000.0);
 const OCTAVES: usize = 8;
 /// Those counts span about this many looks, however busy a backend is.
 const SPAN_LOOKS: u32 = 100;
+/// Two error rates differ once they are this many standard errors apart.
+const SURE_ERRORS: f64 = 4.2;
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 /// A backend that is ejected again within this time is left out for longer.
@@ -32,6 +34,8 @@ pub(super) struct Sample {
     log_sum: f64,
     log_squares: f64,
     by_wait: Histogram,
+    /// The sum of the squares of the requests' weights, which fall as they age.
+    weight_squares: f64,
 }
 
 /// How many answers came after each length of wait.
@@ -81,12 +85,14 @@ struct Ejection {
 impl Sample {
     pub(super) fn add_error(&mut self) {
         self.errors += 1.0;
+        self.weight_squares += 1.0;
     }
 
     pub(super) fn add_wait(&mut self, waited: Duration) {
         let ms = waited.as_secs_f64() * 1000.0;
         let log = if ms <= WAIT_MS.0 { 0.0 } else { (ms.min(WAIT_MS.1) / WAIT_MS.0).ln() };
         self.waits += 1.0;
+        self.weight_squares += 1.0;
         self.log_sum += log;
         self.log_squares += log * log;
         self.by_wait.0[Histogram::octave(log)] += 1.0;
@@ -118,12 +124,17 @@ impl Sample {
         for sum in [&mut self.errors, &mut self.waits, &mut self.log_sum, &mut self.log_squares] {
             *sum *= kept;
         }
+        self.weight_squares *= kept * kept;
     }
 
     /// Twice the peer's rate and a tenth of all requests more, by a margin that chance seldom gives.
     fn fails_more_than(&self, peer: &Self) -> bool {
         let expected = self.requests() * (peer.errors + 0.5) / (peer.requests() + 1.0);
+        // The peer's rate is as uncertain as its own, and the peer was picked for having been lucky.
+        let rate = (self.errors + peer.errors) / (self.requests() + peer.requests());
+        let variance = |of: &Self| rate * (1.0 - rate) * of.weight_squares / of.requests().powi(2);
         self.errors >= 4.0 + 2.0 * expected + 0.1 * self.requests()
+            && self.error_rate() - peer.error_rate() > SURE_ERRORS * (variance(self) + variance(peer)).sqrt()
     }
 
     /// Three times as slow as the peer and 50 ms more.
@@ -141,6 +152,7 @@ impl AddAssign for Sample {
     fn add_assign(&mut self, other: Self) {
         self.errors += other.errors;
         self.waits += other.waits;
+        self.weight_squares += other.weight_squares;
         self.log_sum += other.log_sum;
         self.log_squares += other.log_squares;
         self.by_wait.add(&other.by_wait);

@@ -216,7 +216,7 @@ impl Upstream {
     async fn dial(&self, key: &PoolKey) -> io::Result<Connection> {
         let dialer = &self.backend.dialer;
         let _dialing = match dialer.url.http2 && key.upload.is_none() && key.sharing == Sharing::AtOnce {
-            true => Some(tokio::time::timeout(dialer.timeout, self.dialing.lock()).await?),
+            true => Some(dialer.in_time(self.dialing.lock()).await?),
             false => None,
         };
         if let Some(opened_meanwhile) = self.share(key) {

@@ -16,6 +16,7 @@ mod one_phone;
 mod operations;
 mod ordinary_posts;
 mod own_keys;
+mod own_pauses;
 mod payment_faults;
 mod payment_streams;
 mod payments;

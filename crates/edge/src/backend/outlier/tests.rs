@@ -177,3 +177,14 @@ fn under_mixed_traffic_a_slow_backend_is_mostly_out_and_then_returns() {
         }
     }
 }
+
+/// A pool's first requests say the least of it, and one backend is often lucky in those.
+#[test]
+fn equal_backends_that_often_fail_stay_in_from_the_start() {
+    let seed = std::cell::RefCell::new(7);
+    for (percent, per_look) in [(17, 4), (30, 1), (30, 4), (50, 4)] {
+        let serve = |_, _, _| (roll(&mut seed.borrow_mut(), 100) >= percent).then_some(5);
+        let ejections = (0..1000).filter(|_| play(3, per_look, 30, serve).concat().contains(&false)).count();
+        assert!(ejections <= 2, "{percent}%, {per_look} a look: {ejections} of 1000 starts");
+    }
+}
