@@ -13,7 +13,7 @@ use http::header::CONTENT_TYPE;
 use http_body::{Body as _, Frame};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use larkwire::server::{Allowance, Hold};
-use larkwire::{Body, Error, ErrorKind, Outcome};
+use larkwire::{Body, Error, ErrorKind, Outcome, semantics};
 use serde::de::IgnoredAny;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -35,7 +35,7 @@ const SLOW_AGE: Duration = Duration::from_secs(10);
 const GRACE: Duration = Duration::from_millis(50);
 const STREAM_TYPES: [&str; 7] =
     ["event-stream", "grpc", "json-seq", "jsonl", "ndjson", "stream+json", "x-mixed-replace"];
-/// A client that takes no piece of this size within `body_timeout` is left behind.
+/// A client that takes no piece this large of a stream within `body_timeout` is left behind.
 const PIECE_BYTES: usize = 8 * 1024;
 /// The most JSON that is kept, and decoded, to see whether a response that only a close ends is whole.
 const MAX_UNFRAMED_BYTES: usize = 4 << 20;
@@ -89,6 +89,11 @@ impl Reply {
         let is_unframed = head.extensions().get::<EndsByClose>().is_some();
         let is_json = has_type(&head, &["/json", "+json"]) && !has_type(&head, &STREAM_TYPES);
         let mut json = (is_unframed && is_json).then(Vec::new);
+        // The connection cuts a download that stalls, and alone can tell that from a slow link. It waits long for a stream.
+        let patience = match semantics::is_stream(head.headers()) {
+            true => *rules.body_timeout,
+            false => (*rules.stream_timeout).max(*rules.body_timeout),
+        };
         loop {
             let frame = match flows_at.filter(|_| self.is_waiting()) {
                 Some(time) => timeout_at(time, body.frame()).await.ok(),
@@ -120,7 +125,7 @@ impl Reply {
             }
             // With a length, the last byte is the end.
             let held_back = usize::from(length == Some(total as u64));
-            self.pass_on(&data[..data.len().saturating_sub(held_back)], *rules.body_timeout).await;
+            self.pass_on(&data[..data.len().saturating_sub(held_back)], patience).await;
             if total > MAX_STORED_BYTES {
                 data.drain(..std::mem::take(&mut self.sent));
                 data.shrink_to(2 * PIECE_BYTES);

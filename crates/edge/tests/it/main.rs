@@ -28,6 +28,7 @@ mod scope_changes;
 mod scopes;
 mod second_tries;
 mod shards;
+mod slow_links;
 mod stalls;
 mod strangers;
 mod streaming;
