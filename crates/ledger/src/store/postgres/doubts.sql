@@ -8,5 +8,5 @@ BEGIN
 END
 $doubts$;
 
--- The releases that lack this function kept no proofs, so a loss that lapsed under them is over.
+-- The programs that lack this function kept no proofs, so a loss that lapsed under them is over.
 DELETE FROM larkwire.losses WHERE noticed_at < (SELECT horizon FROM larkwire.ledger);
