@@ -68,5 +68,8 @@ postgresql:
     pg_controldata: larkwire-controldata
     pg_rewind: larkwire-rewind
     pg_basebackup: larkwire-basebackup
+  parameters:
+    # Edges then take no payments while commits wait for any standby, as they do until Patroni has named one.
+    larkwire.guarded: "on"
   basebackup:
     checkpoint: fast

@@ -1,7 +1,7 @@
 //! Nodes that join a shard again under Patroni: after a copy or a rewind that was cut short, or an upgrade.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 
@@ -103,6 +103,65 @@ async fn a_node_whose_source_dies_just_after_its_rewind_holds_up_no_election() {
     run.cluster(&["start", &rewound]).await;
     starts.await;
     run.survive(&["start", &source]).await;
+    run.until_healthy().await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_standby_that_takes_no_connections_without_more_wal_gets_it_before_and_after_a_failover() {
+    let run = Run::start(&[]).await;
+    for misses_a_failover in [false, true] {
+        let [primary, standby, third] = run.roles().await;
+        // No snapshot can be made from a checkpoint during a transaction with so many savepoints.
+        let (job, admin) = (run.admin(&primary).await, run.admin(&standby).await);
+        let savepoints = "SAVEPOINT a; INSERT INTO imported DEFAULT VALUES;".repeat(100);
+        job.batch_execute(&format!("BEGIN; CREATE TEMP TABLE imported (); {savepoints}")).await.unwrap();
+        let checkpointer = run.admin(&primary).await;
+        checkpointer.batch_execute("CHECKPOINT").await.unwrap();
+        let end = checkpointer.query_one("SELECT pg_current_wal_flush_lsn()::text", &[]).await.unwrap();
+        let has_it = format!("SELECT WHERE pg_last_wal_replay_lsn() >= '{}'", end.get::<_, &str>(0));
+        until("it has that", async || !admin.query(&has_it, &[]).await.unwrap().is_empty()).await;
+        admin.batch_execute("CHECKPOINT").await.unwrap();
+        run.cluster(&["kill", &standby]).await;
+        job.batch_execute("ROLLBACK").await.unwrap();
+        checkpointer.batch_execute("CHECKPOINT").await.unwrap();
+        if misses_a_failover {
+            run.survive(&["switchover", &third]).await;
+            until("it leads", async || run.ask("primary").await == third).await;
+            run.until_resumed(Instant::now(), "the switchover").await;
+        }
+        run.cluster(&["start", &standby]).await;
+        run.until_healthy().await;
+    }
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_former_primary_takes_a_copy_if_the_wal_that_its_rewind_needs_is_gone() {
+    let run = Run::start(&[]).await;
+    let old = run.ask("primary").await;
+    run.lose_the_primary_with_wal_of_its_own().await;
+    let admin = run.admin(&run.ask("primary").await).await;
+    for setting in ["wal_keep_size = 0", "max_slot_wal_keep_size = '64MB'"] {
+        admin.batch_execute(&format!("ALTER SYSTEM SET {setting}")).await.unwrap();
+    }
+    admin.batch_execute("SELECT pg_reload_conf()").await.unwrap();
+    let current = admin.query_one("SELECT pg_walfile_name(pg_current_wal_lsn())", &[]).await.unwrap();
+    let (current, is_kept): (String, _) = (current.get(0), "SELECT FROM pg_ls_waldir() WHERE name = $1");
+    until("that WAL is gone", async || {
+        run.until_resumed(Instant::now(), "a checkpoint").await;
+        admin.batch_execute("SELECT pg_switch_wal(); CHECKPOINT").await.unwrap();
+        admin.query(is_kept, &[&current]).await.unwrap().is_empty()
+    })
+    .await;
+    // Its guard could otherwise notice that before the rewind begins.
+    let guards = run.prefix_hook(&old, "larkwire-guard", "import sys; 'follow' in sys.argv and sys.exit()");
+    let has_ended = run.first_to_log("pg_rewind exit code");
+    run.cluster(&["start", &old]).await;
+    has_ended.await;
+    drop(guards);
     run.until_healthy().await;
     run.check().await;
 }

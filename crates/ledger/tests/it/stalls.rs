@@ -61,9 +61,8 @@ async fn a_guard_that_dies_during_a_trial_is_started_again() {
     run.check().await;
 }
 
-#[tokio::test]
-#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
-async fn a_fourth_node_counts_only_once_it_has_its_copy() {
+/// Its copy stalls if the run has stalling disks.
+async fn add_a_fourth_node(run: &Run, settings: &str) {
     const ADD: &str = "
 import dataclasses, pathlib, sys, nodes
 old = nodes.Cluster.load(pathlib.Path(sys.argv[1]))
@@ -73,16 +72,38 @@ new.save()
 node = new.nodes()[3]
 node.prepare()
 (node.folder / 'conf/3-etcd.yml').write_text(f'etcd3: {{hosts: [\"{hosts[0]}:{nodes.ETCD}\"]}}')
-(node.folder / 'conf/4-tags.yml').write_text('tags: {nofailover: true, failover_priority: 0}')
+(node.folder / 'conf/4-test.yml').write_text(sys.argv[2])
 (node.folder / 'stall').touch()
 node.start()
 ";
+    let mut add = Command::new("python3");
+    add.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/cluster")).envs(preload(&run.folder));
+    assert!(
+        add.args(["-B", "-c", ADD]).arg(run.folder.path()).arg(settings).status().await.unwrap().success()
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_fourth_node_that_no_commit_waits_for_may_replay_an_hour_late() {
+    let run = Run::start(&[]).await;
+    let primary = run.ask("primary").await;
+    let settings = "{tags: {nosync: true, nofailover: true, failover_priority: 0},
+        postgresql: {recovery_conf: {recovery_min_apply_delay: 1h}}}";
+    add_a_fourth_node(&run, settings).await;
+    run.survive(&["reset"]).await;
+    until("it streams", async || run.log_of("3").contains("started streaming WAL")).await;
+    sleep(Duration::from_secs(2)).await;
+    run.survive(&["kill", &primary]).await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_fourth_node_counts_only_once_it_has_its_copy() {
     let run = Run::with_stalling_disks().await;
     let primary = run.ask("primary").await;
-    let mut add = Command::new("python3");
-    add.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/cluster"));
-    add.env("LD_PRELOAD", run.folder.path().join("stalling_disk.so"));
-    assert!(add.args(["-B", "-c", ADD]).arg(run.folder.path()).status().await.unwrap().success());
+    add_a_fourth_node(&run, "tags: {nofailover: true, failover_priority: 0}").await;
     until("it is halfway", async || run.file("3", "stalled").exists()).await;
     run.survive(&["reset"]).await;
     sleep(Duration::from_secs(2)).await;

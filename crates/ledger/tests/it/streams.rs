@@ -236,3 +236,16 @@ async fn a_slot_that_is_read_without_a_pause_stops_no_payment() {
     };
     tokio::select! { () = read_for_ever => (), () = pay_some => () }
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn under_the_guard_only_a_standby_that_is_named_confirms_a_commit() {
+    let server = Postgres::start(&["larkwire.guarded=on"]);
+    let _standby = server.start_standby();
+    server.reload("synchronous_standby_names = 'ANY 1 (walreceiver)'").await;
+    let edge = open_with(&server.url(), Options { timeout: Duration::from_secs(4), ..options() }).await;
+    until("it commits", async || edge.flush().await.is_ok()).await;
+    server.reload("synchronous_standby_names = 'ANY 1 (*)'").await;
+    until("it refuses", async || edge.flush().await.is_err_and(|it| it.to_string().contains("yet to name")))
+        .await;
+}

@@ -13,6 +13,7 @@ from tempfile import TemporaryDirectory
 from typing import Any
 
 from patroni import psycopg
+from patroni.postgresql.misc import parse_lsn
 from psycopg.conninfo import make_conninfo
 
 from . import wal
@@ -63,12 +64,16 @@ def rewind_in_place(node: Node, source: Any, arguments: list[str]) -> int:
 
 
 def complete(node: Node, source: Any, start: int) -> bool:
-    """The rewound folder cannot start without all that the source wrote during the rewind."""
+    """The rewound folder cannot start without the source's WAL from the fork on, and all that it wrote meanwhile."""
     try:
         with node.session(source) as run:
             run("SET synchronous_commit = local")
             run(f"SELECT {WRITE_WAL}")
-        wal.fetch(node, source, wal.of_primary(node, source), start)
+        wal.fetch(node, source, ends := wal.of_primary(node, source), start)
+        # Without a label, pg_rewind found nothing to do.
+        if (label := node.data / "backup_label").exists():
+            for name, _, _ in wal.files(node, source, ends, parse_lsn(label.read_text().split()[3])):
+                (node.data / "pg_wal" / name).stat()
     except (psycopg.Error, OSError) as error:
         log.warning("cannot fetch the WAL that the rewind needs: %s", error)
         return False
@@ -130,10 +135,14 @@ def proved_source(node: Node, arguments: list[str]) -> tuple[Any, int] | None:
     return proved if proved and leads_to(source, proved[0]) and proved[1] > own else None
 
 
+def control_file(data: Path) -> dict[str, str]:
+    lines = subprocess.check_output(["pg_controldata", data], text=True, env={**os.environ, "LC_ALL": "C"}).splitlines()
+    return {name: value.strip() for name, _, value in (line.partition(":") for line in lines)}
+
+
 def timelines(data: Path) -> tuple[int, int]:
-    """That of a stopped server's last checkpoint, and the one that it is on."""
-    lines = subprocess.check_output(["pg_controldata", data], text=True).splitlines()
-    control = {name: value for name, _, value in (line.partition(":") for line in lines)}
+    """That of a server's last checkpoint, and the one that it is on."""
+    control = control_file(data)
     checkpoint = int(control["Latest checkpoint's TimeLineID"])
     return checkpoint, max(checkpoint, int(control["Min recovery ending loc's timeline"]))
 

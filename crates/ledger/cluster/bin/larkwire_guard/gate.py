@@ -26,6 +26,10 @@ class Gate:
 
     def try_to_open(self, run: str) -> None:
         node, view = self.node, self.node.register.read()
+        if node.name in view.bystanders - view.known:
+            # It may replay with a delay, and so never settle.
+            self.trust.open_gate()
+            return
         if not (standby := wal.of_standby(node, view.member(node.name))):
             return
         own, _ = standby

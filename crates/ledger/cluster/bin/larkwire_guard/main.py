@@ -9,6 +9,7 @@ from pathlib import Path
 from . import copies, folder
 from .election import win
 from .follow import follow
+from .launch import Launch
 from .node import Node, Settings
 from .trust import Trust
 
@@ -23,6 +24,9 @@ def main(usage: str) -> None:
             os._exit(0 if win(Node()) else 1)
         case ["follow", event, _, _]:
             follow(event)
+        case ["launch", patroni, postmaster]:
+            node = Node(int(patroni))
+            node.repeat(Launch(node, int(postmaster)).step)
         case ["stop"]:
             Trust(Settings()).hand_on()
         case ["can-rewind"]:

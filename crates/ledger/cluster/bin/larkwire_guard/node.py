@@ -37,10 +37,10 @@ log = logging.getLogger("larkwire-guard")
 
 
 class Settings:
-    """Those of the Patroni that started this program."""
+    """Those of the Patroni that started this program, unless another process is given."""
 
-    def __init__(self) -> None:
-        self.patroni = psutil.Process(os.getppid())
+    def __init__(self, patroni: int | None = None) -> None:
+        self.patroni = psutil.Process(patroni or os.getppid())
         self.config = Config(self.patroni.cmdline()[-1])
         self.name: str = self.config["name"]
         self.data = Path(self.config["postgresql"]["data_dir"])
@@ -50,8 +50,8 @@ class Settings:
 
 
 class Node(Settings):
-    def __init__(self) -> None:
-        super().__init__()
+    def __init__(self, patroni: int | None = None) -> None:
+        super().__init__(patroni)
         if "etcd3" not in self.config:
             sys.exit("larkwire-guard needs Patroni to keep its state in `etcd3`")
         self.register = Register(self.connect_to_dcs())

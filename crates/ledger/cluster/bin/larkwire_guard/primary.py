@@ -105,9 +105,9 @@ class Primary:
             os.kill(self.node.postmaster(), signal.SIGQUIT)
 
     def note_members(self, view: View, flushed: int, replayed: dict[str, int]) -> None:
-        """A member that is gone is forgotten once three or more others all hold whatever it acknowledged."""
+        """A member that is gone, or has become a bystander, is forgotten once three or more others all hold whatever it acknowledged."""
         members = {*view.known, *replayed, self.node.name}
-        gone = members - view.present - replayed.keys() - set(view.cluster.sync.members)
+        gone = members - ((view.present | replayed.keys()) - view.bystanders) - set(view.cluster.sync.members)
         if gone != self.gone[0]:
             self.gone = (gone, flushed)
         standbys = members - gone - {self.node.name}

@@ -51,7 +51,16 @@ class View:
     @property
     def members(self) -> set[str]:
         """A newcomer that is still taking its copy, or replaying it, holds no commit that counts."""
-        return self.known | {it.name for it in self.cluster.members if it.is_running or it.name == self.holder}
+        running = {it.name for it in self.cluster.members if it.is_running} - self.bystanders
+        return self.known | running | {name for name in self.present if name == self.holder}
+
+    @property
+    def bystanders(self) -> set[str]:
+        """Patroni has no commit wait for these by name, and edges accept no other."""
+        return {it.name for it in self.cluster.members if it.nosync and it.name != self.holder}
+
+    def needs_no_entry(self, name: str) -> bool:
+        return name in self.known or name in self.bystanders
 
     @property
     def size(self) -> int:

@@ -7,6 +7,7 @@ from patroni import psycopg
 from patroni.postgresql.misc import parse_history
 from urllib3.exceptions import HTTPError
 
+from . import wal
 from .copies import copy_beside
 from .folder import READY, UNFINISHED, condemn
 from .gate import Gate
@@ -36,12 +37,6 @@ HEARING = f"""
 PRIMARY = f"""
     SELECT pg_current_wal_flush_lsn() - '0/0', {TIMELINE},
         ARRAY(SELECT application_name FROM pg_stat_replication WHERE state = 'streaming' AND replay_lsn IS NOT NULL)
-"""
-# A file's name is its timeline, and then its position in two halves.
-OLDEST_WAL = """
-    SELECT min(('x' || substr(name, 9, 8))::bit(32)::bigint * 4294967296
-        + ('x' || substr(name, 17, 8))::bit(32)::bigint * pg_size_bytes(current_setting('wal_segment_size')))
-    FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$'
 """
 
 
@@ -125,7 +120,7 @@ class Standby:
         if followed == timeline or stuck_for < 1:
             return False
         leader = view.member(view.holder)
-        if followed is None and replayed < node.ask(leader, OLDEST_WAL)[0]:
+        if followed is None and replayed < node.ask(leader, wal.OLDEST)[0]:
             log.warning("giving up this disk, which is older than all of the primary's WAL")
             if view.members.intersection(standbys):
                 # Patroni's own way of emptying the folder could be cut short, and would not be resumed.

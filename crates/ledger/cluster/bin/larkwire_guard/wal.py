@@ -1,7 +1,7 @@
 """Reads what WAL a node holds, and fetches WAL in a way that acknowledges none of it."""
 
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,6 +24,12 @@ STANDBY = f"""
         ARRAY(SELECT current_setting('primary_conninfo')
               UNION ALL SELECT conninfo FROM pg_stat_wal_receiver WHERE conninfo <> '')
     WHERE pg_is_in_recovery()
+"""
+# A file's name is its timeline, and then its position in two halves.
+OLDEST = """
+    SELECT min(('x' || substr(name, 9, 8))::bit(32)::bigint * 4294967296
+        + ('x' || substr(name, 17, 8))::bit(32)::bigint * pg_size_bytes(current_setting('wal_segment_size')))::bigint
+    FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$'
 """
 
 
@@ -74,24 +80,29 @@ def history(run: Callable[[str], Any], timeline: int) -> str:
     return run(f"SELECT pg_read_file('pg_wal/{timeline:08X}.history', 0, {CHUNK_BYTES}, true)")[0] or ""
 
 
+def files(node: Node, member: Any, ends: Mapping[int, int], start: int) -> Iterator[tuple[str, int, int]]:
+    """Those that hold the WAL from `start` to `ends`: the name, the size, and how much of that is used."""
+    size, last = node.ask(member, "SELECT pg_size_bytes(current_setting('wal_segment_size'))")[0], max(ends)
+    for first in range(start - start % size, ends[last], size):
+        # The file in which a timeline forks is named after the later one.
+        timeline = min((it for it, end in ends.items() if end >= first + size), default=last)
+        yield f"{timeline:08X}{first >> 32:08X}{first % (1 << 32) // size:08X}", size, min(size, ends[last] - first)
+
+
 def fetch(node: Node, member: Any, ends: Mapping[int, int], start: int) -> None:
     """Extends this node's WAL, which is the member's up to `start`, to `ends`.
 
     It writes only what streaming would, and in place, so the server may be receiving the same WAL meanwhile.
     """
     folder, last = node.data / "pg_wal", max(ends)
-    size = node.ask(member, "SELECT pg_size_bytes(current_setting('wal_segment_size'))")[0]
-    for first in range(start - start % size, ends[last], size):
-        # The file in which a timeline forks is named after the later one.
-        timeline = min((it for it, end in ends.items() if end >= first + size), default=last)
-        name = f"{timeline:08X}{first >> 32:08X}{first % (1 << 32) // size:08X}"
+    for name, size, length in files(node, member, ends, start):
         if not (folder / name).exists():
             create(folder / name, bytes(size))
         with opened(folder / name, os.O_WRONLY) as file:
-            for offset in range(0, min(size, ends[last] - first), CHUNK_BYTES):
-                length = min(CHUNK_BYTES, ends[last] - first - offset)
-                chunk = node.ask(member, f"SELECT pg_read_binary_file('pg_wal/{name}', {offset}, {length})")[0]
-                if os.pwrite(file, chunk, offset) != length:
+            for offset in range(0, length, CHUNK_BYTES):
+                wanted = min(CHUNK_BYTES, length - offset)
+                chunk = node.ask(member, f"SELECT pg_read_binary_file('pg_wal/{name}', {offset}, {wanted})")[0]
+                if os.pwrite(file, chunk, offset) != wanted:
                     raise OSError(f"only a part of {name} was copied")
             os.fsync(file)
     # PostgreSQL turns to the last of an unbroken row of these, so that one comes first.

@@ -60,7 +60,9 @@ pub(super) fn standbys() -> String {
 pub(super) fn survey() -> String {
     format!(
         "SELECT ({FINGERPRINT}), current_setting('synchronous_standby_names'),
-            coalesce(array_agg(name), '{{}}'), coalesce(array_agg(kind), '{{}}') FROM ({SENDERS}) AS sender"
+            coalesce(array_agg(name), '{{}}'), coalesce(array_agg(kind), '{{}}'),
+            current_setting('larkwire.guarded', true) IS NOT DISTINCT FROM 'on'
+        FROM ({SENDERS}) AS sender"
     )
 }
 
@@ -82,6 +84,10 @@ pub(super) fn check(survey: &Row) -> Result<String, Error> {
                  standby has; name the standbys there, and give their names to nothing else"
             )));
         }
+    }
+    // Elections under Patroni ask only the standbys that it names.
+    if takes_any && survey.get(4) {
+        return Err(Error::Unavailable("Patroni has yet to name a synchronous standby".into()));
     }
     // A backup could come, confirm a commit and go between two looks.
     if takes_any && names.is_empty() {

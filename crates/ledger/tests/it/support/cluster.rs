@@ -267,10 +267,14 @@ impl Drop for Run {
     }
 }
 
+/// The environment that gives a cluster's programs their stalling disks, if they have those.
+pub(crate) fn preload(folder: &TempDir) -> Option<(&'static str, PathBuf)> {
+    Some(("LD_PRELOAD", folder.path().join(PRELOAD))).filter(|(_, library)| library.exists())
+}
+
 async fn script(folder: &TempDir, args: &[&str]) -> Result<String, String> {
-    let preload = Some(folder.path().join(PRELOAD)).filter(|library| library.exists());
     let mut command = Command::new(SCRIPT);
-    command.envs(preload.map(|library| ("LD_PRELOAD", library)));
+    command.envs(preload(folder));
     let output = command.arg(folder.path()).args(args).output().await.unwrap();
     let text = |bytes| String::from_utf8_lossy(bytes).trim().to_owned();
     if output.status.success() { Ok(text(&output.stdout)) } else { Err(text(&output.stderr)) }

@@ -15,7 +15,7 @@ use larkwire_ledger::{
 };
 use tempfile::TempDir;
 
-pub(crate) use self::cluster::Run;
+pub(crate) use self::cluster::{Run, preload};
 pub(crate) use self::gathering::{Gathering, gathered, until_gathered};
 pub(crate) use self::postgres::{PORT, Postgres, connect, pause, pause_checkpointer};
 pub(crate) use self::relay::{Hold, Relay};

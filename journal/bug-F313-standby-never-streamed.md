@@ -1,0 +1,13 @@
+# F313: A standby that needed WAL to take connections never streamed
+
+The second tester of the cluster's fixes found it. A standby was restarted after a checkpoint in a transaction with 100 savepoints, or came back without its WAL. It never joined.
+
+**Cause.** The fix of F2 lets a server stream only once its guard has looked at it through SQL, and Patroni starts the guard only once it takes connections.
+I had assumed that every standby gets that far on its own WAL.
+
+**Fix.** `larkwire-postgres` starts a guard of its own if the server is still held back after 4 s. That one goes by the control file. It lets the server stream if that is on a recent enough timeline,
+and otherwise fetches a proved primary's WAL until it takes connections.
+
+**Cost.** Such a start takes 4 s longer.
+
+**Test.** `rejoining::a_standby_that_takes_no_connections_without_more_wal_gets_it_before_and_after_a_failover`.

@@ -1,0 +1,14 @@
+# F315: A delayed fourth node stopped a failover
+
+The second tester of the cluster's fixes found it. A fourth member, tagged `nosync`, replayed an hour late. When the primary was lost, the election waited for it.
+
+**Cause.** Every running member counted as one that might hold a commit.
+
+**Fix.** A further node with that tag is no member. It could still have confirmed a commit while Patroni waited for `*`, if the edge's role could see that it was a standby.
+So `patroni.yml` sets `larkwire.guarded`, and edges then refuse `*` whatever their role.
+
+A delayed or cascaded node without that tag can be named for commits, so it still counts, and an election can wait for it. The manual says to tag it.
+
+**Cost.** None seen.
+
+**Test.** `stalls::a_fourth_node_that_no_commit_waits_for_may_replay_an_hour_late` and `streams::under_the_guard_only_a_standby_that_is_named_confirms_a_commit`.
