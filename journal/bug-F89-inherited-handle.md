@@ -22,3 +22,7 @@ they leave: the app's key goes only with the app's body, or with a copy that is 
 interceptor can, as it sends no other request. The app's body is written once more to compare a copy.
 
 **Test.** `OkHttpLookalikesTest.kt`: "a token request to the payment's own path does not get its key", and the test after it.
+
+The tester of that fix found that it refused a plain wrapper of a stream, as for a progress bar: the stream was spent and could not be compared.
+Being spent now counts as the sign that this request has drawn on it, at the payment's own path. The app's body is written at most once for this,
+also if it is one-shot. The test is "a payment from a stream keeps its key through a wrapper, and lends it to no other body".

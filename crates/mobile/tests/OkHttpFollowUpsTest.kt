@@ -1,6 +1,7 @@
 // What follows a 401 or a 307, neither of which proves that a write with no ledger has not run.
 import java.net.InetAddress
 import java.net.ServerSocket
+import java.util.UUID
 import java.util.concurrent.TimeUnit
 import kotlin.test.assertEquals
 import kotlin.test.assertIs
@@ -32,8 +33,33 @@ suspend fun followUpsThroughOkHttp() {
         assertEquals(2, count(name))
     }
 
+    val refresh = refreshing { post("/open/token/valid", "refresh").build() }
+    val keying = Interceptor { it.proceed(it.request().newBuilder().header("Idempotency-Key", "${UUID.randomUUID()}").build()) }
+    val firstToken = Interceptor { it.proceed(post("/open/first/token/valid", "hello").build()).close().run { it.proceed(it.request()) } }
+    val refreshes = mapOf<String, Settings>(
+        "has its route's key" to { addInterceptor(refreshing { post("/token/valid", "refresh").build() }) },
+        "has a drawn key" to { addInterceptor(refresh).addInterceptor(keying) },
+        "is the call's second" to { addInterceptor(firstToken).addInterceptor(refresh) },
+    )
+    for ((token, settings) in refreshes) {
+        test("a payment is sent again after a 401 and a token request that $token") { name ->
+            assertEquals("200 paid 12.50" to 1, ours(settings = settings).fetch(post("/guarded/$name")) to count(name))
+        }
+    }
+
     // OkHttp 3 follows no POST's 307.
     if (isOkHttp3) return
+    val signing = Interceptor { chain ->
+        val url = chain.request().url().newBuilder().addQueryParameter("nonce", "${UUID.randomUUID()}").build()
+        chain.proceed(chain.request().newBuilder().url(url).build())
+    }
+    test("a 307 is followed although a network interceptor adds to each query") { name ->
+        assertEquals("200 paid 12.50" to 1, ours { addNetworkInterceptor(signing) }.fetch(post("/open/moved/$name")) to count(name))
+    }
+    test("a signed retry after a 307 and a 401 runs once") { name ->
+        val http = ours { addInterceptor(refresh).addInterceptor(signing) }
+        assertEquals("200 paid 12.50" to 1, http.fetch(post("/open/moved-to/$name?/open/guarded/$name?")) to count(name))
+    }
     val closed = ServerSocket(0, 0, InetAddress.getLoopbackAddress()).use { it.localPort }
     val retries = mapOf<String, Settings>(
         "no retry" to {},

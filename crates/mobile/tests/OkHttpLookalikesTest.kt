@@ -12,6 +12,7 @@ import larkwire.PaymentStatus
 import larkwire.RequestException
 import okhttp3.*
 import okio.Buffer
+import okio.BufferedSink
 import okio.GzipSink
 
 private fun Request.rewritten(path: String, body: String) = saying(body).newBuilder().url(edge + path).build()
@@ -22,6 +23,14 @@ private fun first(request: (Request) -> Request): Settings = {
 
 private fun changing(change: Request.Builder.(content: Buffer) -> Request.Builder) = Interceptor { chain ->
     chain.proceed(chain.request().newBuilder().change(Buffer().also(chain.request().body()!!::writeTo)).build())
+}
+
+private fun fiveBytes(write: (BufferedSink) -> Unit) = object : RequestBody() {
+    override fun contentType(): MediaType? = null
+
+    override fun contentLength() = 5L
+
+    override fun writeTo(sink: BufferedSink) = write(sink)
 }
 
 suspend fun lookalikesThroughOkHttp() {
@@ -102,14 +111,28 @@ suspend fun lookalikesThroughOkHttp() {
     }
     test("a payment that is built afresh past knowing gets no new key") { name ->
         val payment = post("/v1/pay/$name").resuming(prepared("/v1/pay/$name"))
-        for (path in listOf("/v1/pay/$name", "/v2/pay/$name")) {
+        for (path in listOf("/v1/pay/$name", "/v2/pay/$name", "/open/pay/$name")) {
             doubtOf { ours { addInterceptor { it.proceed(post(path, "sealed").build()) } }.fetch(payment) }
         }
         assertEquals(0, count(name))
     }
     test("a token request with no body is not a payment with none") { name ->
-        val payment = post("/pay/$name", "").tag(Handle::class.java, prepared("/pay/$name"))
-        assertEquals("200 paid ", ours(settings = first { post("/open/token/valid", "").build() }).fetch(payment))
+        val nothing = RequestBody.create(null, "")
+        val token = get("/open/token/valid").post(nothing)
+        val payment = get("/pay/$name").post(nothing)
+        assertEquals("200 paid ", ours(settings = first { token.build() }).fetch(payment))
+        payment.tag(Handle::class.java, prepared("/pay/$name"))
+        assertEquals("200 paid ", ours(settings = first { token.marked(Kind.REPEATABLE).build() }).fetch(payment))
+    }
+    test("a payment from a stream keeps its key through a wrapper, and lends it to no other body") { name ->
+        fun payment(): Request.Builder {
+            val stream = Buffer().writeUtf8("12.50")
+            return get("/pay/$name").header("Idempotency-Key", name).post(fiveBytes { it.writeAll(stream) })
+        }
+        assertIs<RequestException.NotProcessed>(outcomeOf { ours(settings = again { it }).newBuilder()
+            .addInterceptor { it.proceed(it.request().saying("token")) }.build().fetch(payment()) })
+        val wrapping = Interceptor { it.proceed(it.request().newBuilder().post(fiveBytes(it.request().body()!!::writeTo)).build()) }
+        assertEquals("200 paid 12.50", ours { addInterceptor(wrapping) }.fetch(payment()))
     }
 
     // OkHttp 3 follows no POST's 307.

@@ -46,7 +46,7 @@ fun again(change: (Request) -> Request): Settings = {
 }
 
 /** Answers a 401 with [tokenRequest], and sends the request again if that has worked. */
-private fun refreshing(tokenRequest: (Request) -> Request) = Interceptor { chain ->
+fun refreshing(tokenRequest: (Request) -> Request) = Interceptor { chain ->
     val response = chain.proceed(chain.request())
     if (response.code() != 401) return@Interceptor response
     response.close()

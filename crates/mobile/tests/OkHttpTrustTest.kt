@@ -6,6 +6,7 @@ import java.net.DatagramSocket
 import java.net.InetAddress
 import java.net.InetSocketAddress
 import java.net.ServerSocket
+import java.net.Socket
 import java.security.cert.CertStore
 import java.security.cert.CertificateException
 import java.security.cert.CertificateFactory
@@ -141,4 +142,23 @@ suspend fun renewalThroughOkHttp() = test("payments go on after the edge's certi
     plain().fetch(get("/renew/$name"))
     while (certificate() == old) delay(20)
     assertEquals("200 paid 12.50", ours(interceptor).fetch(payment))
+
+    // An edge whose TCP shows the old certificate is refused, and that says nothing of another.
+    withoutTcp { mixed, listener ->
+        thread(isDaemon = true) {
+            runCatching {
+                while (true) {
+                    val (near, far) = listener.accept() to Socket("127.0.0.1", System.getenv("NO_LEDGER").substringAfter(':').toInt())
+                    for ((from, to) in listOf(near to far, far to near)) {
+                        thread(isDaemon = true) { runCatching { to.use { from.getInputStream().copyTo(it.getOutputStream()) } } }
+                    }
+                }
+            }
+        }
+        val larkwire = Client(config.copy(edges = listOf(mixed), tcpFallback = false))
+        val http = ours(LarkwireInterceptor(larkwire))
+        assertFailsWith<IOException> { http.fetch(payment) }
+        larkwire.setEdges(config.edges)
+        assertEquals("200 paid 12.50", http.fetch(payment))
+    }
 }

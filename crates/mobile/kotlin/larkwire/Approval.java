@@ -102,13 +102,18 @@ final class Approval {
         known.values().removeIf(it -> it.isDecided.getCount() == 0 && System.nanoTime() - it.expiresAt >= 0);
         ByteString certificate = ByteString.of(peer.getCertificates().get(0));
         List<Object> subject = Arrays.asList(chain.request().url().host(), certificate);
-        Approval approval = known.get(subject);
-        // A handshake with a server that the client has left may never end.
-        if (approval != null && (approval.isDecided.getCount() == 0 || approval.isAsking(peer))) {
-            return approval;
+        List<Object> atServer = Arrays.asList(subject, peer.getIp(), peer.getPort());
+        // A handshake that has yet to end, or that met another certificate, says nothing of other servers.
+        Approval shared = known.get(subject);
+        if (shared != null && shared.isDecided.getCount() == 0 && !shared.isOutdated) {
+            return shared;
+        }
+        if (known.containsKey(atServer)) {
+            return known.get(atServer);
         }
         Approval fresh = new Approval(peer);
         known.put(subject, fresh);
+        known.put(atServer, fresh);
         Thread asking = new Thread(() -> fresh.decide(factory, chain, client, peer), "larkwire trust");
         asking.setDaemon(true);
         asking.start();

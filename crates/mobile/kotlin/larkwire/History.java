@@ -43,6 +43,8 @@ final class History {
         private HttpUrl redirectedTo;
         private boolean mayHaveRun;
         private boolean mayHaveRunBefore;
+        /** It is not the app's request, and came after that had got a 401. */
+        private boolean isToken;
         /** A server with no verdict has refused or redirected it. That lets a follow-up by, but proves nothing. */
         private boolean mayHaveActed;
         /** The last attempt's status, or 0 if none came. */
@@ -70,6 +72,10 @@ final class History {
         private boolean leadsTo(Outgoing next) {
             String location = redirect == null ? null : redirect.head.header("Location");
             return location != null && next.request.url().equals(sent.request.url().resolve(location));
+        }
+
+        private boolean got401() {
+            return isUnauthorized || status == 401;
         }
 
         private boolean isWriteOfLarkwire() {
@@ -101,7 +107,12 @@ final class History {
      * {@code content} is its body, or null if it is left to OkHttp.
      */
     synchronized Entry entryFor(Outgoing arriving, Buffer content) throws LarkwireException {
+        arriving.isRedirected = redirectedTo != null;
         Outgoing next = withLostTags(arriving, content);
+        boolean awaitsHandle = original.handle() != null && last(it -> it.sent.hasMarksOf(original)) == null;
+        if (awaitsHandle && !next.mayRunTwice() && next.handle() == null) {
+            throw refusal("it comes before the app's payment, and may be that payment without its handle");
+        }
         if (next != arriving && arriving.key() != null && !arriving.key().equals(next.key()) && !next.hasBodyObjectOf(original)) {
             throw refusal("it looks like the app's payment, but has another key in place of its handle");
         }
@@ -176,13 +187,25 @@ final class History {
 
     /** A request that was redirected to a write gets that redirect again: to send it could run the write here too. */
     private Entry redirectedAgain(Outgoing next) throws LarkwireException {
-        Entry first = last(entry -> next.equalsAsSent(entry.sent));
-        if (first == null || first.redirect == null) {
+        Entry first = last(entry -> entry.redirect != null && (next.equalsAsSent(entry.sent) || isSignedAgain(next, entry.sent)));
+        if (first == null) {
             throw refusal("it may repeat an earlier request of this call in another form");
         }
         first.kept = first.redirect;
         first.isReplayed = true;
         return first;
+    }
+
+    /** Whether both are the app's request, and differ only in their query. */
+    private boolean isSignedAgain(Outgoing next, Outgoing earlier) {
+        boolean isAtOneHost = next.request.url().host().equals(earlier.request.url().host());
+        return isAtOneHost && next.hasPathOf(earlier) && next.hasBytesOf(earlier) && next.resembles(original);
+    }
+
+    /** Whether the last attempt of the app's request got a 401. */
+    private boolean isChallenged() {
+        Entry own = last(entry -> entry.sent.resembles(original));
+        return own != null && own.got401();
     }
 
     /** An interceptor that draws a key on each pass must not change that of a repeat, or of the app's own handle. */
@@ -215,7 +238,8 @@ final class History {
         boolean sharesBody = next.sharesBodyWith(earlier);
         if (!entry.mayHaveRun) {
             // Many servers act before they redirect.
-            if (entry.redirect != null && (sharesBody || next.hasPathOf(earlier)) && last(it -> it.leadsTo(next)) == null) {
+            if (entry.redirect != null && (sharesBody || next.hasPathOf(earlier)) && !next.isRedirected
+                    && last(it -> it.leadsTo(next)) == null) {
                 return true;
             }
             boolean sharesKey = next.key() != null && next.hasMarksOf(earlier);
@@ -224,14 +248,17 @@ final class History {
         if (next.mayRunTwice()) {
             return sharesBody;
         }
+        boolean isLike = entry.invitesRetry || sharesBody || next.hasPathOf(earlier);
+        // An interceptor gets its token after a 401, or with no key before the app's request.
+        boolean wasToken = entry.isToken || entry.handle == null && !earlier.resembles(original);
+        if (!isLike && (entry.got401() || wasToken && (next.resembles(original) || isChallenged()))) {
+            return false;
+        }
         if (earlier.key() != null && entry.hasOtherKeyThan(next)) {
             boolean mayBeDrawnAnew = original.key() == null && !original.mayRunTwice();
             return entry.invitesRetry || mayBeDrawnAnew || next.hasBodyObjectOf(earlier);
         }
-        // An interceptor gets its token after a 401, or with no key before the app's request. Nothing else is let by.
-        boolean answersChallenge = entry.isUnauthorized || entry.status == 401;
-        boolean followsPreamble = entry.handle == null && !earlier.resembles(original) && next.resembles(original);
-        return entry.invitesRetry || sharesBody || next.hasPathOf(earlier) || !answersChallenge && !followsPreamble;
+        return true;
     }
 
     /** Whether it has another request's key or tags, as a token request has that was built from a payment. */
@@ -335,7 +362,8 @@ final class History {
         Predicate<Entry> isWrite = entry -> !entry.sent.isRead && entry.sent.is(Kind.REPEATABLE) == original.is(Kind.REPEATABLE);
         Predicate<Entry> isOwn = isWrite.and(entry -> entry.sent.resembles(original));
         if (unchanged != null) {
-            isOwn = isWrite.and(entry -> entry.sent.hasBodyObjectOf(unchanged) || entry.sent.hasBytesOf(unchanged));
+            isOwn = isWrite.and(entry -> entry.sent.hasBodyObjectOf(unchanged) || entry.sent.hasBytesOf(unchanged))
+                    .and(entry -> entry.sent.resembles(unchanged));
         } else if (last(isOwn) == null && entries.stream().filter(isWrite).count() == 1) {
             isOwn = isWrite.and(entry -> entry.sent.isMarkedAsPayment());
         }
@@ -392,6 +420,7 @@ final class History {
 
     private Entry add(Outgoing next) {
         Entry entry = new Entry(next);
+        entry.isToken = isChallenged() && !next.resembles(original);
         entries.add(entry);
         return entry;
     }

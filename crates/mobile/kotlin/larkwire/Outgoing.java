@@ -5,7 +5,6 @@ import java.util.Objects;
 import larkwire.LarkwireInterceptor.Kind;
 import okhttp3.RequestBody;
 import okio.Buffer;
-import okio.BufferedSink;
 import okio.ByteString;
 import okio.GzipSource;
 import okio.HashingSink;
@@ -14,6 +13,7 @@ import okio.Okio;
 /** One request of an OkHttp call, with what tells it from the call's others. */
 final class Outgoing {
     static final String KEY = "Idempotency-Key";
+    private static final long MAX_COMPARED_BYTES = 4 * Eligibility.MAX_BODY_BYTES;
     private static final ByteString OF_NOTHING = ByteString.EMPTY.sha256();
 
     final okhttp3.Request request;
@@ -22,6 +22,11 @@ final class Outgoing {
     /** Of the body as sent. Null if Larkwire does not send it. */
     private final ByteString digest;
     final boolean isRead;
+    /** A 307 or 308 has led to it, so its path is not its sender's. */
+    boolean isRedirected;
+    /** What {@link #body} gave when it was written to be compared, which is done only once. */
+    private ByteString written;
+    private boolean isUsedUp;
 
     Outgoing(okhttp3.Request request, RequestBody body, ByteString digest) {
         this.request = request;
@@ -36,7 +41,7 @@ final class Outgoing {
         if (request.tag() instanceof Handle || request.tag() == Kind.PAYMENT) {
             bare.tag(null);
         }
-        return new Outgoing(bare.tag(Kind.class, kind).build(), body, digest);
+        return as(bare.tag(Kind.class, kind));
     }
 
     /** Whether {@code other} has a payment's tag that this lacks. */
@@ -46,7 +51,13 @@ final class Outgoing {
 
     Outgoing withTagsOf(Outgoing other) {
         okhttp3.Request.Builder tagged = request.newBuilder().tag(Handle.class, other.handle());
-        return new Outgoing(tagged.tag(Kind.class, other.tag(Kind.class)).build(), body, digest);
+        return as(tagged.tag(Kind.class, other.tag(Kind.class)));
+    }
+
+    private Outgoing as(okhttp3.Request.Builder changed) {
+        Outgoing copy = new Outgoing(changed.build(), body, digest);
+        copy.isRedirected = isRedirected;
+        return copy;
     }
 
     boolean isLeftToOkHttp() {
@@ -109,44 +120,67 @@ final class Outgoing {
 
     /** Whether it was made from {@code other} with its body left as it was. */
     boolean hasBodyObjectOf(Outgoing other) {
-        return body != null && body == other.body;
+        return body != null && body == other.body && isTellingBeside(other);
     }
 
-    /** Whether it has {@code other}'s body, or a copy that may be zipped. {@code content} is its own as sent, or null. */
+    /** Unrelated requests share empty bodies, even as one object. */
+    private boolean isTellingBeside(Outgoing other) {
+        try {
+            boolean isEmpty = body == null || OF_NOTHING.equals(digest) || body.contentLength() == 0;
+            return !isEmpty || isRedirected || endsWithPathOf(other);
+        } catch (IOException unknown) {
+            return true;
+        }
+    }
+
+    /**
+     * Whether it has {@code other}'s body, a copy that may be zipped, or a wrapper. {@code content} is its own as sent, or null.
+     */
     boolean carriesBodyOf(Outgoing other, Buffer content) {
-        boolean isEmpty = body == null || OF_NOTHING.equals(digest);
-        if (isEmpty && !endsWithPathOf(other)) {
+        if (!isTellingBeside(other)) {
             return false;
         }
         if (body == other.body) {
             return true;
         }
-        if (content == null || other.body == null || Upload.isOneShot(other.body)) {
+        if (content == null || other.body == null) {
             return false;
         }
         try {
             boolean isZipped = "gzip".equalsIgnoreCase(request.header("Content-Encoding"));
             long length = other.body.contentLength();
-            // One of unknown length may be a stream that this would use up.
-            if (length < 0 || !isZipped && length != content.size()) {
+            // To compare may use a stream up. Elsewhere than at its own path, it may still be needed.
+            boolean isAtItsPath = endsWithPathOf(other);
+            if (length < 0 || length > MAX_COMPARED_BYTES || !isZipped && length != content.size() || !isAtItsPath && Upload.isOneShot(other.body)) {
                 return false;
             }
-            ByteString theirs = digest(other.body::writeTo);
-            return theirs.equals(digest) || isZipped && theirs.equals(digest(sink -> sink.writeAll(new GzipSource(content.clone()))));
+            other.writeOnce(length);
+            if (other.isUsedUp) {
+                // Only writing this request can have done that.
+                return isAtItsPath;
+            }
+            return other.written.equals(digest) || isZipped && other.written.equals(unzipped(content));
         } catch (IOException unreadable) {
             return false;
         }
     }
 
-    private interface Content {
-        void writeTo(BufferedSink sink) throws IOException;
+    private void writeOnce(long length) {
+        if (written == null) {
+            Buffer bytes = new Buffer();
+            try {
+                body.writeTo(bytes);
+            } catch (IOException | RuntimeException closed) {
+                bytes.clear();
+            }
+            isUsedUp = bytes.size() < length;
+            written = bytes.sha256();
+        }
     }
 
-    private static ByteString digest(Content content) throws IOException {
+    private static ByteString unzipped(Buffer content) throws IOException {
         HashingSink hashing = HashingSink.sha256(Okio.blackhole());
-        try (BufferedSink sink = Okio.buffer(hashing)) {
-            content.writeTo(sink);
-        }
+        Okio.buffer(new GzipSource(content.clone())).readAll(hashing);
         return hashing.hash();
     }
 
