@@ -70,15 +70,41 @@ async fn rides_pass_stalled_responses_that_an_http2_backend_has_sent_ahead() {
     rides_pass(Stall { scheme: "h2c", ..MARKED }).await;
 }
 
+/// No two of these look alike, so nothing tells one from an unmarked ride.
+#[tokio::test]
+async fn marked_rides_and_payments_pass_stalled_responses_whatever_their_paths() {
+    let (url, asked) = backend("http").await;
+    let site = Site::start(&one_route(&[&url], "head_timeout = '1h'\nbody_timeout = '1h'")).await;
+    let open = |n: usize| {
+        let name: String = n.to_string().bytes().map(|digit| char::from(digit - b'0' + b'a')).collect();
+        site.open(patient(request("GET", &format!("/maps/sized/{name}"), &[], ())))
+    };
+    let _stalled: Vec<_> = (0..STALLED).map(open).collect();
+    eventually("most streams to be taken", async || asked.load(SeqCst) > 900).await;
+    for round in 0..100 {
+        let key = format!("key-{round:032}");
+        let answers = [
+            site.send(request("GET", "/rides/7", &[("priority", "u=1")], ())),
+            site.send(request("POST", "/pay", &[("idempotency-key", &key)], "10 EUR")),
+        ];
+        let lengths = soon("a ride", join_all(answers)).await.into_iter().map(|it| it.unwrap().body.len());
+        assert_eq!(lengths.collect::<Vec<_>>(), [400, RECEIPT_BYTES]);
+    }
+}
+
+/// The phone has limits too, which a busy machine would reach.
+fn patient(mut request: Request<Body>) -> Request<Body> {
+    request.extensions_mut().insert(Timeouts { head: HOUR, body_stall: HOUR });
+    request
+}
+
 async fn rides_pass(stall: Stall) {
     let (url, asked) = backend(stall.scheme).await;
     let site = Site::start(&one_route(&[&url], "head_timeout = '1h'\nbody_timeout = '1h'")).await;
     let mut stalled = Vec::new();
     for n in 0..STALLED {
-        let mut map = request("GET", &format!("/api/v1/maps/{}/{n}", stall.folder), stall.headers, ());
-        // The phone has limits too, which a busy machine would reach.
-        map.extensions_mut().insert(Timeouts { head: HOUR, body_stall: HOUR });
-        stalled.push(site.open(map));
+        let map = request("GET", &format!("/api/v1/maps/{}/{n}", stall.folder), stall.headers, ());
+        stalled.push(site.open(patient(map)));
         if stall.headers.is_empty() && n < 150 {
             tokio::time::sleep(APART).await;
         }

@@ -191,7 +191,7 @@ impl Connection {
                     request.priority = request.priority.merge(field);
                 }
                 let priority = request.priority;
-                let Urgency { interactive, family, burst } = self.urgency(now, &head, priority);
+                let Urgency { interactive, family, burst, .. } = self.urgency(now, &head, priority);
                 self.burst = burst;
                 let request = self.request(id);
                 (request.interactive, request.family) = (interactive, family);

@@ -27,6 +27,8 @@ pub(super) struct Request {
     /// A PRIORITY_UPDATE has set `priority`, which the request's own field must not undo.
     pub(super) reprioritized: bool,
     pub(super) interactive: bool,
+    /// Whether it has one of the streams that a client keeps for interactive requests, and may not be one.
+    pub(super) is_kept_on_a_guess: bool,
     /// Set if `interactive` is a guess.
     pub(super) family: Option<Family>,
     /// The method is HEAD, so the response has no body.
@@ -84,6 +86,7 @@ impl Request {
             priority: Priority::default(),
             reprioritized: false,
             interactive: true,
+            is_kept_on_a_guess: false,
             family: None,
             head_only: false,
         }
@@ -219,7 +222,7 @@ impl Connection {
     fn forget(&mut self, id: StreamId) -> Option<Box<Request>> {
         let request = self.requests.remove(&id)?;
         self.queued -= request.outbound.queued;
-        self.release_withheld(request.family);
+        self.release_withheld(&request);
         if self.requests.is_empty() {
             // Most clients are idle most of the time, so a burst's memory must not outlive it.
             self.requests.shrink_to(2);

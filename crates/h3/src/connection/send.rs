@@ -75,12 +75,13 @@ impl Connection {
             return Err(SendError::Blocked);
         }
         let id = self.quic.open(Dir::Bi).ok_or(SendError::Blocked)?;
-        let Urgency { interactive, family, burst } = urgency;
+        let Urgency { interactive, family, is_kept_on_a_guess, burst } = urgency;
         self.burst = burst;
 
         let mut request = Request::new(timeouts);
         request.head_only = head.method == b"HEAD";
         (request.priority, request.interactive, request.family) = (priority, interactive, family);
+        request.is_kept_on_a_guess = is_kept_on_a_guess;
         request.outbound.length = length;
         request.outbound.size = if end { Some(0) } else { length.0 };
         if !interactive {

@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use super::request::Request;
 use super::{Connection, Event};
 use crate::burst::{Burst, Family};
 use crate::message::Head;
@@ -15,6 +16,8 @@ pub(super) struct Urgency {
     pub(super) interactive: bool,
     /// Set if that is a guess.
     pub(super) family: Option<Family>,
+    /// Whether it would take a kept stream as a GET with no priority, which may be a download whatever it looks like.
+    pub(super) is_kept_on_a_guess: bool,
     /// The connection's detector, once the request has gone ahead.
     pub(super) burst: Burst,
 }
@@ -24,7 +27,7 @@ impl Connection {
     pub(super) fn urgency(&self, now: Instant, head: &Head<'_>, priority: Priority) -> Urgency {
         let mut burst = self.burst;
         if let Some(interactive) = priority.interactive() {
-            return Urgency { interactive, family: None, burst };
+            return Urgency { interactive, family: None, is_kept_on_a_guess: false, burst };
         }
         let family = Family::of(head.method, head.path);
         let has_many = || family.has_many_among(self.requests.values().filter_map(|request| request.family));
@@ -33,12 +36,20 @@ impl Connection {
             b"POST" => !self.is_server() && has_many(),
             _ => burst.includes(now, family) || has_many(),
         };
-        Urgency { interactive: !is_bulk, family: Some(family), burst }
+        let is_kept_on_a_guess = !self.is_server() && head.method == b"GET" && !self.has_bulk_stream();
+        Urgency { interactive: !is_bulk, family: Some(family), is_kept_on_a_guess, burst }
     }
 
     /// Whether a request must wait, so that the last streams are left for interactive ones.
     pub(super) fn withholds(&self, urgency: &Urgency) -> bool {
         !urgency.interactive && !self.has_stream_for(urgency.family)
+            || urgency.is_kept_on_a_guess && !self.has_stream_for_a_guess()
+    }
+
+    /// A guess can be wrong any number of times, so guesses get only half of the seventh that is kept.
+    fn has_stream_for_a_guess(&self) -> bool {
+        let taken = self.requests.values().filter(|request| request.is_kept_on_a_guess).count();
+        (taken as u64) < self.quic.bidi_streams_left().1.div_ceil(14)
     }
 
     /// Whether a bulk request may open a stream, given its family if it is only guessed to be one.
@@ -58,9 +69,9 @@ impl Connection {
         left > kept || left == 0
     }
 
-    /// Tells a bulk request that was kept from a stream when it may have one, now that one of `family` has ended.
-    pub(super) fn release_withheld(&mut self, family: Option<Family>) {
-        if self.withheld && self.has_stream_for(family) {
+    /// Tells a request that was kept from a stream when it may have one, now that another has `ended`.
+    pub(super) fn release_withheld(&mut self, ended: &Request) {
+        if self.withheld && (ended.is_kept_on_a_guess || self.has_stream_for(ended.family)) {
             self.withheld = false;
             self.events.push_back(Event::Ready);
         }
