@@ -22,7 +22,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use super::http1::MAX_HEAD_BYTES;
 use super::lingering::{Linger, Lingering};
-use super::transport::{Io, LATE_UPLOAD, ResetForFault, SendError};
+use super::transport::{Io, LATE_UPLOAD, SendError};
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::headers;
@@ -256,7 +256,7 @@ async fn upload(mut stream: SendStream<Bytes>, body: Body) -> Result<(), BoxErro
     send_http2_body(&mut stream, SmallTrailers(body), None).await?;
     match poll_fn(|cx| Poll::Ready(stream.poll_reset(cx))).await {
         Poll::Ready(Ok(reason)) if ![Reason::NO_ERROR, Reason::CANCEL].contains(&reason) => {
-            Err(ResetForFault(reason).into())
+            Err(h2::Error::from(reason).into())
         }
         _ => Ok(()),
     }

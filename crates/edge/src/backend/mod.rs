@@ -46,8 +46,7 @@ impl Pool {
     /// Forwards a cleaned request and returns the cleaned response. Dropping either cancels it.
     ///
     /// An error's verdict is `Unavailable` only if the request provably ran at no backend. The body of a success ends
-    /// only once the backend has all of the request, or has declined the rest. A payment's also ends once its backend
-    /// has given a whole answer other than 202, and takes no more.
+    /// only once the backend has all of the request, or has declined the rest.
     pub(crate) fn send<'a>(
         &'a self,
         head: &'a Head,

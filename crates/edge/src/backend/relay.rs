@@ -23,7 +23,7 @@ use super::delivery::Delivery;
 use super::last_byte::LastByte;
 use super::late_upload::{LateUpload, Link, stalled};
 use super::told_upload::{Relaying, ToldUpload};
-use super::transport::{LATE_UPLOAD, ResetForFault};
+use super::transport::LATE_UPLOAD;
 use super::tunnel;
 use super::upload::Upload;
 use super::upstream::Slot;
@@ -73,9 +73,6 @@ enum Rest {
     Sent,
     /// The response does not end before it.
     Awaited,
-    /// The same while the backend takes it. The edge has all of a payment, so only the backend can stop its upload, and
-    /// a whole response does not depend on what its server left unread (RFC 9113 section 8.1). A 202 does.
-    Offered,
 }
 
 pub(super) fn response(
@@ -119,9 +116,6 @@ pub(super) fn response(
     };
     let (rest, upload_limit) = match status.as_u16() {
         200..=299 | 302 | 303 if is_open_ended() => (Rest::Sent, stall_limit.min(LATE_UPLOAD)),
-        200 | 201 | 203..=299 | 302 | 303 if delivery == Delivery::Keyed => {
-            (Rest::Offered, *rules.body_timeout)
-        }
         200..=299 | 302 | 303 => (Rest::Awaited, *rules.body_timeout),
         _ => (Rest::Dropped, Duration::ZERO),
     };
@@ -210,7 +204,7 @@ impl Relay {
         if let Some(link) = self.source.take_if(|link| frame.is_none() || link.with(|it| it.has_ended())) {
             link.finish();
             self.late_upload.iter_mut().filter(|_| self.rest != Rest::Dropped).for_each(LateUpload::go_on);
-            self.late_upload.take_if(|_| matches!(self.rest, Rest::Dropped | Rest::Sent));
+            self.late_upload.take_if(|_| self.rest != Rest::Awaited);
         }
         Poll::Ready(frame.map(Ok))
     }
@@ -236,12 +230,7 @@ impl Relay {
         let Some(upload) = &mut self.late_upload else { return Poll::Ready(Ok(())) };
         let outcome = ready!(upload.poll(cx));
         self.late_upload = None;
-        let spoils = |error: &BoxError| match self.rest {
-            Rest::Awaited => true,
-            Rest::Offered => error.is::<ResetForFault>(),
-            Rest::Dropped | Rest::Sent => false,
-        };
-        if outcome.as_ref().is_err_and(|error| spoils(error) || self.progress.has_failed()) {
+        if outcome.is_err() && (self.rest == Rest::Awaited || self.progress.has_failed()) {
             (self.source, self.early) = (None, None);
             return Poll::Ready(outcome);
         }

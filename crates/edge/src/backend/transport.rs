@@ -28,11 +28,6 @@ pub(super) enum SendError<Proof> {
     Failed(BoxError),
 }
 
-/// An upload's stream was reset for a fault, which no answer makes up for.
-#[derive(Debug, thiserror::Error)]
-#[error("the upload was reset: {0}")]
-pub(super) struct ResetForFault(pub(super) h2::Reason);
-
 impl<Proof> SendError<Proof> {
     pub(super) fn map<Other>(self, wrap: fn(Proof) -> Other) -> SendError<Other> {
         match self {

@@ -295,7 +295,8 @@ async fn a_body_that_stays_unread_after_its_request_has_ended_holds_up_no_other(
         eventually("a full window", async || window.used_capacity() == 65_535).await;
         if is_answered {
             respond.send_response(Response::new(()), true).unwrap();
-            assert_eq!(response.await.unwrap().unwrap().status(), 200);
+            // A payment's response waits for its upload, and fails with it.
+            assert_eq!(response.await.unwrap().unwrap().status(), if first.is_some() { 504 } else { 200 });
         } else {
             response.abort();
             soon("a reset", std::future::poll_fn(|cx| respond.poll_reset(cx))).await.unwrap();

@@ -14,25 +14,26 @@ fn large_payment() -> http::Request<Body> {
 }
 
 #[tokio::test]
-async fn a_whole_answer_stands_if_the_backend_takes_no_more_unless_it_is_a_202() {
-    for status in [200, 201, 202] {
-        let (site, mut backend) = Backend::with_site("body_timeout = '2s'").await;
-        let (answer, (_unread, mut respond)) = (site.send(large_payment()), backend.next().await);
-        let head = Response::builder().status(status).body(()).unwrap();
-        respond.send_response(head, false).unwrap().send_data("paid".into(), true).unwrap();
+async fn a_whole_answer_stands_only_if_the_backend_declines_the_rest() {
+    for declines in [true, false] {
+        let (site, mut backend) = Backend::with_site("body_timeout = '5s'").await;
+        let (answer, (unread, mut respond)) = (site.send(large_payment()), backend.next().await);
+        respond.send_response(Response::new(()), false).unwrap().send_data("paid".into(), true).unwrap();
+        // With its last handle gone, h2 resets an answered stream with NO_ERROR.
+        let _kept = (!declines).then_some((unread, respond));
         let (answer, retry) = (answer.await.unwrap(), site.ask(large_payment()).await);
-        if status == 202 {
-            assert_eq!((answer.gist(), retry.gist()), ((504, Some(Unknown)), (502, Some(Unknown))));
-        } else {
-            assert_eq!((answer.gist(), retry.gist()), ((status, None), (status, Some(Replayed))));
+        if declines {
+            assert_eq!((answer.gist(), retry.gist()), ((200, None), (200, Some(Replayed))));
             assert_eq!(retry.body, "paid");
+        } else {
+            assert_eq!((answer.gist(), retry.gist()), ((504, Some(Unknown)), (502, Some(Unknown))));
         }
     }
 }
 
 #[tokio::test]
-async fn a_backend_that_closes_its_connection_has_answered_only_if_its_response_had_ended() {
-    for (flags, expected) in [(5, (200, None)), (4, (502, Some(Unknown)))] {
+async fn a_connection_that_ends_during_the_upload_leaves_a_doubt_whatever_was_answered() {
+    for flags in [4, 5] {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let site = Site::start(&one_route(&[&format!("h2c://{}", listener.local_addr().unwrap())], "")).await;
         let answer = site.send(large_payment());
@@ -42,12 +43,12 @@ async fn a_backend_that_closes_its_connection_has_answered_only_if_its_response_
         // HEADERS with status 200.
         tcp.write_all(&[0, 0, 1, 1, flags, 0, 0, 0, 1, 0x88]).await.unwrap();
         tcp.shutdown().await.unwrap();
-        assert_eq!(answer.await.unwrap().gist(), expected);
+        assert_eq!(answer.await.unwrap().gist(), (502, Some(Unknown)));
     }
 }
 
 #[tokio::test]
-async fn a_reset_for_a_fault_or_a_response_that_never_ends_still_leaves_a_doubt() {
+async fn a_reset_for_a_fault_or_a_response_that_never_ends_leaves_a_doubt() {
     for (is_reset, status) in [(true, 502), (false, 504)] {
         let (site, mut backend) = Backend::with_site("body_timeout = '3s'").await;
         let (answer, (_unread, mut respond)) = (site.send(large_payment()), backend.next().await);
