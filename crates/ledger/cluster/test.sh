@@ -11,4 +11,4 @@ mount -t tmpfs -o size=8m tmpfs "$LARKWIRE_TEST_SMALL_DISK"
 trap 'umount "$LARKWIRE_TEST_SMALL_DISK"; rmdir "$LARKWIRE_TEST_SMALL_DISK"' EXIT
 
 # The failover tests mostly wait, so several run at once even on a small machine.
-cargo test --manifest-path "$here/../Cargo.toml" --test it -- --ignored --test-threads 8 "$@"
+cargo test --manifest-path "$here/../Cargo.toml" --test it -- --ignored --test-threads 10 "$@"

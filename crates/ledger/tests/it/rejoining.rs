@@ -1,6 +1,7 @@
 //! Nodes that join a shard again under Patroni: after a copy or a rewind that was cut short, or an upgrade.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
@@ -163,5 +164,75 @@ async fn a_former_primary_takes_a_copy_if_the_wal_that_its_rewind_needs_is_gone(
     has_ended.await;
     drop(guards);
     run.until_healthy().await;
+    run.check().await;
+}
+
+/// The one upgraded node crashes once it has reserved a timeline. Returns it, and then the other
+/// two, of which one has the key.
+async fn leave_a_reservation_to_the_last_release(run: &Run) -> [String; 3] {
+    let [old, upgraded, other] = run.roles().await;
+    run.survive(&["upgrade", &upgraded]).await;
+    run.until_healthy().await;
+    let pg_ctl = run.file(&upgraded, "bin/pg_ctl");
+    let real = fs::read_link(&pg_ctl).unwrap();
+    fs::remove_file(&pg_ctl).unwrap();
+    let program = format!("#!/bin/sh\n[ $1 = promote ] && sleep 600\nexec {} \"$@\"\n", real.display());
+    fs::write(&pg_ctl, program).unwrap();
+    fs::set_permissions(&pg_ctl, fs::Permissions::from_mode(0o755)).unwrap();
+    let has_reserved = run.first_to_log("larkwire-guard: leading");
+    run.cluster(&["switchover", &upgraded]).await;
+    assert_eq!(has_reserved.await, upgraded);
+    let has_the_key = run.first_to_log("promoted self to leader by acquiring");
+    run.cluster(&["kill", &upgraded]).await;
+    assert_ne!(has_the_key.await, upgraded);
+    [upgraded, old, other]
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn an_upgraded_node_catches_up_on_a_reserved_timeline_that_the_last_release_began() {
+    let run = Run::start(&[RELEASED]).await;
+    let [upgraded, ..] = leave_a_reservation_to_the_last_release(&run).await;
+    run.survive(&["start", &upgraded]).await;
+    run.until_healthy().await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn an_election_keeps_such_a_timeline_although_no_upgraded_node_has_seen_it() {
+    let run = Run::start(&[RELEASED]).await;
+    let [upgraded, old, other] = leave_a_reservation_to_the_last_release(&run).await;
+    // It reports to their election, and then has no guard.
+    run.cluster(&["start", &upgraded]).await;
+    let guards =
+        run.prefix_hook(&upgraded, "larkwire-guard", "import sys; 'follow' in sys.argv and sys.exit()");
+    run.until_resumed(Instant::now(), "its return").await;
+    run.lose(&[&upgraded, &old, &other]).await;
+    drop(guards);
+    let is_held_back = run.first_to_log("no proof yet");
+    run.cluster(&["start", &upgraded]).await;
+    is_held_back.await;
+    run.cluster(&["start", &old]).await;
+    run.survive(&["start", &other]).await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_node_of_the_last_release_can_lead_with_data_that_it_got_during_a_trial() {
+    let run = Run::start(&[RELEASED]).await;
+    let [_, upgraded, other] = run.roles().await;
+    run.survive(&["upgrade", &upgraded]).await;
+    // What a rewind or a copy from a primary on trial brings along.
+    let admin = run.admin(&other).await;
+    admin.batch_execute("SET larkwire.on_trial = off").await.unwrap();
+    for setting in ["default_transaction_read_only", "larkwire.on_trial"] {
+        admin.batch_execute(&format!("ALTER SYSTEM SET {setting} = on")).await.unwrap();
+    }
+    run.until_healthy().await;
+    run.cluster(&["switchover", &other]).await;
+    until("it leads", async || run.ask("primary").await == other).await;
+    run.until_resumed(Instant::now(), "the switchover").await;
     run.check().await;
 }

@@ -30,13 +30,13 @@ class Tally:
     @property
     def established(self) -> int:
         record = self.view.record
-        followers = [report for name, report in self.reports.items() if name != record.winner and report.trusted]
+        holders = [it for name, it in self.reports.items() if name != record.winner and record.reserved in it.ends]
         # The last winner got as far as having its followers, and all that was left was to record that.
-        had_followers = sum(record.reserved in report.ends for report in followers) >= self.view.size - 2
+        had_followers = sum(it.trusted for it in holders) >= self.view.size - 2
+        # A node of an earlier release may have begun a timeline of that number.
+        is_taken = had_followers or not all(it.guarded for it in holders)
         timelines = (timeline for report in self.reports.values() for timeline in report.ends)
-        return max(
-            [record.reserved if had_followers else record.established, *filter(record.may_have_confirmed, timelines)]
-        )
+        return max([record.reserved if is_taken else record.established, *filter(record.may_have_confirmed, timelines)])
 
     def position(self, name: str) -> int:
         """How much it has of the established timeline. No later one has confirmed anything."""

@@ -14,6 +14,7 @@ from .node import Node, Settings, log
 from .primary import Primary
 from .standby import Standby, Stopwatch
 from .trust import identity
+from .upgrade import look_after
 
 # It is in the data folder, and names the running guard, which keeps touching it. `larkwire-postgres` creates it.
 PULSE = ".larkwire-pulse"
@@ -77,6 +78,7 @@ def watch(node: Node, pulses: dict[str, Stopwatch]) -> float:
         if member.name != node.name and member.conn_url:
             try:
                 revive_if_silent(node, member, pulses)
+                look_after(node, member)
             except (psycopg.Error, HTTPError, OSError):
                 pulses.pop(member.name, None)
     return BEAT_SECONDS

@@ -33,7 +33,7 @@ class Gate:
         if not (standby := wal.of_standby(node, view.member(node.name))):
             return
         own, _ = standby
-        if own.timeline < view.oldest_to_follow:
+        if own.timeline < view.oldest_to_follow(node.name):
             if view.holder != node.name and (leader := view.member(view.holder)):
                 # The leader may be down or still a standby, or have dropped that WAL. The caller sees to those.
                 with suppress(psycopg.Error):

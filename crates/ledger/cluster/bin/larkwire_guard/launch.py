@@ -28,7 +28,7 @@ class Launch:
         except psycopg.Error:
             pass
         # The control file can only understate how far the server has got.
-        if view.needs_no_entry(node.name) and timelines(node.data)[1] >= view.oldest_to_follow:
+        if view.needs_no_entry(node.name) and timelines(node.data)[1] >= view.oldest_to_follow(node.name):
             self.trust.open_gate()
         else:
             self.feed()

@@ -27,6 +27,8 @@ SESSION_SECONDS = 3
 # Both are on while a primary is on trial. Edges heed the second, in case their login is exempt from the first.
 READ_ONLY = "default_transaction_read_only"
 ON_TRIAL = "larkwire.on_trial"
+# False under the hooks of release 0.2.0.
+IS_GUARDED = "current_setting('larkwire.guarded', true) IS NOT DISTINCT FROM 'on'"
 SESSION_OPTIONS = f"-c statement_timeout=2000 -c synchronous_commit=off -c {READ_ONLY}=off -c {ON_TRIAL}=off"
 
 # Of a primary.
@@ -115,6 +117,12 @@ class Node(Settings):
 
     def status(self, member: Any) -> Any:
         return json.loads(self.rest(member, timeout=1, retries=0).data)
+
+
+def end_read_only(run: Callable[[str], Any]) -> None:
+    for setting in (READ_ONLY, ON_TRIAL):
+        run(f"ALTER SYSTEM RESET {setting}")
+    run("SELECT pg_reload_conf()")
 
 
 def leads_to(conninfo: str, member: Any) -> bool:

@@ -8,7 +8,7 @@ from typing import Any
 
 from patroni.psycopg import quote_ident
 
-from .node import ON_TRIAL, READ_ONLY, TIMELINE, WRITE_WAL, Node, log
+from .node import READ_ONLY, TIMELINE, WRITE_WAL, Node, end_read_only, log
 from .register import FEWEST_NODES, View
 from .trust import THIS_RUN, Trust
 
@@ -83,9 +83,7 @@ class Primary:
 
     def open(self, me: Any) -> None:
         with self.node.session(me) as run:
-            for setting in (READ_ONLY, ON_TRIAL):
-                run(f"ALTER SYSTEM RESET {setting}")
-            run("SELECT pg_reload_conf()")
+            end_read_only(run)
             run(f"{self.alter_rewinder()} RESET {READ_ONLY}")
         self.trust.open_gate()
         self.is_open = True

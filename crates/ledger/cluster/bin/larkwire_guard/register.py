@@ -70,11 +70,10 @@ class View:
     def is_paused(self) -> bool:
         return bool(self.cluster.config and self.cluster.config.data.get("pause"))
 
-    @property
-    def oldest_to_follow(self) -> int:
-        """The timeline that is established, or may be at any moment on the word of a follower that has restarted."""
+    def oldest_to_follow(self, name: str) -> int:
+        """The established timeline, or one that may yet be, since that node is taken to have left the other."""
         record = self.record
-        return record.reserved if self.is_on_trial(record.reserved) else record.established
+        return record.reserved if name == record.winner or self.is_on_trial(record.reserved) else record.established
 
     def is_current(self, timeline: int) -> bool:
         """Whether that timeline may confirm commits, and no election has ended it."""

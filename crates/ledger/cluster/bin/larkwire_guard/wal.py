@@ -10,7 +10,7 @@ from typing import Any
 from patroni.postgresql.misc import parse_history
 
 from .folder import opened, sync
-from .node import TIMELINE, Node
+from .node import IS_GUARDED, TIMELINE, Node
 from .trust import IS_TRUSTED
 
 # Each takes a session, and has to arrive within that session's limit.
@@ -21,6 +21,7 @@ STANDBY = f"""
         EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
                 AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')),
         {IS_TRUSTED},
+        {IS_GUARDED},
         ARRAY(SELECT current_setting('primary_conninfo')
               UNION ALL SELECT conninfo FROM pg_stat_wal_receiver WHERE conninfo <> '')
     WHERE pg_is_in_recovery()
@@ -40,6 +41,7 @@ class Report:
     # Where each timeline in its history ends.
     ends: Mapping[int, int]
     trusted: bool
+    guarded: bool = True
 
     @property
     def timeline(self) -> int:
@@ -59,8 +61,8 @@ def of_standby(node: Node, member: Any) -> tuple[Report, list[str]] | None:
         timeline = int(run("IDENTIFY_SYSTEM")[1])
         if not (standby := run(STANDBY)):
             return None
-        lsn, replayed_all, trusted, sources = standby
-        report = Report({**forks(run, timeline), timeline: int(lsn)}, trusted)
+        lsn, replayed_all, trusted, guarded, sources = standby
+        report = Report({**forks(run, timeline), timeline: int(lsn)}, trusted, guarded)
         return (report, sources) if replayed_all and timeline == int(run("IDENTIFY_SYSTEM")[1]) else None
 
 

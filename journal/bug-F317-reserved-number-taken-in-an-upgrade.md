@@ -1,0 +1,20 @@
+# F317: In a rolling upgrade, an election ignored the live timeline
+
+The second tester of the cluster's fixes found it. An upgraded node reserved timeline 2 and crashed. A node of 0.2.0 then led on timeline 2. A later election compared positions on
+timeline 1, promoted a node that lagged, and erased 138 of 1,183 confirmed payments.
+
+**Cause.** The guard took a reserved number for its own trial, which confirms nothing, unless a trusted follower had it. The earlier release knows of no reservation, and no upgraded standby became trusted on that timeline.
+
+**Fix.** A guard that sees a node of the earlier release lead on a reserved number gives the reservation up. Until then, an election counts a reserved timeline that such a node has.
+
+My first version counted it if any node but the winner had it. That is wrong: a standby could acknowledge the former primary's commits, lose its disk, and get the abandoned timeline from the winner.
+The same argument showed that the winner itself could return with another disk and acknowledge them. It now streams from no timeline before the one that it reserved.
+
+By reasoning, a mixed cluster still has a fault of 0.2.0's own: if the winner was promoted before it crashed, and nobody heard of that, two histories can have one number.
+
+The same tester found that a node of 0.2.0 kept a trial's read-only setting after a rewind, and took no payment when it later led. Every upgraded guard now clears that setting on such nodes.
+
+**Cost.** One more session to each other member every 2 s.
+
+**Test.** In `rejoining`: `an_election_keeps_such_a_timeline_although_no_upgraded_node_has_seen_it`, `an_upgraded_node_catches_up_on_a_reserved_timeline_that_the_last_release_began` and
+`a_node_of_the_last_release_can_lead_with_data_that_it_got_during_a_trial`. The winner's return with another disk has no test of its own.
