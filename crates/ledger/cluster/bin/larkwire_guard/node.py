@@ -56,6 +56,8 @@ class Node(Settings):
         super().__init__(patroni)
         if "etcd3" not in self.config:
             sys.exit("larkwire-guard needs Patroni to keep its state in `etcd3`")
+        if not self.config["postgresql"]["parameters"].get("larkwire.guarded"):
+            sys.exit("larkwire-guard needs the patroni.yml of its own release, which sets `larkwire.guarded`")
         self.register = Register(self.connect_to_dcs())
         self.rest = PatroniRequest(self.config)
 
