@@ -14,8 +14,11 @@ writes before it reads would deadlock, unless the edge kept its response in memo
 the kernel, where a reset loses them. So the edge reads such a response on for up to 30 s after it is dropped. With other servers
 the client waits for [its own sign of delivery](bug-F213-exit-before-the-upload.md), which over HTTP/1.1 no longer needs the response's end.
 
-**Cost.** A header each way on writes of over 1 KiB from the bindings. An early answer is seen only after its upload, as in plain
-OkHttp, and waits in memory, up to 64 MiB. With another HTTP/2 server such a write takes a ping's round trip longer. None of this was measured.
+The tester of that fix lost a body of 1,000 bytes behind a closed 202, since only larger ones asked to be told. Now all do. Two of its leads were
+right too: another server's 307 waited for an upload that it would never read, and an echo of the request's header was taken for the edge's mark.
+
+**Cost.** A header each way on the bindings' keyless writes. An early answer is seen only after its upload, as in plain
+OkHttp, and waits in memory, up to 64 MiB. With another HTTP/2 server a write of over 1 KiB takes a ping's round trip longer. None of this was measured.
 
 **What cannot be fixed.** A backend has been sent a whole body, and then begins a 200 of unknown length. Either it has read the
 body and streams until it is cancelled, or it has yet to read. The edge sees the same bytes and acknowledgements in both cases. Closing must end the first

@@ -39,6 +39,22 @@ async fn an_http1_backend_gets_all_of_an_upload_whose_open_answer_is_dropped() {
 }
 
 #[tokio::test]
+async fn a_dropped_202_does_not_reset_a_backend_that_has_yet_to_read_a_short_body() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let serve = async {
+        let mut exchange = backend.next().await;
+        exchange.write("HTTP/1.1 202 \r\ncontent-length: 2\r\n\r\n").await;
+        exchange
+    };
+    let client = site.client();
+    let (response, mut exchange) = tokio::join!(client.send(upload(10)), serve);
+    drop(response.unwrap());
+    sleep(LATER).await;
+    assert!(exchange.try_write("ok").await);
+    assert_eq!(exchange.body().await.len(), 10);
+}
+
+#[tokio::test]
 async fn an_echo_from_an_http2_backend_comes_whole_with_its_trailers() {
     let (site, mut backend) = Backend::with_site("").await;
     let serve = async {

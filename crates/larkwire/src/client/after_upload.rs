@@ -13,7 +13,7 @@ use http_body::{Frame, SizeHint};
 use http_body_util::BodyExt;
 
 use crate::delivery::{Delivery, undelivered};
-use crate::upload_mark::{OVER, UPLOAD};
+use crate::upload_mark::{OVER, UNSIZED, UPLOAD};
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
 
 /// The most of a response that is kept meanwhile. It has to be read, as a server may write before it reads on.
@@ -28,7 +28,9 @@ pub struct AfterUpload;
 
 /// Whether an attempt with no key waits for its upload. An edge reads one with a key whole before it answers.
 pub(super) fn applies(head: &Parts, body: &Body) -> bool {
-    head.extensions.get::<AfterUpload>().is_some() && !head.method.is_safe() && Delivery::is_owed_for(body)
+    head.extensions.get::<AfterUpload>().is_some()
+        && !head.method.is_safe()
+        && body.as_bytes().is_some_and(|bytes| !bytes.is_empty())
 }
 
 /// Returns `response` as its backend wrote it, once its upload is over.
@@ -37,12 +39,14 @@ pub(super) async fn wait(mut response: Response<Body>) -> Result<Response<Body>,
     let (mut head, rest) = response.into_parts();
     let mut held = Held { parts: VecDeque::new(), bytes: 0, last: None, rest, remaining: None };
     match (told, delivered) {
-        (Some(length), _) if length != OVER => {
+        (Some(length), _) if length == UNSIZED || semantics::number(&length).is_some() => {
             held.read_to_the_mark().await?;
             held.remaining = semantics::number(&length);
             head.headers.extend(held.remaining.map(|length| (CONTENT_LENGTH, length.into())));
         }
-        (None, Some(delivered)) if head.status.as_u16() < 400 => {
+        (told, Some(delivered))
+            if told != Some(OVER) && matches!(head.status.as_u16(), 200..=299 | 302 | 303) =>
+        {
             held.remaining = http_body::Body::size_hint(&held.rest).exact();
             tokio::select! {
                 biased;

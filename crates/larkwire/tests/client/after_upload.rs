@@ -70,6 +70,27 @@ async fn an_open_response_is_handed_over_only_after_its_upload() {
 }
 
 #[tokio::test]
+async fn a_redirect_that_echoes_the_headers_and_leaves_the_upload_unread_comes_at_once() {
+    let (uploads, _unread) = mpsc::unbounded_channel();
+    let (client, _server) = serve(Version::HTTP_3, move |request: Request<Body>| {
+        let (head, body) = request.into_parts();
+        uploads.send(body).unwrap();
+        let mut response = Response::builder().status(307).body(paused(Arc::default())).unwrap();
+        if head.uri.path() == "/echo" {
+            response.headers_mut().insert("larkwire-upload", head.headers["larkwire-upload"].clone());
+        }
+        std::future::ready(response)
+    })
+    .await;
+    for path in ["echo", "plain"] {
+        let request =
+            Request::post(format!("https://api.test/{path}")).extension(AfterUpload).extension(Unkeyed);
+        let response = timeout(PATIENCE, client.send(request.body(vec![0; 40_000_000]).unwrap())).await;
+        assert_eq!(response.unwrap().unwrap().status(), 307);
+    }
+}
+
+#[tokio::test]
 async fn an_untimed_body_outlasts_its_stall_limit() {
     for wire in WIRES {
         let go_on = Arc::new(Notify::new());
