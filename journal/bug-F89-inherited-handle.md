@@ -15,14 +15,15 @@ ends with the old.
 
 ## A token request to the payment's own path
 
-That fix took such a request for the payment with a signed body, and the two cannot be told apart. Both are now refused before
-they leave: the app's key goes only with the app's body, or with a copy that is equal as it is or after gunzip.
+If it inherits the payment's key and goes first, it is still taken for the payment.
 
-**Cost.** An application interceptor can no longer sign or encrypt the body of a request with the app's handle or key. A network
-interceptor can, as it sends no other request. The app's body is written once more to compare a copy.
+**What was tried, and undone.** The app's key was allowed only with the app's body, or a copy that was equal as it was or after gunzip.
+That refused every application interceptor that signs or encrypts a body, and even a wrapper for a progress bar, which was worse than the bug.
 
-**Test.** `OkHttpLookalikesTest.kt`: "a token request to the payment's own path does not get its key", and the test after it.
+**Why no fix is possible.** One interceptor calls `newBuilder().post(signed)`, and another `newBuilder().post(tokenRequest)`. Both give the call's first
+request the app's URL, headers and tags, and a body that Larkwire cannot read the meaning of. The first must be sent with the key and the second must not,
+and that is decided before anything else of the call is seen. To refuse both breaks signing interceptors, which 0.2.0's manual promises to keep working.
 
-The tester of that fix found that it refused a plain wrapper of a stream, as for a progress bar: the stream was spent and could not be compared.
-Being spent now counts as the sign that this request has drawn on it, at the payment's own path. The app's body is written at most once for this,
-also if it is one-shot. The test is "a payment from a stream keeps its key through a wrapper, and lends it to no other body".
+The payment that follows is refused, so nothing is charged twice. A token request that is built afresh never gets the handle.
+
+**Test.** `OkHttpLookalikesTest.kt`: "a payment with a handle runs once through an interceptor that signs its body", the same with a key, and the test before them.

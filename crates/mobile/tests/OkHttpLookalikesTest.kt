@@ -5,6 +5,7 @@ import kotlin.test.assertEquals
 import kotlin.test.assertIs
 import kotlin.test.assertNotNull
 import kotlin.test.assertNull
+import kotlinx.coroutines.runBlocking
 import larkwire.Cause
 import larkwire.Handle
 import larkwire.LarkwireInterceptor.Kind
@@ -69,15 +70,29 @@ suspend fun lookalikesThroughOkHttp() {
         assertEquals("200 paid 12.50", ours(settings = first { post("/open/token/valid", "refresh").build() }).fetch(post("/pay/$name")))
     }
 
-    test("a token request to the payment's own path does not get its key") { name ->
+    test("a token request that is built afresh for the payment's own path does not get its handle") { name ->
         val handle = prepared("/pay/$name")
-        val payments = listOf(post("/pay/$name").tag(Handle::class.java, handle), post("/pay/$name").header("Idempotency-Key", name))
-        for (payment in payments) {
-            val outcome = outcomeOf { ours(settings = first { it.saying("refresh") }).fetch(payment) }
-            assertEquals(Cause.INVALID_REQUEST, assertIs<RequestException.NotProcessed>(outcome).kind)
-        }
+        val outcome = outcomeOf { ours(settings = first { post("/pay/$name", "refresh").build() }).fetch(post("/pay/$name").tag(handle)) }
+        assertEquals(Cause.INVALID_REQUEST, assertIs<RequestException.NotProcessed>(outcome).kind)
         assertIs<PaymentStatus.Absent>(client.status(handle, larkwire.Request("$edge/pay/$name")))
-        assertEquals(0, count(name))
+    }
+    for (mark in listOf("handle", "key")) {
+        test("a payment with a $mark runs once through an interceptor that signs its body") { name ->
+            var nonce = 0
+            val signing = changing { post(RequestBody.create(null, "${it.readUtf8()} signed")).header("X-Signature", "${++nonce}") }
+            val salting = changing { post(RequestBody.create(null, "${it.readUtf8()} at ${++nonce}")) }
+            suspend fun payment(path: String) = if (mark == "key") post(path).header("Idempotency-Key", "$name$path") else post(path).tag(prepared(path))
+
+            val call = ours { again { it }(); addInterceptor(signing) }.newCall(payment("/pay/$name").build())
+            assertEquals("paid 12.50 signed", call.execute().body()!!.string())
+            assertEquals("200 paid 12.50 signed", ours { addInterceptor(signing) }.fetch(post("/pay/$name").resuming(shared.handle(call))))
+
+            // The ledger would take a body that differs for another payment's.
+            val salted = payment("/pay/salted-$name")
+            val handle = assertNotNull(doubtOf { ours { again { it }(); addInterceptor(salting) }.fetch(salted) })
+            assertIs<PaymentStatus.Answered>(client.status(handle, larkwire.Request("$edge/pay/salted-$name")))
+            assertEquals(1 to 1, count(name) to count("salted-$name"))
+        }
     }
     val copying = changing { post(RequestBody.create(null, it.readByteArray())) }
     val zipping = changing { content ->
@@ -99,7 +114,6 @@ suspend fun lookalikesThroughOkHttp() {
     val places = mapOf<String, Settings>(
         "an interceptor" to { addInterceptor(rebuilding) },
         "a network interceptor" to { addNetworkInterceptor(rebuilding) },
-        "a copying interceptor" to { addInterceptor(rebuilding).addInterceptor(copying) },
     )
     for ((place, settings) in places) {
         test("a payment keeps its tags through $place that builds it afresh") { name ->
@@ -110,6 +124,7 @@ suspend fun lookalikesThroughOkHttp() {
         }
     }
     test("a payment that is built afresh past knowing gets no new key") { name ->
+        doubtOf { ours { addInterceptor(rebuilding).addInterceptor(copying) }.fetch(post("/pay/$name").resuming(runBlocking { prepared("/pay/$name") })) }
         val payment = post("/v1/pay/$name").resuming(prepared("/v1/pay/$name"))
         for (path in listOf("/v1/pay/$name", "/v2/pay/$name", "/open/pay/$name")) {
             doubtOf { ours { addInterceptor { it.proceed(post(path, "sealed").build()) } }.fetch(payment) }
@@ -124,13 +139,11 @@ suspend fun lookalikesThroughOkHttp() {
         payment.tag(Handle::class.java, prepared("/pay/$name"))
         assertEquals("200 paid ", ours(settings = first { token.marked(Kind.REPEATABLE).build() }).fetch(payment))
     }
-    test("a payment from a stream keeps its key through a wrapper, and lends it to no other body") { name ->
+    test("a payment from a stream keeps its key through a wrapper") { name ->
         fun payment(): Request.Builder {
             val stream = Buffer().writeUtf8("12.50")
             return get("/pay/$name").header("Idempotency-Key", name).post(fiveBytes { it.writeAll(stream) })
         }
-        assertIs<RequestException.NotProcessed>(outcomeOf { ours(settings = again { it }).newBuilder()
-            .addInterceptor { it.proceed(it.request().saying("token")) }.build().fetch(payment()) })
         val wrapping = Interceptor { it.proceed(it.request().newBuilder().post(fiveBytes(it.request().body()!!::writeTo)).build()) }
         assertEquals("200 paid 12.50", ours { addInterceptor(wrapping) }.fetch(payment()))
     }

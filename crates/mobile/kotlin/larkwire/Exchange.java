@@ -94,7 +94,7 @@ final class Exchange {
         if (request.body() != null) {
             request.body().writeTo(content);
         }
-        History.Entry entry = history.entryFor(new Outgoing(request, appsBody, content.sha256()), content);
+        History.Entry entry = history.entryFor(new Outgoing(request, appsBody, content.sha256()));
         if (entry.isReplayed) {
             okhttp3.Response again = entry.kept.head.newBuilder().request(request).build();
             return withBody(again, entry.kept.body.size(), new Buffer().write(entry.kept.body)).build();

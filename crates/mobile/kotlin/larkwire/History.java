@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import larkwire.LarkwireInterceptor.Kind;
 import okhttp3.HttpUrl;
-import okio.Buffer;
 
 /**
  * The requests of one OkHttp call. It keeps each write from running again, and from being denied.
@@ -97,36 +96,27 @@ final class History {
     /** Learns of the next hop. If it resumes a payment that was redirected, returns where to, and else null. */
     synchronized String approach(okhttp3.Request request, boolean isRedirected) {
         redirectedTo = isRedirected ? request.url() : null;
-        Outgoing next = withLostTags(new Outgoing(request, request.body(), null), null);
+        Outgoing next = withLostTags(new Outgoing(request, request.body(), null));
         boolean mayResume = !isRedirected && next.handle() != null && next.resembles(original) && !isTaggedAsOther(next);
         return mayResume ? next.handle().location(original.request.url().toString()) : null;
     }
 
-    /**
-     * The entry under which {@code next} is sent or answered. It fails if there is no safe one.
-     * {@code content} is its body, or null if it is left to OkHttp.
-     */
-    synchronized Entry entryFor(Outgoing arriving, Buffer content) throws LarkwireException {
+    /** The entry under which {@code next} is sent or answered. It fails if there is no safe one. */
+    synchronized Entry entryFor(Outgoing arriving) throws LarkwireException {
         arriving.isRedirected = redirectedTo != null;
-        Outgoing next = withLostTags(arriving, content);
+        Outgoing next = withLostTags(arriving);
         boolean awaitsHandle = original.handle() != null && last(it -> it.sent.hasMarksOf(original)) == null;
         if (awaitsHandle && !next.mayRunTwice() && next.handle() == null) {
-            throw refusal("it comes before the app's payment, and may be that payment without its handle");
-        }
-        if (next != arriving && arriving.key() != null && !arriving.key().equals(next.key()) && !next.hasBodyObjectOf(original)) {
-            throw refusal("it looks like the app's payment, but has another key in place of its handle");
+            throw refusal("it comes before the app's payment, and may be that payment without its handle."
+                    + " An interceptor keeps the handle by using newBuilder()");
         }
         boolean isOkHttpsAlone = next.isLeftToOkHttp() && next.handle() == null && last(Entry::isWriteOfLarkwire) == null;
         if (next.isRead || isOkHttpsAlone) {
             return add(next);
         }
         unchanged = next.hasBodyObjectOf(original) ? next : unchanged;
-        boolean isAppsPayment = hasAppsKey(next) && !isTaggedAsOther(next) && next.carriesBodyOf(original, content);
-        Outgoing own = !isAppsPayment && hasBorrowedMarks(next) ? next.withoutPaymentMarks() : next;
-        if (!isAppsPayment && hasAppsKey(own)) {
-            throw refusal("it has a payment's key, but another body than the app gave the payment."
-                    + " To change that body, use a network interceptor");
-        }
+        boolean followsAppsRequest = next.isRedirected && passing.resembles(original) && !isTaggedAsOther(passing);
+        Outgoing own = !followsAppsRequest && hasBorrowedMarks(next) ? next.withoutPaymentMarks() : next;
         if (own.is(Kind.PAYMENT) && own.key() == null && original.key() != null) {
             throw refusal("it may be the app's payment, but has lost its key");
         }
@@ -156,10 +146,11 @@ final class History {
     }
 
     /** An interceptor that builds a request afresh drops its tags. */
-    private Outgoing withLostTags(Outgoing next, Buffer content) {
+    private Outgoing withLostTags(Outgoing next) {
         for (Outgoing source : Arrays.asList(passing, original)) {
-            if (next.lacksTagOf(source) && !isTaggedAsOther(next)
-                    && (next.endsWithPathOf(source) || next.carriesBodyOf(source, content))) {
+            // A path alone wins no handle, since a token request may share it.
+            boolean isIt = next.hasBodyObjectOf(source) || source.handle() == null && next.endsWithPathOf(source);
+            if (isIt && next.lacksTagOf(source) && !isTaggedAsOther(next)) {
                 return next.withTagsOf(source);
             }
         }
@@ -177,12 +168,6 @@ final class History {
 
     private boolean isTaggedAsOther(Outgoing next) {
         return next.is(Kind.REPEATABLE) && !original.is(Kind.REPEATABLE) && !next.hasBodyObjectOf(original);
-    }
-
-    /** Whether it has the key that the app holds for the call's request. */
-    private boolean hasAppsKey(Outgoing next) {
-        boolean isTaggedLater = next.handle() != null && original.key() == null && next.hasPathOf(original);
-        return isTaggedLater || next.key() != null && next.hasMarksOf(original);
     }
 
     /** A request that was redirected to a write gets that redirect again: to send it could run the write here too. */

@@ -4,16 +4,11 @@ import java.io.IOException;
 import java.util.Objects;
 import larkwire.LarkwireInterceptor.Kind;
 import okhttp3.RequestBody;
-import okio.Buffer;
 import okio.ByteString;
-import okio.GzipSource;
-import okio.HashingSink;
-import okio.Okio;
 
 /** One request of an OkHttp call, with what tells it from the call's others. */
 final class Outgoing {
     static final String KEY = "Idempotency-Key";
-    private static final long MAX_COMPARED_BYTES = 4 * Eligibility.MAX_BODY_BYTES;
     private static final ByteString OF_NOTHING = ByteString.EMPTY.sha256();
 
     final okhttp3.Request request;
@@ -24,9 +19,6 @@ final class Outgoing {
     final boolean isRead;
     /** A 307 or 308 has led to it, so its path is not its sender's. */
     boolean isRedirected;
-    /** What {@link #body} gave when it was written to be compared, which is done only once. */
-    private ByteString written;
-    private boolean isUsedUp;
 
     Outgoing(okhttp3.Request request, RequestBody body, ByteString digest) {
         this.request = request;
@@ -131,57 +123,6 @@ final class Outgoing {
         } catch (IOException unknown) {
             return true;
         }
-    }
-
-    /**
-     * Whether it has {@code other}'s body, a copy that may be zipped, or a wrapper. {@code content} is its own as sent, or null.
-     */
-    boolean carriesBodyOf(Outgoing other, Buffer content) {
-        if (!isTellingBeside(other)) {
-            return false;
-        }
-        if (body == other.body) {
-            return true;
-        }
-        if (content == null || other.body == null) {
-            return false;
-        }
-        try {
-            boolean isZipped = "gzip".equalsIgnoreCase(request.header("Content-Encoding"));
-            long length = other.body.contentLength();
-            // To compare may use a stream up. Elsewhere than at its own path, it may still be needed.
-            boolean isAtItsPath = endsWithPathOf(other);
-            if (length < 0 || length > MAX_COMPARED_BYTES || !isZipped && length != content.size() || !isAtItsPath && Upload.isOneShot(other.body)) {
-                return false;
-            }
-            other.writeOnce(length);
-            if (other.isUsedUp) {
-                // Only writing this request can have done that.
-                return isAtItsPath;
-            }
-            return other.written.equals(digest) || isZipped && other.written.equals(unzipped(content));
-        } catch (IOException unreadable) {
-            return false;
-        }
-    }
-
-    private void writeOnce(long length) {
-        if (written == null) {
-            Buffer bytes = new Buffer();
-            try {
-                body.writeTo(bytes);
-            } catch (IOException | RuntimeException closed) {
-                bytes.clear();
-            }
-            isUsedUp = bytes.size() < length;
-            written = bytes.sha256();
-        }
-    }
-
-    private static ByteString unzipped(Buffer content) throws IOException {
-        HashingSink hashing = HashingSink.sha256(Okio.blackhole());
-        Okio.buffer(new GzipSource(content.clone())).readAll(hashing);
-        return hashing.hash();
     }
 
     /** OkHttp files the argument of {@code tag(Object)} under Object. */

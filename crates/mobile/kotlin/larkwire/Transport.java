@@ -158,7 +158,7 @@ final class Transport implements Interceptor {
                     objection = raised;
                 }
             }
-            leaving = history.entryFor(new Outgoing(chain.request(), chain.request().body(), null), null);
+            leaving = history.entryFor(new Outgoing(chain.request(), chain.request().body(), null));
             if (leaving.handle != null || !leaving.sent.isRead && leaving.sent.is(LarkwireInterceptor.Kind.PAYMENT)) {
                 String reason = "this payment is safe only through Larkwire, but " + objection.getMessage();
                 throw new LarkwireException(new RequestException.NotProcessed(objection.kind, reason));

@@ -90,10 +90,6 @@ final class Upload extends RequestBody {
 
     /** It overrides that of OkHttp 4 and 5. */
     public boolean isOneShot() {
-        return isOneShot(body);
-    }
-
-    static boolean isOneShot(RequestBody body) {
         return Boolean.TRUE.equals(Internals.call(body, RequestBody.class, "isOneShot", null));
     }
 
