@@ -254,6 +254,8 @@ def check_health(cluster: Cluster) -> None:
             raise ClusterError(f"of shard {shard.index}, only {ready} have caught up; the logs are in {cluster.folder}")
         if leader.sql("SELECT current_setting('larkwire.on_trial', true)") == "on":
             raise ClusterError(f"the primary of shard {shard.index} is on trial; the logs are in {cluster.folder}")
+        if leader.sql("SHOW default_transaction_read_only") != "off":
+            raise ClusterError(f"the primary of shard {shard.index} is read-only; the logs are in {cluster.folder}")
         if cluster.settings.shards > 1 and leader != shard.preferred():
             raise ClusterError(f"{shard.preferred().node.name} has yet to take shard {shard.index} back")
 
