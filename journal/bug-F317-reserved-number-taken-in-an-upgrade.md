@@ -12,9 +12,7 @@ The same argument showed that the winner itself could return with another disk a
 
 By reasoning, a mixed cluster still has a fault of 0.2.0's own: if the winner was promoted before it crashed, and nobody heard of that, two histories can have one number.
 
-The same tester found that a node of 0.2.0 kept a trial's read-only setting after a rewind, and took no payment when it later led. Every upgraded guard now clears that setting on such nodes.
-
 **Cost.** One more session to each other member every 2 s.
 
-**Test.** In `rejoining`: `an_election_keeps_such_a_timeline_although_no_upgraded_node_has_seen_it`, `an_upgraded_node_catches_up_on_a_reserved_timeline_that_the_last_release_began` and
-`a_node_of_the_last_release_can_lead_with_data_that_it_got_during_a_trial`. The winner's return with another disk has no test of its own.
+**Test.** In `rejoining`: `an_election_keeps_such_a_timeline_although_no_upgraded_node_has_seen_it` and `an_upgraded_node_catches_up_on_a_reserved_timeline_that_the_last_release_began`.
+The winner's return with another disk has no test of its own.
