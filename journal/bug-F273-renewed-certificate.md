@@ -12,6 +12,3 @@ manager about the old certificate was rejected: OkHttp 3 shows none, and the old
 **Cost.** A full handshake. A server that really has two certificates is still refused, and is dialled again once a minute.
 
 **Test.** `OkHttpTrustTest.kt`: "payments go on after the edge's certificate has been renewed".
-
-The tester of that fix found that one edge's mismatch was held against another with the same certificate for a minute, during a rolling renewal. Such a verdict now
-holds only for its own address. The same test goes on to show that.

@@ -11,7 +11,3 @@ that has changed is refused.
 **Cost.** A failure after a backend's keyless 401 or redirect is unknown, also when nothing ran.
 
 **Test.** `OkHttpFollowUpsTest.kt`: "a POST that ran and was sent on to nowhere is in doubt, and runs once", with no retry and with two kinds.
-
-The tester of that fix found that it refused OkHttp's own follow-up if a network interceptor added to the query, and a signed retry after a 307 and a 401. A
-follow-up is now known as such, and the app's request gets its redirect again also with another query. The tests are "a 307 is followed although a network
-interceptor adds to each query", and the next.

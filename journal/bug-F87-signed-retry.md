@@ -28,12 +28,3 @@ the same bytes and get the same statuses. Refusing both would break every interc
 that those work. After a 2xx, no second write follows one that had a key, unless the app gave each its own or a 401 came first.
 
 **Test.** `OkHttpLookalikesTest.kt`: "a success is not repeated with another path and body", and the two tests after it.
-
-## Token requests that this refused
-
-The tester of that fix found three honest flows that ended as unknown: a token request after a 401 that got a key, a second token request, and a
-token request that shared one empty `RequestBody` with the app's. A write that follows the app's 401 is now remembered as a token request, with or without a
-key, so the app's own may follow it. An empty body is a likeness only at the same path or after a redirect.
-
-**Test.** `OkHttpFollowUpsTest.kt`: "a payment is sent again after a 401 and a token request that has its route's key", and two more.
-`OkHttpLookalikesTest.kt`: "a token request with no body is not a payment with none".
