@@ -69,4 +69,5 @@ Each file named `bug-*.md` tells of one bug: who found it, its cause, the fix, t
 | [audit](audit.md) | Do the promises hold for an outsider, while nodes fail under load? |
 | [loosened-tests](loosened-tests.md) | Do the tests that were loosened pass as first written, and can the audit fail? |
 | [recorded-bugs](recorded-bugs.md) | What became of the bugs that were already on record? |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes cost? |
 | [design-reading](design-reading.md) | What does a new maintainer stumble on? |

@@ -32,7 +32,7 @@ Most of the verdicts below come from reading the code. Only a named test or figu
 | 31, 32, H3, N8 | Requests fail on crawling links, or wait up to 30 s in a silence | Open | Each ends with a true outcome. A stall cannot be told from a dead edge until something answers. |
 | 33, H8 | A begun response or an event stream fails with its edge | No fix | Going on from another response would splice two. The app gets an error. |
 | 35 | A policed upload never moves to TCP | Open | Not attempted. |
-| 37, H22 | A ride with no `priority` can be taken for a tile | Open | Not attempted. The header avoids the guess. |
+| 37, H22 | A ride with no `priority` can be taken for a tile | Fixed in part | It reproduced, and is fixed for payments and requests with a `priority`. An unmarked read can still wait behind about 1,000 unread responses. |
 | 38, N1, H12 | An unmarked payment can end with no handle | Open | Only at a server that the app has not named as an edge, or after its routes change. The request was refused unrun, and nothing runs twice. |
 | 39, H17 | An edge that freezes in a SQLite commit stops the others; a worker's panic aborts | Open | No other process can take that lock safely. We know of no input that causes such a panic. |
 | 40 | The OkHttp interceptor gives wrong answers, and uses reflection | Fixed in part | F84 and F87. The reflection stays, and R8 was never run. |

@@ -73,12 +73,22 @@ impl Finding {
         payment: Option<&Payment>,
         owner: Owner,
     ) -> Result<Self, Error> {
-        let admit = |lock: &Lock| admit(lock, id, attempt, payment, owner);
+        let admit = |lock: &Lock, status: Option<u16>| {
+            let kin = match kin(lock, attempt, owner) {
+                // A client follows these with the same request and key. And a handle's secret names one payment.
+                Kin::OtherEndpoint if payment.is_some() && matches!(status, Some(307 | 308)) => Kin::Maybe,
+                Kin::OtherEndpoint if payment.is_none() && lock.has_secret_of(id, &attempt.caller) => {
+                    Kin::Maybe
+                }
+                kin => kin,
+            };
+            admit((lock, id, kin), attempt, payment, owner)
+        };
         let refused = |status: Option<Status>| Ok(status.map_or(Self::Foreign, Self::Status));
         match row {
             Row::Claim(row) => {
                 let ClaimRecord { lock, claimant, key: name, .. } = Record::from_bytes(&row.record)?;
-                match admit(&lock) {
+                match admit(&lock, None) {
                     Ok(_) if is_running(view, &row, &claimant) => Ok(Self::Status(Status::Running)),
                     Ok(key) => Ok(Self::InDoubt(Box::new(StaleClaim { token: row.token, lock, key, name }))),
                     // It may be a late copy of the request that was redirected to this one.
@@ -97,7 +107,7 @@ impl Finding {
                 let is_sure = payment.is_some()
                     || attempt.key.user().is_some()
                     || settled.lock.has_secret_of(id, &attempt.caller);
-                match admit(&settled.lock) {
+                match admit(&settled.lock, Some(settled.status)) {
                     Ok(key) => Ok(Self::Status(match replay(settled, &key)? {
                         Status::Completed(_) if !is_sure => Status::Withheld,
                         status => status,
@@ -186,13 +196,11 @@ fn kin(lock: &Lock, attempt: &Attempt, owner: Owner) -> Kin {
 
 /// Opens a row that is the attempt's own. Otherwise it gives the refusal, or none if the row is no bar.
 fn admit(
-    lock: &Lock,
-    id: KeyId,
+    (lock, id, kin): (&Lock, KeyId, Kin),
     attempt: &Attempt,
     payment: Option<&Payment>,
     owner: Owner,
 ) -> Result<RecordKey, Option<Status>> {
-    let kin = kin(lock, attempt, owner);
     // The caller is checked first, or a stranger could test guesses at the request.
     let key = match kin {
         Kin::OtherUser | Kin::OtherEndpoint if owner == Owner::Anyone => return Err(None),

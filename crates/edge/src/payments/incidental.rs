@@ -120,15 +120,17 @@ const COOKIES: &[&str] = &[
     "cfbm",
     "cfclearance",
     "cflb",
+    "cfobinfo",
     "cfruid",
+    "cfuseob",
     "cfuvid",
     "gcilb",
     "gclb",
-    "ingresscookie",
-    "stickysession",
+    "haproxycookie",
+    "traefiklbcookie",
 ];
-/// How those start whose names end in a pool's.
-const COOKIE_STARTS: &[&str] = &["bigipserver", "xmapping"];
+/// How those start whose names end in a pool's or a challenge's.
+const COOKIE_STARTS: &[&str] = &["bigipserver", "cfchl", "ingresscookie", "stickysession", "xmapping"];
 /// The first words by which analytics mark their cookies.
 const COOKIE_MAKERS: &[&str] = &["fbp", "ga", "gat", "gcl", "gid", "utm"];
 /// The words for a server or a preference. A name must have no others, since an app may use any of these in its own.

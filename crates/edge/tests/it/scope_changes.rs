@@ -231,3 +231,31 @@ async fn a_key_that_a_colleague_used_on_another_route_is_free() {
         assert_eq!(site.ask(request).await.gist(), (200, None), "{path}");
     }
 }
+
+#[tokio::test]
+async fn the_follower_of_a_stored_redirect_does_not_run_in_another_scope() {
+    for (first, next) in CHANGES {
+        let (issuer, mut backend) = (Issuer::new(), Mock::start());
+        let site =
+            Site::start(&issuer.route(&backend, &format!("{first}\n[[route]]\npath = '/v2'\n{next}"))).await;
+        let paid = site.send(with(issuer.payment_of("7"), &[SECRET]));
+        backend.next().await.respond("HTTP/1.1 307 \r\nlocation: /v2\r\ncontent-length: 0\r\n\r\n").await;
+        assert_eq!(paid.await.unwrap().gist(), (307, None));
+        backend.always("paid again");
+        for (secret, refusal) in [(&[][..], Taken), (&[SECRET], Mismatch)] {
+            let follower = to("/v2", with(issuer.payment_of("7"), secret));
+            assert_eq!(verdict(&site, follower).await, Some(refusal), "{first} to {next}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_question_with_the_secret_finds_its_payment_from_any_path() {
+    let (issuer, backend) = (Issuer::new(), paying_backend());
+    let site = Site::start(&issuer.route(&backend, "")).await;
+    let restarted = site.sibling(&issuer.route(&backend, SUB)).await;
+    assert_eq!(verdict(&site, to("/pay/ride-1", with(issuer.payment_of("7"), &[SECRET]))).await, None);
+    let mut question = with(issuer.payment_of("7"), &[SECRET, ("larkwire-query", "status")]);
+    (*question.method_mut(), *question.body_mut()) = (http::Method::OPTIONS, Body::empty());
+    assert_eq!(verdict(&restarted, question).await, Some(Replayed));
+}

@@ -1,0 +1,11 @@
+# F331: A retry that had gained a balancer's cookie got 403
+
+The tester of the latest payment fixes found it. Our fix of F307 caused it.
+
+**Cause.** That fix listed names whole, and missed some.
+
+**Fix.** Those of the tester's names under which no login is known are ignored again. Citrix's are not, and the manual says so.
+
+**Cost.** None.
+
+**Test.** `callers::what_libraries_make_anew_for_each_attempt_does_not_hide_the_caller`.
