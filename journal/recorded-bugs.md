@@ -17,7 +17,7 @@ Most of the verdicts below come from reading the code. Only a named test or figu
 | 10, 11 | A stranger gets a stored response | Fixed | F47, F270 and F307. Records of earlier releases keep what F47 shows cannot be mended. |
 | 12 | Sizes of compact blocks show how near two numbers are | Open | Not attempted. It needs numbers out of patterns by default. |
 | 13 | With edges, origins are not checked; HTTP/2's never-index bit is lost | Open | Not attempted. h2 does not report that bit. |
-| 14 | Departures from QUIC's security rules | Mostly fixed | [Three of four](bug-quic-security-departures.md). Timing by a packet number's length is open, as are two rare reuses of an ID. |
+| 14 | Departures from QUIC's security rules | Fixed in part | [Two of four](bug-quic-security-departures.md). Timing by a packet number's length is open. Ending the reuse of an ID lost requests, and was undone (F335). |
 | 15 | Under pressure the largest connections are closed; a hostile peer grows the record of sent packets | Open in part | The first is how the budget is kept. We did not look at the second. |
 | 16 | A cut-off primary serves old rows to other programs | No fix | It cannot know. The ledger answers nothing from it. |
 | 17, H7, N2 | Late deadlines, and healthy backends ejected | Fixed in part | F297, and the edge's own pause. A backend with no CPU for 0.3 s looks like a frozen one. [Starvation is now measured](loosened-tests.md). F298 is open. |

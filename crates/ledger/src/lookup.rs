@@ -164,7 +164,7 @@ impl Lookup<'_> {
                 addresses.iter().zip(findings).map(|(address, known)| self.hold(address, known, spelling));
             // What these find is from the claim's own transaction, so it cannot be out of date.
             let mut visits = self.in_order(addresses, visits).await?;
-            self.look_again_if_unshared(addresses, &mut visits).await?;
+            self.look_again(addresses, &mut visits).await?;
             let is_clear = visits.iter().all(|visit| match visit.finding {
                 Finding::Foreign => true,
                 Finding::Status(Status::Absent) => !visit.was_outrun,
@@ -187,16 +187,19 @@ impl Lookup<'_> {
         }
     }
 
-    /// Attempts under two namings of a user meet at the address without one. If somebody else has that, each claims a row
-    /// that the other only reads, and two transactions at once would both miss. So they read again once they have written.
-    async fn look_again_if_unshared(&self, addresses: &[Address], visits: &mut [Visit]) -> Result<(), Halt> {
-        let is_unshared = addresses.iter().zip(&*visits).any(|(address, visit)| {
-            address.role == Role::Claimed && matches!(visit.finding, Finding::Foreign)
-        });
+    /// Attempts under two namings of a user meet at the address without one, unless somebody else has that just then.
+    /// Each then claims a row that the other only reads, and two transactions at once would both miss. So an attempt
+    /// that relies on such a row reads again once it has written.
+    async fn look_again(&self, addresses: &[Address], visits: &mut [Visit]) -> Result<(), Halt> {
+        let is_unwritten = |address: &Address, visit: &Visit| !address.is_note && visit.hold.is_none();
+        let may_have_missed = addresses
+            .iter()
+            .zip(&*visits)
+            .any(|(address, visit)| address.owner == Owner::Anyone && is_unwritten(address, visit));
         let unwritten = addresses
             .iter()
             .zip(visits)
-            .filter(|(address, visit)| is_unshared && address.role == Role::Read && visit.hold.is_none());
+            .filter(|(address, visit)| may_have_missed && is_unwritten(address, visit) && !visit.was_outrun);
         let looks = unwritten.map(|(address, visit)| self.read(address).map_ok(|again| *visit = again));
         try_join_all(looks).await.map(drop)
     }

@@ -153,11 +153,6 @@ impl PeerIds {
         self.spare.first().map(|spare| spare.id)
     }
 
-    /// Whether a new path can be used without an ID that links it to the last (RFC 9000 section 9.5).
-    pub(crate) fn can_move(&self) -> bool {
-        self.current.is_empty() || !self.spare.is_empty()
-    }
-
     /// Retires that ID unused.
     pub(crate) fn discard_next(&mut self) {
         if !self.spare.is_empty() {

@@ -70,12 +70,18 @@ async fn edges_that_name_a_user_differently_never_both_win_a_key_that_another_ha
         let caller = ["sub", "email"].into_iter().fold(caller(user, &format!("{user:-<16}")), named);
         Attempt { key: key.unwrap().named_by(naming), caller, ..attempt("") }
     };
-    for order in 0..100 {
-        pay(&edges[0], &of("bob", "sub", order)).await;
-        let race = async |(edge, naming): (&Ledger, _)| {
-            edge.claim(&of("ann", naming, order), &payment(), Reclaim::Never).await.unwrap()
+    for order in 0..300 {
+        // Bob's payment has run, or is refused just as Ann's copies come.
+        let bobs = claim(&edges[0], &of("bob", "sub", order)).await;
+        let bob = async {
+            if order % 3 == 0 { bobs.complete(&receipt("paid")).await } else { bobs.release().await }
         };
-        let decisions = join_all(edges.iter().zip(["sub", "email"]).map(race)).await;
+        let race = async |(edge, naming): (&Ledger, _)| {
+            let payment = payment().may_redirect(order % 3 == 2);
+            edge.claim(&of("ann", naming, order), &payment, Reclaim::Never).await.unwrap()
+        };
+        let (decisions, ended) = tokio::join!(join_all(edges.iter().zip(["sub", "email"]).map(race)), bob);
+        ended.unwrap();
         assert!(!decisions.iter().all(|decision| matches!(decision, Decision::Claimed(_))), "order {order}");
     }
 }

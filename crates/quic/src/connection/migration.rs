@@ -7,7 +7,6 @@ use super::Quic;
 use super::receive::Datagram;
 use super::transmit::ShortDraft;
 use crate::cid::{ConnectionId, LocalId};
-use crate::error::TransportErrorCode as Code;
 use crate::frame::{self, Control};
 use crate::mtu::BASE_MTU;
 use crate::path::{AMPLIFICATION_FACTOR, FourTuple, Path, Transmit};
@@ -57,17 +56,10 @@ impl Migration {
 }
 
 impl Quic {
-    /// Tells a client that its own address has changed (RFC 9000 section 9.2). With no spare ID of the server's, the
-    /// connection ends without a word, as any packet would link the two addresses.
+    /// Tells a client that its own address has changed (RFC 9000 section 9.2).
     pub fn network_changed(&mut self, now: Instant) {
         self.advance(now);
-        if self.is_confirmed() && !self.is_closed() && !self.peer_ids.can_move() {
-            self.abort(
-                Code::NO_VIABLE_PATH
-                    .because("the network changed, and no connection ID is left for it")
-                    .into(),
-            );
-        } else if self.is_confirmed() {
+        if self.is_confirmed() {
             self.rotate_peer_id();
             self.mtu.on_new_path();
             self.forget_path();
@@ -77,14 +69,8 @@ impl Quic {
     /// Takes in the peer's newest packet that does more than probe.
     #[inline]
     pub(super) fn follow_peer(&mut self, datagram: Datagram, addressed_as: LocalId) {
-        let has_new_id = self.addressed_as != addressed_as;
-        let has_moved = !datagram.from.has_same_remote(&self.path.addresses);
-        if has_moved && has_new_id && !self.peer_ids.can_move() {
-            // An answer would link the peer's two addresses. It can still send us an ID from the new one.
-            return;
-        }
-        self.addressed_as = addressed_as;
-        if has_moved {
+        let has_new_id = std::mem::replace(&mut self.addressed_as, addressed_as) != addressed_as;
+        if !datagram.from.has_same_remote(&self.path.addresses) {
             self.migrate(datagram, has_new_id);
         } else if self.side.is_server() {
             self.path.addresses.local_ip = datagram.from.local_ip;

@@ -1,28 +1,25 @@
-//! What keeps a connection's paths unlinked, and its early data unopened.
+//! Moves with no spare connection ID, and early data that stays unopened.
 
 use crate::support::*;
 
 #[test]
-fn a_client_with_no_spare_id_ends_the_connection_rather_than_show_its_id_on_a_new_path() {
+fn a_client_with_no_spare_id_keeps_its_connection_on_a_new_network() {
     let mut rig = Rig::connected(Client);
     rig.packets.clear();
     let now = rig.now;
     rig.quic().network_changed(now);
-    rig.wait(ms(1000));
-    assert!(rig.packets.is_empty() && !rig.is_open());
+    rig.wait(ms(100));
+    assert!(!rig.packets.is_empty() && rig.is_open());
 }
 
 #[test]
-fn a_server_follows_a_client_that_changed_its_id_only_once_it_can_change_too() {
+fn a_server_with_no_spare_id_follows_a_client_that_changed_its_own() {
     let mut rig = Rig::connected(Server);
     let new = address(2, 1000);
     rig.peer.engine_id = rig.monitor.ids[&2].0.clone();
-    rig.send_from(new, [Ping, PathChallenge([1; 8]), Padding(1200)]);
+    rig.send_from(new, [Ping, Padding(1200)]);
     rig.wait(ms(100));
-    assert!(rig.packets.iter().all(|it| it.sent.destination != new));
-    rig.send_from(new, [new_id(1, 0), Ping, Padding(1200)]);
-    let moved: Vec<_> = rig.packets.iter().filter(|it| it.sent.destination == new).collect();
-    assert!(!moved.is_empty() && moved.iter().all(|it| it.destination == 1u64.to_be_bytes()));
+    assert!(rig.packets.iter().any(|it| it.sent.destination == new));
 }
 
 #[test]
