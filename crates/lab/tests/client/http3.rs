@@ -255,3 +255,19 @@ async fn many_event_streams_make_no_more_dials_than_one() {
         assert!(dials[1] <= dials[0], "killed: {is_killed}, dials: {dials:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_sends_no_post_to_a_spare_connection_whose_edge_has_crashed_since() {
+    let mut world = World::new(2, async |_, _| ok());
+    let phone = world.connected_phone().await;
+    let (first, caught) = (phone.edge(), phone.fetch(get()));
+    // A false alarm leaves a spare connection to the other edge.
+    pause_edge(&world, &phone, 170).await;
+    caught.await.unwrap().unwrap();
+    pass(2000).await;
+    assert_eq!((phone.edge(), phone.client.stats().dials), (first, 2));
+    world.kill(1 - first);
+    world.start(1 - first);
+    world.drain(first).await;
+    assert_eq!(phone.fetch(unkeyed_post()).await.unwrap().unwrap(), "ok");
+}

@@ -76,7 +76,7 @@ impl FailureDetector {
     }
 
     /// Gives up the standby, if it is still of use.
-    pub(super) fn take_standby(&mut self) -> Option<Link> {
+    fn take_standby(&mut self) -> Option<Link> {
         let standby = self.standby.lock().take();
         standby.filter(|standby| standby.takes_requests() && self.edges.lock().lists(&standby.target))
     }

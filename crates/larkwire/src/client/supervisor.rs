@@ -196,15 +196,13 @@ impl Supervisor {
     }
 
     /// Dials only while a request waits. So the clients of a draining edge return as they next need to, which
-    /// spreads their handshakes.
+    /// spreads their handshakes. The standby is no use here: its edge may have crashed since it last answered, and
+    /// asking takes as long as a dial.
     async fn connect(&mut self) {
         while self.shared.wanted_until().is_none() {
             self.shared.activity.notified().await;
         }
         let was_dark = self.shared.state.lock().dark_since.is_some();
-        if let Some(standby) = self.detector.take_standby().filter(|_| !was_dark) {
-            return self.adopt(standby);
-        }
         self.shared.state.lock().dark_since.get_or_insert_with(Instant::now);
         sleep_until(self.reconnect_at).await;
         let mut race = self.shared.race().avoiding(self.avoid.clone());
