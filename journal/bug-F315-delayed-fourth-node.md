@@ -12,3 +12,7 @@ A delayed or cascaded node without that tag can be named for commits, so it stil
 **Cost.** None seen.
 
 **Test.** `stalls::a_fourth_node_that_no_commit_waits_for_may_replay_an_hour_late` and `streams::under_the_guard_only_a_standby_that_is_named_confirms_a_commit`.
+
+**The first test was unsteady.** It failed in CI, and three of four copies that ran at once failed the same way. It restarted the relay just as the fourth node's Patroni started.
+In those three, etcd's address refused Patroni's first request, and Patroni ended with a traceback before it took a copy. The test now restarts the relay once that node's server is up.
+It still waits for streaming, and asserts all that it did. Our first guess was that the delay kept the WAL receiver from starting: four delayed copies of a busy PostgreSQL all streamed.

@@ -91,6 +91,8 @@ async fn a_fourth_node_that_no_commit_waits_for_may_replay_an_hour_late() {
     let settings = "{tags: {nosync: true, nofailover: true, failover_priority: 0},
         postgresql: {recovery_conf: {recovery_min_apply_delay: 1h}}}";
     add_a_fourth_node(&run, settings).await;
+    // The reset adds it to the relay. A Patroni that is just starting exits if etcd refuses it then.
+    until("it has its copy", async || run.log_of("3").contains("ready to accept read-only")).await;
     run.survive(&["reset"]).await;
     until("it streams", async || run.log_of("3").contains("started streaming WAL")).await;
     sleep(Duration::from_secs(2)).await;
