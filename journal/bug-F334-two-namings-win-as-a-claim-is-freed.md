@@ -12,3 +12,6 @@ or neither did.
 
 **Test.** `keys::edges_that_name_a_user_differently_never_both_win_a_key_that_another_had`, which now frees the other's claim in
 two rounds of three.
+
+With that fix alone the tester's case crawled: both attempts stepped back, asked again after equal pauses, and met again until
+`running_wait` was over. The pauses are now random. Only that case showed this, and no test in the suites does.

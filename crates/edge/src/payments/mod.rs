@@ -154,7 +154,8 @@ impl Payments {
             && Instant::now() < deadline
             && !client.is_closed()
         {
-            sleep(pause).await;
+            // Two attempts may each have stepped back for the other, and would do so again at equal pauses.
+            sleep(pause.mul_f64(rand::random_range(0.25..1.0))).await;
             let Ok(_place) = timeout_at(deadline, self.turns.poll(keyed.weight)).await else { break };
             decision = ask().await;
             pause = (pause * 2).min(Duration::from_millis(250));
