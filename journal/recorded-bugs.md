@@ -20,7 +20,7 @@ Most of the verdicts below come from reading the code. Only a named test or figu
 | 14 | Departures from QUIC's security rules | Fixed in part | [Two of four](bug-quic-security-departures.md). Timing by a packet number's length is open. Ending the reuse of an ID lost requests, and was undone (F335). |
 | 15 | Under pressure the largest connections are closed; a hostile peer grows the record of sent packets | Open in part | The first is how the budget is kept. We did not look at the second. |
 | 16 | A cut-off primary serves old rows to other programs | No fix | It cannot know. The ledger answers nothing from it. |
-| 17, H7, N2 | Late deadlines, and healthy backends ejected | Fixed in part | F297, and the edge's own pause. A backend with no CPU for 0.3 s looks like a frozen one. [Starvation is now measured](loosened-tests.md). F298 is open. |
+| 17, H7, N2 | Late deadlines, and healthy backends ejected | Fixed in part | F297, F298, and the edge's own pause. A backend with no CPU for 0.3 s looks like a frozen one. [Starvation is now measured](loosened-tests.md). |
 | 18 | A new primary once restarted | Open | Not reproduced. It cost 4 s and lost nothing. |
 | 19, 27, 29, 30, 36, 47, N4, H9, H10, H21, H23 | Pauses, shed load and shares of a link that miss an aim | Open | Aims of speed. Nothing is lost or answered wrongly. |
 | 20, H16 | A shard waits if its primary is lost while a standby restarts | No fix | Leading would lose a payment with one old disk. It logs for whom it waits. |

@@ -211,5 +211,41 @@ async fn a_retry_on_a_second_edge_does_not_wait_out_the_silence_limit_twice() {
     let entered = Instant::now();
 
     assert_eq!(payment.await.unwrap().unwrap_err().outcome(), Outcome::OutcomeUnknown);
-    assert!(entered.elapsed() <= with_a_silence(SILENCE_LIMIT_AND_A_SECOND), "{:?}", entered.elapsed());
+    assert!(entered.elapsed() <= SILENCE_LIMIT_AND_A_SECOND, "{:?}", entered.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_that_leaves_during_a_silence_gets_only_the_rest_of_the_limit() {
+    let world = World::new(1, async |visit, request| {
+        if visit.earlier > 0 {
+            return slowly(visit, request).await;
+        }
+        let mut refusal = verdict(Verdict::Unavailable);
+        refusal.headers_mut().insert(http::header::RETRY_AFTER, 6.into());
+        refusal
+    });
+    let phone = world.connected_phone().await;
+    let refused = phone.fetch(get());
+    pass(500).await;
+    phone.radio.set_in_tunnel(true);
+    let (entered, _shows_the_silence) = (Instant::now(), phone.fetch(get()));
+
+    assert!(refused.await.unwrap().is_err());
+    assert!(entered.elapsed() <= SILENCE_LIMIT_AND_A_SECOND, "{:?}", entered.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_that_the_edge_asked_for_is_no_part_of_a_silence() {
+    let world = World::new(1, async |visit, _| {
+        let mut refusal = verdict(Verdict::Unavailable);
+        refusal.headers_mut().insert(http::header::RETRY_AFTER, 15.into());
+        if visit.earlier == 0 { refusal } else { ok() }
+    });
+    let phone = world.connected_phone().await;
+    let refused = phone.fetch(get());
+    pass(14_000).await;
+    phone.radio.set_in_tunnel(true);
+    pass(6000).await;
+    phone.radio.set_in_tunnel(false);
+    refused.await.unwrap().unwrap();
 }

@@ -13,7 +13,7 @@ use super::link::Link;
 use super::supervisor::{self, LISTEN_INTERVAL, Shared};
 use super::wait_queue::Rank;
 use crate::deadline::{SUSPENSION, after};
-use crate::{Connection, Error, ErrorKind, Outcome};
+use crate::{Error, ErrorKind, Outcome};
 
 /// The requests' side of a supervisor. Dropping it stops the supervisor.
 pub(super) struct Channel {
@@ -79,10 +79,7 @@ impl Channel {
                     return Ok(link.clone());
                 }
                 let dark_since = state.dark_since.unwrap_or(asked).max(listening_since);
-                let limit = link
-                    .and_then(Link::quic)
-                    .map_or(context.quic.protocol.silence_limit, Connection::silence_limit);
-                let give_up = need.deadline.min(after(dark_since, limit));
+                let give_up = need.deadline.min(after(dark_since, Link::silence_limit(link, context)));
                 if now >= give_up || state.hopeless_races != hopeless_races {
                     return Err(state.last_error.clone().unwrap_or_else(no_answer));
                 }

@@ -307,6 +307,11 @@ impl Link {
         self.longest_stall() > STALL_SLACK[0] || self.quic().is_some_and(Connection::is_erratic)
     }
 
+    /// How long a request may wait in silence, on `link` or for one.
+    pub(super) fn silence_limit(link: Option<&Self>, context: &Context) -> Duration {
+        link.and_then(Self::quic).map_or(context.quic.protocol.silence_limit, Connection::silence_limit)
+    }
+
     /// Whether it has been silent for as long as a request may wait.
     pub(super) fn is_past_silence_limit(&self) -> bool {
         self.quic().is_some_and(|connection| connection.silent_for() >= connection.silence_limit())
@@ -363,6 +368,22 @@ impl Link {
         match &self.wire {
             Wire::Quic(connection) => connection.silent_for(),
             Wire::Tcp(tcp) => tcp.silent_for(),
+        }
+    }
+
+    /// Since when requests have waited on it without a sign of life, or now.
+    pub(super) fn quiet_since(&self) -> Instant {
+        let quiet = match &self.wire {
+            Wire::Quic(connection) => connection.silent_for().min(connection.listening_since().elapsed()),
+            Wire::Tcp(tcp) => tcp.liveness().quiet_for().unwrap_or_default(),
+        };
+        Instant::now() - quiet
+    }
+
+    pub(super) fn heard_at(&self) -> Instant {
+        match &self.wire {
+            Wire::Quic(connection) => connection.last_answer().1,
+            Wire::Tcp(tcp) => tcp.liveness().heard_at().unwrap_or(self.connected_at),
         }
     }
 

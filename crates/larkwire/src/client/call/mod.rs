@@ -2,6 +2,7 @@
 
 mod head;
 mod ledger;
+mod silence;
 mod verdicts;
 
 use std::sync::Arc;
@@ -27,7 +28,7 @@ use super::retry::{Failure, Remedy, RetryPolicy, left_behind};
 use super::route::{Route, Routes};
 use super::upload::{REPLAY_LIMIT, Upload};
 use super::wait_queue::Rank;
-use crate::deadline::{Deadline, after};
+use crate::deadline::{Deadline, SUSPENSION, after};
 use crate::payment::{self, Drawn, Handle};
 use crate::stream_limit::StreamLimit;
 use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, untimed, upload_mark};
@@ -56,6 +57,8 @@ pub(super) struct Call {
     accepted: Instant,
     deadline: Instant,
     attempts: u32,
+    /// Since when it has waited to hear from an edge, if an attempt has failed and the app stayed awake.
+    waiting_since: Option<Instant>,
     /// When the first attempt had its link, and whether that was older than the request.
     first_link: Option<(Instant, bool)>,
     meter: Option<Meter>,
@@ -131,6 +134,7 @@ impl Call {
             accepted,
             deadline: after(accepted, timeouts.head),
             attempts: 0,
+            waiting_since: None,
             first_link: None,
             meter: None,
             policy: RetryPolicy::default(),
@@ -368,12 +372,22 @@ impl Call {
         let sent = tokio::select! {
             biased;
             sent = &mut attempt => sent,
+            () = async { Box::pin(this.outlasts_a_silence(link)).await }, if this.waiting_since.is_some() => {
+                return Err(Failure { error: left_behind(), remedy: Remedy::None });
+            }
             () = leave => {
                 hedges.keep(attempt, link.clone(), self.safeguard(), self.deadline);
                 Err(left_behind())
             }
         };
         self.judge(link, sent.map_err(|error| Failure::on(link, error))?).await
+    }
+
+    async fn outlasts_a_silence(&self, link: &Link) {
+        let Some(since) = self.waiting_since else { return std::future::pending().await };
+        // Other requests may have shown the silence while this one paused.
+        let since = since.min(link.quiet_since()).max(self.accepted);
+        silence::outlasts(link, since, Link::silence_limit(Some(link), &self.route.context)).await;
     }
 
     /// Waits until a streamed body has ended while `link` is silent, for ever if it cannot be sent again.
@@ -409,9 +423,15 @@ impl Call {
         } else if error.kind() == ErrorKind::Silent {
             self.detour = None;
         }
+        let (failed, resumes) = (Instant::now(), Instant::now() + pause);
         if !pause.is_zero() {
             sleep(pause).await;
         }
+        self.waiting_since = (resumes.elapsed() < SUSPENSION).then(|| match remedy {
+            Remedy::BackOff(asked_for) | Remedy::AskAgain(asked_for) => failed + asked_for,
+            Remedy::Resend => link.quiet_since(),
+            Remedy::Shed | Remedy::None => failed,
+        });
         Ok(())
     }
 

@@ -22,7 +22,7 @@ const PING_AFTER: Duration = Duration::from_secs(1);
 
 /// When a connection last showed life, and whether anything is waiting on it.
 #[derive(Default)]
-pub(super) struct Liveness {
+pub(in crate::client) struct Liveness {
     state: Mutex<State>,
     is_used: Notify,
 }
@@ -32,6 +32,7 @@ struct State {
     open_requests: usize,
     /// The later of the last sign of life and the end of the last idle spell.
     quiet_since: Option<Instant>,
+    heard_at: Option<Instant>,
     /// The server may not be pinged, so its quiet means nothing.
     is_left_alone: bool,
 }
@@ -94,8 +95,12 @@ impl Liveness {
         }
     }
 
+    pub(in crate::client) fn heard_at(&self) -> Option<Instant> {
+        self.state.lock().heard_at
+    }
+
     /// `None` while nothing is to be asked.
-    fn quiet_for(&self) -> Option<Duration> {
+    pub(in crate::client) fn quiet_for(&self) -> Option<Duration> {
         let state = self.state.lock();
         state
             .quiet_since
@@ -150,7 +155,8 @@ impl WatchedStream {
     }
 
     fn on_life(&self) {
-        self.liveness.state.lock().quiet_since = Some(Instant::now());
+        let (mut state, now) = (self.liveness.state.lock(), Some(Instant::now()));
+        (state.quiet_since, state.heard_at) = (now, now);
     }
 }
 

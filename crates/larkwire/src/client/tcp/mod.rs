@@ -161,6 +161,10 @@ impl Tcp {
         &self.dialer.going_away
     }
 
+    pub(super) fn liveness(&self) -> &Liveness {
+        &self.dialer.liveness
+    }
+
     pub(super) fn silent_for(&self) -> Duration {
         match self.version {
             Version::Http2(_) => self.dialer.liveness.silent_for(),
