@@ -271,6 +271,25 @@ impl Operator {
         Ok(texts)
     }
 
+    /// For each of `keys`, whether a payment was made under it in that very scope. A row that only repeats a user's
+    /// payment, so that other routes find it, does not count.
+    pub async fn are_payments(&mut self, keys: &[Key]) -> Result<Vec<bool>, Error> {
+        let ids = |key: &Key| Vec::from_iter(key.spellings().map(|key| key.id()));
+        let (all, mut held) = (Vec::from_iter(keys.iter().flat_map(ids)), BTreeSet::new());
+        for shard in self.shards() {
+            for (_, id, row) in self.stores.read(shard, &all).await? {
+                let lock = match row {
+                    Row::Claim(row) => ClaimRecord::from_bytes(&row.record)?.lock,
+                    Row::Settled(bytes) => SettledRecord::from_bytes(&bytes)?.lock,
+                };
+                if !lock.annex.is_some_and(|annex| annex.is_copy) {
+                    held.insert(id);
+                }
+            }
+        }
+        Ok(keys.iter().map(|key| ids(key).iter().any(|id| held.contains(id))).collect())
+    }
+
     /// What may have happened to a key without leaving a record. Ask after reading the key.
     pub async fn gaps(&mut self) -> Result<Gaps, Error> {
         let mut all = Gaps::default();

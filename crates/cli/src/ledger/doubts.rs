@@ -142,7 +142,7 @@ fn readings(text: &OsStr) -> Vec<Vec<u8>> {
 }
 
 /// Undoes [`escaped`].
-fn unescaped(text: &[u8]) -> Vec<u8> {
+pub(super) fn unescaped(text: &[u8]) -> Vec<u8> {
     str::from_utf8(text).map_or_else(|_| text.to_vec(), Vec::unescape_bytes)
 }
 

@@ -1,5 +1,6 @@
 //! `larkwire ledger`: finds and settles payments in doubt, adds shards, and runs a gatherer.
 
+mod accounts;
 mod doubts;
 mod evidence;
 mod export;

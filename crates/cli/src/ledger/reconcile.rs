@@ -182,7 +182,7 @@ impl Args {
                 "no record says that it ran, but nothing shows that they are whole; give the backend's own count with --count"
             }
             Finding::DidNotRun | Finding::Lacking => {
-                let objection = export.spelling.as_ref().and_then(|it| it.objection(claim.key.text()));
+                let objection = export.spelling.as_ref().and_then(|it| it.objection(&claim.key));
                 let destroyed_machine = is_destroyed.then(|| claim.claimant.machine.clone());
                 return Some(objection.map_or(Ok(Resolution::DidNotRun { destroyed_machine }), Err));
             }

@@ -1,25 +1,21 @@
 //! Finds out whether an export spells keys as the ledger does. Only then does a key's absence from it mean anything.
 //!
 //! An export can change a key in more ways than can be listed, and a heading or a misread row can pass for a key. So
-//! each record of a run must have a key that the ledger holds.
+//! each record of a run must be [accounted for](super::accounts) by a payment that the ledger holds.
 
 use anyhow::Result;
 use bstr::ByteSlice;
+use larkwire_ledger::Key;
 use larkwire_ledger::operator::{Operator, Unsettled};
 
-use super::doubts::escaped;
+use super::accounts::Accounts;
 use super::records::{Record, Says};
 use super::traces::Traces;
-
-/// How many keys the ledger is asked about at once.
-const PAGE: usize = 256;
 
 pub(super) struct Spelling<'a> {
     /// The keys in doubt, longest first.
     doubts: Vec<&'a [u8]>,
-    unchecked: Vec<Vec<u8>>,
-    /// The first key that the ledger does not hold.
-    stranger: Option<Vec<u8>>,
+    accounts: Accounts,
     widest: usize,
     /// The doubts of which one of the widest keys is a part. `order-12` can be cut to `order-1`, which is a key too.
     may_be_cut: Vec<&'a [u8]>,
@@ -28,10 +24,11 @@ pub(super) struct Spelling<'a> {
 
 impl<'a> Spelling<'a> {
     pub(super) fn new(doubts: &'a [Unsettled]) -> Result<Self> {
+        let accounts = Accounts::new(doubts.iter().map(|claim| claim.key.host()));
         let mut doubts: Vec<_> = doubts.iter().map(|claim| claim.key.text()).collect();
         doubts.sort_by_key(|key| std::cmp::Reverse(key.len()));
         let traces = Traces::of(doubts.iter().copied())?;
-        Ok(Self { doubts, traces, unchecked: Vec::new(), stranger: None, widest: 0, may_be_cut: Vec::new() })
+        Ok(Self { doubts, traces, accounts, widest: 0, may_be_cut: Vec::new() })
     }
 
     /// Takes a record, and its key as the ledger would have it.
@@ -48,35 +45,25 @@ impl<'a> Spelling<'a> {
             let longer = self.doubts.iter().take_while(|doubt| doubt.len() > key.len());
             self.may_be_cut.extend(longer.filter(|doubt| doubt.contains_str(key)));
         }
-        self.unchecked.push(key.into());
-        if self.unchecked.len() == PAGE { self.check(operator).await } else { Ok(()) }
+        self.accounts.add(key, record, operator).await
     }
 
-    /// Asks the ledger about the keys so far.
+    /// Asks the ledger about the records that are left.
     pub(super) async fn check(&mut self, operator: &mut Operator) -> Result<()> {
-        let keys = std::mem::take(&mut self.unchecked);
-        if self.stranger.is_none() {
-            self.stranger = operator.not_held(keys).await?.into_iter().next();
-        }
-        Ok(())
+        self.accounts.check(operator).await
     }
 
     /// Why the export may hold a run of `key` under another spelling.
-    pub(super) fn objection(&self, key: &[u8]) -> Option<String> {
-        if self.traces.has(key) {
+    pub(super) fn objection(&self, key: &Key) -> Option<String> {
+        if self.traces.has(key.text()) {
             let why = "the records have its key in another column or row, in another case or otherwise changed; look at them";
             return Some(why.into());
         }
-        if let Some(stranger) = &self.stranger {
-            return Some(format!(
-                "the ledger does not hold {}, so the export may have changed its keys; export them exactly as they were \
-                 sent, under the heading `key`, and leave out payments that the ledger has expired or lost, and \
-                 those with one of their route's refused_statuses",
-                escaped(stranger)
-            ));
+        if let Some(why) = self.accounts.objection(key) {
+            return Some(why.into());
         }
         let why = "its key is longer than any in the records, and one of those is a part of it, so it may have been cut; \
                    settle it with `resolve`";
-        self.may_be_cut.contains(&key).then(|| why.into())
+        self.may_be_cut.contains(&key.text()).then(|| why.into())
     }
 }

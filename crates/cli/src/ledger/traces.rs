@@ -1,7 +1,7 @@
 //! Looks for keys anywhere in an export, however its rows were understood.
 //!
 //! A key that a row holds in another column, or that the export has changed, is not one that the records lack.
-//! This finds it even where the changed key is another payment's, which [`spelling`](super::spelling) lets pass.
+//! This finds it even where the changed key is that of a payment which the export leaves out.
 
 use aho_corasick::AhoCorasick;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use larkwire_ledger::{Ledger, Options, Status};
+use larkwire_ledger::{Attempt, Key, Ledger, Options, Status};
 use serde_json::{Value, json};
 
 use crate::desk::*;
@@ -27,12 +27,16 @@ async fn an_export_with_a_key_that_the_ledger_does_not_hold_frees_nothing() {
 #[tokio::test]
 async fn every_record_of_a_long_export_is_looked_up() {
     let desk = Desk::with_doubts(&[A]).await;
+    let paid = Vec::from_iter((0..601).map(|n| format!("{C}-{n:03}")));
+    for key in &paid {
+        desk.pay(&attempt(HOST, key)).await;
+    }
     for place in [0, 255, 256, 600] {
-        let mut keys = vec![C; 601];
-        keys[place] = &A[1..];
+        let mut keys = paid.clone();
+        keys[place] = A[1..].into();
         desk.refuses(&(keys.join("\n") + "\n"), &format!("{FREE_THE_REST} --count 601"), &A[1..]).await;
     }
-    desk.reconcile(&format!("{C}\n").repeat(601), &format!("{FREE_THE_REST} --count 601")).await.unwrap();
+    desk.reconcile(&(paid.join("\n") + "\n"), &format!("{FREE_THE_REST} --count 601")).await.unwrap();
     assert_eq!(desk.status(A).await, Status::Absent);
 }
 
@@ -53,6 +57,53 @@ async fn a_key_that_may_be_folded_onto_another_payments_is_not_freed() {
     let desk = Desk::with_doubts(&[&upper, &marked]).await;
     desk.refuses(&json!([{"key": C}]).to_string(), FREE_THE_REST, "in another case").await;
     assert_eq!(desk.statuses([upper.as_str(), &marked]).await, [Status::InDoubt, Status::InDoubt]);
+}
+
+/// As an edge makes it on a route with `user`, so that it has a row under no user too.
+fn of_user(user: &str, key: &str) -> Attempt {
+    let key = Key::new(HOST, Some(user.as_bytes()), key.as_bytes()).unwrap().named_by("sub");
+    Attempt { key, ..attempt(HOST, C) }
+}
+
+#[tokio::test]
+async fn a_key_that_became_another_users_is_not_freed() {
+    for (sent, exported) in [("17.10", "17.1"), ("2027-01-07", "46394"), ("1e20", "100000000000000000000")] {
+        let (desk, doubt) = (Desk::with_doubts(&[]).await, of_user("alice", sent));
+        desk.pay(&of_user("bob", exported)).await;
+        desk.doubt(&doubt).await;
+        desk.list("").await;
+        let bobs = json!({"key": exported, "user": "bob"});
+        for changed in [json!({"key": exported, "user": "alice"}), json!({"key": exported})] {
+            for export in [json!([{"key": C}, bobs, changed]), json!([{"key": C}, changed])] {
+                desk.refuses(&export.to_string(), FREE_THE_REST, "another host or user").await;
+            }
+        }
+        assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::InDoubt));
+        // A backend may know the user of a payment whose route names none.
+        desk.reconcile(&json!([{"key": C, "user": "carol"}, bobs]).to_string(), FREE_THE_REST).await.unwrap();
+        assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::Absent));
+    }
+}
+
+#[tokio::test]
+async fn one_payment_accounts_for_only_one_record() {
+    let (desk, doubt) = (Desk::with_doubts(&[A]).await, of_user("alice", "17.10"));
+    for user in ["alice", "bob"] {
+        desk.pay(&of_user(user, "17.1")).await;
+    }
+    desk.doubt(&doubt).await;
+    desk.list("").await;
+    let (named, bare) = (json!({"key": "17.1", "user": "alice"}), json!({"key": "17.1"}));
+    for export in [json!([{"key": C}, named, named]), json!([{"key": C}, bare, bare, bare])] {
+        desk.refuses(&export.to_string(), FREE_THE_REST, "more runs of 17.1").await;
+        assert_eq!(
+            [desk.ledger.status(&doubt).await.unwrap(), desk.status(A).await],
+            [const { Status::InDoubt }; 2]
+        );
+    }
+    // Records that name no user are enough for a doubt that has none.
+    desk.refuses(&json!([{"key": C}, bare, bare]).to_string(), FREE_THE_REST, "another host or user").await;
+    assert_eq!(desk.status(A).await, Status::Absent);
 }
 
 #[tokio::test]
