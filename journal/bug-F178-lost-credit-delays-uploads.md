@@ -22,3 +22,9 @@ A 64th is under two packets of the usual window, so that is rare, but it is not 
 two seeds, geometric means over the six recorded links) waits and bytes are within 0.4%. While such a window holds an upload back, there is a grant for each 2 KiB.
 
 **Test.** `one_loss::a_lost_grant_of_credit_delays_no_upload` loses each of the server's datagrams in turn, on a new and a measured link, with and without repair.
+
+## The rest was looked for, and not found
+
+The known issues listed a rare slip even with steps of a 64th, by reasoning. We ran that test on 27 more workloads: 7 to 200 uploads of 1.5 to 64 kB,
+round trips of 150 to 800 ms, uplinks of 2 to 50 Mbit/s, and windows of 128 to 512 KiB. No lost datagram delayed any upload by more than the test's 28 ms.
+With steps of an 8th, each of four workloads had 2 to 16 such losses, of up to 102 ms, so the search can see them. That is no proof, and it had no jitter. The entry is dropped.

@@ -24,7 +24,7 @@ Most of the verdicts below come from reading the code. Only a named test or figu
 | 18 | A new primary once restarted | Open | Not reproduced. It cost 4 s and lost nothing. |
 | 19, 27, 29, 30, 36, 47, N4, H9, H10, H21, H23 | Pauses, shed load and shares of a link that miss an aim | Open | Aims of speed. Nothing is lost or answered wrongly. |
 | 20, H16 | A shard waits if its primary is lost while a standby restarts | No fix | Leading would lose a payment with one old disk. It logs for whom it waits. |
-| 21, H24 | curl 8.14 can hang | Open, in curl | It never sends its inserts, and hangs behind nginx too. curl 8.23 did not in 4,000 runs. |
+| 21, H24 | curl 8.14 can hang | Open, in curl | It never sends its inserts, and hangs behind nginx too. One lost packet of the handshake is enough to hang a second request. curl 8.23 did not in 4,000 runs. |
 | 22, 23, 24, 34, 49 | Failures that were never explained | Open | Not reproduced or traced. Chromium had no failed fetch in 174 runs at 8% loss. |
 | 25, H1, H2, H13 | A restart or a reset leaves doubts over HTTP/1.1 | No fix | A stopping server's reset looks like a crash after charging (F116). The doubt is true, and nothing runs twice. |
 | 26 | A claim that was never sent is left in doubt | No fix | Its row is the same as that of one that was. A moving slot's need of its old shard is open. |

@@ -30,7 +30,9 @@ class Bug:
     meanwhile: str
     steady: list[str] = field(default_factory=list)
     unsteady: list[str] = field(default_factory=list)
-    # It has no case yet. Most such bugs are known only from reasoning about the code.
+    # Expected failures in the Rust suites, as FILE::TEST.
+    should_panic: list[str] = field(default_factory=list)
+    # It has no test yet. Most such bugs are known only from reasoning about the code.
     reasoned: bool = False
     # About how long its slowest case takes. The slowest start first.
     seconds: int = 0

@@ -3,7 +3,7 @@
 
 edit.py drop F12 F13    forgets fixed bugs, deletes the files that only they used, and renders
 edit.py render          writes both lists from bugs.toml
-edit.py check           fails if a list is out of date, a case is missing, or a file is unused
+edit.py check           fails if a list is out of date, a test is missing, or a file is unused
 """
 
 import argparse
@@ -41,11 +41,20 @@ def unused(bugs: list[Bug]) -> list[Path]:
     return sorted(files - used)
 
 
+def is_expected_failure(test: str, bug: Bug) -> bool:
+    file, _, name = test.partition("::")
+    head = rf'#\[(tokio::)?test\b.*\n#\[should_panic\(expected = "known bug {bug.name}"\)\]\n(async )?fn {name}\('
+    return (ROOT / file).is_file() and bool(re.search(head, (ROOT / file).read_text()))
+
+
 def faults() -> Iterator[str]:
     groups, bugs = load()
     for bug in bugs:
-        if bool(bug.cases) == bug.reasoned:
-            yield f"{bug.name} needs either a case or `reasoned = true`"
+        if bool(bug.cases or bug.should_panic) == bug.reasoned:
+            yield f"{bug.name} needs either a test or `reasoned = true`"
+        for test in bug.should_panic:
+            if not is_expected_failure(test, bug):
+                yield f'{bug.name}: {test} is no #[test] with #[should_panic(expected = "known bug {bug.name}")]'
         for case in bug.cases:
             if not os.access(CASES / case, os.X_OK):
                 yield f"{bug.name}: cases/{case} is missing, or has no run bit"
@@ -68,6 +77,8 @@ def drop(fixed: set[str]) -> None:
     left = [bug for bug in bugs if bug.name not in fixed]
     for name in fixed:
         remove_table(f"bug.{name}")
+    for test in (test for bug in bugs if bug.name in fixed for test in bug.should_panic):
+        print(f"Take #[should_panic] off {test}")
     for group in sorted({bug.group for bug in bugs if bug.name in fixed}):
         if any(bug.group == group for bug in left):
             print(f"Check that this still fits [group.{group}]: {groups[group].summary}")

@@ -42,7 +42,9 @@ def full_list(groups: dict[str, Group], bugs: list[Bug]) -> str:
     for rank in sorted({bug.rank for bug in bugs}):
         text += f"\n## {RANKS[rank]}\n\n| Kind | What goes wrong | Meanwhile | Test |\n| --- | --- | --- | --- |\n"
         for bug in sorted((bug for bug in bugs if bug.rank == rank), key=lambda bug: order.index(bug.group)):
-            tests = ", ".join(f"[case](../known-bugs/cases/{case})" for case in bug.cases)
+            links = [f"[case](../known-bugs/cases/{case})" for case in bug.cases]
+            links += [f"[test](../{file})" for file in sorted({test.split("::")[0] for test in bug.should_panic})]
+            tests = ", ".join(links)
             text += f"| {groups[bug.group].title} | {bug.what} | {bug.meanwhile} | {tests or 'None yet'} |\n"
     return text
 

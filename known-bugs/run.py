@@ -53,6 +53,7 @@ def environment() -> dict[str, str]:
         **({"LARKWIRE_RELEASED": str(released)} if released.exists() else {}),
         **{name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")},
         "CHECKOUT": str(ROOT),
+        "PEERS": str(BUILT / "peers/bin"),
         "APPS": str(BUILT / "apps/release"),
         "BINDINGS": str(BUILT / "bindings"),
         "PATH": f"{BUILT}/venv/bin:{os.environ['PATH']}",
@@ -64,8 +65,9 @@ def environment() -> dict[str, str]:
 class Player:
     """Plays cases, each in a temporary folder of its own."""
 
-    def __init__(self, limit: int) -> None:
+    def __init__(self, limit: int, flags: list[str]) -> None:
         self.limit = limit
+        self.flags = flags
         self.is_stopped = False
 
     def play(self, bug: Bug, case: str) -> Outcome:
@@ -74,7 +76,7 @@ class Player:
             folder.chmod(0o1777)  # PostgreSQL runs as another user.
             with tempfile.TemporaryFile() as log:
                 process = subprocess.Popen(
-                    [*ISOLATED, INSIDE, "case", str(self.limit), str(CASES / case)],
+                    [*ISOLATED, INSIDE, "case", str(self.limit), str(CASES / case), *self.flags],
                     cwd=folder,
                     env={**environment(), "TMPDIR": str(folder)},
                     stdin=subprocess.DEVNULL,
@@ -119,6 +121,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="cases at once")
     parser.add_argument("--limit", type=int, default=220, help="seconds for each case")
     parser.add_argument("--verbose", action="store_true", help="print all that each case printed")
+    parser.add_argument("--control", action="store_true", help="leave out the triggers, so that every case must pass")
     options = parser.parse_args()
     _, bugs = load()
     if unknown := set(options.bugs) - {bug.name for bug in bugs}:
@@ -128,7 +131,8 @@ def main() -> None:
     ]
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    player, pool, began = Player(options.limit), ThreadPoolExecutor(options.jobs), time.monotonic()
+    player = Player(options.limit, ["--control"] * options.control)
+    pool, began = ThreadPoolExecutor(options.jobs), time.monotonic()
     outcomes = []
     try:
         slowest_first = sorted(bugs, key=lambda bug: -bug.seconds)
@@ -140,6 +144,8 @@ def main() -> None:
     finally:
         player.is_stopped = True
         pool.shutdown(cancel_futures=True)
+    if options.control:
+        sys.exit(any(outcome.result != PASSES for outcome in outcomes))
     summarise(outcomes, time.monotonic() - began)
     sys.exit(any(outcome.fails_the_run for outcome in outcomes))
 

@@ -251,10 +251,11 @@ def stop(edge):
 
 
 class UdpRelay:
-    """Passes datagrams to an edge and back. While `is_deaf`, the edge's are lost."""
+    """Passes datagrams to an edge and back. It loses those for which `loses(data, client, is_up)` is true."""
 
-    def __init__(self, edge):
-        self.port, self.target, self.is_deaf, self.heard = port(), ("127.0.0.1", edge.port), False, 0
+    def __init__(self, edge, loses):
+        self.port, self.target, self.loses = port(), ("127.0.0.1", edge.port), loses
+        self.url = f"https://localhost:{self.port}"
         self.front = socket.socket(type=socket.SOCK_DGRAM)
         self.front.bind(("127.0.0.1", self.port))
         threading.Thread(target=self.up, daemon=True).start()
@@ -263,32 +264,30 @@ class UdpRelay:
         backs = {}
         while True:
             data, client = self.front.recvfrom(65536)
-            self.heard = time.monotonic()
             if client not in backs:
                 backs[client] = socket.socket(type=socket.SOCK_DGRAM)
                 backs[client].bind(("127.0.0.1", port()))
                 threading.Thread(target=self.down, args=(backs[client], client), daemon=True).start()
-            backs[client].sendto(data, self.target)
+            if not self.loses(data, client, True):
+                backs[client].sendto(data, self.target)
 
     def down(self, back, client):
         while True:
             data = back.recv(65536)
-            if not self.is_deaf:
+            if not self.loses(data, client, False):
                 self.front.sendto(data, client)
 
 
 class TcpRelay:
-    """A way to an edge that passes no UDP. `cut()` ends the connections that are open."""
+    """Passes TCP from a port of our choice to an edge."""
 
-    def __init__(self, edge):
-        self.port, self.target, self.open = port(), ("127.0.0.1", edge.port), []
-        self.listener = socket.create_server(("127.0.0.1", self.port))
+    def __init__(self, edge, number):
+        self.target, self.listener = ("127.0.0.1", edge.port), socket.create_server(("127.0.0.1", number))
         threading.Thread(target=self.accept, daemon=True).start()
 
     def accept(self):
         while True:
             pair = [self.listener.accept()[0], socket.create_connection(self.target)]
-            self.open += pair
             for ends in (pair, pair[::-1]):
                 threading.Thread(target=self.pump, args=ends, daemon=True).start()
 
@@ -298,7 +297,31 @@ class TcpRelay:
                 sink.sendall(data)
             sink.shutdown(socket.SHUT_WR)
 
-    def cut(self):
-        while self.open:
-            with contextlib.suppress(OSError):
-                self.open.pop().shutdown(socket.SHUT_RDWR)
+
+def link(edge, *flags):
+    """The port of an emulated link to an edge, for UDP."""
+    route = ["--listen", f"127.0.0.1:{(number := port())}", "--to", f"127.0.0.1:{edge.port}"]
+    start(LARKWIRE, "link", *route, *flags, stdout=subprocess.PIPE).stdout.readline()
+    return number
+
+
+def wait_until(holds, what, seconds=60):
+    end = time.monotonic() + seconds
+    while not holds():
+        need(time.monotonic() < end, what)
+        time.sleep(0.02)
+
+
+def drain_seconds(edge):
+    began = time.monotonic()
+    stop(edge)
+    print(f"the drain took {(took := time.monotonic() - began):.1f} s")
+    return took
+
+
+def bindings():
+    """The Python bindings."""
+    sys.path.insert(0, os.environ["BINDINGS"] + "/python")
+    import larkwire
+
+    return larkwire

@@ -28,8 +28,8 @@ fn a_byte_that_is_held_and_dropped_over_and_over_earns_no_credit() {
     assert!(credit <= Config::server().quic.connection_window as usize, "{credit} bytes");
 }
 
-#[test]
-fn interleaved_heads_that_fill_the_window_are_served_or_rejected_without_delay() {
+/// How many of 60 interleaved heads of 8 kB are served, and how many rejected.
+fn interleave_heads() -> (usize, usize) {
     let mut pair: Pair<Quic, Connection> = connect();
     let head = headers(&request("GET", &[("cookie", &"~".repeat(8000))]));
     let mut streams: Vec<_> = (0..60).map(|_| (pair.client().unwrap().open(Dir::Bi).unwrap(), 0)).collect();
@@ -43,8 +43,20 @@ fn interleaved_heads_that_fill_the_window_are_served_or_rejected_without_delay()
     let served = heads(pair.server()).len();
     let rejected =
         streams.iter().filter(|(id, _)| pair.client().unwrap().take(*id) == Err(Code::REQUEST_REJECTED));
-    assert_eq!(served + rejected.count(), 60);
+    (served, rejected.count())
+}
+
+#[test]
+fn interleaved_heads_that_fill_the_window_are_served_or_rejected_without_delay() {
+    let (served, rejected) = interleave_heads();
+    assert_eq!(served + rejected, 60);
     assert!(served >= 10, "{served}");
+}
+
+#[test]
+#[should_panic(expected = "known bug R44")]
+fn interleaved_heads_that_fill_the_window_are_all_served() {
+    assert_eq!(interleave_heads(), (60, 0), "known bug R44");
 }
 
 #[test]

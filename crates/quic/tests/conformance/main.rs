@@ -7,6 +7,7 @@ mod bounds;
 mod closing;
 mod connection_ids;
 mod credit;
+mod departures;
 mod handshake;
 mod index;
 mod keys;

@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""Two edges share a SQLite ledger. One is paused inside a commit, and the other takes no payment.
+
+--control pauses it between commits.
+"""
+
+import signal
+import sqlite3
+
+from common import *
+
+
+def pay(edge):
+    return curl(edge.url + "/pay", "-H", f"idempotency-key: {key()}", "-d", "cents=1250", "-m", 20)
+
+
+def is_locked(ledger):
+    with contextlib.closing(sqlite3.connect(ledger, timeout=0.2)) as db:
+        try:
+            db.execute("BEGIN IMMEDIATE")
+        except sqlite3.OperationalError:
+            return True
+    return False
+
+
+def shows():
+    backend = till()[0]
+    frozen, other = Edge(backend), Edge(backend)
+
+    def load():
+        while True:
+            pay(frozen)
+
+    def freeze():
+        frozen.process.send_signal(signal.SIGSTOP)
+        time.sleep(0.01)
+        return is_locked(frozen.ledger) != CONTROL or frozen.process.send_signal(signal.SIGCONT)
+
+    for _ in range(4):
+        threading.Thread(target=load, daemon=True).start()
+    wait_until(freeze, "it was never caught in a commit")
+    print("the other edge:", (answer := pay(other)).text)
+    return answer.status != 201
+
+
+main(shows)

@@ -1,0 +1,32 @@
+#!/usr/bin/env python3
+"""The log's reader is behind. A payment is reported as in doubt, the edge is killed, and no line names the key.
+
+--control has a reader that keeps up.
+"""
+
+from common import *
+
+
+def shows():
+    stop(edge := Edge(Backend(lambda _: None)))
+    reader, writer = os.pipe()
+    process = start(LARKWIRE, "edge", "--config", edge.config, stdout=subprocess.PIPE, stderr=writer)
+    need(process.stdout.readline(), "the edge did not start")
+    time.sleep(1)
+    if not CONTROL:
+        filler = os.open(f"/proc/self/fd/{writer}", os.O_WRONLY | os.O_NONBLOCK)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                os.write(filler, b"\n")
+        os.close(filler)
+    answer = curl(edge.url + "/pay", "-H", f"idempotency-key: {(value := key())}", "-d", "cents=1250")
+    need(edge.doubts(), f"no doubt: {answer.text}")
+    time.sleep(1)
+    process.kill()
+    process.wait()
+    os.close(writer)
+    with open(reader) as log:
+        return value not in log.read()
+
+
+main(shows)
