@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Builds the released `larkwire` into a folder, once, and prints its path. With no history it prints none.
+# Builds a released `larkwire` into a folder, once, and prints its path. With no history it prints none.
 #
-#     interop/build-released.sh DIR
+#     interop/build-released.sh DIR [COMMIT]    # 0.1.0 by default
 set -euo pipefail
 
-commit=00a40c0
+commit=${2:-00a40c0}
 dir=$(realpath -m "$1")/$commit
 cd "$(dirname "$0")/.."
 
@@ -14,7 +14,7 @@ if [[ ! -x $dir/larkwire ]]; then
         exit
     fi
     mkdir -p "$dir/source"
-    git archive $commit | tar -x -C "$dir/source"
+    git archive "$commit" | tar -x -C "$dir/source"
     # Its dev profile is optimised enough, and builds in a fraction of the time.
     CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0 cargo build --quiet --locked --package larkwire-cli \
         --manifest-path "$dir/source/Cargo.toml" --target-dir "$dir/source/target"

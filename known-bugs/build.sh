@@ -12,7 +12,7 @@ programs() {
 }
 
 released() {
-    interop/build-released.sh target/interop/released >/dev/null
+    for commit in 00a40c0 c16994b; do interop/build-released.sh target/interop/released $commit >/dev/null; done
 }
 
 apps() {
