@@ -16,10 +16,12 @@ the shared headers opened the record. Now the record's claim is looked up in the
 is another. A record of another scope also opens only to the retry secret, or to headers that include the token itself.
 
 A record of an earlier release does not say which claim named its user. If a route ignores `authorization`, and one user's new
-claim has the value of another's old one, that record cannot be told from the user's own.
+claim has the value of another's old one, that record cannot be told from the user's own. So on a route with `user` an old record counts as
+one of another scope, and opens only to the secret or the token.
 
 **Cost.** 24 bytes more in each record of a route with `user`, and 4 in every record. On a route that ignores `authorization`,
-a retry with no secret gets 403 across such a restart.
+a retry with no secret gets 403 across such a restart, or across the upgrade.
 
-**Test.** `scopes::two_users_share_no_payment_even_if_nothing_else_tells_them_apart`, that test of the ledger, and
+**Test.** `scope_changes::an_old_record_does_not_go_to_whom_another_claim_gives_its_users_name`,
+`scopes::two_users_share_no_payment_even_if_nothing_else_tells_them_apart`, that test of the ledger, and
 `scope_changes::headers_that_users_share_open_no_payment_of_another_scope`.

@@ -10,7 +10,8 @@ the same request frees the key, and leaves no note.
 
 **The way back through another URL still loops.** The request that comes back is the same as a retry of the first, which must get
 the first redirect. Telling them apart means following the notes to see that they close a circle, and then setting them aside.
-That was not built.
+That was not built. A second look found that it is not enough: only the circle's entry may reopen, or a late copy at another of its
+URLs could run while the entry sends the payment elsewhere, and the entry's next redirect needs an address of its own.
 
 **Cost.** None.
 

@@ -8,9 +8,12 @@ The second operator tester found it. The redirect was within one host, and the r
 Whatever follows it then meets that record, and cannot run. A note that leads elsewhere may be outdated (F156), so it gets
 `redirected_earlier`.
 
-The edge does not look whether that `location` has another `user`. If it has, and 0.2.0 later sent the same request to a second
-place, where an edge of this release ran it, the first place could run it too. That was not tried.
+That first fix missed that the `location` may have another `user`, where a row of another path bars nothing. If 0.2.0 later sent
+the request to a second place, and this release ran it there, the first place ran it too. Now the `location` must also have the path
+of the row that uses the key. An earlier release's row has none, and bars its key at every path.
 
-**Cost.** As for [F41](bug-F41-redirect-to-another-scope.md).
+**Cost.** As for [F41](bug-F41-redirect-to-another-scope.md). After two redirects by 0.2.0, a payment that this release ran is
+answered only at its last URL.
 
-**Test.** `scope_changes::a_payment_that_0_2_0_redirected_within_its_host_is_led_to_its_receipt`. The script passes.
+**Test.** `scope_changes::a_payment_that_0_2_0_redirected_within_its_host_is_led_to_its_receipt`. The script passes. For the rest,
+`scope_changes::a_redirect_of_0_2_0_is_repeated_only_if_its_follower_meets_the_payment`.

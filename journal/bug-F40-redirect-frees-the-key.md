@@ -5,9 +5,9 @@ timed out with 408. The edge said that it had not run, and a retry charged again
 
 **Cause.** The default `refused_statuses` had every status that invites another attempt, whatever apps do with it.
 
-**Fix.** The default is now `[401, 421, 431]`. A status stays only if its definition says that the request was not applied, or
-may be repeated whatever its method, and if the same request can get past it later. A first fix kept 429 because rate limits
-usually come before the handler. That was a guess: a handler that charged and then passed on its mail service's 429 ran twice.
+**Fix.** The default is now `[401]`. A status stays only if its definition says that the request was not applied, and sound apps
+cannot do without it. A first fix kept 429 because rate limits usually come before the handler. That was a guess: a handler that
+charged and then passed on its mail service's 429 ran twice. A second kept 421 and 431, which can be passed on in the same way.
 
 | Status | Frees the key | Reason |
 | --- | --- | --- |
@@ -17,18 +17,23 @@ usually come before the handler. That was a guess: a handler that charged and th
 | 408 | no | Frameworks give it for a handler that is still running. |
 | 411, 426 | no | The edge chooses the framing and the protocol, so a retry would get the same answer. |
 | 417 | no | Apps use it for "failed". |
-| 421 | yes | RFC 9110 section 15.5.20, second paragraph: a client may retry "whether or not the request method is idempotent". |
+| 421 | no | Clients may repeat it by themselves, whatever the method, and a handler can pass it on. The edge chooses the backend, so a retry seldom gets past a true one. |
 | 425 | no | The edge never sends `early-data`, so a backend that gives it means something of its own. |
 | 428 | no | It comes from the handler, which may have begun the payment before it asks for more. |
 | 429 | no | RFC 6585 section 4 says that there were too many requests, and how long to wait before "a new request". It says nothing of what became of this one. |
-| 431 | yes | RFC 6585 section 5, first paragraph: the server is "unwilling to process the request", which "MAY be resubmitted", with no condition on the method. |
+| 431 | no | A handler that forwards its headers to another service can pass it on. A true one takes another request, which can have a new key. |
 | 511 | no | It belongs to captive portals, so a backend can only be passing it on. |
 
-**No fix is possible** for a handler that charges and then answers 401, 421 or 431 against those definitions. Take two
+**No fix is possible** for a handler that charges and then answers 401 against its definition. Take two
 histories. In one, a login check refuses an expired token with 401. In the other, the handler charges and then writes the
 same bytes. The edge sees the same in both, and so does the phone. In the first, the phone must be able to pay with a fresh
 token. Whatever lets it, under the same key or a new one, charges twice in the second. Only the backend knows, so a route can
 take the status off its list.
+
+**An empty default was tried.** It would make "once for each key" hold whatever a handler does. But the 401 for an expired token is
+then stored, and is the answer to every retry. The manual of 0.2.0 tells apps to resume with a fresh token after a 401, so all of
+those would stop paying, until they took a new key, which charges twice in the second history as before. So 401 stays, as the one
+default that the route has not named.
 
 A stored redirect that is followed with its key on the same host gets 422, which says that the payment may have run. Letting
 it through was considered and dropped: the key would reach the backend twice on the edge's own reading of a status.

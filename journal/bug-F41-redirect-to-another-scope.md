@@ -16,8 +16,10 @@ address of its own. That saved a read, and caused [F229](bug-F229-redirect-expir
 Those are now read too. 0.2.0 kept only a request's first redirect, so the payment may have run at a later one (F156). Such a
 request gets `redirected_earlier`, unless its redirect [is known to be safe](bug-F284-old-redirect-cannot-be-resumed.md).
 
-Two things are left of 0.2.0's notes, whose address is a hash of the whole request. A status query has no request, so it
-still says `absent` at the first host, as 0.2.0 did. And a note is missed if 0.2.0 hashed a compressed body as it was written.
+The address of such a note is a hash of the whole request. 0.2.0 hashed a body in br or zstd, or a large one in gzip, as it was
+written, so a compressed request is looked for in that form too, at the cost of a read
+(`scope_changes::a_compressed_request_that_0_2_0_redirected_is_not_forwarded_again`). A status query has no request, so it still says
+`absent` at the first host, as 0.2.0 did.
 
 **Cost.** A claim of a key that the client did not just draw takes one more read, or two on a route with `user`. On a route that
 names a redirect, every claim takes a second commit. Neither was measured. A request that 0.2.0 redirected, and that has not run

@@ -5,7 +5,7 @@ use crate::claimant::{Claimant, Presence};
 use crate::clock::View;
 use crate::key::KeyId;
 use crate::record::{self, ClaimRecord, Record, SettledRecord, Stored};
-use crate::scope::Kin;
+use crate::scope::{Endpoint, Kin};
 use crate::seal::{Lock, RecordKey};
 use crate::store::{ClaimRow, Row};
 use crate::{Attempt, Caller, Error, Payment, Response};
@@ -31,8 +31,8 @@ pub enum Status {
     /// It did not run here, and was sent to another URL. A retry of that request gets the redirect again.
     Redirected(Option<Response>),
     /// The same, by 0.2.0, which noted only the first of a request's redirects. So to repeat that one could run the
-    /// payment at a second place. It is given only if the key is used up in this scope, and is safe if it stays there.
-    RedirectedEarlier(Option<Response>),
+    /// payment at a second place. It is given only if the caller has used the key up, and is safe if it leads to there.
+    RedirectedEarlier(Option<(Response, Endpoint)>),
     /// The key was used for another method, path, query or body.
     Mismatch,
     /// The key is in use, and this caller has not shown that it is theirs.
@@ -49,10 +49,16 @@ pub enum Status {
 pub(crate) enum Finding {
     Status(Status),
     InDoubt(Box<StaleClaim>),
+    /// The caller's row for another request.
+    Mismatch(Endpoint),
     /// A row of [anyone](Owner::Anyone) that is about another caller or request.
     Foreign,
     /// The [note](crate::Key::note_ids) of a redirect.
-    Note(Status),
+    Note {
+        status: Status,
+        /// The attempt's caller is the one that was redirected.
+        is_own: bool,
+    },
 }
 
 /// Whose row an address holds.
@@ -62,6 +68,8 @@ pub(crate) enum Owner {
     Key,
     /// That of any key with the same text. It counts unless it shows that it is about another payment.
     Anyone,
+    /// The same, but that earlier releases kept the key's own row here.
+    Former,
 }
 
 impl Finding {
@@ -75,16 +83,12 @@ impl Finding {
     ) -> Result<Self, Error> {
         let admit = |lock: &Lock, status: Option<u16>| {
             let kin = match kin(lock, attempt, owner) {
-                // A client follows these with the same request and key. And a handle's secret names one payment.
+                // A client follows these with the same request and key.
                 Kin::OtherEndpoint if payment.is_some() && matches!(status, Some(307 | 308)) => Kin::Maybe,
-                Kin::OtherEndpoint if payment.is_none() && lock.has_secret_of(id, &attempt.caller) => {
-                    Kin::Maybe
-                }
                 kin => kin,
             };
             admit((lock, id, kin), attempt, payment, owner)
         };
-        let refused = |status: Option<Status>| Ok(status.map_or(Self::Foreign, Self::Status));
         match row {
             Row::Claim(row) => {
                 let ClaimRecord { lock, claimant, key: name, .. } = Record::from_bytes(&row.record)?;
@@ -92,13 +96,13 @@ impl Finding {
                     Ok(_) if is_running(view, &row, &claimant) => Ok(Self::Status(Status::Running)),
                     Ok(key) => Ok(Self::InDoubt(Box::new(StaleClaim { token: row.token, lock, key, name }))),
                     // It may be a late copy of the request that was redirected to this one.
-                    Err(Some(Status::Mismatch))
+                    Err(Self::Mismatch(_))
                         if lock.annex.as_ref().is_some_and(|annex| annex.may_redirect)
                             && is_running(view, &row, &claimant) =>
                     {
                         Ok(Self::Status(Status::Running))
                     }
-                    Err(status) => refused(status),
+                    Err(finding) => Ok(finding),
                 }
             }
             Row::Settled(bytes) => {
@@ -112,7 +116,7 @@ impl Finding {
                         Status::Completed(_) if !is_sure => Status::Withheld,
                         status => status,
                     })),
-                    Err(status) => refused(status),
+                    Err(finding) => Ok(finding),
                 }
             }
         }
@@ -125,9 +129,7 @@ impl Finding {
         payment: Option<&Payment>,
         owner: Owner,
     ) -> Result<Self, Error> {
-        let is_foreign = |lock: &Lock| {
-            owner == Owner::Anyone && matches!(kin(lock, attempt, owner), Kin::OtherUser | Kin::OtherEndpoint)
-        };
+        let is_foreign = |lock: &Lock| is_foreign(kin(lock, attempt, owner), payment, owner);
         let settled = match row {
             Row::Settled(bytes) => SettledRecord::from_bytes(&bytes)?,
             Row::Claim(row) => {
@@ -137,28 +139,38 @@ impl Finding {
                 } else {
                     Status::Redirected(None)
                 };
-                return Ok(if is_foreign(&lock) { Self::Foreign } else { Self::Note(status) });
+                return Ok(if is_foreign(&lock) {
+                    Self::Foreign
+                } else {
+                    Self::Note { status, is_own: false }
+                });
             }
         };
         let lock = &settled.lock;
         if is_foreign(lock) {
             return Ok(Self::Foreign);
         }
-        let status = if lock.annex.is_some() { Status::Redirected } else { Status::RedirectedEarlier };
+        let (is_earlier, is_own) = (lock.annex.is_none(), lock.is_redirect_of(id, &attempt.caller));
         let key = payment.and_then(|payment| {
             let key = lock.open(id, &attempt.caller).or_else(|| lock.open(id, &Caller::of_request(payment)));
             key.filter(|key| lock.is_for(key, payment))
         });
-        Ok(Self::Note(match key.map(|key| replay(settled, &key)).transpose()? {
-            Some(Status::Completed(redirect)) => status(Some(redirect)),
-            _ => status(None),
-        }))
+        let redirect = match key.map(|key| replay(settled, &key)).transpose()? {
+            Some(Status::Completed(redirect)) => Some(redirect),
+            _ => None,
+        };
+        let status = match is_earlier {
+            true => Status::RedirectedEarlier(redirect.map(|redirect| (redirect, Endpoint::ANY))),
+            false => Status::Redirected(redirect),
+        };
+        Ok(Self::Note { status, is_own })
     }
 
     /// Of the findings at a key's addresses, the one that says most about this caller's payment.
     pub(crate) fn verdict(findings: &[Self]) -> Status {
         let status = |finding: &Self| match finding {
-            Self::Status(status) | Self::Note(status) => status.clone(),
+            Self::Status(status) | Self::Note { status, .. } => status.clone(),
+            Self::Mismatch(_) => Status::Mismatch,
             Self::InDoubt(_) => Status::InDoubt,
             Self::Foreign => Status::Absent,
         };
@@ -175,13 +187,20 @@ impl Finding {
             Status::Absent => u8::MAX,
             _ => 9,
         };
-        let best = findings.iter().map(status).min_by_key(rank).expect("a key has an address");
-        let note = findings.iter().filter(|it| matches!(it, Self::Note(_))).map(status).min_by_key(rank);
-        match (best, note) {
-            // The key went to the request that followed the redirect.
-            (Status::Mismatch, Some(note)) => note,
+        let best = findings.iter().min_by_key(|it| rank(&status(it))).expect("a key has an address");
+        // The key may have gone to the request that followed the redirect, and that may have had other cookies.
+        let explains_best = |finding: &&Self| match (best, finding) {
+            (Self::Mismatch(_), Self::Note { .. }) => true,
+            (Self::Status(Status::Taken), Self::Note { is_own, .. }) => *is_own,
+            _ => false,
+        };
+        let note = findings.iter().filter(explains_best).map(status).min_by_key(rank);
+        match (note.unwrap_or_else(|| status(best)), best) {
+            (Status::RedirectedEarlier(Some((redirect, _))), Self::Mismatch(endpoint)) => {
+                Status::RedirectedEarlier(Some((redirect, *endpoint)))
+            }
             (Status::RedirectedEarlier(_), _) => Status::RedirectedEarlier(None),
-            (best, _) => best,
+            (status, _) => status,
         }
     }
 }
@@ -189,29 +208,34 @@ impl Finding {
 fn kin(lock: &Lock, attempt: &Attempt, owner: Owner) -> Kin {
     match &lock.annex {
         Some(annex) => annex.scope.kin(&attempt.key, attempt.caller.aliases()),
-        None if owner == Owner::Key => Kin::Same,
+        // An earlier release's row does not say what named its user, and another naming may give somebody else that name.
+        None if owner == Owner::Key && attempt.key.named_user().is_none() => Kin::Same,
         None => Kin::Maybe,
     }
 }
 
-/// Opens a row that is the attempt's own. Otherwise it gives the refusal, or none if the row is no bar.
+/// Whether a row shows that it is about another payment. A question may come at any path, so that shows nothing.
+fn is_foreign(kin: Kin, payment: Option<&Payment>, owner: Owner) -> bool {
+    owner != Owner::Key && (kin == Kin::OtherUser || kin == Kin::OtherEndpoint && payment.is_some())
+}
+
+/// Opens a row that is the attempt's own. Otherwise it says what the row means to the attempt.
 fn admit(
     (lock, id, kin): (&Lock, KeyId, Kin),
     attempt: &Attempt,
     payment: Option<&Payment>,
     owner: Owner,
-) -> Result<RecordKey, Option<Status>> {
+) -> Result<RecordKey, Finding> {
+    if is_foreign(kin, payment, owner) {
+        return Err(Finding::Foreign);
+    }
+    let may_be_another_routes = kin == Kin::OtherEndpoint || lock.annex.is_none() && owner == Owner::Anyone;
     // The caller is checked first, or a stranger could test guesses at the request.
     let key = match kin {
-        Kin::OtherUser | Kin::OtherEndpoint if owner == Owner::Anyone => return Err(None),
         Kin::OtherUser => None,
-        Kin::Maybe if owner == Owner::Anyone && lock.is_anonymous() => None,
-        // An earlier release's row does not say at which path it ran, and a question has no request to compare.
-        Kin::Maybe
-            if lock.annex.is_none() && payment.is_none() && !lock.has_secret_of(id, &attempt.caller) =>
-        {
-            None
-        }
+        // A question has no request to compare, but a handle's secret names one payment.
+        _ if may_be_another_routes && payment.is_none() && !lock.has_secret_of(id, &attempt.caller) => None,
+        Kin::Maybe if owner != Owner::Key && lock.is_anonymous() => None,
         Kin::Same => lock.open(id, &attempt.caller),
         // Within a scope the address keeps users apart. Here only the proof can.
         Kin::Maybe | Kin::OtherEndpoint => lock.open(id, &attempt.caller.in_person()),
@@ -219,9 +243,9 @@ fn admit(
     match key {
         Some(key) if payment.is_none_or(|payment| lock.is_for(&key, payment)) => Ok(key),
         // It only repeats the key's own row.
-        _ if owner == Owner::Anyone && kin == Kin::Same => Err(None),
-        None => Err(Some(Status::Taken)),
-        Some(_) => Err(Some(Status::Mismatch)),
+        _ if owner != Owner::Key && kin == Kin::Same => Err(Finding::Foreign),
+        None => Err(Finding::Status(Status::Taken)),
+        Some(_) => Err(Finding::Mismatch(lock.endpoint())),
     }
 }
 

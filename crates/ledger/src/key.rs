@@ -141,13 +141,16 @@ impl Key {
     pub(crate) fn note_ids(&self, payment: Option<&Payment>) -> impl Iterator<Item = KeyId> + use<> {
         let id = self.id();
         let [meaning, digest] = [payment.map(|it| it.meaning), payment.map(|it| it.digest)];
-        [meaning].into_iter().chain((digest != meaning).then_some(digest)).map(move |request| {
-            let (scoped, mut id) =
-                (hash("redirect", [&id.0[..]].into_iter().chain(request.as_ref().map(|it| &it[..]))), id);
-            id.0[7] ^= 1;
-            id.0[8..].copy_from_slice(&scoped[..8]);
-            id
-        })
+        [meaning]
+            .into_iter()
+            .chain((digest != meaning).then_some(digest))
+            .map(move |request| id.note(request))
+    }
+
+    /// Those, and where 0.2.0 may have put its note instead.
+    pub(crate) fn note_ids_to_read(&self, payment: Option<&Payment>) -> impl Iterator<Item = KeyId> + use<> {
+        let earlier = payment.and_then(|it| it.coded_meaning).map(|meaning| self.id().note(Some(meaning)));
+        self.note_ids(payment).chain(earlier)
     }
 
     pub(crate) fn of_former_user(&self) -> Option<Self> {
@@ -202,6 +205,13 @@ pub(crate) struct KeyId(pub(crate) [u8; 16]);
 
 impl KeyId {
     pub(crate) const ALL: RangeInclusive<Self> = Self([0; 16])..=Self([0xff; 16]);
+
+    fn note(mut self, request: Option<[u8; 32]>) -> Self {
+        let scoped = hash("redirect", [&self.0[..]].into_iter().chain(request.as_ref().map(|it| &it[..])));
+        self.0[7] ^= 1;
+        self.0[8..].copy_from_slice(&scoped[..8]);
+        self
+    }
 
     pub(crate) fn in_any_scope(text: &[u8]) -> RangeInclusive<Self> {
         let prefix = hash("key", [text]);

@@ -65,6 +65,7 @@ pub use key::{Key, KeyError};
 pub use ledger::{Ledger, default_path};
 pub use options::Options;
 pub use payment::Payment;
+pub use scope::Endpoint;
 pub use seal::{Caller, Release};
 pub use shards::{Growth, SLOTS, Share, check_stores};
 pub use store::{Gatherer, check_location, join_locations, location_in};

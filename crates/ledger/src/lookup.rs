@@ -101,7 +101,11 @@ impl Lookup<'_> {
         }
         let (mut addresses, mut notes) = (Vec::new(), Vec::new());
         for (scope, reach) in scopes {
-            let owner = if reach == Reach::Own { Owner::Key } else { Owner::Anyone };
+            let owner = match reach {
+                Reach::Own => Owner::Key,
+                Reach::Former => Owner::Former,
+                Reach::Shared | Reach::Alias => Owner::Anyone,
+            };
             let role = if reach == Reach::Alias { Role::Read } else { Role::Claimed };
             addresses.extend(self.places(scope.id(), &bare, role, owner));
             // An edge of 0.1.0 on this route looks under the user that it knows, and by the key as it came.
@@ -113,7 +117,9 @@ impl Lookup<'_> {
             }
             if may_redirect || may_be_old && reach != Reach::Alias {
                 notes.extend(
-                    scope.note_ids(self.payment).flat_map(|id| self.places(id, &bare, Role::Read, owner)),
+                    scope
+                        .note_ids_to_read(self.payment)
+                        .flat_map(|id| self.places(id, &bare, Role::Read, owner)),
                 );
             }
         }
@@ -154,7 +160,7 @@ impl Lookup<'_> {
         loop {
             let expected = Finding::verdict(&findings);
             let is_doubt = expected == Status::InDoubt;
-            let is_noted = findings.iter().any(|finding| matches!(finding, Finding::Note(_)));
+            let is_noted = findings.iter().any(|finding| matches!(finding, Finding::Note { .. }));
             if !(expected == Status::Absent || is_doubt && reclaim == Reclaim::InDoubt && !is_noted) {
                 return Ok(Decision::Refused(expected));
             }
@@ -170,9 +176,9 @@ impl Lookup<'_> {
                 Finding::Status(Status::Absent) => !visit.was_outrun,
                 Finding::Status(Status::Completed(_) | Status::Unstored { .. } | Status::Running)
                 | Finding::InDoubt(_)
-                | Finding::Note(_) => false,
+                | Finding::Note { .. } => false,
                 // It bars a new payment, but not one that has its own record.
-                Finding::Status(_) => is_doubt && !visit.was_outrun,
+                Finding::Status(_) | Finding::Mismatch(_) => is_doubt && !visit.was_outrun,
             });
             if is_clear {
                 let holds = visits.into_iter().filter_map(|visit| visit.hold).map(Hold::grant).collect();
@@ -195,7 +201,7 @@ impl Lookup<'_> {
         let may_have_missed = addresses
             .iter()
             .zip(&*visits)
-            .any(|(address, visit)| address.owner == Owner::Anyone && is_unwritten(address, visit));
+            .any(|(address, visit)| address.owner != Owner::Key && is_unwritten(address, visit));
         let unwritten = addresses
             .iter()
             .zip(visits)
@@ -252,13 +258,16 @@ impl Lookup<'_> {
     async fn hold(&self, address: &Address, known: Finding, spelling: &[u8]) -> Result<Visit, Halt> {
         let stale = match known {
             Finding::InDoubt(stale) => Some(*stale),
-            Finding::Status(Status::Mismatch | Status::Taken) | Finding::Foreign | Finding::Note(_) => {
+            Finding::Status(Status::Taken)
+            | Finding::Mismatch(_)
+            | Finding::Foreign
+            | Finding::Note { .. } => {
                 return self.read(address).await;
             }
             Finding::Status(_) if address.role == Role::Claimed => None,
             Finding::Status(_) => return self.read(address).await,
         };
-        let is_copy = address.owner == Owner::Anyone && stale.is_none();
+        let is_copy = address.owner != Owner::Key && stale.is_none();
         let (driver, payment) = (&self.drivers[address.shard], self.payment());
         let (hold, op) = Hold::draft(
             driver,

@@ -10,6 +10,8 @@ pub struct Payment {
     pub(crate) digest: [u8; 32],
     /// The same for every way of writing the request.
     pub(crate) meaning: [u8; 32],
+    /// The same with the body left in its coding, if it has one.
+    pub(crate) coded_meaning: Option<[u8; 32]>,
     /// Of the headers that say what the request does, if it has any.
     pub(crate) operation: Option<[u8; 32]>,
     pub(crate) may_redirect: bool,
@@ -27,6 +29,7 @@ impl Payment {
         Self {
             digest,
             meaning: digest,
+            coded_meaning: None,
             operation: None,
             may_redirect: false,
             summary: method.chars().chain([' ']).chain(path.chars()).take(Self::SUMMARY_CHARS).collect(),
@@ -37,6 +40,13 @@ impl Payment {
     #[must_use]
     pub fn meaning<'a>(self, canonical: impl IntoIterator<Item = &'a [u8]>) -> Self {
         Self { meaning: hash("meaning", canonical), ..self }
+    }
+
+    /// Adds the canonical form of a request whose body is left compressed. 0.2.0 decoded only some bodies, and noted
+    /// the redirects of the others under this.
+    #[must_use]
+    pub fn coded_meaning<'a>(self, canonical: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        Self { coded_meaning: Some(hash("meaning", canonical)), ..self }
     }
 
     /// Says whether its claim may end in a [redirect](crate::Claim::redirect). Such a claim takes a second commit, in

@@ -35,7 +35,25 @@ pub(crate) enum Kin {
     OtherEndpoint,
 }
 
+/// The path at which a key was used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Endpoint(Option<[u8; 4]>);
+
+impl Endpoint {
+    /// That of an earlier release's row, which names none, and so bars its key at all.
+    pub(crate) const ANY: Self = Self(None);
+
+    /// Whether the key's row bars it at this canonical path, whatever the scope there.
+    pub fn bars(self, key: &Key, path: &[u8]) -> bool {
+        self.0.is_none_or(|endpoint| endpoint == fingerprint(&Key::bare_text(key.text()), path))
+    }
+}
+
 impl Scope {
+    pub(crate) fn endpoint(&self) -> Endpoint {
+        Endpoint(Some(self.endpoint))
+    }
+
     pub(crate) fn new(key: &Key) -> Self {
         let salt = Key::bare_text(key.text());
         let user = key.named_user().map(|user| User::new(&salt, user));

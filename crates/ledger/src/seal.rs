@@ -14,7 +14,7 @@ use crate::Key;
 use crate::hash::hash;
 use crate::key::KeyId;
 use crate::payment::Payment;
-use crate::scope::Scope;
+use crate::scope::{Endpoint, Scope};
 use crate::token::Token;
 
 /// The proofs that an attempt comes from whoever made the first. Any one of them is enough.
@@ -237,6 +237,16 @@ impl Lock {
 
     pub(crate) fn is_redirect(&self) -> bool {
         self.annex.as_ref().is_some_and(|annex| annex.is_redirect)
+    }
+
+    /// Whether this is the note of a redirect that `caller` got. That of a caller with no proof has only its sender's.
+    pub(crate) fn is_redirect_of(&self, id: KeyId, caller: &Caller) -> bool {
+        let is_guest = caller.credentials.is_empty() && caller.secret.is_none();
+        self.is_redirect() && (self.open(id, caller).is_some() || is_guest && self.masked_keys.len() == 1)
+    }
+
+    pub(crate) fn endpoint(&self) -> Endpoint {
+        self.annex.as_ref().map_or(Endpoint::ANY, |annex| annex.scope.endpoint())
     }
 
     pub(crate) fn is_for(&self, key: &RecordKey, payment: &Payment) -> bool {

@@ -15,10 +15,9 @@ use toml::Spanned;
 use super::values::{BackendUrl, Header, Host, Locations, Prefix, RefusedStatus, Span, TableBytes, Target};
 use crate::users::UserSettings;
 
-/// The statuses whose definitions say that the request was not applied, or may be repeated whatever its method: RFC 9110
-/// sections 15.5.2 and 15.5.20, and RFC 6585 section 5. `journal/bug-F40-redirect-frees-the-key.md` has the others.
-const NOT_APPLIED: [StatusCode; 3] =
-    [StatusCode::UNAUTHORIZED, StatusCode::MISDIRECTED_REQUEST, StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE];
+/// The only status whose definition says that the request "has not been applied" (RFC 9110 section 15.5.2), and without
+/// which no payment could outlast its token. `journal/bug-F40-redirect-frees-the-key.md` has the others.
+const NOT_APPLIED: [StatusCode; 1] = [StatusCode::UNAUTHORIZED];
 
 #[derive(Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -47,17 +47,23 @@ pub(super) async fn payment(
 
 fn digest(method: &Method, uri: &Uri, headers: &HeaderMap, body: &[u8]) -> Payment {
     let method = method.as_str();
-    let inflated = inflate(headers, body);
-    let content = inflated.as_deref().unwrap_or(body);
     let kind = headers.get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok()).unwrap_or_default();
-    let (form, canonical) = canonical_content(kind, content);
     let [path, query] = target(uri);
-    let meaning =
-        [method.as_bytes(), &path, &query, form.as_bytes(), canonical.as_deref().unwrap_or(content)];
+    let with = |payment, content: &[u8], add: fn(Payment, [&[u8]; 5]) -> Payment| {
+        let (form, canonical) = canonical_content(kind, content);
+        add(
+            payment,
+            [method.as_bytes(), &path, &query, form.as_bytes(), canonical.as_deref().unwrap_or(content)],
+        )
+    };
+    let inflated = inflate(headers, body);
+    let mut payment = Payment::new(method, uri.path_and_query().map_or("/", PathAndQuery::as_str), body);
+    payment = with(payment, inflated.as_deref().unwrap_or(body), |payment, parts| payment.meaning(parts));
+    if inflated.is_some() {
+        payment = with(payment, body, |payment, parts| payment.coded_meaning(parts));
+    }
     let values = |name| headers.get_all(name).into_iter().map(move |value| (name, value.as_bytes()));
-    Payment::new(method, uri.path_and_query().map_or("/", PathAndQuery::as_str), body)
-        .meaning(meaning)
-        .operation(OPERATION_HEADERS.into_iter().flat_map(values))
+    payment.operation(OPERATION_HEADERS.into_iter().flat_map(values))
 }
 
 fn inflate(headers: &HeaderMap, body: &[u8]) -> Option<Vec<u8>> {

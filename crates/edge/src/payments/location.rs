@@ -2,18 +2,22 @@
 
 use http::Uri;
 
-use super::target::target;
+use super::target::{path, target};
 use crate::config::host_name;
 
 /// Whether the request that follows would be taken for a retry of the one to `from`.
 pub(super) fn is_same_request(location: &[u8], from: &Uri) -> bool {
-    let Some(host) = from.authority().map(host_name) else { return false };
-    resolve(location, host, from.path(), from.query())
-        .is_some_and(|to| is_at(&to, host) && target(&to) == target(from))
+    within_host(location, from).is_some_and(|to| target(&to) == target(from))
 }
 
-pub(super) fn stays_at(location: &[u8], host: &str) -> bool {
-    resolve(location, host, "/", None).is_some_and(|to| is_at(&to, host))
+/// The canonical path of the request that follows, unless it goes to another host.
+pub(super) fn path_within_host(location: &[u8], from: &Uri) -> Option<Vec<u8>> {
+    within_host(location, from).map(|to| path(to.path()))
+}
+
+fn within_host(location: &[u8], from: &Uri) -> Option<Uri> {
+    let host = host_name(from.authority()?);
+    resolve(location, host, from.path(), from.query()).filter(|to| is_at(to, host))
 }
 
 /// A key's scope has no port.

@@ -127,6 +127,12 @@ impl Payments {
                     let answer = self.run(claim, (&keyed, &payment), (head, body), &route, &mut reply).await;
                     reply.finish(answer);
                 }
+                Ok(Decision::Refused(Status::RedirectedEarlier(Some((redirect, used_at)))))
+                    if stored::next_path(&redirect, &head)
+                        .is_some_and(|path| used_at.bars(&keyed.attempt.key, &path)) =>
+                {
+                    reply.answer(self.redirect_again(redirect, &keyed).await);
+                }
                 Ok(Decision::Refused(status)) => reply.answer(self.answer(status, &keyed).await),
                 Err(refusal) => reply.answer(Err(refusal)),
             }
@@ -246,11 +252,6 @@ impl Payments {
         Err(match status {
             Status::Completed(response) => return stored::replay(response, keyed, &self.turns).await,
             Status::Redirected(Some(redirect)) => return self.redirect_again(redirect, keyed).await,
-            Status::RedirectedEarlier(Some(redirect))
-                if stored::stays_at(&redirect, keyed.attempt.key.host()) =>
-            {
-                return self.redirect_again(redirect, keyed).await;
-            }
             Status::Redirected(None) => Refusal::REDIRECTED,
             Status::RedirectedEarlier(_) => Refusal::REDIRECTED_EARLIER,
             Status::Unstored { .. } => Refusal::COMPLETED,

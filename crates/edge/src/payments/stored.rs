@@ -59,9 +59,10 @@ pub(super) fn from_redirect<B>(response: &Response<B>, request: &Head) -> Option
     is_elsewhere.then(|| larkwire_ledger::Response { status, headers, body: Bytes::new() })
 }
 
-/// Whether a redirect leads to a URL of `host`.
-pub(super) fn stays_at(redirect: &larkwire_ledger::Response, host: &str) -> bool {
-    redirect.headers.iter().any(|(name, to)| name == LOCATION.as_str() && location::stays_at(to, host))
+/// The canonical path to which a redirect sends `request`, unless that is at another host.
+pub(super) fn next_path(redirect: &larkwire_ledger::Response, request: &Head) -> Option<Vec<u8>> {
+    let (_, to) = redirect.headers.iter().find(|(name, _)| name == LOCATION.as_str())?;
+    location::path_within_host(to, &request.uri)
 }
 
 /// The response to a retry. The first attempt chose the coding, and a retry may come from another library.

@@ -25,6 +25,7 @@ mod retries;
 mod route_limits;
 mod routes;
 mod scope_changes;
+mod scope_table;
 mod scopes;
 mod second_tries;
 mod shards;

@@ -157,7 +157,7 @@ async fn a_listed_refusal_frees_the_key_and_an_unlisted_one_does_not() {
 #[tokio::test]
 async fn by_default_only_a_status_that_means_not_applied_frees_the_key() {
     let (site, mut backend) = Site::with_mock("").await;
-    let frees = [401, 421, 431];
+    let frees = [401];
     for status in [301, 302, 303, 307, 308].into_iter().chain(400..=431).chain(500..=511) {
         let keyed = || with(payment(), &[("idempotency-key", &format!("{KEY}-{status}"))]);
         let first = site.send(keyed());

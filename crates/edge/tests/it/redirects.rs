@@ -255,3 +255,17 @@ async fn a_retry_that_is_only_redirected_again_claims_nothing() {
     assert_redirected(&site, "/pay", "/v2").await;
     assert_eq!(ledger.query_row("SELECT count(*) FROM seen", [], |row| row.get::<_, i64>(0)).unwrap(), 0);
 }
+
+#[tokio::test]
+async fn a_retry_is_redirected_again_though_its_follower_had_other_cookies() {
+    for login in [&[("authorization", "Bearer ann")][..], &[]] {
+        let (site, mut backend) = Site::with_mock(NAMED).await;
+        let at = |path| with(request("POST", path, &[("idempotency-key", KEY)], "10 EUR"), login);
+        let follower = || with(at("/v2"), &[("cookie", "sessionid=ann")]);
+        exchange(&site, &mut backend, at("/pay"), &redirect(307, "/v2")).await;
+        exchange(&site, &mut backend, follower(), PAID).await;
+        assert_eq!(site.ask(at("/pay")).await.gist(), (307, Some(Invalid)), "{login:?}");
+        assert_eq!(site.ask(follower()).await.gist(), (201, Some(Replayed)));
+        assert_eq!(site.ask(with(at("/pay"), &[("authorization", "Bearer bob")])).await.verdict, Some(Taken));
+    }
+}

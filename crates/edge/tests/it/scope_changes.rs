@@ -5,45 +5,46 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use larkwire::Body;
 use larkwire::payment::Verdict::{self, Invalid, Mismatch, Replayed, Taken, Unknown};
+use larkwire_ledger::Release;
 use rcgen::{KeyPair, PKCS_ED25519};
 use serde_json::json;
 use tempfile::TempDir;
 
 use crate::support::{KEY, Mock, PAID, SECRET, Site, folder, one_route, payment, request, with};
-use crate::upgrade::format_1;
+use crate::upgrade::{format_1, rewrite_as};
 use crate::users::{EDDSA, claims, public_key, signed, token};
 
-const SUB: &str = "user = { jwks = 'JWKS' }";
-const EMAIL: &str = "user = { jwks = 'JWKS', claim = 'email' }";
+pub(crate) const SUB: &str = "user = { jwks = 'JWKS' }";
+pub(crate) const EMAIL: &str = "user = { jwks = 'JWKS', claim = 'email' }";
 const CHANGES: [(&str, &str); 4] = [("", SUB), (SUB, ""), (SUB, EMAIL), (EMAIL, SUB)];
 
-struct Issuer(KeyPair, TempDir, AtomicUsize);
+pub(crate) struct Issuer(KeyPair, TempDir, AtomicUsize);
 
 impl Issuer {
-    fn new() -> Self {
+    pub(crate) fn new() -> Self {
         let (key, folder) = (KeyPair::generate_for(&PKCS_ED25519).unwrap(), folder());
         std::fs::write(folder.path().join("jwks"), json!({"keys": [public_key(&key)]}).to_string()).unwrap();
         Self(key, folder, AtomicUsize::new(0))
     }
 
-    fn route(&self, backend: &Mock, rules: &str) -> String {
+    pub(crate) fn route(&self, backend: &Mock, rules: &str) -> String {
         one_route(&[&backend.url], &rules.replace("JWKS", self.1.path().join("jwks").to_str().unwrap()))
     }
 
     /// A payment with a token that no other request has, and these claims besides.
-    fn payment_with(&self, more: &[(&str, &str)]) -> http::Request<Body> {
+    pub(crate) fn payment_with(&self, more: &[(&str, &str)]) -> http::Request<Body> {
         let mut claims = claims("");
         claims["jti"] = self.2.fetch_add(1, Relaxed).to_string().into();
         more.iter().for_each(|&(name, value)| claims[name] = value.into());
         with(payment(), &[("authorization", &token(&self.0, &claims))])
     }
 
-    fn payment_of(&self, subject: &str) -> http::Request<Body> {
+    pub(crate) fn payment_of(&self, subject: &str) -> http::Request<Body> {
         self.payment_with(&[("sub", subject), ("email", &format!("{subject}@example.com"))])
     }
 }
 
-fn paying_backend() -> Mock {
+pub(crate) fn paying_backend() -> Mock {
     let mut backend = Mock::start();
     backend.always("paid");
     backend
@@ -68,9 +69,7 @@ async fn a_retry_with_a_fresh_token_and_no_secret_does_not_run_again() {
         let restarted = site.sibling(&issuer.route(&backend, after)).await;
         assert_eq!(verdict(&site, issuer.payment_of("7")).await, None);
         assert_eq!(verdict(&restarted, issuer.payment_of("7")).await, Some(Taken), "{before} to {after}");
-
-        let mut question = with(issuer.payment_of("7"), &[("larkwire-query", "status")]);
-        (*question.method_mut(), *question.body_mut()) = (http::Method::OPTIONS, Body::empty());
+        let question = question(issuer.payment_of("7"));
         assert_eq!((verdict(&restarted, question).await, backend.requests()), (Some(Taken), 1));
     }
 }
@@ -204,7 +203,13 @@ async fn a_numeric_user_whom_an_earlier_release_rounded_is_not_charged_again() {
     }
 }
 
-fn to(path: &str, mut request: http::Request<Body>) -> http::Request<Body> {
+pub(crate) fn question(request: http::Request<Body>) -> http::Request<Body> {
+    let mut question = with(request, &[("larkwire-query", "status")]).map(|_| Body::empty());
+    *question.method_mut() = http::Method::OPTIONS;
+    question
+}
+
+pub(crate) fn to(path: &str, mut request: http::Request<Body>) -> http::Request<Body> {
     *request.uri_mut() = format!("https://api.test{path}").parse().unwrap();
     request
 }
@@ -216,9 +221,8 @@ async fn a_question_is_not_answered_from_another_routes_payment() {
     let claims = claims("7");
     let as_ann = |path| to(path, with(payment(), &[("authorization", &token(&issuer.0, &claims))]));
     assert_eq!(verdict(&site, as_ann("/orders")).await, None);
-    let mut question = with(as_ann("/rides"), &[("larkwire-query", "status")]);
-    (*question.method_mut(), *question.body_mut()) = (http::Method::OPTIONS, Body::empty());
-    assert_eq!(verdict(&site, question).await, Some(Verdict::Absent));
+    assert_eq!(verdict(&site, question(as_ann("/rides"))).await, Some(Taken));
+    assert_eq!(site.ask(as_ann("/rides")).await.gist(), (200, None));
 }
 
 #[tokio::test]
@@ -255,7 +259,57 @@ async fn a_question_with_the_secret_finds_its_payment_from_any_path() {
     let site = Site::start(&issuer.route(&backend, "")).await;
     let restarted = site.sibling(&issuer.route(&backend, SUB)).await;
     assert_eq!(verdict(&site, to("/pay/ride-1", with(issuer.payment_of("7"), &[SECRET]))).await, None);
-    let mut question = with(issuer.payment_of("7"), &[SECRET, ("larkwire-query", "status")]);
-    (*question.method_mut(), *question.body_mut()) = (http::Method::OPTIONS, Body::empty());
-    assert_eq!(verdict(&restarted, question).await, Some(Replayed));
+    assert_eq!(verdict(&restarted, question(with(issuer.payment_of("7"), &[SECRET]))).await, Some(Replayed));
+}
+
+#[tokio::test]
+async fn a_compressed_request_that_0_2_0_redirected_is_not_forwarded_again() {
+    let backend = paying_backend();
+    let site = Site::start_in(written_by_0_2_0(), &one_route(&[&backend.url], "")).await;
+    let headers = [("idempotency-key", "zstd-sent-to-another-host"), ("content-encoding", "zstd")];
+    let retry =
+        with(payment(), &headers).map(|_| b"\x28\xb5\x2f\xfd\x20\x06\x31\0\x0010 EUR".to_vec().into());
+    assert_eq!((verdict(&site, retry).await, backend.requests()), (Some(Unknown), 0));
+}
+
+#[tokio::test]
+async fn a_redirect_of_0_2_0_is_repeated_only_if_its_follower_meets_the_payment() {
+    for (paid_at, expected) in [("/v2/pay", Invalid), ("/later", Unknown)] {
+        let (issuer, backend, folder) = (Issuer::new(), paying_backend(), written_by_0_2_0());
+        let unpaid = "DELETE FROM settled WHERE id = X'C9852CA83527C51799C6E74E86937691'";
+        rusqlite::Connection::open(folder.path().join("ledger.db")).unwrap().execute(unpaid, []).unwrap();
+        let site = Site::start_in(folder, &issuer.route(&backend, "")).await;
+        let at = |path| to(path, with(payment(), &[("idempotency-key", "moved-within-the-host")]));
+        assert_eq!(verdict(&site, at(paid_at)).await, None);
+        assert_eq!(verdict(&site, at("/pay")).await, Some(expected), "{paid_at}");
+    }
+}
+
+#[tokio::test]
+async fn an_old_record_does_not_go_to_whom_another_claim_gives_its_users_name() {
+    let (issuer, backend) = (Issuer::new(), paying_backend());
+    let rules = "credential_headers = ['x-api-key']\nignored_headers = ['authorization']";
+    let site = Site::start(&issuer.route(&backend, &format!("{SUB}\n{rules}"))).await;
+    let restarted = site.sibling(&issuer.route(&backend, &format!("{EMAIL}\n{rules}"))).await;
+    let of = |claims| with(issuer.payment_with(claims), &[("x-api-key", "the-key-of-the-app")]);
+    let (ann, bob) = ([("sub", "7"), ("email", "9")], [("sub", "8"), ("email", "7")]);
+    assert_eq!(verdict(&site, with(of(&ann), &[SECRET])).await, None);
+    rewrite_as(Release::Second, &site, |row| !row.is_copy);
+    assert_eq!(verdict(&restarted, of(&bob)).await, Some(Taken));
+    assert_eq!(verdict(&restarted, question(of(&bob))).await, Some(Taken));
+    assert_eq!(verdict(&site, with(of(&ann), &[SECRET])).await, Some(Replayed));
+}
+
+#[tokio::test]
+async fn a_numeric_user_can_ask_about_a_payment_that_an_earlier_release_filed_rounded() {
+    let (issuer, backend) = (Issuer::new(), paying_backend());
+    let site = Site::start(&issuer.route(&backend, SUB)).await;
+    let [ann, bob] =
+        ["1", "2"].map(|n| signed(&issuer.0, EDDSA, &format!(r#""sub":11223344556677889900{n}"#)));
+    let by = |token| with(payment(), &[("authorization", token)]);
+    assert_eq!(verdict(&site, by(&ann)).await, None);
+    // The rows are written in this order: the exact user's, the rounded one's, and that of no user.
+    rewrite_as(Release::Second, &site, |row| row.position == 2);
+    assert_eq!(verdict(&site, question(by(&ann))).await, Some(Replayed));
+    assert_eq!(verdict(&site, question(by(&bob))).await, Some(Taken));
 }

@@ -1,6 +1,7 @@
 //! An edge on a ledger that 0.1.0 wrote, and the rows that it leaves for 0.1.0 edges beside it.
 
 use larkwire::payment::Verdict::{Replayed, Taken, Unknown};
+use larkwire_ledger::Release;
 use larkwire_ledger::operator::{Entry, Operator, Resolution};
 use tempfile::TempDir;
 
@@ -12,6 +13,33 @@ pub(crate) fn format_1() -> TempDir {
     let ledger = rusqlite::Connection::open(folder.path().join("ledger.db")).unwrap();
     ledger.execute_batch(include_str!("format-1.sql")).unwrap();
     folder
+}
+
+/// A settled row.
+pub(crate) struct Row {
+    pub(crate) position: i64,
+    /// Earlier releases wrote no such row.
+    pub(crate) is_copy: bool,
+}
+
+/// Cuts the rows that `keep` chooses down to what `release` writes, and deletes the others.
+pub(crate) fn rewrite_as(release: Release, site: &Site, keep: impl Fn(Row) -> bool) {
+    type FirstRecord<'a> = (Vec<[u8; 16]>, [u8; 32], u16, u8, [u8; 8], &'a [u8]);
+    type Later<'a> = ([u8; 16], usize, Option<[u8; 16]>, Option<&'a [u8]>, [bool; 3]);
+    let ledger = rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
+    let mut rows = ledger.prepare("SELECT position, record FROM settled").unwrap();
+    let rows: Vec<(i64, Vec<u8>)> = rows.query_map([], |row| row.try_into()).unwrap().flatten().collect();
+    for (position, record) in rows {
+        let later = postcard::take_from_bytes::<FirstRecord<'_>>(&record).unwrap().1;
+        let (.., [_, _, is_copy]) = postcard::from_bytes::<Later<'_>>(later).unwrap();
+        let length = record.len() - later.len() + if release == Release::Second { 16 } else { 0 };
+        let changed = match keep(Row { position, is_copy }) {
+            true => ledger
+                .execute("UPDATE settled SET record = ? WHERE position = ?", (&record[..length], position)),
+            false => ledger.execute("DELETE FROM settled WHERE position = ?", [position]),
+        };
+        changed.unwrap();
+    }
 }
 
 async fn upgraded(rules: &str) -> (Site, Mock, Operator) {
