@@ -14,4 +14,9 @@ backend connection, and then [a probe](bug-F272-writes-hold-connections.md).
 Our try at the replicated ledger failed. We gave `bench/ledger/run.py --edges 40 --rate 5000 --keys 100000 --seconds 12` only 70 s, and
 it printed no waits on either commit. It did give a record's size: 445 bytes at c16994b and 577 at f6da2dc. In the third run of
 f6da2dc, PostgreSQL ended the benchmark's session "because of crash of another server process". The earlier runs had been cut off on
-that machine, and no log was kept, so the cause is not known. What `remote_apply` costs has not been measured.
+that machine, and no log was kept.
+
+The likely cause is a full disk. The time limit's SIGTERM ended `run.py` without removing its cluster, and one such run left 14 GB when we
+tried it again. On a disk of 20 GB the next run then crashed the primary: `PANIC: could not write to file "pg_wal/xlogtemp.31996": No space left on device`.
+`run.py` now cleans up after a SIGTERM. We had suspected the guard, but it signals no backend: only the postmaster, for a shutdown, and its own `pg_basebackup`.
+The 70 s were too few in any case, since `run.py` first fills the WAL and then waits 30 s. `bench/ledger/failover.py` is a shorter measure.

@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 import subprocess
 import tempfile
 import time
@@ -11,6 +12,11 @@ from pathlib import Path
 Process = subprocess.Popen[str]
 TICKS = os.sysconf("SC_CLK_TCK")
 ON_DISK, IN_MEMORY = "/var/tmp", "/dev/shm"
+
+
+def end_cleanly_when_terminated() -> None:
+    """Otherwise a time limit leaves the cluster's folder behind, with gigabytes of WAL."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
 def temporary_folder(stack: ExitStack, parent: str) -> Path:

@@ -31,7 +31,18 @@ from typing import Any
 
 from database import Database
 from payers import WARM_UP, LedgerOnly, WholeEdges
-from programs import ON_DISK, Process, address, confine, output, sleep_until, spawn, temporary_folder, threads
+from programs import (
+    ON_DISK,
+    Process,
+    address,
+    confine,
+    end_cleanly_when_terminated,
+    output,
+    sleep_until,
+    spawn,
+    temporary_folder,
+    threads,
+)
 
 ROOT = Path(__file__).resolve().parents[2]
 CLUSTER = ROOT / "crates/ledger/cluster/cluster"
@@ -68,6 +79,7 @@ def main() -> None:
     args = parser.parse_args()
     if (args.part and not args.ledger) or (args.part in ("watch", "pay")) != bool(args.at):
         parser.error("a PART needs --ledger, and --at goes with `watch` and `pay`")
+    end_cleanly_when_terminated()
     with ExitStack() as stack:
         if args.part:
             print(json.dumps(run_part(args, stack)))
