@@ -4,7 +4,7 @@ Each patch to these rules had caused another bug. These are the invariants, in o
 to the edge and need different answers, the earlier rule decides.
 
 1. **A row that may be the attempt's payment bars it.** Only what the row shows sets it aside: another user of the same naming, or,
-   for a request, another path.
+   for a request, another path. The path counts only if the row ended in no redirect, and the handle's secret does not open it.
 2. **A response goes only to a proof.** A row that does not show that it is of the attempt's scope takes a proof that two users
    cannot share.
 3. **`absent` is a claim that nothing ran.** A question may come at any path, so a path sets nothing aside for it.

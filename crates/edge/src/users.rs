@@ -53,6 +53,8 @@ struct PublicKey {
     /// The only algorithm that it may be used with.
     algorithm: Option<Algorithm>,
     key: DecodingKey,
+    /// Its JWK, as text.
+    text: String,
 }
 
 /// RFC 7517 section 5.
@@ -74,8 +76,8 @@ impl PublicKey {
         let (true, Ok(algorithm)) = (is_for_signatures, Option::deserialize(&jwk["alg"])) else {
             return Ok(None);
         };
-        let id = jwk["kid"].as_str().map(String::from);
-        Ok(Some(Self { id, algorithm, key: DecodingKey::from_jwk(&serde_json::from_value(jwk)?)? }))
+        let (id, text) = (jwk["kid"].as_str().map(String::from), jwk.to_string());
+        Ok(Some(Self { id, algorithm, text, key: DecodingKey::from_jwk(&serde_json::from_value(jwk)?)? }))
     }
 }
 
@@ -108,8 +110,9 @@ impl Users {
         &self.claim
     }
 
-    /// The user of the request's bearer token, if that is valid.
-    pub(crate) fn verify(&self, headers: &HeaderMap) -> Option<User> {
+    /// The user of the request's bearer token, if that is valid, and its issuer. A token that names none has its signing
+    /// key for one.
+    pub(crate) fn verify(&self, headers: &HeaderMap) -> Option<(User, String)> {
         let token = bearer_token(headers)?;
         let header = jsonwebtoken::decode_header(token).ok()?;
         // RFC 8725 section 2.1: a public key must never serve as a shared secret.
@@ -123,13 +126,15 @@ impl Users {
         }
         let mut validation = self.validation.clone();
         validation.algorithms = vec![header.alg];
-        let claims = (self.keys.iter())
+        let (claims, signer) = (self.keys.iter())
             .filter(|key| header.kid.is_none() || key.id == header.kid)
             .filter(|key| key.algorithm.is_none_or(|algorithm| algorithm == header.alg))
-            .find_map(|key| jsonwebtoken::decode::<Claims>(token, &key.key, &validation).ok())?
-            .claims;
+            .find_map(|key| {
+                Some((jsonwebtoken::decode::<Claims>(token, &key.key, &validation).ok()?.claims, key))
+            })?;
         has_valid_types(&claims).then_some(())?;
-        User::named(claims.get(&self.claim)?)
+        let issuer = claims.get("iss").and_then(|issuer| serde_json::from_str(issuer.get()).ok());
+        Some((User::named(claims.get(&self.claim)?)?, issuer.unwrap_or_else(|| signer.text.clone())))
     }
 }
 

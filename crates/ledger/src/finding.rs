@@ -82,9 +82,13 @@ impl Finding {
         owner: Owner,
     ) -> Result<Self, Error> {
         let admit = |lock: &Lock, status: Option<u16>| {
+            // A client follows a redirect with its key, even one that is not yet stored. And a handle is for one payment.
+            let may_lead_here = || {
+                status.is_none_or(|status| (300..400).contains(&status))
+                    || lock.has_secret_of(id, &attempt.caller)
+            };
             let kin = match kin(lock, attempt, owner) {
-                // A client follows these with the same request and key.
-                Kin::OtherEndpoint if payment.is_some() && matches!(status, Some(307 | 308)) => Kin::Maybe,
+                Kin::OtherEndpoint if payment.is_some() && may_lead_here() => Kin::Maybe,
                 kin => kin,
             };
             admit((lock, id, kin), attempt, payment, owner)
@@ -95,6 +99,15 @@ impl Finding {
                 match admit(&lock, None) {
                     Ok(_) if is_running(view, &row, &claimant) => Ok(Self::Status(Status::Running)),
                     Ok(key) => Ok(Self::InDoubt(Box::new(StaleClaim { token: row.token, lock, key, name }))),
+                    // Its outcome will show whether it is a bar.
+                    Err(_)
+                        if owner != Owner::Key
+                            && payment.is_some()
+                            && kin(&lock, attempt, owner) == Kin::OtherEndpoint
+                            && is_running(view, &row, &claimant) =>
+                    {
+                        Ok(Self::Status(Status::Running))
+                    }
                     // It may be a late copy of the request that was redirected to this one.
                     Err(Self::Mismatch(_))
                         if lock.annex.as_ref().is_some_and(|annex| annex.may_redirect)

@@ -21,6 +21,8 @@ pub struct Key {
     #[serde(skip)]
     naming: Option<Bytes>,
     #[serde(skip)]
+    issuer: Bytes,
+    #[serde(skip)]
     path: Bytes,
 }
 
@@ -50,6 +52,7 @@ impl Key {
             text,
             former_user: None,
             naming: None,
+            issuer: Bytes::new(),
             path: Bytes::new(),
         })
     }
@@ -66,6 +69,17 @@ impl Key {
     #[must_use]
     pub fn named_by(self, naming: &str) -> Self {
         Self { naming: Some(Bytes::copy_from_slice(naming.as_bytes())), ..self }
+    }
+
+    /// Says who gave the key's user its name. Another issuer's user of that name may be somebody else, and is not taken
+    /// for this one without a proof.
+    #[must_use]
+    pub fn issued_by(self, issuer: &[u8]) -> Self {
+        Self { issuer: Bytes::copy_from_slice(issuer), ..self }
+    }
+
+    pub(crate) fn issuer(&self) -> &[u8] {
+        &self.issuer
     }
 
     /// Says at which canonical path the key is used. A row of another scope is then its payment only if it has that too.
@@ -149,8 +163,8 @@ impl Key {
 
     /// Those, and where 0.2.0 may have put its note instead.
     pub(crate) fn note_ids_to_read(&self, payment: Option<&Payment>) -> impl Iterator<Item = KeyId> + use<> {
-        let earlier = payment.and_then(|it| it.coded_meaning).map(|meaning| self.id().note(Some(meaning)));
-        self.note_ids(payment).chain(earlier)
+        let (id, earlier) = (self.id(), payment.map(|it| it.earlier_meanings.clone()).unwrap_or_default());
+        self.note_ids(payment).chain(earlier.into_iter().map(move |meaning| id.note(Some(meaning))))
     }
 
     pub(crate) fn of_former_user(&self) -> Option<Self> {

@@ -62,6 +62,21 @@ struct Visit {
     was_outrun: bool,
 }
 
+impl Visit {
+    /// Whether the address lets the attempt run. `is_takeover` says that the payment has a record, in doubt.
+    fn is_clear(&self, is_takeover: bool) -> bool {
+        match self.finding {
+            Finding::Foreign => true,
+            Finding::Status(Status::Absent) => !self.was_outrun,
+            Finding::Status(Status::Completed(_) | Status::Unstored { .. } | Status::Running)
+            | Finding::InDoubt(_)
+            | Finding::Note { .. } => false,
+            // It bars a new payment, but not one that has its own record.
+            Finding::Status(_) | Finding::Mismatch(_) => is_takeover && !self.was_outrun,
+        }
+    }
+}
+
 impl Lookup<'_> {
     /// What became of the key's last request, after any redirects.
     pub(crate) async fn status(&self) -> Result<Status, Halt> {
@@ -170,17 +185,11 @@ impl Lookup<'_> {
                 addresses.iter().zip(findings).map(|(address, known)| self.hold(address, known, spelling));
             // What these find is from the claim's own transaction, so it cannot be out of date.
             let mut visits = self.in_order(addresses, visits).await?;
-            self.look_again(addresses, &mut visits).await?;
-            let is_clear = visits.iter().all(|visit| match visit.finding {
-                Finding::Foreign => true,
-                Finding::Status(Status::Absent) => !visit.was_outrun,
-                Finding::Status(Status::Completed(_) | Status::Unstored { .. } | Status::Running)
-                | Finding::InDoubt(_)
-                | Finding::Note { .. } => false,
-                // It bars a new payment, but not one that has its own record.
-                Finding::Status(_) | Finding::Mismatch(_) => is_doubt && !visit.was_outrun,
-            });
-            if is_clear {
+            let is_clear = |visits: &[Visit]| visits.iter().all(|visit| visit.is_clear(is_doubt));
+            if is_clear(&visits) {
+                self.look_again(addresses, &mut visits).await?;
+            }
+            if is_clear(&visits) {
                 let holds = visits.into_iter().filter_map(|visit| visit.hold).map(Hold::grant).collect();
                 let home = self.drivers[self.layout.slot(self.attempt.key.bare().id().slot()).home].clone();
                 return Ok(Decision::Claimed(Claim { holds, first_spelling, home }));
@@ -205,8 +214,9 @@ impl Lookup<'_> {
         let unwritten = addresses
             .iter()
             .zip(visits)
-            .filter(|(address, visit)| may_have_missed && is_unwritten(address, visit) && !visit.was_outrun);
-        let looks = unwritten.map(|(address, visit)| self.read(address).map_ok(|again| *visit = again));
+            .filter(|(address, visit)| may_have_missed && is_unwritten(address, visit));
+        let looks = unwritten
+            .map(|(address, visit)| self.read(address).map_ok(|again| visit.finding = again.finding));
         try_join_all(looks).await.map(drop)
     }
 

@@ -10,8 +10,8 @@ pub struct Payment {
     pub(crate) digest: [u8; 32],
     /// The same for every way of writing the request.
     pub(crate) meaning: [u8; 32],
-    /// The same with the body left in its coding, if it has one.
-    pub(crate) coded_meaning: Option<[u8; 32]>,
+    /// What 0.2.0 may have had for that instead.
+    pub(crate) earlier_meanings: Vec<[u8; 32]>,
     /// Of the headers that say what the request does, if it has any.
     pub(crate) operation: Option<[u8; 32]>,
     pub(crate) may_redirect: bool,
@@ -29,7 +29,7 @@ impl Payment {
         Self {
             digest,
             meaning: digest,
-            coded_meaning: None,
+            earlier_meanings: Vec::new(),
             operation: None,
             may_redirect: false,
             summary: method.chars().chain([' ']).chain(path.chars()).take(Self::SUMMARY_CHARS).collect(),
@@ -42,11 +42,12 @@ impl Payment {
         Self { meaning: hash("meaning", canonical), ..self }
     }
 
-    /// Adds the canonical form of a request whose body is left compressed. 0.2.0 decoded only some bodies, and noted
-    /// the redirects of the others under this.
+    /// Adds a form that 0.2.0, which read fewer kinds of body, may have taken for the canonical one. It noted a redirect
+    /// under that.
     #[must_use]
-    pub fn coded_meaning<'a>(self, canonical: impl IntoIterator<Item = &'a [u8]>) -> Self {
-        Self { coded_meaning: Some(hash("meaning", canonical)), ..self }
+    pub fn earlier_meaning<'a>(mut self, canonical: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        self.earlier_meanings.push(hash("meaning", canonical));
+        self
     }
 
     /// Says whether its claim may end in a [redirect](crate::Claim::redirect). Such a claim takes a second commit, in

@@ -13,7 +13,8 @@ use crate::hash::hash;
 pub(crate) struct Scope {
     /// Of the request's path. Two that collide only cost a refusal.
     endpoint: [u8; 4],
-    user: Option<User>,
+    /// With the issuer of its name.
+    user: Option<(User, [u8; 8])>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,21 +57,21 @@ impl Scope {
 
     pub(crate) fn new(key: &Key) -> Self {
         let salt = Key::bare_text(key.text());
-        let user = key.named_user().map(|user| User::new(&salt, user));
+        let user = key.named_user().map(|user| (User::new(&salt, user), fingerprint(&salt, key.issuer())));
         Self { endpoint: fingerprint(&salt, key.path()), user }
     }
 
     /// `aliases` are the other namings and names of `key`'s user.
-    pub(crate) fn kin<'a>(&self, key: &Key, aliases: impl Iterator<Item = [&'a [u8]; 2]>) -> Kin {
+    pub(crate) fn kin<'a>(&self, key: &'a Key, aliases: impl Iterator<Item = [&'a [u8]; 2]>) -> Kin {
         let salt = Key::bare_text(key.text());
-        let own = key.named_user().map(|user| User::new(&salt, user));
-        if self.user == own {
+        let own = Self::new(key);
+        if self.user == own.user {
             return Kin::Same;
         }
-        let mut names = own.into_iter().chain(aliases.map(|user| User::new(&salt, user)));
-        match self.user.and_then(|user| Some(names.find(|it| it.naming == user.naming)? == user)) {
+        let mut names = key.named_user().into_iter().chain(aliases).map(|user| User::new(&salt, user));
+        match self.user.and_then(|(user, _)| Some(names.find(|it| it.naming == user.naming)? == user)) {
             Some(false) => Kin::OtherUser,
-            _ if fingerprint(&salt, key.path()) != self.endpoint => Kin::OtherEndpoint,
+            _ if own.endpoint != self.endpoint => Kin::OtherEndpoint,
             Some(true) | None => Kin::Maybe,
         }
     }

@@ -29,6 +29,9 @@ const MAX_DEPTH: usize = 24;
 /// A compressed body that becomes larger than this counts as it is written.
 const MAX_INFLATED_BYTES: usize = 8 << 20;
 
+/// The format of every multipart body but a form.
+const PARTS_IN_ORDER: &str = "parts";
+
 /// A large or compressed body takes milliseconds and megabytes, so it waits for its turn.
 pub(super) async fn payment(
     head: &Head,
@@ -49,18 +52,25 @@ fn digest(method: &Method, uri: &Uri, headers: &HeaderMap, body: &[u8]) -> Payme
     let method = method.as_str();
     let kind = headers.get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok()).unwrap_or_default();
     let [path, query] = target(uri);
-    let with = |payment, content: &[u8], add: fn(Payment, [&[u8]; 5]) -> Payment| {
-        let (form, canonical) = canonical_content(kind, content);
-        add(
-            payment,
-            [method.as_bytes(), &path, &query, form.as_bytes(), canonical.as_deref().unwrap_or(content)],
-        )
-    };
     let inflated = inflate(headers, body);
-    let mut payment = Payment::new(method, uri.path_and_query().map_or("/", PathAndQuery::as_str), body);
-    payment = with(payment, inflated.as_deref().unwrap_or(body), |payment, parts| payment.meaning(parts));
+    let content = inflated.as_deref().unwrap_or(body);
+    let (form, canonical) = canonical_content(kind, content);
+    let mut payment = Payment::new(method, uri.path_and_query().map_or("/", PathAndQuery::as_str), body)
+        .meaning([
+            method.as_bytes(),
+            &path,
+            &query,
+            form.as_bytes(),
+            canonical.as_deref().unwrap_or(content),
+        ]);
+    // 0.2.0 took parts in order as they were written, and most compressed bodies too.
+    if form == PARTS_IN_ORDER {
+        payment = payment.earlier_meaning([method.as_bytes(), &path, &query, b"bytes", content]);
+    }
     if inflated.is_some() {
-        payment = with(payment, body, |payment, parts| payment.coded_meaning(parts));
+        let (form, canonical) = canonical_content(kind, body);
+        let coded = canonical.as_deref().unwrap_or(body);
+        payment = payment.earlier_meaning([method.as_bytes(), &path, &query, form.as_bytes(), coded]);
     }
     let values = |name| headers.get_all(name).into_iter().map(move |value| (name, value.as_bytes()));
     payment.operation(OPERATION_HEADERS.into_iter().flat_map(values))
@@ -76,7 +86,8 @@ fn inflate(headers: &HeaderMap, body: &[u8]) -> Option<Vec<u8>> {
 /// The name of the body's format, and the body in its canonical form if that format has one.
 fn canonical_content(kind: &str, content: &[u8]) -> (&'static str, Option<Vec<u8>>) {
     let (essence, parameters) = kind.split_once(';').unwrap_or((kind, ""));
-    let is = |name| essence.trim().eq_ignore_ascii_case(name);
+    let essence = essence.trim().to_ascii_lowercase();
+    let is = |name| essence == name;
     if content.len() > MAX_BODY_BYTES {
         ("bytes", None)
     } else if let Some(json) = json(content) {
@@ -84,15 +95,17 @@ fn canonical_content(kind: &str, content: &[u8]) -> (&'static str, Option<Vec<u8
         ("json", Some(json))
     } else if is("application/x-www-form-urlencoded") {
         ("form", Some(fields(content)))
-    } else if let Some(parts) = is("multipart/form-data").then(|| multipart(parameters, content)).flatten() {
-        ("multipart", Some(parts))
+    } else if essence.starts_with("multipart/")
+        && let Some(parts) = multipart(parameters, content, is("multipart/form-data"))
+    {
+        (if is("multipart/form-data") { "multipart" } else { PARTS_IN_ORDER }, Some(parts))
     } else {
         ("bytes", None)
     }
 }
 
-/// RFC 7578.
-fn multipart(parameters: &str, content: &[u8]) -> Option<Vec<u8>> {
+/// RFC 2046 section 5.1. Only the parts of a form have names, by which they may be sorted (RFC 7578).
+fn multipart(parameters: &str, content: &[u8], is_form: bool) -> Option<Vec<u8>> {
     let boundary = parameter(parameters, "boundary").filter(|boundary| !boundary.is_empty())?;
     let (delimiter, content) = (format!("\r\n--{boundary}"), [b"\r\n", content].concat());
     let starts: Vec<_> = memchr::memmem::find_iter(&content, &delimiter).collect();
@@ -104,8 +117,8 @@ fn multipart(parameters: &str, content: &[u8]) -> Option<Vec<u8>> {
         else {
             return None;
         };
-        let disposition = lines.iter().find(|line| line.name.eq_ignore_ascii_case("content-disposition"))?;
-        let name = parameter(str::from_utf8(disposition.value).ok()?, "name")?;
+        let disposition = lines.iter().find(|line| line.name.eq_ignore_ascii_case("content-disposition"));
+        let name = if is_form { parameter(str::from_utf8(disposition?.value).ok()?, "name")? } else { "" };
         let lines = lines.iter().filter(|line| !line.name.eq_ignore_ascii_case("content-length"));
         let lines = lines.map(|line| (line.name.to_ascii_lowercase().into_bytes(), line.value.to_vec()));
         let head = in_order_of_names(lines.map(|(name, value)| (name.clone(), join([name, value]))));

@@ -74,11 +74,11 @@ impl Proof {
         let text = headers::only(&headers, payment::KEY).ok_or(Refusal::BAD_KEY)?;
         let host = host_name(head.uri.authority().ok_or(Refusal::BAD_HOST)?);
         let user = route.users.as_ref().map(|users| users.verify(&headers).ok_or(Refusal::BAD_TOKEN));
-        let user = user.transpose()?;
+        let (user, issuer) = user.transpose()?.unzip();
         let key = Key::new(host, user.as_ref().map(|user| user.id.as_bytes()), text.as_bytes());
         let mut key = key.map_err(|_| Refusal::BAD_KEY)?.at_path(&target::path(head.uri.path()));
-        if let Some(users) = &route.users {
-            key = key.named_by(users.claim());
+        if let Some((users, issuer)) = route.users.as_ref().zip(issuer) {
+            key = key.named_by(users.claim()).issued_by(issuer.as_bytes());
         }
         if let Some(rounded) = user.and_then(|user| user.rounded) {
             key = key.formerly_of(rounded.as_bytes());

@@ -290,3 +290,23 @@ async fn a_keyed_stream_of_any_type_outlasts_the_body_timeout() {
     assert_eq!(answer.await.unwrap().body, "{}\n".repeat(24));
     assert_eq!((site.ask(payment()).await.verdict, backend.requests()), (Some(Replayed), 1));
 }
+
+#[tokio::test]
+async fn any_multipart_body_may_get_a_new_boundary_but_only_a_form_a_new_order() {
+    let site = paying_site("").await;
+    for kind in ["mixed", "Related"] {
+        let of = |boundary: &str, parts: [&str; 2]| {
+            let parts = parts.map(|part| format!("--{boundary}\r\nContent-Length: 1\r\n\r\n{part}\r\n"));
+            let body = format!("{}--{boundary}--\r\n", parts.concat());
+            with(payment(), &[("content-type", &format!("multipart/{kind}; boundary={boundary}"))])
+                .map(|_| body.into())
+        };
+        for (parts, verdict) in [(["1", "2"], Replayed), (["2", "1"], Mismatch), (["1", "3"], Mismatch)] {
+            assert_eq!(
+                verdict_on(&site, of("a1", ["1", "2"]), of("b22", parts)).await,
+                Some(verdict),
+                "{kind}"
+            );
+        }
+    }
+}

@@ -313,3 +313,91 @@ async fn a_numeric_user_can_ask_about_a_payment_that_an_earlier_release_filed_ro
     assert_eq!(verdict(&site, question(by(&ann))).await, Some(Replayed));
     assert_eq!(verdict(&site, question(by(&bob))).await, Some(Taken));
 }
+
+#[tokio::test]
+async fn a_handle_that_is_resumed_at_another_path_does_not_run_in_another_scope() {
+    for (first, next) in CHANGES {
+        let (issuer, backend) = (Issuer::new(), paying_backend());
+        let site =
+            Site::start(&issuer.route(&backend, &format!("{first}\n[[route]]\npath = '/v2'\n{next}"))).await;
+        let at = |path| to(path, with(issuer.payment_of("7"), &[SECRET]));
+        assert_eq!(verdict(&site, at("/pay")).await, None);
+        assert_eq!(verdict(&site, at("/v2/pay")).await, Some(Mismatch), "{first} to {next}");
+    }
+}
+
+#[tokio::test]
+async fn no_redirects_follower_runs_in_another_scope_though_the_redirect_still_flows_or_is_cut() {
+    const STREAM: &str =
+        "content-type: application/x-ndjson\r\ntransfer-encoding: chunked\r\nconnection: close\r\n";
+    for (status, end) in [(301, "0\r\n\r\n"), (302, "0\r\n\r\n"), (307, ""), (200, "0\r\n\r\n")] {
+        let (issuer, mut backend) = (Issuer::new(), Mock::start());
+        let rules = |wait| format!("[[route]]\npath = '/v2'\n{SUB}\nrunning_wait = '{wait}'");
+        let site = Site::start(&issuer.route(&backend, &rules("1ms"))).await;
+        let patient = site.sibling(&issuer.route(&backend, &rules("1h"))).await;
+        let first = site.open(issuer.payment_of("7"));
+        let mut exchange = backend.next().await;
+        let head = format!("HTTP/1.1 {status} \r\nlocation: /v2\r\n{STREAM}\r\n1\r\n.\r\n");
+        exchange.body().await;
+        exchange.write(head).await;
+        let _flowing = first.await.unwrap().unwrap();
+        backend.always("paid again");
+        let follower = || to("/v2", issuer.payment_of("7"));
+        assert_eq!(verdict(&site, follower()).await, Some(Verdict::Running));
+        exchange.write(end).await;
+        drop(exchange);
+        assert_eq!(verdict(&patient, follower()).await, (status != 200).then_some(Taken), "{status}");
+    }
+}
+
+/// The triggers play an edge with no `user`, which gets the address without one just after Ann has found it taken.
+#[tokio::test]
+async fn an_attempt_that_lost_the_shared_address_looks_there_again() {
+    let (issuer, backend) = (Issuer::new(), paying_backend());
+    let ledger = |site: &Site| rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
+    let elsewhere = Site::start(&issuer.route(&backend, "")).await;
+    assert_eq!(verdict(&elsewhere, with(issuer.payment_of("7"), &[SECRET])).await, None);
+    let first_row = "SELECT hex(id), hex(record) FROM settled ORDER BY position LIMIT 1";
+    let (id, anns): (String, String) =
+        ledger(&elsewhere).query_row(first_row, [], |row| row.try_into()).unwrap();
+
+    let mut backend = Mock::start();
+    let site = Site::start(&issuer.route(&backend, SUB)).await;
+    let _bobs = (site.send(issuer.payment_of("8")), backend.next().await);
+    backend.always("paid again");
+    let race = format!(
+        "CREATE TABLE tried (n);
+         CREATE TRIGGER try BEFORE INSERT ON claims WHEN new.id = X'{id}' BEGIN INSERT INTO tried VALUES (1); END;
+         CREATE TRIGGER win BEFORE INSERT ON sessions WHEN EXISTS (SELECT 1 FROM tried)
+         BEGIN
+             DELETE FROM tried;
+             DELETE FROM claims WHERE id = X'{id}';
+             INSERT INTO settled SELECT NULL, X'{id}', now, X'{anns}' FROM ledger;
+         END"
+    );
+    ledger(&site).execute_batch(&race).unwrap();
+    assert_eq!(verdict(&site, with(issuer.payment_of("7"), &[SECRET])).await, Some(Replayed));
+}
+
+#[tokio::test]
+async fn another_issuers_user_of_the_same_name_gets_no_receipt() {
+    for names in [[&[("iss", "riders")][..], &[("iss", "drivers")]], [&[], &[]]] {
+        let (riders, drivers, backend) = (Issuer::new(), Issuer::new(), paying_backend());
+        let rules = format!("{SUB}\nignored_headers = ['authorization']");
+        let site = Site::start(&riders.route(&backend, &rules)).await;
+        let other = site.sibling(&drivers.route(&backend, &rules)).await;
+        let [rider, driver] = [(&riders, names[0]), (&drivers, names[1])].map(|(issuer, name)| {
+            move || {
+                with(
+                    issuer.payment_with(&[&[("sub", "17")], name].concat()),
+                    &[("x-api-key", "the-key-of-the-app")],
+                )
+            }
+        });
+        assert_eq!(verdict(&site, rider()).await, None);
+        for request in [driver(), question(driver()), question(to("/payout", driver()))] {
+            assert_eq!(verdict(&other, request).await, Some(Taken));
+        }
+        assert_eq!(verdict(&site, question(rider())).await, Some(Replayed));
+    }
+}

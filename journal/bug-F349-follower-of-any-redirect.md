@@ -1,0 +1,12 @@
+# F349: The follower of a 302, or of a redirect that still flowed, ran in another scope
+
+The operator tester found it, with Node's `fetch`. It is the rest of [F327](bug-F327-follower-pays-in-another-scope.md).
+
+**Cause.** That fix guessed which redirects clients follow with their key, and that a redirect is stored before it is seen.
+
+**Fix.** Another path sets a row aside only once it is known to have ended in no redirect. A request waits for a running one, and a
+doubt bars it.
+
+**Cost.** Until it is settled, a doubt on a route with no `user`, or with another claim, takes its key from users at other paths.
+
+**Test.** `scope_changes::no_redirects_follower_runs_in_another_scope_though_the_redirect_still_flows_or_is_cut`.
