@@ -28,11 +28,29 @@ ledger's identity.
 **Fix.** Such a key runs only if more than half of the shards have answered with the edge's map since the key's shard last came back, and within the
 retention. Replays and drawn keys go on. At first their word lasted a minute, but then any longer outage of one of two shards stopped such keys on both.
 
-**No fix is possible** for the rest. An edge that stays in touch with one shard of two sees the same whether the other is down, or it is cut off and its
-own shard was replaced. So does one that reaches two of three, both replaced. It has to go on paying while one shard is down. The refusal of lost keys
-covers a retention of that unless the operator accepts the loss, so the manual says when that is safe.
-
 **Cost.** With two shards and one down, third-party and apps' own keys stop on the other if the edge restarts, if that shard is away for 6 s too, or after a retention.
 
 **Test.** `confirmation::a_replaced_store_that_is_reached_alone_runs_no_key_twice`, `a_store_that_was_away_needs_the_others_word_again` and
 `the_other_shards_word_lasts_one_retention`.
+
+## The edge that is cut off
+
+An operator tester showed the rest: an edge kept only its old store, paid there 70 s after the replacement, and the retries ran again once the loss had lapsed.
+
+We had called that impossible to fix, since such an edge sees the same as in an outage of the other shard. That is true of the edge, and
+overlooked the new store, which can refuse for longer.
+
+**Cause.** The loss was dated at the replacement, though keys go on being lost for as long as an edge pays at the old store.
+
+**Fix.** The loss is dated at the end of that time: a retention and its slack ahead. If the replaced stores are most of the shards they confirm each other,
+so it is dated a thousand years ahead. `--accept-loss` fails while the date lies ahead. `--old-stores-stopped` is the operator's word, and brings it back
+to now. A later loss no longer overwrites a later date. A restore of some shards is treated alike, since nothing in a backup says whether its original still runs.
+Edges of 0.2.0 honour the date too, but one that is itself cut off asks no other shard, and nothing bounds it.
+
+A restore of every shard is left as it was. Like a lone store's backup beside its original, that makes two ledgers with two identities, which the alert reports.
+
+**Cost.** Without the operator's word, third-party keys on such a shard are refused for two retentions, not one, or without end. A script that
+runs `--accept-loss` straight after `--shard` or `--replace` needs the new flag. So do the shared cases of F24 and F25, which otherwise exit 2; copies with the flag pass.
+
+**Test.** `replacements::lost_keys_are_refused_for_a_retention_after_a_cut_off_edge_must_have_stopped` and
+`the_loss_of_most_shards_lasts_until_their_stores_are_said_to_have_stopped`. The two tests above that accept a loss now give the word first.

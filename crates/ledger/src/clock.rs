@@ -38,7 +38,8 @@ pub(crate) struct View {
     pub(crate) clock: Clock,
     /// The time on the store's machine.
     pub(crate) wall: i64,
-    /// When commits were last found to be lost, unless an operator has accepted that.
+    /// When commits were last found to be lost, unless an operator has accepted that. It lies ahead for as long as an edge
+    /// may be paying at the store that this one has replaced.
     pub(crate) lost_at: Option<i64>,
     /// The version of the store's shard map, or zero if it has none.
     pub(crate) map_version: i64,

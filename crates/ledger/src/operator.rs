@@ -350,8 +350,21 @@ impl Operator {
         self.stamp().await
     }
 
+    /// Fails while an edge that is cut off may be paying at a store whose place another has taken. The refusal of lost
+    /// keys is counted from the end of that time.
+    pub async fn check_old_stores(&mut self) -> Result<(), Error> {
+        self.stores.check_no_overlap().await
+    }
+
+    /// Ends that time, on the operator's word that those stores, or all edges that list them, have stopped for good.
+    pub async fn old_stores_stopped(&mut self) -> Result<(), Error> {
+        self.stores.end_overlap().await
+    }
+
     /// Lets an app's own keys and keys with no stamp run again after commits were lost, although a retry of a lost one then runs twice.
+    /// It fails while [more may be lost](Self::check_old_stores).
     pub async fn accept_loss(&mut self) -> Result<Stamp, Error> {
+        self.check_old_stores().await?;
         for session in &mut self.stores.sessions {
             session.accept_loss().await?;
         }

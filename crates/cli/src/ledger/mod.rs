@@ -63,6 +63,10 @@ enum Command {
         /// Change only that of the shard that was restored, counted from 0. Repeat it for each one
         #[arg(long, requires = "change")]
         shard: Vec<usize>,
+        /// State that no edge can pay at a replaced or restored shard's former store: it was restored in place, or it or
+        /// every edge that lists it has stopped for good. If one can, its payments can run twice
+        #[arg(long)]
+        old_stores_stopped: bool,
         /// After commits were lost, let third-party clients, and apps that choose their own keys, pay again. Their
         /// retries of lost keys then run twice
         #[arg(long, conflicts_with = "change")]
@@ -106,7 +110,10 @@ async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<ExitCod
         Command::Shards => shares(&Growth::open_joined(&location).await?, json),
         Command::Join { replace } => {
             let mut growth = Growth::open(&location).await?;
-            growth.join(replace).await?;
+            growth.join(replace.iter().copied()).await?;
+            if !replace.is_empty() {
+                tell_of_old_stores(&mut open().await?).await;
+            }
             shares(&growth, json)
         }
         Command::Spread => {
@@ -115,10 +122,14 @@ async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<ExitCod
             growth.spread().await?;
             shares(&growth, json)
         }
-        Command::Identity { change, shard, accept_loss } => {
+        Command::Identity { change, shard, old_stores_stopped, accept_loss } => {
             let mut operator =
                 if change { Operator::after_restore(&location, &shard).await? } else { open().await? };
+            if old_stores_stopped {
+                operator.old_stores_stopped().await?;
+            }
             let stamp = if accept_loss { operator.accept_loss().await? } else { operator.stamp().await? };
+            tell_of_old_stores(&mut operator).await;
             let identity = format!("{:016x}", stamp.ledger);
             vec![pick(json!({ "identity": identity, "clock": stamp.time }), identity)]
         }
@@ -139,6 +150,12 @@ async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<ExitCod
         process::print(line + "\n")?;
     }
     Ok(ExitCode::SUCCESS)
+}
+
+async fn tell_of_old_stores(operator: &mut Operator) {
+    if let Err(larkwire_ledger::Error::Unusable(cause)) = operator.check_old_stores().await {
+        eprintln!("The refusal of lost keys will last longer: {cause}.");
+    }
 }
 
 /// A line for each shard. What is left to do goes to standard error.

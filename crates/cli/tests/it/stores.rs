@@ -17,6 +17,8 @@ async fn two_lost_shards_are_replaced_together() {
     assert!(run(new, &["join", "--replace", "1"]).await.unwrap_err().contains("add --replace 2"));
     run(new, &["join", "--replace", "1", "--replace", "2"]).await.unwrap();
     run(new, &["shards"]).await.unwrap();
+    assert!(run(new, &["identity", "--accept-loss"]).await.unwrap_err().contains("--old-stores-stopped"));
+    run(new, &["identity", "--accept-loss", "--old-stores-stopped"]).await.unwrap();
     assert!(run(["a.db", "d.db", "c.db"], &["shards"]).await.unwrap_err().contains("replaced"));
 }
 

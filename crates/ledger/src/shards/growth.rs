@@ -87,7 +87,10 @@ impl Growth {
         }
         let (map, has_grown) = self.with_newcomers(&replace).await?;
         match has_grown || !replace.is_empty() {
-            true => self.stores.seat(map, &replace).await,
+            true => {
+                let overlap = self.stores.overlap(&map, &replace).await?;
+                self.stores.seat(map, &replace, Some(overlap)).await
+            }
             false => self.stores.publish().await,
         }
     }

@@ -186,7 +186,7 @@ impl Shards {
     }
 
     /// Fails unless most shards have had the map of `layout` since `home` last came back. A store that has been replaced does
-    /// not know of that, but every shard that stayed does. Their word lasts as long as a replacement refuses lost keys.
+    /// not know of that, but every shard that stayed does. Their word lasts a retention, which a replacement [allows for](Stores::overlap).
     pub(crate) fn check_confirmed(&self, layout: &Layout, home: usize) -> Result<(), Halt> {
         let (home, period) = (&self.drivers[home], self.drivers[0].options.retention);
         let heard = || {

@@ -2,11 +2,20 @@
 //!
 //! Either way the store notes its loss, and a new map gives its place a greater [offset](super::map::Shard::offset).
 //! Any other store that held the place has the earlier offset in its own map, and is known by that.
+//!
+//! An edge that is cut off with such a store goes on paying there [for a while](super::Shards::check_confirmed), and those
+//! keys are lost too. So the loss is dated at the end of that time.
+
+use std::time::Duration;
 
 use super::map::Map;
 use super::stores::Stores;
+use crate::clock::View;
 use crate::store::Op;
 use crate::{Error, clock};
+
+/// A thousand years, in milliseconds.
+const NO_END: i64 = 365_000 * 86_400_000;
 
 impl Stores {
     /// Takes the stores that are listed as the `restored` shards to be those shards, less some commits.
@@ -33,7 +42,10 @@ impl Stores {
             }
             self.sessions[shard].check_intact()?;
         }
-        self.seat(map, restored).await
+        // With no shard left of it, the earlier ledger is another one, as the original of a lone store's backup is.
+        let is_whole = map.slots.iter().all(|slot| restored.contains(&slot.home));
+        let overlap = if is_whole { None } else { Some(self.overlap(&map, restored).await?) };
+        self.seat(map, restored, overlap).await
     }
 
     /// The same for a whole ledger, which may have only one store.
@@ -46,16 +58,66 @@ impl Stores {
         self.note_loss(0).await
     }
 
-    /// Has each of `shards` note a loss, and publishes `map` with those stores in their places.
-    pub(super) async fn seat(&mut self, mut map: Map, shards: &[usize]) -> Result<(), Error> {
+    /// For how many milliseconds an edge can go on paying at the former stores of `shards`. It needs the word of most
+    /// shards, which lasts a retention, unless those stores are most of them.
+    pub(super) async fn overlap(&mut self, map: &Map, shards: &[usize]) -> Result<i64, Error> {
+        // An edge need not list a shard that has no slots.
+        let listed = map.slots.iter().map(|slot| slot.home + 1).max().unwrap_or(1);
+        if 2 * (0..map.shards.len()).filter(|shard| shards.contains(shard)).count() > listed {
+            return Ok(NO_END);
+        }
+        let retention = self.retention().await?;
+        Ok(retention
+            .saturating_add(clock::slack(Duration::from_millis(retention.cast_unsigned())))
+            .min(NO_END))
+    }
+
+    /// Fails while an edge may be paying at a store that has been replaced.
+    pub(crate) async fn check_no_overlap(&mut self) -> Result<(), Error> {
+        let left = |(shard, view): (usize, &View)| Some((view.lost_at? - view.clock.now, shard));
+        let views = self.views().await?;
+        let Some((left @ 1.., shard)) = views.iter().enumerate().filter_map(left).max() else {
+            return Ok(());
+        };
+        let time =
+            if left > NO_END / 2 { "for any time".into() } else { format!("for {} s more", left / 1000 + 1) };
+        Err(Error::Unusable(format!(
+            "an edge that is cut off may be paying at shard {shard}'s former store {time}, and those keys are lost too; once \
+             that store or every edge that lists it has stopped for good, or if it was restored in place, run \
+             `larkwire ledger identity --old-stores-stopped`"
+        )))
+    }
+
+    /// Takes an operator's word that no edge is.
+    pub(crate) async fn end_overlap(&mut self) -> Result<(), Error> {
+        for (view, session) in self.views().await?.into_iter().zip(&mut self.sessions) {
+            if view.lost_at > Some(view.clock.now) {
+                session.date_loss(view.clock.now).await?;
+                session.commit(&[]).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Has each of `shards` note a loss that lasts through the `overlap`, and publishes `map` with those stores in their places.
+    pub(super) async fn seat(
+        &mut self,
+        mut map: Map,
+        shards: &[usize],
+        overlap: Option<i64>,
+    ) -> Result<(), Error> {
         let (now, retention) = (self.latest().await?, self.retention().await?);
         for &shard in shards {
             self.sessions[shard].keep_at_least(retention).await?;
             self.note_loss(shard).await?;
-            let own = self.sessions[shard].commit(&[]).await?.0.clock.now;
+            let (own, _) = self.sessions[shard].commit(&[]).await?;
             // The step is random, so that two histories that start from one backup do not meet.
             let place = &mut map.shards[shard];
-            place.offset = (own - now).max(place.offset + rand::random_range(1..=1000));
+            place.offset = (own.clock.now - now).max(place.offset + rand::random_range(1..=1000));
+            let end = overlap.map(|overlap| now + place.offset + overlap);
+            if let Some(end) = end.filter(|_| end > own.lost_at) {
+                self.sessions[shard].date_loss(end).await?;
+            }
         }
         self.change(map.clone()).await?;
         for &shard in shards {

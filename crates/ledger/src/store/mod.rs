@@ -198,6 +198,14 @@ impl Session {
         }
     }
 
+    /// Gives the loss on record another date, which no loss with an earlier one displaces. It is durable once a later batch is.
+    pub(crate) async fn date_loss(&mut self, at: i64) -> Result<(), Error> {
+        match &mut self.store {
+            Store::Sqlite(store) => store.date_loss(at),
+            Store::Postgres(store) => store.date_loss(at).await,
+        }
+    }
+
     /// Raises the retention on record to `millis`, and returns what it is then. It is zero until an edge has connected.
     pub(crate) async fn keep_at_least(&mut self, millis: i64) -> Result<i64, Error> {
         self.bound_retention(millis, i64::MAX).await

@@ -145,6 +145,20 @@ impl Sqlite {
         })
     }
 
+    pub(super) fn date_loss(&mut self, at: i64) -> Result<(), Error> {
+        let keep_the_later = "DROP TRIGGER note_loss;
+            CREATE TRIGGER note_loss AFTER UPDATE OF identity ON ledger BEGIN
+                DELETE FROM losses WHERE noticed_at < NEW.now;
+                INSERT INTO losses SELECT NEW.now WHERE NOT EXISTS (SELECT 1 FROM losses);
+            END";
+        self.with_connection(|db| {
+            let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
+            tx.execute_batch(keep_the_later)?;
+            tx.execute("UPDATE losses SET noticed_at = ?", [at])?;
+            tx.commit()
+        })
+    }
+
     pub(super) fn bound_retention(&mut self, least: i64, most: i64) -> Result<i64, Error> {
         self.with_connection(|db| bound_retention(db, least, most))
     }

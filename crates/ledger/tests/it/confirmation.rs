@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use larkwire_ledger::operator::Operator;
 use larkwire_ledger::{Attempt, Decision, Growth, Ledger, Options, Reclaim, Status, check_stores};
 
 use crate::support::*;
@@ -44,7 +43,7 @@ async fn a_replaced_store_that_is_reached_alone_runs_no_key_twice(store: fn() ->
     let new_list = listed([&first, &new]);
     join_shards(&listed([&first, &old])).await;
     Growth::open(&new_list).await.unwrap().join(Some(1)).await.unwrap();
-    Operator::open(&new_list).await.unwrap().accept_loss().await.unwrap();
+    accept_loss(&new_list).await;
     pay_all(&open(&new_list).await, &many("paid")).await;
 
     let outdated = Ledger::open(&format!("{DOWN}\n{}", old.location()), hasty()).await.unwrap();

@@ -69,6 +69,7 @@ mod postgres;
 mod power_cut;
 mod proofs;
 mod rejoining;
+mod replacements;
 mod replication;
 mod restores;
 mod second_copies;

@@ -33,7 +33,7 @@ async fn a_store_that_was_replaced_takes_no_payment(store: fn() -> Store) {
     let (old_list, new_list, attempts) = (listed([&first, &old]), listed([&first, &new]), many("paid"));
     join_shards(&old_list).await;
     Growth::open(&new_list).await.unwrap().join(Some(1)).await.unwrap();
-    Operator::open(&new_list).await.unwrap().accept_loss().await.unwrap();
+    accept_loss(&new_list).await;
     pay_all(&open(&new_list).await, &attempts).await;
 
     let outdated = Ledger::open(&old_list, options()).await.unwrap();

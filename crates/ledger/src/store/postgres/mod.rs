@@ -135,6 +135,18 @@ impl Postgres {
         self.query("DELETE FROM larkwire.losses", &[]).await.map(drop)
     }
 
+    pub(super) async fn date_loss(&mut self, at: i64) -> Result<(), Error> {
+        let keep_the_later =
+            "CREATE OR REPLACE FUNCTION larkwire.note_loss() RETURNS trigger LANGUAGE plpgsql AS $note$
+            BEGIN
+                DELETE FROM larkwire.losses WHERE noticed_at < NEW.now;
+                INSERT INTO larkwire.losses SELECT NEW.now WHERE NOT EXISTS (SELECT FROM larkwire.losses);
+                RETURN NULL;
+            END $note$";
+        self.query(keep_the_later, &[]).await?;
+        self.query("UPDATE larkwire.losses SET noticed_at = $1", &[&at]).await.map(drop)
+    }
+
     pub(super) async fn bound_retention(&mut self, least: i64, most: i64) -> Result<i64, Error> {
         self.query(BOUND_RETENTION, &[&least, &most]).await?.pop().map(|row| row.get(0)).ok_or(Error::Damaged)
     }

@@ -57,6 +57,13 @@ pub(crate) async fn shorten_retention(location: &str) {
     operator.shorten_retention(Duration::from_secs(1)).await.unwrap();
 }
 
+/// Accepts a loss, with the word that no edge is left at a former store.
+pub(crate) async fn accept_loss(location: &str) {
+    let mut operator = Operator::open(location).await.unwrap();
+    operator.old_stores_stopped().await.unwrap();
+    operator.accept_loss().await.unwrap();
+}
+
 pub(crate) fn key(name: &str) -> Key {
     Key::new("pay.example", None, format!("{name:-<16}").as_bytes()).unwrap()
 }

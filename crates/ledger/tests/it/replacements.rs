@@ -1,0 +1,63 @@
+//! What a cut-off edge pays at a replaced store is lost too, and is refused for as long as any lost key.
+
+use futures_util::future::join_all;
+use larkwire_ledger::operator::Operator;
+use larkwire_ledger::{Growth, Status};
+
+use crate::support::*;
+
+on_new_stores!(
+    lost_keys_are_refused_for_a_retention_after_a_cut_off_edge_must_have_stopped,
+    the_loss_of_most_shards_lasts_until_their_stores_are_said_to_have_stopped,
+);
+
+const HOUR: i64 = DAY / 24;
+
+/// Lets `millis` pass, and says whether a key with no stamp is then refused on some shard.
+async fn is_refused_after<const N: usize>(millis: i64, stores: [&Store; N]) -> bool {
+    for store in stores {
+        store.age(millis).await;
+    }
+    let (edge, attempts) = (open(&listed(stores)).await, many("lost"));
+    let statuses = join_all(attempts.iter().map(async |attempt| edge.status(attempt).await.unwrap())).await;
+    edge.close().await.unwrap();
+    statuses.contains(&Status::MayBeLost)
+}
+
+async fn lost_keys_are_refused_for_a_retention_after_a_cut_off_edge_must_have_stopped(store: fn() -> Store) {
+    for is_restored in [false, true] {
+        let [first, old, new] = [store(), store(), store()];
+        join_shards(&listed([&first, &old])).await;
+        open(&listed([&first, &old])).await.close().await.unwrap();
+        let stores = [&first, if is_restored { &old } else { &new }];
+        match is_restored {
+            true => drop(Operator::after_restore(&listed(stores), &[1]).await.unwrap()),
+            false => Growth::open(&listed(stores)).await.unwrap().join(Some(1)).await.unwrap(),
+        }
+        // A rollback that an edge notices does not bring the date forward.
+        stores[1].execute("UPDATE ledger SET identity = 7").await.unwrap();
+
+        // Such an edge has the first shard's word for a day, and what it pays last is retried for another.
+        assert!(is_refused_after(23 * HOUR, stores).await);
+        let error = Operator::open(&listed(stores)).await.unwrap().accept_loss().await.unwrap_err();
+        assert!(error.to_string().contains("--old-stores-stopped"), "{error}");
+        assert!(is_refused_after(DAY, stores).await);
+        assert!(!is_refused_after(2 * HOUR, stores).await);
+        Operator::open(&listed(stores)).await.unwrap().accept_loss().await.unwrap();
+    }
+}
+
+async fn the_loss_of_most_shards_lasts_until_their_stores_are_said_to_have_stopped(store: fn() -> Store) {
+    let [first, second, third, new_second, new_third] = [(); 5].map(|()| store());
+    join_shards(&listed([&first, &second, &third])).await;
+    open(&listed([&first, &second, &third])).await.close().await.unwrap();
+    let stores = [&first, &new_second, &new_third];
+    Growth::open(&listed(stores)).await.unwrap().join([1, 2]).await.unwrap();
+    assert!(is_refused_after(400 * DAY, stores).await);
+
+    let mut operator = Operator::open(&listed(stores)).await.unwrap();
+    assert!(operator.accept_loss().await.unwrap_err().to_string().contains("for any time"));
+    operator.old_stores_stopped().await.unwrap();
+    assert!(is_refused_after(23 * HOUR, stores).await);
+    assert!(!is_refused_after(2 * HOUR, stores).await);
+}
