@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use super::map::{Map, Membership, Shard, Slot};
+use super::map::{Map, Shard, Slot};
+use super::member::{self, Member};
 use crate::clock::{self, Clock, View};
 use crate::driver::Driver;
 use crate::{Error, Stamp};
@@ -17,24 +18,6 @@ pub(crate) enum Halt {
 impl From<Error> for Halt {
     fn from(error: Error) -> Self {
         Self::Failed(error)
-    }
-}
-
-/// What a store said of itself when it was last asked.
-#[derive(Clone)]
-pub(super) struct Member {
-    pub(super) identity: i64,
-    pub(super) membership: Option<Membership>,
-}
-
-impl Member {
-    fn version(&self) -> i64 {
-        self.membership.as_ref().map_or(0, |membership| membership.map.version)
-    }
-
-    /// Another identity may mean another database, so it has to be asked again too.
-    pub(super) fn is_as_in(&self, view: &View) -> bool {
-        (self.identity, self.version()) == (view.identity, view.map_version)
     }
 }
 
@@ -62,10 +45,9 @@ impl Layout {
         if map.is_none() && members.len() > 1 {
             return Err(Error::Unavailable("no shard has been reached".into()));
         }
-        let is_replaced = |shard: &usize| match (&members[*shard], listed[*shard], map) {
-            (Some(member), Some(membership), Some(map)) => membership.is_replaced(member.identity, map),
-            (Some(_), None, Some(_)) => true,
-            _ => false,
+        let is_replaced = |&shard: &usize| {
+            let has_no_map = members[shard].is_some() && listed[shard].is_none();
+            map.is_some_and(|map| has_no_map || member::check_place(members, shard, map).is_err())
         };
         let (replaced, mut members) =
             (Vec::from_iter((0..members.len()).filter(is_replaced)), members.to_vec());
@@ -83,6 +65,13 @@ impl Layout {
         };
         self.members.iter().all(Option::is_some)
             && self.members.iter().flatten().zip(&map.shards).any(differs)
+    }
+
+    /// Why the store in a place that is [replaced](Self::replaced) is not the shard.
+    pub(super) fn bar(&self, members: &[Option<Member>], shard: usize) -> Option<Error> {
+        let map = self.map.as_ref().filter(|_| self.replaced.contains(&shard))?;
+        let cause = member::check_place(members, shard, map).err();
+        Some(cause.unwrap_or_else(|| Error::Unusable(Map::not_joined(shard))))
     }
 
     pub(super) fn has_slots(&self, shard: usize) -> bool {

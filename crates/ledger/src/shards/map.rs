@@ -37,7 +37,7 @@ pub(crate) struct Map {
 pub(crate) struct Shard {
     /// As it was when the map was written. It stands in while the shard cannot be reached.
     pub(crate) identity: i64,
-    /// Its clock less the ledger's. It changes only when another store, or a backup, takes the shard's place.
+    /// Its clock less the ledger's. It changes only when another store, a copy or a backup takes the shard's place.
     pub(crate) offset: i64,
 }
 
@@ -57,19 +57,6 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
-    /// A store's identity, and its membership if it has one.
-    pub(super) async fn read(session: &mut Session) -> Result<(i64, Option<Self>), Error> {
-        let (identity, bytes) = session.read_map().await?;
-        Ok((identity, bytes.map(|bytes| record::decode(&bytes)).transpose()?))
-    }
-
-    /// Whether, by a `newer` map, another store has taken the place of this one, whose identity is `identity`.
-    pub(super) fn is_replaced(&self, identity: i64, newer: &Map) -> bool {
-        let places = self.map.shards.get(self.index).zip(newer.shards.get(self.index));
-        // The store that takes a place has the map's identity before it has the map.
-        places.is_some_and(|(own, place)| own.offset != place.offset && identity != place.identity)
-    }
-
     /// Returns whether the store still had the `previous` version, and so took this one.
     pub(super) async fn write(&self, session: &mut Session, previous: i64) -> Result<bool, Error> {
         // A backup may be from before the fence.
@@ -101,13 +88,6 @@ impl Map {
              `larkwire ledger join --replace {shard}` if it is lost, or \
              `larkwire ledger identity --change --shard {shard}` if it was restored"
         )
-    }
-
-    pub(super) fn replaced(shard: usize) -> Error {
-        Error::Unusable(format!(
-            "the store that is listed as shard {shard} has been replaced; list the one that took its place, or run \
-             `larkwire ledger identity --change --shard {shard}` if it was restored"
-        ))
     }
 
     pub(super) fn check_all_listed(&self, listed: usize) -> Result<(), Error> {

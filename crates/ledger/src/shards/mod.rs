@@ -10,6 +10,7 @@
 mod growth;
 mod layout;
 mod map;
+mod member;
 mod restore;
 mod stores;
 
@@ -21,10 +22,10 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub use self::growth::{Growth, Share};
-use self::layout::Member;
 pub(crate) use self::layout::{Halt, Layout};
 pub use self::map::SLOTS;
 use self::map::{Map, Membership};
+use self::member::Member;
 pub(crate) use self::stores::Stores;
 use crate::clock::View;
 use crate::driver::Driver;
@@ -245,8 +246,7 @@ impl Shards {
 
     async fn read_map(&self, shard: usize) -> Result<(), Error> {
         let mut session = Session::new(locations(&self.location)[shard], IfMissing::Fail)?;
-        let (identity, membership) = Membership::read(&mut session).await?;
-        let member = Member { identity, membership };
+        let member = Member::read(&mut session).await?;
         let is_current = self.drivers[shard].view().is_some_and(|view| member.is_as_in(&view));
         self.learn(shard, member);
         if !is_current {
@@ -285,16 +285,14 @@ impl Shards {
             (None, _) => {}
         }
         for (shard, driver) in self.drivers.iter().enumerate() {
-            let cause = || match state.members[shard].as_ref().is_some_and(|it| it.membership.is_some()) {
-                true => Map::replaced(shard),
-                false => Error::Unusable(Map::not_joined(shard)),
-            };
-            let bar = layout.as_ref().is_ok_and(|it| it.replaced.contains(&shard)).then(cause);
+            let bar = layout.as_ref().ok().and_then(|it| it.bar(&state.members, shard));
             if bar.is_some() && driver.bar().is_none() {
                 // A shard that is joining has no map for a moment, and no slots either.
                 let has_slots = layout.as_ref().is_ok_and(|it| it.has_slots(shard));
+                // The others may turn out to be copies too.
+                let is_sure = has_slots && state.members[shard].as_ref().is_none_or(|it| !it.is_copy);
                 state.warn_of_bar_at[shard] =
-                    Some(Instant::now() + if has_slots { Duration::ZERO } else { timeout });
+                    Some(Instant::now() + if is_sure { Duration::ZERO } else { timeout });
             }
             driver.set_bar(bar);
         }

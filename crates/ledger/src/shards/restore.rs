@@ -41,6 +41,7 @@ impl Stores {
                 return refuse(Map::not_joined(shard));
             }
             self.sessions[shard].check_intact()?;
+            self.sessions[shard].move_in()?;
         }
         // With no shard left of it, the earlier ledger is another one, as the original of a lone store's backup is.
         let is_whole = map.slots.iter().all(|slot| restored.contains(&slot.home));
@@ -111,14 +112,18 @@ impl Stores {
             self.sessions[shard].keep_at_least(retention).await?;
             self.note_loss(shard).await?;
             let (own, _) = self.sessions[shard].commit(&[]).await?;
-            // The step is random, so that two histories that start from one backup do not meet.
             let place = &mut map.shards[shard];
-            place.offset = (own.clock.now - now).max(place.offset + rand::random_range(1..=1000));
+            place.offset = (own.clock.now - now).max(place.offset + step());
             let end = overlap.map(|overlap| now + place.offset + overlap);
             if let Some(end) = end.filter(|_| end > own.lost_at) {
                 self.sessions[shard].date_loss(end).await?;
             }
         }
+        self.change_offsets(map, shards, now).await
+    }
+
+    /// Publishes `map`, in which `shards` have new offsets, and sets their clocks to the ledger's time by those.
+    async fn change_offsets(&mut self, map: Map, shards: &[usize], now: i64) -> Result<(), Error> {
         self.change(map.clone()).await?;
         for &shard in shards {
             self.set_clock(shard, now + map.shards[shard].offset).await?;
@@ -133,8 +138,14 @@ impl Stores {
     /// Gives every shard the newest map, and has that name each shard's identity as it is now. Any edge may do this,
     /// after an operator was cut short or an edge has found commits missing.
     pub(super) async fn mend(&mut self) -> Result<(), Error> {
-        let Some(map) = self.map.clone() else { return Ok(()) };
+        let Some(mut map) = self.map.clone() else { return Ok(()) };
         map.check_all_listed(self.sessions.len())?;
+        if self.are_copies {
+            // From now on, no original can be listed among them.
+            map.shards.iter_mut().for_each(|place| place.offset += step());
+            let (all, now) = (Vec::from_iter(0..map.shards.len()), self.latest().await?);
+            return self.change_offsets(map, &all, now).await;
+        }
         self.publish().await?;
         let views = self.views().await?;
         match map.shards.iter().zip(views).all(|(shard, view)| shard.identity == view.identity) {
@@ -142,4 +153,9 @@ impl Stores {
             false => self.change(map).await,
         }
     }
+}
+
+/// What an offset grows by. It is random, so that two histories that start from one backup do not meet.
+fn step() -> i64 {
+    rand::random_range(1..=1000)
 }

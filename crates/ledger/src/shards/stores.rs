@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use super::map::{Map, Membership};
+use super::member::{self, Member};
 use crate::Error;
 use crate::clock::{Clock, View};
 use crate::key::KeyId;
@@ -17,14 +18,16 @@ pub(crate) struct Stores {
     pub(super) members: Vec<Option<Membership>>,
     /// The newest of their maps.
     pub(super) map: Option<Map>,
-    /// The places whose stores that map has replaced.
-    replaced: Vec<usize>,
+    /// The places that this map does not give to their stores, and why.
+    replaced: Vec<(usize, Error)>,
+    /// Whether they are all copies, which no map names yet.
+    pub(super) are_copies: bool,
 }
 
 impl Stores {
     /// Connects to stores that are the shards of one ledger, or are not shards yet.
     pub(crate) async fn open(location: &str, if_missing: IfMissing) -> Result<Self, Error> {
-        let (mut sessions, mut identities, mut members) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut sessions, mut said) = (Vec::new(), Vec::new());
         for location in locations(location) {
             let mut session = Session::new(location, if_missing)?;
             // A deposed primary may answer first. The second try prefers the other servers.
@@ -32,20 +35,15 @@ impl Stores {
                 Err(Error::Unavailable(_)) => session.commit(&[]).await,
                 result => result,
             }?;
-            let (identity, member) = Membership::read(&mut session).await?;
-            identities.push(identity);
-            members.push(member);
+            said.push(Some(Member::read(&mut session).await?));
             sessions.push(session);
         }
+        let members = Vec::from_iter(said.iter().flatten().map(|member| member.membership.clone()));
         let map = Map::agreed(&members.iter().map(Option::as_ref).collect::<Vec<_>>())?.cloned();
-        let is_replaced = |&shard: &usize| {
-            members[shard]
-                .as_ref()
-                .zip(map.as_ref())
-                .is_some_and(|(it, map)| it.is_replaced(identities[shard], map))
-        };
-        let replaced = (0..members.len()).filter(is_replaced).collect();
-        Ok(Self { sessions, members, map, replaced })
+        let cause = |shard| Some((shard, member::check_place(&said, shard, map.as_ref()?).err()?));
+        let replaced = (0..members.len()).filter_map(cause).collect();
+        let are_copies = map.as_ref().is_some_and(|map| member::are_copies(&said, map));
+        Ok(Self { sessions, members, map, replaced, are_copies })
     }
 
     /// Connects to a whole ledger: one store, or every shard that holds keys.
@@ -72,8 +70,8 @@ impl Stores {
     pub(super) fn check_none_replaced_but(&self, excused: &[usize]) -> Result<(), Error> {
         self.replaced
             .iter()
-            .find(|shard| !excused.contains(shard))
-            .map_or(Ok(()), |&shard| Err(Map::replaced(shard)))
+            .find(|(shard, _)| !excused.contains(shard))
+            .map_or(Ok(()), |(_, cause)| Err(cause.clone()))
     }
 
     pub(super) async fn is_empty(&mut self, shard: usize) -> Result<bool, Error> {
@@ -141,7 +139,7 @@ impl Stores {
         map.version += 1;
         self.map = Some(map);
         self.publish().await?;
-        self.replaced.clear();
+        (self.replaced, self.are_copies) = (Vec::new(), false);
         Ok(())
     }
 

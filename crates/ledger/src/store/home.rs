@@ -47,6 +47,10 @@ impl Home {
             ?1 / 1000000 > (SELECT min(at) FROM (SELECT now AS at FROM ledger UNION ALL SELECT heard FROM sessions)),
             FALSE)";
         let is_copy = tx.query_row(sql, params![self.born, self.machine, self.boot], |row| row.get(0))?;
+        // A copy that an earlier release has gone on using has taken its original's place already.
+        let mark = "INSERT OR IGNORE INTO copied SELECT 1 FROM ledger
+            WHERE ?1 AND (EXISTS (SELECT 1 FROM homes) OR ?2 / 1000000 > ticked_at)";
+        tx.execute(mark, params![is_copy, self.born])?;
         tx.execute("INSERT INTO homes SELECT ?, ? EXCEPT SELECT * FROM homes", home)?;
         tx.execute("INSERT OR IGNORE INTO boots VALUES (?)", [&self.boot])?;
         if is_copy {

@@ -242,6 +242,22 @@ impl Session {
         }
     }
 
+    /// Whether the store was found to be a copy, and has been given no map since.
+    pub(crate) fn is_copy(&mut self) -> Result<bool, Error> {
+        match &mut self.store {
+            Store::Sqlite(store) => store.is_copy(),
+            Store::Postgres(_) => Ok(false),
+        }
+    }
+
+    /// Finds out now whether the store is a copy, which is otherwise left to the first edge that opens it.
+    pub(crate) fn move_in(&mut self) -> Result<(), Error> {
+        match &mut self.store {
+            Store::Sqlite(store) => store.move_in(),
+            Store::Postgres(_) => Ok(()),
+        }
+    }
+
     /// Replaces the map if it has the `previous` version. Each batch that writes a claim either commits before this
     /// or reports the new version. It is durable once a later batch is.
     pub(crate) async fn write_map(

@@ -190,6 +190,15 @@ impl Sqlite {
         self.with_connection(|db| db.query_row(sql, [], |row| row.try_into()))
     }
 
+    pub(super) fn is_copy(&mut self) -> Result<bool, Error> {
+        self.with_connection(|db| db.query_row("SELECT EXISTS (SELECT 1 FROM copied)", [], |row| row.get(0)))
+    }
+
+    pub(super) fn move_in(&mut self) -> Result<(), Error> {
+        let home = Home::of(&self.path);
+        self.with_connection(|db| home.move_in(db).map(drop))
+    }
+
     pub(super) fn write_map(&mut self, previous: i64, version: i64, record: &[u8]) -> Result<bool, Error> {
         let sql = "REPLACE INTO shard (rowid, version, membership) SELECT 1, ?, ?
                    WHERE ? = coalesce((SELECT version FROM shard), 0)";

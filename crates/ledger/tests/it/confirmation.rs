@@ -149,17 +149,3 @@ async fn the_check_refuses_a_list_of_files_with_which_no_edge_starts() {
         assert_eq!(check_stores(&list), Ok(()));
     }
 }
-
-#[tokio::test]
-async fn a_stray_edge_on_a_copy_does_not_shut_out_the_live_shard() {
-    let [first, live, copy] = [(); 3].map(|()| Store::sqlite());
-    join_shards(&listed([&first, &live])).await;
-    open(&listed([&first, &live])).await.close().await.unwrap();
-    tokio::time::sleep(Duration::from_millis(20)).await;
-    std::fs::copy(live.location(), copy.location()).unwrap();
-    let version = async || first.number("SELECT version FROM shard").await;
-    let (before, stray) = (version().await, open(&listed([&first, &copy])).await);
-    until("the map names the copy", async || stray.stamp().is_some() && version().await > before).await;
-    stray.close().await.unwrap();
-    pay_all(&open(&listed([&first, &live])).await, &many("paid")).await;
-}

@@ -52,6 +52,7 @@ macro_rules! on_new_stores {
 mod after_restores;
 mod aging;
 mod confirmation;
+mod copies;
 mod counts;
 mod elections;
 mod expiry;

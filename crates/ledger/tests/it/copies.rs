@@ -1,0 +1,91 @@
+//! A SQLite shard and its copy never both take payments beside the other shards.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use larkwire_ledger::operator::Operator;
+use larkwire_ledger::{Decision, Error, Ledger, Reclaim, Status};
+
+use crate::support::*;
+
+/// Two shards that hold `many("before")`, and a copy of each.
+async fn copied() -> [Store; 4] {
+    let stores = [(); 4].map(|()| Store::sqlite());
+    join_shards(&listed(&stores[..2])).await;
+    let edge = open(&listed(&stores[..2])).await;
+    pay_all(&edge, &many("before")).await;
+    edge.close().await.unwrap();
+    // Birth times are coarse.
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    for shard in 0..2 {
+        stores[shard].execute(&format!("VACUUM INTO '{}'", stores[shard + 2].location())).await.unwrap();
+    }
+    stores
+}
+
+/// Retries paid keys at an edge with this list. None may run, and some are refused for `cause`.
+async fn is_shut_out(stores: [&Store; 2], name: &str, cause: &str) -> Ledger {
+    let edge = Ledger::open(&listed(stores), options()).await.unwrap();
+    let mut refused = 0;
+    for attempt in many(name) {
+        match edge.claim(&attempt, &payment(), Reclaim::Never).await {
+            Ok(Decision::Refused(status)) if status == paid() => {}
+            Err(Error::Unusable(error)) if error.contains(cause) => refused += 1,
+            other => panic!("{other:?}"),
+        }
+    }
+    assert!(refused > 0);
+    assert!(Operator::open(&listed(stores)).await.is_err());
+    edge
+}
+
+#[tokio::test]
+async fn a_stray_edge_on_a_copy_neither_pays_there_nor_shuts_out_the_live_shard() {
+    let [first, live, _, copy] = &copied().await;
+    pay_all(&open(&listed([first, live])).await, &many("paid")).await;
+    let version = async || first.number("SELECT version FROM shard").await;
+    let (before, stray) = (version().await, is_shut_out([first, copy], "paid", "is a copy").await);
+    // An edge mends the map within 4 s.
+    for _ in 0..3 {
+        first.upkeep().await;
+        stray.stamp();
+    }
+    assert_eq!(version().await, before);
+    pay_all(&open(&listed([first, live])).await, &many("later")).await;
+}
+
+#[tokio::test]
+async fn a_copy_takes_the_place_on_an_operators_word_and_shuts_out_its_original() {
+    for has_been_opened in [false, true] {
+        let [first, original, _, copy] = &copied().await;
+        let moved = listed([first, copy]);
+        if has_been_opened {
+            is_shut_out([first, copy], "before", "is a copy").await.close().await.unwrap();
+        }
+        Operator::after_restore(&moved, &[1]).await.unwrap();
+        let edge = open(&moved).await;
+        let statuses = join_all(many("new").iter().map(|attempt| edge.status(attempt))).await;
+        assert!(statuses.contains(&Ok(Status::MayBeLost)), "{statuses:?}");
+        accept_loss(&moved).await;
+        edge.flush().await.unwrap();
+        assert_eq!(replays(&edge, &many("before")).await, many("before").len());
+        pay_all(&edge, &many("paid")).await;
+        is_shut_out([first, original], "paid", "replaced").await;
+    }
+}
+
+#[tokio::test]
+async fn copies_of_all_shards_are_a_ledger_that_does_not_mix_with_its_original() {
+    let [first, second, first_copy, second_copy] = &copied().await;
+    let version = async |store: &Store| store.number("SELECT version FROM shard").await;
+    let edge = open(&listed([first_copy, second_copy])).await;
+    assert_eq!(replays(&edge, &many("before")).await, many("before").len());
+    until("they have a map of their own", async || {
+        edge.stamp().is_some() && version(second_copy).await > version(second).await
+    })
+    .await;
+    pay_all(&edge, &many("paid")).await;
+    is_shut_out([first, second_copy], "paid", "replaced").await;
+    is_shut_out([first_copy, second], "paid", "replaced").await;
+    pay_all(&open(&listed([first, second])).await, &many("elsewhere")).await;
+}
