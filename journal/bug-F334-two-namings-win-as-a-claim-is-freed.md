@@ -14,4 +14,5 @@ or neither did.
 two rounds of three.
 
 With that fix alone the tester's case crawled: both attempts stepped back, asked again after equal pauses, and met again until
-`running_wait` was over. The pauses are now random. Only that case showed this, and no test in the suites does.
+`running_wait` was over. The pauses are now random. `pauses::tests::two_attempts_that_step_back_for_each_other_soon_look_at_different_times` plays two
+such attempts with no clock, and fails with equal pauses. Only that case shows it on real edges.

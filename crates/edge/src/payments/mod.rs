@@ -8,6 +8,7 @@ mod incidental;
 mod keyed;
 mod location;
 mod name;
+mod pauses;
 mod stored;
 mod streaming;
 mod target;
@@ -27,6 +28,7 @@ use tokio_util::task::TaskTracker;
 
 pub(crate) use self::body::read_body;
 pub(crate) use self::keyed::{Keyed, Proof};
+use self::pauses::Pauses;
 pub(crate) use self::stored::MAX_STORED_BYTES;
 use self::streaming::{Ended, Reply};
 use self::turns::{Lane, Turns};
@@ -155,16 +157,14 @@ impl Payments {
         let ask = || self.ledger.claim_from(keyed.origin, &keyed.attempt, payment, reclaim);
         let mut decision = ask().await;
         drop(place);
-        let mut pause = Duration::from_millis(20);
+        let mut pauses = Pauses::default();
         while matches!(decision, Ok(Decision::Refused(Status::Running)))
             && Instant::now() < deadline
             && !client.is_closed()
         {
-            // Two attempts may each have stepped back for the other, and would do so again at equal pauses.
-            sleep(pause.mul_f64(rand::random_range(0.25..1.0))).await;
+            sleep(pauses.draw()).await;
             let Ok(_place) = timeout_at(deadline, self.turns.poll(keyed.weight)).await else { break };
             decision = ask().await;
-            pause = (pause * 2).min(Duration::from_millis(250));
         }
         decision.map_err(|error| ledger_failed(&error))
     }
