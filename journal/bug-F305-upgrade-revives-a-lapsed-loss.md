@@ -6,6 +6,6 @@ The payments tester found it. After a change of identity under 0.2.0, the new ed
 
 **Fix.** The upgrade drops a loss that has lapsed.
 
-**Cost.** None. A loss that has not lapsed by then still gets the 30 days.
+**Cost.** None. A loss that had not lapsed by then still got the 30 days, which was [F330](bug-F330-upgrade-lengthens-a-loss.md).
 
 **Test.** `after_restores::an_upgrade_revives_no_loss_that_had_lapsed`.

@@ -43,9 +43,11 @@ END;
 CREATE TABLE IF NOT EXISTS dropped (id INTEGER PRIMARY KEY) STRICT;
 INSERT OR IGNORE INTO dropped SELECT 1 FROM ledger
     WHERE horizon > 0 AND NOT EXISTS (SELECT 1 FROM sqlite_schema WHERE name = 'note_drop');
--- Such a release kept no proofs, so a loss that lapsed under it is over.
-DELETE FROM losses WHERE noticed_at < (SELECT horizon FROM ledger)
-    AND NOT EXISTS (SELECT 1 FROM sqlite_schema WHERE name = 'note_drop');
+-- Such a release kept no proofs, so its loss is over after one retention. It is dated a millisecond back, so that no
+-- later loss has the same date.
+CREATE TABLE IF NOT EXISTS earlier_losses (noticed_at INTEGER NOT NULL) STRICT;
+UPDATE losses SET noticed_at = noticed_at - 1 WHERE NOT EXISTS (SELECT 1 FROM sqlite_schema WHERE name = 'note_drop');
+INSERT INTO earlier_losses SELECT * FROM losses WHERE NOT EXISTS (SELECT 1 FROM sqlite_schema WHERE name = 'note_drop');
 CREATE TRIGGER IF NOT EXISTS note_drop AFTER DELETE ON settled BEGIN
     INSERT OR IGNORE INTO dropped VALUES (1);
 END;

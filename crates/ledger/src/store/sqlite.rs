@@ -463,7 +463,8 @@ fn read_key(db: &Connection, KeyId(id): KeyId) -> rusqlite::Result<Option<Row>> 
 }
 
 fn view(db: &Connection) -> rusqlite::Result<View> {
-    let sql = "SELECT identity, now, ticked_at, horizon, (SELECT noticed_at FROM losses),
+    let sql = "SELECT identity, now, ticked_at, horizon,
+               (SELECT noticed_at FROM losses WHERE noticed_at >= horizon OR noticed_at NOT IN earlier_losses),
                coalesce((SELECT version FROM shard), 0) FROM ledger";
     db.prepare_cached(sql)?.query_row([], |row| {
         let clock = Clock { now: row.get(1)?, ticked_at: row.get(2)?, horizon: row.get(3)? };

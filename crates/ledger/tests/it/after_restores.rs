@@ -9,6 +9,7 @@ use crate::support::*;
 
 on_new_stores!(
     an_upgrade_revives_no_loss_that_had_lapsed,
+    an_upgrade_lengthens_no_loss_and_shortens_no_later_one,
     a_lost_own_key_is_refused_for_as_long_as_its_proof_would_have_lasted,
     an_edge_that_stays_up_puts_its_retention_on_record_again,
 );
@@ -57,11 +58,35 @@ async fn an_upgrade_revives_no_loss_that_had_lapsed(store: fn() -> Store) {
     open(&store.location()).await.close().await.unwrap();
     Operator::after_restore(&store.location(), &[]).await.unwrap();
     store.age(2 * DAY).await;
+    downgrade(&store).await;
+    let edge = open(&store.location()).await;
+    pay(&edge, &Attempt { key_may_be_older: true, ..stamped("own", &edge) }).await;
+}
+
+async fn an_upgrade_lengthens_no_loss_and_shortens_no_later_one(store: fn() -> Store) {
+    for (is_restored_again, expected) in [(false, Status::Absent), (true, Status::MayBeLost)] {
+        let store = store();
+        open(&store.location()).await.close().await.unwrap();
+        Operator::after_restore(&store.location(), &[]).await.unwrap();
+        downgrade(&store).await;
+        if is_restored_again {
+            Operator::after_restore(&store.location(), &[]).await.unwrap();
+        }
+        for (time, expected) in [(DAY / 2, Status::MayBeLost), (DAY, expected)] {
+            store.age(time).await;
+            let edge = open(&store.location()).await;
+            let own = Attempt { key_may_be_older: true, ..stamped("own", &edge) };
+            assert_eq!(edge.status(&own).await, Ok(expected));
+            edge.close().await.unwrap();
+        }
+    }
+}
+
+/// Takes away what shows that this release has used the store.
+async fn downgrade(store: &Store) {
     let downgrade = match store {
         Store::Sqlite(..) => "DROP TRIGGER note_drop",
         Store::Postgres(_) => "DROP FUNCTION count_doubts",
     };
     store.execute(downgrade).await.unwrap();
-    let edge = open(&store.location()).await;
-    pay(&edge, &Attempt { key_may_be_older: true, ..stamped("own", &edge) }).await;
 }
