@@ -45,12 +45,14 @@ overlooked the new store, which can refuse for longer.
 **Fix.** The loss is dated at the end of that time: a retention and its slack ahead. If the replaced stores are most of the shards they confirm each other,
 so it is dated a thousand years ahead. `--accept-loss` fails while the date lies ahead. `--old-stores-stopped` is the operator's word, and brings it back
 to now. A later loss no longer overwrites a later date. A restore of some shards is treated alike, since nothing in a backup says whether its original still runs.
-Edges of 0.2.0 honour the date too, but one that is itself cut off asks no other shard, and nothing bounds it.
+Edges of 0.2.0 honour the date too. One that is itself cut off asks no other shard, so the time has no end either if a store has such an edge's session on record.
 
 A restore of every shard is left as it was. Like a lone store's backup beside its original, that makes two ledgers with two identities, which the alert reports.
 
 **Cost.** Without the operator's word, third-party keys on such a shard are refused for two retentions, not one, or without end. A script that
 runs `--accept-loss` straight after `--shard` or `--replace` needs the new flag. So do the shared cases of F24 and F25, which otherwise exit 2; copies with the flag pass.
 
-**Test.** `replacements::lost_keys_are_refused_for_a_retention_after_a_cut_off_edge_must_have_stopped` and
-`the_loss_of_most_shards_lasts_until_their_stores_are_said_to_have_stopped`. The two tests above that accept a loss now give the word first.
+The tester's case waits for the loss to lapse, which now takes longer than it allows. A copy that retries each second until the keys' retention is over
+charged 17 of 30 twice before, and none after. A first copy only waited longer, and charged 14 twice, 158 s apart. That is past their 90 s, when any third-party key runs again.
+
+**Test.** The three in `replacements`. The two tests above that accept a loss now give the word first.

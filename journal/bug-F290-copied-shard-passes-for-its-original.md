@@ -21,4 +21,6 @@ machine ID. Their first map changes every offset, so that a list which mixes the
 **Cost.** Moving one shard takes two commands. So does a false alarm that hits only some of the shards, such as a new machine ID in a ledger that also has
 PostgreSQL shards. A copy that is not noticed at all is F204.
 
+The tester's case waits for the edge on the copy to be ready, and so exits 2. A copy of it that does not wait, and counts charges, had 22 keys twice before and none after.
+
 **Test.** The three in `copies`. The first replaces F312's test, which waited for the map to name the stray copy. It now checks that the map stays as it was.

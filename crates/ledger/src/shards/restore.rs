@@ -60,11 +60,16 @@ impl Stores {
     }
 
     /// For how many milliseconds an edge can go on paying at the former stores of `shards`. It needs the word of most
-    /// shards, which lasts a retention, unless those stores are most of them.
+    /// shards, which lasts a retention, unless those stores are most of them or it is of an earlier release.
     pub(super) async fn overlap(&mut self, map: &Map, shards: &[usize]) -> Result<i64, Error> {
         // An edge need not list a shard that has no slots.
         let listed = map.slots.iter().map(|slot| slot.home + 1).max().unwrap_or(1);
-        if 2 * (0..map.shards.len()).filter(|shard| shards.contains(shard)).count() > listed {
+        let mut has_no_end =
+            2 * (0..map.shards.len()).filter(|shard| shards.contains(shard)).count() > listed;
+        for session in &mut self.sessions {
+            has_no_end |= session.gaps().await?.had_earlier_release;
+        }
+        if has_no_end {
             return Ok(NO_END);
         }
         let retention = self.retention().await?;

@@ -9,6 +9,7 @@ use crate::support::*;
 on_new_stores!(
     lost_keys_are_refused_for_a_retention_after_a_cut_off_edge_must_have_stopped,
     the_loss_of_most_shards_lasts_until_their_stores_are_said_to_have_stopped,
+    so_does_any_loss_where_an_earlier_release_has_been_at_work,
 );
 
 const HOUR: i64 = DAY / 24;
@@ -60,4 +61,14 @@ async fn the_loss_of_most_shards_lasts_until_their_stores_are_said_to_have_stopp
     operator.old_stores_stopped().await.unwrap();
     assert!(is_refused_after(23 * HOUR, stores).await);
     assert!(!is_refused_after(2 * HOUR, stores).await);
+}
+
+async fn so_does_any_loss_where_an_earlier_release_has_been_at_work(store: fn() -> Store) {
+    let [first, old, new] = [store(), store(), store()];
+    join_shards(&listed([&first, &old])).await;
+    let earlier = "UPDATE sessions SET id = 1 WHERE id = (SELECT min(id) FROM sessions)";
+    let past_the_fence = if let Store::Postgres(_) = first { "SET larkwire.reads_maps = on;" } else { "" };
+    first.execute(&format!("{past_the_fence} {earlier}")).await.unwrap();
+    Growth::open(&listed([&first, &new])).await.unwrap().join(Some(1)).await.unwrap();
+    assert!(is_refused_after(400 * DAY, [&first, &new]).await);
 }
