@@ -97,3 +97,32 @@ fn a_never_indexed_value_stays_out_of_the_table_and_keeps_its_mark() {
 fn credentials_stay_out_of_debug_output() {
     assert!(!format!("{:?}", Field::new("authorization", "Bearer abc")).contains("abc"));
 }
+
+/// Neither the guess's block nor the inserts that follow from it may depend on which of two secrets it is nearer to.
+#[test]
+fn a_near_guess_at_a_number_costs_the_same_as_a_far_one() {
+    type Spell = fn(u64) -> String;
+    let forms: [Spell; 5] = [
+        |number| format!("/accounts/{}/balance", 600_000_000 + number),
+        |number| format!("lat=52.{number:08}"),
+        |number| format!("{}", 600_000_000_000_000_000 + (number << 32)),
+        |number| format!("1-{:08x}-5e1b4151be2a4f0c9a3d77e1", 1_700_000_000 + number),
+        |number| {
+            format!("20{}-03-14T09:{:02}:{:02}Z", 10 + number / 6_000_000, number / 60 % 60, number % 60)
+        },
+    ];
+    for spell in forms {
+        let field = |number| [Field::new("x-any", spell(number))];
+        let sizes = |secret: u64, guess: u64| {
+            let mut pair = Pair::new(limits(true));
+            let secrets = (0..8).map(|step| secret + step);
+            let guesses = (0..60).map(|step| guess + step);
+            let sizes: Vec<_> = secrets.chain(guesses).map(|number| pair.send(&field(number))).collect();
+            sizes[8..].to_vec()
+        };
+        let (one, other) = (40_000_020, 60_000_000);
+        for guess in [one + 100, one + 100_000, other + 100, other - 3_000_000] {
+            assert_eq!(sizes(one, guess), sizes(other, guess), "{}", spell(guess));
+        }
+    }
+}

@@ -3,7 +3,7 @@
 //! The values are cut at their delimiters, coarsest first, for as long as they all cut alike. A
 //! token that is the same in all of them becomes constant text, and any other a hole of the
 //! narrowest type that holds it. Text is shared by whole tokens only, so the size of a block does not
-//! tell how much of a token was guessed.
+//! tell how much of a token was guessed. For the same reason, no choice here may depend on how near two numbers are.
 
 use std::hash::{Hash, Hasher};
 
@@ -177,10 +177,9 @@ impl Builder {
         self.opaque(stripped.as_deref().unwrap_or(rests));
     }
 
-    /// Decimal numbers that are not so far apart as to be random identifiers.
+    /// Decimal numbers that are not so long as to be random identifiers.
     fn plain_number(&self, tokens: Tokens<'_, '_>) -> Option<(Format, Vec<u64>)> {
-        let len = tokens[0].len();
-        if len < 4 && all_same(tokens.iter()) {
+        if all_same(tokens.iter()) {
             return None;
         }
         let fraction = self.text.last() == Some(&b'.') && all_same(tokens.iter().map(|token| token.len()));
@@ -188,7 +187,7 @@ impl Builder {
         let width = if padded { tokens.iter().map(|token| token.len()).min()? } else { 1 };
         let format = Format::Decimal(u8::try_from(width).ok().filter(|&width| width > 0)?);
         let numbers = parse_whole(tokens, format)?;
-        let random = spread(&numbers) >> 56 > 0 || len >= 17 && spread(&numbers) == 0;
+        let random = numbers.iter().any(|number| number >> 56 > 0);
         (padded || !random).then_some((format, numbers))
     }
 
@@ -242,21 +241,11 @@ impl Builder {
         self.hole(Hole::Run { alphabet: Alphabet::best(tokens), len: len as u16, fixed });
     }
 
+    /// A base taken from earlier numbers would save bits, and let block sizes find those numbers by bisection.
     fn number(&mut self, format: Format, numbers: &[u64]) {
-        let latest = numbers[numbers.len() - 1];
-        let (base, scale) = if numbers.len() >= 4 && numbers.is_sorted() && numbers[0] < latest {
-            // A clock or a counter goes on rising.
-            (latest, scale_of(spread(numbers) as i64))
-        } else {
-            let mut sorted = numbers.to_vec();
-            sorted.sort_unstable();
-            let base = sorted[sorted.len() / 2];
-            let mut scales: Vec<_> =
-                numbers.iter().map(|number| scale_of(number.wrapping_sub(base) as i64)).collect();
-            scales.sort_unstable();
-            (base, scales[scales.len() * 3 / 4])
-        };
-        self.hole(Hole::Number { format, base, scale });
+        let mut scales: Vec<_> = numbers.iter().map(|&number| scale_of(number as i64)).collect();
+        scales.sort_unstable();
+        self.hole(Hole::Number { format, base: 0, scale: scales[scales.len() / 2] });
     }
 
     fn hole(&mut self, hole: Hole) {
@@ -278,15 +267,16 @@ fn leading_time<'a>(tokens: Tokens<'_, 'a>) -> Option<Times<'a>> {
     const NOW: std::ops::Range<u64> = 1_577_836_800..2_524_608_000;
     let len = tokens[0].len();
     let within = |alphabet: Alphabet| tokens.iter().all(|token| token.len() == len && alphabet.holds(token));
+    // A version 7 UUID starts with the time in units of 2^16 ms.
+    let is_hex_time =
+        |number: u64| NOW.contains(&number) || len == 8 && NOW.contains(&((number << 16) / 1000));
     Format::ALL[1..].iter().find_map(|&format| {
         let (first, _) = format.parse(tokens[0])?;
         let plausible = match format {
             Format::IsoDate | Format::BasicDate => true,
-            // A version 7 UUID starts with the time in units of 2^16 ms.
             Format::LowerHex | Format::UpperHex => {
                 let letters = || tokens.iter().copied().flatten().any(u8::is_ascii_alphabetic);
-                let seconds = NOW.contains(&first) || len == 8 && NOW.contains(&((first << 16) / 1000));
-                seconds && letters() && (within(Alphabet::LowerHex) || within(Alphabet::UpperHex))
+                is_hex_time(first) && letters() && (within(Alphabet::LowerHex) || within(Alphabet::UpperHex))
             }
             Format::UpperBase32 | Format::LowerBase32 => len == 26 && NOW.contains(&(first / 1000)),
             _ => false,
@@ -294,9 +284,9 @@ fn leading_time<'a>(tokens: Tokens<'_, 'a>) -> Option<Times<'a>> {
         let parsed =
             tokens.iter().map(|token| format.parse(token).map(|(number, len)| (number, &token[len..])));
         let (numbers, rests): (Vec<_>, Vec<_>) = plausible.then(|| parsed.collect::<Option<_>>())??;
-        // Random digits look like a time now and then, but do not stay close together.
+        // Random digits look like a time now and then, but not all of them.
         let hex = matches!(format, Format::LowerHex | Format::UpperHex);
-        let random = hex && (spread(&numbers) >> 24 > 0 || len > 8 && all_same(tokens.iter()));
+        let random = hex && (!numbers.iter().copied().all(is_hex_time) || len > 8 && all_same(tokens.iter()));
         (!random).then_some((format, numbers, rests))
     })
 }
@@ -322,10 +312,6 @@ fn parse_whole(tokens: Tokens<'_, '_>, format: Format) -> Option<Vec<u64>> {
         .iter()
         .map(|token| format.parse(token).filter(|&(_, len)| len == token.len()).map(|(number, _)| number))
         .collect()
-}
-
-fn spread(numbers: &[u64]) -> u64 {
-    numbers.iter().max().zip(numbers.iter().min()).map_or(0, |(max, min)| max - min)
 }
 
 fn all_same<T: PartialEq>(mut items: impl Iterator<Item = T>) -> bool {
