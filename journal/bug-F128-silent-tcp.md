@@ -18,6 +18,6 @@ raise the rate that a flood needs. Now every unfinished handshake makes way, old
 would close each other at a nearly full edge.
 
 **Cost.** Past 70% of the budget, a slow handshake can be closed for a newer one. A connection that has finished its handshake keeps its
-10 s, since its first request may be on the way.
+10 s, since its first request may be on the way. [F340](bug-F340-flood-of-whole-handshakes.md) is about a flood of those.
 
 **Test.** `making_way::a_flood_of_unfinished_handshakes_keeps_no_client_out`.

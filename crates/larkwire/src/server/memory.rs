@@ -87,6 +87,8 @@ pub(super) struct Holder<T> {
     pub(super) connection: T,
     pub(super) bytes: usize,
     pub(super) silent_for: Duration,
+    /// Its transport holds more than its part, so it goes before any that is only silent.
+    pub(super) is_surplus: bool,
 }
 
 impl MemoryBudget {
@@ -137,7 +139,7 @@ impl MemoryBudget {
         self.used().saturating_add(more).saturating_sub(self.at(level))
     }
 
-    fn at(&self, level: Level) -> usize {
+    pub(super) fn at(&self, level: Level) -> usize {
         self.limit / 100 * level as usize
     }
 }
@@ -243,12 +245,12 @@ impl Drop for Hold {
     }
 }
 
-/// The connections to close in order to free `bytes`: the silent ones, longest first, and then, only if `live_too`,
-/// the largest.
+/// The connections to close in order to free `bytes`: the surplus and then the silent ones, each the longest silent
+/// first, and then, only if `live_too`, the largest.
 pub(super) fn choose_victims<T>(mut holders: Vec<Holder<T>>, bytes: usize, live_too: bool) -> Vec<T> {
-    holders.retain(|holder| live_too || holder.silent_for >= SILENT);
-    holders
-        .sort_unstable_by_key(|it| Reverse(((it.silent_for >= SILENT).then_some(it.silent_for), it.bytes)));
+    let silence = |it: &Holder<T>| (it.is_surplus || it.silent_for >= SILENT).then_some(it.silent_for);
+    holders.retain(|holder| live_too || silence(holder).is_some());
+    holders.sort_unstable_by_key(|it| Reverse((it.is_surplus, silence(it), it.bytes)));
     let mut freed = 0;
     let is_needed = |holder: &Holder<T>| {
         let before = freed;
@@ -312,6 +314,7 @@ mod tests {
                     connection,
                     bytes,
                     silent_for: Duration::from_secs(s),
+                    is_surplus: false,
                 })
                 .into()
         };

@@ -1,5 +1,6 @@
 //! A worker's TCP connections. They run as tasks of their own, and this is how it finds those that must make way.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -51,7 +52,12 @@ impl Roster {
         let holder = |member: &Arc<Member>| {
             let Activity { running, since } = *member.activity.borrow();
             let silent_for = if running == 0 { now.saturating_duration_since(since) } else { Duration::ZERO };
-            Holder { connection: member.clone(), bytes: member.account.bytes(), silent_for }
+            Holder {
+                connection: member.clone(),
+                bytes: member.account.bytes(),
+                silent_for,
+                is_surplus: false,
+            }
         };
         let mut holders: Vec<_> =
             self.0.lock().values().filter(|member| !member.closing.is_cancelled()).map(holder).collect();
@@ -65,6 +71,17 @@ impl Roster {
             spared = spared.saturating_sub(holder.bytes);
         }
         holders
+    }
+}
+
+/// Makes surplus the connections that have had no request for longest, until the rest fit in `part`.
+pub(super) fn cut_down(holders: &mut [Holder<Arc<Member>>], part: usize) {
+    let mut held: usize = holders.iter().map(|holder| holder.bytes).sum();
+    holders.sort_unstable_by_key(|holder| Reverse(holder.silent_for));
+    for holder in holders {
+        if held > part && holder.connection.activity.borrow().running == 0 {
+            (holder.is_surplus, held) = (true, held - holder.bytes);
+        }
     }
 }
 

@@ -21,7 +21,7 @@ use super::dispatcher::Dispatcher;
 use super::handshake_queue::{Decision, HandshakeQueue};
 use super::load::LoadGauge;
 use super::memory::{self, Account, Holder, Level, Transport};
-use super::roster::Member;
+use super::roster::{self, Member};
 use super::steering::Steering;
 use crate::driver::{self, Driver, Router};
 use crate::net::{Datagram, Socket};
@@ -73,8 +73,8 @@ pub(super) struct Worker<S, F> {
     load: LoadGauge,
     /// How many datagrams have been taken in since the socket was last found empty.
     backlog: usize,
-    /// When silent connections may next be looked for.
-    next_sweep: Instant,
+    /// When silent connections may next be looked for, for a newcomer of each [`Transport`].
+    next_sweep: [Instant; 2],
 }
 
 impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
@@ -98,7 +98,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             tls,
             arrivals: Vec::new(),
             backlog: 0,
-            next_sweep: driver::now(),
+            next_sweep: [driver::now(); 2],
         }
     }
 
@@ -151,10 +151,10 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         self.shake_hands(cx);
         self.dispatcher.run_requests();
         self.driver.end(cx, &mut self.dispatcher);
-        self.make_room(cx, Level::Breach, 0);
+        self.make_room(cx, None, 0);
         let newcomers = std::mem::take(&mut *self.resources.newcomers.lock());
         if !newcomers.is_empty() {
-            self.make_room(cx, Level::Connections, newcomers.iter().map(|(bytes, _)| bytes).sum());
+            self.make_room(cx, Some(Transport::Tcp), newcomers.iter().map(|(bytes, _)| bytes).sum());
         }
         if !self.dispatcher.park(cx.waker()) {
             driver::yield_turn(cx);
@@ -198,7 +198,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
                 }
             }
             self.driver.visit_ready(cx, &mut self.dispatcher);
-            self.make_room(cx, Level::Breach, 0);
+            self.make_room(cx, None, 0);
             if count == 0 {
                 self.backlog = 0;
                 return;
@@ -209,27 +209,44 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         driver::yield_turn(cx);
     }
 
-    /// Closes connections if `wanted` more bytes would pass `level`. Only a breach closes any that are not silent.
-    fn make_room(&mut self, cx: &mut Context<'_>, level: Level, wanted: usize) {
-        let (budget, is_breach) = (&self.resources.budget, matches!(level, Level::Breach));
+    /// Closes connections if a `newcomer` that needs `wanted` bytes has no room, or with none if there is a breach.
+    /// Only a breach closes any that are in use.
+    fn make_room(&mut self, cx: &mut Context<'_>, newcomer: Option<Transport>, wanted: usize) {
+        let (budget, is_breach) = (&self.resources.budget, newcomer.is_none());
+        let level = if is_breach { Level::Breach } else { Level::Connections };
         if !budget.is_past(level, wanted) {
             return;
         }
         let now = driver::now();
-        if !is_breach && now < self.next_sweep {
+        if newcomer.is_some_and(|newcomer| now < self.next_sweep[newcomer as usize]) {
             return;
         }
-        let holders = self.dispatcher.connections().map(|Connection { session, quota, .. }| Holder {
-            connection: Victim::Http3(session.handle, quota.account.clone()),
-            bytes: quota.account.bytes(),
-            silent_for: now.saturating_duration_since(session.lock().h3.silent_since().unwrap_or(now)),
+        // A TCP connection costs a client little, and is charged four times what a phone is. So past half of the room
+        // no phone is closed for being silent, and a new phone need not wait for a TCP connection to become so.
+        let mut over_tcp = self.resources.roster.holders(now, budget.limit() / 32);
+        let half = budget.at(level) / 2;
+        let is_crowded = over_tcp.iter().map(|holder| holder.bytes).sum::<usize>() > half;
+        let is_for_phone = matches!(newcomer, Some(Transport::Quic));
+        if is_for_phone {
+            roster::cut_down(&mut over_tcp, half);
+        }
+        let holders = self.dispatcher.connections().map(|Connection { session, quota, .. }| {
+            let since = session.lock().h3.silent_since().filter(|_| is_for_phone || !is_crowded);
+            Holder {
+                connection: Victim::Http3(session.handle, quota.account.clone()),
+                bytes: quota.account.bytes(),
+                silent_for: now.saturating_duration_since(since.unwrap_or(now)),
+                is_surplus: false,
+            }
         });
-        let over_tcp = self.resources.roster.holders(now, budget.limit() / 32).into_iter();
-        let holders = holders.chain(over_tcp.map(|Holder { connection, bytes, silent_for }| Holder {
-            connection: Victim::Tcp(connection),
-            bytes,
-            silent_for,
-        }));
+        let holders = holders.chain(over_tcp.into_iter().map(
+            |Holder { connection, bytes, silent_for, is_surplus }| Holder {
+                connection: Victim::Tcp(connection),
+                bytes,
+                silent_for,
+                is_surplus,
+            },
+        ));
         // Each search visits every connection, so it frees enough for a while.
         let bytes = budget.excess(level, wanted + budget.limit() / 16).saturating_sub(budget.leaving());
         let victims = memory::choose_victims(holders.collect(), bytes, is_breach);
@@ -246,8 +263,10 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
                 }
             }
         }
-        if self.resources.budget.is_past(level, wanted + self.resources.budget.limit() / 32) {
-            self.next_sweep = now + SWEEP_GAP;
+        if let Some(newcomer) = newcomer
+            && self.resources.budget.is_past(level, wanted + self.resources.budget.limit() / 32)
+        {
+            self.next_sweep[newcomer as usize] = now + SWEEP_GAP;
         }
         if count == 0 {
             return;
@@ -279,7 +298,11 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         let Router { endpoint, outbox, .. } = &mut self.driver.router;
         match decision {
             Decision::Accept(incoming) => {
-                self.make_room(cx, Level::Connections, CONNECTION_BYTES + self.resources.budget.limit() / 32);
+                self.make_room(
+                    cx,
+                    Some(Transport::Quic),
+                    CONNECTION_BYTES + self.resources.budget.limit() / 32,
+                );
                 // This reads a stranger's first packets, which must not be able to stop the worker.
                 if catch_unwind(AssertUnwindSafe(|| self.accept(now, incoming))).is_err() {
                     self.resources.tally.count(|stats| stats.panics += 1);

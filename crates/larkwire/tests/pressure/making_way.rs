@@ -2,7 +2,7 @@
 
 use http::Response;
 use larkwire::Body;
-use larkwire::server::Allowance;
+use larkwire::server::{Allowance, Protocol};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
@@ -116,4 +116,28 @@ async fn an_idle_server_runs_as_many_http2_uploads_as_it_announces() {
         let hold = request.extensions().get::<Allowance>().unwrap().reserve(32 * 1024).await;
         running.push((hold.expect("there is room"), request, answer));
     }
+}
+
+#[tokio::test]
+async fn a_flood_of_whole_handshakes_closes_no_idle_phone_and_keeps_none_out() {
+    let flood_with = async |request: &[u8]| {
+        let edge = Edge::start(echo(), |builder| builder.memory_budget(16 * MIB));
+        let (mut phones, mut flood) = (vec![edge.phone(Protocol::Http3).await], Vec::new());
+        phones[0].fetch(post("before")).await.unwrap();
+        sleep(11 * SECOND).await;
+        for _ in 0..80 {
+            let Ok(mut stream) = edge.try_dial(b"http/1.1").await else { continue };
+            if !request.is_empty() && send(&mut stream, request).await {
+                read_head(&mut stream).await;
+            }
+            flood.push(stream);
+        }
+        for _ in 0..30 {
+            phones.push(edge.phone(Protocol::Http3).await);
+        }
+        for phone in &mut phones {
+            assert_eq!(phone.fetch(post("after")).await, Ok("after".into()));
+        }
+    };
+    tokio::join!(flood_with(b""), flood_with(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n"));
 }
