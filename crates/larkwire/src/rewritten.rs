@@ -74,6 +74,11 @@ impl<T, R> Rewritten<T, R> {
             added: Bytes::new(),
         }
     }
+
+    #[cfg(feature = "server")]
+    pub(crate) fn into_inner(self) -> T {
+        self.io
+    }
 }
 
 impl<T: AsyncRead + Unpin, R: Rewrite + Unpin> AsyncRead for Rewritten<T, R> {

@@ -134,3 +134,37 @@ async fn a_client_that_offers_only_http_1_0_is_served() {
     client.read_to_string(&mut response).await.unwrap();
     assert!(response.starts_with("HTTP/1.0 200") && response.ends_with("ride"), "{response}");
 }
+
+/// Has no length, and breaks after its first bytes, unless its path is `/whole`.
+fn breaking() -> Handler {
+    handler(async |request: Request<Body>| {
+        let end = (request.uri().path() != "/whole").then(|| Err(std::io::Error::other("the handler died")));
+        let frames = [Ok(Frame::data(Bytes::from("half")))].into_iter().chain(end);
+        Response::new(Body::new(StreamBody::new(futures_util::stream::iter(frames))))
+    })
+}
+
+/// A client takes a close with no response for that of an idle connection, and sends its request again.
+#[tokio::test]
+async fn a_response_that_breaks_at_once_reaches_an_http1_client_up_to_there() {
+    let edge = Edge::start(breaking(), |builder| builder);
+    for fields in ["", "te: trailers\r\n", "content-length: 1000000\r\n"] {
+        let (mut client, mut response) = (edge.http1().await, Vec::new());
+        send(&mut client, format!("POST / HTTP/1.1\r\nhost: a\r\n{fields}\r\n").as_bytes()).await;
+        client.read_to_end(&mut response).await.unwrap_err();
+        let response = String::from_utf8(response).unwrap();
+        assert!(response.starts_with("HTTP/1.1 200") && response.ends_with("half\r\n"), "{response:?}");
+    }
+}
+
+/// Most clients take a close for the end whether or not TLS announces it.
+#[tokio::test]
+async fn a_response_that_only_a_close_would_end_is_reset_if_it_breaks() {
+    let edge = Edge::start(breaking(), |builder| builder);
+    for (path, end) in [("/", Err(std::io::ErrorKind::ConnectionReset)), ("/whole", Ok(()))] {
+        let mut client = edge.http1().await;
+        send(&mut client, format!("GET {path} HTTP/1.0\r\nhost: a\r\n\r\n").as_bytes()).await;
+        let read = client.get_mut().0.read_to_end(&mut Vec::new()).await;
+        assert_eq!(read.map(drop).map_err(|error| error.kind()), end);
+    }
+}

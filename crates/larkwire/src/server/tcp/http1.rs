@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures_util::stream;
-use http::header::{CONNECTION, HeaderValue, UPGRADE};
+use http::header::{CONNECTION, CONTENT_LENGTH, HeaderValue, UPGRADE};
 use http::{Method, Request, Response, StatusCode};
 use http_body::{Body as _, Frame, SizeHint};
 use http_body_util::{BodyExt, Either, Empty, StreamBody};
@@ -25,6 +25,7 @@ use tokio::time::timeout;
 use tower_service::Service;
 
 use super::connection::{ResponseBody, TcpConnection};
+use super::flushed::Flushed;
 use super::rewrite::{self, MAX_FIELDS, Position};
 use super::trailers::{self, Trailed};
 use super::{BUFFER_BYTES, Stream};
@@ -73,9 +74,18 @@ where
     };
     let is_idle = tokio::select! {
         biased;
-        result = &mut connection => result.map(|()| false)?,
-        () = client.idle_for(client.config.quic.idle_timeout) => true,
-        () = drained => true,
+        result = &mut connection => result.map(|()| false),
+        () = client.idle_for(client.config.quic.idle_timeout) => Ok(true),
+        () = drained => Ok(true),
+    };
+    let is_idle = match is_idle {
+        Err(error) if error.is_user() && !client.limits.resets.get() => {
+            // A response has broken. With an upload unread, a close at once would be a reset, and lose its start.
+            let mut socket = connection.into_parts().io.into_inner().into_inner().into_inner().0;
+            socket.shutdown().await?;
+            return Err(error.into());
+        }
+        is_idle => is_idle?,
     };
     if is_idle {
         // An idle client is sending nothing, and would hold up a drain by not noticing the close.
@@ -99,7 +109,7 @@ async fn answer<S, B>(
     request: Request<Incoming>,
     (number, position): (u64, &Rc<Position>),
     tunnel: &RefCell<Option<Tunnel<B>>>,
-) -> Result<Response<Either<Trailed<ResponseBody<B>>, Empty<Bytes>>>, BoxError>
+) -> Result<Response<Either<Flushed<Trailed<ResponseBody<B>>>, Empty<Bytes>>>, BoxError>
 where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
@@ -119,10 +129,14 @@ where
         sender
     });
     let (takes_trailers, is_head) = (trailers::are_asked_for(&request), request.method() == Method::HEAD);
+    let has_chunks = request.version() == http::Version::HTTP_11;
     let admission = client.admit(&request, 0);
     position.unflushed.borrow_mut().extend(admission.clone().map(|admission| admission as _));
     let mut response = client.answer(request, admission).await?;
     client.limits.stall.set(client.stall_limit(&response));
+    let has_length =
+        response.headers().contains_key(CONTENT_LENGTH) || response.body().size_hint().exact().is_some();
+    client.limits.resets.set(!has_chunks && !has_length);
     // hyper closes the connection if the rest of a body is not read, whatever the response has said. It takes time
     // that is quadratic in the length of a head that does not come whole.
     let is_lost = position.is_lost.get() && number >= position.heads.get();
@@ -139,7 +153,8 @@ where
         }),
         None => {
             let may_trail = takes_trailers && !semantics::is_bodiless(is_head, response.status());
-            trailers::allow(response, may_trail.then(|| position.clone())).map(Either::Left)
+            trailers::allow(response, may_trail.then(|| position.clone()))
+                .map(|body| Either::Left(Flushed::new(body, position.clone())))
         }
     })
 }

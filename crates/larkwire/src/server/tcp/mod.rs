@@ -1,6 +1,7 @@
 //! HTTP/2 and HTTP/1.1 over TLS, for networks that block UDP.
 
 mod connection;
+mod flushed;
 mod forward;
 mod front;
 mod http1;

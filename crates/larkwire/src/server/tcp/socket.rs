@@ -25,6 +25,7 @@ pub(super) struct Socket {
     limits: Rc<Limits>,
     silence_limit: Duration,
     is_lifted: bool,
+    resets: bool,
     stalled: Option<Pin<Box<Sleep>>>,
     lingering: Option<Pin<Box<Sleep>>>,
 }
@@ -35,6 +36,8 @@ pub(super) struct Limits {
     pub(super) stall: Cell<Duration>,
     /// How long a shutdown waits for the client to close its half too.
     pub(super) linger: Cell<Option<Duration>>,
+    /// Whether any end but a shutdown is a reset, since a close would pass for the end of the response.
+    pub(super) resets: Cell<bool>,
 }
 
 impl Socket {
@@ -42,14 +45,18 @@ impl Socket {
         stream.set_nodelay(true)?;
         #[cfg(any(target_os = "linux", target_os = "android"))]
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-        let limits =
-            Limits { stall: config.silence_limit.into(), linger: Some(config.handshake_limit).into() };
+        let limits = Limits {
+            stall: config.silence_limit.into(),
+            linger: Some(config.handshake_limit).into(),
+            resets: false.into(),
+        };
         let silence_limit = config.silence_limit;
         let socket = Self {
             stream,
             limits: Rc::new(limits),
             silence_limit,
             is_lifted: false,
+            resets: false,
             stalled: None,
             lingering: None,
         };
@@ -59,6 +66,14 @@ impl Socket {
 
     pub(super) fn limits(&self) -> Rc<Limits> {
         self.limits.clone()
+    }
+
+    /// The kernel sees to it, so it holds if the process is killed too.
+    fn reset_on_close(&mut self, resets: bool) -> io::Result<()> {
+        if std::mem::replace(&mut self.resets, resets) == resets {
+            return Ok(());
+        }
+        socket2::SockRef::from(&self.stream).set_linger(resets.then_some(Duration::ZERO))
     }
 
     /// A client that has gone holds its responses no longer than it would over QUIC. With no limit, the kernel gives
@@ -87,7 +102,8 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         bufs: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let stall = self.limits.stall.get();
+        let (stall, resets) = (self.limits.stall.get(), self.limits.resets.get());
+        self.reset_on_close(resets)?;
         // Linux applies the silence limit to a live client's closed window too. So it is lifted while a write waits,
         // if the response allows a longer pause.
         let allows_more = self.silence_limit < stall;
@@ -113,7 +129,8 @@ impl AsyncWrite for Socket {
         Pin::new(&mut self.stream).poll_flush(cx)
     }
 
-    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.reset_on_close(false)?;
         let Self { stream, limits, lingering: timer, .. } = self.get_mut();
         if timer.is_none() {
             ready!(Pin::new(&mut *stream).poll_shutdown(cx))?;
