@@ -15,8 +15,8 @@ Most of the verdicts below come from reading the code. Only a named test or figu
 | 8 | A standby with no slot is unseen while away | No fix | Its primary looks like a lone server. The default of `synchronous_standby_names` no longer matters. |
 | 9 | A kill loses the last log lines | Open | No payment's state is in the log alone. Waiting for the log would hang the edge. |
 | 10, 11 | A stranger gets a stored response | Fixed | F47, F270 and F307. Records of earlier releases keep what F47 shows cannot be mended. |
-| 12 | Sizes of compact blocks show how near two numbers are | Open | Not attempted. It needs numbers out of patterns by default. |
-| 13 | With edges, origins are not checked; HTTP/2's never-index bit is lost | Open | Not attempted. h2 does not report that bit. |
+| 12 | Sizes of compact blocks show how near two numbers are | Fixed | [R12](bug-R12-sizes-show-how-near-numbers-are.md), for up to 8 bytes a request. |
+| 13 | With edges, origins are not checked; HTTP/2's never-index bit is lost | Fixed in part | [R13](bug-R13-never-index-and-origins.md). The bit is passed on. Checking origins would break the deployments that 0.2.0 describes. |
 | 14 | Departures from QUIC's security rules | Fixed in part | [Two of four](bug-quic-security-departures.md). Timing by a packet number's length is open. Ending the reuse of an ID lost requests, and was undone (F335). |
 | 15 | Under pressure the largest connections are closed; a hostile peer grows the record of sent packets | Open in part | The first is how the budget is kept. We did not look at the second. |
 | 16 | A cut-off primary serves old rows to other programs | No fix | It cannot know. The ledger answers nothing from it. |

@@ -5,9 +5,8 @@
 //! request is refused unless the strictest reading fits that route too. No backend can then take it
 //! for a path under another route's rules.
 //!
-//! Frameworks also drop a format from the end of a path, as in `/pay.json`, or a script from its start, as in
-//! `/index.php/pay`. Such paths are common in their own right, so those readings count only where they lead to
-//! a route that protects payments, and they only ever add restrictions.
+//! Frameworks also drop a format from the end of a path, as in `/pay.json`, or a script from within it, as in
+//! `/index.php/pay`. Such paths are common in their own right, so those readings only ever add restrictions.
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
@@ -69,19 +68,27 @@ impl Routes {
             }
         }
 
-        let mut chosen = route.clone();
+        let (mut chosen, mut seen) = (route.clone(), Vec::new());
         for reading in readings.into_iter().flatten().chain([path]).filter(|it| it.contains(['.', '%'])) {
             let loose = loosest_reading(reading).ok_or(Refusal::BAD_PATH)?;
-            let meant = after_scripts(&loose).filter_map(|rest| self.longest(host, rest, b"/."));
-            for other in meant.filter(|other| other.protects_more_than(route)) {
+            let in_folder = without_script(&loose);
+            let meant = after_scripts(&loose).chain(in_folder.as_deref());
+            for other in meant.filter_map(|path| self.longest(host, path, b"/.")) {
+                if Arc::ptr_eq(other, route) || seen.contains(&Arc::as_ptr(other)) {
+                    continue;
+                }
+                seen.push(Arc::as_ptr(other));
                 let shares_pool = Arc::ptr_eq(&other.pool, &route.pool);
                 // Whatever follows a script fits a route that this one was carved from.
-                let is_carved_out =
-                    !shares_pool && starts_with(route.rules.path.as_bytes(), other, b"/", <[u8]>::eq);
-                if shares_pool && !chosen.protects_more_than(other) {
+                let is_carved_out = starts_with(route.rules.path.as_bytes(), other, b"/", <[u8]>::eq);
+                if other.protects_more_than(route) {
+                    if shares_pool && !chosen.protects_more_than(other) {
+                        chosen = Arc::new(chosen.restricted_by(other));
+                    } else if !method.is_safe() && (shares_pool || !is_carved_out) {
+                        return Err(Refusal::BAD_PATH);
+                    }
+                } else if !is_carved_out {
                     chosen = Arc::new(chosen.restricted_by(other));
-                } else if !method.is_safe() && !is_carved_out {
-                    return Err(Refusal::BAD_PATH);
                 }
             }
         }
@@ -109,10 +116,13 @@ impl Route {
     /// For a path that may reach the handler of either route: what one demands, and only what both allow.
     fn restricted_by(&self, other: &Self) -> Self {
         let (mut rules, others) = (self.rules.clone(), &other.rules);
-        (rules.require_key, rules.user) = (others.require_key, others.user.clone());
+        let names_user = if self.users.is_some() { self } else { other };
+        rules.user.clone_from(&names_user.rules.user);
+        rules.require_key |= others.require_key;
         rules.hedge &= others.hedge;
         rules.backend_deduplicates &= others.backend_deduplicates;
         rules.backend_reads_body_first &= others.backend_reads_body_first;
+        rules.backend_reads_chunks &= others.backend_reads_chunks;
         rules.refused_statuses.retain(|own| others.refused_statuses.iter().any(|it| **it == **own));
         rules.ignored_headers.retain(|own| others.ignored_headers.iter().any(|it| **it == **own));
         rules.ignored_cookies.retain(|own| others.ignored_cookies.contains(own));
@@ -126,7 +136,7 @@ impl Route {
             .extend(others.credential_cookies.iter().flatten().cloned());
         rules.credential_headers.take_if(|names| names.is_empty());
         rules.credential_cookies.take_if(|names| names.is_empty());
-        Self { rules, pool: self.pool.clone(), users: other.users.clone(), meter: self.meter.clone() }
+        Self { rules, pool: self.pool.clone(), users: names_user.users.clone(), meter: self.meter.clone() }
     }
 
     /// Whether it demands something of a payment that `other` does not.
@@ -162,6 +172,13 @@ fn after_scripts(path: &[u8]) -> impl Iterator<Item = &[u8]> {
     };
     let starts = memchr::memchr_iter(b'/', path).filter(follows_script);
     [0].into_iter().chain(starts).map(|start| &path[start..])
+}
+
+/// The path as it is routed by an app whose script lies in a folder.
+fn without_script(path: &[u8]) -> Option<Vec<u8>> {
+    let rest = after_scripts(path).nth(1)?;
+    let folder = memchr::memrchr(b'/', &path[..path.len() - rest.len()])?;
+    Some([&path[..folder], rest].concat())
 }
 
 fn without_parameters(path: &str) -> String {

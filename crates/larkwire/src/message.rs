@@ -103,12 +103,14 @@ pub(crate) fn fields(
 ) -> Vec<Field> {
     let plain = |name, value| Line { name: str::as_bytes(name), value, sensitivity: Sensitivity::Normal };
     let is_request = pseudo.first().is_some_and(|&(name, _)| name == ":method");
+    // An app marks its token, which must still be compressed. Elsewhere the mark is the bit of an earlier hop.
+    let sensitive = if is_request { Sensitivity::Sensitive } else { Sensitivity::NeverIndex };
     let mut digits = itoa::Buffer::new();
     let mut lines = Vec::with_capacity(pseudo.len() + headers.len() + 1);
     lines.extend(pseudo.iter().map(|&(name, value)| plain(name, value)));
     lines.extend(headers.iter().filter(|(name, value)| is_end_to_end(name, value, is_request)).map(
         |(name, value)| Line {
-            sensitivity: if value.is_sensitive() { Sensitivity::Sensitive } else { Sensitivity::Normal },
+            sensitivity: if value.is_sensitive() { sensitive } else { Sensitivity::Normal },
             ..plain(name.as_str(), value.as_bytes())
         },
     ));

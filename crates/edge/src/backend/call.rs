@@ -26,6 +26,7 @@ use super::transport::SendError;
 use super::upload::Upload;
 use super::upstream::{PoolKey, Sharing, Slot};
 use super::{descriptors, http2};
+use crate::buffer::Buffer;
 use crate::config::RouteSettings;
 use crate::head::Head;
 use crate::progress::{LAST_LOOK, Progress};
@@ -157,6 +158,12 @@ impl Call<'_> {
                 (Waited::Ended(Ok(Ok(_))), None) => unreachable!("a response comes on a connection"),
             }
         };
+        if self.head.must_be_read_first
+            && relay::is_success(answer.0.status())
+            && matches!(&answer.1, Connection::Http1(connection) if !connection.has_taken_all())
+        {
+            return Err(Refusal::UNREAD_CHUNKS);
+        }
         // The response counts what it does hold.
         drop(room);
         match relay::response(answer, (self.head, &upload, self.delivery), self.rules) {
@@ -351,11 +358,12 @@ fn grade(answer: &Answer) -> Grade {
     answer.0.status().into()
 }
 
-/// Waits for the end of a body that the client will not be sent.
-async fn after_body(mut response: Response<Body>, progress: Progress) -> Result<Response<Body>, Refusal> {
-    match std::mem::take(response.body_mut()).bytes(0).await {
-        Ok(_) => Ok(response),
-        Err(_) if progress.was_starved() => Err(Refusal::UPLOAD_STALLED),
-        Err(_) => Err(Refusal::BACKEND_FAILED),
+/// Waits for the end of a body that has no bytes, and keeps its trailers.
+async fn after_body(response: Response<Body>, progress: Progress) -> Result<Response<Body>, Refusal> {
+    let mut response = response.map(Buffer::new);
+    match response.body_mut().fill(0).await {
+        Ok(()) if response.body().is_whole() => Ok(response.map(Body::from)),
+        _ if progress.was_starved() => Err(Refusal::UPLOAD_STALLED),
+        _ => Err(Refusal::BACKEND_FAILED),
     }
 }

@@ -14,7 +14,9 @@ use http::uri::Scheme;
 use http::{Method, Request, Response, Uri};
 use http_body::{Body as _, Frame, SizeHint};
 use larkwire::semantics;
-use larkwire::server::{Http2Body, check_http2_sections, receive_http2_body, send_http2_body};
+use larkwire::server::{
+    Http2Body, check_http2_sections, mark_never_indexed, receive_http2_body, send_http2_body,
+};
 use larkwire::{Body, BoxError};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -137,9 +139,12 @@ impl Http2 {
             _ => Some(AbortOnDropHandle::new(tokio::spawn(upload(sending, body)))),
         };
         while let Some(interim) = poll_fn(|cx| response.poll_informational(cx)).await {
-            head.pass_on_interim(interim.map_err(judge)?);
+            let mut interim = interim.map_err(judge)?;
+            mark_never_indexed(interim.headers_mut());
+            head.pass_on_interim(interim);
         }
-        let (response, body) = response.await.map_err(judge)?.into_parts();
+        let (mut response, body) = response.await.map_err(judge)?.into_parts();
+        mark_never_indexed(&mut response.headers);
         let bodiless = semantics::is_bodiless(head.method == Method::HEAD, response.status);
         let remaining = if bodiless { Some(0) } else { headers::content_length(&response.headers) };
         let (body, gather) = receive_http2_body(body, None);

@@ -15,11 +15,13 @@ pub(super) struct LastByte {
     /// How many bytes have yet to be passed on.
     owed: u64,
     held: Bytes,
+    /// They follow that byte, for a client that gets the body in chunks.
+    trailers: Option<Frame<Bytes>>,
 }
 
 impl LastByte {
     pub(super) fn hold(body: Body, length: u64) -> Body {
-        Body::new(Self { body: Some(body), owed: length, held: Bytes::new() })
+        Body::new(Self { body: Some(body), owed: length, held: Bytes::new(), trailers: None })
     }
 }
 
@@ -31,8 +33,10 @@ impl http_body::Body for LastByte {
         let this = self.get_mut();
         while let Some(body) = &mut this.body {
             let mut data = match ready!(Pin::new(body).poll_frame(cx)).transpose()? {
-                // HTTP/1.1 has no trailers after a length.
-                Some(frame) => frame.into_data().unwrap_or_default(),
+                Some(frame) => frame.into_data().unwrap_or_else(|trailers| {
+                    this.trailers = Some(trailers);
+                    Bytes::new()
+                }),
                 None => {
                     this.body = None;
                     std::mem::take(&mut this.held)
@@ -46,11 +50,11 @@ impl http_body::Body for LastByte {
                 return Poll::Ready(Some(Ok(Frame::data(data))));
             }
         }
-        Poll::Ready(None)
+        Poll::Ready(this.trailers.take().map(Ok))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.body.is_none()
+        self.body.is_none() && self.trailers.is_none()
     }
 
     fn size_hint(&self) -> SizeHint {

@@ -80,6 +80,10 @@ impl Monitored {
     fn look(&mut self, now: Instant, has_peer: bool, sweep: bool) -> Sample {
         let (mut sample, mut heard, mut waiting) = (Sample::default(), false, false);
         for upstream in self.upstreams.iter().filter_map(Weak::upgrade) {
+            // An outage may have ended them with no word, and the probe that ends it passes on a new one.
+            if self.backend.health() > Health::Ejected {
+                upstream.retire_all();
+            }
             if sweep {
                 upstream.sweep();
             }

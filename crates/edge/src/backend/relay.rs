@@ -53,6 +53,8 @@ struct Relay {
     early: Option<Result<Frame<Bytes>, BoxError>>,
     /// `None` once the body has ended.
     source: Option<Link>,
+    /// Whether the backend gave a length. A client that is given another could take an early answer for ended.
+    has_length: bool,
     removed: Removed,
     allowance: Option<Allowance>,
     _read_ahead: Option<Hold>,
@@ -73,6 +75,11 @@ enum Rest {
     Sent,
     /// The response does not end before it.
     Awaited,
+}
+
+/// Whether a client would take its request for done.
+pub(super) fn is_success(status: StatusCode) -> bool {
+    matches!(status.as_u16(), 200..=299 | 302 | 303)
 }
 
 pub(super) fn response(
@@ -114,10 +121,10 @@ pub(super) fn response(
             && upload.is_streamed()
             && semantics::is_stream(&request.header_map())
     };
-    let (rest, upload_limit) = match status.as_u16() {
-        200..=299 | 302 | 303 if is_open_ended() => (Rest::Sent, stall_limit.min(LATE_UPLOAD)),
-        200..=299 | 302 | 303 => (Rest::Awaited, *rules.body_timeout),
-        _ => (Rest::Dropped, Duration::ZERO),
+    let (rest, upload_limit) = match is_success(status) {
+        true if is_open_ended() => (Rest::Sent, stall_limit.min(LATE_UPLOAD)),
+        true => (Rest::Awaited, *rules.body_timeout),
+        false => (Rest::Dropped, Duration::ZERO),
     };
     let is_uploading = connection.is_uploading();
     // A gRPC response ends with its handler's status, and some gRPC servers never close a connection themselves.
@@ -130,6 +137,7 @@ pub(super) fn response(
         early: None,
         late_upload: is_uploading.then(|| LateUpload::start(link.clone(), progress.clone(), upload_limit)),
         source: Some(link),
+        has_length: length.is_some(),
         removed,
         allowance: request.allowance.clone(),
         _read_ahead: None,
@@ -160,7 +168,7 @@ pub(super) fn response(
             response.headers_mut().insert(UPLOAD, length.unwrap_or(UNSIZED));
         }
         // Any other may be a stream that only a reset ends.
-        let may_read_on = is_uploading || status == StatusCode::ACCEPTED || length.is_some();
+        let may_read_on = is_uploading || status != StatusCode::OK || length.is_some();
         let reads_on = relay.source.as_ref().filter(|_| may_read_on).map(Link::tasks);
         return Relayed::Now(response.map(|()| Body::new(ToldUpload::new(relay, is_uploading, reads_on))));
     }
@@ -262,6 +270,7 @@ impl HttpBody for Relay {
     fn size_hint(&self) -> SizeHint {
         let early = self.early.iter().flatten().filter_map(Frame::data_ref).map(Bytes::len).sum::<usize>();
         let rest = self.source.as_ref().map_or(Some(0), |link| link.with(|it| it.remaining()));
+        let rest = rest.filter(|_| self.has_length || self.late_upload.is_none());
         rest.map_or_else(SizeHint::default, |rest| SizeHint::with_exact(rest + early as u64))
     }
 }

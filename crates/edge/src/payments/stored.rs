@@ -125,9 +125,12 @@ fn decoded(
     head.map(|()| Body::new(StreamBody::new(stream::iter(frames))))
 }
 
+/// A record does not say which fields may never be indexed, so none of a replay's is.
 fn header_map(fields: &[(Bytes, Bytes)]) -> Option<HeaderMap> {
     let field = |(name, value): &(Bytes, Bytes)| {
-        Some((HeaderName::from_bytes(name).ok()?, HeaderValue::from_bytes(value).ok()?))
+        let mut value = HeaderValue::from_bytes(value).ok()?;
+        value.set_sensitive(true);
+        Some((HeaderName::from_bytes(name).ok()?, value))
     };
     fields.iter().map(field).collect()
 }

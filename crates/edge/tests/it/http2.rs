@@ -353,3 +353,31 @@ async fn a_burst_of_grpc_calls_with_one_message_shares_connections() {
     let connections = streams.iter().filter(|(_, respond)| respond.stream_id().as_u32() == 1).count();
     assert!(connections < 10, "{connections}");
 }
+
+#[tokio::test]
+async fn no_connection_from_before_an_outage_carries_a_payment_after_it() {
+    let (listener, url) = listen("h2c").await;
+    let site =
+        Site::start(&one_route(&[&url], "pool.health_path = '/health'\npool.idle_timeout = '1h'")).await;
+    // A connection answers 200 if it was opened before the outage, 503 if during it, and 201 if after it.
+    let (phase, seen) = tokio::sync::watch::channel(0);
+    tokio::spawn(async move {
+        while let Ok((tcp, _)) = listener.accept().await {
+            let (born, (sender, mut streams)) = (*seen.borrow(), mpsc::unbounded_channel());
+            tokio::spawn(serve(tcp, 100, sender));
+            tokio::spawn(async move {
+                while let Some((_request, mut respond)) = streams.recv().await {
+                    let head = Response::builder().status([200, 503, 201][born]).body(()).unwrap();
+                    respond.send_response(head, true).ok();
+                }
+            });
+        }
+    });
+    let pay = |key| site.ask(request("POST", "/", &[("idempotency-key", key)], "10 EUR"));
+    assert_eq!(pay("the-key-before-the-outage").await.status, 200);
+    for is_up in [false, true] {
+        phase.send_modify(|count| *count += 1);
+        site.backend_is(&url, is_up).await;
+    }
+    assert_eq!(pay("the-key-after-the-outage").await.status, 201);
+}

@@ -155,3 +155,38 @@ async fn a_script_in_a_pool_of_its_own_is_no_way_into_the_route_that_it_was_carv
     assert_eq!(site.ask(request("POST", "/cloud/index.php/login", &[], "x")).await.body, "php");
     assert!(site.ask(request("POST", "/cloud/index.php/pay", &[], "x")).await.body.starts_with("bad_path"));
 }
+
+#[tokio::test]
+async fn a_path_that_looks_like_a_stricter_route_keeps_none_of_its_own_routes_leniency() {
+    for keys in ["require_key = true", ""] {
+        let lenient = "path = '/api'\nrefused_statuses = [409]";
+        let routes = format!("[[route]]\n{lenient}\n{keys}\n[[route]]\npath = '/api/pay'\n{keys}");
+        let (site, mut backend) = Site::with_mock(&routes).await;
+        for (path, is_freed) in [
+            ("/api/pay.json", false),
+            ("/api/index.php/pay", false),
+            ("/api/notes.json", true),
+            ("/api/index.php/notes", true),
+        ] {
+            let key = format!("the-key-of-{path}");
+            let pay = || request("POST", path, &[("idempotency-key", &key), ("authorization", "ann")], "x");
+            let first = site.send(pay());
+            backend.next().await.respond("HTTP/1.1 409 \r\ncontent-length: 0\r\n\r\n").await;
+            first.await.unwrap();
+            tokio::select! {
+                again = site.ask(pay()) => assert!(!is_freed && again.status == 409, "{path}"),
+                _ = backend.next() => assert!(is_freed, "{path} was forwarded again"),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_script_in_a_folder_gets_the_rules_of_that_folders_protected_route() {
+    let (site, mut backend) = Site::with_mock("[[route]]\npath = '/shop/pay'\nrequire_key = true").await;
+    backend.always("ran");
+    for path in ["/shop/index.php/pay", "/shop/app.cgi/pay.json", "/index.php/shop/pay"] {
+        assert!(site.ask(request("POST", path, &[], "x")).await.body.starts_with("no_key"), "{path}");
+    }
+    assert_eq!(site.ask(request("POST", "/shop/index.php/notes", &[], "x")).await.body, "ran");
+}

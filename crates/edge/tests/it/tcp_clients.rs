@@ -4,11 +4,13 @@ use std::future::poll_fn;
 
 use bytes::Bytes;
 use h2::client::SendRequest;
+use http::{HeaderMap, Response};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
+use crate::http2::Backend;
 use crate::support::{PAID, Site, client_tls, folder, get, one_route, payment, request, soon};
 
 pub(crate) async fn dial(site: &Site, alpn: &[u8]) -> TlsStream<TcpStream> {
@@ -104,7 +106,7 @@ async fn an_upload_in_tiny_frames_arrives_whole() {
 
 #[tokio::test]
 async fn uploads_that_a_backend_leaves_unread_hold_up_no_other_request() {
-    let (site, mut backend) = Site::with_mock("").await;
+    let (site, mut backend) = Site::with_mock("backend_reads_chunks = true").await;
     let (mut client, mut stalled) = (http2(&site).await, Vec::new());
     for _ in 0..4 {
         let (response, mut upload) =
@@ -194,5 +196,39 @@ async fn the_certificate_is_picked_by_the_name_that_the_client_asks_for() {
         TlsConnector::from(tls.config(&[b"h2"])).connect(name.try_into().unwrap(), tcp).await.unwrap();
         let options = larkwire::ConnectOptions::new(tls);
         larkwire::Connection::connect(site.edge.local_addr(), name, &options).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_trailers_of_a_writes_response_with_a_length_reach_an_http1_client() {
+    let (site, mut backend) = Backend::with_site("").await;
+    for text in ["hello", ""] {
+        let head = "POST / HTTP/1.1\r\nhost: a\r\nte: trailers\r\nconnection: close\r\ncontent-length: 2";
+        let response = site.send_http1(&format!("{head}\r\n\r\nhi"));
+        let (_request, mut respond) = backend.next().await;
+        let head = Response::builder().header("content-length", text.len()).body(()).unwrap();
+        let mut stream = respond.send_response(head, false).unwrap();
+        stream.send_data(text.into(), false).unwrap();
+        stream.send_trailers(HeaderMap::from_iter([("x-result".parse().unwrap(), 7.into())])).unwrap();
+        let response = response.await.unwrap();
+        let chunks = response.split_once("\r\n\r\n").unwrap().1.strip_suffix("0\r\nx-result: 7\r\n\r\n");
+        assert_eq!(chunks.expect(&response).lines().skip(1).step_by(2).collect::<String>(), text);
+    }
+}
+
+/// With a length, the client would have the whole of a success, and stop sending.
+#[tokio::test]
+async fn an_early_answer_in_chunks_ends_only_with_an_http1_clients_upload() {
+    let (site, mut backend) = Site::with_mock("").await;
+    for chunks in ["2\r\nok\r\n", ""] {
+        let mut client = dial(&site, b"http/1.1").await;
+        client.write_all(b"PUT / HTTP/1.1\r\nhost: a\r\ncontent-length: 5000\r\n\r\n").await.unwrap();
+        let mut exchange = backend.next().await;
+        exchange.write(format!("HTTP/1.1 200 \r\ntransfer-encoding: chunked\r\n\r\n{chunks}0\r\n\r\n")).await;
+        let head = read_until(&mut client, "\r\n\r\n").await;
+        assert!(!head.contains("content-length"), "{head}");
+        client.write_all(&[b'u'; 5000]).await.unwrap();
+        assert_eq!(exchange.body().await.len(), 5000);
+        assert_eq!(read_until(&mut client, "0\r\n\r\n").await, format!("{chunks}0\r\n\r\n"));
     }
 }

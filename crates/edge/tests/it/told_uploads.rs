@@ -87,3 +87,21 @@ async fn a_refusal_does_not_wait_for_the_upload() {
     let (response, _open) = tokio::join!(soon("the refusal", client.send(upload(LONG))), serve);
     assert_eq!(response.unwrap().status(), 413);
 }
+
+#[tokio::test]
+async fn a_dropped_201_or_redirect_of_unknown_length_is_read_on() {
+    for status in [201, 302, 303] {
+        let (site, mut backend) = Site::with_mock("").await;
+        let serve = async {
+            let mut exchange = backend.next().await;
+            exchange.write(format!("HTTP/1.1 {status} \r\ntransfer-encoding: chunked\r\n\r\n")).await;
+            exchange
+        };
+        let client = site.client();
+        let (response, mut exchange) = tokio::join!(client.send(upload(10)), serve);
+        drop(response.unwrap());
+        sleep(LATER).await;
+        assert!(exchange.try_write("2\r\nok\r\n").await, "{status}");
+        assert_eq!(exchange.body().await.len(), 10);
+    }
+}

@@ -2,8 +2,9 @@
 
 #![cfg_attr(not(feature = "server"), expect(unreachable_pub, reason = "the server exports them"))]
 
+mod never_indexed;
 pub(crate) mod receive;
 pub(crate) mod sections;
 pub(crate) mod send;
 
-pub use self::{sections::check_http2_sections, send::send_http2_body};
+pub use self::{never_indexed::mark_never_indexed, sections::check_http2_sections, send::send_http2_body};

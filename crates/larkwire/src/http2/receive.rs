@@ -16,6 +16,8 @@ use http_body::{Frame, SizeHint};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::mark_never_indexed;
+
 /// Dropping an unfinished body resets its stream with NO_ERROR. RFC 9113 section 8.1 has the client keep the
 /// response, but curl 7.88 reports a framing error in its place. So this much is first read and thrown away.
 const DISCARD_BYTES: usize = 256 * 1024;
@@ -67,7 +69,11 @@ impl Shared {
                     self.data.extend_from_slice(&data);
                 }
                 Some(Err(error)) => self.end = Some(Err(error)),
-                None => self.end = Some(ready!(self.stream.poll_trailers(cx))),
+                None => {
+                    let mut end = ready!(self.stream.poll_trailers(cx));
+                    end.iter_mut().flatten().for_each(mark_never_indexed);
+                    self.end = Some(end);
+                }
             }
             self.reader.wake_by_ref();
             if self.end.is_some() {

@@ -13,6 +13,7 @@ use bytes::{Buf, BytesMut};
 use larkwire_h3::qpack::hpack::{Decoder, put_literal};
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use super::never_indexed;
 use crate::rewritten::{Rewrite, Rewritten, Step};
 
 // RFC 9113 sections 3.4, 4.1, 4.2, 6.2, 6.5 and 6.10.
@@ -38,7 +39,8 @@ const FIELD_OVERHEAD: usize = 32;
 const BAD_BLOCK: [u8; 1] = [0x80];
 
 /// Wraps a client's connection to an HTTP/2 server, so that trailers of `section_limit` bytes or more fail their
-/// stream. By itself h2 would pass on a part of them as the whole. A proxy can use this towards its backends.
+/// stream. By itself h2 would pass on a part of them as the whole. A proxy can use this towards its backends, and must
+/// then pass each head to [`mark_never_indexed`](super::mark_never_indexed).
 pub fn check_http2_sections<T>(io: T, section_limit: usize) -> impl AsyncRead + AsyncWrite + Unpin + Send
 where
     T: AsyncRead + AsyncWrite + Unpin + Send,
@@ -183,15 +185,16 @@ impl<O: Observer> Sections<O> {
         let (escape, mut fields) = (self.escape.filter(|_| is_head), 0);
         let (mut literals, mut room, mut raw_target) = (Vec::new(), Some(self.section_limit), None);
         let mut put = |name: &[u8], value: &[u8], never_indexed| {
-            let Some(left) = room else { return };
+            let Some(left) = room else { return false };
             fields += 1;
             room = left.checked_sub(name.len() + value.len() + FIELD_OVERHEAD);
             match room {
                 Some(_) => put_literal(&mut literals, name, value, never_indexed),
                 None => put_literal(&mut literals, b"x", &vec![b'x'; left], false),
             }
+            room.is_some()
         };
-        let mut has_path = false;
+        let (mut has_path, mut marked) = (false, never_indexed::Names::default());
         let decoded = self.decoder.decode(block, |name, value, never_indexed| {
             let is_path = name == b":path" && !std::mem::replace(&mut has_path, true);
             match escape.filter(|_| is_path).and_then(|(field, escape)| Some((field, escape(value)?))) {
@@ -199,10 +202,16 @@ impl<O: Observer> Sections<O> {
                     raw_target = Some((field, value.to_vec()));
                     put(name, escaped.as_bytes(), never_indexed);
                 }
-                None => put(name, value, never_indexed),
+                None if name == never_indexed::FIELD.as_bytes() => {}
+                None => {
+                    if put(name, value, never_indexed) && never_indexed {
+                        marked.add(name);
+                    }
+                }
             }
         });
-        raw_target.inspect(|(field, raw)| put(field.as_bytes(), raw, false));
+        raw_target.inspect(|(field, raw)| _ = put(field.as_bytes(), raw, false));
+        marked.into_value().inspect(|names| _ = put(never_indexed::FIELD.as_bytes(), names, false));
         self.has_passed_head = is_head;
         // To h2, a section of exactly the limit is past it.
         let fits = || room > Some(0) && self.observer.has_room(id, fields, literals.len());

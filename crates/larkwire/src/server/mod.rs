@@ -70,7 +70,7 @@ pub use self::target::RawTarget;
 pub use self::upgrade::Upgrade;
 pub use self::upload_limit::UploadLimit;
 pub use crate::http2::receive::{Reader as Http2Body, start as receive_http2_body};
-pub use crate::http2::{check_http2_sections, send_http2_body};
+pub use crate::http2::{check_http2_sections, mark_never_indexed, send_http2_body};
 use crate::tls::{self, ServerTls};
 
 /// A running server. Dropping it closes every connection at once; [`drain`](Self::drain) first to be gentle.

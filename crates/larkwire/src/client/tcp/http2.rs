@@ -24,7 +24,7 @@ use super::errors::{from_response, from_stream, unsent};
 use super::liveness::{OpenRequest, Pings};
 use super::progress::PIECE_BYTES;
 use super::{Answer, Dialer, Stream};
-use crate::http2::{check_http2_sections, receive, send_http2_body};
+use crate::http2::{check_http2_sections, mark_never_indexed, receive, send_http2_body};
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
 
 /// What a server is taken to allow until it has said (RFC 9113 section 6.5.2).
@@ -182,8 +182,9 @@ impl Sender {
             }))
         });
 
-        let (head, stream) =
+        let (mut head, stream) =
             response.await.map_err(|error| faults.explain(from_response(error)))?.into_parts();
+        mark_never_indexed(&mut head.headers);
         let length = head.headers.get(CONTENT_LENGTH).and_then(semantics::number);
         let (body, gather) =
             receive::start(stream, length.filter(|_| !semantics::is_bodiless(is_head, head.status)));

@@ -21,9 +21,9 @@ use super::connection::{Admission, TcpConnection, refusal};
 use super::rewrite;
 use super::streams::Streams;
 use super::{BUFFER_BYTES, Stream};
-use crate::http2::receive;
 use crate::http2::sections::Observer;
 use crate::http2::send::{STALLED, send_in_turn, unless_stalled};
+use crate::http2::{mark_never_indexed, receive};
 use crate::rewritten::{Rewritten, STEPS_PER_TURN};
 use crate::semantics;
 use crate::server::Interim;
@@ -130,7 +130,8 @@ fn start<S, B>(
 {
     let id = respond.stream_id().as_u32();
     let gone = streams.accept(id);
-    let (head, stream) = request.into_parts();
+    let (mut head, stream) = request.into_parts();
+    mark_never_indexed(&mut head.headers);
     let (length, has_body) =
         (head.headers.get(CONTENT_LENGTH).and_then(semantics::number), !stream.is_end_stream());
     let (body, receive) = receive::start(stream, length);
