@@ -12,7 +12,7 @@ programs() {
 }
 
 released() {
-    for commit in 00a40c0 c16994b; do interop/build-released.sh target/interop/released $commit >/dev/null; done
+    printf '%s\n' 00a40c0 c16994b | xargs -n 1 -P 2 interop/build-released.sh target/interop/released >/dev/null
 }
 
 apps() {

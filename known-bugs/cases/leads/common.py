@@ -279,7 +279,9 @@ class UdpRelay:
 
 
 class TcpRelay:
-    """Passes TCP from a port of our choice to an edge."""
+    """Passes TCP from a port of our choice to an edge, each piece after `delay` seconds."""
+
+    delay = 0
 
     def __init__(self, edge, number):
         self.target, self.listener = ("127.0.0.1", edge.port), socket.create_server(("127.0.0.1", number))
@@ -294,6 +296,7 @@ class TcpRelay:
     def pump(self, source, sink):
         with contextlib.suppress(OSError):
             while data := source.recv(65536):
+                time.sleep(self.delay)
                 sink.sendall(data)
             sink.shutdown(socket.SHUT_WR)
 
