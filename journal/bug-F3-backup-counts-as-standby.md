@@ -23,10 +23,30 @@ commits once more, until one commit lies between two equal looks. A slot that is
 
 Requiring `pg_read_all_stats` was the other way. It would have stopped every running replicated ledger at its upgrade, and would not have closed the second gap.
 
-One kind of history is still not seen, by reasoning. A logical consumer with a listed standby's name connects, reports the commit as replayed, and is gone before the look that the same session makes
-straight afterwards. It also leaves no lasting trace: its slot is temporary, or it reports no flush, or it does all this for four commits in a row. Without `pg_read_all_stats`, that looks like a standby's word.
-Refusing it would mean refusing every server with `wal_level = logical`. A role with that grant could check the standby's own position after each commit, which was not tried.
-
 **Cost.** Each commit also waits for its replay, and a query that holds up replay on all standbys holds up payments. Not measured.
 
 **Test.** `streams::an_archiver_with_a_standbys_name_confirms_nothing_for_a_role_that_cannot_tell_them_apart` and `a_subscriber_that_comes_and_goes_within_one_commit_confirms_nothing`.
+
+## A consumer that leaves no trace
+
+Known by reasoning at first, and then shown. A logical consumer with a listed standby's name connects, reports a commit as replayed, and is gone before the next look.
+It reports no flush, or its slot is temporary, so no slot shows it. The edge answered 201 while the only standby received nothing.
+
+**Cause.** The looks show that nothing else was seen, and not that a standby has the commit.
+
+**Fix.** With `wal_level = logical`, each commit also waits until a listed standby's own position has passed the end of the primary's WAL. A role with `pg_read_all_stats` reads it from the stream.
+Any role reads it from the standby's slot, and Patroni gives each standby one. The list of streams is now also read after its fingerprint: one that connected between the two was never checked. That race has no test.
+
+**Cost.** With `wal_level = logical` only: one more round trip for each commit, and a wait for what others have written meanwhile. Not measured.
+
+**Test.** `streams::a_consumer_that_leaves_no_trace_confirms_nothing_if_the_standbys_position_can_be_seen`, which failed 3 times of 3 before,
+and `a_shard_that_allows_logical_consumers_outlives_a_silent_standby_and_its_primary`.
+
+**Still open,** if the role lacks that grant and a listed standby has no slot. (An archiver that has a slot and a standby's name passes for it too, so that two impostors together can still do it.)
+PostgreSQL 15 then shows that role the same before and after the commit, whoever released it: the streams' process IDs and names, and a slot that has not moved.
+That is also what it sees on a healthy ledger whose subscriber is down. So the edge must accept both or refuse both. We weighed these:
+
+- Refusing such a server closes it. But it stops ledgers that followed 0.2.0's manual and run an honest subscriber, for a fault that needs a misnamed one. We judged that worse.
+- A look inside the transaction would catch temporary slots, since a new slot waits for running transactions. It misses a lasting one.
+- The edge could ask the standbys themselves, but only if its URL lists all of them and it can reach them.
+- PostgreSQL 17 records when a slot was last used (`inactive_since`). That was not tried, since the tests run on 15.

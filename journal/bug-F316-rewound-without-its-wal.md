@@ -9,3 +9,6 @@ The second tester of the cluster's fixes found it. A former primary returned aft
 **Cost.** A node that could have got that WAL from an archive takes a copy too.
 
 **Test.** `rejoining::a_former_primary_takes_a_copy_if_the_wal_that_its_rewind_needs_is_gone`.
+
+At first it often passed without the fix, 9 times of 11 when we counted. It disabled the node's guard before `cluster start`, which puts fresh hooks in place, so the guard could give the disk up before any rewind.
+It now does so afterwards, and waits for a rewind that succeeds. Without the fix it failed 4 times of 4.

@@ -11,10 +11,4 @@ mount -t tmpfs -o size=8m tmpfs "$LARKWIRE_TEST_SMALL_DISK"
 trap 'umount "$LARKWIRE_TEST_SMALL_DISK"; rmdir "$LARKWIRE_TEST_SMALL_DISK"' EXIT
 
 # The failover tests mostly wait, so several run at once even on a small machine.
-racing=a_fourth_node_that_no_commit_waits_for_may_replay_an_hour_late
-cargo test --manifest-path "$here/../Cargo.toml" --test it -- --ignored --test-threads 10 --skip $racing "$@"
-
-# It shows a known issue now and then, so its failure is only reported.
-if [ $# = 0 ]; then
-    cargo test --manifest-path "$here/../Cargo.toml" --test it -- --ignored $racing || echo "expected to fail at times: $racing"
-fi
+cargo test --manifest-path "$here/../Cargo.toml" --test it -- --ignored --test-threads 10 "$@"

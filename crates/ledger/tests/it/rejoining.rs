@@ -157,10 +157,10 @@ async fn a_former_primary_takes_a_copy_if_the_wal_that_its_rewind_needs_is_gone(
         admin.query(is_kept, &[&current]).await.unwrap().is_empty()
     })
     .await;
-    // Its guard could otherwise notice that before the rewind begins.
-    let guards = run.prefix_hook(&old, "larkwire-guard", "import sys; 'follow' in sys.argv and sys.exit()");
-    let has_ended = run.first_to_log("pg_rewind exit code");
+    let has_ended = run.first_to_log("pg_rewind: Done!");
     run.cluster(&["start", &old]).await;
+    // Its guard could otherwise notice that before the rewind begins. The start has put fresh hooks in place.
+    let guards = run.prefix_hook(&old, "larkwire-guard", "import sys; 'follow' in sys.argv and sys.exit()");
     has_ended.await;
     drop(guards);
     run.until_healthy().await;

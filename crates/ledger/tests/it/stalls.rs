@@ -10,6 +10,11 @@ use tokio::time::sleep;
 
 use crate::support::*;
 
+fn kill_server(run: &Run, node: &str) {
+    let pid = fs::read_to_string(run.file(node, "disk/data/postmaster.pid")).unwrap();
+    kill(Pid::from_raw(pid.lines().next().unwrap().parse().unwrap()), Signal::SIGKILL).unwrap();
+}
+
 #[tokio::test]
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
 async fn a_standby_that_may_not_lead_hands_its_wal_to_the_one_that_may() {
@@ -37,8 +42,7 @@ async fn a_candidate_whose_server_dies_gives_up_its_election() {
     let is_held_back = run.first_to_log("no proof yet");
     run.lose(&[&third, &primary]).await;
     assert_eq!(is_held_back.await, candidate);
-    let pid = fs::read_to_string(run.file(&candidate, "disk/data/postmaster.pid")).unwrap();
-    kill(Pid::from_raw(pid.lines().next().unwrap().parse().unwrap()), Signal::SIGKILL).unwrap();
+    kill_server(&run, &candidate);
     run.cluster(&["start", &third]).await;
     run.survive(&["start", &primary]).await;
     run.check().await;
@@ -83,21 +87,99 @@ node.start()
     );
 }
 
+const BYSTANDER: &str = "tags: {nosync: true, nofailover: true, failover_priority: 0}";
+const DELAYED: &str = "postgresql: {recovery_conf: {recovery_min_apply_delay: 1h}}";
+
+/// The reset adds it to the relay. A Patroni that is just starting exits if etcd refuses it then.
+async fn connect_the_fourth_node(run: &Run) {
+    until("it has its copy", async || run.log_of("3").contains("ready to accept read-only")).await;
+    run.survive(&["reset"]).await;
+}
+
+/// Returns whether it streams meanwhile.
+async fn until_the_fourth_node_holds_a_commit_back(run: &Run) -> bool {
+    let (login, hosts) = run.url.split_once('@').unwrap();
+    let network = hosts.split(':').next().unwrap().strip_suffix('0').unwrap();
+    let url = format!("{}@{network}3:{PORT}/postgres", login.replace("//larkwire:", "//postgres:"));
+    let admin = connect(&url).await;
+    let waits = "SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryApplyDelay'";
+    until("it holds one back", async || !admin.query(waits, &[]).await.unwrap().is_empty()).await;
+    !admin.query("SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming'", &[]).await.unwrap().is_empty()
+}
+
 #[tokio::test]
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
 async fn a_fourth_node_that_no_commit_waits_for_may_replay_an_hour_late() {
     let run = Run::start(&[]).await;
     let primary = run.ask("primary").await;
-    let settings = "{tags: {nosync: true, nofailover: true, failover_priority: 0},
-        postgresql: {recovery_conf: {recovery_min_apply_delay: 1h}}}";
-    add_a_fourth_node(&run, settings).await;
-    // The reset adds it to the relay. A Patroni that is just starting exits if etcd refuses it then.
-    until("it has its copy", async || run.log_of("3").contains("ready to accept read-only")).await;
-    run.survive(&["reset"]).await;
-    until("it streams", async || run.log_of("3").contains("started streaming WAL")).await;
+    // With the delay from the start, a commit in the last WAL of its copy would keep it from streaming for an hour.
+    add_a_fourth_node(&run, BYSTANDER).await;
+    connect_the_fourth_node(&run).await;
+    let is_streaming =
+        "SELECT FROM pg_stat_replication WHERE application_name = 'node3' AND state = 'streaming'";
+    let admin = run.admin(&primary).await;
+    until("it streams", async || !admin.query(is_streaming, &[]).await.unwrap().is_empty()).await;
+    run.configure("3", DELAYED);
+    assert!(until_the_fourth_node_holds_a_commit_back(&run).await);
     sleep(Duration::from_secs(2)).await;
     run.survive(&["kill", &primary]).await;
     run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn such_a_node_may_also_start_with_an_hours_wait_before_it() {
+    let run = Run::start(&[]).await;
+    let primary = run.ask("primary").await;
+    add_a_fourth_node(&run, &format!("{BYSTANDER}\n{DELAYED}")).await;
+    connect_the_fourth_node(&run).await;
+    until_the_fourth_node_holds_a_commit_back(&run).await;
+    kill_server(&run, "3");
+    until("it is back", async || run.log_of("3").matches("ready to accept read-only").count() > 1).await;
+    until("it may stream", async || run.file("3", "disk/data/pg_service.conf").exists()).await;
+    until_the_fourth_node_holds_a_commit_back(&run).await;
+    sleep(Duration::from_secs(2)).await;
+    run.survive(&["kill", &primary]).await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn such_a_node_passes_the_key_on_if_it_gets_it() {
+    let run = Run::start(&[]).await;
+    let [primary, standbys @ ..] = run.roles().await;
+    add_a_fourth_node(&run, &format!("tags: {{nosync: true}}\n{DELAYED}")).await;
+    connect_the_fourth_node(&run).await;
+    until_the_fourth_node_holds_a_commit_back(&run).await;
+    // Its guard is then the one that ends the lease.
+    let guards = standbys.each_ref().map(|node| run.end_guards(node));
+    run.cluster(&["kill", &primary]).await;
+    let lost = Instant::now();
+    until("it has the key", async || run.log_of("3").contains("ending the lease")).await;
+    drop(guards);
+    run.until_resumed(lost, "the primary's loss").await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_fourth_node_that_would_hold_up_a_failover_is_kept_out_until_it_is_tagged() {
+    for (settings, cause) in
+        [(DELAYED, "recovery_min_apply_delay"), ("tags: {replicatefrom: node1}", "replicatefrom")]
+    {
+        let run = Run::start(&[]).await;
+        let primary = run.ask("primary").await;
+        add_a_fourth_node(&run, settings).await;
+        let (refusal, copy) = (format!("`{cause}` would hold up failovers"), "ready to accept read-only");
+        until("it has tried", async || [&refusal, copy].iter().any(|it| run.log_of("3").contains(it))).await;
+        run.survive(&["reset"]).await;
+        sleep(Duration::from_secs(2)).await;
+        run.survive(&["kill", &primary]).await;
+        assert!(run.log_of("3").contains(&refusal));
+        run.configure("3", BYSTANDER);
+        until("it has its copy", async || run.log_of("3").contains(copy)).await;
+        run.check().await;
+    }
 }
 
 #[tokio::test]

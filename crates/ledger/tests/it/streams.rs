@@ -4,6 +4,8 @@ use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use larkwire_ledger::{Options, Reclaim};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio_postgres::Client;
 
 use crate::support::*;
@@ -210,6 +212,75 @@ async fn a_subscriber_that_comes_and_goes_within_one_commit_confirms_nothing() {
     claim.expect_err("no standby has it");
 }
 
+/// A consumer of the slot `changes` connects as `db2`, and reports all WAL as applied. It reports none as flushed, so
+/// its slot stays as it was. The server has seen it leave when this returns.
+async fn acknowledge_without_a_trace(server: &Postgres, admin: &Client) {
+    let message = |tag: &[u8], body: &[u8]| [tag, &(body.len() as u32 + 4).to_be_bytes(), body].concat();
+    let mut socket = TcpStream::connect((server.host.as_str(), PORT)).await.unwrap();
+    let login = b"\0\x03\0\0user\0postgres\0replication\0database\0application_name\0db2\0\0";
+    let start = message(b"Q", b"START_REPLICATION SLOT changes LOGICAL 0/0\0");
+    socket.write_all(&[message(b"", login), start].concat()).await.unwrap();
+    let is_there = async |condition: &str| {
+        let streams =
+            format!("SELECT FROM pg_stat_replication WHERE application_name = 'db2' AND {condition}");
+        !admin.query(&streams, &[]).await.unwrap().is_empty()
+    };
+    until("it streams", async || is_there("state = 'streaming'").await).await;
+    let positions =
+        "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint, (confirmed_flush_lsn - '0/0')::bigint
+        FROM pg_replication_slots WHERE slot_name = 'changes'";
+    let positions = admin.query_one(positions, &[]).await.unwrap();
+    let (end, flushed): (i64, i64) = (positions.get(0), positions.get(1));
+    let report = [&b"r"[..], &[end, flushed, end, 0].map(i64::to_be_bytes).concat(), &[0]].concat();
+    socket.write_all(&[message(b"d", &report), message(b"X", b"")].concat()).await.unwrap();
+    socket.read_to_end(&mut Vec::new()).await.unwrap();
+    until("it is gone", async || !is_there("true").await).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_consumer_that_leaves_no_trace_confirms_nothing_if_the_standbys_position_can_be_seen() {
+    for has_slot in [true, false] {
+        let server = Postgres::start(&["wal_level=logical"]);
+        let ((url, admin), standby) = (owners_url(&server).await, server.start_standby());
+        let consumers_slot = "SELECT pg_create_logical_replication_slot('changes', 'test_decoding')";
+        admin.batch_execute(consumers_slot).await.unwrap();
+        if has_slot {
+            admin.batch_execute("SELECT pg_create_physical_replication_slot('standby')").await.unwrap();
+            standby.reload("primary_slot_name = 'standby'").await;
+            let in_use = "SELECT FROM pg_replication_slots WHERE active";
+            until("it uses that", async || !admin.query(in_use, &[]).await.unwrap().is_empty()).await;
+        } else {
+            admin.batch_execute("GRANT pg_read_all_stats TO edge").await.unwrap();
+        }
+        server.reload("synchronous_standby_names = 'ANY 1 (walreceiver, db2)'").await;
+        let edge = open_with(&url, Options { timeout: Duration::from_secs(8), ..options() }).await;
+        until("it commits", async || edge.flush().await.is_ok()).await;
+
+        let receiver =
+            standby.admin().await.query_one("SELECT pid FROM pg_stat_wal_receiver", &[]).await.unwrap();
+        let receiver = pause(receiver.get(0));
+        let release_every_commit = async {
+            loop {
+                let waiting =
+                    "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'edge'";
+                if let Some(session) = admin.query(waiting, &[]).await.unwrap().first() {
+                    let _session = pause(session.get(0));
+                    acknowledge_without_a_trace(&server, &admin).await;
+                }
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let (attempt, payment) = (attempt("a"), payment());
+        tokio::select! {
+            claim = edge.claim(&attempt, &payment, Reclaim::Never) => drop(claim.expect_err("no standby has it")),
+            () = release_every_commit => (),
+        }
+        drop(receiver);
+        until("it commits again", async || edge.flush().await.is_ok()).await;
+    }
+}
+
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn a_slot_that_is_read_without_a_pause_stops_no_payment() {
@@ -248,4 +319,16 @@ async fn under_the_guard_only_a_standby_that_is_named_confirms_a_commit() {
     server.reload("synchronous_standby_names = 'ANY 1 (*)'").await;
     until("it refuses", async || edge.flush().await.is_err_and(|it| it.to_string().contains("yet to name")))
         .await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_shard_that_allows_logical_consumers_outlives_a_silent_standby_and_its_primary() {
+    let run = Run::start(&["--set=wal_level=logical"]).await;
+    let [primary, standby, _] = run.roles().await;
+    run.survive(&["pause", &standby]).await;
+    run.cluster(&["resume", &standby]).await;
+    run.until_healthy().await;
+    run.survive(&["kill", &primary]).await;
+    run.check().await;
 }

@@ -14,12 +14,15 @@ from urllib3.exceptions import HTTPError
 from . import wal
 from .node import ON_TRIAL, READ_ONLY, Node, leads_to, log
 from .register import Record, View
+from .standby import Stopwatch
 from .wal import Report
 
 # An operator creates it in the data folder to let the node lead without proof.
 FORCE = "larkwire.force"
 # How long the candidate's own server may refuse to answer before the election is given up.
 DOWN_SECONDS = 3
+# How long a node that no commit waits for may try to win. It may never report, and holding the key makes it count.
+BYSTANDER_SECONDS = 5
 
 
 @dataclass(frozen=True)
@@ -59,6 +62,7 @@ class Election:
         self.node = node
         self.pool = ThreadPoolExecutor(32)
         self.key_revision: int | None = None
+        self.key = Stopwatch()
         self.complaint: str | None = None
         self.own_server_answered = time.monotonic()
 
@@ -71,7 +75,7 @@ class Election:
         if self.key_revision != view.key_revision and force.exists():
             force.unlink()
             log.warning("ignoring %s, which is older than this election", FORCE)
-        self.key_revision = view.key_revision
+        self.key_revision, held_for = view.key_revision, self.key.seconds_at(view.key_revision)
 
         me = view.member(node.name)
         others = [it for it in view.cluster.members if it.name in view.members and it is not me]
@@ -85,6 +89,12 @@ class Election:
             if node.name in tally.reports and tally.proves(node.name):
                 return self.lead(tally, view.members, "leading")
         self.check_own_server(me)
+        heirs = [it for it in others if it.name in tally.reports and not it.nofailover]
+        if me.nosync and node.name not in view.known and held_for > BYSTANDER_SECONDS and heirs:
+            heir = max(heirs, key=lambda it: tally.position(it.name))
+            log.warning("passing the key to %s, whose election needs no word of this node", heir.name)
+            node.register.give_key(view, heir)
+            return 0
         if node.name not in tally.reports:
             return 0.1
         if force.exists():

@@ -10,6 +10,7 @@ from . import copies, folder
 from .election import win
 from .follow import follow
 from .launch import Launch
+from .newcomer import objection
 from .node import Node, Settings
 from .trust import Trust
 
@@ -38,7 +39,8 @@ def main(usage: str) -> None:
             signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
             sys.exit(copies.rewind(Node(), arguments))
         case ["copy", *arguments]:
-            sys.exit(copies.copy(Settings().data, arguments))
+            settings = Settings()
+            sys.exit(objection(settings) or copies.copy(settings.data, arguments))
         case ["discard", data]:
             sys.exit(folder.discard(Path(data)))
         case ["adopt", data]:

@@ -11,6 +11,7 @@ use futures_util::future::{OptionFuture, join3};
 use parking_lot::Mutex;
 use tokio::net::{TcpStream, UnixStream};
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 use tokio_postgres::binary_copy::BinaryCopyInWriter;
 use tokio_postgres::config::Host;
 use tokio_postgres::error::{Severity, SqlState};
@@ -20,7 +21,7 @@ use tokio_postgres::{AsyncMessage, Client, Row, Statement};
 use tokio_util::either::Either;
 
 use super::activity::end_stranded_batches;
-use super::senders;
+use super::senders::{self, Streams};
 use super::target::{Server, Target};
 use super::timeout::with_timeout;
 use crate::clock::SILENCE;
@@ -111,8 +112,9 @@ pub(super) struct Connection {
     sweep: Statement,
     next_sweep: Mutex<Instant>,
     fingerprint: Statement,
-    /// Its answer when the server's streams were last found in order.
-    checked_streams: Mutex<String>,
+    progress: Statement,
+    /// The server's streams when they were last found in order.
+    checked_streams: Mutex<Streams>,
 }
 
 impl Login {
@@ -174,16 +176,17 @@ impl Login {
         let replicated = facts.waits_for_standby;
         let apply =
             checked_call("larkwire.apply($1, $2, $3, $4, NEEDS_STANDBY, $6, $7, $8, $9)", "", replicated);
-        let (client, sweep) = (&self.client, end_stranded_batches());
+        let (client, sweep, progress) = (&self.client, end_stranded_batches(), senders::progress());
         let keeps_proofs = format!("SELECT {}", has_trigger("settled", "keep_proof"));
-        let (keeps_proofs, apply, sweep, fingerprint) = tokio::try_join!(
+        let (keeps_proofs, apply, sweep, fingerprint, progress) = tokio::try_join!(
             client.query_typed(&keeps_proofs, &[]),
             client.prepare(&apply),
             client.prepare(&sweep),
-            client.prepare(senders::FINGERPRINT)
+            client.prepare(senders::FINGERPRINT),
+            client.prepare(&progress)
         )
         .map_err(query_error)?;
-        let checked_streams = if replicated { check_streams(client).await? } else { String::new() };
+        let checked_streams = if replicated { check_streams(client).await? } else { Streams::default() };
         // Warnings so far were about logging in or creating tables. The first batch's commit covers those.
         self.warning.lock().take();
         let zone = facts.zone.as_deref().map(Arc::from);
@@ -197,6 +200,7 @@ impl Login {
             sweep,
             next_sweep: Instant::now().into(),
             fingerprint,
+            progress,
             checked_streams: checked_streams.into(),
         })
     }
@@ -266,10 +270,11 @@ impl Connection {
             .await;
             let rows = rows.map_err(query_error)?;
             if let Some(streams) = streams.transpose().map_err(query_error)?
-                && *self.checked_streams.lock() != streams.get::<_, &str>(0)
+                && self.checked_streams.lock().fingerprint != streams.get::<_, &str>(0)
             {
                 self.commit_among_checked_streams().await?;
             }
+            self.see_it_on_a_standby().await?;
             // That warning has no code of its own and its text is translated, so every warning counts.
             match self.login.warning.lock().take() {
                 Some(warning) => {
@@ -289,11 +294,28 @@ impl Connection {
             let checked = check_streams(client).await?;
             client.batch_execute(senders::COMMIT_AGAIN).await.map_err(query_error)?;
             let after: String = client.query_one(&self.fingerprint, &[]).await.map_err(query_error)?.get(0);
-            among_same_streams += usize::from(senders::are_same_streams(&checked, &after));
-            if checked == after || among_same_streams == COMMITS_WHILE_SLOTS_MOVE {
+            among_same_streams += usize::from(senders::are_same_streams(&checked.fingerprint, &after));
+            if checked.fingerprint == after || among_same_streams == COMMITS_WHILE_SLOTS_MOVE {
                 *self.checked_streams.lock() = checked;
                 return Ok(());
             }
+        }
+    }
+
+    /// Waits until one of [`Streams::witnesses`] has all that is committed by now.
+    async fn see_it_on_a_standby(&self) -> Result<(), Error> {
+        let Some(witnesses) = self.checked_streams.lock().witnesses.clone() else { return Ok(()) };
+        let (mut goal, mut pause) = (None, Duration::ZERO);
+        loop {
+            let row =
+                self.login.client.query_one(&self.progress, &[&witnesses]).await.map_err(query_error)?;
+            let goal: i64 = *goal.get_or_insert(row.get(0));
+            match row.get::<_, Option<i64>>(1) {
+                Some(flushed) if flushed >= goal => return Ok(()),
+                Some(_) => sleep(pause).await,
+                None => return Err(Error::Unavailable("no standby is streaming".into())),
+            }
+            pause += Duration::from_millis(1);
         }
     }
 
@@ -329,7 +351,7 @@ impl Connection {
     }
 }
 
-async fn check_streams(client: &Client) -> Result<String, Error> {
+async fn check_streams(client: &Client) -> Result<Streams, Error> {
     let survey = client.query_typed(&senders::survey(), &[]).await.map_err(query_error)?;
     senders::check(survey.first().ok_or(Error::Damaged)?)
 }
