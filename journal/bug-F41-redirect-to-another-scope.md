@@ -18,8 +18,13 @@ request gets `redirected_earlier`, unless its redirect [is known to be safe](bug
 
 The address of such a note is a hash of the whole request. 0.2.0 hashed a body in br or zstd, or a large one in gzip, as it was
 written, so a compressed request is looked for in that form too, at the cost of a read
-(`scope_changes::a_compressed_request_that_0_2_0_redirected_is_not_forwarded_again`). A status query has no request, so it still says
-`absent` at the first host, as 0.2.0 did.
+(`scope_changes::a_compressed_request_that_0_2_0_redirected_is_not_forwarded_again`). A status query has no request, so before it
+says `absent` it lists up to eight notes with the key's text, which share the first half of their address. One of 0.2.0 makes it
+`unknown`, whoever's it is, since it names no host or user
+(`scope_changes::a_question_about_a_request_that_0_2_0_sent_to_another_host_is_not_told_absent`).
+
+**No fix is possible** for a retry of such a br or zstd body that is compressed anew. Its note has only a hash of the first bytes,
+so it is the same to the edge as the request that follows the redirect, which must run.
 
 **Cost.** A claim of a key that the client did not just draw takes one more read, or two on a route with `user`. On a route that
 names a redirect, every claim takes a second commit. Neither was measured. A request that 0.2.0 redirected, and that has not run

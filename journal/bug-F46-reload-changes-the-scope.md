@@ -24,16 +24,23 @@ close them.
 Keeping each host's past settings in the ledger was rejected: earlier releases left none, and every payment would depend on
 one shard.
 
-**What is left.** Both ways miss if the retry's token no longer has the former claim among its first 32, and the row without a
-user is missing too, because an earlier release ran the payment or another user's row has come and gone. Nothing in such a
-retry then leads to its record. Under a former claim, a key of 0.1.0 is found only bare or spelt as the retry spells it,
+Both ways miss if the retry's token no longer has the former claim among its first 32, and the row without a user is missing too,
+because an earlier release ran the payment or another user's row has come and gone. So **the store also lists the rows with the
+key's text**, which share the first half of their address, in the claim's own batch. A new row has a fingerprint of its host too, and
+is judged as above. An old one bars the key if the handle's secret opens it.
+
+**What is left.** No fix is possible for an old row and a retry with no secret: it is the same as another user's first use of an
+equal key, and refusing those would stop every app that numbers its keys, for a whole retention. And the list stops at eight rows,
+since a key such as `1` may have one for each user, and each must be read. Under a former claim, a key of 0.1.0 is found only bare or spelt as the retry spells it,
 and a note of 0.2.0 only on a route that names a redirect.
 
 **Cost.** A payment on a route with `user` writes two rows, each with the response. Its key is also taken on the host's routes
-that have no `user`. A key that the client did not just draw takes a read for each claim of its token. None of that was
-measured. A record of an earlier release has no fingerprints, so until it expires it refuses its key to any user with a claim
+that have no `user`. A key that the client did not just draw takes a read for each claim of its token. It also takes the list, and a
+round trip for each four rows that others have under its text. The gatherer's protocol changed, so edges and gatherers of different
+releases do without each other. None of that was measured. A record of an earlier release has no fingerprints, so until it expires it refuses its key to any user with a claim
 of the same value, and one with no user refuses it to all. Whoever has a copy of the ledger and guesses a key can test guesses
 at its endpoint.
 
 **Test.** `scopes::a_reload_that_would_move_keys_to_another_scope_is_refused`,
-`scopes::an_edge_that_starts_with_another_scope_still_finds_the_payment`, and `scope_changes`, which has records of 0.2.0.
+`scopes::an_edge_that_starts_with_another_scope_still_finds_the_payment`, and `scope_changes`, which has records of 0.2.0. For the
+list, the ledger's `keys::a_payment_is_found_under_a_name_that_its_retry_no_longer_knows`, on both stores.

@@ -179,6 +179,28 @@ impl Finding {
         Ok(Self::Note { status, is_own })
     }
 
+    /// A row with the key's text, at an address that the attempt cannot name. An earlier release's says nothing of its host
+    /// or user, and may be of any number of honest others. So only the handle's secret makes its payment a bar.
+    pub(crate) fn of_stray(
+        (view, id, row): (&View, KeyId, Row),
+        attempt: &Attempt,
+        payment: Option<&Payment>,
+        is_note: bool,
+    ) -> Result<Self, Error> {
+        let lock = match &row {
+            Row::Claim(row) => ClaimRecord::from_bytes(&row.record)?.lock,
+            Row::Settled(bytes) => SettledRecord::from_bytes(bytes)?.lock,
+        };
+        let has_secret = lock.has_secret_of(id, &attempt.caller);
+        match kin(&lock, attempt, Owner::Anyone) {
+            Kin::Same => Ok(Self::Foreign),
+            Kin::OtherEndpoint if payment.is_some() && !has_secret => Ok(Self::Foreign),
+            _ if is_note => Self::of_note((view, id, row), attempt, payment, Owner::Anyone),
+            _ if lock.annex.is_some() => Self::of_row((view, id, row), attempt, payment, Owner::Anyone),
+            _ => Ok(if has_secret { Self::Status(Status::Taken) } else { Self::Foreign }),
+        }
+    }
+
     /// Of the findings at a key's addresses, the one that says most about this caller's payment.
     pub(crate) fn verdict(findings: &[Self]) -> Status {
         let status = |finding: &Self| match finding {

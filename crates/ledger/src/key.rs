@@ -228,10 +228,14 @@ impl KeyId {
     }
 
     pub(crate) fn in_any_scope(text: &[u8]) -> RangeInclusive<Self> {
-        let prefix = hash("key", [text]);
+        Self(*hash("key", [text]).first_chunk().expect("32 bytes")).alike()
+    }
+
+    /// The addresses with the same first half: the records of one text in every scope, or else its notes.
+    pub(crate) fn alike(self) -> RangeInclusive<Self> {
         let (mut first, mut last) = Self::ALL.into_inner();
-        first.0[..8].copy_from_slice(&prefix[..8]);
-        last.0[..8].copy_from_slice(&prefix[..8]);
+        first.0[..8].copy_from_slice(&self.0[..8]);
+        last.0[..8].copy_from_slice(&self.0[..8]);
         first..=last
     }
 }

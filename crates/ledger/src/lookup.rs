@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures_util::TryFutureExt;
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 
 use crate::claim::Hold;
 use crate::clock::View;
@@ -12,6 +12,9 @@ use crate::key::KeyId;
 use crate::shards::{Halt, Layout};
 use crate::store::{KeyOp, Op, Outcome, Row};
 use crate::{Attempt, Claim, Decision, Error, Key, Origin, Payment, Reclaim, Status};
+
+/// How many rows of other scopes are read at a time. Each may hold a whole response.
+const STRAYS_AT_ONCE: usize = 4;
 
 /// One attempt, under one layout.
 pub(crate) struct Lookup<'a> {
@@ -89,7 +92,10 @@ impl Lookup<'_> {
         let own = Finding::verdict(&findings[..addresses.partition_point(is_own)]);
         let is_on_record =
             !matches!(own, Status::Absent | Status::WrongLedger | Status::TooOld | Status::MayBeLost);
-        Ok(if is_on_record { own } else { Finding::verdict(&findings) })
+        match if is_on_record { own } else { Finding::verdict(&findings) } {
+            Status::Absent => self.judge_strays(&self.strays(Origin::Caller, &addresses).await?).await,
+            status => Ok(status),
+        }
     }
 
     /// Every attempt claims the bare key. While 0.1.0 edges are about, one in quotes also claims the key as it came.
@@ -184,12 +190,18 @@ impl Lookup<'_> {
             let visits =
                 addresses.iter().zip(findings).map(|(address, known)| self.hold(address, known, spelling));
             // What these find is from the claim's own transaction, so it cannot be out of date.
-            let mut visits = self.in_order(addresses, visits).await?;
+            let (mut visits, mut strays) =
+                try_join(self.in_order(addresses, visits), self.strays(origin, addresses)).await?;
             let is_clear = |visits: &[Visit]| visits.iter().all(|visit| visit.is_clear(is_doubt));
-            if is_clear(&visits) {
-                self.look_again(addresses, &mut visits).await?;
+            if is_clear(&visits) && Self::may_have_missed(addresses, &visits) {
+                (_, strays) =
+                    try_join(self.look_again(addresses, &mut visits), self.strays(origin, addresses)).await?;
             }
             if is_clear(&visits) {
+                match self.judge_strays(if is_doubt { &[] } else { &strays }).await? {
+                    Status::Absent => {}
+                    status => return Ok(Decision::Refused(status)),
+                }
                 let holds = visits.into_iter().filter_map(|visit| visit.hold).map(Hold::grant).collect();
                 let home = self.drivers[self.layout.slot(self.attempt.key.bare().id().slot()).home].clone();
                 return Ok(Decision::Claimed(Claim { holds, first_spelling, home }));
@@ -205,19 +217,54 @@ impl Lookup<'_> {
     /// Attempts under two namings of a user meet at the address without one, unless somebody else has that just then.
     /// Each then claims a row that the other only reads, and two transactions at once would both miss. So an attempt
     /// that relies on such a row reads again once it has written.
+    fn may_have_missed(addresses: &[Address], visits: &[Visit]) -> bool {
+        let mut rows = addresses.iter().zip(visits);
+        rows.any(|(address, visit)| address.owner != Owner::Key && !address.is_note && visit.hold.is_none())
+    }
+
     async fn look_again(&self, addresses: &[Address], visits: &mut [Visit]) -> Result<(), Halt> {
-        let is_unwritten = |address: &Address, visit: &Visit| !address.is_note && visit.hold.is_none();
-        let may_have_missed = addresses
-            .iter()
-            .zip(&*visits)
-            .any(|(address, visit)| address.owner != Owner::Key && is_unwritten(address, visit));
-        let unwritten = addresses
-            .iter()
-            .zip(visits)
-            .filter(|(address, visit)| may_have_missed && is_unwritten(address, visit));
+        let unwritten =
+            addresses.iter().zip(visits).filter(|(address, visit)| !address.is_note && visit.hold.is_none());
         let looks = unwritten
             .map(|(address, visit)| self.read(address).map_ok(|again| visit.finding = again.finding));
         try_join_all(looks).await.map(drop)
+    }
+
+    /// Where else the key's text is on record. The attempt cannot name an address if its token has lost the claim that
+    /// named its user. Nor can a question name a note of 0.2.0, which is under a hash of the request.
+    async fn strays(&self, origin: Origin, known: &[Address]) -> Result<Vec<Address>, Halt> {
+        if origin != Origin::Caller {
+            return Ok(Vec::new());
+        }
+        let bare = self.attempt.key.bare();
+        let notes = bare.note_ids(None).filter(|_| self.payment.is_none()).map(|id| (id, true));
+        let ranges = [(bare.id(), false)].into_iter().chain(notes).flat_map(|(id, is_note)| {
+            self.places(id, &bare, Role::Read, Owner::Anyone)
+                .into_iter()
+                .map(move |it| Address { is_note, ..it })
+        });
+        let lists = ranges.map(|range| async move {
+            let (_, Outcome::Listed(ids)) = self.send(range.shard, Op::List(range.id)).await? else {
+                return Err(Halt::from(Error::Damaged));
+            };
+            let unknown = ids.into_iter().filter(|id| known.iter().all(|address| address.id != *id));
+            Ok(Vec::from_iter(unknown.map(|id| Address { id, key: range.key.clone(), ..range })))
+        });
+        Ok(try_join_all(lists).await?.into_iter().flatten().collect())
+    }
+
+    async fn judge_strays(&self, strays: &[Address]) -> Result<Status, Halt> {
+        let mut findings = vec![Finding::ABSENT];
+        for some in strays.chunks(STRAYS_AT_ONCE) {
+            let rows = try_join_all(some.iter().map(|stray| self.submit(stray, KeyOp::Read))).await?;
+            for (stray, (view, outcome)) in some.iter().zip(rows) {
+                let judge = |row| {
+                    Finding::of_stray((&view, stray.id, row), self.attempt, self.payment, stray.is_note)
+                };
+                findings.extend(outcome.into_row().map(judge).transpose()?);
+            }
+        }
+        Ok(Finding::verdict(&findings))
     }
 
     fn payment(&self) -> &Payment {
@@ -298,9 +345,12 @@ impl Lookup<'_> {
     }
 
     async fn submit(&self, address: &Address, op: KeyOp) -> Result<(View, Outcome), Halt> {
-        let (view, outcome) =
-            self.drivers[address.shard].submit(Op::Key(address.id, op), IfLate::Drop).await?;
-        self.layout.covers(address.shard, &view).then_some((view, outcome)).ok_or(Halt::Outdated)
+        self.send(address.shard, Op::Key(address.id, op)).await
+    }
+
+    async fn send(&self, shard: usize, op: Op) -> Result<(View, Outcome), Halt> {
+        let (view, outcome) = self.drivers[shard].submit(op, IfLate::Drop).await?;
+        self.layout.covers(shard, &view).then_some((view, outcome)).ok_or(Halt::Outdated)
     }
 
     fn judge(&self, address: &Address, view: View, row: Option<Row>) -> Result<Finding, Error> {

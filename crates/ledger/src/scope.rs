@@ -11,6 +11,7 @@ use crate::hash::hash;
 /// Fingerprints, salted with the key's text, which no settled row holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Scope {
+    host: [u8; 8],
     /// Of the request's path. Two that collide only cost a refusal.
     endpoint: [u8; 4],
     /// With the issuer of its name.
@@ -30,7 +31,7 @@ pub(crate) enum Kin {
     Same,
     /// Another, but the row may be the attempt's own payment.
     Maybe,
-    /// Another user's.
+    /// Another user's, or another host's.
     OtherUser,
     /// Another route's. A retry has its first attempt's endpoint.
     OtherEndpoint,
@@ -58,13 +59,20 @@ impl Scope {
     pub(crate) fn new(key: &Key) -> Self {
         let salt = Key::bare_text(key.text());
         let user = key.named_user().map(|user| (User::new(&salt, user), fingerprint(&salt, key.issuer())));
-        Self { endpoint: fingerprint(&salt, key.path()), user }
+        Self {
+            host: fingerprint(&salt, key.host().as_bytes()),
+            endpoint: fingerprint(&salt, key.path()),
+            user,
+        }
     }
 
     /// `aliases` are the other namings and names of `key`'s user.
     pub(crate) fn kin<'a>(&self, key: &'a Key, aliases: impl Iterator<Item = [&'a [u8]; 2]>) -> Kin {
         let salt = Key::bare_text(key.text());
         let own = Self::new(key);
+        if self.host != own.host {
+            return Kin::OtherUser;
+        }
         if self.user == own.user {
             return Kin::Same;
         }

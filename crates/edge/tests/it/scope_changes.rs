@@ -401,3 +401,29 @@ async fn another_issuers_user_of_the_same_name_gets_no_receipt() {
         assert_eq!(verdict(&site, question(rider())).await, Some(Replayed));
     }
 }
+
+#[tokio::test]
+async fn a_question_about_a_request_that_0_2_0_sent_to_another_host_is_not_told_absent() {
+    let backend = paying_backend();
+    let site = Site::start_in(written_by_0_2_0(), &one_route(&[&backend.url], "")).await;
+    for token in ["Bearer ann", "Bearer fresh"] {
+        let asked = with(payment(), &[("idempotency-key", "sent-to-another-host"), ("authorization", token)]);
+        assert_eq!(verdict(&site, question(asked)).await, Some(Unknown));
+    }
+    assert_eq!(verdict(&site, question(payment())).await, Some(Verdict::Absent));
+}
+
+#[tokio::test]
+async fn a_handle_that_0_2_0_ran_does_not_run_again_though_its_token_has_lost_the_former_claim() {
+    for after in ["", EMAIL] {
+        let (issuer, backend) = (Issuer::new(), paying_backend());
+        let site = Site::start_in(written_by_0_2_0(), &issuer.route(&backend, after)).await;
+        let of = |secret| {
+            let headers = [("idempotency-key", "paid-by-subject-7"), (SECRET.0, secret)];
+            with(issuer.payment_with(&[("email", "ann@example.com")]), &headers)
+        };
+        assert_eq!(verdict(&site, question(of(SECRET.1))).await, Some(Taken), "{after}");
+        assert_eq!((verdict(&site, of(SECRET.1)).await, backend.requests()), (Some(Taken), 0));
+        assert_eq!(verdict(&site, of("the-secret-of-another")).await, None);
+    }
+}

@@ -12,6 +12,8 @@ use crate::token::Token;
 /// A transaction takes on no more work once it holds this many operations, or this many [bytes](Op::bytes).
 pub(super) const MAX_BATCH_OPS: usize = 256;
 const MAX_BATCH_BYTES: usize = 4 << 20;
+/// Any number of users may have one key, and each address that is listed costs a read.
+pub(super) const MAX_LISTED: i64 = 8;
 /// The most keys that one [`Op::Expire`] removes.
 pub(super) const EXPIRY_STEP: i64 = 512;
 /// The milliseconds of silence after which [`Op::Expire`] removes a row of `sessions`. A process that
@@ -50,6 +52,8 @@ pub(crate) enum Op {
     /// Counts the claims that are abandoned, or whose holder is silent.
     CountInDoubt,
     SetIdentity(i64),
+    /// Gives up to [`MAX_LISTED`] addresses that hold a row, and [start as this one does](KeyId::alike).
+    List(KeyId),
 }
 
 impl Op {
@@ -97,12 +101,13 @@ pub(crate) enum Outcome {
     /// Nothing was written. For a [`KeyOp`], this is the key's row.
     Found(Option<Row>),
     Count(i64),
+    Listed(Vec<KeyId>),
 }
 
 impl Outcome {
     pub(crate) fn into_row(self) -> Option<Row> {
         match self {
-            Self::Applied | Self::Count(_) => None,
+            Self::Applied | Self::Count(_) | Self::Listed(_) => None,
             Self::Found(row) => row,
         }
     }

@@ -27,7 +27,7 @@ use futures_util::FutureExt;
 use futures_util::future::ready;
 
 pub(crate) use self::batch::{Answer, ClaimRow, KeyOp, Op, Outcome, Row, Table, batch_len};
-use self::batch::{EXPIRY_STEP, Header, Pending, SESSION_LIFE, steps};
+use self::batch::{EXPIRY_STEP, Header, MAX_LISTED, Pending, SESSION_LIFE, steps};
 pub(crate) use self::location::locations;
 pub use self::location::{check_location, join_locations};
 use self::location::{check_one_location, is_postgres};

@@ -16,8 +16,8 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params, Tran
 use super::file::{check_has_one_name, check_is_within_reach};
 use super::home::Home;
 use super::{
-    ClaimRow, EXPIRY_STEP, FORMAT, Fence, Header, IfMissing, KeyOp, Op, Outcome, Row, SESSION_LIFE,
-    SESSION_MARK, Table,
+    ClaimRow, EXPIRY_STEP, FORMAT, Fence, Header, IfMissing, KeyOp, MAX_LISTED, Op, Outcome, Row,
+    SESSION_LIFE, SESSION_MARK, Table,
 };
 use crate::Error;
 use crate::clock::{self, Clock, SILENCE, View};
@@ -408,6 +408,14 @@ fn apply(db: &Connection, header: &Header, op: &Op) -> rusqlite::Result<Outcome>
             return db.query_row(sql, [Token::MASK, Token::REPEATS, SILENCE], |row| {
                 row.get(0).map(Outcome::Count)
             });
+        }
+        Op::List(id) => {
+            let sql = "SELECT id FROM claims WHERE id BETWEEN ?1 AND ?2
+                       UNION ALL SELECT id FROM settled WHERE id BETWEEN ?1 AND ?2
+                       UNION ALL SELECT id FROM proofs WHERE id BETWEEN ?1 AND ?2 LIMIT ?3";
+            let (mut query, (first, last)) = (db.prepare_cached(sql)?, id.alike().into_inner());
+            let ids = query.query_map(params![first.0, last.0, MAX_LISTED], |row| row.get(0).map(KeyId))?;
+            return ids.collect::<Result<_, _>>().map(Outcome::Listed);
         }
         Op::SetIdentity(identity) => changes(db, "UPDATE ledger SET identity = ?", [identity])? > 0,
     };

@@ -12,6 +12,7 @@ on_both_stores![
     a_key_runs_once_and_is_replayed_on_another_edge,
     edges_racing_on_the_same_keys_win_each_once,
     edges_that_name_a_user_differently_never_both_win_a_key_that_another_had,
+    a_payment_is_found_under_a_name_that_its_retry_no_longer_knows,
     asking_for_the_status_claims_nothing,
     a_released_key_can_be_claimed_again,
     a_claim_in_doubt_is_not_granted_again,
@@ -84,6 +85,26 @@ async fn edges_that_name_a_user_differently_never_both_win_a_key_that_another_ha
         ended.unwrap();
         assert!(!decisions.iter().all(|decision| matches!(decision, Decision::Claimed(_))), "order {order}");
     }
+}
+
+async fn a_payment_is_found_under_a_name_that_its_retry_no_longer_knows(location: &str) {
+    let ledger = open(location).await;
+    let of = |host, user: &str, naming, secret| {
+        let key = Key::new(host, Some(format!("{user}'s {naming}").as_bytes()), b"1").unwrap();
+        Attempt { key: key.named_by(naming), caller: caller(naming, secret), ..attempt("") }
+    };
+    // Bob has the address without a user just while Ann claims.
+    let bobs = claim(&ledger, &of("a", "bob", "email", "")).await;
+    let anns = claim(&ledger, &of("a", "ann", "email", SECRET)).await;
+    bobs.release().await.unwrap();
+    assert_eq!(refusal(&ledger, &of("a", "ann", "sub", SECRET)).await, Status::Running);
+    anns.complete(&receipt("paid")).await.unwrap();
+    for (secret, status) in [(SECRET, paid()), ("", Status::Taken)] {
+        assert_eq!(refusal(&ledger, &of("a", "ann", "sub", secret)).await, status);
+        assert_eq!(ledger.status(&of("a", "ann", "sub", secret)).await, Ok(status));
+    }
+    pay(&ledger, &of("b", "ann", "sub", SECRET)).await;
+    pay(&ledger, &of("a", "bob", "email", "")).await;
 }
 
 async fn asking_for_the_status_claims_nothing(location: &str) {

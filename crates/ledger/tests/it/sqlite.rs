@@ -84,7 +84,7 @@ async fn a_damaged_record_is_an_error_and_its_key_stays_taken() {
     let db = Connection::open(&path).unwrap();
     let mut record: Vec<u8> = db.query_row("SELECT record FROM settled", [], |row| row.get(0)).unwrap();
     // The last byte of the sealed response. A fingerprint and the lock's annex follow it.
-    *record.iter_mut().nth_back(28).unwrap() ^= 1;
+    *record.iter_mut().nth_back(36).unwrap() ^= 1;
     for damaged in [&record[..], &record[..20]] {
         db.execute("UPDATE settled SET record = ?", [damaged]).unwrap();
         assert_eq!(
@@ -92,7 +92,7 @@ async fn a_damaged_record_is_an_error_and_its_key_stays_taken() {
             Some(Error::Damaged)
         );
     }
-    *record.iter_mut().nth_back(28).unwrap() ^= 1;
+    *record.iter_mut().nth_back(36).unwrap() ^= 1;
     *record.last_mut().unwrap() ^= 1;
     db.execute("UPDATE settled SET record = ?", [record]).unwrap();
     let decision = ledger.claim(&attempt("a"), &payment(), Reclaim::InDoubt).await;

@@ -5,7 +5,7 @@ use uuid::Uuid;
 
 use crate::clock::{Clock, SILENCE, View};
 use crate::key::KeyId;
-use crate::store::{ClaimRow, EXPIRY_STEP, KeyOp, Op, Outcome, Row, SESSION_LIFE};
+use crate::store::{ClaimRow, EXPIRY_STEP, KeyOp, MAX_LISTED, Op, Outcome, Row, SESSION_LIFE};
 use crate::token::Token;
 
 /// Operations as the arrays that `larkwire.apply` takes.
@@ -34,6 +34,9 @@ impl<'a> Columns<'a> {
             Op::Expire => ("expire", &[EXPIRY_STEP, SESSION_LIFE], None),
             Op::CountInDoubt => ("count", &[SILENCE], None),
             Op::SetIdentity(identity) => ("identity", &[*identity], None),
+            Op::List(id) => {
+                return self.push_row("read", Some(*id.alike().start()), &[0, 0, 0, MAX_LISTED], None);
+            }
         };
         self.push_row(kind, key_of(op), numbers, record);
     }
@@ -58,6 +61,19 @@ impl<'a> Columns<'a> {
     }
 }
 
+/// The column with the outcome of an [`Op::List`], if the operation at `index` is one. `larkwire.apply` is shared with
+/// earlier releases, so it takes that for a read, and this knows it by its fourth number.
+pub(super) fn listed(index: &str) -> String {
+    let (limit, first) = (format!("($8::bigint[])[4 * {index}]"), format!("($7::uuid[])[{index}]"));
+    let range = format!("id BETWEEN {first} AND (left({first}::text, 18) || repeat('f', 16))::uuid");
+    format!(
+        "CASE WHEN NOT applied AND {limit} > 0 AND {first} IS NOT NULL THEN ARRAY(
+            SELECT id FROM larkwire.claims WHERE {range}
+            UNION ALL SELECT id FROM larkwire.settled WHERE {range} LIMIT {limit}
+        ) END AS listed"
+    )
+}
+
 /// Every transaction locks keys in this order, and the ledger's row last, so none can deadlock.
 pub(super) fn lock_order(op: &Op) -> impl Ord + use<> {
     (key_of(op).is_none(), key_of(op))
@@ -70,6 +86,9 @@ fn key_of(op: &Op) -> Option<KeyId> {
 pub(super) fn outcome(row: &tokio_postgres::Row) -> Option<Outcome> {
     if row.try_get("applied").ok()? {
         return Some(Outcome::Applied);
+    }
+    if let Some(ids) = row.try_get::<_, Option<Vec<Uuid>>>("listed").ok()? {
+        return Some(Outcome::Listed(ids.into_iter().map(|id| KeyId(id.into_bytes())).collect()));
     }
     let results: Option<Vec<Option<i64>>> = row.try_get("results").ok()?;
     let record = row.try_get::<_, Option<Vec<u8>>>("payload").ok()?.map(Bytes::from);

@@ -21,6 +21,7 @@ use tokio_postgres::{AsyncMessage, Client, Row, Statement};
 use tokio_util::either::Either;
 
 use super::activity::end_stranded_batches;
+use super::columns::listed;
 use super::senders::{self, Streams};
 use super::target::{Server, Target};
 use super::timeout::with_timeout;
@@ -174,8 +175,11 @@ impl Login {
         self.client.batch_execute(&settings).await.map_err(query_error)?;
         check_ledger(&self.client, if_missing).await?;
         let replicated = facts.waits_for_standby;
-        let apply =
-            checked_call("larkwire.apply($1, $2, $3, $4, NEEDS_STANDBY, $6, $7, $8, $9)", "", replicated);
+        let apply = checked_call(
+            "larkwire.apply($1, $2, $3, $4, NEEDS_STANDBY, $6, $7, $8, $9) WITH ORDINALITY",
+            "ordinality",
+            replicated,
+        );
         let (client, sweep, progress) = (&self.client, end_stranded_batches(), senders::progress());
         let keeps_proofs = format!("SELECT {}", has_trigger("settled", "keep_proof"));
         let (keeps_proofs, apply, sweep, fingerprint, progress) = tokio::try_join!(
@@ -207,12 +211,14 @@ impl Login {
 }
 
 /// A statement for [`Connection::commit`] around `call`, which passes `NEEDS_STANDBY` to `larkwire.apply`. `$5` is
-/// `replicated` again. On a lone server, each commit looks for a standby that has joined since.
-pub(super) fn checked_call(call: &str, first_columns: &str, replicated: bool) -> String {
+/// `replicated` again, and `index` names the column that says which operation a row is for. On a lone server, each
+/// commit looks for a standby that has joined since.
+pub(super) fn checked_call(call: &str, index: &str, replicated: bool) -> String {
     let needs_standby =
         if replicated { "$5".into() } else { format!("$5 OR EXISTS ({})", senders::standbys()) };
+    let listed = listed(index);
     format!(
-        "SELECT {first_columns} result.*, {WAITS_FOR_STANDBY} AS replicated,
+        "SELECT {index} AS step, result.*, {listed}, {WAITS_FOR_STANDBY} AS replicated,
             CASE WHEN applied AND results IS NOT NULL THEN larkwire.lost_at() END AS lost_at,
             CASE WHEN applied AND results IS NOT NULL THEN larkwire.map_version() END AS map_version,
             CASE WHEN applied AND results IS NOT NULL THEN larkwire.check_restored() END,

@@ -39,8 +39,7 @@ struct Step<'a> {
 
 impl Committer {
     pub(super) async fn new(connection: Connection) -> Result<Self, Error> {
-        let apply_each =
-            connection.prepare(&checked_call(APPLY_EACH, "step,", connection.replicated)).await?;
+        let apply_each = connection.prepare(&checked_call(APPLY_EACH, "step", connection.replicated)).await?;
         Ok(Self { connection, apply_each })
     }
 
