@@ -26,4 +26,4 @@ body and streams until it is cancelled, or it has yet to read. The edge sees the
 
 **Test.** `OkHttpUploadsTest.kt`: "an upload is whole although its early-long answer is closed", the same for events, and "an upload that stalls
 after its answer fails the call". `test_python.py`: `test_releasing_a_call_after_its_head_does_not_cut_its_upload`. Those failed before.
-`told_uploads` in the edge and `after_upload` in the client cover the other protocols.
+`told_uploads` in the edge and `after_upload` in the client cover the other protocols. With the wait taken out, two tests of each fail.
