@@ -9,13 +9,15 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use http::header::CONTENT_TYPE;
-use http::{HeaderName, HeaderValue, Method, Request, Response, Uri};
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use http::response::Parts;
+use http::{HeaderName, HeaderValue, Method, Request, Uri};
 use http_body_util::BodyExt;
 use larkwire::client::{Keyed, Status, Unkeyed};
 use larkwire::payment::Handle;
 use larkwire::tls::ClientTls;
 use larkwire::{Body, Client, ErrorKind, Outcome, Timeouts};
+use tempfile::{NamedTempFile, PersistError};
 
 use crate::{process, values};
 
@@ -150,13 +152,14 @@ impl Args {
 }
 
 async fn exchange(args: &Args, client: &Client, mut request: Request<Vec<u8>>) -> Result<ExitCode> {
+    let has_body = !request.body().is_empty();
     let response = match &args.handle {
         None => client.send(request).await?,
         Some(path) => match (load_handle(path)?, args.status) {
             (None, true) => bail!("there is no handle at {}", path.display()),
             (None, false) => {
                 let handle = client.prepare(&mut request).await?;
-                store_handle(path, handle).with_context(|| format!("cannot store {}", path.display()))?;
+                store_handle(path, handle, NamedTempFile::persist_noclobber)?;
                 client.send(request).await?
             }
             (Some(handle), false) => client.resume(&handle, request).await?,
@@ -166,12 +169,33 @@ async fn exchange(args: &Args, client: &Client, mut request: Request<Vec<u8>>) -
             },
         },
     };
-    match print(response, args.include || args.head).await {
-        // As in `larkwire request ... | head`.
-        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {}
-        Err(error) => return Err(error),
-        Ok(()) => client.finish_uploads().await?,
+    let (head, mut body) = response.into_parts();
+    if let (Some(path), Some(handle)) = (&args.handle, head.extensions.get::<Handle>())
+        && head.status.is_redirection()
+    {
+        // It may now be for the host that the payment was sent on to.
+        store_handle(path, handle.clone(), NamedTempFile::persist)?;
     }
+    let has_length = head.headers.contains_key(CONTENT_LENGTH);
+    // An edge has read a payment whole.
+    let may_be_uploading = has_body && head.extensions.get().and_then(Handle::stamp).is_none();
+    match print((args.include || args.head).then_some(&head), &mut body).await {
+        // As in `larkwire request ... | head`. Only the response's end shows that the backend has the upload.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {
+            if !may_be_uploading {
+                return Ok(ExitCode::SUCCESS);
+            }
+            if !has_length {
+                eprintln!(
+                    "larkwire: the output was closed before the response's end, which may cut the upload"
+                );
+                return Ok(exit_code(Outcome::OutcomeUnknown));
+            }
+            while body.frame().await.transpose()?.is_some() {}
+        }
+        printed => printed?,
+    }
+    client.finish_uploads().await?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -190,10 +214,9 @@ fn report_status(status: &Status) -> Result<ExitCode> {
     Ok(code)
 }
 
-async fn print(response: Response<Body>, include_head: bool) -> Result<()> {
-    let (head, mut body) = response.into_parts();
+async fn print(head: Option<&Parts>, body: &mut Body) -> Result<()> {
     let mut out = io::stdout();
-    if include_head {
+    if let Some(head) = head {
         let version = format!("{:?}", head.version);
         write!(out, "{} {}\r\n", version.trim_end_matches(".0"), head.status.as_u16())?;
         for (name, value) in &head.headers {
@@ -218,15 +241,20 @@ fn load_handle(path: &Path) -> Result<Option<Handle>> {
     load().with_context(|| format!("cannot resume from {}", path.display()))
 }
 
-/// The handle is whole, private and on disk before the payment leaves, and never replaces another.
-fn store_handle(path: &Path, handle: Handle) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let folder = path.parent().unwrap_or(&path);
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    writeln!(file, "{}", String::from(handle))?;
-    file.as_file().sync_all()?;
-    file.persist_noclobber(&path)?;
-    File::open(folder)?.sync_all()
+type Persist = fn(NamedTempFile, PathBuf) -> Result<File, PersistError>;
+
+/// The handle is whole, private and on disk when this returns.
+fn store_handle(path: &Path, handle: Handle, persist: Persist) -> Result<()> {
+    let store = || {
+        let path = std::path::absolute(path)?;
+        let folder = path.parent().unwrap_or(&path);
+        let mut file = NamedTempFile::new_in(folder)?;
+        writeln!(file, "{}", String::from(handle))?;
+        file.as_file().sync_all()?;
+        persist(file, path.clone())?;
+        File::open(folder)?.sync_all()
+    };
+    store().with_context(|| format!("cannot store {}", path.display()))
 }
 
 fn read_body(data: OsString) -> Result<Vec<u8>> {

@@ -1,6 +1,10 @@
 use std::net::{SocketAddr, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 
+use http::{Request, Response};
+use larkwire::payment::{self, LedgerId, Stamp, Verdict};
+use larkwire::tls::ServerTls;
+use larkwire::{Body, Server};
 use larkwire_lab::stage::Stage;
 use tokio::net::TcpListener;
 
@@ -72,5 +76,60 @@ async fn a_backend_that_dies_holding_a_payment_exits_with_4() {
         let (code, _, error) = request(&stage, edge.address(), "/pay", flags).await;
         assert!(code == 4 && error.contains("outcome unknown"), "{error}");
         assert_eq!(error.contains("idempotency key"), has_key, "{error}");
+    }
+}
+
+/// A server that announces a ledger.
+fn serve(stage: &Stage, answer: fn(Request<Body>) -> http::Result<Response<Body>>) -> Server {
+    let stamp = Stamp { ledger: LedgerId::new(7).unwrap(), time: 1 };
+    let service = tower::service_fn(move |request: Request<Body>| {
+        std::future::ready(match request.headers().contains_key(payment::QUERY) {
+            true => Response::builder().status(204).header(payment::STAMP, stamp).body(Body::empty()),
+            false => answer(request),
+        })
+    });
+    let server = Server::builder(ServerTls::from_pem_files(stage.certificate(), stage.key()).unwrap());
+    let server = server.workers(1).extra_settings(Stamp::to_settings(Some(stamp)));
+    server.bind(ANY_PORT.parse().unwrap()).unwrap().serve(service).unwrap()
+}
+
+#[tokio::test]
+async fn the_stored_handle_follows_a_redirect_that_has_freed_its_key() {
+    let (_folder, stage) = stage();
+    let server = serve(&stage, |request| match request.uri().host() {
+        Some("new.test") => Response::builder().body("paid".into()),
+        _ => Response::builder()
+            .status(307)
+            .header(payment::VERDICT, Verdict::Invalid)
+            .header("location", "https://new.test/pay")
+            .body(Body::empty()),
+    });
+    for (url, printed) in [("https://old.test/pay", ""), ("https://new.test/pay", "paid")] {
+        let mut command = stage.command(["request", url, "-d", "12.50", "--server-name", SERVER_NAME]);
+        command.arg("--edge").arg(server.local_addr().to_string()).arg("--ca").arg(stage.certificate());
+        let output = command.arg("--handle").arg(stage.file("handle")).output().await.unwrap();
+        assert_eq!((output.status.code(), text(&output.stdout)), (Some(0), printed), "{output:?}");
+    }
+    assert_eq!(stage.file("handle").metadata().unwrap().permissions().mode() & 0o077, 0);
+}
+
+#[tokio::test]
+async fn a_closed_output_is_no_success_while_it_can_cut_an_upload() {
+    let (_folder, stage) = stage();
+    let server = serve(&stage, |request| match request.uri().path() {
+        "/sized" => Response::builder().body("accepted".into()),
+        _ => {
+            let ticks = std::iter::repeat_with(|| http_body::Frame::data(bytes::Bytes::from("tick\n")));
+            let ticks = futures_util::stream::iter(ticks.map(Ok::<_, std::convert::Infallible>));
+            Response::builder().status(202).body(Body::new(http_body_util::StreamBody::new(ticks)))
+        }
+    });
+    for (path, body, code) in
+        [("endless", &["-d", "12.50"][..], 4), ("sized", &["-d", "12.50"], 0), ("endless", &[], 0)]
+    {
+        let url = format!("https://{}/{path}", server.local_addr());
+        let mut command = stage.command(["request", &url, "--no-key", "--server-name", SERVER_NAME]);
+        command.arg("--ca").arg(stage.certificate()).args(body).stdout(std::io::pipe().unwrap().1);
+        assert_eq!(command.status().await.unwrap().code(), Some(code), "{path} {body:?}");
     }
 }
