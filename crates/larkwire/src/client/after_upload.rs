@@ -12,6 +12,7 @@ use http::request::Parts;
 use http_body::{Frame, SizeHint};
 use http_body_util::BodyExt;
 
+use super::lingering::Lingering;
 use crate::delivery::{Delivery, undelivered};
 use crate::upload_mark::{OVER, UNSIZED, UPLOAD};
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
@@ -26,7 +27,6 @@ const MAX_HELD_BYTES: usize = 64 << 20;
 #[derive(Clone, Copy, Debug)]
 pub struct AfterUpload;
 
-/// Whether an attempt with no key waits for its upload. An edge reads one with a key whole before it answers.
 pub(super) fn applies(head: &Parts, body: &Body) -> bool {
     head.extensions.get::<AfterUpload>().is_some()
         && !head.method.is_safe()
@@ -36,7 +36,11 @@ pub(super) fn applies(head: &Parts, body: &Body) -> bool {
 /// Returns `response` as its backend wrote it, once its upload is over.
 pub(super) async fn wait(mut response: Response<Body>) -> Result<Response<Body>, Error> {
     let (told, delivered) = (response.headers_mut().remove(UPLOAD), Delivery::take(&mut response));
-    let (mut head, rest) = response.into_parts();
+    let (mut head, mut rest) = response.into_parts();
+    // A 200 may be a stream that only a reset ends. An edge makes this choice itself.
+    if told.is_none() && matches!(head.status.as_u16(), 201..=299 | 302 | 303) {
+        rest = Body::new(Lingering::new(rest));
+    }
     let mut held = Held { parts: VecDeque::new(), bytes: 0, last: None, rest, remaining: None };
     match (told, delivered) {
         (Some(length), _) if length == UNSIZED || semantics::number(&length).is_some() => {

@@ -164,6 +164,10 @@ impl Edges {
         SavedEdges { addresses, udp_blocked: self.udp_blocked }
     }
 
+    pub(super) fn names(&self) -> impl Iterator<Item = &str> {
+        self.list.iter().map(|edge| &*edge.host.name)
+    }
+
     pub(super) fn lists(&self, target: &Target) -> bool {
         self.list.iter().any(|edge| edge.host == target.host)
     }

@@ -34,6 +34,7 @@ mod happy_eyeballs;
 mod hedge;
 mod host;
 mod keyed_paths;
+mod lingering;
 mod link;
 mod metrics;
 #[cfg(feature = "opentelemetry")]
@@ -176,7 +177,11 @@ impl Client {
     ///
     /// A connection, and each that is resumed from it, keeps a certificate that its server has since replaced.
     pub fn forget_peer(&self, peer: &Peer) {
-        self.routes.context().quic.tls.forget_sessions(&peer.name);
+        // Edges share certificates and tickets, and a ticket does not show which certificate it stands for.
+        let edges = self.routes.to_edges().map(|route| route.names()).unwrap_or_default();
+        for name in edges.iter().chain([&peer.name]) {
+            self.routes.context().quic.tls.forget_sessions(name);
+        }
         self.routes
             .links()
             .iter()

@@ -132,6 +132,10 @@ impl Route {
         self.main.lock().as_ref()?.current()
     }
 
+    pub(super) fn names(&self) -> Vec<String> {
+        self.edges.lock().names().map(str::to_owned).collect()
+    }
+
     pub(super) fn set_edges(&self, list: Vec<Edge>) {
         self.edges.lock().replace(list);
         self.links().iter().filter(|link| !self.edges.lock().lists(&link.target)).for_each(Link::retire);

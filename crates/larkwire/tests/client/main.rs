@@ -110,9 +110,13 @@ impl Site {
                 response.body(request.into_body())
             }
         });
-        let (cert, key) = (self.identity.cert.pem(), self.identity.signing_key.serialize_pem());
-        let server = Server::builder(ServerTls::from_pem(cert.as_bytes(), key.as_bytes()).unwrap());
+        let server = Server::builder(self.tls());
         server.workers(1).tcp(true).bind(([127, 0, 0, 1], 0).into()).unwrap().serve(service).unwrap()
+    }
+
+    fn tls(&self) -> ServerTls {
+        let (cert, key) = (self.identity.cert.pem(), self.identity.signing_key.serialize_pem());
+        ServerTls::from_pem(cert.as_bytes(), key.as_bytes()).unwrap()
     }
 
     fn client(&self) -> Builder {

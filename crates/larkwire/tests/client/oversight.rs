@@ -2,7 +2,7 @@
 
 use http::Request;
 use larkwire::client::{CheckPeer, Keyed, SentHandle};
-use larkwire::{ErrorKind, Outcome};
+use larkwire::{Client, ErrorKind, Outcome};
 
 use crate::{Firewall, Site};
 
@@ -43,4 +43,26 @@ async fn a_dropped_payment_leaves_its_handle() {
         arrival = site.arrivals.recv() => arrival.unwrap(),
     };
     assert_eq!(Some(sent.get().unwrap().key()), key.as_ref());
+}
+
+#[tokio::test]
+async fn a_forgotten_certificate_is_not_resumed_under_another_edges_name() {
+    let (old, new) = (Site::new(), Site::new());
+    let server = old.serve(false);
+    server.set_tls(old.tls().with_secret(b"fleet"));
+    let edges = ["localhost", "127.0.0.1"].map(|name| format!("{name}:{}", server.local_addr().port()));
+    let client = Client::builder().root_pem(old.identity.cert.pem() + &new.identity.cert.pem());
+    let client = client.edge(&edges[0]).build().unwrap();
+    let request = || Request::get("https://api.test/").body(()).unwrap();
+    for edge in &edges {
+        client.set_edges([edge]).unwrap();
+        client.send(request()).await.unwrap();
+    }
+    let stale = client.peer(&request()).await.unwrap();
+    client.set_edges(&edges).unwrap();
+    server.set_tls(new.tls().with_secret(b"fleet"));
+
+    client.forget_peer(&stale);
+    client.set_edges([&edges[0]]).unwrap();
+    assert_eq!(client.peer(&request()).await.unwrap().certificates, [new.identity.cert.der().clone()]);
 }

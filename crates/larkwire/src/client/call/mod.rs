@@ -324,8 +324,10 @@ impl Call {
             hedges.cancel();
         }
         let mut head = self.head.clone();
-        let awaits_upload = self.handle.is_none() && after_upload::applies(&head, &body);
-        if awaits_upload {
+        // An edge with a ledger reads a keyed request whole before it answers.
+        let meets_ledger = self.handle.as_ref().and_then(Handle::stamp).is_some();
+        let awaits_upload = !meets_ledger && after_upload::applies(&head, &body);
+        if awaits_upload && self.handle.is_none() {
             Arc::make_mut(&mut head).headers.insert(upload_mark::UPLOAD, upload_mark::TELL);
         }
         if let Some(handle) = &self.handle {
