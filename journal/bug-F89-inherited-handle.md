@@ -24,6 +24,9 @@ That refused every application interceptor that signs or encrypts a body, and ev
 request the app's URL, headers and tags, and a body that Larkwire cannot read the meaning of. The first must be sent with the key and the second must not,
 and that is decided before anything else of the call is seen. To refuse both breaks signing interceptors, which 0.2.0's manual promises to keep working.
 
-The payment that follows is refused, so nothing is charged twice. A token request that is built afresh never gets the handle.
+The payment that follows is refused, so nothing is charged twice. A token request that is built afresh, with a body of its own, never gets the handle.
+
+The third client tester checked this. It noted that a signer has read the app's body and a token request has not. A body logger reads it too, and the
+interceptor would have to stand first and hide the body's class, so that would be one more guess.
 
 **Test.** `OkHttpLookalikesTest.kt`: "a payment with a handle runs once through an interceptor that signs its body", the same with a key, and the test before them.

@@ -5,6 +5,7 @@ import java.util.UUID
 import java.util.concurrent.TimeUnit
 import kotlin.test.assertEquals
 import kotlin.test.assertIs
+import kotlinx.coroutines.runBlocking
 import larkwire.Client
 import larkwire.LarkwireInterceptor
 import larkwire.LarkwireInterceptor.Kind
@@ -47,6 +48,17 @@ suspend fun followUpsThroughOkHttp() {
         }
     }
 
+    test("a payment that has timed out is not sent in another form after a 401") { name ->
+        val olderForm = Interceptor { chain ->
+            runCatching { chain.withReadTimeout(3, TimeUnit.SECONDS).proceed(chain.request()) }
+            runBlocking { release(name) }
+            assertEquals(401, chain.proceed(chain.request()).use { it.code() })
+            chain.proceed(post("/open/pay/older-$name", "cents=1250").build())
+        }
+        doubtOf { ours().newBuilder().addInterceptor(olderForm).build().fetch(post("/held-refused/$name").marked(Kind.PAYMENT)) }
+        assertEquals(0, count("older-$name"))
+    }
+
     // OkHttp 3 follows no POST's 307.
     if (isOkHttp3) return
     val signing = Interceptor { chain ->
@@ -56,9 +68,13 @@ suspend fun followUpsThroughOkHttp() {
     test("a 307 is followed although a network interceptor adds to each query") { name ->
         assertEquals("200 paid 12.50" to 1, ours { addNetworkInterceptor(signing) }.fetch(post("/open/moved/$name")) to count(name))
     }
-    test("a signed retry after a 307 and a 401 runs once") { name ->
-        val http = ours { addInterceptor(refresh).addInterceptor(signing) }
-        assertEquals("200 paid 12.50" to 1, http.fetch(post("/open/moved-to/$name?/open/guarded/$name?")) to count(name))
+    test("a retry after a 307 and a 401 runs once") { name ->
+        assertEquals("200 paid 12.50" to 1, ours { addInterceptor(refresh) }.fetch(post("/open/moved-to/$name?/open/guarded/$name")) to count(name))
+    }
+    test("a retry with another query does not get the 307 of the first") { name ->
+        val http = ours(settings = again { it.newBuilder().url("$edge/open/moved-to/$name?/open/pay/other-$name").build() })
+        doubtOf { http.fetch(post("/open/moved-to/$name?/open/pay/$name")) }
+        assertEquals(1 to 0, count(name) to count("other-$name"))
     }
     val closed = ServerSocket(0, 0, InetAddress.getLoopbackAddress()).use { it.localPort }
     val retries = mapOf<String, Settings>(

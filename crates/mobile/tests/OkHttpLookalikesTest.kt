@@ -1,5 +1,7 @@
 // Requests that may be a payment in another form, and payments that end up at another URL.
 import java.util.UUID
+import java.util.concurrent.CyclicBarrier
+import java.util.concurrent.FutureTask
 import java.util.concurrent.TimeUnit
 import kotlin.test.assertEquals
 import kotlin.test.assertIs
@@ -131,13 +133,48 @@ suspend fun lookalikesThroughOkHttp() {
         }
         assertEquals(0, count(name))
     }
+    val nothing = RequestBody.create(null, "")
     test("a token request with no body is not a payment with none") { name ->
-        val nothing = RequestBody.create(null, "")
-        val token = get("/open/token/valid").post(nothing)
         val payment = get("/pay/$name").post(nothing)
-        assertEquals("200 paid ", ours(settings = first { token.build() }).fetch(payment))
-        payment.tag(Handle::class.java, prepared("/pay/$name"))
-        assertEquals("200 paid ", ours(settings = first { token.marked(Kind.REPEATABLE).build() }).fetch(payment))
+        assertEquals("200 paid ", ours(settings = first { post("/open/token/valid", "").build() }).fetch(payment))
+        val sharing = first { get("/open/token/valid").post(nothing).marked(Kind.REPEATABLE).build() }
+        assertEquals("200 paid ", ours(settings = sharing).fetch(payment))
+        assertEquals("200 paid ", ours(settings = sharing).fetch(payment.tag(Handle::class.java, prepared("/pay/$name"))))
+    }
+    test("a write with no body runs once, and keeps its handle, at a path that an interceptor gives it") { name ->
+        fun Request.moved() = newBuilder().url(url().toString().replace("/v1/", "/v2/")).build()
+        doubtOf { ours(settings = first { it.moved() }).fetch(get("/open/v1/pay/$name").post(nothing)) }
+        assertEquals(1, count(name))
+        assertNotNull(doubtOf { ours { addInterceptor { it.proceed(it.request().moved()) } }.fetch(get("/v1/crash/$name").post(nothing)) })
+    }
+    test("a token request does not get the key of a payment to the root") {
+        val handle = prepared("/")
+        val outcome = outcomeOf { ours(settings = first { it.rewritten("/open/token/", "refresh") }).fetch(post("/").tag(handle)) }
+        assertIs<RequestException.NotProcessed>(outcome)
+        assertIs<PaymentStatus.Absent>(client.status(handle, larkwire.Request("$edge/")))
+    }
+    test("a token request that is REPEATABLE may have a key of its own") { name ->
+        val http = ours { first { post("/open/token/valid", "refresh").marked(Kind.REPEATABLE).build() }(); addInterceptor(keying) }
+        assertEquals("200 paid 12.50", http.fetch(post("/pay/$name")))
+        assertEquals("200 paid 12.50", http.fetch(post("/pay/$name").resuming(prepared("/pay/$name"))))
+    }
+    test("a handle that an interceptor puts on outlasts a later one that builds the request afresh") { name ->
+        val handle = prepared("/pay/$name")
+        val outbox = Interceptor { it.proceed(it.request().newBuilder().resuming(handle).build()) }
+        fun http(last: Interceptor) = plain { addInterceptor(outbox).addInterceptor(shared).addInterceptor(last) }
+        repeat(2) { assertEquals("200 paid 12.50", http(rebuilding).fetch(post("/pay/$name"))) }
+        doubtOf { http(Interceptor { it.proceed(post("/v2/pay/$name", "sealed").build()) }).fetch(post("/pay/$name")) }
+        assertEquals(1, count(name))
+    }
+    test("two passes at once charge once") { name ->
+        val together = CyclicBarrier(2)
+        val hedging = Interceptor { chain ->
+            val passes = List(2) { FutureTask { chain.proceed(chain.request()).apply { peekBody(99) } } }
+            passes.onEach { Thread(it).start() }.map { it.get() }.last()
+        }
+        val http = plain { addInterceptor(shared).addInterceptor(hedging).addInterceptor { together.await().run { it.proceed(it.request()) } } }
+        repeat(200) { assertEquals("200 paid 12.50", http.fetch(post("/pay/$name").marked(Kind.PAYMENT))) }
+        assertEquals(200, count(name))
     }
     test("a payment from a stream keeps its key through a wrapper") { name ->
         fun payment(): Request.Builder {
@@ -150,6 +187,10 @@ suspend fun lookalikesThroughOkHttp() {
 
     // OkHttp 3 follows no POST's 307.
     if (isOkHttp3) return
+    test("a token request that is redirected does not get the handle of a payment with the same empty body") { name ->
+        val token = first { get("/open/moved-to/$name?/open/token/valid").post(nothing).marked(Kind.REPEATABLE).build() }
+        assertEquals("200 paid ", ours(settings = token).fetch(get("/pay/$name").post(nothing).tag(prepared("/pay/$name"))))
+    }
     for (host in listOf(edge, "https://backup.test")) {
         test("a POST that was redirected into a payment at $host can be resumed") { name ->
             val request = { post("/open/moved-to/$name?$host/held/$name") }

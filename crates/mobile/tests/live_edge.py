@@ -74,10 +74,12 @@ class Backend(BaseHTTPRequestHandler):
         if action in ("quiet", "quiet-unsized", "cut-later", "events", "lines"):
             return self.do_GET()
         self.counts[name] += 1
-        if action == "held":
+        if action.startswith("held"):
             self.wait_for_release(name)
         if action in ("pay", "guarded", "challenged", "held"):
             self.answer(b"paid " + body)
+        elif action == "held-refused":
+            self.answer(b"", 401)
         elif action == "pay-and-move":
             self.answer(b"", 307, location=f"https://backup.test/open/pay/{name}")
         elif action == "pay-and-go":

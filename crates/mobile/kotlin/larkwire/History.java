@@ -21,6 +21,8 @@ final class History {
     private final List<Entry> entries = new ArrayList<>();
     /** The first handle that the app has put on a request. */
     private Handle tagged;
+    /** The request as it last reached Larkwire's interceptor, with what earlier ones have put on it. */
+    private Outgoing entering;
     /** The request as it reached OkHttp's own stages, in this pass. */
     private Outgoing passing;
     /** The app's request as it came to be sent, if it has come with its own body. */
@@ -50,6 +52,7 @@ final class History {
         private int status;
         /** The last attempt ended in a way that makes an app try again. */
         private boolean invitesRetry;
+        private boolean hadFailed;
         /** It may have run, and its last attempt got a 401. */
         private boolean isUnauthorized;
 
@@ -85,6 +88,17 @@ final class History {
     History(okhttp3.Request request) {
         original = new Outgoing(request, request.body(), null);
         tagged = original.handle();
+        entering = original;
+    }
+
+    synchronized void enter(Outgoing next) {
+        tagged = tagged == null ? next.handle() : tagged;
+        entering = next;
+    }
+
+    /** The request whose handle must not be lost on the way. */
+    private Outgoing holder() {
+        return original.handle() != null ? original : entering;
     }
 
     /** Learns of a handle before anything can fail. */
@@ -97,7 +111,7 @@ final class History {
     synchronized String approach(okhttp3.Request request, boolean isRedirected) {
         redirectedTo = isRedirected ? request.url() : null;
         Outgoing next = withLostTags(new Outgoing(request, request.body(), null));
-        boolean mayResume = !isRedirected && next.handle() != null && next.resembles(original) && !isTaggedAsOther(next);
+        boolean mayResume = !isRedirected && next.handle() != null && next.mayTakeKeyOf(original) && !isTaggedAsOther(next);
         return mayResume ? next.handle().location(original.request.url().toString()) : null;
     }
 
@@ -105,7 +119,7 @@ final class History {
     synchronized Entry entryFor(Outgoing arriving) throws LarkwireException {
         arriving.isRedirected = redirectedTo != null;
         Outgoing next = withLostTags(arriving);
-        boolean awaitsHandle = original.handle() != null && last(it -> it.sent.hasMarksOf(original)) == null;
+        boolean awaitsHandle = holder().handle() != null && last(it -> it.sent.hasMarksOf(holder())) == null;
         if (awaitsHandle && !next.mayRunTwice() && next.handle() == null) {
             throw refusal("it comes before the app's payment, and may be that payment without its handle."
                     + " An interceptor keeps the handle by using newBuilder()");
@@ -147,9 +161,11 @@ final class History {
 
     /** An interceptor that builds a request afresh drops its tags. */
     private Outgoing withLostTags(Outgoing next) {
-        for (Outgoing source : Arrays.asList(passing, original)) {
+        for (Outgoing source : Arrays.asList(passing, entering, original)) {
             // A path alone wins no handle, since a token request may share it.
-            boolean isIt = next.hasBodyObjectOf(source) || source.handle() == null && next.endsWithPathOf(source);
+            boolean isIt = source.handle() == null
+                    ? next.hasBodyObjectOf(source) || next.endsWithPathOf(source)
+                    : next.hasBodyObjectOf(source) && (source == passing || next.mayTakeKeyOf(source));
             if (isIt && next.lacksTagOf(source) && !isTaggedAsOther(next)) {
                 return next.withTagsOf(source);
             }
@@ -172,19 +188,13 @@ final class History {
 
     /** A request that was redirected to a write gets that redirect again: to send it could run the write here too. */
     private Entry redirectedAgain(Outgoing next) throws LarkwireException {
-        Entry first = last(entry -> entry.redirect != null && (next.equalsAsSent(entry.sent) || isSignedAgain(next, entry.sent)));
+        Entry first = last(entry -> entry.redirect != null && next.equalsAsSent(entry.sent));
         if (first == null) {
             throw refusal("it may repeat an earlier request of this call in another form");
         }
         first.kept = first.redirect;
         first.isReplayed = true;
         return first;
-    }
-
-    /** Whether both are the app's request, and differ only in their query. */
-    private boolean isSignedAgain(Outgoing next, Outgoing earlier) {
-        boolean isAtOneHost = next.request.url().host().equals(earlier.request.url().host());
-        return isAtOneHost && next.hasPathOf(earlier) && next.hasBytesOf(earlier) && next.resembles(original);
     }
 
     /** Whether the last attempt of the app's request got a 401. */
@@ -195,7 +205,7 @@ final class History {
 
     /** An interceptor that draws a key on each pass must not change that of a repeat, or of the app's own handle. */
     synchronized boolean overridesKey(Entry entry) {
-        boolean isAppsHandle = entry.handle == original.handle() && original.request.header(Outgoing.KEY) == null;
+        boolean isAppsHandle = entry.handle == holder().handle() && original.request.header(Outgoing.KEY) == null;
         return entry.handle != null && (entry.handle != entry.sent.handle() || isAppsHandle);
     }
 
@@ -256,7 +266,7 @@ final class History {
         if (next.is(Kind.REPEATABLE) && !owner.is(Kind.REPEATABLE)) {
             return !next.sharesBodyWith(owner);
         }
-        if (next.resembles(owner) || next.hasMarksOf(original) && next.resembles(original)) {
+        if (next.mayTakeKeyOf(owner) || next.hasMarksOf(original) && next.mayTakeKeyOf(original)) {
             return false;
         }
         boolean wasAnswered = entry != null && (entry.status != 0 || entry.isUnauthorized);
@@ -275,6 +285,7 @@ final class History {
     /** Comes before the request leaves, so that no way of failing can skip it. */
     synchronized void leaves(Entry entry) {
         entry.mayHaveRunBefore = entry.mayHaveRun;
+        entry.hadFailed = entry.mayHaveRun && entry.invitesRetry;
         entry.mayHaveRun = entry.invitesRetry = true;
         entry.isUnauthorized = false;
         entry.redirectedTo = redirectedTo;
@@ -291,7 +302,7 @@ final class History {
         entry.handle = entry.handle == null ? sent : entry.handle;
         entry.isUnauthorized = outcome instanceof RequestException.OutcomeUnknown
                 && ((RequestException.OutcomeUnknown) outcome).getKind() == Cause.UNAUTHORIZED;
-        entry.invitesRetry = !entry.isUnauthorized;
+        entry.invitesRetry = !entry.isUnauthorized || entry.hadFailed;
     }
 
     synchronized void answered(Entry entry, Head head) {

@@ -75,7 +75,7 @@ final class Outgoing {
     }
 
     boolean mayRunTwice() {
-        return isRead || is(Kind.REPEATABLE) && key() == null;
+        return isRead || is(Kind.REPEATABLE) && handle() == null;
     }
 
     boolean hasPathOf(Outgoing other) {
@@ -101,8 +101,15 @@ final class Outgoing {
         return hasBodyObjectOf(other) || sharesBodyWith(other) || endsWithPathOf(other);
     }
 
+    /** The same, by more than an empty body. That is enough to hold a request back, but not to give it a key. */
+    boolean mayTakeKeyOf(Outgoing other) {
+        return resembles(other) && (!isEmpty() || endsWithPathOf(other));
+    }
+
+    /** The root is no likeness: any path with a final slash ends with it. */
     boolean endsWithPathOf(Outgoing other) {
-        return request.method().equals(other.request.method()) && path().endsWith(other.path());
+        boolean isBelowBase = !other.path().equals("/") && path().endsWith(other.path());
+        return hasPathOf(other) || request.method().equals(other.request.method()) && isBelowBase;
     }
 
     /** {@code newBuilder()} copies tags and headers, also into a request that is about something else. */
@@ -110,18 +117,16 @@ final class Outgoing {
         return isMarkedAsPayment() && other.isMarkedAsPayment() && Objects.equals(key(), other.key());
     }
 
-    /** Whether it was made from {@code other} with its body left as it was. */
+    /** Whether it may be {@code other} with its body left as it was. Unrelated requests can share an empty one. */
     boolean hasBodyObjectOf(Outgoing other) {
-        return body != null && body == other.body && isTellingBeside(other);
+        return body != null && body == other.body && (is(Kind.REPEATABLE) == other.is(Kind.REPEATABLE) || !isEmpty());
     }
 
-    /** Unrelated requests share empty bodies, even as one object. */
-    private boolean isTellingBeside(Outgoing other) {
+    private boolean isEmpty() {
         try {
-            boolean isEmpty = body == null || OF_NOTHING.equals(digest) || body.contentLength() == 0;
-            return !isEmpty || isRedirected || endsWithPathOf(other);
+            return body == null || OF_NOTHING.equals(digest) || body.contentLength() == 0;
         } catch (IOException unknown) {
-            return true;
+            return false;
         }
     }
 

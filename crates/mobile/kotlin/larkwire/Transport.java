@@ -2,8 +2,10 @@ package larkwire;
 
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import okhttp3.Headers;
 import okhttp3.Interceptor;
 import okhttp3.OkHttpClient;
@@ -17,7 +19,9 @@ import okhttp3.RequestBody;
  * as the call and sees each of its requests. It also wraps the follow-ups, which are the first stage of OkHttp's own.
  */
 final class Transport implements Interceptor {
-    private final List<LarkwireInterceptor> owners = new ArrayList<>();
+    private final List<LarkwireInterceptor> owners = new CopyOnWriteArrayList<>();
+    /** An interceptor may proceed on two threads. The later pass is then a repeat of the earlier. */
+    private final Lock turn = new ReentrantLock();
     private final OkHttpClient client;
     private final Interceptor connect;
     private final Events events;
@@ -54,11 +58,13 @@ final class Transport implements Interceptor {
         if (chain.connection() != null) {
             throw new ProtocolException("add LarkwireInterceptor with addInterceptor, not addNetworkInterceptor");
         }
-        Transport transport = install(chain);
-        if (!transport.owners.contains(owner)) {
-            transport.owners.add(0, owner);
+        synchronized (chain.call()) {
+            Transport transport = install(chain);
+            if (!transport.owners.contains(owner)) {
+                transport.owners.add(0, owner);
+            }
+            return transport;
         }
-        return transport;
     }
 
     private static Transport install(Chain chain) throws IOException {
@@ -86,6 +92,7 @@ final class Transport implements Interceptor {
 
     /** One pass through the interceptor. Those after it may answer a 401, but it must not end a payment in doubt. */
     okhttp3.Response pass(Chain chain, LarkwireInterceptor owner) throws IOException {
+        history.enter(new Outgoing(chain.request(), chain.request().body(), null));
         int earlier = challenges;
         okhttp3.Response response = null;
         IOException failure = null;
@@ -113,11 +120,12 @@ final class Transport implements Interceptor {
 
     /** One pass through OkHttp's own stages. All of the app's interceptors see what this returns or throws. */
     private okhttp3.Response follow(Chain chain, Interceptor followUps) throws IOException {
-        events.passBegins();
-        history.meet(new Outgoing(chain.request(), chain.request().body(), null));
-        heldLocation = null;
-        isRedirected = false;
+        turn.lock();
         try {
+            events.passBegins();
+            history.meet(new Outgoing(chain.request(), chain.request().body(), null));
+            heldLocation = null;
+            isRedirected = false;
             okhttp3.Response response = followUps.intercept(chain);
             events.passEnds();
             return heldLocation == null ? response : response.newBuilder().header("Location", heldLocation).build();
@@ -132,6 +140,7 @@ final class Transport implements Interceptor {
             if (upload != null) {
                 upload.rest();
             }
+            turn.unlock();
         }
     }
 
