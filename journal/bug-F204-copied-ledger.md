@@ -25,7 +25,7 @@ only in `store::home`'s unit test, which was written with the fix. No reboot was
 born after a reading of that clock. The machine's ID now counts on a volume too, unless the ledger has been opened under this boot ID. Where there are
 no birth times, the inode stands in.
 
-**No fix is possible** for a block copy on a machine with the same ID, or none. Its file, inode and birth time are the original's, and only the boot ID
+**We thought no fix possible** for a block copy on a machine with the same ID, or none. Its file, inode and birth time are the original's, and only the boot ID
 differs, as after a reboot. A new identity at each reboot would refuse the retries that a crash calls for, which have to be safe and to work. An image
 that only an earlier release has opened, if it is copied by blocks, likewise looks like an upgrade in place.
 
@@ -33,3 +33,19 @@ that only an earlier release has opened, if it is copied by blocks, likewise loo
 
 **Test.** `confirmation::copies_of_a_file_that_only_earlier_releases_have_opened_are_different_ledgers`. Volumes were tried only in `store::home`'s unit
 test, and a file system without birth times not at all.
+
+## The argument was wrong
+
+The operator tester of the last session pointed out that more than the boot ID differs in most clones.
+
+**Fix.** The ledger also records the serial numbers of its disk, as Linux shows them, and a disk with none of them is a new home. Host names and MAC addresses
+were left out, since containers change them at a restart, when retries matter most.
+
+**Still open** where the disk shows no serial number, or the same one, and for an image that only an earlier release has opened. The tester proposed a fix for those too: a new
+identity at each boot, with the former one still good for stamps from before it. We found no flaw in it for one store, and did not try it. It changes what every reboot
+does to stamps, to the shard map and to edges of 0.2.0, and there was no time to test that.
+
+**Cost.** A disk whose serial numbers all change voids the handles that have not run, once.
+
+**Test.** `store::home::tests::a_copy_of_the_blocks_on_another_disk_is_a_new_home_whatever_the_machine_is_called`, on an imitation of `/sys`. The earlier unit test had
+never been seen to fail. It does, when the machine's ID is left out of the comparison, and again when boot IDs are.

@@ -1,11 +1,13 @@
 //! Tells a SQLite ledger from its copies, which must not share its identity.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use rusqlite::{Connection, OptionalExtension, TransactionBehavior, params};
+use rustix::fs::{Dev, major, minor};
 
 use crate::hash::hash;
 use crate::{claimant, clock};
@@ -18,6 +20,8 @@ pub(super) struct Home {
     machine: Option<[u8; 32]>,
     /// The kernel's boot ID, if the file is on a volume. Containers with different machine IDs may share that.
     boot: Option<String>,
+    /// The serial numbers of the file's disk, which a copy of its blocks does not have.
+    serials: Vec<String>,
 }
 
 impl Home {
@@ -28,6 +32,9 @@ impl Home {
         let is_on_root = file.as_ref().zip(root).is_some_and(|(file, root)| file.dev() == root.dev());
         let machine = fs::read("/etc/machine-id").ok().filter(|id| !id.is_empty());
         Self {
+            serials: file
+                .as_ref()
+                .map_or_else(Vec::new, |file| serials(Path::new("/sys/dev/block"), file.dev())),
             born: born.or(file.map(|file| (file.ino() | 1 << 63).cast_signed())),
             machine: machine.map(|id| hash("machine", [&id[..]])),
             boot: claimant::boot_id().filter(|_| !is_on_root),
@@ -46,7 +53,9 @@ impl Home {
                 FROM homes),
             ?1 / 1000000 > (SELECT min(at) FROM (SELECT now AS at FROM ledger UNION ALL SELECT heard FROM sessions)),
             FALSE)";
-        let is_copy = tx.query_row(sql, params![self.born, self.machine, self.boot], |row| row.get(0))?;
+        let is_new: bool =
+            tx.query_row(sql, params![self.born, self.machine, self.boot], |row| row.get(0))?;
+        let is_copy = self.move_to_disk(&tx)? || is_new;
         // A copy that an earlier release has gone on using has taken its original's place already.
         let mark = "INSERT OR IGNORE INTO copied SELECT 1 FROM ledger
             WHERE ?1 AND (EXISTS (SELECT 1 FROM homes) OR ?2 / 1000000 > ticked_at)";
@@ -63,24 +72,52 @@ impl Home {
         tx.commit()?;
         Ok(is_copy)
     }
+
+    /// Whether the ledger has been only on other disks. Another kernel may show more serial numbers, so one that is known will do.
+    fn move_to_disk(&self, db: &Connection) -> rusqlite::Result<bool> {
+        let has_any: bool = db.query_row("SELECT EXISTS (SELECT 1 FROM disks)", [], |row| row.get(0))?;
+        let mut is_new = has_any && !self.serials.is_empty();
+        for serial in &self.serials {
+            is_new &= db.execute("INSERT OR IGNORE INTO disks VALUES (?)", [serial])? > 0;
+        }
+        Ok(is_new)
+    }
+}
+
+/// What Linux shows in `devices` of a disk, or of a partition's disk. It shows nothing for LVM, RAID, btrfs or an overlay.
+fn serials(devices: &Path, device: u64) -> Vec<String> {
+    let mut disk = devices.join(format!("{}:{}", major(device as Dev), minor(device as Dev)));
+    if disk.join("partition").exists() {
+        disk.push("..");
+    }
+    let read =
+        |name| Some(fs::read_to_string(disk.join(name)).ok()?.trim().to_owned()).filter(|it| !it.is_empty());
+    let serials =
+        BTreeSet::from_iter(["wwid", "serial", "device/wwid", "device/serial"].into_iter().filter_map(read));
+    serials.into_iter().collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_cloned_machine_is_a_new_home_and_a_container_on_the_same_file_is_not() {
-        let mut db = Connection::open_in_memory().unwrap();
+    fn ledger() -> Connection {
+        let db = Connection::open_in_memory().unwrap();
         let tables = [
             include_str!("sqlite.sql"),
             "INSERT INTO ledger VALUES (1, 9, 0, 0);",
             include_str!("sqlite-additions.sql"),
         ];
         db.execute_batch(&(tables.concat() + "INSERT INTO losses VALUES (5)")).unwrap();
+        db
+    }
+
+    #[test]
+    fn a_cloned_machine_is_a_new_home_and_a_container_on_the_same_file_is_not() {
+        let mut db = ledger();
         let homes = [(1, Some(1)), (1, Some(1)), (1, Some(2)), (1, Some(2)), (1, None), (2, None), (2, None)];
         let is_copy = homes.map(|(born, machine)| {
-            Home { born: Some(born), machine: machine.map(|id| [id; 32]), boot: None }
+            Home { born: Some(born), machine: machine.map(|id| [id; 32]), boot: None, serials: vec![] }
                 .move_in(&mut db)
                 .unwrap()
         });
@@ -89,10 +126,29 @@ mod tests {
 
         // A volume: two containers, a reboot, and then a copy of its blocks on another machine.
         let is_copy = [(3, "a"), (4, "a"), (4, "b"), (5, "c")].map(|(machine, boot)| {
-            Home { born: Some(3), machine: Some([machine; 32]), boot: Some(boot.into()) }
+            Home { born: Some(3), machine: Some([machine; 32]), boot: Some(boot.into()), serials: vec![] }
                 .move_in(&mut db)
                 .unwrap()
         });
         assert_eq!(is_copy, [true, false, false, true]);
+    }
+
+    #[test]
+    fn a_copy_of_the_blocks_on_another_disk_is_a_new_home_whatever_the_machine_is_called() {
+        let (mut db, sys) = (ledger(), tempfile::tempdir().unwrap());
+        let disk = sys.path().join("vda");
+        fs::create_dir_all(disk.join("vda1")).unwrap();
+        fs::write(disk.join("vda1/partition"), "1\n").unwrap();
+        std::os::unix::fs::symlink(disk.join("vda1"), sys.path().join("0:1")).unwrap();
+        // A reboot, a kernel that shows more, one that shows nothing, and then a clone.
+        let is_copy =
+            [("a", ""), ("a", ""), ("a", "x"), ("", ""), ("b", "y"), ("b", "y")].map(|(serial, wwid)| {
+                fs::write(disk.join("serial"), format!("{serial}\n")).unwrap();
+                fs::write(disk.join("wwid"), wwid).unwrap();
+                Home { born: Some(1), machine: None, boot: None, serials: serials(sys.path(), 1) }
+                    .move_in(&mut db)
+                    .unwrap()
+            });
+        assert_eq!(is_copy, [false, false, false, false, true, false]);
     }
 }

@@ -55,6 +55,7 @@ END;
 -- Where edges have opened this ledger: see `home.rs`.
 CREATE TABLE IF NOT EXISTS homes (born INTEGER, machine BLOB) STRICT;
 CREATE TABLE IF NOT EXISTS boots (id TEXT PRIMARY KEY NOT NULL) STRICT;
+CREATE TABLE IF NOT EXISTS disks (serial TEXT PRIMARY KEY NOT NULL) STRICT;
 -- It has a row from when the file is found to be a copy until it is given a shard map.
 CREATE TABLE IF NOT EXISTS copied (id INTEGER PRIMARY KEY) STRICT;
 CREATE TRIGGER IF NOT EXISTS note_map AFTER INSERT ON shard BEGIN
