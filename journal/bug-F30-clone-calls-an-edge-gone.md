@@ -27,7 +27,7 @@ The claim above, that all that a process can read is in the snapshot too, was wr
 unlocked. A real clone lacks the file, and the stand-in, which shares it, sees the lock. SQLite needs only the lock to be free, since all of its
 edges are on one machine. We still tried no real clone.
 
-**No fix is possible** for a snapshot of a running edge. Take a claim from before the snapshot, with the edge killed on the clone and paused on
+**No fix is possible** from inside the machine for a snapshot of a running edge. Take a claim from before the snapshot, with the edge killed on the clone and paused on
 the original. The clone and the ledger then hold exactly what one machine and the ledger hold when its edge was killed. Refusing both would
 leave no killed edge's payment that could be freed.
 
@@ -35,3 +35,16 @@ leave no killed edge's payment that could be freed.
 waits 6 s to learn of the doubt. Each edge process that takes a payment leaves an empty file, which later edges remove after a week.
 
 **Test.** `claimant::tests::a_reused_process_id_is_not_taken_for_the_claimant`.
+
+## Claims from after the snapshot
+
+The operator tester of the last session saw that the argument covers only claims from before the snapshot. The mark was made once, so a clone whose edge had
+exited called every later claim of the original's gone too, for as long as that ran.
+
+**Fix.** The mark holds the second of its edge's latest claim, and proves nothing about a later one. That takes one write a second.
+
+**Still open** for a claim that is no later than the twin's last. A random value for each claim would narrow that to claims from before the snapshot, but twins share
+the state of their random numbers, and the mark would have to hold every open claim's. The tester also named the hypervisor's generation ID and the DMI UUID. Neither was
+tried: we have no real clone to see whether a resumed guest reads new ones.
+
+**Test.** `claimant::tests::the_twin_of_an_edge_does_not_answer_for_claims_after_its_own_last`. No real clone was tried.

@@ -153,12 +153,13 @@ impl Hold {
         let repeats = lock.annex.as_ref().is_some_and(|annex| annex.is_copy) || *name != name.bare();
         let token = if repeats { Token::repeating() } else { Token::random() };
         let reclaimed = previous.is_some();
+        let claimed_at = clock::unix_time().as_secs();
         let record = ClaimRecord {
             lock: lock.clone(),
             key: name.clone(),
             summary: payment.summary.clone(),
-            claimant: Claimant::for_a_claim(),
-            claimed_at: clock::unix_time().as_secs(),
+            claimant: Claimant::for_a_claim(claimed_at),
+            claimed_at,
             reclaimed,
         }
         .into_bytes();

@@ -2,7 +2,7 @@
 //!
 //! Silence proves nothing: a paused edge can wake and send. Only the kernel that ran it knows.
 
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use std::{fs, io};
 use nix::errno::Errno;
 use nix::sys::signal::kill;
 use nix::unistd::{Pid, gethostname};
+use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
@@ -56,10 +57,15 @@ static THIS_PROCESS: LazyLock<Claimant> = LazyLock::new(|| Claimant {
 impl Claimant {
     /// Asks the kernel whether the process still exists.
     pub fn presence(&self) -> Presence {
+        self.presence_since(0)
+    }
+
+    /// The same for the process that made a claim in that second. If the one here made none so late, it was only that one's twin.
+    pub(crate) fn presence_since(&self, claimed_at: u64) -> Presence {
         match self.presence_by_id() {
             Presence::Gone => match Mark::of(self.id()) {
-                Mark::Left => Presence::Gone,
-                Mark::Held | Mark::Missing => Presence::Unknown,
+                Mark::Left { last_claim } if claimed_at <= last_claim => Presence::Gone,
+                Mark::Left { .. } | Mark::Held | Mark::Missing => Presence::Unknown,
             },
             presence => presence,
         }
@@ -109,31 +115,48 @@ impl Claimant {
         THIS_PROCESS.clone()
     }
 
-    /// The same, for a claim. The first call leaves the process's [`Mark`].
-    pub(crate) fn for_a_claim() -> Self {
-        static MARK: LazyLock<Option<fs::File>> = LazyLock::new(|| {
+    /// The same, for a claim that is made in that second. It is noted in the process's [`Mark`], which the first call leaves.
+    pub(crate) fn for_a_claim(claimed_at: u64) -> Self {
+        static MARK: LazyLock<Option<Mutex<OwnMark>>> = LazyLock::new(|| {
             let warn = |error: &_| tracing::warn!(%error, "cannot write to /dev/shm, so nothing will prove that this edge has exited");
             THIS_PROCESS.incarnation.as_ref()?;
             std::thread::spawn(|| Mark::sweep(Path::new(Mark::FOLDER)));
-            Mark::leave(THIS_PROCESS.id()).inspect_err(warn).ok()
+            Mark::leave(THIS_PROCESS.id()).inspect_err(warn).ok().map(Mutex::new)
         });
-        LazyLock::force(&MARK);
+        if let Some(mark) = &*MARK {
+            mark.lock().note(claimed_at);
+        }
         Self::this_process()
     }
 }
 
-/// An empty file that an edge makes in its machine's memory, and keeps locked. A clone of the machine from before the
-/// edge started lacks it.
+/// A file that an edge makes in its machine's memory, and keeps locked. A clone of the machine from before the
+/// edge started lacks it. It holds the second of the edge's latest claim, in which a clone from after that lags.
 #[derive(PartialEq, Eq)]
 enum Mark {
     Missing,
     Held,
-    Left,
+    Left { last_claim: u64 },
+}
+
+struct OwnMark {
+    file: fs::File,
+    last_claim: u64,
+}
+
+impl OwnMark {
+    /// After a failure, the claim only lacks a proof.
+    fn note(&mut self, claimed_at: u64) {
+        if claimed_at > self.last_claim && self.file.write_all_at(&claimed_at.to_le_bytes(), 0).is_ok() {
+            self.last_claim = claimed_at;
+        }
+    }
 }
 
 impl Mark {
     const FOLDER: &str = "/dev/shm";
     const PREFIX: &str = "larkwire-edge-";
+    const LENGTH: u64 = 8;
     /// How long a mark is kept once its edge is seen to have exited. Its doubts then need an operator's word.
     const LIFE: Duration = Duration::from_secs(7 * 86_400);
 
@@ -141,7 +164,7 @@ impl Mark {
         format!("{}/{}{claimant:016x}", Self::FOLDER, Self::PREFIX)
     }
 
-    /// Removes the marks of edges that exited long ago. The first sweep that finds one unlocked gives it a length, which
+    /// Removes the marks of edges that exited long ago. The first sweep that finds one unlocked lengthens it, which
     /// also dates it. Another user's are left alone.
     fn sweep(folder: &Path) {
         let sweep = |path: &Path| {
@@ -152,7 +175,7 @@ impl Mark {
             file.try_lock_shared()?;
             let state = file.metadata()?;
             match state.len() {
-                0 => file.set_len(1),
+                ..=Self::LENGTH => file.set_len(Self::LENGTH + 1),
                 _ if state.modified()?.elapsed().is_ok_and(|age| age > Self::LIFE) => fs::remove_file(path),
                 _ => Ok(()),
             }
@@ -164,22 +187,23 @@ impl Mark {
         }
     }
 
-    fn leave(claimant: u64) -> io::Result<fs::File> {
+    fn leave(claimant: u64) -> io::Result<OwnMark> {
         let file = fs::File::create_new(Self::path(claimant))?;
         // A sweep may hold it for a moment.
         file.lock()?;
-        file.set_len(0)?;
+        file.set_len(Self::LENGTH)?;
         // An operator may be another user.
         file.set_permissions(fs::Permissions::from_mode(0o644))?;
-        Ok(file)
+        Ok(OwnMark { file, last_claim: 0 })
     }
 
     fn of(claimant: u64) -> Self {
-        match fs::File::open(Self::path(claimant)).map(|file| file.try_lock_shared()) {
-            Ok(Ok(())) => Self::Left,
-            Ok(Err(_)) => Self::Held,
-            Err(_) => Self::Missing,
+        let Ok(file) = fs::File::open(Self::path(claimant)) else { return Self::Missing };
+        if file.try_lock_shared().is_err() {
+            return Self::Held;
         }
+        let mut bytes = [0; Self::LENGTH as usize];
+        Self::Left { last_claim: file.read_exact_at(&mut bytes, 0).map_or(0, |()| u64::from_le_bytes(bytes)) }
     }
 }
 
@@ -238,10 +262,22 @@ mod tests {
         assert_eq!(earlier.presence(), Presence::Unknown);
         let mark = Mark::leave(earlier.id()).unwrap();
         assert!(earlier.presence() == Presence::Unknown && !earlier.has_ended_here());
-        mark.unlock().unwrap();
+        mark.file.unlock().unwrap();
         assert_eq!(earlier.presence(), Presence::Gone);
         fs::remove_file(Mark::path(earlier.id())).unwrap();
         assert!(earlier.has_ended_here());
+    }
+
+    #[test]
+    fn the_twin_of_an_edge_does_not_answer_for_claims_after_its_own_last() {
+        let twin = altered(|incarnation| incarnation.started -= 2);
+        let mut mark = Mark::leave(twin.id()).unwrap();
+        // The clock may be set back.
+        [100, 200, 150].into_iter().for_each(|second| mark.note(second));
+        mark.file.unlock().unwrap();
+        let presences = [100, 200, 201].map(|second| twin.presence_since(second));
+        fs::remove_file(Mark::path(twin.id())).unwrap();
+        assert_eq!(presences, [Presence::Gone, Presence::Gone, Presence::Unknown]);
     }
 
     #[test]

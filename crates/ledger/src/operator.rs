@@ -162,7 +162,7 @@ impl Operator {
         Ok(open)
     }
 
-    /// Settles the rows that an earlier release's takeover has left behind. They are no doubts, but would hold up a move.
+    /// Settles the rows that a takeover or a retry has left beside a settled key. They are no doubts, but would hold up a move.
     pub async fn settle_leftovers(&mut self) -> Result<(), Error> {
         for claim in self.claims().await? {
             if let Some(status) = self.outcome_of_leftover(&claim).await?
@@ -188,11 +188,13 @@ impl Operator {
         Ok(claims)
     }
 
-    /// An earlier release that takes a doubt over settles only the key's own row, and leaves its copies behind. This is
-    /// that row's status, if `claim` is no more than those.
+    /// An earlier release that takes a doubt over settles only the key's own row, and leaves its copies behind. An
+    /// edge that dies in a retry leaves what it claimed at the key's other addresses. This is the own row's status, if
+    /// `claim` is no more than such rows.
     async fn outcome_of_leftover(&mut self, claim: &Unsettled) -> Result<Option<u16>, Error> {
-        let is_copy = |row: &HeldRow| row.lock.annex.as_ref().is_some_and(|annex| annex.is_copy);
-        if claim.state == State::Running || !claim.rows.iter().all(is_copy) {
+        // 0.1.0, whose rows have no annex, may have sent another spelling as another payment.
+        let repeats = |row: &HeldRow| row.lock.annex.is_some() && row.id != claim.key.id();
+        if claim.state == State::Running || !claim.rows.iter().all(repeats) {
             return Ok(None);
         }
         for shard in self.shards() {
@@ -235,7 +237,14 @@ impl Operator {
             found.retain(|entry| !entries.iter().any(|known| entry.is_settled_like(known)));
             entries.extend(found);
         }
-        Ok(merge_spellings(entries))
+        let mut records = Vec::new();
+        for entry in merge_spellings(entries) {
+            if !matches!(&entry, Entry::Unsettled(claim) if self.outcome_of_leftover(claim).await?.is_some())
+            {
+                records.push(entry);
+            }
+        }
+        Ok(records)
     }
 
     /// Whether another host or user has a record of the same key, so that its text alone does not name one payment.
@@ -418,7 +427,8 @@ impl Operator {
         loop {
             let rows = self.stores.read(shard, ids).await?;
             let is_gone = |row: &ClaimRow| {
-                ClaimRecord::from_bytes(&row.record).is_ok_and(|it| self.seems_gone(shard, &it.claimant))
+                ClaimRecord::from_bytes(&row.record)
+                    .is_ok_and(|it| self.seems_gone(shard, &it.claimant, it.claimed_at))
             };
             let is_unconfirmed = rows.iter().any(|(view, _, row)| {
                 matches!(row, Row::Claim(row) if !row.abandoned && !view.caught_up().is_silent(row.last_heard) && is_gone(row))
@@ -430,8 +440,8 @@ impl Operator {
         }
     }
 
-    fn seems_gone(&self, shard: usize, claimant: &Claimant) -> bool {
-        claimant.presence() == Presence::Gone
+    fn seems_gone(&self, shard: usize, claimant: &Claimant, claimed_at: u64) -> bool {
+        claimant.presence_since(claimed_at) == Presence::Gone
             || self.stores.sessions[shard].is_local() && claimant.has_ended_here()
     }
 
@@ -454,7 +464,7 @@ impl Operator {
             State::Abandoned
         } else if !view.is_silent(row.last_heard) {
             State::Running
-        } else if self.seems_gone(shard, &claimant) {
+        } else if self.seems_gone(shard, &claimant, claimed_at) {
             State::EdgeGone
         } else {
             State::EdgeSilent
@@ -534,7 +544,8 @@ impl Unsettled {
     }
 
     fn prove_unsendable(&self, destroyed_machine: Option<&str>) -> Result<(), ResolveError> {
-        match (self.state, self.claimant.presence()) {
+        let claimed_at = self.claimed_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        match (self.state, self.claimant.presence_since(claimed_at.as_secs())) {
             _ if self.reclaimed => Err(ResolveError::Reclaimed),
             (State::Abandoned | State::EdgeGone, _) | (_, Presence::Gone) => Ok(()),
             (_, Presence::Alive) => Err(ResolveError::EdgeAlive(self.claimant.pid)),

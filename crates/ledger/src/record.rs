@@ -20,7 +20,7 @@ pub(crate) struct ClaimRecord {
     pub(crate) key: Key,
     pub(crate) summary: String,
     pub(crate) claimant: Claimant,
-    /// Seconds since the Unix epoch by the claimant's clock. It is only shown.
+    /// Seconds since the Unix epoch by the claimant's clock.
     pub(crate) claimed_at: u64,
     /// An earlier claim on this key may have run.
     pub(crate) reclaimed: bool,

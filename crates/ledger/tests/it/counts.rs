@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkwire_ledger::operator::Operator;
+use larkwire_ledger::operator::{Entry, Operator};
 use larkwire_ledger::{Attempt, Key, Ledger, Options, Reclaim};
 
 use crate::support::*;
@@ -54,6 +54,34 @@ async fn a_takeover_by_an_earlier_release_leaves_no_doubt_listed() {
     operator.settle_leftovers().await.unwrap();
     assert_eq!(store.number("SELECT count(*) FROM claims").await, 0);
     assert_eq!(refusal(&ledger, &anns).await, paid());
+}
+
+#[tokio::test]
+async fn a_killed_retry_in_quotes_makes_no_doubt_of_a_confirmed_payment() {
+    let store = Store::sqlite();
+    let ledger = open(&store.location()).await;
+    let bare = attempt("a-key-of-16-bytes");
+    let quoted = Attempt { key: key("\"a-key-of-16-bytes\""), ..bare.clone() };
+    // Such a retry claims the key in quotes in the commit that finds the bare one settled.
+    let retry = claim(&ledger, &quoted).await;
+    store
+        .execute("CREATE TABLE left_behind AS SELECT * FROM claims WHERE token & 0xffffff = 0xc091e5")
+        .await
+        .unwrap();
+    retry.release().await.unwrap();
+    pay(&ledger, &bare).await;
+    let undo = "DELETE FROM settled WHERE id IN (SELECT id FROM left_behind);
+        INSERT INTO claims SELECT id, token, session, TRUE, record FROM left_behind";
+    store.execute(undo).await.unwrap();
+    assert_eq!(store.number("SELECT count(*) FROM claims").await, 1);
+
+    let mut operator = Operator::open(&store.location()).await.unwrap();
+    assert!(operator.list().await.unwrap().is_empty());
+    let shown = operator.find(bare.key.text()).await.unwrap();
+    assert!(matches!(shown[..], [Entry::Settled { replayable: true, .. }]), "{shown:?}");
+    operator.settle_leftovers().await.unwrap();
+    assert_eq!(store.number("SELECT count(*) FROM claims").await, 0);
+    assert_eq!([refusal(&ledger, &quoted).await, refusal(&ledger, &bare).await], [paid(), paid()]);
 }
 
 #[tokio::test]
