@@ -28,7 +28,7 @@ An open entry that can be shown, and misses more than an aim of speed, is a [kno
 | 21, H24 | curl 8.14 can hang | Open, in curl | It never sends its inserts, and hangs behind nginx too. One lost packet of the handshake is enough to hang a second request. curl 8.23 did not in 4,000 runs. |
 | 22, 23, 24, 34, 49 | Failures that were never explained | Open | Not reproduced or traced. Chromium had no failed fetch in 174 runs at 8% loss. |
 | 25, H1, H2, H13 | A restart or a reset leaves doubts over HTTP/1.1 | No fix | A stopping server's reset looks like a crash after charging (F116). The doubt is true, and nothing runs twice. |
-| 26 | A claim that was never sent is left in doubt | No fix | Its row is the same as that of one that was. A moving slot's need of its old shard is open. |
+| 26 | A claim that was never sent is left in doubt | No fix | Its row is the same as that of one that was. A moving slot's need of its old shard is open. By reading, it only costs 503s while that shard is down: the wait is bounded, and a loss there refuses the slot's keys too. |
 | 28 | Writes use up the edge's ports | Fixed | A spent connection is reset. After 500 POSTs the edge held at most one port. Backends that close first were not measured. |
 | 31, 32, H3, N8 | Requests fail on crawling links, or wait up to 30 s in a silence | Open | Each ends with a true outcome. A stall cannot be told from a dead edge until something answers. |
 | 33, H8 | A begun response or an event stream fails with its edge | No fix | Going on from another response would splice two. The app gets an error. |
