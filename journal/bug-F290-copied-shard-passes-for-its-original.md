@@ -18,9 +18,12 @@ Nothing can show that a copy is not behind. The shards' clocks agree only to som
 If every shard is a copy, they go on as another ledger, as one store does. Refusing those would stop all payments when a volume is moved, or a container gets a new
 machine ID. Their first map changes every offset, so that a list which mixes them with originals is refused too.
 
+As first landed, this also refused a lone ledger that was moved and then joined before any edge had opened it. A test of the edge's that we had not run showed that.
+A file now notes its birth time as it becomes a shard.
+
 **Cost.** Moving one shard takes two commands. So does a false alarm that hits only some of the shards, such as a new machine ID in a ledger that also has
 PostgreSQL shards. A copy that is not noticed at all is F204.
 
 The tester's case waits for the edge on the copy to be ready, and so exits 2. A copy of it that does not wait, and counts charges, had 22 keys twice before and none after.
 
-**Test.** The three in `copies`. The first replaces F312's test, which waited for the map to name the stray copy. It now checks that the map stays as it was.
+**Test.** Those in `copies`. The first replaces F312's test, which waited for the map to name the stray copy. It now checks that the map stays as it was.

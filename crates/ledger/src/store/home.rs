@@ -56,9 +56,11 @@ impl Home {
         let is_new: bool =
             tx.query_row(sql, params![self.born, self.machine, self.boot], |row| row.get(0))?;
         let is_copy = self.move_to_disk(&tx)? || is_new;
-        // A copy that an earlier release has gone on using has taken its original's place already.
+        // A copy that an earlier release has gone on using has taken its original's place already. One that was made
+        // before it became a shard has inherited no place.
         let mark = "INSERT OR IGNORE INTO copied SELECT 1 FROM ledger
-            WHERE ?1 AND (EXISTS (SELECT 1 FROM homes) OR ?2 / 1000000 > ticked_at)";
+            WHERE ?1 AND (EXISTS (SELECT 1 FROM homes) OR ?2 / 1000000 > ticked_at)
+                AND NOT EXISTS (SELECT 1 FROM (SELECT born FROM joined EXCEPT SELECT born FROM homes) WHERE born = ?2)";
         tx.execute(mark, params![is_copy, self.born])?;
         tx.execute("INSERT INTO homes SELECT ?, ? EXCEPT SELECT * FROM homes", home)?;
         tx.execute("INSERT OR IGNORE INTO boots VALUES (?)", [&self.boot])?;
@@ -71,6 +73,12 @@ impl Home {
         }
         tx.commit()?;
         Ok(is_copy)
+    }
+
+    /// Notes that this very file becomes a shard, though no edge may have opened it yet.
+    pub(super) fn note_joining(&self, db: &Connection) -> rusqlite::Result<()> {
+        db.execute("INSERT INTO joined SELECT ? WHERE NOT EXISTS (SELECT 1 FROM shard)", [self.born])
+            .map(drop)
     }
 
     /// Whether the ledger has been only on other disks. Another kernel may show more serial numbers, so one that is known will do.

@@ -56,6 +56,8 @@ END;
 CREATE TABLE IF NOT EXISTS homes (born INTEGER, machine BLOB) STRICT;
 CREATE TABLE IF NOT EXISTS boots (id TEXT PRIMARY KEY NOT NULL) STRICT;
 CREATE TABLE IF NOT EXISTS disks (serial TEXT PRIMARY KEY NOT NULL) STRICT;
+-- The birth time of the file as it became a shard.
+CREATE TABLE IF NOT EXISTS joined (born INTEGER) STRICT;
 -- It has a row from when the file is found to be a copy until it is given a shard map.
 CREATE TABLE IF NOT EXISTS copied (id INTEGER PRIMARY KEY) STRICT;
 CREATE TRIGGER IF NOT EXISTS note_map AFTER INSERT ON shard BEGIN

@@ -202,7 +202,11 @@ impl Sqlite {
     pub(super) fn write_map(&mut self, previous: i64, version: i64, record: &[u8]) -> Result<bool, Error> {
         let sql = "REPLACE INTO shard (rowid, version, membership) SELECT 1, ?, ?
                    WHERE ? = coalesce((SELECT version FROM shard), 0)";
-        self.with_connection(|db| Ok(changes(db, sql, params![version, record, previous])? > 0))
+        let home = Home::of(&self.path);
+        self.with_connection(|db| {
+            home.note_joining(db)?;
+            Ok(changes(db, sql, params![version, record, previous])? > 0)
+        })
     }
 
     pub(super) fn fence(&mut self, fence: Fence) -> Result<(), Error> {

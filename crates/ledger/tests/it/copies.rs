@@ -89,3 +89,18 @@ async fn copies_of_all_shards_are_a_ledger_that_does_not_mix_with_its_original()
     is_shut_out([first_copy, second], "paid", "replaced").await;
     pay_all(&open(&listed([first, second])).await, &many("elsewhere")).await;
 }
+
+#[tokio::test]
+async fn a_ledger_that_is_moved_and_then_grows_before_an_edge_opens_it_takes_payments() {
+    let [original, moved, second] = [(); 3].map(|()| Store::sqlite());
+    let edge = open(&original.location()).await;
+    pay_all(&edge, &many("before")).await;
+    edge.close().await.unwrap();
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    original.execute(&format!("VACUUM INTO '{}'", moved.location())).await.unwrap();
+    join_shards(&listed([&moved, &second])).await;
+    spread_shards(&listed([&moved, &second])).await;
+    let edge = Ledger::open(&listed([&moved, &second]), options()).await.unwrap();
+    assert_eq!(replays(&edge, &many("before")).await, many("before").len());
+    pay_all(&edge, &many("new")).await;
+}
