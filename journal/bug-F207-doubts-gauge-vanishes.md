@@ -10,4 +10,4 @@ the first count has ended.
 **Cost.** It can be one scrape old.
 
 **Test.** `counts::a_slow_count_gives_the_one_before`. Without the fix it failed on two of its three stores. Also
-`a_shard_that_is_down_hides_no_doubt_of_the_others`.
+`a_shard_that_is_down_hides_no_doubt_of_the_others`, which fails when one shard's error drops the count.

@@ -9,5 +9,5 @@ protocol.
 
 **Cost.** None.
 
-**Test.** `rests::an_event_stream_may_pause_for_long_though_the_request_did_not_ask_for_one`, over HTTP/3. The same line for TCP
-has no test of its own, as it would take 75 s.
+**Test.** `rests::an_event_stream_may_pause_for_long_though_the_request_did_not_ask_for_one`, over HTTP/3. For TCP,
+`wires::over_tcp_an_event_stream_may_pause_for_long_though_the_request_did_not_ask_for_one` takes 80 s, and fails at 75 s without the fix.

@@ -36,7 +36,7 @@ refusals! {
     BAD_UPGRADE: Invalid, 501, "bad_upgrade", "A WebSocket needs a backend that speaks HTTP/1.1.";
     BAD_CODING: Invalid, 501, "bad_coding", "The only transfer-encoding is chunked. Name any other coding in content-encoding.";
     BAD_BODY: Invalid, 400, "bad_body", "The request body broke off.";
-    BAD_QUERY: Invalid, 400, "bad_query", "A larkwire-query is `stamp` or `status`, sent with OPTIONS.";
+    BAD_QUERY: Invalid, 400, "bad_query", "A larkwire-query is `stamp`, `key` or `status`, sent with OPTIONS.";
     NO_ROUTE: Invalid, 404, "no_route", "No route matches this host and path.";
     NO_KEY: Invalid, 400, "no_key", "This route requires an idempotency-key header, such as a random UUID. Keep it for retries.";
     BAD_KEY: Invalid, 400, "bad_key", "Send one idempotency-key of 16 to 255 bytes, such as a random UUID. A route that names its user takes shorter ones.";

@@ -18,6 +18,7 @@ use larkwire::server::{
     Http2Body, check_http2_sections, mark_never_indexed, receive_http2_body, send_http2_body,
 };
 use larkwire::{Body, BoxError};
+use percent_encoding::{CONTROLS, utf8_percent_encode};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
@@ -118,6 +119,11 @@ impl Http2 {
     ) -> Result<(Response<()>, Stream), SendError<Refused>> {
         let mut uri = head.uri.clone().into_parts();
         uri.scheme = Some(self.shared.scheme.clone());
+        // No URI has such bytes (RFC 3986 section 2), and some servers end all streams of a connection over them.
+        if let Some(target) = uri.path_and_query.as_mut().filter(|target| !target.as_str().is_ascii()) {
+            let escaped = utf8_percent_encode(target.as_str(), CONTROLS).to_string();
+            *target = escaped.try_into().map_err(|error| SendError::Failed(Box::new(error)))?;
+        }
         let mut request = Request::new(());
         *request.method_mut() = head.method.clone();
         *request.uri_mut() = Uri::from_parts(uri).expect("only the scheme of an absolute URI changed");

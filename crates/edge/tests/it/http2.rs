@@ -381,3 +381,11 @@ async fn no_connection_from_before_an_outage_carries_a_payment_after_it() {
     }
     assert_eq!(pay("the-key-after-the-outage").await.status, 201);
 }
+
+/// Hypercorn answers nothing more on a connection that has carried one.
+#[tokio::test]
+async fn no_byte_beyond_ascii_reaches_a_backend_in_a_path() {
+    let (site, mut backend) = Backend::with_site("").await;
+    let _response = site.send_http1("GET /caf\u{e9}/%41?q=\u{e9} HTTP/1.1\r\nhost: a\r\n\r\n");
+    assert_eq!(backend.next().await.0.uri(), "http://a/caf%C3%A9/%41?q=%C3%A9");
+}

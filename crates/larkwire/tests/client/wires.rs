@@ -479,3 +479,18 @@ async fn a_head_of_many_fields_arrives_over_http1_too() {
         assert_eq!(client.send(post("/", "")).await.unwrap().headers()["x-899"], "v");
     }
 }
+
+/// HTTP/2 takes its limits from the same place. HTTP/3 is tested in virtual time, in the lab's `rests`.
+#[tokio::test]
+async fn over_tcp_an_event_stream_may_pause_for_long_though_the_request_did_not_ask_for_one() {
+    let (site, listener) = (Site::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let pausing = async |_| {
+        let late = stream::once(sleep(Duration::from_secs(80))).map(|()| "b".into());
+        let events = streamed(stream::iter(["a".into()]).chain(late));
+        Response::builder().header("content-type", "text/event-stream").body(events).unwrap()
+    };
+    let client = site.over(Version::HTTP_11, site.serve_http1_on(listener, site.acceptor(&[]), pausing));
+    let client = client.build().unwrap();
+    let response = client.send(post("/", "")).await.unwrap();
+    assert_eq!(response.into_body().bytes(2).await.unwrap(), "ab");
+}
