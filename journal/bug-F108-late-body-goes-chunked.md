@@ -29,5 +29,8 @@ gRPC and event streams still pass at once, since their handlers cannot work with
 
 Tests that stream to an HTTP/1.1 backend now set it, with the same assertions.
 
+Django under gunicorn's sync and threaded workers then read all of 8,192 and 16,000,000 bytes from curl, and 16 MiB and a byte or 40 MB got 502. A
+WSGI app that reads chunks got all of 300 MB.
+
 **Test.** The five in `unsized_bodies`, of which four failed before, and
 `crossings::a_backend_gets_all_of_a_body_or_the_client_gets_no_success`.

@@ -19,7 +19,7 @@ An open entry that can be shown, and misses more than an aim of speed, is a [kno
 | 12 | Sizes of compact blocks show how near two numbers are | Fixed | [R12](bug-R12-sizes-show-how-near-numbers-are.md), for up to 8 bytes a request. |
 | 13 | With edges, origins are not checked; HTTP/2's never-index bit is lost | Fixed in part | [R13](bug-R13-never-index-and-origins.md). The bit is passed on. Checking origins would break the deployments that 0.2.0 describes. |
 | 14 | Departures from QUIC's security rules | Fixed in part | [Two of four](bug-quic-security-departures.md). Timing by a packet number's length is open. Ending the reuse of an ID lost requests, and was undone (F335). |
-| 15 | Under pressure the largest connections are closed; a hostile peer grows the record of sent packets | Open in part | The first is how the budget is kept. We did not look at the second. |
+| 15 | Under pressure the largest connections are closed; a hostile peer grows the record of sent packets | Open in part | The first is how the budget is kept. The second is charged, but can pass `connection_memory`, and [the fix cost honest phones more](bug-R15-record-of-sent-packets.md). |
 | 16 | A cut-off primary serves old rows to other programs | No fix | It cannot know. The ledger answers nothing from it. |
 | 17, H7, N2 | Late deadlines, and healthy backends ejected | Fixed in part | F297, F298, and the edge's own pause. A backend with no CPU for 0.3 s looks like a frozen one. [Starvation is now measured](loosened-tests.md). |
 | 18 | A new primary once restarted | Open | Not reproduced. It cost 4 s and lost nothing. |

@@ -53,6 +53,7 @@ pub use error::{ApplicationClose, ConnectionClose, ConnectionError, TransportErr
 pub use frame::StreamRange;
 pub use path::{FourTuple, Transmit};
 pub use prefetch::prefetch;
+pub use recovery::record_bytes;
 pub use scheduler::Class;
 pub use stream::{ReadError, STREAM_STATE_BYTES, StreamEvent, WriteError};
 pub use stream_id::{Dir, Side, StreamId};

@@ -60,6 +60,7 @@ impl Config {
     pub fn memory_bound(&self) -> usize {
         self.decoder_memory_bound()
             + self.encoder_table_bytes.max(self.flood_table_bytes)
+            + quic::record_bytes(self.quic.send_buffer as usize)
             + self.quic.buffer_bytes()
             - self.quic.receive_bytes()
     }

@@ -22,9 +22,6 @@ use crate::time::{Span, earliest};
 const NEARLY_FULL_BYTES: usize = 64;
 /// A client sends little, so it looks for room for longer packets only once it has sent this much.
 const CLIENT_MTU_SEARCH_AFTER: u64 = 128 * 1024;
-/// However short they are, no more packets are remembered than this, and one for so many unacknowledged bytes.
-const FEW_PACKETS: usize = 1024;
-const BYTES_PER_PACKET: u64 = 256;
 /// What we ask of the peer's acknowledgements, since reading them is much of an edge's work: one for every eighth
 /// packet, and one for a gap as soon as it counts as a loss.
 const ACK_THRESHOLD: u64 = 7;
@@ -129,8 +126,7 @@ impl Quic {
         let can_coalesce = self.timers.pings || self.are_copies_due();
         let has_lingered = self.streams.linger_until().is_some_and(|until| until <= now);
         let has_work = can_coalesce || has_lingered || self.has_control() || self.streams.has_waiting();
-        let is_ring_full =
-            self.space.sent.len() >= FEW_PACKETS + (self.streams.held() / BYTES_PER_PACKET) as usize;
+        let is_ring_full = self.space.sent.is_full(self.streams.held() as usize);
         let mut room = match (has_work || self.repair.has_tail()) && !is_ring_full {
             true => self.controller.room(now, self.in_flight(), self.mtu.current()),
             false => Room { bulk: 0, urgent: 0 },

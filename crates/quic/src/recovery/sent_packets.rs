@@ -19,6 +19,16 @@ const SHORT_RING: usize = 512;
 const FRAMES_PER_PACKET: usize = 4;
 /// The room that each ring keeps while nothing is in flight.
 const IDLE_ENTRIES: usize = 8;
+/// However short they are, no more packets are remembered than this, and one for so many unacknowledged bytes.
+const FEW_PACKETS: usize = 1024;
+const BYTES_PER_PACKET: usize = 256;
+
+/// What a hostile peer can make the record of sent packets take while so many bytes are unacknowledged.
+pub const fn record_bytes(unacked: usize) -> usize {
+    // Each ring doubles as it grows.
+    2 * (FEW_PACKETS + unacked / BYTES_PER_PACKET)
+        * (size_of::<SentPacket>() + FRAMES_PER_PACKET * size_of::<SentFrame>())
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct SentPackets {
@@ -131,6 +141,10 @@ impl SentPackets {
     /// have each packet carry two hundred.
     pub(crate) fn len(&self) -> usize {
         self.packets.len().max(self.frames.len() / FRAMES_PER_PACKET)
+    }
+
+    pub(crate) fn is_full(&self, unacked: usize) -> bool {
+        self.len() >= FEW_PACKETS + unacked / BYTES_PER_PACKET
     }
 
     pub(crate) fn bytes_in_flight(&self) -> u64 {

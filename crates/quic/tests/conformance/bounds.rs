@@ -83,6 +83,8 @@ fn the_record_of_tiny_frames_does_not_pile_up() {
         rig.flush();
         rig.send([Frame::ack([number..=number])]);
     }
+    let (record, bound) = (rig.quic().memory().sent_packets, larkwire_quic::record_bytes(300));
+    assert!((100_000..=bound).contains(&record), "{record}");
     let (is_open, held) = (rig.is_open(), rig.weigh());
     assert!(is_open && held < 400_000, "{held}");
 }
