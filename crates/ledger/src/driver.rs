@@ -68,6 +68,8 @@ struct Health {
     failure: Option<Error>,
     /// The latest of all shards' times, on this shard's clock.
     pace: i64,
+    /// Whether a release up to 0.2.0 had used the store when this process first reached it.
+    had_earlier_release: Option<bool>,
     /// Why the store must not be used, although it may answer.
     bar: Option<Error>,
 }
@@ -110,6 +112,10 @@ impl Driver {
         let health = self.health.lock();
         let at = health.viewed_at?;
         health.view.filter(|_| at.elapsed() < period + HEARTBEAT && at + BREAK >= since)
+    }
+
+    pub(crate) fn may_have_old_edges(&self) -> bool {
+        self.health.lock().had_earlier_release != Some(false)
     }
 
     pub(crate) fn is_led_from(&self, zone: &str) -> bool {
@@ -232,6 +238,10 @@ impl Worker {
         let (mut opened, mut retry) = (Some(opened), FIRST_RETRY);
         while let Some(reply) = self.send_until_a_reply().await {
             let result = self.conclude(reply);
+            if result.is_ok() && self.health.lock().had_earlier_release.is_none() {
+                let had = self.session.had_earlier_release().await;
+                self.health.lock().had_earlier_release = had;
+            }
             if let Some(opened) = opened.take() {
                 let _ = opened.send(result.clone());
             }

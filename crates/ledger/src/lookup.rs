@@ -99,6 +99,7 @@ impl Lookup<'_> {
     }
 
     /// Every attempt claims the bare key. While 0.1.0 edges are about, one in quotes also claims the key as it came.
+    /// On a ledger that an earlier release has used, so does a bare one claim the key in quotes.
     ///
     /// A user's key also claims its address without a user, unless somebody has that. Every route looks there, so a
     /// retry finds its payment whatever has become of the route's `user`. If somebody had, or an earlier release ran the
@@ -132,7 +133,8 @@ impl Lookup<'_> {
             // An edge of 0.1.0 on this route looks under the user that it knows, and by the key as it came.
             let is_known = matches!(reach, Reach::Own | Reach::Former);
             for other in key.spellings().skip(1).filter(|other| has_spellings && (is_known || other == key)) {
-                let is_claimed = is_known && other == *key && self.layout.admits_old_edges();
+                let may_be_sent = other == *key || self.drivers[home].may_have_old_edges();
+                let is_claimed = is_known && may_be_sent && self.layout.admits_old_edges();
                 let role = if is_claimed { Role::Claimed } else { Role::Read };
                 addresses.extend(self.places(scope.spelt_as(&other).id(), &other, role, owner));
             }
@@ -324,7 +326,8 @@ impl Lookup<'_> {
             Finding::Status(_) if address.role == Role::Claimed => None,
             Finding::Status(_) => return self.read(address).await,
         };
-        let is_copy = address.owner != Owner::Key && stale.is_none();
+        let is_unsent = address.key != self.attempt.key && address.key != address.key.bare();
+        let is_copy = (address.owner != Owner::Key || is_unsent) && stale.is_none();
         let (driver, payment) = (&self.drivers[address.shard], self.payment());
         let (hold, op) = Hold::draft(
             driver,

@@ -190,6 +190,14 @@ impl Session {
         Ok(Gaps { has_dropped_keys, had_earlier_release })
     }
 
+    /// [`Gaps::had_earlier_release`], for an edge whose batch has just succeeded.
+    pub(crate) async fn had_earlier_release(&mut self) -> Option<bool> {
+        match &mut self.store {
+            Store::Sqlite(store) => store.gaps().ok().map(|(_, had)| had),
+            Store::Postgres(store) => store.had_earlier_release().await,
+        }
+    }
+
     /// Forgets that commits were lost. It is durable once a later batch is.
     pub(crate) async fn accept_loss(&mut self) -> Result<(), Error> {
         match &mut self.store {

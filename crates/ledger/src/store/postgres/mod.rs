@@ -42,6 +42,8 @@ const BOUND_RETENTION: &str = "
         FROM larkwire.retention WHERE id
 ";
 
+const HAD_EARLIER_RELEASE: &str = "EXISTS (SELECT FROM larkwire.sessions WHERE id & 65535 <> $1)";
+
 pub(super) struct Postgres {
     servers: Servers,
     /// Any failure ends it, and so starts a new search for the primary.
@@ -121,10 +123,18 @@ impl Postgres {
     }
 
     pub(super) async fn gaps(&mut self) -> Result<(bool, bool), Error> {
-        let sql = "SELECT swept > 0 OR EXISTS (SELECT FROM larkwire.losses),
-            EXISTS (SELECT FROM larkwire.sessions WHERE id & 65535 <> $1) FROM larkwire.ledger";
-        let row = self.query(sql, &[&SESSION_MARK]).await?.pop().ok_or(Error::Damaged)?;
+        let sql = format!(
+            "SELECT swept > 0 OR EXISTS (SELECT FROM larkwire.losses), {HAD_EARLIER_RELEASE} FROM larkwire.ledger"
+        );
+        let row = self.query(&sql, &[&SESSION_MARK]).await?.pop().ok_or(Error::Damaged)?;
         Ok((row.get(0), row.get(1)))
+    }
+
+    /// Unlike a [`query`](Self::query), it leaves the search for a gatherer alone.
+    pub(super) async fn had_earlier_release(&self) -> Option<bool> {
+        let Some(Route::Direct(connection, _)) = &self.route else { return None };
+        let sql = format!("SELECT {HAD_EARLIER_RELEASE}");
+        Some(connection.query(&sql, &[&SESSION_MARK]).await.ok()?.pop()?.get(0))
     }
 
     /// Any `swept` above zero says that keys have been dropped.
