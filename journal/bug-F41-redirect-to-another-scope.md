@@ -31,4 +31,6 @@ names a redirect, every claim takes a second commit. Neither was measured. A req
 on its host, cannot start again at its first URL until the note expires.
 
 **Test.** `redirects::a_payment_that_was_sent_to_another_host_is_never_forwarded_at_the_first_again`, and
-`scope_changes::a_request_that_0_2_0_redirected_is_not_forwarded_again` on a note that 0.2.0 wrote. The case passes as it is.
+`scope_changes::a_request_that_0_2_0_redirected_is_not_forwarded_again` on a note that 0.2.0 wrote. Since
+[F327](bug-F327-follower-pays-in-another-scope.md) the case exits 2, as a stored 307 cannot be followed into another scope. A copy whose
+route names 307 shows the bug on 0.2.0, and passes now.
