@@ -25,3 +25,5 @@ a retry with no secret gets 403 across such a restart, or across the upgrade.
 **Test.** `scope_changes::an_old_record_does_not_go_to_whom_another_claim_gives_its_users_name`,
 `scopes::two_users_share_no_payment_even_if_nothing_else_tells_them_apart`, that test of the ledger, and
 `scope_changes::headers_that_users_share_open_no_payment_of_another_scope`.
+
+If the old route's `credential_headers` left out the token, the record has no trace of it, so even an identical retry gets 403 (F377).

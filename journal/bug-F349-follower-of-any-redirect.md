@@ -10,3 +10,6 @@ doubt bars it.
 **Cost.** Until it is settled, a doubt on a route with no `user`, or with another claim, takes its key from users at other paths.
 
 **Test.** `scope_changes::no_redirects_follower_runs_in_another_scope_though_the_redirect_still_flows_or_is_cut`.
+
+The first fix counted 303 too, which is followed with a GET. The tester of the payments' fixes showed that one receipt page then took
+its key from all users of another route. A 301 or 302 still does, since a PUT follows those.

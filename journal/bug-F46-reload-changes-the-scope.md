@@ -44,3 +44,6 @@ at its endpoint.
 **Test.** `scopes::a_reload_that_would_move_keys_to_another_scope_is_refused`,
 `scopes::an_edge_that_starts_with_another_scope_still_finds_the_payment`, and `scope_changes`, which has records of 0.2.0. For the
 list, the ledger's `keys::a_payment_is_found_under_a_name_that_its_retry_no_longer_knows`, on both stores.
+
+The tester of the payments' fixes then showed two more ways, too late to be tried: the list covers only the bare text, so it misses a
+key that 0.1.0 ran in quotes, and only a question lists notes, so a retry misses one of 0.2.0 under a former claim.

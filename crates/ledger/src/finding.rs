@@ -82,9 +82,9 @@ impl Finding {
         owner: Owner,
     ) -> Result<Self, Error> {
         let admit = |lock: &Lock, status: Option<u16>| {
-            // A client follows a redirect with its key, even one that is not yet stored. And a handle is for one payment.
+            // A client follows any redirect but 303 with its key, even one that is not yet stored. And a handle is for one payment.
             let may_lead_here = || {
-                status.is_none_or(|status| (300..400).contains(&status))
+                status.is_none_or(|status| (300..400).contains(&status) && status != 303)
                     || lock.has_secret_of(id, &attempt.caller)
             };
             let kin = match kin(lock, attempt, owner) {

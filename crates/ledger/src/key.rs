@@ -151,20 +151,15 @@ impl Key {
 
     /// Where it is noted that `payment` was redirected under this key, or with none that some request was. Notes are in
     /// the key's slot, but apart from its records. A retry has the same meaning or the same bytes, so there is one for
-    /// each. 0.2.0 reads and writes the first too.
+    /// each. 0.2.0 reads and writes the first too, or else one for an earlier meaning.
     pub(crate) fn note_ids(&self, payment: Option<&Payment>) -> impl Iterator<Item = KeyId> + use<> {
-        let id = self.id();
+        let (id, earlier) = (self.id(), payment.map(|it| it.earlier_meanings.clone()).unwrap_or_default());
         let [meaning, digest] = [payment.map(|it| it.meaning), payment.map(|it| it.digest)];
         [meaning]
             .into_iter()
             .chain((digest != meaning).then_some(digest))
+            .chain(earlier.into_iter().map(Some))
             .map(move |request| id.note(request))
-    }
-
-    /// Those, and where 0.2.0 may have put its note instead.
-    pub(crate) fn note_ids_to_read(&self, payment: Option<&Payment>) -> impl Iterator<Item = KeyId> + use<> {
-        let (id, earlier) = (self.id(), payment.map(|it| it.earlier_meanings.clone()).unwrap_or_default());
-        self.note_ids(payment).chain(earlier.into_iter().map(move |meaning| id.note(Some(meaning))))
     }
 
     pub(crate) fn of_former_user(&self) -> Option<Self> {

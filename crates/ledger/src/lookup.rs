@@ -140,9 +140,7 @@ impl Lookup<'_> {
             }
             if may_redirect || may_be_old && reach != Reach::Alias {
                 notes.extend(
-                    scope
-                        .note_ids_to_read(self.payment)
-                        .flat_map(|id| self.places(id, &bare, Role::Read, owner)),
+                    scope.note_ids(self.payment).flat_map(|id| self.places(id, &bare, Role::Read, owner)),
                 );
             }
         }

@@ -269,3 +269,18 @@ async fn a_retry_is_redirected_again_though_its_follower_had_other_cookies() {
         assert_eq!(site.ask(with(at("/pay"), &[("authorization", "Bearer bob")])).await.verdict, Some(Taken));
     }
 }
+
+/// 0.2.0 takes such a body for plain bytes, and looks for a note under that meaning alone.
+#[tokio::test]
+async fn a_multipart_redirect_is_also_noted_where_0_2_0_looks() {
+    let (site, mut backend) = Site::with_mock(NAMED).await;
+    let typed =
+        |kind, path| with(at(path), &[("content-type", kind)]).map(|_| "--b\r\n\r\n1\r\n--b--\r\n".into());
+    let first = typed("multipart/mixed; boundary=b", "/pay?a&b");
+    exchange(&site, &mut backend, first, &redirect(307, "https://other.test/pay")).await;
+    backend.always("paid again");
+    assert_eq!(
+        (site.ask(typed("text/plain", "/pay?b&a")).await.verdict, backend.requests()),
+        (Some(Unknown), 1)
+    );
+}

@@ -330,7 +330,9 @@ async fn a_handle_that_is_resumed_at_another_path_does_not_run_in_another_scope(
 async fn no_redirects_follower_runs_in_another_scope_though_the_redirect_still_flows_or_is_cut() {
     const STREAM: &str =
         "content-type: application/x-ndjson\r\ntransfer-encoding: chunked\r\nconnection: close\r\n";
-    for (status, end) in [(301, "0\r\n\r\n"), (302, "0\r\n\r\n"), (307, ""), (200, "0\r\n\r\n")] {
+    for (status, end) in
+        [(301, "0\r\n\r\n"), (302, "0\r\n\r\n"), (307, ""), (200, "0\r\n\r\n"), (303, "0\r\n\r\n")]
+    {
         let (issuer, mut backend) = (Issuer::new(), Mock::start());
         let rules = |wait| format!("[[route]]\npath = '/v2'\n{SUB}\nrunning_wait = '{wait}'");
         let site = Site::start(&issuer.route(&backend, &rules("1ms"))).await;
@@ -346,7 +348,11 @@ async fn no_redirects_follower_runs_in_another_scope_though_the_redirect_still_f
         assert_eq!(verdict(&site, follower()).await, Some(Verdict::Running));
         exchange.write(end).await;
         drop(exchange);
-        assert_eq!(verdict(&patient, follower()).await, (status != 200).then_some(Taken), "{status}");
+        assert_eq!(
+            verdict(&patient, follower()).await,
+            (![200, 303].contains(&status)).then_some(Taken),
+            "{status}"
+        );
     }
 }
 
