@@ -1,36 +1,44 @@
-# F108: A body with no length went in chunks, and Django read none of it
+# F108: A small body that came late went in chunks, and Django read none of it
 
 The reports tester found it. Ten bytes with no length came 300 ms after their head. Django answered 200 to an empty body.
 
-**Cause.** The edge waited 100 ms for a body to turn out small, and sent any other in chunks.
+**Cause.** The edge waited 100 ms for a body to turn out small.
 
-## The first fix, and why it was not enough
+**Fix.** For a pool with HTTP/1.1 backends it waits for as long as the body moves. Forms, JSON and XML are read up to 1 MiB,
+charged to their connection. A longer wait was rejected, as it only moves the hole.
 
-It waited for as long as the body moved, up to 4 KiB, or 1 MiB for forms, JSON and XML. We argued that no more was possible. A backend that
-answers 200 and reads the chunks afterwards sends the same bytes as Django behind a server that discards them, and the manual promised the first
-a success, and that bodies stream. That holds, but it shows only that no default serves both. It had chosen the one that loses data.
+Other long bodies with no length, and those with trailers, still go in chunks, which RFC 9112 requires a server to read.
+Refusing them would stop streamed uploads to every other backend.
 
-## The fix
+**Cost.** Short messages of a type other than gRPC or an event stream reach an HTTP/1.1 backend only once there are 4 KiB of
+them, or the body ends.
 
-For a pool with HTTP/1.1 backends, a body of any type is read whole up to 16 MiB, and goes with a length. It is charged for as long as it is held,
-as bulk past 64 KiB, so it stops at 80% of the budget and closes no connection.
+**Test.** `crossings::a_backend_gets_all_of_a_body_or_the_client_gets_no_success` and
+`late_readers::a_document_of_unknown_length_reaches_an_http1_backend_with_one`.
 
-A longer one goes in chunks, and a success counts only if it comes after the last of them. The kernels on the way hold a few MiB of what nobody
-reads, so Django's answer comes earlier, and becomes 502 `unread_chunks`. No timing decides that. Refusing long bodies was rejected, since
-OkHttp's uploads of 300 MB work today. So was a file on disk, which is another resource to bound.
+## What is left, and why
 
-gRPC and event streams still pass at once, since their handlers cannot work without chunks. `backend_reads_chunks` lets every body do so.
+We tried reading every body of unknown length whole. Eight tests of the edge then failed, among them
+`streaming::an_upload_streams_before_it_ends_and_its_trailers_are_cleaned`. The manual promises that bodies stream both ways and
+are never kept on disk, and a length cannot be known before a stream ends.
 
-**Cost.** Without that setting:
+Nor can the edge turn the loss into an error. Take a backend that answers 200 and reads the chunks afterwards, which the manual
+promises a success, and Django behind a server that discards them to keep the connection. Both send the same bytes at the same
+times, and take all of the edge's. Refusing both would break that promise. A wait for a pause in the upload was rejected, since it
+would make the loss depend on the link. So a long body with no length stays a known issue for servers that break RFC 9112 section
+7.1.
 
-- An upload with no length reaches its backend only at its end or at 16 MiB. One that waits for its response gets 408.
-- It gets 411 if it has trailers, or if its connection's share cannot hold it.
-- A backend that answers more than 16 MiB early, and does read on, gives 502.
+## A second fix, which was undone
 
-Tests that stream to an HTTP/1.1 backend now set it, with the same assertions.
+That argument shows only that no default serves both kinds of backend, so we tried the other default (24f37e3). Any body with no length was read whole
+up to 16 MiB, and a success that came before the last chunk of a longer one became 502. A route's setting let bodies stream again.
 
-Django under gunicorn's sync and threaded workers then read all of 8,192 and 16,000,000 bytes from curl, and 16 MiB and a byte or 40 MB got 502. A
-WSGI app that reads chunks got all of 300 MB.
+Its tester found four faults within ten minutes, three of them new and in plain use:
 
-**Test.** The five in `unsized_bodies`, of which four failed before, and
-`crossings::a_backend_gets_all_of_a_body_or_the_client_gets_no_success`.
+- Django under uvicorn, Daphne and Hypercorn still answered 200 to 20 MiB that it had not saved, since those servers read the chunks first.
+- An idle edge refused 3 of 8 uploads of 10 MiB on one connection with 411. With 64 MiB a worker it refused every one from 6 MiB.
+- 120 slow uploads filled a worker so far that it refused other clients' connections.
+- With a backend that read 1 MB a second, an upload stood still for 16 s, past OkHttp's time limits.
+
+So it harmed every backend that reads chunks, and still lost data. Refusing all long bodies would end uploads of unknown length that 0.2.0's manual
+promises. **Not tried:** keeping the body in a file, as nginx does. That mends the first three, and needs a bound on the disk.

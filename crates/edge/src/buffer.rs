@@ -11,8 +11,6 @@ use larkwire::{Body, Error};
 
 /// A request body up to this size is read before a backend is chosen.
 pub(crate) const SMALL_BODY_BYTES: usize = 4096;
-/// A longer buffer grows by an eighth at a time, since it is charged for its room.
-const DOUBLED_BYTES: usize = 256 * 1024;
 
 pub(crate) struct Buffer {
     pub(crate) data: Vec<u8>,
@@ -40,14 +38,8 @@ impl Buffer {
             && let Some(rest) = &mut self.rest
         {
             match rest.frame().await.transpose()?.map(Frame::into_data) {
-                Some(Ok(data)) => {
-                    if self.data.len() > DOUBLED_BYTES && data.len() > self.data.capacity() - self.data.len()
-                    {
-                        self.data.reserve_exact(data.len().max(self.data.len() / 8));
-                    }
-                    self.data.extend_from_slice(&data);
-                }
-                Some(Err(frame)) => self.trailers = frame.into_trailers().ok().filter(|it| !it.is_empty()),
+                Some(Ok(data)) => self.data.extend_from_slice(&data),
+                Some(Err(frame)) => self.trailers = frame.into_trailers().ok(),
                 None => self.rest = None,
             }
         }

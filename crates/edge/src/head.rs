@@ -32,8 +32,6 @@ pub(crate) struct Head {
     pub(crate) has_key: bool,
     /// The client wants to be told when its upload is over.
     pub(crate) asks_after_upload: bool,
-    /// Its body goes in chunks, which an HTTP/1.1 backend is not known to read.
-    pub(crate) must_be_read_first: bool,
     /// `None` for a request of the edge's own.
     pub(crate) peer: Option<Peer>,
     pub(crate) interim: Option<Interim>,
@@ -120,7 +118,6 @@ impl Head {
             takes_trailers: false,
             has_key: false,
             asks_after_upload: false,
-            must_be_read_first: false,
             peer: None,
             interim: None,
             allowance: None,

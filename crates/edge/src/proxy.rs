@@ -15,12 +15,12 @@ use http::{Method, Request, Response, StatusCode, Uri};
 use http_body::Body as _;
 use larkwire::payment::{KEY, QUERY, Query, SECRET, STAMP, Verdict};
 use larkwire::server::{Interim, Peer, UploadLimit};
-use larkwire::{Body, Timeouts, semantics};
+use larkwire::{Body, Timeouts};
 use parking_lot::Mutex;
 
 use crate::backend::Delivery;
 use crate::buffer::SMALL_BODY_BYTES;
-use crate::first_bytes;
+use crate::first_bytes::{self, Kind};
 use crate::head::Head;
 use crate::headers;
 use crate::metrics::Metrics;
@@ -110,9 +110,9 @@ impl tower_service::Service<Request<Body>> for Proxy {
             Ok((Job::Pay(keyed, head), route)) => {
                 Box::pin(async move { visit.end(visit.worker.pay(keyed, head, body, route).await) })
             }
-            Ok((Job::Forward(mut head), route)) => {
-                let is_series = semantics::is_stream(&parts.headers);
-                Box::pin(async move { visit.end(forward(&mut head, body, is_series, &route).await) })
+            Ok((Job::Forward(head), route)) => {
+                let kind = Kind::of(&parts.headers);
+                Box::pin(async move { visit.end(forward(&head, body, kind, &route).await) })
             }
         }
     }
@@ -156,7 +156,6 @@ impl Worker {
         let (body, progress) = Progress::watch(body);
         let read = progress.timeout(*route.rules.body_timeout, payments::read_body(body, &head));
         let (body, charge) = read.await.ok_or(Refusal::SLOW_BODY)??;
-        first_bytes::check_trailers(&head, &body, &route)?;
         self.payments.clone().pay((keyed, head, body), route, charge).await
     }
 
@@ -220,9 +219,10 @@ fn prepare(parts: &Parts, body: &Body, peer: &Peer, route: &Route) -> Result<Job
     })
 }
 
-async fn forward(head: &mut Head, mut body: Body, is_series: bool, route: &Route) -> Answer {
+async fn forward(head: &Head, mut body: Body, kind: Kind, route: &Route) -> Answer {
+    let _charge;
     if head.length.is_none_or(|length| length <= SMALL_BODY_BYTES as u64) && body.as_bytes().is_none() {
-        body = first_bytes::read(head, body, is_series, route).await?;
+        (body, _charge) = first_bytes::read(head, body, kind, route).await?;
     }
     route.pool.send(head, body, Delivery::of(head), &route.rules).await
 }

@@ -42,7 +42,6 @@ refusals! {
     BAD_KEY: Invalid, 400, "bad_key", "Send one idempotency-key of 16 to 255 bytes, such as a random UUID. A route that names its user takes shorter ones.";
     BAD_HANDLE: Invalid, 400, "bad_handle", "The larkwire-secret or larkwire-stamp header is malformed, or came without an idempotency-key.";
     BAD_TOKEN: Invalid, 401, "bad_token", "A keyed request on this route needs a valid bearer token.";
-    NO_LENGTH: Invalid, 411, "no_length", "This body is too long to hold, or has trailers, and the route does not set backend_reads_chunks. Send a content-length.";
     TOO_LARGE: Invalid, 413, "too_large", "The body of a keyed request may be 256 KiB at most. Send a larger one without a key, to a route that requires none.";
 
     SLOW_BODY: Unavailable, 408, "slow_body", "The request body did not arrive in time. It was not processed.";
@@ -64,7 +63,6 @@ refusals! {
     BACKEND_FAILED: Unknown, 502, "backend_failed", "The backend broke off. The request may have run.";
     BACKEND_TIMEOUT: Unknown, 504, "backend_timeout", "The backend did not answer in time. The request may have run.";
     UPLOAD_STALLED: Unknown, 408, "upload_stalled", "The request body stopped coming. The backend has its start, so the request may have run.";
-    UNREAD_CHUNKS: Unknown, 502, "unread_chunks", "The backend answered before it had read a body in chunks, so it may have run with none. Send a content-length, or set backend_reads_chunks on the route.";
     UNFRAMED: Unknown, 502, "unframed", "The backend gave its response neither a length nor chunks, so it may have been cut short. The request may have run.";
     REDIRECTED: Unknown, 502, "redirected", "This request was redirected, and may have run there. Send it again with its key, and follow the redirect.";
     REDIRECTED_EARLIER: Unknown, 502, "redirected_earlier", "An earlier release of the edge redirected this request, and it may have run there. Send it with its key to where it was last redirected.";

@@ -122,7 +122,6 @@ impl Route {
         rules.hedge &= others.hedge;
         rules.backend_deduplicates &= others.backend_deduplicates;
         rules.backend_reads_body_first &= others.backend_reads_body_first;
-        rules.backend_reads_chunks &= others.backend_reads_chunks;
         rules.refused_statuses.retain(|own| others.refused_statuses.iter().any(|it| **it == **own));
         rules.ignored_headers.retain(|own| others.ignored_headers.iter().any(|it| **it == **own));
         rules.ignored_cookies.retain(|own| others.ignored_cookies.contains(own));

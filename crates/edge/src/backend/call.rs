@@ -158,12 +158,6 @@ impl Call<'_> {
                 (Waited::Ended(Ok(Ok(_))), None) => unreachable!("a response comes on a connection"),
             }
         };
-        if self.head.must_be_read_first
-            && relay::is_success(answer.0.status())
-            && matches!(&answer.1, Connection::Http1(connection) if !connection.has_taken_all())
-        {
-            return Err(Refusal::UNREAD_CHUNKS);
-        }
         // The response counts what it does hold.
         drop(room);
         match relay::response(answer, (self.head, &upload, self.delivery), self.rules) {

@@ -78,7 +78,7 @@ enum Rest {
 }
 
 /// Whether a client would take its request for done.
-pub(super) fn is_success(status: StatusCode) -> bool {
+fn is_success(status: StatusCode) -> bool {
     matches!(status.as_u16(), 200..=299 | 302 | 303)
 }
 

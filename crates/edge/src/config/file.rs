@@ -167,10 +167,6 @@ pub(crate) struct RouteSettings {
     /// doubt. It is off because a handler that acts on the head alone would run twice after a reset on the way. Turn it
     /// on where handlers parse the body before they act. See `journal/proof-of-not-running.md`.
     pub(crate) backend_reads_body_first: bool,
-    /// Lets a body with no length stream to an HTTP/1.1 backend, with its trailers. It is off because Django takes such
-    /// a body for an empty one, and answers as if all were well. Turn it on for servers that read chunks, as those of
-    /// Node, Go and Java do. See `journal/bug-F108-late-body-goes-chunked.md`.
-    pub(crate) backend_reads_chunks: bool,
     pub(crate) credential_headers: Option<Vec<Header>>,
     pub(crate) credential_cookies: Option<Vec<String>>,
     pub(crate) ignored_headers: Vec<Header>,
@@ -205,7 +201,6 @@ impl Default for RouteSettings {
             refused_statuses: NOT_APPLIED.map(RefusedStatus).into(),
             backend_deduplicates: false,
             backend_reads_body_first: false,
-            backend_reads_chunks: false,
             credential_headers: None,
             credential_cookies: None,
             ignored_headers: Vec::new(),

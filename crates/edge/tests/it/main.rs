@@ -39,7 +39,6 @@ mod takeovers;
 mod tcp_clients;
 mod told_uploads;
 mod unread_payments;
-mod unsized_bodies;
 mod upgrade;
 mod users;
 mod websockets;

@@ -12,8 +12,7 @@ use crate::support::{Site, get, long_channel, one_route, request};
 
 #[tokio::test]
 async fn an_http3_upload_may_be_quiet_for_longer_than_the_default_limit() {
-    let (site, mut mock) =
-        Site::with_mock("body_timeout = \"10m\"\nhead_timeout = \"10m\"\nbackend_reads_chunks = true").await;
+    let (site, mut mock) = Site::with_mock("body_timeout = \"10m\"\nhead_timeout = \"10m\"").await;
     let (feed, body) = long_channel();
     let (mut upload, limit) = (request("PUT", "/import", &[], body), Duration::from_secs(600));
     upload.extensions_mut().insert(Timeouts { head: limit, body_stall: limit });

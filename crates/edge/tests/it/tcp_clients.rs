@@ -106,7 +106,7 @@ async fn an_upload_in_tiny_frames_arrives_whole() {
 
 #[tokio::test]
 async fn uploads_that_a_backend_leaves_unread_hold_up_no_other_request() {
-    let (site, mut backend) = Site::with_mock("backend_reads_chunks = true").await;
+    let (site, mut backend) = Site::with_mock("").await;
     let (mut client, mut stalled) = (http2(&site).await, Vec::new());
     for _ in 0..4 {
         let (response, mut upload) =

@@ -44,11 +44,6 @@ impl Allowance {
         self.account.reserve(bytes, self.interactive)
     }
 
-    /// The same from the part for bulk requests, which is the larger, and keeps out no interactive one.
-    pub fn reserve_bulk(&self, bytes: usize) -> Option<Hold> {
-        self.account.reserve(bytes, false)
-    }
-
     /// Counts `bytes` that are held already, with or without room. They count as bulk, so they keep out no
     /// interactive request.
     pub fn count(&self, bytes: usize) -> Hold {

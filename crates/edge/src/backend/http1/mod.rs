@@ -43,8 +43,6 @@ pub(super) struct Http1 {
     is_large: bool,
     /// Whether closing delivers what has been written. Otherwise it resets.
     is_gentle: bool,
-    /// Whether the backend stopped taking a request before its end.
-    is_cut: bool,
 }
 
 /// Proof that the backend cannot have acted: nothing was written, a body that it needs was still held, or it had
@@ -83,7 +81,6 @@ impl Http1 {
             invitation: Invitation::Unasked,
             is_large: false,
             is_gentle: false,
-            is_cut: false,
         }
     }
 
@@ -149,10 +146,6 @@ impl Http1 {
 
     pub(super) fn is_uploading(&self) -> bool {
         self.writer.is_some()
-    }
-
-    pub(super) fn has_taken_all(&self) -> bool {
-        !self.is_uploading() && !self.is_cut
     }
 
     /// Writes the rest of a request whose response has begun.
@@ -331,8 +324,7 @@ impl Http1 {
     /// Ready once there is no more to write.
     fn write(&mut self, cx: &mut Context<'_>, writer: &mut Writer) -> Poll<Result<(), BoxError>> {
         let written = ready!(writer.poll(cx, Pin::new(&mut self.io)));
-        self.is_cut |= written.is_err();
-        self.last |= self.is_cut;
+        self.last |= written.is_err();
         Poll::Ready(match written {
             // Reading finds the response of a backend that stopped listening, or the reason.
             Ok(()) | Err(WriteError::Socket) => Ok(()),

@@ -132,19 +132,6 @@ impl Exchange {
         body
     }
 
-    /// Reads a body in chunks, and returns its length.
-    pub(crate) async fn chunks(&mut self) -> usize {
-        let mut length = 0;
-        loop {
-            let size = usize::from_str_radix(self.read_until("\r\n").await.trim_end(), 16).unwrap();
-            soon("a chunk", self.stream.read_exact(&mut vec![0; size + 2])).await.unwrap();
-            length += size;
-            if size == 0 {
-                return length;
-            }
-        }
-    }
-
     /// Reads the body, writes `response` and waits for the next request. Returns the body.
     pub(crate) async fn respond(mut self, response: impl AsRef<[u8]>) -> Vec<u8> {
         let body = self.body().await;
