@@ -11,8 +11,19 @@ backend connection, and then [a probe](bug-F272-writes-hold-connections.md).
 | Small, no loss | 238, 211, 221 | 371, 386, 321 |
 | Small, `city` | 400, 367, 398 | 578, 585, 509 |
 
-Our try at the replicated ledger failed. We gave `bench/ledger/run.py --edges 40 --rate 5000 --keys 100000 --seconds 12` only 70 s, and
-it printed no waits on either commit. It did give a record's size: 445 bytes at c16994b and 577 at f6da2dc. In the third run of
+We ran `bench/ledger/failover.py` on c16994b and d787a5d in the same way: one shard on three nodes, and 8 payers. Here too we did not separate
+the fixes. The likely costs are `remote_apply` and the extra rows.
+
+| | c16994b | d787a5d |
+| --- | --- | --- |
+| Added wait at 1,000 payments a second, p50 in ms | 5.1, 5.0, 5.0 | 7.1, 7.1, 7.1 |
+| The same, p99 in ms | 49.7, 9.0, 8.8 | 12.8, 12.7, 12.4 |
+| Payments a second, in a burst of 200,000 | 28,499, 45,058, 45,725 | 20,559, 26,072, 26,400 |
+| Gap when the primary is killed, in s | 5.1, 5.1, 5.2 | 5.2, 4.5, 4.4 |
+
+Our first try at the replicated ledger had failed. We gave `bench/ledger/run.py --edges 40 --rate 5000 --keys 100000 --seconds 12` only 70 s, and
+it printed no waits on either commit. It did give a record's size: 445 bytes at c16994b and 577 at f6da2dc. That is for an app's own key. On SQLite,
+one small payment's record went from 246 bytes to 378 with such a key, and to 258 with a drawn one. In the third run of
 f6da2dc, PostgreSQL ended the benchmark's session "because of crash of another server process". The earlier runs had been cut off on
 that machine, and no log was kept.
 
