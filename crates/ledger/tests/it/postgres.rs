@@ -119,7 +119,7 @@ async fn nothing_is_confirmed_until_the_checkpointer_has_read_that_commits_must_
 
     drop(pause);
     let waiting =
-        "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE '%larkwire.apply%'";
+        "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE '%larkwire.lost_at()%'";
     until("a batch is sent, and waits", async || !admin.query(waiting, &[]).await.unwrap().is_empty()).await;
 }
 

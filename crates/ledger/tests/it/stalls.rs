@@ -65,6 +65,29 @@ async fn a_guard_that_dies_during_a_trial_is_started_again() {
     run.check().await;
 }
 
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_guard_that_dies_as_it_inherits_trust_leaves_that_to_the_next() {
+    const DIE_THEN: &str = "
+import os, pathlib
+def write_text(path, text, write=pathlib.Path.write_text):
+    if path.name.startswith('larkwire.') and path.with_name('standby.signal').exists():
+        os._exit(os.write(2, b'the guard has died'))
+    return write(path, text)
+pathlib.Path.write_text = write_text";
+    let run = Run::start(&[]).await;
+    let [primary, candidate, down] = run.roles().await;
+    run.survive(&["kill", &down]).await;
+    drop(run.end_guards(&primary));
+    let dying = run.prefix_hook(&primary, "larkwire-guard", DIE_THEN);
+    let has_died = run.first_to_log("the guard has died");
+    run.cluster(&["switchover", &candidate]).await;
+    assert_eq!(has_died.await, primary);
+    drop(dying);
+    run.until_resumed(Instant::now(), "the guard's death").await;
+    run.check().await;
+}
+
 /// Its copy stalls if the run has stalling disks.
 async fn add_a_fourth_node(run: &Run, settings: &str) {
     const ADD: &str = "

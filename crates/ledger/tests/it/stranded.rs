@@ -53,7 +53,8 @@ async fn pump(
 ) {
     let mut buffer = vec![0; 1 << 16];
     while let Ok(read @ 1..) = from.read(&mut buffer).await {
-        if silent.load(Relaxed) {
+        // The rest of a batch that came in several pieces still has to arrive, or nothing would answer it.
+        if silent.load(Relaxed) && fault != Some(Fault::UnreadAnswer) {
             break;
         }
         let mut data = &buffer[..read];

@@ -26,8 +26,10 @@ class Trust:
 
     def earn(self, run: str) -> None:
         if run != self.earned_by:
-            (self.node.data / POSTMASTER).write_text(identity(self.node.postmaster()))
-            (self.node.data / CAUGHT_UP).write_text(run)
+            # Patroni may kill this guard at any line. The second file voids what was handed on.
+            for name, text in ((CAUGHT_UP, run), (POSTMASTER, identity(self.node.postmaster()))):
+                if not (path := self.node.data / name).exists() or path.read_text() != text:
+                    path.write_text(text)
             self.open_gate()
             self.earned_by = run
 
@@ -46,18 +48,18 @@ class Trust:
     def hand_on(self) -> None:
         """When Patroni stops a running server and starts it again at once, the disk stays the same."""
         with suppress(FileNotFoundError):
-            if (self.node.data / POSTMASTER).read_text() == identity(self.node.postmaster()):
+            if (server := (self.node.data / POSTMASTER).read_text()) == identity(self.node.postmaster()):
                 now = time.clock_gettime(time.CLOCK_BOOTTIME)
-                (self.node.data / HANDED_ON).write_text(f"{identity(self.node.patroni.pid)} {now}")
+                (self.node.data / HANDED_ON).write_text(f"{identity(self.node.patroni.pid)} {server} {now}")
 
     def inherit(self, run: str) -> None:
         with suppress(FileNotFoundError):
-            patroni, _, when = (self.node.data / HANDED_ON).read_text().partition(" ")
+            giver, _, when = (self.node.data / HANDED_ON).read_text().rpartition(" ")
+            last, current = (self.node.data / POSTMASTER).read_text(), self.node.postmaster()
             # The server that is being stopped must leave it for the next.
-            if (self.node.data / POSTMASTER).read_text() != identity(self.node.postmaster()):
-                (self.node.data / HANDED_ON).unlink()
-                stopped_for = start_ticks(self.node.postmaster()) / os.sysconf("SC_CLK_TCK") - float(when)
-                if patroni == identity(self.node.patroni.pid) and stopped_for < HAND_ON_SECONDS:
+            if giver == f"{identity(self.node.patroni.pid)} {last}" and last != identity(current):
+                stopped_for = start_ticks(current) / os.sysconf("SC_CLK_TCK") - float(when)
+                if stopped_for < HAND_ON_SECONDS:
                     self.earn(run)
 
 

@@ -217,12 +217,14 @@ pub(super) fn checked_call(call: &str, index: &str, replicated: bool) -> String 
     let needs_standby =
         if replicated { "$5".into() } else { format!("$5 OR EXISTS ({})", senders::standbys()) };
     let listed = listed(index);
+    // `activity.rs` knows a batch by `lost_at`, and the server shows only the first 1,023 bytes of a statement.
     format!(
-        "SELECT {index} AS step, result.*, {listed}, {WAITS_FOR_STANDBY} AS replicated,
+        "SELECT {index} AS step, result.*, {WAITS_FOR_STANDBY} AS replicated,
             CASE WHEN applied AND results IS NOT NULL THEN larkwire.lost_at() END AS lost_at,
             CASE WHEN applied AND results IS NOT NULL THEN larkwire.map_version() END AS map_version,
             CASE WHEN applied AND results IS NOT NULL THEN larkwire.check_restored() END,
-            CASE WHEN cardinality(results) = 1 THEN larkwire.count_doubts({SILENCE}, {}, {}) END AS doubts
+            CASE WHEN cardinality(results) = 1 THEN larkwire.count_doubts({SILENCE}, {}, {}) END AS doubts,
+            {listed}
         FROM {} AS result",
         Token::MASK,
         Token::REPEATS,
