@@ -11,3 +11,6 @@ and otherwise fetches a proved primary's WAL until it takes connections.
 **Cost.** Such a start takes 4 s longer.
 
 **Test.** `rejoining::a_standby_that_takes_no_connections_without_more_wal_gets_it_before_and_after_a_failover`.
+
+**Left.** If the primary has dropped the WAL that such a standby needs, it never takes a fresh copy. That was found by reading `launch.py`, and its case
+then showed it: the standby had not joined after 90 s, where one that takes connections did. No fix was tried.

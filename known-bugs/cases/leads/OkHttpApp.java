@@ -39,6 +39,10 @@ public class OkHttpApp {
                     return both(it, post(base, "/pay", "token").build(), it.request());
                 };
             }
+            case "user in the path" -> {
+                post(own, "/users/me/pay", isControl ? "{}" : "").header("Idempotency-Key", "order-7-of-a-rider-named-ann");
+                yield it -> it.proceed(it.request().newBuilder().url(api + "/users/42/pay").build());
+            }
             default -> throw new IllegalArgumentException(words[2]);
         };
 

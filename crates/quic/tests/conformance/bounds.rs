@@ -64,9 +64,7 @@ fn gaps_in_packet_numbers_do_not_pile_up() {
 }
 
 /// The peer takes every other byte of a trickle, so each packet of retransmissions holds a hundred frames.
-#[test]
-fn the_record_of_tiny_frames_does_not_pile_up() {
-    let mut rig = standard(Server);
+fn take_every_other_byte(rig: &mut Rig) {
     let id = rig.open(Dir::Uni);
     for offset in 0..300 {
         rig.write(id, offset, 1);
@@ -83,6 +81,23 @@ fn the_record_of_tiny_frames_does_not_pile_up() {
         rig.flush();
         rig.send([Frame::ack([number..=number])]);
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug R15")]
+fn the_record_of_tiny_frames_keeps_to_the_memory_for_sending() {
+    const ALLOWED: usize = 64 * 1024;
+    let mut rig = standard(Server);
+    rig.quic().set_send_buffer(ALLOWED);
+    take_every_other_byte(&mut rig);
+    let memory = rig.quic().memory();
+    assert!(memory.unacked + memory.sent_packets <= ALLOWED, "known bug R15: {memory:?}");
+}
+
+#[test]
+fn the_record_of_tiny_frames_does_not_pile_up() {
+    let mut rig = standard(Server);
+    take_every_other_byte(&mut rig);
     let (record, bound) = (rig.quic().memory().sent_packets, larkwire_quic::record_bytes(300));
     assert!((100_000..=bound).contains(&record), "{record}");
     let (is_open, held) = (rig.is_open(), rig.weigh());
