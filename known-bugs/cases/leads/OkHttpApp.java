@@ -43,6 +43,16 @@ public class OkHttpApp {
                 post(own, "/users/me/pay", isControl ? "{}" : "").header("Idempotency-Key", "order-7-of-a-rider-named-ann");
                 yield it -> it.proceed(it.request().newBuilder().url(api + "/users/42/pay").build());
             }
+            case "key and then token" -> {
+                String key = "order-7-of-a-rider-named-ann";
+                if (isControl) own.header("Idempotency-Key", key);
+                yield it -> {
+                    Request keyed = it.request().newBuilder().header("Idempotency-Key", key).build();
+                    Request.Builder token = post(keyed.newBuilder(), "/token", "token");
+                    return both(it, token.tag(LarkwireInterceptor.Kind.class, LarkwireInterceptor.Kind.REPEATABLE).build(), keyed);
+                };
+            }
+            case "another query" -> it -> both(it, it.request(), it.request().newBuilder().url(api + "/pay?card=business").build());
             default -> throw new IllegalArgumentException(words[2]);
         };
 
