@@ -12,4 +12,10 @@ doubt bars it.
 **Test.** `scope_changes::no_redirects_follower_runs_in_another_scope_though_the_redirect_still_flows_or_is_cut`.
 
 The first fix counted 303 too, which is followed with a GET. The tester of the payments' fixes showed that one receipt page then took
-its key from all users of another route. A 301 or 302 still does, since a PUT follows those.
+its key from all users of another route. A 301 or 302 still counts, since a PUT follows those. But a follower has its first request's token, so a row
+with a user bars nobody whose token lacks that claim
+(`scope_changes::a_redirect_at_another_route_bars_no_user_whose_token_lacks_that_routes_claim`).
+
+**The wait caused F378, which is open.** A handler that passes its key on to a route with another `user` waits for itself, and gets 409.
+Its call is the same as a follower until the first request ends. Holding back every redirect until it is stored would end the wait,
+but a long one would have to be kept whole. The fix stays, since that refusal is better than the second charge.

@@ -31,8 +31,7 @@ is judged as above. An old one bars the key if the handle's secret opens it.
 
 **What is left.** No fix is possible for an old row and a retry with no secret: it is the same as another user's first use of an
 equal key, and refusing those would stop every app that numbers its keys, for a whole retention. And the list stops at eight rows,
-since a key such as `1` may have one for each user, and each must be read. Under a former claim, a key of 0.1.0 is found only bare or spelt as the retry spells it,
-and a note of 0.2.0 only on a route that names a redirect.
+since a key such as `1` may have one for each user, and each must be read. A note of 0.2.0 is found only under a claim that the retry's token has.
 
 **Cost.** A payment on a route with `user` writes two rows, each with the response. Its key is also taken on the host's routes
 that have no `user`. A key that the client did not just draw takes a read for each claim of its token. It also takes the list, and a
@@ -45,5 +44,6 @@ at its endpoint.
 `scopes::an_edge_that_starts_with_another_scope_still_finds_the_payment`, and `scope_changes`, which has records of 0.2.0. For the
 list, the ledger's `keys::a_payment_is_found_under_a_name_that_its_retry_no_longer_knows`, on both stores.
 
-The tester of the payments' fixes then showed two more ways, too late to be tried: the list covers only the bare text, so it misses a
-key that 0.1.0 ran in quotes, and only a question lists notes, so a retry misses one of 0.2.0 under a former claim.
+The tester of the payments' fixes then showed two more ways: a key that 0.1.0 ran in quotes, and a note of 0.2.0 under a former claim.
+Both are now looked for in every scope, if an earlier release had used the ledger in the 30 days before the edge started. That takes
+two or three more reads for each claim of the token. The tests in `scope_changes` end in `under_a_former_user`.

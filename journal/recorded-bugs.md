@@ -11,7 +11,7 @@ An open entry that can be shown, and misses more than an aim of speed, is a [kno
 | 3 | Two old disks lose a commit | No fix | They can be both copies. A third copy would stop payments whenever one node is down. The same entry. |
 | 4 | `backend_reads_body_first` runs twice if a handler acts on the head | No fix | Such a handler and a server that closes first both show a held body and a reset. It is the operator's word, and off by default. |
 | 5 | Patroni without our hooks loses commits | No fix | The edge has no say in another deployment's failover. |
-| 6 | A key in quotes runs again at an edge of 0.1.0 | Fixed in part | [The quoted form is claimed too](bug-R6-key-in-quotes-at-an-old-edge.md). Forms with parameters cannot be closed, as 0.1.0 takes endlessly many. |
+| 6 | A key in quotes runs again at an edge of 0.1.0 | Open | [Claiming the quoted form too](bug-R6-key-in-quotes-at-an-old-edge.md) was tried, and undone. Forms with parameters cannot be closed, as 0.1.0 takes endlessly many. |
 | 7 | A third party's key runs again after it expires | No fix | A ledger of finite size forgets some key, and nothing in such a retry shows its age. F31 has the proof. |
 | 8 | A standby with no slot is unseen while away | No fix | Its primary looks like a lone server. The default of `synchronous_standby_names` no longer matters. |
 | 9 | A kill loses the last log lines | Open | No payment's state is in the log alone. Waiting for the log would hang the edge. |

@@ -114,7 +114,7 @@ impl Driver {
         health.view.filter(|_| at.elapsed() < period + HEARTBEAT && at + BREAK >= since)
     }
 
-    pub(crate) fn may_have_old_edges(&self) -> bool {
+    pub(crate) fn may_have_old_rows(&self) -> bool {
         self.health.lock().had_earlier_release != Some(false)
     }
 

@@ -82,9 +82,12 @@ impl Finding {
         owner: Owner,
     ) -> Result<Self, Error> {
         let admit = |lock: &Lock, status: Option<u16>| {
-            // A client follows any redirect but 303 with its key, even one that is not yet stored. And a handle is for one payment.
+            // A client follows any redirect but 303 with its key and token, even one that is not yet stored. And a handle
+            // is for one payment.
             let may_lead_here = || {
-                status.is_none_or(|status| (300..400).contains(&status) && status != 303)
+                let may_be_followed =
+                    status.is_none_or(|status| (300..400).contains(&status) && status != 303);
+                may_be_followed && may_have_token_of(lock, id, attempt)
                     || lock.has_secret_of(id, &attempt.caller)
             };
             let kin = match kin(lock, attempt, owner) {
@@ -100,7 +103,7 @@ impl Finding {
                     Ok(_) if is_running(view, &row, &claimant) => Ok(Self::Status(Status::Running)),
                     Ok(key) => Ok(Self::InDoubt(Box::new(StaleClaim { token: row.token, lock, key, name }))),
                     // Its outcome will show whether it is a bar.
-                    Err(_)
+                    Err(Self::Status(_) | Self::Mismatch(_))
                         if owner != Owner::Key
                             && payment.is_some()
                             && kin(&lock, attempt, owner) == Kin::OtherEndpoint
@@ -247,6 +250,12 @@ fn kin(lock: &Lock, attempt: &Attempt, owner: Owner) -> Kin {
         None if owner == Owner::Key && attempt.key.named_user().is_none() => Kin::Same,
         None => Kin::Maybe,
     }
+}
+
+/// The token of a row's request had the claim that names its user.
+fn may_have_token_of(lock: &Lock, id: KeyId, attempt: &Attempt) -> bool {
+    lock.annex.as_ref().is_none_or(|annex| annex.scope.shares_naming(&attempt.key, attempt.caller.aliases()))
+        || !lock.is_anonymous() && lock.open(id, &attempt.caller.in_person()).is_some()
 }
 
 /// Whether a row shows that it is about another payment. A question may come at any path, so that shows nothing.

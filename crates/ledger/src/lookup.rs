@@ -99,7 +99,6 @@ impl Lookup<'_> {
     }
 
     /// Every attempt claims the bare key. While 0.1.0 edges are about, one in quotes also claims the key as it came.
-    /// On a ledger that an earlier release has used, so does a bare one claim the key in quotes.
     ///
     /// A user's key also claims its address without a user, unless somebody has that. Every route looks there, so a
     /// retry finds its payment whatever has become of the route's `user`. If somebody had, or an earlier release ran the
@@ -112,6 +111,8 @@ impl Lookup<'_> {
         let home = self.layout.slot(bare.id().slot()).home;
         let has_spellings = may_be_old && self.layout.has_other_spellings(home, self.drivers[home].view());
         let may_redirect = self.payment.is_some_and(|payment| payment.may_redirect);
+        // This release leaves the bare key, and its notes, without a user too. Earlier ones did not.
+        let has_old_rows = self.drivers[home].may_have_old_rows();
 
         let mut scopes = vec![(bare.clone(), Reach::Own)];
         scopes.extend(bare.of_former_user().map(|key| (key, Reach::Former)));
@@ -132,13 +133,16 @@ impl Lookup<'_> {
             addresses.extend(self.places(scope.id(), &bare, role, owner));
             // An edge of 0.1.0 on this route looks under the user that it knows, and by the key as it came.
             let is_known = matches!(reach, Reach::Own | Reach::Former);
-            for other in key.spellings().skip(1).filter(|other| has_spellings && (is_known || other == key)) {
-                let may_be_sent = other == *key || self.drivers[home].may_have_old_edges();
-                let is_claimed = is_known && may_be_sent && self.layout.admits_old_edges();
+            for other in key
+                .spellings()
+                .skip(1)
+                .filter(|other| has_spellings && (is_known || has_old_rows || other == key))
+            {
+                let is_claimed = is_known && other == *key && self.layout.admits_old_edges();
                 let role = if is_claimed { Role::Claimed } else { Role::Read };
                 addresses.extend(self.places(scope.spelt_as(&other).id(), &other, role, owner));
             }
-            if may_redirect || may_be_old && reach != Reach::Alias {
+            if may_redirect || may_be_old && (reach != Reach::Alias || has_old_rows) {
                 notes.extend(
                     scope.note_ids(self.payment).flat_map(|id| self.places(id, &bare, Role::Read, owner)),
                 );
@@ -238,7 +242,11 @@ impl Lookup<'_> {
         }
         let bare = self.attempt.key.bare();
         let notes = bare.note_ids(None).filter(|_| self.payment.is_none()).map(|id| (id, true));
-        let ranges = [(bare.id(), false)].into_iter().chain(notes).flat_map(|(id, is_note)| {
+        let is_looked_for =
+            |key: &Key| known.iter().any(|it| it.key == *key && self.drivers[it.shard].may_have_old_rows());
+        let spellings = self.attempt.key.spellings().skip(1).filter(is_looked_for);
+        let records = [bare.clone()].into_iter().chain(spellings).map(|key| (key.id(), false));
+        let ranges = records.chain(notes).flat_map(|(id, is_note)| {
             self.places(id, &bare, Role::Read, Owner::Anyone)
                 .into_iter()
                 .map(move |it| Address { is_note, ..it })
@@ -324,8 +332,7 @@ impl Lookup<'_> {
             Finding::Status(_) if address.role == Role::Claimed => None,
             Finding::Status(_) => return self.read(address).await,
         };
-        let is_unsent = address.key != self.attempt.key && address.key != address.key.bare();
-        let is_copy = (address.owner != Owner::Key || is_unsent) && stale.is_none();
+        let is_copy = address.owner != Owner::Key && stale.is_none();
         let (driver, payment) = (&self.drivers[address.shard], self.payment());
         let (hold, op) = Hold::draft(
             driver,

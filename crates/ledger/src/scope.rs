@@ -66,6 +66,16 @@ impl Scope {
         }
     }
 
+    /// Whether its user, if it has one, is named in a way that `key`'s is too.
+    pub(crate) fn shares_naming<'a>(
+        &self,
+        key: &'a Key,
+        aliases: impl Iterator<Item = [&'a [u8]; 2]>,
+    ) -> bool {
+        let (salt, mut names) = (Key::bare_text(key.text()), key.named_user().into_iter().chain(aliases));
+        self.user.is_none_or(|(user, _)| names.any(|[naming, _]| fingerprint(&salt, naming) == user.naming))
+    }
+
     /// `aliases` are the other namings and names of `key`'s user.
     pub(crate) fn kin<'a>(&self, key: &'a Key, aliases: impl Iterator<Item = [&'a [u8]; 2]>) -> Kin {
         let salt = Key::bare_text(key.text());

@@ -433,3 +433,65 @@ async fn a_handle_that_0_2_0_ran_does_not_run_again_though_its_token_has_lost_th
         assert_eq!(verdict(&site, of("the-secret-of-another")).await, None);
     }
 }
+
+#[tokio::test]
+async fn a_redirect_at_another_route_bars_no_user_whose_token_lacks_that_routes_claim() {
+    let (issuer, mut backend) = (Issuer::new(), Mock::start());
+    let site =
+        Site::start(&issuer.route(&backend, &format!("{EMAIL}\n[[route]]\npath = '/v2'\n{SUB}"))).await;
+    let paid = site.send(issuer.payment_of("7"));
+    backend.next().await.respond("HTTP/1.1 302 \r\nlocation: /receipt\r\ncontent-length: 0\r\n\r\n").await;
+    assert_eq!(paid.await.unwrap().gist(), (302, None));
+    backend.always("paid");
+    assert_eq!(verdict(&site, to("/v2", issuer.payment_with(&[("sub", "8")]))).await, None);
+}
+
+#[tokio::test]
+async fn a_key_that_0_1_0_ran_in_quotes_is_found_in_either_spelling_under_a_former_user() {
+    let issuer = Issuer::new();
+    let (backend, folder) = (paying_backend(), format_1());
+    let site = Site::start_in(folder, &issuer.route(&backend, SUB)).await;
+    let restarted = site.sibling(&issuer.route(&backend, EMAIL)).await;
+    let ledger = rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
+    ledger.execute("DELETE FROM settled", []).unwrap();
+    let (quoted, email) = (format!("\"{KEY}\""), [("email", "ann@example.com")]);
+    assert_eq!(
+        verdict(&site, with(issuer.payment_of("7"), &[SECRET, ("idempotency-key", &quoted)])).await,
+        None
+    );
+    // The key as it came is written first.
+    rewrite_as(Release::First, &site, |row| row.position == 1);
+    for key in [KEY, &quoted] {
+        for retry in [issuer.payment_of("7"), with(issuer.payment_with(&email), &[SECRET])] {
+            assert_eq!(
+                verdict(&restarted, with(retry, &[("idempotency-key", key)])).await,
+                Some(Taken),
+                "{key}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_redirect_that_0_2_0_noted_is_found_under_a_former_user() {
+    for after in ["", EMAIL] {
+        let (issuer, mut backend) = (Issuer::new(), Mock::start());
+        let site =
+            Site::start_in(format_1(), &issuer.route(&backend, &format!("{SUB}\nrefused_statuses = [307]")))
+                .await;
+        let restarted = site.sibling(&issuer.route(&backend, after)).await;
+        let ledger = rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
+        ledger.execute("DELETE FROM settled", []).unwrap();
+        let first = site.send(issuer.payment_of("7"));
+        backend
+            .next()
+            .await
+            .respond("HTTP/1.1 307 \r\nlocation: //other.test/\r\ncontent-length: 0\r\n\r\n")
+            .await;
+        assert_eq!(first.await.unwrap().verdict, Some(Invalid));
+        // The one note that 0.2.0 keeps is written first.
+        rewrite_as(Release::Second, &site, |row| row.position == 1);
+        backend.always("paid again");
+        assert_eq!(verdict(&restarted, issuer.payment_of("7")).await, Some(Unknown), "{after}");
+    }
+}

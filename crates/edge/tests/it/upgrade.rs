@@ -195,29 +195,18 @@ async fn a_new_record_opens_to_what_0_1_0_knows_of_its_caller_unless_it_names_a_
     }
 }
 
-/// 0.1.0 knows a key only as it is spelt, and runs it if that address has no row.
+/// An edge of 0.2.0 takes over each row of a doubt and drops its annex, so only the rows themselves show the spelling.
 #[tokio::test]
-async fn beside_an_earlier_release_a_bare_key_also_takes_its_address_in_quotes() {
-    let ledger = |folder: &TempDir| rusqlite::Connection::open(folder.path().join("ledger.db")).unwrap();
-    let ids = |folder: &TempDir| -> Vec<Vec<u8>> {
-        let ledger = ledger(folder);
-        let mut ids = ledger.prepare("SELECT id FROM settled").unwrap();
-        ids.query_map([], |row| row.get(0)).unwrap().map(Result::unwrap).collect()
-    };
-    let (upgraded, written_by_0_1_0) = (format_1(), ids(&format_1()));
-    ledger(&upgraded).execute("DELETE FROM settled", []).unwrap();
-    for (folder, expected) in [(upgraded, 1), (folder(), 0)] {
-        let mut backend = Mock::start();
-        backend.always("paid");
-        let site = Site::start_in(folder, &one_route(&[&backend.url], "")).await;
-        let [bare, quoted] = both_spellings("settled-in-quotes");
-        assert_eq!(site.ask(with(payment(), &[("idempotency-key", &bare)])).await.gist(), (200, None));
-        assert_eq!(ids(&site.folder).iter().filter(|id| written_by_0_1_0.contains(id)).count(), expected);
-        let retry = site.ask(with(payment(), &[("idempotency-key", &quoted)])).await;
-        assert_eq!(retry.gist(), (200, Some(Replayed)));
-
-        let mut operator =
-            Operator::open(site.folder.path().join("ledger.db").to_str().unwrap()).await.unwrap();
-        assert_eq!(operator.find(bare.as_bytes()).await.unwrap().len(), 1);
-    }
+async fn a_bare_key_stays_bare_after_a_failed_takeover_by_0_2_0() {
+    let (folder, mut backend, key) = (format_1(), Mock::start(), "doubted-with-no-quotes");
+    let ledger = rusqlite::Connection::open(folder.path().join("ledger.db")).unwrap();
+    ledger.execute("DELETE FROM claims", []).unwrap();
+    let site = Site::start_in(folder, &one_route(&[&backend.url], "backend_deduplicates = true")).await;
+    let first = site.send(crash(key));
+    drop(backend.next().await);
+    first.await.unwrap();
+    // Such an annex has 20 bytes.
+    ledger.execute("UPDATE claims SET record = substr(record, 1, length(record) - 20)", []).unwrap();
+    let _retry = site.send(crash(key));
+    assert!(backend.next().await.lines().contains(&format!("idempotency-key: {key}")));
 }
