@@ -195,6 +195,9 @@ fn prepare(parts: &Parts, body: &Body, peer: &Peer, route: &Route) -> Result<Job
     if is_query && query(parts).is_none() {
         return Err(Refusal::BAD_QUERY);
     }
+    if !is_query && !route.pool.has_room_for(&parts.uri) {
+        return Err(Refusal::LONG_TARGET);
+    }
     // A key counts on every route, because clients retry on the strength of it.
     let keyed = is_query || (honours_key(&parts.method) && parts.headers.contains_key(KEY));
     // Its client takes it for a payment, and would send it again.

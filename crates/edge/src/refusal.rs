@@ -32,6 +32,7 @@ macro_rules! refusals {
 refusals! {
     BAD_HOST: Invalid, 400, "bad_host", "Name exactly one host.";
     BAD_PATH: Invalid, 400, "bad_path", "The path has a dot segment, or spells a route's prefix in another way.";
+    LONG_TARGET: Invalid, 414, "long_target", "The path and query may be 64 KiB at most, once they are percent-encoded.";
     BAD_METHOD: Invalid, 501, "bad_method", "The edge opens no tunnels.";
     BAD_UPGRADE: Invalid, 501, "bad_upgrade", "A WebSocket needs a backend that speaks HTTP/1.1.";
     BAD_CODING: Invalid, 501, "bad_coding", "The only transfer-encoding is chunked. Name any other coding in content-encoding.";

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use h2::client::{self, SendRequest};
 use h2::{Ping, PingPong, Reason, SendStream};
 use http::header::CONTENT_LENGTH;
-use http::uri::Scheme;
+use http::uri::{InvalidUri, PathAndQuery, Scheme};
 use http::{Method, Request, Response, Uri};
 use http_body::{Body as _, Frame, SizeHint};
 use larkwire::semantics;
@@ -119,10 +119,8 @@ impl Http2 {
     ) -> Result<(Response<()>, Stream), SendError<Refused>> {
         let mut uri = head.uri.clone().into_parts();
         uri.scheme = Some(self.shared.scheme.clone());
-        // No URI has such bytes (RFC 3986 section 2), and some servers end all streams of a connection over them.
-        if let Some(target) = uri.path_and_query.as_mut().filter(|target| !target.as_str().is_ascii()) {
-            let escaped = utf8_percent_encode(target.as_str(), CONTROLS).to_string();
-            *target = escaped.try_into().map_err(|error| SendError::Failed(Box::new(error)))?;
+        if let Some(escaped) = escaped_target(&head.uri) {
+            uri.path_and_query = Some(escaped.map_err(|error| SendError::Failed(Box::new(error)))?);
         }
         let mut request = Request::new(());
         *request.method_mut() = head.method.clone();
@@ -186,6 +184,14 @@ impl Http2 {
     pub(super) fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.shared, &other.shared)
     }
+}
+
+/// The path and query with their bytes beyond ASCII percent-encoded, if they have any. That may make them too long.
+///
+/// No URI has such bytes (RFC 3986 section 2), and some servers end all streams of a connection over them.
+pub(super) fn escaped_target(uri: &Uri) -> Option<Result<PathAndQuery, InvalidUri>> {
+    let target = uri.path_and_query().filter(|target| !target.as_str().is_ascii())?;
+    Some(utf8_percent_encode(target.as_str(), CONTROLS).to_string().try_into())
 }
 
 impl Stream {

@@ -44,6 +44,12 @@ impl Pool {
         self.upstreams.iter().any(|upstream| !upstream.backend.dialer.url.http2)
     }
 
+    /// Whether a request for `uri` can be written to every one of its backends.
+    pub(crate) fn has_room_for(&self, uri: &http::Uri) -> bool {
+        self.upstreams.iter().all(|upstream| !upstream.backend.dialer.url.http2)
+            || super::http2::escaped_target(uri).is_none_or(|target| target.is_ok())
+    }
+
     /// Takes a slot at the healthiest backend with the fewest requests waiting, or at one that is due a trial.
     ///
     /// Sick backends are a last resort when there is no other kind, so the first to return is used at once.

@@ -389,3 +389,18 @@ async fn no_byte_beyond_ascii_reaches_a_backend_in_a_path() {
     let _response = site.send_http1("GET /caf\u{e9}/%41?q=\u{e9} HTTP/1.1\r\nhost: a\r\n\r\n");
     assert_eq!(backend.next().await.0.uri(), "http://a/caf%C3%A9/%41?q=%C3%A9");
 }
+
+#[tokio::test]
+async fn a_payment_whose_target_is_too_long_once_escaped_is_refused_and_leaves_its_key_free() {
+    let (site, mut backend) = Backend::with_site("").await;
+    let pay = |letters| {
+        let fields =
+            "host: a\r\nidempotency-key: a-key-of-16-bytes\r\ncontent-length: 0\r\nconnection: close";
+        site.send_http1(&format!("POST /pay?note={} HTTP/1.1\r\n{fields}\r\n\r\n", "\u{e9}".repeat(letters)))
+    };
+    let refused = pay(11_000).await.unwrap();
+    assert!(refused.starts_with("HTTP/1.1 414") && refused.contains("verdict: invalid"), "{refused}");
+    let paid = pay(100);
+    ok(backend.next().await);
+    assert!(paid.await.unwrap().starts_with("HTTP/1.1 200"));
+}
