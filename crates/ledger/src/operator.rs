@@ -366,8 +366,9 @@ impl Operator {
     }
 
     /// Ends that time, on the operator's word that those stores, or all edges that list them, have stopped for good.
-    pub async fn old_stores_stopped(&mut self) -> Result<(), Error> {
-        self.stores.end_overlap().await
+    /// The word is for the former stores of `shards`, or of all if none is named.
+    pub async fn old_stores_stopped(&mut self, shards: &[usize]) -> Result<(), Error> {
+        self.stores.end_overlap(shards).await
     }
 
     /// Lets an app's own keys and keys with no stamp run again after commits were lost, although a retry of a lost one then runs twice.

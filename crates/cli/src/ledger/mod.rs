@@ -64,7 +64,8 @@ enum Command {
         #[arg(long, requires = "change")]
         shard: Vec<usize>,
         /// State that no edge can pay at a replaced or restored shard's former store: it was restored in place, or it or
-        /// every edge that lists it has stopped for good. If one can, its payments can run twice
+        /// every edge that lists it has stopped for good. If one can, its payments can run twice. With --shard, this
+        /// speaks only of those shards
         #[arg(long)]
         old_stores_stopped: bool,
         /// After commits were lost, let third-party clients, and apps that choose their own keys, pay again. Their
@@ -126,7 +127,7 @@ async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<ExitCod
             let mut operator =
                 if change { Operator::after_restore(&location, &shard).await? } else { open().await? };
             if old_stores_stopped {
-                operator.old_stores_stopped().await?;
+                operator.old_stores_stopped(&shard).await?;
             }
             let stamp = if accept_loss { operator.accept_loss().await? } else { operator.stamp().await? };
             tell_of_old_stores(&mut operator).await;

@@ -35,3 +35,21 @@ async fn only_an_operator_shortens_the_retention() {
     assert_eq!(run(&["--shorten", "48h"]).await, r#"{"seconds":86400}"#);
     assert_eq!(run(&["--shorten", "1h"]).await, r#"{"seconds":3600}"#);
 }
+
+#[tokio::test]
+async fn the_word_on_one_shards_old_store_says_nothing_of_anothers() {
+    let (_folder, stage) = stage();
+    let run = async |shards: [&str; 2], args: &[&str]| {
+        let list = shards.map(|name| format!("--ledger={}", stage.file(name).display()));
+        let output = stage.command(["ledger"]).args(args).args(list).output().await.unwrap();
+        (output.status.success(), text(&output.stderr).contains("shard 1's former store"))
+    };
+    assert_eq!(run(["a.db", "b.db"], &["join"]).await, (true, false));
+    let new = ["a.db", "c.db"];
+    let restore = |shard| ["identity", "--change", "--shard", shard, "--old-stores-stopped"];
+    assert_eq!(run(new, &["join", "--replace", "1"]).await, (true, true));
+    assert_eq!(run(new, &restore("0")).await, (true, true));
+    assert_eq!(run(new, &["identity", "--accept-loss"]).await, (false, true));
+    assert_eq!(run(new, &restore("1")).await, (true, false));
+    assert_eq!(run(new, &["identity", "--accept-loss"]).await, (true, false));
+}

@@ -43,6 +43,9 @@ impl Stores {
             self.sessions[shard].check_intact()?;
             self.sessions[shard].move_in()?;
         }
+        self.move_in(restored).await?;
+        let map = self.map.clone().unwrap_or(map);
+        self.check_joined_but(restored)?;
         // With no shard left of it, the earlier ledger is another one, as the original of a lone store's backup is.
         let is_whole = map.slots.iter().all(|slot| restored.contains(&slot.home));
         let overlap = if is_whole { None } else { Some(self.overlap(&map, restored).await?) };
@@ -94,10 +97,10 @@ impl Stores {
         )))
     }
 
-    /// Takes an operator's word that no edge is.
-    pub(crate) async fn end_overlap(&mut self) -> Result<(), Error> {
-        for (view, session) in self.views().await?.into_iter().zip(&mut self.sessions) {
-            if view.lost_at > Some(view.clock.now) {
+    /// Takes an operator's word that no edge is, at those of `shards`, or of any shard if none is named.
+    pub(crate) async fn end_overlap(&mut self, shards: &[usize]) -> Result<(), Error> {
+        for (shard, (view, session)) in self.views().await?.into_iter().zip(&mut self.sessions).enumerate() {
+            if (shards.is_empty() || shards.contains(&shard)) && view.lost_at > Some(view.clock.now) {
                 session.date_loss(view.clock.now).await?;
                 session.commit(&[]).await?;
             }
@@ -124,7 +127,17 @@ impl Stores {
                 self.sessions[shard].date_loss(end).await?;
             }
         }
-        self.change_offsets(map, shards, now).await
+        let mut moved = shards.to_vec();
+        if self.are_copies {
+            // From now on, no original can be listed among them.
+            for shard in
+                (0..map.shards.len()).filter(|&it| self.members[it].is_some() && !shards.contains(&it))
+            {
+                map.shards[shard].offset += step();
+                moved.push(shard);
+            }
+        }
+        self.change_offsets(map, &moved, now).await
     }
 
     /// Publishes `map`, in which `shards` have new offsets, and sets their clocks to the ledger's time by those.

@@ -84,3 +84,33 @@ async fn a_backup_that_was_copied_over_a_file_with_a_log_is_refused() {
     let error = Operator::after_restore(&copy, &[]).await.err().unwrap().to_string();
     assert!(error.contains("damaged") || error.contains("malformed"), "{error}");
 }
+
+#[tokio::test]
+#[ignore = "needs sqlite3; run crates/ledger/cluster/test.sh"]
+async fn sqlite_shards_are_moved_with_the_keys_in_their_logs() {
+    let manual = include_str!("../../../../docs/ledger.md");
+    let section = manual.split("\n### Moving SQLite files\n").nth(1).unwrap();
+    let copy = section.lines().find(|line| line.starts_with("    ")).unwrap();
+    for moved in [&[1][..], &[0, 1]] {
+        let (stores, folders) = ([(); 2].map(|()| Store::sqlite()), [(); 2].map(|()| sqlite_file().0));
+        join_shards(&listed(&stores)).await;
+        // While it stays open, its latest keys are only in the logs, as a killed edge leaves them.
+        let edge = open(&listed(&stores)).await;
+        pay_all(&edge, &many("paid")).await;
+        let mut paths = stores.each_ref().map(Store::location);
+        for &shard in moved {
+            let folder = folders[shard].path();
+            std::fs::copy(&paths[shard], folder.join("old.db")).unwrap();
+            std::fs::copy(format!("{}-wal", paths[shard]), folder.join("old.db-wal")).unwrap();
+            assert!(Command::new("sh").args(["-ec", copy]).current_dir(folder).status().unwrap().success());
+            paths[shard] = folder.join("new.db").display().to_string();
+        }
+        edge.close().await.unwrap();
+        let location = larkwire_ledger::join_locations(paths).unwrap();
+        if moved.len() < stores.len() {
+            Operator::after_restore(&location, moved).await.unwrap();
+            accept_loss(&location).await;
+        }
+        assert_eq!(replays(&open(&location).await, &many("paid")).await, many("paid").len());
+    }
+}

@@ -58,7 +58,7 @@ async fn the_loss_of_most_shards_lasts_until_their_stores_are_said_to_have_stopp
 
     let mut operator = Operator::open(&listed(stores)).await.unwrap();
     assert!(operator.accept_loss().await.unwrap_err().to_string().contains("for any time"));
-    operator.old_stores_stopped().await.unwrap();
+    operator.old_stores_stopped(&[]).await.unwrap();
     assert!(is_refused_after(23 * HOUR, stores).await);
     assert!(!is_refused_after(2 * HOUR, stores).await);
 }

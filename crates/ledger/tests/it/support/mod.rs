@@ -60,7 +60,7 @@ pub(crate) async fn shorten_retention(location: &str) {
 /// Accepts a loss, with the word that no edge is left at a former store.
 pub(crate) async fn accept_loss(location: &str) {
     let mut operator = Operator::open(location).await.unwrap();
-    operator.old_stores_stopped().await.unwrap();
+    operator.old_stores_stopped(&[]).await.unwrap();
     operator.accept_loss().await.unwrap();
 }
 
