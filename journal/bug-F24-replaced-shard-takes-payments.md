@@ -56,16 +56,3 @@ The tester's case waits for the loss to lapse, which now takes longer than it al
 charged 17 of 30 twice before, and none after. A first copy only waited longer, and charged 14 twice, 158 s apart. That is past their 90 s, when any third-party key runs again.
 
 **Test.** The three in `replacements`. The two tests above that accept a loss now give the word first.
-
-## One shard's word ended another's time
-
-The tester of the operator's fixes found it. Shard 1 was replaced while an edge was cut off with its old store, and shard 0 was then restored in place, with
-`--change --shard 0 --old-stores-stopped`. All 10 keys that the cut-off edge charged ran again.
-
-**Cause.** The flag ended every shard's time, whatever `--shard` said.
-
-**Fix.** With `--shard` it ends only those shards' time, and the command still warns of the others.
-
-**Cost.** None seen.
-
-**Test.** `stores::the_word_on_one_shards_old_store_says_nothing_of_anothers`, in the CLI's suite.

@@ -27,27 +27,3 @@ PostgreSQL shards. A copy that is not noticed at all is F204.
 The tester's case waits for the edge on the copy to be ready, and so exits 2. A copy of it that does not wait, and counts charges, had 22 keys twice before and none after.
 
 **Test.** Those in `copies`. The first replaces F312's test, which waited for the map to name the stray copy. It now checks that the map stays as it was.
-
-## The steps for a move left the log behind
-
-The tester of the operator's fixes found it. After a move by the manual's new steps, 10 of 20 retries ran again.
-
-**Cause.** The manual said "copy the file". A killed edge leaves its latest keys in `-wal`, and 0.2.0 mostly does so on a clean exit too.
-
-**Fix.** The manual prints a copy through SQLite, for one shard and for all. Nothing can notice a file that was copied without its log all the same.
-
-**Test.** `manual::sqlite_shards_are_moved_with_the_keys_in_their_logs` runs the printed command. It fails with `cp` in its place.
-
-## Moved shards that grew before an edge had opened them
-
-The same tester found it. After `cp -a` of both shards and `join` or `join --replace`, every payment got 503.
-
-**Cause.** Only an edge found out that the files were copies, after the command had written its map. The newcomer was no copy, so they were
-copies beside an original. `identity --change --shard` had the same fault for the shards that it did not name.
-
-**Fix.** These commands have every shard find out first. If all are copies, but for empty stores in lost places, the command's own map changes their offsets.
-Mending before the join, as the tester suggested, would have given an empty store a map before it had noted its loss.
-
-**Cost.** `join` refuses a lone copy among originals, which only edges did before.
-
-**Test.** The last three in `copies`.

@@ -10,13 +10,3 @@ itself to time out.
 **Cost.** Such a backend does not see those bytes as they came. A target that passes 64 KiB once it is encoded gets 414, if its pool has an HTTP/2 backend.
 
 **Test.** `http2::no_byte_beyond_ascii_reaches_a_backend_in_a_path`.
-
-## A target that was never sent was called a doubt
-
-The tester of the wire's fixes found it: a payment with 11,000 raw `é` got 502 `unknown`, stayed in doubt, and counted as the backend's failure.
-
-**Cause.** Encoding failed after the claim, and was reported as a failure of the exchange.
-
-**Fix.** The request is refused as `invalid` before its key is claimed. Pools of HTTP/1.1 backends alone still take it.
-
-**Test.** `http2::a_payment_whose_target_is_too_long_once_escaped_is_refused_and_leaves_its_key_free`.

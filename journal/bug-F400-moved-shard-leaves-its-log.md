@@ -1,9 +1,9 @@
 # F400: The steps for moving a shard left its `-wal` behind
 
-The tester of the operator's fixes found it. After a clean stop of 0.2.0, or a kill, the latest keys were in that file, and 11 of 20 retries ran again.
+The tester of the operator's fixes found it in F290's fix. After a move by the manual's new steps, 10 of 20 retries ran again.
 
-**Cause.** The manual's new steps for F290 said to copy the file.
+**Cause.** The manual said "copy the file". A killed edge leaves its latest keys in `-wal`, and 0.2.0 mostly does so on a clean exit too.
 
-**Fix.** They name the `-wal` too. Nothing notices a copy that lacks it.
+**Fix.** At first the step only named the `-wal` too. Now the manual prints a copy through SQLite, for one shard and for all. Nothing can notice a file that was copied without its log all the same.
 
-**Test.** None in the suites, as only words changed. The tester's script has no second charge when it copies both.
+**Test.** `manual::sqlite_shards_are_moved_with_the_keys_in_their_logs` runs the printed command. It fails with `cp` in its place.

@@ -1,8 +1,12 @@
 # F401: `--old-stores-stopped` for one shard speaks for all
 
-The tester of the operator's fixes found it. Shard 1 was replaced while an edge was cut off with its old store, and shard 0 was then restored as the manual says.
-All that the cut-off edge charged ran again. F24's fix brought the flag.
+The tester of the operator's fixes found it in F24's fix. Shard 1 was replaced while an edge was cut off with its old store, and shard 0 was then restored in place, with
+`--change --shard 0 --old-stores-stopped`. All 10 keys that the cut-off edge charged ran again.
 
-**Cause.** `end_overlap` goes over every shard, and the command does not pass it `--shard`.
+**Cause.** The flag ended every shard's time, whatever `--shard` said.
 
-**It is open.** It came too late for a fix to be tried. The tester suggests ending only the named shards' time.
+**Fix.** With `--shard` it ends only those shards' time, and the command still warns of the others.
+
+**Cost.** None seen.
+
+**Test.** `stores::the_word_on_one_shards_old_store_says_nothing_of_anothers`, in the CLI's suite.

@@ -1,7 +1,13 @@
 # F402: A join just after a move of all shards stops payments
 
-The tester of the operator's fixes found it. Every old shard then counted as a copy. 0.2.0 does not have it.
+The tester of the operator's fixes found it in F290's fix. After `cp -a` of both shards and `join` or `join --replace`, every payment got 503.
 
-**Cause.** Only edges note a file's new home. So `join` writes its map first, and the edge then finds copies beside a shard that is none.
+**Cause.** Only an edge found out that the files were copies, after the command had written its map. The newcomer was no copy, so they were
+copies beside an original. `identity --change --shard` had the same fault for the shards that it did not name.
 
-**It is open.** It came too late for a fix to be tried. The tester suggests having `join` note the new homes before it adds a shard.
+**Fix.** These commands have every shard find out first. If all are copies, but for empty stores in lost places, the command's own map changes their offsets.
+Mending before the join, as the tester suggested, would have given an empty store a map before it had noted its loss.
+
+**Cost.** `join` refuses a lone copy among originals, which only edges did before.
+
+**Test.** The last three in `copies`.

@@ -1,7 +1,9 @@
 # F404: A payment whose escaped target is too long is left in doubt
 
-The tester of the wire's fixes found it, with 11,000 raw `é` in a query. F368's fix caused it.
+The tester of the edge's fixes found it in F368's fix: a payment with 11,000 raw `é` got 502 `unknown`, stayed in doubt, and counted as the backend's failure.
 
-**Cause.** The target is escaped only as it is sent to an HTTP/2 backend, and a failure there counts as one that may have run.
+**Cause.** Encoding failed after the claim, and was reported as a failure of the exchange.
 
-**It is open.** It came too late for a fix to be tried. The tester suggests a 414 before the claim.
+**Fix.** The request is refused as `invalid` before its key is claimed. Pools of HTTP/1.1 backends alone still take it.
+
+**Test.** `http2::a_payment_whose_target_is_too_long_once_escaped_is_refused_and_leaves_its_key_free`.
