@@ -6,6 +6,6 @@ The third client tester found it. Node got 0 of 1,000,000 bytes.
 
 **Fix.** It is skipped only if the handle has a ledger's stamp.
 
-**Cost.** Over HTTP/2, such a write of over 1 KiB takes a ping's round trip longer.
+**Cost.** Over HTTP/2, such a write of over 1 KiB takes a ping's round trip longer. A server that replays an answer, and neither reads nor resets the upload, makes the call end as unknown.
 
-**Test.** `after_upload::a_dropped_202_leaves_a_server_with_no_ledger_time_to_read_with_or_without_a_key`.
+**Test.** `after_upload::an_upload_with_a_key_is_waited_for_at_a_server_with_no_ledger`.

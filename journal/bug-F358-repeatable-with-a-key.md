@@ -4,7 +4,7 @@ The third client tester found it. The error asked for the tag that the request a
 
 **Cause.** The tag counted only on a request with no key.
 
-**Fix.** It counts unless the request has a handle. A key that it has borrowed from the payment is still taken off.
+**Fix.** It counts unless the request has a handle. A key that it has borrowed from the app's own request is still taken off.
 
 **Cost.** None.
 

@@ -1,11 +1,9 @@
-# F363: Closing another server's 202 lost a short upload
+# F363: Closing another server's 202 can lose a short upload
 
-The third client tester found it. Node had been sent the body, and dropped it at the reset. Plain OkHttp loses it too.
+The third client tester found it. Node had been sent the body, and dropped it at the reset. Plain OkHttp loses it too. It is open.
 
-**Cause.** Only an edge read on after a response was dropped (F326).
+**Cause.** Only an edge reads on after a response is dropped (F326).
 
-**Fix.** With `AfterUpload` the client does so for other servers, for 30 s and 256 KiB. A 200 is still reset at once, for the reason in [F212](bug-F212-early-answer.md).
-
-**Cost.** Such a stream stays open for up to 30 s after it is closed.
-
-**Test.** `after_upload::a_dropped_202_leaves_a_server_with_no_ledger_time_to_read_with_or_without_a_key`.
+**What was tried, and undone.** The client read on too, for 30 s and 256 KiB, after any success but a 200. The next tester cancelled 100 event streams that had begun
+with a 201. All stayed open, and took every stream that the server allowed. A server that has yet to read and one that streams until it is cancelled send the same bytes, as in F212.
+A bound on their number would keep most of both faults.

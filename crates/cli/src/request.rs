@@ -14,7 +14,7 @@ use http::response::Parts;
 use http::{HeaderName, HeaderValue, Method, Request, Uri};
 use http_body_util::BodyExt;
 use larkwire::client::{Keyed, Status, Unkeyed};
-use larkwire::payment::Handle;
+use larkwire::payment::{Handle, Verdict};
 use larkwire::tls::ClientTls;
 use larkwire::{Body, Client, ErrorKind, Outcome, Timeouts};
 use tempfile::{NamedTempFile, PersistError};
@@ -153,17 +153,18 @@ impl Args {
 
 async fn exchange(args: &Args, client: &Client, mut request: Request<Vec<u8>>) -> Result<ExitCode> {
     let has_body = !request.body().is_empty();
+    let sent = args.handle.as_deref().map(load_handle).transpose()?.flatten();
     let response = match &args.handle {
         None => client.send(request).await?,
-        Some(path) => match (load_handle(path)?, args.status) {
+        Some(path) => match (&sent, args.status) {
             (None, true) => bail!("there is no handle at {}", path.display()),
             (None, false) => {
                 let handle = client.prepare(&mut request).await?;
                 store_handle(path, handle, NamedTempFile::persist_noclobber)?;
                 client.send(request).await?
             }
-            (Some(handle), false) => client.resume(&handle, request).await?,
-            (Some(handle), true) => match client.status(&handle, request).await? {
+            (Some(handle), false) => client.resume(handle, request).await?,
+            (Some(handle), true) => match client.status(handle, request).await? {
                 Status::Answered(response) => response,
                 other => return report_status(&other),
             },
@@ -172,8 +173,10 @@ async fn exchange(args: &Args, client: &Client, mut request: Request<Vec<u8>>) -
     let (head, mut body) = response.into_parts();
     if let (Some(path), Some(handle)) = (&args.handle, head.extensions.get::<Handle>())
         && head.status.is_redirection()
+        && Verdict::from_headers(&head.headers) == Some(Verdict::Invalid)
+        && sent.as_ref() != Some(handle)
     {
-        // It may now be for the host that the payment was sent on to.
+        // It is now for the host that the payment was sent on to.
         store_handle(path, handle.clone(), NamedTempFile::persist)?;
     }
     let has_length = head.headers.contains_key(CONTENT_LENGTH);

@@ -166,6 +166,33 @@ suspend fun lookalikesThroughOkHttp() {
         doubtOf { http(Interceptor { it.proceed(post("/v2/pay/$name", "sealed").build()) }).fetch(post("/pay/$name")) }
         assertEquals(1, count(name))
     }
+    test("a write to the root keeps its handle under a new base path and body") { name ->
+        val sealing = Interceptor { it.proceed(it.request().rewritten("/$name/crash/", "sealed")) }
+        assertNotNull(doubtOf { ours { addInterceptor(sealing) }.fetch(post("/")) })
+    }
+    test("a token request that shares a payment's empty body does not become the payment") { name ->
+        for (token in listOf("/open/token/valid", "/token/valid")) {
+            val http = ours(settings = first { get(token).post(nothing).build() })
+            assertNull(doubtOf { http.fetch(get("/pay/$name").post(nothing).marked(Kind.PAYMENT)) })
+        }
+    }
+    test("a DELETE with no body object runs once at a path that an interceptor gives it") { name ->
+        fun delete(version: String) = get("/open/$version/pay/$name").method("DELETE", null)
+        doubtOf { ours(settings = first { delete("v2").build() }).fetch(delete("v1")) }
+        assertEquals(1, count(name))
+    }
+    fun behindOutbox(handle: Handle, later: Settings) = plain {
+        addInterceptor { it.proceed(it.request().newBuilder().resuming(handle).build()) }.addInterceptor(shared).later()
+    }
+    test("a token request does not keep a handle that an interceptor has put on") { name ->
+        val token = first { it.rewritten("/open/token/valid", "refresh").newBuilder().marked(Kind.REPEATABLE).build() }
+        assertEquals("200 paid 12.50", behindOutbox(prepared("/pay/$name"), token).fetch(post("/pay/$name")))
+    }
+    test("beside a handle that an interceptor has put on, no other write gets a key from its route") { name ->
+        val older = again { post("/pay/older-$name", "cents=1250").build() }
+        doubtOf { behindOutbox(runBlocking { prepared("/guarded/$name") }, older).fetch(post("/guarded/$name")) }
+        assertEquals(0, count("older-$name"))
+    }
     test("two passes at once charge once") { name ->
         val together = CyclicBarrier(2)
         val hedging = Interceptor { chain ->

@@ -105,6 +105,9 @@ class Backend(BaseHTTPRequestHandler):
     def do_PUT(self) -> None:
         self.do_POST()
 
+    def do_DELETE(self) -> None:
+        self.do_POST()
+
     def wait_for_release(self, name: str) -> None:
         while not self.counts[f"{name} is released"]:
             time.sleep(0.02)

@@ -1,5 +1,5 @@
 use std::net::{SocketAddr, UdpSocket};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
 use http::{Request, Response};
 use larkwire::payment::{self, LedgerId, Stamp, Verdict};
@@ -97,20 +97,32 @@ fn serve(stage: &Stage, answer: fn(Request<Body>) -> http::Result<Response<Body>
 async fn the_stored_handle_follows_a_redirect_that_has_freed_its_key() {
     let (_folder, stage) = stage();
     let server = serve(&stage, |request| match request.uri().host() {
-        Some("new.test") => Response::builder().body("paid".into()),
+        Some("new.test") => {
+            Response::builder().status(303).header("location", "/receipt").body("paid".into())
+        }
         _ => Response::builder()
             .status(307)
             .header(payment::VERDICT, Verdict::Invalid)
-            .header("location", "https://new.test/pay")
+            .header("location", request.headers()["x-location"].clone())
             .body(Body::empty()),
     });
-    for (url, printed) in [("https://old.test/pay", ""), ("https://new.test/pay", "paid")] {
-        let mut command = stage.command(["request", url, "-d", "12.50", "--server-name", SERVER_NAME]);
-        command.arg("--edge").arg(server.local_addr().to_string()).arg("--ca").arg(stage.certificate());
-        let output = command.arg("--handle").arg(stage.file("handle")).output().await.unwrap();
-        assert_eq!((output.status.code(), text(&output.stdout)), (Some(0), printed), "{output:?}");
+    let file = stage.file("handle");
+    for location in ["https://new.test/pay", "//new.test/pay", "https://new.test:8443/a b"] {
+        let pay = async |url| {
+            let mut command = stage.command(["request", url, "-d", "12.50", "--server-name", SERVER_NAME]);
+            command.arg("--edge").arg(server.local_addr().to_string()).arg("--ca").arg(stage.certificate());
+            command.args(["-H", &format!("x-location: {location}")]);
+            let output = command.arg("--handle").arg(&file).output().await.unwrap();
+            assert!(output.status.success(), "{location}: {output:?}");
+            output.stdout
+        };
+        assert_eq!(pay("https://old.test/pay").await, b"");
+        let stored = file.metadata().unwrap();
+        assert_eq!(stored.mode() & 0o077, 0);
+        assert_eq!(pay("https://new.test/pay").await, b"paid");
+        assert_eq!(file.metadata().unwrap().ino(), stored.ino(), "an unchanged handle was stored again");
+        std::fs::remove_file(&file).unwrap();
     }
-    assert_eq!(stage.file("handle").metadata().unwrap().permissions().mode() & 0o077, 0);
 }
 
 #[tokio::test]

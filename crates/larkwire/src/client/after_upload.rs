@@ -12,7 +12,6 @@ use http::request::Parts;
 use http_body::{Frame, SizeHint};
 use http_body_util::BodyExt;
 
-use super::lingering::Lingering;
 use crate::delivery::{Delivery, undelivered};
 use crate::upload_mark::{OVER, UNSIZED, UPLOAD};
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
@@ -36,11 +35,7 @@ pub(super) fn applies(head: &Parts, body: &Body) -> bool {
 /// Returns `response` as its backend wrote it, once its upload is over.
 pub(super) async fn wait(mut response: Response<Body>) -> Result<Response<Body>, Error> {
     let (told, delivered) = (response.headers_mut().remove(UPLOAD), Delivery::take(&mut response));
-    let (mut head, mut rest) = response.into_parts();
-    // A 200 may be a stream that only a reset ends. An edge makes this choice itself.
-    if told.is_none() && matches!(head.status.as_u16(), 201..=299 | 302 | 303) {
-        rest = Body::new(Lingering::new(rest));
-    }
+    let (mut head, rest) = response.into_parts();
     let mut held = Held { parts: VecDeque::new(), bytes: 0, last: None, rest, remaining: None };
     match (told, delivered) {
         (Some(length), _) if length == UNSIZED || semantics::number(&length).is_some() => {

@@ -34,7 +34,6 @@ mod happy_eyeballs;
 mod hedge;
 mod host;
 mod keyed_paths;
-mod lingering;
 mod link;
 mod metrics;
 #[cfg(feature = "opentelemetry")]

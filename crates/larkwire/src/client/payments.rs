@@ -92,10 +92,18 @@ pub(super) fn handle_after(response: &Response<Body>, handle: Handle) -> Handle 
     let has_freed = response.status().is_redirection()
         && Verdict::from_headers(response.headers()) == Some(Verdict::Invalid);
     let location = response.headers().get(LOCATION).filter(|_| has_freed);
-    match location.and_then(|location| Uri::try_from(location.as_bytes()).ok()) {
-        Some(uri) if uri.scheme().is_some() => handle.at(&uri),
-        _ => handle,
+    match location.and_then(|location| authority_of(location.as_bytes())) {
+        Some(authority) => handle.at(&authority),
+        None => handle,
     }
+}
+
+/// Of a reference that names one (RFC 3986 section 4.2). Its path may be one that `Uri` refuses.
+fn authority_of(reference: &[u8]) -> Option<Uri> {
+    let mut parts = reference.split(|byte| b"?#".contains(byte)).next()?.split(|byte| *byte == b'/');
+    let (scheme, between) = (parts.next()?, parts.next()?);
+    let names_one = between.is_empty() && (scheme.is_empty() || scheme.ends_with(b":"));
+    Uri::try_from(parts.next().filter(|_| names_one)?).ok()
 }
 
 /// An edge reads a keyed request whole, so a stream or an upload gets no key that the app has not asked for.

@@ -10,7 +10,7 @@ use http::{Request, Response, Version};
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
 use larkwire::client::{AfterUpload, Unkeyed, UntimedBody};
-use larkwire::{Body, Client, Server, Timeouts};
+use larkwire::{Body, Client, Server, Timeouts, payment};
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
@@ -108,41 +108,29 @@ async fn an_untimed_body_outlasts_its_stall_limit() {
     }
 }
 
-/// A server with no ledger. It answers 202 at once, and hands over each upload unread, with what its open response holds.
-fn accepting(site: &Site) -> (Server, mpsc::UnboundedReceiver<(Body, Arc<Notify>)>) {
-    let (uploads, unread) = mpsc::unbounded_channel();
-    let service = tower::service_fn(move |request: Request<Body>| {
-        if request.headers().contains_key(larkwire::payment::QUERY) {
-            return std::future::ready(Response::builder().status(405).body(Body::empty()));
-        }
-        let go_on = Arc::new(Notify::new());
-        uploads.send((request.into_body(), go_on.clone())).unwrap();
-        std::future::ready(Response::builder().status(202).body(paused(go_on)))
-    });
-    let server = Server::builder(site.tls()).workers(1).tcp(true).bind(([127, 0, 0, 1], 0).into());
-    (server.unwrap().serve(service).unwrap(), unread)
-}
-
 #[tokio::test]
-async fn a_dropped_202_leaves_a_server_with_no_ledger_time_to_read_with_or_without_a_key() {
+async fn an_upload_with_a_key_is_waited_for_at_a_server_with_no_ledger() {
+    const LENGTH: usize = 40_000_000;
     for wire in [Version::HTTP_3, Version::HTTP_2] {
-        for (length, key) in [(40_000_000, Some("the-upload-of-one-photo")), (1000, None)] {
-            let site = Site::new();
-            let (server, mut unread) = accepting(&site);
-            let client = site.over(wire, server.local_addr()).build().unwrap();
-            let request = Request::post("https://api.test/").extension(AfterUpload);
-            let request = match key {
-                Some(key) => request.header(larkwire::payment::KEY, key),
-                None => request.extension(Unkeyed),
-            };
-            let (request, sender) = (request.body(vec![0; length]).unwrap(), client.clone());
-            let status = tokio::spawn(async move { sender.send(request).await.unwrap().status() });
-            let (upload, go_on) = unread.recv().await.unwrap();
-            sleep(Duration::from_millis(500)).await;
-            assert_eq!(Arc::strong_count(&go_on), 2, "{wire:?}, {length}: the stream was reset");
-            assert!(key.is_none() || !status.is_finished(), "{wire:?}");
-            assert_eq!(upload.bytes(length).await.unwrap().len(), length, "{wire:?}");
-            assert_eq!(status.await.unwrap(), 202);
-        }
+        let (site, (uploads, mut unread)) = (Site::new(), mpsc::unbounded_channel());
+        let service = tower::service_fn(move |request: Request<Body>| {
+            if request.headers().contains_key(payment::QUERY) {
+                return std::future::ready(Response::builder().status(405).body(Body::empty()));
+            }
+            uploads.send(request.into_body()).unwrap();
+            std::future::ready(Response::builder().status(202).body(paused(Arc::default())))
+        });
+        let server = Server::builder(site.tls()).workers(1).tcp(true).bind(([127, 0, 0, 1], 0).into());
+        let server = server.unwrap().serve(service).unwrap();
+        let client = site.over(wire, server.local_addr()).build().unwrap();
+        let request = Request::post("https://api.test/").extension(AfterUpload);
+        let request = request.header(payment::KEY, "the-upload-of-one-photo").body(vec![0; LENGTH]).unwrap();
+        let sender = client.clone();
+        let response = tokio::spawn(async move { sender.send(request).await });
+        let upload = unread.recv().await.unwrap();
+        sleep(Duration::from_millis(500)).await;
+        assert!(!response.is_finished(), "{wire:?}");
+        assert_eq!(upload.bytes(LENGTH).await.unwrap().len(), LENGTH, "{wire:?}");
+        assert_eq!(response.await.unwrap().unwrap().status(), 202);
     }
 }

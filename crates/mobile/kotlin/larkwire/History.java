@@ -98,7 +98,7 @@ final class History {
 
     /** The request whose handle must not be lost on the way. */
     private Outgoing holder() {
-        return original.handle() != null ? original : entering;
+        return original.handle() == null && entering.handle() != null ? entering : original;
     }
 
     /** Learns of a handle before anything can fail. */
@@ -128,8 +128,10 @@ final class History {
         if (next.isRead || isOkHttpsAlone) {
             return add(next);
         }
-        unchanged = next.hasBodyObjectOf(original) ? next : unchanged;
         boolean followsAppsRequest = next.isRedirected && passing.resembles(original) && !isTaggedAsOther(passing);
+        if (next.hasBodyObjectOf(original) && (unchanged == null || followsAppsRequest || next.mayTakeKeyOf(original))) {
+            unchanged = next;
+        }
         Outgoing own = !followsAppsRequest && hasBorrowedMarks(next) ? next.withoutPaymentMarks() : next;
         if (own.is(Kind.PAYMENT) && own.key() == null && original.key() != null) {
             throw refusal("it may be the app's payment, but has lost its key");
@@ -163,9 +165,8 @@ final class History {
     private Outgoing withLostTags(Outgoing next) {
         for (Outgoing source : Arrays.asList(passing, entering, original)) {
             // A path alone wins no handle, since a token request may share it.
-            boolean isIt = source.handle() == null
-                    ? next.hasBodyObjectOf(source) || next.endsWithPathOf(source)
-                    : next.hasBodyObjectOf(source) && (source == passing || next.mayTakeKeyOf(source));
+            boolean isIt = next.hasBodyObjectOf(source) && (source == passing || next.mayTakeKeyOf(source))
+                    || source.handle() == null && next.namesPathOf(source);
             if (isIt && next.lacksTagOf(source) && !isTaggedAsOther(next)) {
                 return next.withTagsOf(source);
             }
@@ -179,7 +180,7 @@ final class History {
             return Boolean.TRUE;
         }
         // It may be the app's payment in a form that has lost its key, and under a new one that would run again.
-        return original.key() != null && !entry.sent.is(Kind.REPEATABLE) ? Boolean.FALSE : null;
+        return holder().key() != null && !entry.sent.is(Kind.REPEATABLE) ? Boolean.FALSE : null;
     }
 
     private boolean isTaggedAsOther(Outgoing next) {
@@ -259,7 +260,7 @@ final class History {
     /** Whether it has another request's key or tags, as a token request has that was built from a payment. */
     private boolean hasBorrowedMarks(Outgoing next) throws LarkwireException {
         Entry entry = last(it -> next.hasMarksOf(it.sent));
-        Outgoing owner = entry != null ? entry.sent : next.hasMarksOf(original) ? original : null;
+        Outgoing owner = entry != null ? entry.sent : next.hasMarksOf(original) ? original : next.hasMarksOf(holder()) ? holder() : null;
         if (owner == null) {
             return false;
         }
@@ -359,7 +360,7 @@ final class History {
         Predicate<Entry> isOwn = isWrite.and(entry -> entry.sent.resembles(original));
         if (unchanged != null) {
             isOwn = isWrite.and(entry -> entry.sent.hasBodyObjectOf(unchanged) || entry.sent.hasBytesOf(unchanged))
-                    .and(entry -> entry.sent.resembles(unchanged));
+                    .and(entry -> entry.sent.mayTakeKeyOf(unchanged));
         } else if (last(isOwn) == null && entries.stream().filter(isWrite).count() == 1) {
             isOwn = isWrite.and(entry -> entry.sent.isMarkedAsPayment());
         }

@@ -101,15 +101,18 @@ final class Outgoing {
         return hasBodyObjectOf(other) || sharesBodyWith(other) || endsWithPathOf(other);
     }
 
-    /** The same, by more than an empty body. That is enough to hold a request back, but not to give it a key. */
+    /** The same, by more than an empty body or the root. Those are enough to hold a request back, but not to give it a key. */
     boolean mayTakeKeyOf(Outgoing other) {
-        return resembles(other) && (!isEmpty() || endsWithPathOf(other));
+        return !isEmpty() && hasBodyObjectOf(other) || sharesBodyWith(other) || namesPathOf(other);
     }
 
-    /** The root is no likeness: any path with a final slash ends with it. */
-    boolean endsWithPathOf(Outgoing other) {
-        boolean isBelowBase = !other.path().equals("/") && path().endsWith(other.path());
-        return hasPathOf(other) || request.method().equals(other.request.method()) && isBelowBase;
+    /** Any path with a final slash ends with the root. */
+    boolean namesPathOf(Outgoing other) {
+        return other.path().equals("/") ? hasPathOf(other) : endsWithPathOf(other);
+    }
+
+    private boolean endsWithPathOf(Outgoing other) {
+        return request.method().equals(other.request.method()) && path().endsWith(other.path());
     }
 
     /** {@code newBuilder()} copies tags and headers, also into a request that is about something else. */
@@ -119,7 +122,8 @@ final class Outgoing {
 
     /** Whether it may be {@code other} with its body left as it was. Unrelated requests can share an empty one. */
     boolean hasBodyObjectOf(Outgoing other) {
-        return body != null && body == other.body && (is(Kind.REPEATABLE) == other.is(Kind.REPEATABLE) || !isEmpty());
+        boolean isOneBody = body == other.body && (body != null || !isRead && request.method().equals(other.request.method()));
+        return isOneBody && (is(Kind.REPEATABLE) == other.is(Kind.REPEATABLE) || !isEmpty());
     }
 
     private boolean isEmpty() {

@@ -1,0 +1,12 @@
+# F410: Closing an early 202 lost a body that the edge had held back
+
+The tester of the edge's fixes found it. A third-party client sent 960 KiB of JSON with no length, read the status and closed. The backend got 30% of it.
+The first fix of [F108](bug-F108-late-body-goes-chunked.md) caused it, and no release has it.
+
+**Cause.** The edge reads such a body whole before it sends any. So the client had finished long before the backend began, and its close reset the backend's connection.
+
+**Fix.** A dropped response to a body that was given its length is read on, as for a client that has asked to be told (F326).
+
+**Cost.** Cancelling such a request reaches the backend up to 30 s late, unless its answer is a 200 of unknown length that began after the upload.
+
+**Test.** `told_uploads::a_dropped_202_does_not_lose_a_body_that_the_edge_has_held_back`.
