@@ -162,17 +162,23 @@ pub(super) fn response(
     let allowance = request.allowance.as_ref().filter(|_| relay.source.is_some());
     relay._read_ahead = allowance.map(|allowance| allowance.count(read_ahead));
     let is_bodiless = semantics::is_bodiless(request.method == Method::HEAD, status);
+    // Any other may be a stream that only a reset ends.
+    let may_read_on = is_uploading || status != StatusCode::OK || length.is_some();
+    let reads_on = |relay: &Relay| relay.source.as_ref().filter(|_| may_read_on).map(Link::tasks);
     if is_told && owes_body && !is_bodiless {
         if is_uploading {
             let length = response.headers_mut().remove(CONTENT_LENGTH);
             response.headers_mut().insert(UPLOAD, length.unwrap_or(UNSIZED));
         }
-        // Any other may be a stream that only a reset ends.
-        let may_read_on = is_uploading || status != StatusCode::OK || length.is_some();
-        let reads_on = relay.source.as_ref().filter(|_| may_read_on).map(Link::tasks);
+        let reads_on = reads_on(&relay);
         return Relayed::Now(response.map(|()| Body::new(ToldUpload::new(relay, is_uploading, reads_on))));
     }
-    let response = response.map(|()| Body::new(relay));
+    // Its client had sent it all before the backend got any, and so may leave while the backend still reads.
+    let was_held = request.length.is_none() && !upload.is_streamed() && delivery != Delivery::Keyed;
+    let response = response.map(|()| match reads_on(&relay).filter(|_| was_held && owes_body) {
+        None => Body::new(relay),
+        tasks => Body::new(ToldUpload::new(relay, false, tasks)),
+    });
     // A server that has all it needs for a response drops the body, and would take the request's end with it.
     let is_http1 =
         delivery != Delivery::Keyed && request.peer.is_some_and(|it| it.protocol == Protocol::Http1);

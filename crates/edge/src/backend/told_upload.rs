@@ -1,4 +1,4 @@
-//! A success for a client that has asked to be told when its upload is over, and may then drop the response.
+//! A success for a client that takes its upload for over, or has asked to be told when it is, and may drop the response.
 
 use std::pin::Pin;
 use std::task::{Context, Poll};

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use http::{Request, Response};
+use http_body::Frame;
 use http_body_util::BodyExt;
 use larkwire::Body;
 use larkwire::client::AfterUpload;
 use tokio::time::sleep;
 
 use crate::http2::Backend;
-use crate::support::{Site, request, soon};
+use crate::support::{Site, channel, request, soon};
 
 const LATER: Duration = Duration::from_millis(300);
 /// More than any window or socket holds.
@@ -104,4 +105,25 @@ async fn a_dropped_201_or_redirect_of_unknown_length_is_read_on() {
         assert!(exchange.try_write("2\r\nok\r\n").await, "{status}");
         assert_eq!(exchange.body().await.len(), 10);
     }
+}
+
+#[tokio::test]
+async fn a_dropped_202_does_not_lose_a_body_that_the_edge_has_held_back() {
+    const LENGTH: usize = 900_000;
+    let (site, mut backend) = Site::with_mock("").await;
+    let serve = async {
+        let mut exchange = backend.next().await;
+        exchange.write("HTTP/1.1 202 \r\ncontent-length: 2\r\n\r\n").await;
+        exchange
+    };
+    let (sender, body) = channel();
+    sender.send(Frame::data(vec![b'1'; LENGTH].into())).unwrap();
+    drop(sender);
+    let client = site.client();
+    let sent = client.send(request("PUT", "/", &[("content-type", "application/json")], body));
+    let (response, mut exchange) = tokio::join!(sent, serve);
+    drop(response.unwrap());
+    sleep(LATER).await;
+    assert!(exchange.try_write("ok").await);
+    assert_eq!(exchange.body().await.len(), LENGTH);
 }
