@@ -37,7 +37,8 @@ It reports no flush, or its slot is temporary, so no slot shows it. The edge ans
 **Fix.** With `wal_level = logical`, each commit also waits until a listed standby's own position has passed the end of the primary's WAL. A role with `pg_read_all_stats` reads it from the stream.
 Any role reads it from the standby's slot, and Patroni gives each standby one. The list of streams is now also read after its fingerprint: one that connected between the two was never checked. That race has no test.
 
-**Cost.** With `wal_level = logical` only: one more round trip for each commit, and a wait for what others have written meanwhile. Not measured.
+**Cost.** With `wal_level = logical` only: one more round trip for each commit, and a wait for what others have written meanwhile. The tester of this fix measured
+a median of 146 ms against 77 ms, with a standby 30 ms away and 200 other rows a second, on a busy machine. At a lag of 1.5 s no payment was confirmed (F412, open).
 
 **Test.** `streams::a_consumer_that_leaves_no_trace_confirms_nothing_if_the_standbys_position_can_be_seen`, which failed 3 times of 3 before,
 and `a_shard_that_allows_logical_consumers_outlives_a_silent_standby_and_its_primary`.
