@@ -51,7 +51,7 @@ impl Kind {
 
 /// Returns all of the body, read or not, and the charge for what has been read.
 pub(crate) async fn read(
-    head: &Head,
+    head: &mut Head,
     body: Body,
     kind: Kind,
     route: &Route,
@@ -86,5 +86,6 @@ pub(crate) async fn read(
             charged += more;
         }
     }
+    head.was_held = most > SMALL_BODY_BYTES && buffer.data.len() > SMALL_BODY_BYTES;
     Ok((buffer.into(), holds))
 }

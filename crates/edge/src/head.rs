@@ -32,6 +32,8 @@ pub(crate) struct Head {
     pub(crate) has_key: bool,
     /// The client wants to be told when its upload is over.
     pub(crate) asks_after_upload: bool,
+    /// Much of its body was read before a backend got any, so the client may be done long before the backend.
+    pub(crate) was_held: bool,
     /// `None` for a request of the edge's own.
     pub(crate) peer: Option<Peer>,
     pub(crate) interim: Option<Interim>,
@@ -118,6 +120,7 @@ impl Head {
             takes_trailers: false,
             has_key: false,
             asks_after_upload: false,
+            was_held: false,
             peer: None,
             interim: None,
             allowance: None,

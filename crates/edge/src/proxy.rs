@@ -110,9 +110,9 @@ impl tower_service::Service<Request<Body>> for Proxy {
             Ok((Job::Pay(keyed, head), route)) => {
                 Box::pin(async move { visit.end(visit.worker.pay(keyed, head, body, route).await) })
             }
-            Ok((Job::Forward(head), route)) => {
+            Ok((Job::Forward(mut head), route)) => {
                 let kind = Kind::of(&parts.headers);
-                Box::pin(async move { visit.end(forward(&head, body, kind, &route).await) })
+                Box::pin(async move { visit.end(forward(&mut head, body, kind, &route).await) })
             }
         }
     }
@@ -222,7 +222,7 @@ fn prepare(parts: &Parts, body: &Body, peer: &Peer, route: &Route) -> Result<Job
     })
 }
 
-async fn forward(head: &Head, mut body: Body, kind: Kind, route: &Route) -> Answer {
+async fn forward(head: &mut Head, mut body: Body, kind: Kind, route: &Route) -> Answer {
     let _charge;
     if head.length.is_none_or(|length| length <= SMALL_BODY_BYTES as u64) && body.as_bytes().is_none() {
         (body, _charge) = first_bytes::read(head, body, kind, route).await?;

@@ -173,9 +173,7 @@ pub(super) fn response(
         let reads_on = reads_on(&relay);
         return Relayed::Now(response.map(|()| Body::new(ToldUpload::new(relay, is_uploading, reads_on))));
     }
-    // Its client had sent it all before the backend got any, and so may leave while the backend still reads.
-    let was_held = request.length.is_none() && !upload.is_streamed() && delivery != Delivery::Keyed;
-    let response = response.map(|()| match reads_on(&relay).filter(|_| was_held && owes_body) {
+    let response = response.map(|()| match reads_on(&relay).filter(|_| request.was_held && owes_body) {
         None => Body::new(relay),
         tasks => Body::new(ToldUpload::new(relay, false, tasks)),
     });

@@ -5,12 +5,12 @@ use std::time::Duration;
 use http::{Request, Response};
 use http_body::Frame;
 use http_body_util::BodyExt;
-use larkwire::Body;
 use larkwire::client::AfterUpload;
-use tokio::time::sleep;
+use larkwire::{Body, Client};
+use tokio::time::{sleep, timeout};
 
 use crate::http2::Backend;
-use crate::support::{Site, channel, request, soon};
+use crate::support::{Exchange, Mock, Site, channel, request, soon};
 
 const LATER: Duration = Duration::from_millis(300);
 /// More than any window or socket holds.
@@ -107,23 +107,36 @@ async fn a_dropped_201_or_redirect_of_unknown_length_is_read_on() {
     }
 }
 
-#[tokio::test]
-async fn a_dropped_202_does_not_lose_a_body_that_the_edge_has_held_back() {
-    const LENGTH: usize = 900_000;
-    let (site, mut backend) = Site::with_mock("").await;
+/// Sends JSON with no length, and drops the 202 whose head the backend sends before it reads.
+async fn drop_the_202(site: &Site, backend: &mut Mock, length: usize) -> (Client, Exchange) {
     let serve = async {
         let mut exchange = backend.next().await;
         exchange.write("HTTP/1.1 202 \r\ncontent-length: 2\r\n\r\n").await;
         exchange
     };
     let (sender, body) = channel();
-    sender.send(Frame::data(vec![b'1'; LENGTH].into())).unwrap();
+    sender.send(Frame::data(vec![b'1'; length].into())).unwrap();
     drop(sender);
     let client = site.client();
     let sent = client.send(request("PUT", "/", &[("content-type", "application/json")], body));
-    let (response, mut exchange) = tokio::join!(sent, serve);
+    let (response, exchange) = tokio::join!(sent, serve);
     drop(response.unwrap());
+    (client, exchange)
+}
+
+#[tokio::test]
+async fn a_dropped_202_does_not_lose_a_body_that_the_edge_has_held_back() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let (_client, mut exchange) = drop_the_202(&site, &mut backend, 900_000).await;
     sleep(LATER).await;
     assert!(exchange.try_write("ok").await);
-    assert_eq!(exchange.body().await.len(), LENGTH);
+    assert_eq!(exchange.body().await.len(), 900_000);
+}
+
+#[tokio::test]
+async fn a_dropped_202_to_a_short_body_with_no_length_is_cancelled_at_once() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let (_client, mut exchange) = drop_the_202(&site, &mut backend, 2).await;
+    exchange.body().await;
+    timeout(Duration::from_secs(20), exchange.closed()).await.expect("it was read on");
 }
