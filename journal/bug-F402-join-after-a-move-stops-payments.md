@@ -11,3 +11,6 @@ Mending before the join, as the tester suggested, would have given an empty stor
 **Cost.** `join` refuses a lone copy among originals, which only edges did before.
 
 **Test.** The last three in `copies`.
+
+**Undone, so it is open.** The next tester ran `join` on the host of an edge whose container had a machine ID of its own. The command took a live shard for a copy, marked it, and
+its payments stopped. Nothing had been moved. A command cannot judge a file's home by its own machine. Not tried: comparing only the file's birth time there. The three tests went with the fix.

@@ -112,7 +112,7 @@ impl Lookup<'_> {
         let has_spellings = may_be_old && self.layout.has_other_spellings(home, self.drivers[home].view());
         let may_redirect = self.payment.is_some_and(|payment| payment.may_redirect);
         // This release leaves the bare key, and its notes, without a user too. Earlier ones did not.
-        let has_old_rows = self.drivers[home].may_have_old_rows();
+        let has_old_rows = self.may_have_old_rows();
 
         let mut scopes = vec![(bare.clone(), Reach::Own)];
         scopes.extend(bare.of_former_user().map(|key| (key, Reach::Former)));
@@ -242,8 +242,7 @@ impl Lookup<'_> {
         }
         let bare = self.attempt.key.bare();
         let notes = bare.note_ids(None).filter(|_| self.payment.is_none()).map(|id| (id, true));
-        let is_looked_for =
-            |key: &Key| known.iter().any(|it| it.key == *key && self.drivers[it.shard].may_have_old_rows());
+        let is_looked_for = |key: &Key| self.may_have_old_rows() && known.iter().any(|it| it.key == *key);
         let spellings = self.attempt.key.spellings().skip(1).filter(is_looked_for);
         let records = [bare.clone()].into_iter().chain(spellings).map(|key| (key.id(), false));
         let ranges = records.chain(notes).flat_map(|(id, is_note)| {
@@ -299,6 +298,11 @@ impl Lookup<'_> {
         let slot = self.layout.slot(id.slot());
         let at = |shard, role| Address { shard, key: key.clone(), id, role, owner, is_note: false };
         [at(slot.home, role)].into_iter().chain(slot.from.map(|shard| at(shard, Role::Left))).collect()
+    }
+
+    /// Rows move with their slot, also to a shard that no earlier release has used.
+    fn may_have_old_rows(&self) -> bool {
+        self.drivers.iter().any(Driver::may_have_old_rows)
     }
 
     async fn find(&self, addresses: &[Address]) -> Result<Vec<Finding>, Halt> {

@@ -495,3 +495,13 @@ async fn a_redirect_that_0_2_0_noted_is_found_under_a_former_user() {
         assert_eq!(verdict(&restarted, issuer.payment_of("7")).await, Some(Unknown), "{after}");
     }
 }
+
+#[tokio::test]
+async fn keys_that_0_1_0_ran_in_quotes_are_looked_for_on_shards_that_joined_later() {
+    let (issuer, backend) = (Issuer::new(), paying_backend());
+    let site = crate::shards::sharded_with(format_1(), &issuer.route(&backend, SUB)).await;
+    for key in ["settled-in-quotes", "doubted-in-quotes"] {
+        let retry = with(issuer.payment_of("7"), &[("idempotency-key", key)]);
+        assert_eq!(verdict(&site, retry).await, Some(Taken), "{key}");
+    }
+}

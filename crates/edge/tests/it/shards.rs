@@ -15,11 +15,15 @@ use crate::upgrade::format_1;
 const SHARDS: [&str; 3] = ["ledger.db", "second.db", "third.db"];
 
 async fn sharded(folder: TempDir, backend: &Mock) -> Site {
+    sharded_with(folder, &one_route(&[&backend.url], "")).await
+}
+
+pub(crate) async fn sharded_with(folder: TempDir, routes: &str) -> Site {
     let location = SHARDS.map(|name| folder.path().join(name).display().to_string()).join("\n");
     let mut growth = Growth::open(&location).await.unwrap();
     growth.join(None).await.unwrap();
     growth.spread().await.unwrap();
-    let settings = PREAMBLE.replace("'ledger.db'", &format!("{SHARDS:?}")) + &one_route(&[&backend.url], "");
+    let settings = PREAMBLE.replace("'ledger.db'", &format!("{SHARDS:?}")) + routes;
     let edge = Edge::start(Config::parse(&settings, folder.path()).unwrap()).await.unwrap();
     Site { phone: connect(edge.local_addr(), folder.path()).await.unwrap(), edge, folder }
 }

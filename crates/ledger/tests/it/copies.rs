@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use larkwire_ledger::operator::Operator;
-use larkwire_ledger::{Decision, Error, Growth, Ledger, Reclaim, Status};
+use larkwire_ledger::{Decision, Error, Ledger, Reclaim, Status};
 
 use crate::support::*;
 
@@ -103,41 +103,4 @@ async fn a_ledger_that_is_moved_and_then_grows_before_an_edge_opens_it_takes_pay
     let edge = Ledger::open(&listed([&moved, &second]), options()).await.unwrap();
     assert_eq!(replays(&edge, &many("before")).await, many("before").len());
     pay_all(&edge, &many("new")).await;
-}
-
-#[tokio::test]
-async fn shards_that_are_all_moved_and_then_grow_before_an_edge_opens_them_take_payments() {
-    let ([_, second, first_copy, second_copy], third) = (&copied().await, Store::sqlite());
-    let grown = listed([first_copy, second_copy, &third]);
-    join_shards(&grown).await;
-    let edge = Ledger::open(&grown, options()).await.unwrap();
-    spread_shards(&grown).await;
-    assert_eq!(replays(&edge, &many("before")).await, many("before").len());
-    pay_all(&edge, &many("new")).await;
-    let error = Operator::open(&listed([first_copy, second, &third])).await.err().unwrap();
-    assert!(error.to_string().contains("replaced"), "{error}");
-}
-
-#[tokio::test]
-async fn so_do_they_if_one_is_replaced_or_restored() {
-    for is_restored in [false, true] {
-        let ([first, _, first_copy, second_copy], empty) = (&copied().await, Store::sqlite());
-        let second = if is_restored { second_copy } else { &empty };
-        let moved = listed([first_copy, second]);
-        match is_restored {
-            true => drop(Operator::after_restore(&moved, &[1]).await.unwrap()),
-            false => Growth::open(&moved).await.unwrap().join(Some(1)).await.unwrap(),
-        }
-        assert!(Operator::open(&moved).await.unwrap().accept_loss().await.is_err());
-        accept_loss(&moved).await;
-        pay_all(&Ledger::open(&moved, options()).await.unwrap(), &many("new")).await;
-        assert!(Operator::open(&listed([first, second])).await.is_err());
-    }
-}
-
-#[tokio::test]
-async fn a_join_does_not_let_a_copy_in_beside_an_original() {
-    let ([first, _, _, copy], third) = (&copied().await, Store::sqlite());
-    let error = Growth::open(&listed([first, copy, &third])).await.unwrap().join(None).await.unwrap_err();
-    assert!(error.to_string().contains("is a copy"), "{error}");
 }
