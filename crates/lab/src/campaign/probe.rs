@@ -86,11 +86,16 @@ impl Probes {
     pub(super) async fn steal(&mut self, probe: &Probe) -> anyhow::Result<()> {
         let thief = Probe::prepare(self.phone(None, None)?, probe.gate.clone(), probe.key.clone()).await?;
         let first = thief.send_as_new("Bearer of-a-thief").await;
-        ensure!(first.verdict == Some(Verdict::Taken), "another caller of a key got {:?}", first.outcome);
-        // To a caller who resumes, a refusal must not read as "not charged".
+        // To a caller who resumes, or has left an attempt at a silent edge, a refusal must not read as "not charged".
+        let is_taken = |outcome: &Outcome| matches!(outcome, Outcome::Unknown(why) if why.contains("403 Forbidden: taken"));
+        let has_moved = thief.phone.client.stats().moves > 0;
+        ensure!(
+            first.verdict == Some(Verdict::Taken) || has_moved && is_taken(&first.outcome),
+            "another caller of a key got {:?}",
+            first.outcome
+        );
         let resumed = thief.send(Purpose::First, None).await.outcome;
-        let is_taken = matches!(&resumed, Outcome::Unknown(why) if why.contains("403 Forbidden: taken"));
-        ensure!(is_taken, "another caller who resumed a key got {resumed:?}");
+        ensure!(is_taken(&resumed), "another caller who resumed a key got {resumed:?}");
         Ok(())
     }
 }
