@@ -7,5 +7,6 @@ The client reports a refusal so only after an earlier attempt that may have run.
 saw stalls of 300 ms, and the key had been settled. So we infer that the phone left a silent edge and asked another. The history does not record attempts,
 and we did not reproduce it.
 
-The check was wrong for that case, since such a caller must not be told "not charged". It now takes that outcome only if the phone's own count shows a move.
-Any other reason for a second attempt still fails it.
+The check was wrong for that case, since such a caller must not be told "not charged". It now takes that outcome only if the phone's own counts show both a move
+and a retry during that call. Our first form counted any move in the phone's life, which a second reader showed to be looser. A move can still hide another cause in the same call.
+That reader ruled out an earlier `running` or `unknown` from the edge, but not a lost connection, which would fail the check again.

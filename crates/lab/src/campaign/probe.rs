@@ -85,10 +85,12 @@ impl Probes {
     /// Has another caller send the same payment with the same key. It must learn only that the key is taken.
     pub(super) async fn steal(&mut self, probe: &Probe) -> anyhow::Result<()> {
         let thief = Probe::prepare(self.phone(None, None)?, probe.gate.clone(), probe.key.clone()).await?;
+        let before = thief.phone.client.stats();
         let first = thief.send_as_new("Bearer of-a-thief").await;
+        let after = thief.phone.client.stats();
         // To a caller who resumes, or has left an attempt at a silent edge, a refusal must not read as "not charged".
         let is_taken = |outcome: &Outcome| matches!(outcome, Outcome::Unknown(why) if why.contains("403 Forbidden: taken"));
-        let has_moved = thief.phone.client.stats().moves > 0;
+        let has_moved = after.moves > before.moves && after.retries > before.retries;
         ensure!(
             first.verdict == Some(Verdict::Taken) || has_moved && is_taken(&first.outcome),
             "another caller of a key got {:?}",
