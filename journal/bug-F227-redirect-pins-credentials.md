@@ -11,6 +11,6 @@ payment holds the key, strangers get 403 again. The first try at this left that 
 Letting a stranger pass the redirect would have brought back F41 for a retry with a fresh token.
 
 **Cost.** Someone who has the key and the whole request can learn the redirect's status and `location`, which are all that
-is stored of it.
+is stored of it. That was [F373](bug-F373-redirect-goes-to-a-stranger.md), whose fix narrowed this one.
 
 **Test.** `redirects::a_redirect_does_not_tie_the_key_to_the_credentials_of_its_moment`.

@@ -12,7 +12,7 @@ use crate::record::{self, ClaimRecord, Record, SettledRecord, Stored};
 use crate::seal::{Lock, RecordKey};
 use crate::store::{KeyOp, Op, Outcome, Row};
 use crate::token::Token;
-use crate::{Attempt, Error, Key, Payment, Response, clock};
+use crate::{Attempt, Audience, Error, Key, Payment, Response, clock};
 
 /// A durable claim on a key. Its holder may forward the request once.
 ///
@@ -47,13 +47,14 @@ impl Claim {
     /// that follows. Answer with `redirect` only if this succeeds. `payment` must have said that it
     /// [may redirect](Payment::may_redirect).
     ///
-    /// Its retries get the same redirect, so that they all end where the payment runs. So does anyone else with the
-    /// same key and request. A claim that was taken over is only [released](Self::release).
+    /// Its retries get the same redirect, so that they all end where the payment runs. Anyone else with the same key
+    /// and request is refused, unless `audience` has them. A claim that was taken over is only [released](Self::release).
     pub async fn redirect(
         self,
         attempt: &Attempt,
         payment: &Payment,
         redirect: &Response,
+        audience: Audience,
     ) -> Result<(), Error> {
         if self.is_reclaimed() {
             return self.release().await;
@@ -65,7 +66,7 @@ impl Claim {
                 let (mut hold, claim) =
                     Hold::draft(&home, (id, &bare), (attempt, bare.text()), payment, (None, false));
                 home.send(Op::Key(id, claim));
-                hold.lock.turn_to_redirect(&mut hold.key, id, &bare, payment);
+                hold.lock.turn_to_redirect(&mut hold.key, (id, &bare), (&attempt.caller, audience), payment);
                 hold.settle(redirect.status, Some(redirect)).await
             });
         // A shard commits in the order of submission, so the key is never free without its notes, even after a stall.

@@ -8,7 +8,7 @@ use crate::record::{self, ClaimRecord, Record, SettledRecord, Stored};
 use crate::scope::{Endpoint, Kin};
 use crate::seal::{Lock, RecordKey};
 use crate::store::{ClaimRow, Row};
-use crate::{Attempt, Caller, Error, Payment, Response};
+use crate::{Attempt, Error, Payment, Response};
 
 /// What one caller may know about a key.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -138,7 +138,8 @@ impl Finding {
         }
     }
 
-    /// A note bars its request whoever sends it, since a retry may have fresh credentials.
+    /// A note bars its request whoever sends it, since a retry may have fresh credentials. But the backend may have
+    /// chosen the redirect for its caller, so a stranger is not given it.
     pub(crate) fn of_note(
         (view, id, row): (&View, KeyId, Row),
         attempt: &Attempt,
@@ -166,11 +167,20 @@ impl Finding {
         if is_foreign(lock) {
             return Ok(Self::Foreign);
         }
-        let (is_earlier, is_own) = (lock.annex.is_none(), lock.is_redirect_of(id, &attempt.caller));
-        let key = payment.and_then(|payment| {
-            let key = lock.open(id, &attempt.caller).or_else(|| lock.open(id, &Caller::of_request(payment)));
-            key.filter(|key| lock.is_for(key, payment))
-        });
+        let is_earlier = lock.annex.is_none();
+        let by_proof = match kin(lock, attempt, owner) {
+            Kin::Same => lock.open(id, &attempt.caller),
+            _ => lock.open(id, &attempt.caller.in_person()),
+        };
+        let by_request =
+            payment.and_then(|payment| lock.open_redirect((id, &attempt.key), &attempt.caller, payment));
+        let is_own =
+            lock.is_redirect() && (by_proof.is_some() || by_request.is_some() && attempt.caller.is_guest());
+        let key = by_proof.or(by_request);
+        if key.is_none() && payment.is_some() && !is_earlier {
+            return Ok(Self::Note { status: Status::Taken, is_own });
+        }
+        let key = key.filter(|key| payment.is_some_and(|payment| lock.is_for(key, payment)));
         let redirect = match key.map(|key| replay(settled, &key)).transpose()? {
             Some(Status::Completed(redirect)) => Some(redirect),
             _ => None,
@@ -212,7 +222,9 @@ impl Finding {
             Self::InDoubt(_) => Status::InDoubt,
             Self::Foreign => Status::Absent,
         };
-        let rank = |status: &Status| match status {
+        let rank = |finding: &&Self| match status(finding) {
+            // Another note of the request may be the caller's own.
+            Status::Taken if matches!(finding, Self::Note { .. }) => 8,
             Status::Completed(_) => 0,
             Status::Unstored { .. } | Status::Withheld => 1,
             Status::Running => 2,
@@ -221,18 +233,18 @@ impl Finding {
             Status::Taken => 5,
             Status::Redirected(Some(_)) => 6,
             Status::RedirectedEarlier(_) => 7,
-            Status::Redirected(None) => 8,
+            Status::Redirected(None) => 9,
             Status::Absent => u8::MAX,
-            _ => 9,
+            _ => 10,
         };
-        let best = findings.iter().min_by_key(|it| rank(&status(it))).expect("a key has an address");
+        let best = findings.iter().min_by_key(rank).expect("a key has an address");
         // The key may have gone to the request that followed the redirect, and that may have had other cookies.
         let explains_best = |finding: &&Self| match (best, finding) {
             (Self::Mismatch(_), Self::Note { .. }) => true,
             (Self::Status(Status::Taken), Self::Note { is_own, .. }) => *is_own,
             _ => false,
         };
-        let note = findings.iter().filter(explains_best).map(status).min_by_key(rank);
+        let note = findings.iter().filter(explains_best).min_by_key(rank).map(status);
         match (note.unwrap_or_else(|| status(best)), best) {
             (Status::RedirectedEarlier(Some((redirect, _))), Self::Mismatch(endpoint)) => {
                 Status::RedirectedEarlier(Some((redirect, *endpoint)))

@@ -66,6 +66,6 @@ pub use ledger::{Ledger, default_path};
 pub use options::Options;
 pub use payment::Payment;
 pub use scope::Endpoint;
-pub use seal::{Caller, Release};
+pub use seal::{Audience, Caller, Release};
 pub use shards::{Growth, SLOTS, Share, check_stores};
 pub use store::{Gatherer, check_location, join_locations, location_in};

@@ -26,6 +26,17 @@ pub struct Caller {
     earlier: Vec<(Release, Proof)>,
     /// Namings and names. They prove nothing.
     aliases: Vec<[Bytes; 2]>,
+    /// Of what tells it from others but is no secret.
+    traits: [u8; 32],
+}
+
+/// Who may be given a redirect again, besides the caller that got it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    /// The same verified user. If the caller had neither that nor credentials, whoever has all its traits.
+    Sender,
+    /// Anyone with the key and the request, since the redirect says nothing that the request does not.
+    Anyone,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,12 +56,6 @@ pub enum Release {
 }
 
 impl Caller {
-    /// Anyone who sends this request.
-    pub(crate) fn of_request(payment: &Payment) -> Self {
-        let proof = Proof { hash: hash("request", [&payment.meaning[..]]), is_personal: false };
-        Self { credentials: vec![proof], ..Self::new([], None) }
-    }
-
     /// Hashes all that tells the caller from others, as names and values in a fixed order, and the retry secret.
     ///
     /// Empty values prove nothing. A caller with no proof at all can claim a key, but nobody is ever
@@ -66,7 +71,20 @@ impl Caller {
             secret,
             earlier: Vec::new(),
             aliases: Vec::new(),
+            traits: hash("traits", []),
         }
+    }
+
+    /// Says what tells the caller from others but is no secret, in a fixed order. It opens no response.
+    #[must_use]
+    pub fn with_traits<'a>(self, traits: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Self {
+        let parts = traits.into_iter().flat_map(|(name, value)| [name.as_bytes(), value]);
+        Self { traits: hash("traits", parts), ..self }
+    }
+
+    /// Whether it has no credentials.
+    pub(crate) fn is_guest(&self) -> bool {
+        self.credentials.is_empty()
     }
 
     /// Adds other credentials that are as good as the first.
@@ -107,7 +125,24 @@ impl Caller {
             earlier: self.earlier.iter().copied().filter(|(_, proof)| proof.is_personal).collect(),
             secret: self.secret,
             aliases: Vec::new(),
+            traits: self.traits,
         }
+    }
+}
+
+/// Proofs that open only the note of a redirect. Each covers the request, which a copy of the ledger does not show.
+impl Proof {
+    fn of_anyone(payment: &Payment) -> Self {
+        Self { hash: hash("request", [&payment.meaning[..]]), is_personal: false }
+    }
+
+    fn of_user(name: &Key, payment: &Payment) -> Option<Self> {
+        let parts = |[naming, user]: [_; 2]| [&payment.meaning[..], naming, user, name.issuer()];
+        Some(Self { hash: hash("user's request", parts(name.named_user()?)), is_personal: true })
+    }
+
+    fn of_guest(caller: &Caller, payment: &Payment) -> Self {
+        Self { hash: hash("guest's request", [&payment.meaning[..], &caller.traits]), is_personal: false }
     }
 }
 
@@ -194,21 +229,43 @@ impl Lock {
         (Self { masked_keys, check, fingerprint, meaning: Some(meaning), annex: Some(annex) }, key)
     }
 
-    /// Makes this the lock of a redirect, which also opens to [anyone who repeats the request](Caller::of_request).
-    /// Nothing has run, so the key must not be tied to credentials that the next URL may yet refuse.
-    pub(crate) fn turn_to_redirect(&mut self, key: &mut RecordKey, id: KeyId, name: &Key, payment: &Payment) {
-        let sender = Caller::of_request(payment);
+    /// Makes this the lock of a redirect, which also opens to `audience`. Nothing has run, and the next URL may yet refuse
+    /// the caller's credentials, so a retry should need them only if nothing else tells it from a stranger's request.
+    pub(crate) fn turn_to_redirect(
+        &mut self,
+        key: &mut RecordKey,
+        (id, name): (KeyId, &Key),
+        (caller, audience): (&Caller, Audience),
+        payment: &Payment,
+    ) {
+        let proof = match audience {
+            Audience::Anyone => Some(Proof::of_anyone(payment)),
+            Audience::Sender => Proof::of_user(name, payment)
+                .or_else(|| caller.is_guest().then(|| Proof::of_guest(caller, payment))),
+        };
         if self.is_anonymous() {
             let former = self.annex.take();
+            let sender = Caller { credentials: Vec::from_iter(proof), ..Caller::new([], None) };
             (*self, *key) = Self::new((id, name), &sender, name.text(), payment);
             if let (Some(annex), Some(former)) = (&mut self.annex, former) {
                 (annex.is_copy, annex.leaves_proof) = (former.is_copy, former.leaves_proof);
             }
-        } else if let (Some(annex), Some(proof)) = (&mut self.annex, sender.credentials.first()) {
-            self.masked_keys.insert(0, mask(key.0, proof, &self.check));
+        } else if let (Some(annex), Some(proof)) = (&mut self.annex, proof) {
+            self.masked_keys.insert(0, mask(key.0, &proof, &self.check));
             annex.proofs += 1;
         }
         self.annex.iter_mut().for_each(|annex| annex.is_redirect = true);
+    }
+
+    /// Opens the note of a redirect to its [`Audience`].
+    pub(crate) fn open_redirect(
+        &self,
+        (id, name): (KeyId, &Key),
+        caller: &Caller,
+        payment: &Payment,
+    ) -> Option<RecordKey> {
+        let proofs = [Proof::of_anyone(payment), Proof::of_guest(caller, payment)];
+        proofs.iter().chain(&Proof::of_user(name, payment)).find_map(|it| self.open_with(id, it))
     }
 
     /// Returns `None` to a stranger.
@@ -237,12 +294,6 @@ impl Lock {
 
     pub(crate) fn is_redirect(&self) -> bool {
         self.annex.as_ref().is_some_and(|annex| annex.is_redirect)
-    }
-
-    /// Whether this is the note of a redirect that `caller` got. That of a caller with no proof has only its sender's.
-    pub(crate) fn is_redirect_of(&self, id: KeyId, caller: &Caller) -> bool {
-        let is_guest = caller.credentials.is_empty() && caller.secret.is_none();
-        self.is_redirect() && (self.open(id, caller).is_some() || is_guest && self.masked_keys.len() == 1)
     }
 
     pub(crate) fn endpoint(&self) -> Endpoint {

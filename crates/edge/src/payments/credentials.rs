@@ -184,11 +184,13 @@ pub(super) fn caller(headers: &HeaderMap, rules: &RouteSettings, retry_secret: O
             parts.push(Part::header(name, value, rules));
         }
     }
-    if !parts.iter().any(|part| part.is_secret) {
-        return Caller::new([], retry_secret);
-    }
     parts.sort_by_key(Part::field);
-    let mut caller = Caller::new(parts.iter().filter(|part| part.counts).map(Part::field), retry_secret);
+    let counted = parts.iter().filter(|part| part.counts);
+    let traits = counted.clone().filter(|part| !part.is_secret).map(Part::field);
+    if !parts.iter().any(|part| part.is_secret) {
+        return Caller::new([], retry_secret).with_traits(traits);
+    }
+    let mut caller = Caller::new(counted.map(Part::field), retry_secret).with_traits(traits);
     // An identical retry has this whatever has become of the route's lists.
     if parts.iter().any(|part| part.counts != part.counts_by_default) {
         caller = caller.or(parts.iter().filter(|part| part.counts_by_default).map(Part::field));

@@ -2,12 +2,24 @@
 
 use http::Uri;
 
-use super::target::{path, target};
+use super::target::{fields, path, target};
 use crate::config::host_name;
 
 /// Whether the request that follows would be taken for a retry of the one to `from`.
 pub(super) fn is_same_request(location: &[u8], from: &Uri) -> bool {
     within_host(location, from).is_some_and(|to| target(&to) == target(from))
+}
+
+/// Whether it is `from` but for a final slash, and so can say nothing about the caller.
+pub(super) fn says_nothing_new(location: &[u8], from: &Uri) -> bool {
+    let gist = |uri: &Uri| {
+        [path(uri.path().trim_end_matches('/')), fields(uri.query().unwrap_or_default().as_bytes())]
+    };
+    let is_bare = |to: &Uri| {
+        let has_user = to.authority().is_some_and(|authority| authority.as_str().contains('@'));
+        !has_user && !location.contains(&b'#') && to.port_u16().is_none_or(|it| Some(it) == from.port_u16())
+    };
+    within_host(location, from).is_some_and(|to| is_bare(&to) && gist(&to) == gist(from))
 }
 
 /// The canonical path of the request that follows, unless it goes to another host.

@@ -196,8 +196,8 @@ impl Payments {
                 }
                 let redirect = answer.as_ref().ok().and_then(|refused| stored::from_redirect(refused, &head));
                 match redirect.filter(|_| !claim.is_reclaimed()) {
-                    Some(redirect) => {
-                        self.committed(claim.redirect(&keyed.attempt, payment, &redirect).await)?
+                    Some((redirect, audience)) => {
+                        self.committed(claim.redirect(&keyed.attempt, payment, &redirect, audience).await)?
                     }
                     // If this fails the ledger keeps trying. Either way this attempt did not run.
                     None => _ = self.committed(claim.release().await),

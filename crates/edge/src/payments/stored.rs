@@ -10,6 +10,7 @@ use http_body::Frame;
 use http_body_util::StreamBody;
 use larkwire::Body;
 use larkwire::payment::{VERDICT, Verdict};
+use larkwire_ledger::Audience;
 
 use super::coding;
 use super::keyed::Keyed;
@@ -50,13 +51,19 @@ pub(super) fn from_response(response: &Response<Buffer>) -> larkwire_ledger::Res
     larkwire_ledger::Response { status: response.status().as_u16(), headers, body }
 }
 
-/// As much of a redirect as it takes to follow it. `None` unless the response sends `request` to another URL.
-pub(super) fn from_redirect<B>(response: &Response<B>, request: &Head) -> Option<larkwire_ledger::Response> {
+/// As much of a redirect as it takes to follow it, and who may see that. `None` unless the response sends `request` to
+/// another URL.
+pub(super) fn from_redirect<B>(
+    response: &Response<B>,
+    request: &Head,
+) -> Option<(larkwire_ledger::Response, Audience)> {
     let location = response.headers().get(LOCATION).filter(|_| response.status().is_redirection())?;
     let is_elsewhere = !location::is_same_request(location.as_bytes(), &request.uri);
     let headers = vec![(LOCATION.as_str().to_owned().into(), Bytes::copy_from_slice(location.as_bytes()))];
     let status = response.status().as_u16();
-    is_elsewhere.then(|| larkwire_ledger::Response { status, headers, body: Bytes::new() })
+    let is_public = location::says_nothing_new(location.as_bytes(), &request.uri);
+    let audience = if is_public { Audience::Anyone } else { Audience::Sender };
+    is_elsewhere.then(|| (larkwire_ledger::Response { status, headers, body: Bytes::new() }, audience))
 }
 
 /// The canonical path to which a redirect sends `request`, unless that is at another host.

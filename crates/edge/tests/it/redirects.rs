@@ -10,7 +10,8 @@ use larkwire::Body;
 use larkwire::payment::Verdict::{Completed, Invalid, Mismatch, Replayed, Running, Taken, Unknown};
 
 use crate::payments::status_query;
-use crate::support::{Answer, KEY, Mock, PAID, Site, eventually, one_route, payment, request, with};
+use crate::scope_changes::{Issuer, SUB};
+use crate::support::{Answer, KEY, Mock, PAID, SECRET, Site, eventually, one_route, payment, request, with};
 
 const NAMED: &str = "refused_statuses = [307, 308, 429]";
 
@@ -210,27 +211,74 @@ async fn a_doubt_that_has_outlived_its_redirects_is_taken_over_whole() {
     eventually("no claim is left", async || claims() == Ok(0)).await;
 }
 
+fn by(path: &str, headers: &[(&'static str, &str)]) -> Request<Body> {
+    with(request("POST", path, &[("idempotency-key", KEY)], "10 EUR"), headers)
+}
+
 #[tokio::test]
 async fn a_redirect_does_not_tie_the_key_to_the_credentials_of_its_moment() {
-    let by = |path, token: Option<&str>| {
-        let login = token.map(|token| ("authorization", token));
-        with(request("POST", path, &[("idempotency-key", KEY)], "10 EUR"), login.as_slice())
-    };
-    for (first, second) in
-        [(Some("Bearer stale"), Some("Bearer fresh")), (None, None), (None, Some("Bearer ann"))]
-    {
+    let [stale, fresh] = ["Bearer stale", "Bearer fresh"].map(|token| ("authorization", token));
+    let app = ("x-app", "7");
+    for (first, second, to) in [
+        (&[stale][..], &[fresh][..], "/pay/"),
+        (&[stale], &[fresh], "https://api.test/pay/"),
+        (&[stale, SECRET], &[fresh, SECRET], "/v2"),
+        (&[], &[], "/v2"),
+        (&[], &[fresh], "/v2"),
+        (&[app], &[app, fresh], "/v2"),
+        (&[SECRET], &[], "/v2"),
+    ] {
         let (site, mut backend) = Site::with_mock(NAMED).await;
-        exchange(&site, &mut backend, by("/pay", first), &redirect(307, "/v2")).await;
-        exchange(&site, &mut backend, by("/v2", first), "HTTP/1.1 429 \r\ncontent-length: 0\r\n\r\n").await;
+        exchange(&site, &mut backend, by("/pay", first), &redirect(307, to)).await;
+        exchange(&site, &mut backend, by(to, first), "HTTP/1.1 429 \r\ncontent-length: 0\r\n\r\n").await;
         backend.always("paid");
         let again = site.ask(by("/pay", second)).await;
         assert_eq!(again.gist(), (307, Some(Invalid)), "{second:?}");
-        assert_eq!(again.headers["location"], "/v2");
-        assert_eq!(site.ask(by("/v2", second)).await.gist(), (200, None));
-        assert_eq!(
-            (site.ask(by("/v2", Some("Bearer bob"))).await.verdict, backend.requests()),
-            (Some(Taken), 3)
-        );
+        assert_eq!(again.headers["location"], to);
+        assert_eq!(site.ask(by(to, second)).await.gist(), (200, None));
+        let bobs = site.ask(by(to, &[("authorization", "Bearer bob")])).await;
+        assert_eq!((bobs.verdict, backend.requests()), (Some(Taken), 3));
+    }
+}
+
+#[tokio::test]
+async fn a_named_redirect_goes_only_to_its_caller() {
+    for (name, ann, bob) in [("authorization", "Bearer ann", "Bearer bob"), ("kunde", "ann", "bob")] {
+        for to in ["/pay/ann", "/pay/?for=ann", "/pay/#ann", "//ann@api.test/pay/", "https://ann.test/pay/"] {
+            let (site, mut backend) = Site::with_mock(NAMED).await;
+            exchange(&site, &mut backend, by("/pay", &[(name, ann)]), &redirect(307, to)).await;
+            backend.always("paid");
+            let assert_withheld = async || {
+                for stranger in [&[(name, bob)][..], &[]] {
+                    let answer = site.ask(by("/pay", stranger)).await;
+                    assert_eq!((answer.gist(), answer.headers.get("location")), ((403, Some(Taken)), None));
+                }
+            };
+            assert_withheld().await;
+            assert_eq!(site.ask(by("/pay", &[(name, ann)])).await.headers["location"], to);
+            // To use the key up is no proof either.
+            assert_eq!(site.ask(by("/other", &[(name, bob)])).await.gist(), (200, None));
+            assert_withheld().await;
+            assert_eq!(backend.requests(), 2);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_named_redirect_goes_to_its_verified_user_whatever_the_token() {
+    for rules in [NAMED.into(), format!("{NAMED}\nignored_headers = ['authorization']")] {
+        let (issuer, mut backend) = (Issuer::new(), Mock::start());
+        let site = Site::start(&issuer.route(&backend, &format!("{SUB}\n{rules}"))).await;
+        let without_users = site.sibling(&issuer.route(&backend, &rules)).await;
+        let of = |user| with(issuer.payment_of(user), &[("x-api-key", "the-key-of-the-app")]);
+        for user in ["ann", "bob"] {
+            exchange(&site, &mut backend, of(user), &redirect(307, &format!("/pay/{user}"))).await;
+        }
+        for user in ["ann", "bob"] {
+            assert_eq!(site.ask(of(user)).await.headers["location"], format!("/pay/{user}"));
+        }
+        let guest = without_users.ask(by("/pay", &[("x-api-key", "the-key-of-the-app")])).await;
+        assert_eq!((guest.gist(), backend.requests()), ((403, Some(Taken)), 2));
     }
 }
 
