@@ -63,6 +63,13 @@ def environment() -> dict[str, str]:
     }
 
 
+def has_crashed(output: str) -> bool:
+    """Python also exits with 1 for an uncaught error, such as a missing import, but not for one in another thread."""
+    before, _, last = output.rpartition("Traceback (most recent call last):")
+    is_of_a_thread = re.search(r"Exception in thread .*\n\Z", before)
+    return not is_of_a_thread and bool(re.search(r"^\w+Error: .*\s*\Z", last, re.MULTILINE))
+
+
 class Player:
     """Plays cases, each in a temporary folder of its own."""
 
@@ -94,8 +101,7 @@ class Player:
             shutil.rmtree(folder, ignore_errors=True)
         seconds = time.monotonic() - began
         result = {0: PASSES, 1: SHOWS}.get(code, LATE if seconds >= self.limit else BROKEN)
-        # Python also exits with 1 for an uncaught error, such as a missing import.
-        if result == SHOWS and re.search(r"^\w+Error: .*\s*\Z", output, re.MULTILINE):
+        if result == SHOWS and has_crashed(output):
             result = BROKEN
         return Outcome(bug, case, result, seconds, output)
 

@@ -1,5 +1,6 @@
 """Primary (wal_level=logical), a standby with a slot behind a relay with a delay, an ordinary role."""
 
+import contextlib
 import queue
 
 from kit import *
@@ -14,10 +15,11 @@ class Relay:
             q = queue.Queue()
 
             def out():
-                while (it := q.get())[1]:
-                    time.sleep(max(0, it[0] - time.monotonic()))
-                    b.sendall(it[1])
-                b.close()
+                # Either server may stop while bytes are still delayed.
+                with b, contextlib.suppress(OSError):
+                    while (it := q.get())[1]:
+                        time.sleep(max(0, it[0] - time.monotonic()))
+                        b.sendall(it[1])
 
             threading.Thread(target=out, daemon=True).start()
             try:
@@ -30,7 +32,11 @@ class Relay:
         def run():
             while True:
                 a = s.accept()[0]
-                b = socket.create_connection(("127.0.0.1", to))
+                try:
+                    b = socket.create_connection(("127.0.0.1", to))
+                except OSError:
+                    a.close()
+                    continue
                 for x in (a, b):
                     x.setsockopt(6, socket.TCP_NODELAY, 1)
                 threading.Thread(target=pump, args=(a, b, 0), daemon=True).start()

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """wal_level=logical, an ordinary role, one synchronous standby with a slot, and another program that writes 200 rows a second
-to the same server. The standby's answers come 1.5 s late. larkwire-start confirms every payment; now payments run and get 409.
+to the same server. The standby's answers come 1.5 s late. Payments run and get 409.
 --control: wal_level=replica."""
 
 from plain import *
