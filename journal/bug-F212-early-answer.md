@@ -22,7 +22,8 @@ OkHttp, and waits in memory, up to 64 MiB. With another HTTP/2 server a write of
 
 **What cannot be fixed.** A backend has been sent a whole body, and then begins a 200 of unknown length. Either it has read the
 body and streams until it is cancelled, or it has yet to read. The edge sees the same bytes and acknowledgements in both cases. Closing must end the first
-(F241), so it ends the second too, as it does in plain OkHttp. The manual tells such a backend to answer 202.
+(F241), so it ends the second too, as it does in plain OkHttp. Since [F419](bug-F419-closed-200-lost-a-held-body.md) it does so no sooner than 5 s after the upload. That narrows this bug and
+does not end it: the case passed with its reader 2 s late, so the reader is now 8 s late.
 
 **Test.** `OkHttpUploadsTest.kt`: "an upload is whole although its early-long answer is closed", the same for events, and "an upload that stalls
 after its answer fails the call". `test_python.py`: `test_releasing_a_call_after_its_head_does_not_cut_its_upload`. Those failed before.

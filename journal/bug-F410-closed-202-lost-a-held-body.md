@@ -14,4 +14,4 @@ Our first fix asked whether the body was whole and had come with no length. Its 
 
 **Test.** `told_uploads::a_dropped_202_does_not_lose_a_body_that_the_edge_has_held_back`, and the test after it.
 
-**Left.** A 200 of unknown length that begins once the socket has taken the body is still cancelled at once (F419, open), for the reason in F212.
+**Left.** A 200 of unknown length that begins once the socket has taken the body was still cancelled at once ([F419](bug-F419-closed-200-lost-a-held-body.md)).

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An aiohttp handler begins a 200 of unknown length, and reads its upload 2 s later. The app has closed the response by then.
+"""An aiohttp handler begins a 200 of unknown length, and reads its upload 8 s later. The app has closed the response by then.
 
 --control answers 202.
 """
@@ -19,7 +19,7 @@ async def scene():
         response = web.StreamResponse(status=202 if CONTROL else 200)
         await response.prepare(request)
         await response.write(b"accepted")
-        await asyncio.sleep(2)
+        await asyncio.sleep(8)
         try:
             read.set_result(len(await request.read()))
         except OSError:

@@ -17,12 +17,13 @@ use larkwire::semantics;
 use larkwire::server::{Allowance, Hold, Protocol};
 use larkwire::upload_mark::{OVER, UNSIZED, UPLOAD};
 use larkwire::{Body, BoxError, Timeouts};
+use tokio::time::Instant;
 
 use super::connection::Connection;
 use super::delivery::Delivery;
 use super::last_byte::LastByte;
 use super::late_upload::{LateUpload, Link, stalled};
-use super::told_upload::{Relaying, ToldUpload};
+use super::told_upload::{ReadOn, Relaying, ToldUpload};
 use super::transport::LATE_UPLOAD;
 use super::tunnel;
 use super::upload::Upload;
@@ -31,6 +32,10 @@ use crate::config::RouteSettings;
 use crate::head::Head;
 use crate::headers::{self, Removed};
 use crate::progress::{Progress, unless_stalled};
+
+/// How long a backend has to read a body, if its client may have dropped the response in order to stop it. Nothing
+/// shows the edge which backends still need the time, so each cancellation can be this late.
+const BEFORE_CANCELLING: Duration = Duration::from_secs(5);
 
 type Polled = Poll<Option<Result<Frame<Bytes>, BoxError>>>;
 
@@ -64,6 +69,8 @@ struct Relay {
     progress: Progress,
     rest: Rest,
     late_upload: Option<LateUpload>,
+    /// When the response began, or its late upload ended.
+    uploaded: Instant,
 }
 
 /// What becomes of the rest of a request when its response has ended.
@@ -136,6 +143,7 @@ pub(super) fn response(
     let mut relay = Relay {
         early: None,
         late_upload: is_uploading.then(|| LateUpload::start(link.clone(), progress.clone(), upload_limit)),
+        uploaded: Instant::now(),
         source: Some(link),
         has_length: length.is_some(),
         removed,
@@ -163,19 +171,25 @@ pub(super) fn response(
     relay._read_ahead = allowance.map(|allowance| allowance.count(read_ahead));
     let is_bodiless = semantics::is_bodiless(request.method == Method::HEAD, status);
     // Any other may be a stream that only a reset ends.
-    let may_read_on = is_uploading || status != StatusCode::OK || length.is_some();
-    let reads_on = |relay: &Relay| relay.source.as_ref().filter(|_| may_read_on).map(Link::tasks);
+    let is_receipt = is_uploading || status != StatusCode::OK || length.is_some();
+    let patience = match delivery {
+        Delivery::Keyed => None,
+        _ if request.was_held || is_told && is_receipt => Some(LATE_UPLOAD),
+        Delivery::AtMostOnce if !is_over_at_its_end => Some(BEFORE_CANCELLING),
+        Delivery::AtMostOnce | Delivery::Repeatable(_) => None,
+    };
+    let reads_on = (relay.source.as_ref().zip(patience).filter(|_| owes_body))
+        .map(|(link, patience)| ReadOn { tasks: link.tasks(), patience });
     if is_told && owes_body && !is_bodiless {
         if is_uploading {
             let length = response.headers_mut().remove(CONTENT_LENGTH);
             response.headers_mut().insert(UPLOAD, length.unwrap_or(UNSIZED));
         }
-        let reads_on = reads_on(&relay);
         return Relayed::Now(response.map(|()| Body::new(ToldUpload::new(relay, is_uploading, reads_on))));
     }
-    let response = response.map(|()| match reads_on(&relay).filter(|_| request.was_held && owes_body) {
+    let response = response.map(|()| match reads_on {
         None => Body::new(relay),
-        tasks => Body::new(ToldUpload::new(relay, false, tasks)),
+        reads_on => Body::new(ToldUpload::new(relay, false, reads_on)),
     });
     // A server that has all it needs for a response drops the body, and would take the request's end with it.
     let is_http1 =
@@ -203,6 +217,10 @@ impl Relaying for Relay {
             }
         }
         Poll::Ready(Ok(None))
+    }
+
+    fn uploaded(&self) -> Option<Instant> {
+        self.late_upload.is_none().then_some(self.uploaded)
     }
 }
 
@@ -241,7 +259,7 @@ impl Relay {
     fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
         let Some(upload) = &mut self.late_upload else { return Poll::Ready(Ok(())) };
         let outcome = ready!(upload.poll(cx));
-        self.late_upload = None;
+        (self.late_upload, self.uploaded) = (None, Instant::now());
         if outcome.is_err() && (self.rest == Rest::Awaited || self.progress.has_failed()) {
             (self.source, self.early) = (None, None);
             return Poll::Ready(outcome);

@@ -1,7 +1,8 @@
-//! A success for a client that takes its upload for over, or has asked to be told when it is, and may drop the response.
+//! A success for a write. Its client may have asked to be told when the upload is over, and may then drop the response.
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http_body::{Body as HttpBody, Frame, SizeHint};
@@ -9,9 +10,8 @@ use http_body_util::BodyExt;
 use larkwire::BoxError;
 use larkwire::upload_mark::piece;
 use tokio::runtime::Handle;
+use tokio::time::{Instant, timeout_at};
 use tokio_util::task::TaskTracker;
-
-use super::transport::LATE_UPLOAD;
 
 /// The most of a dropped response that is read and thrown away.
 const MAX_DISCARDED_BYTES: usize = 8 << 20;
@@ -20,18 +20,27 @@ const MAX_DISCARDED_BYTES: usize = 8 << 20;
 pub(super) trait Relaying: HttpBody<Data = Bytes, Error = BoxError> + Send + Unpin + 'static {
     /// The body's next bytes while the upload goes on, and `None` once that is over.
     fn poll_during_upload(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<Bytes>, BoxError>>;
+
+    /// When the response had begun and the upload was over, if it is.
+    fn uploaded(&self) -> Option<Instant>;
+}
+
+/// The backend may have yet to read what it has been sent, and resetting its connection would lose that.
+pub(super) struct ReadOn {
+    pub(super) tasks: TaskTracker,
+    /// How long it has for that, from the end of the upload or from a drop that comes before it.
+    pub(super) patience: Duration,
 }
 
 pub(super) struct ToldUpload<R: Relaying> {
     /// `None` only while this is dropped.
     relay: Option<R>,
     owes_mark: bool,
-    /// Set if the backend may have yet to read what it has been sent. Resetting its connection would lose that.
-    reads_on: Option<TaskTracker>,
+    reads_on: Option<ReadOn>,
 }
 
 impl<R: Relaying> ToldUpload<R> {
-    pub(super) fn new(relay: R, owes_mark: bool, reads_on: Option<TaskTracker>) -> Self {
+    pub(super) fn new(relay: R, owes_mark: bool, reads_on: Option<ReadOn>) -> Self {
         Self { relay: Some(relay), owes_mark, reads_on }
     }
 }
@@ -69,10 +78,15 @@ impl<R: Relaying> HttpBody for ToldUpload<R> {
 impl<R: Relaying> Drop for ToldUpload<R> {
     fn drop(&mut self) {
         let open = self.relay.take().filter(|relay| !self.owes_mark && !relay.is_end_stream());
-        let (Some(mut relay), Some(tasks), Ok(_)) = (open, &self.reads_on, Handle::try_current()) else {
+        let (Some(mut relay), Some(reads_on), Ok(_)) = (open, &self.reads_on, Handle::try_current()) else {
             return;
         };
-        tasks.spawn(tokio::time::timeout(LATE_UPLOAD, async move {
+        let now = Instant::now();
+        let until = relay.uploaded().unwrap_or(now) + reads_on.patience;
+        if until <= now {
+            return;
+        }
+        reads_on.tasks.spawn(timeout_at(until, async move {
             let mut discarded = 0;
             while discarded <= MAX_DISCARDED_BYTES
                 && let Some(Ok(frame)) = relay.frame().await

@@ -1,6 +1,6 @@
-//! A client that asks to be told when its upload is over, and then drops the response.
+//! A client that drops a success once its upload is over, whether or not it has asked to be told of that.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use http::{Request, Response};
 use http_body::Frame;
@@ -134,9 +134,47 @@ async fn a_dropped_202_does_not_lose_a_body_that_the_edge_has_held_back() {
 }
 
 #[tokio::test]
-async fn a_dropped_202_to_a_short_body_with_no_length_is_cancelled_at_once() {
+async fn a_dropped_202_to_a_short_body_with_no_length_is_soon_cancelled() {
     let (site, mut backend) = Site::with_mock("").await;
     let (_client, mut exchange) = drop_the_202(&site, &mut backend, 2).await;
     exchange.body().await;
     timeout(Duration::from_secs(20), exchange.closed()).await.expect("it was read on");
+}
+
+/// Drops a 200 of unknown length that begins once all of `sent` is at the backend. Returns how long after its head
+/// the backend's connection was ended.
+async fn time_left_to_read(sent: Request<Body>, kind: &str) -> Duration {
+    let (site, mut backend) = Site::with_mock("").await;
+    let serve = async {
+        let mut exchange = backend.next().await;
+        // To the edge, a body in a server's buffer looks the same as one that its handler has read.
+        exchange.body().await;
+        let began = Instant::now();
+        exchange
+            .write(format!("HTTP/1.1 200 \r\ncontent-type: {kind}\r\ntransfer-encoding: chunked\r\n\r\n"))
+            .await;
+        exchange.closed().await;
+        began.elapsed()
+    };
+    let client = site.client();
+    tokio::join!(async { drop(client.send(sent).await.unwrap()) }, serve).1
+}
+
+#[tokio::test]
+async fn a_dropped_200_of_unknown_length_leaves_time_to_read_the_body_and_is_then_cancelled() {
+    let plain = || request("PUT", "/", &[("content-length", "20000")], vec![b'u'; 20_000]);
+    let cases = ["text/plain", "text/event-stream"]
+        .into_iter()
+        .flat_map(|kind| [upload(10), upload(20_000), plain()].map(|sent| time_left_to_read(sent, kind)));
+    let times = futures_util::future::join_all(cases).await;
+    assert!(times.iter().all(|time| (5..25).contains(&time.as_secs())), "{times:?}");
+}
+
+#[tokio::test]
+async fn a_dropped_200_leaves_the_full_time_to_read_a_body_that_the_edge_has_held_back() {
+    let (sender, body) = channel();
+    sender.send(Frame::data(vec![b'1'; 128 * 1024].into())).unwrap();
+    drop(sender);
+    let sent = request("PUT", "/", &[("content-type", "application/json")], body);
+    assert!(time_left_to_read(sent, "text/plain").await >= Duration::from_secs(30));
 }
