@@ -6,7 +6,7 @@ use futures_util::FutureExt;
 use http::Extensions;
 use http_body_util::BodyExt;
 use larkwire::Body;
-use larkwire::client::{AfterUpload, Meter, SentHandle};
+use larkwire::client::{Meter, SentHandle};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -124,7 +124,6 @@ impl Call {
     {
         let (sent, mut extensions) = (SentHandle::default(), Extensions::new());
         extensions.insert(sent.clone());
-        extensions.insert(AfterUpload);
         let challenge = ChallengeSlot::default();
         extensions.insert(challenge.clone());
         let response = send(extensions);

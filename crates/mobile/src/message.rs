@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use http::{Extensions, HeaderMap, HeaderName, HeaderValue};
-use larkwire::client::{Keyed, SafeToRunLate, Status, Unkeyed};
+use larkwire::client::{AfterUpload, Keyed, SafeToRunLate, Status, Unkeyed};
 use larkwire::{Body, Timeouts};
 
 use crate::{BypassProxy, Handle, Metrics, RequestError, metrics};
@@ -130,6 +130,7 @@ impl Request {
                 let (client, mut request) = ready?;
                 let slot = extensions.get::<ChallengeSlot>().cloned();
                 request.extensions_mut().extend(extensions);
+                request.extensions_mut().insert(AfterUpload);
                 let sent = match (&handle, first_use) {
                     (Some(handle), None) => client.resume(handle.inner(), request).await,
                     (_, Some(mut prepared)) => {

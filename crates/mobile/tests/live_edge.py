@@ -10,13 +10,14 @@ import base64
 import gzip
 import hashlib
 import os
+import re
 import signal
 import ssl
 import subprocess
 import sys
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -50,6 +51,7 @@ class Backend(BaseHTTPRequestHandler):
     """Each path ends in a name that keeps one test's counts apart from another's."""
 
     counts: ClassVar[Counter[str]] = Counter()
+    keys: ClassVar[defaultdict[str, list[str]]] = defaultdict(list)
     renew: Callable[[], None]
 
     def do_POST(self) -> None:
@@ -59,9 +61,11 @@ class Backend(BaseHTTPRequestHandler):
         if action.startswith("early"):
             return self.answer_early(action, name)
         body = self.rfile.read(int(self.headers["content-length"] or 0))
+        if asker := re.search(r"of=([\w-]+)", self.path):
+            self.keys[asker[1]].append(self.headers["idempotency-key"] or "none")
         if action == "token":
             return self.answer(b"fresh", 200 if name == "valid" else 401)
-        if action == "guarded" and self.headers["authorization"] != "fresh":
+        if action.startswith("guarded") and self.headers["authorization"] != "fresh":
             return self.answer(b"", 401)
         if action == "challenged" and self.headers["authorization"] != "fresh":
             return self.answer(b"expired", 401, **{"www-authenticate": 'Bearer realm="pay"'})
@@ -74,6 +78,8 @@ class Backend(BaseHTTPRequestHandler):
         if action in ("quiet", "quiet-unsized", "cut-later", "events", "lines"):
             return self.do_GET()
         self.counts[name] += 1
+        if action.startswith("guarded"):
+            self.keys[name].append(self.headers["idempotency-key"] or "none")
         if action.startswith("held"):
             self.wait_for_release(name)
         if action in ("pay", "guarded", "challenged", "held"):
@@ -100,7 +106,7 @@ class Backend(BaseHTTPRequestHandler):
         elif action == "see-other":
             self.answer(b"", 303, location=f"/count/{name}")
         else:
-            assert action == "crash"
+            assert action.endswith("crash")
 
     def do_PUT(self) -> None:
         self.do_POST()
@@ -136,6 +142,8 @@ class Backend(BaseHTTPRequestHandler):
         if action == "early-long":
             answering.join()
         if action == "early-stalled":
+            answering.join()
+            self.counts[f"{name} answered is released"] = 1
             return self.wait_for_release(name)
         time.sleep(1)
         self.counts[name] = self.read_upload() or -1
@@ -155,6 +163,11 @@ class Backend(BaseHTTPRequestHandler):
         _, action, name = self.path.partition("?")[0].split("/")[-3:]
         if action == "count":
             self.answer(str(self.counts[name]).encode())
+        elif action == "keys":
+            self.answer("\n".join(self.keys[name]).encode())
+        elif action == "answered":
+            self.wait_for_release(f"{name} answered")
+            self.answer(b"")
         elif action == "release":
             self.counts[f"{name} is released"] = 1
             self.answer(b"")
@@ -230,6 +243,10 @@ class Backend(BaseHTTPRequestHandler):
         pass
 
 
+class Server(ThreadingHTTPServer):
+    request_queue_size = 128
+
+
 @contextmanager
 def serving(*command: str) -> Iterator[tuple[str, subprocess.Popen[str]]]:
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env={"RUST_LOG": "error"}) as server:
@@ -279,7 +296,7 @@ def no_ledger(folder: Path) -> int:
 def main(larkwire: str, folder_name: str, *command: str) -> int:
     folder = Path(folder_name)
     make_certificates(folder)
-    backend = ThreadingHTTPServer(("127.0.0.1", 0), Backend)
+    backend = Server(("127.0.0.1", 0), Backend)
     threading.Thread(target=backend.serve_forever, daemon=True).start()
     with serving(larkwire, "backend", "--listen", "127.0.0.1:0", "--threads", "1") as (fast, _):
         (folder / "edge.toml").write_text(CONFIG.format(test_port=backend.server_port, fast=fast))

@@ -74,6 +74,16 @@ class Binding(unittest.IsolatedAsyncioTestCase):
             await asyncio.sleep(0.02)
         self.assertEqual(await self.count(), 20_000_000)
 
+    async def test_send_gives_no_success_for_an_upload_that_its_server_never_reads(self):
+        url = f"https://{os.environ['NO_LEDGER']}/early-stalled/{self.name}"
+        upload = Request(url=url, method="POST", body=bytes(40_000_000))
+        sending = asyncio.ensure_future(new_client(edges=[]).send(upload))
+        await self.get(f"/answered/{self.name}")
+        await asyncio.wait([sending], timeout=1)
+        await self.get(f"/release/{self.name}")
+        with self.assertRaises(RequestError.OutcomeUnknown):
+            await sending
+
     async def test_a_streamed_body_is_whole_even_if_reads_are_cancelled(self):
         call, body = self.client.start(Request(url=f"{URL}/bytes/3000000")), b""
         while True:
