@@ -53,5 +53,20 @@ def _free_abandoned_results(module: dict[str, Any]) -> None:
     module["_uniffi_rust_call_async"] = call_and_free
 
 
+def _never_copy_pointers(module: dict[str, Any]) -> None:
+    """Each object owns a pointer into Rust. Python's own copy of that would outlive it, and then name another."""
+
+    def refuse(self: object) -> None:
+        raise TypeError(f"cannot pickle a larkwire.{type(self).__name__}")
+
+    for each in module.values():
+        if "_uniffi_clone_handle" in getattr(each, "__dict__", ()):
+            each.__copy__ = lambda self: self
+            each.__deepcopy__ = lambda self, _memo: self
+            each.__reduce__ = refuse
+    module["Handle"].__reduce__ = lambda self: (type(self).parse, (self.stored(),))
+
+
 _relay_wake_ups(globals())
+_never_copy_pointers(globals())
 _free_abandoned_results(globals())

@@ -1,7 +1,9 @@
 """The Python binding against a live edge. Run it with test.sh."""
 
 import asyncio
+import copy
 import os
+import pickle
 import subprocess
 import sys
 import unittest
@@ -83,6 +85,21 @@ class Binding(unittest.IsolatedAsyncioTestCase):
         await self.get(f"/release/{self.name}")
         with self.assertRaises(RequestError.OutcomeUnknown):
             await sending
+
+    async def test_a_copy_of_a_handle_stays_that_of_its_payment(self):
+        for copied in (copy.copy, copy.deepcopy, lambda it: pickle.loads(pickle.dumps(it))):
+            keys, copies = [], []
+            for _ in range(20):
+                handle = await self.client.prepare(self.payment("pay"))
+                keys.append(handle.key())
+                copies.append(copied(handle))
+            self.assertEqual([handle.key() for handle in copies], keys)
+
+    async def test_a_client_or_a_call_is_its_own_copy_and_cannot_be_pickled(self):
+        for each in (self.client, self.client.start(Request(url=f"{URL}/bytes/1"))):
+            self.assertIs(copy.copy(each), each)
+            self.assertIs(copy.deepcopy(each), each)
+            self.assertRaises(TypeError, pickle.dumps, each)
 
     async def test_a_streamed_body_is_whole_even_if_reads_are_cancelled(self):
         call, body = self.client.start(Request(url=f"{URL}/bytes/3000000")), b""
