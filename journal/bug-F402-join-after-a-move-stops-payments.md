@@ -12,5 +12,11 @@ Mending before the join, as the tester suggested, would have given an empty stor
 
 **Test.** The last three in `copies`.
 
-**Undone, so it is open.** The next tester ran `join` on the host of an edge whose container had a machine ID of its own. The command took a live shard for a copy, marked it, and
-its payments stopped. Nothing had been moved. A command cannot judge a file's home by its own machine. Not tried: comparing only the file's birth time there. The three tests went with the fix.
+**That fix was undone.** The next tester ran `join` on the host of an edge whose container had a machine ID of its own. The command took a live shard for a copy, marked it, and
+its payments stopped. Nothing had been moved. A command cannot judge a file's home by its own machine.
+
+**Second fix,** as that tester suggested. The first is back, but a command touches a shard that it was not told about only if no edge has noted the file's birth time.
+For a ledger of 0.2.0, which has no such notes, the file must be younger than its last tick. The command also notes the boot ID, so that an edge in a container
+does not take the same file for a copy a second time. A copy by blocks keeps its birth time, so only an edge notices that one, and a `join` before it still stops payments.
+
+**Test.** `copies::a_join_from_outside_the_edges_container_takes_no_live_shard_for_a_copy` fails with the first fix, and the three before it fail with neither.

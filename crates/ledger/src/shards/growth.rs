@@ -85,6 +85,7 @@ impl Growth {
         if is_unused && replace.is_empty() && self.stores.map.is_none() && self.stores.is_empty(0).await? {
             return self.set_up().await;
         }
+        self.stores.move_in(&replace).await?;
         let (map, has_grown) = self.with_newcomers(&replace).await?;
         match has_grown || !replace.is_empty() {
             true => {

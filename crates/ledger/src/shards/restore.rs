@@ -43,6 +43,9 @@ impl Stores {
             self.sessions[shard].check_intact()?;
             self.sessions[shard].move_in()?;
         }
+        self.move_in(restored).await?;
+        let map = self.map.clone().unwrap_or(map);
+        self.check_joined_but(restored)?;
         // With no shard left of it, the earlier ledger is another one, as the original of a lone store's backup is.
         let is_whole = map.slots.iter().all(|slot| restored.contains(&slot.home));
         let overlap = if is_whole { None } else { Some(self.overlap(&map, restored).await?) };
@@ -124,7 +127,17 @@ impl Stores {
                 self.sessions[shard].date_loss(end).await?;
             }
         }
-        self.change_offsets(map, shards, now).await
+        let mut moved = shards.to_vec();
+        if self.are_copies {
+            // From now on, no original can be listed among them.
+            for shard in
+                (0..map.shards.len()).filter(|&it| self.members[it].is_some() && !shards.contains(&it))
+            {
+                map.shards[shard].offset += step();
+                moved.push(shard);
+            }
+        }
+        self.change_offsets(map, &moved, now).await
     }
 
     /// Publishes `map`, in which `shards` have new offsets, and sets their clocks to the ledger's time by those.

@@ -27,7 +27,7 @@ pub(crate) struct Stores {
 impl Stores {
     /// Connects to stores that are the shards of one ledger, or are not shards yet.
     pub(crate) async fn open(location: &str, if_missing: IfMissing) -> Result<Self, Error> {
-        let (mut sessions, mut said) = (Vec::new(), Vec::new());
+        let mut sessions = Vec::new();
         for location in locations(location) {
             let mut session = Session::new(location, if_missing)?;
             // A deposed primary may answer first. The second try prefers the other servers.
@@ -35,15 +35,39 @@ impl Stores {
                 Err(Error::Unavailable(_)) => session.commit(&[]).await,
                 result => result,
             }?;
-            said.push(Some(Member::read(&mut session).await?));
             sessions.push(session);
+        }
+        let mut stores =
+            Self { sessions, members: Vec::new(), map: None, replaced: Vec::new(), are_copies: false };
+        stores.ask(&[]).await?;
+        Ok(stores)
+    }
+
+    /// Has each shard find out whether it is a copy, as it does when an edge opens it. A copy that learnt so only after
+    /// its next map would be refused beside the stores that came with that map. The places that are `lost` get other stores.
+    pub(super) async fn move_in(&mut self, lost: &[usize]) -> Result<(), Error> {
+        for (session, _) in self.sessions.iter_mut().zip(&self.members).filter(|(_, it)| it.is_some()) {
+            session.move_in_if_new_file()?;
+        }
+        self.ask(lost).await
+    }
+
+    /// Reads what each store says of itself.
+    async fn ask(&mut self, lost: &[usize]) -> Result<(), Error> {
+        let mut said = Vec::new();
+        for (shard, session) in self.sessions.iter_mut().enumerate() {
+            let mut member = Member::read(session).await?;
+            // Such a store is no original either.
+            member.is_copy |= member.membership.is_none() && lost.contains(&shard);
+            said.push(Some(member));
         }
         let members = Vec::from_iter(said.iter().flatten().map(|member| member.membership.clone()));
         let map = Map::agreed(&members.iter().map(Option::as_ref).collect::<Vec<_>>())?.cloned();
         let cause = |shard| Some((shard, member::check_place(&said, shard, map.as_ref()?).err()?));
         let replaced = (0..members.len()).filter_map(cause).collect();
         let are_copies = map.as_ref().is_some_and(|map| member::are_copies(&said, map));
-        Ok(Self { sessions, members, map, replaced, are_copies })
+        (self.members, self.map, self.replaced, self.are_copies) = (members, map, replaced, are_copies);
+        Ok(())
     }
 
     /// Connects to a whole ledger: one store, or every shard that holds keys.

@@ -13,13 +13,16 @@ use crate::hash::hash;
 use crate::{claimant, clock};
 
 /// What a copy of the file does not inherit, and a reboot, a new name or another container does not change.
+#[cfg_attr(test, derive(Default))]
 pub(super) struct Home {
     /// The file's birth time in nanoseconds. On a file system that keeps none, its inode's number with the sign bit set.
     born: Option<i64>,
     /// A hash of the machine's ID.
     machine: Option<[u8; 32]>,
-    /// The kernel's boot ID, if the file is on a volume. Containers with different machine IDs may share that.
+    /// The kernel's boot ID.
     boot: Option<String>,
+    /// Whether the file is off the root file system, where containers with different machine IDs may share it.
+    is_on_volume: bool,
     /// The serial numbers of the file's disk, which a copy of its blocks does not have.
     serials: Vec<String>,
 }
@@ -37,7 +40,8 @@ impl Home {
                 .map_or_else(Vec::new, |file| serials(Path::new("/sys/dev/block"), file.dev())),
             born: born.or(file.map(|file| (file.ino() | 1 << 63).cast_signed())),
             machine: machine.map(|id| hash("machine", [&id[..]])),
-            boot: claimant::boot_id().filter(|_| !is_on_root),
+            boot: claimant::boot_id(),
+            is_on_volume: !is_on_root,
         }
     }
 
@@ -53,8 +57,8 @@ impl Home {
                 FROM homes),
             ?1 / 1000000 > (SELECT min(at) FROM (SELECT now AS at FROM ledger UNION ALL SELECT heard FROM sessions)),
             FALSE)";
-        let is_new: bool =
-            tx.query_row(sql, params![self.born, self.machine, self.boot], |row| row.get(0))?;
+        let boot = self.boot.as_ref().filter(|_| self.is_on_volume);
+        let is_new: bool = tx.query_row(sql, params![self.born, self.machine, boot], |row| row.get(0))?;
         let is_copy = self.move_to_disk(&tx)? || is_new;
         // A copy that an earlier release has gone on using has taken its original's place already. One that was made
         // before it became a shard has inherited no place.
@@ -73,6 +77,14 @@ impl Home {
         }
         tx.commit()?;
         Ok(is_copy)
+    }
+
+    /// Whether the file is a copy by its birth time alone, which is the same from inside a container and outside. An inode's
+    /// number is not compared with a time.
+    pub(super) fn is_new_file(&self, db: &Connection) -> rusqlite::Result<bool> {
+        let sql = "SELECT coalesce((SELECT min(born <> ?1 AND (born < 0) = (?1 < 0)) FROM homes), ?1 / 1000000 > ticked_at, FALSE)
+            FROM ledger";
+        db.query_row(sql, [self.born], |row| row.get(0))
     }
 
     /// Notes that this very file becomes a shard, though no edge may have opened it yet.
@@ -125,7 +137,7 @@ mod tests {
         let mut db = ledger();
         let homes = [(1, Some(1)), (1, Some(1)), (1, Some(2)), (1, Some(2)), (1, None), (2, None), (2, None)];
         let is_copy = homes.map(|(born, machine)| {
-            Home { born: Some(born), machine: machine.map(|id| [id; 32]), boot: None, serials: vec![] }
+            Home { born: Some(born), machine: machine.map(|id| [id; 32]), ..Home::default() }
                 .move_in(&mut db)
                 .unwrap()
         });
@@ -134,9 +146,15 @@ mod tests {
 
         // A volume: two containers, a reboot, and then a copy of its blocks on another machine.
         let is_copy = [(3, "a"), (4, "a"), (4, "b"), (5, "c")].map(|(machine, boot)| {
-            Home { born: Some(3), machine: Some([machine; 32]), boot: Some(boot.into()), serials: vec![] }
-                .move_in(&mut db)
-                .unwrap()
+            Home {
+                born: Some(3),
+                machine: Some([machine; 32]),
+                boot: Some(boot.into()),
+                is_on_volume: true,
+                ..Home::default()
+            }
+            .move_in(&mut db)
+            .unwrap()
         });
         assert_eq!(is_copy, [true, false, false, true]);
     }
@@ -153,7 +171,7 @@ mod tests {
             [("a", ""), ("a", ""), ("a", "x"), ("", ""), ("b", "y"), ("b", "y")].map(|(serial, wwid)| {
                 fs::write(disk.join("serial"), format!("{serial}\n")).unwrap();
                 fs::write(disk.join("wwid"), wwid).unwrap();
-                Home { born: Some(1), machine: None, boot: None, serials: serials(sys.path(), 1) }
+                Home { born: Some(1), serials: serials(sys.path(), 1), ..Home::default() }
                     .move_in(&mut db)
                     .unwrap()
             });

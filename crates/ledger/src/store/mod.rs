@@ -266,6 +266,15 @@ impl Session {
         }
     }
 
+    /// The same if the file itself shows that no edge has opened it. An operator's machine may not be its edges'.
+    pub(crate) fn move_in_if_new_file(&mut self) -> Result<(), Error> {
+        let is_new = match &mut self.store {
+            Store::Sqlite(store) => store.is_new_file()?,
+            Store::Postgres(_) => false,
+        };
+        if is_new { self.move_in() } else { Ok(()) }
+    }
+
     /// Replaces the map if it has the `previous` version. Each batch that writes a claim either commits before this
     /// or reports the new version. It is durable once a later batch is.
     pub(crate) async fn write_map(

@@ -194,6 +194,11 @@ impl Sqlite {
         self.with_connection(|db| db.query_row("SELECT EXISTS (SELECT 1 FROM copied)", [], |row| row.get(0)))
     }
 
+    pub(super) fn is_new_file(&mut self) -> Result<bool, Error> {
+        let home = Home::of(&self.path);
+        self.with_connection(|db| home.is_new_file(db))
+    }
+
     pub(super) fn move_in(&mut self) -> Result<(), Error> {
         let home = Home::of(&self.path);
         self.with_connection(|db| home.move_in(db).map(drop))

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use larkwire_ledger::operator::Operator;
-use larkwire_ledger::{Decision, Error, Ledger, Reclaim, Status};
+use larkwire_ledger::{Decision, Error, Growth, Ledger, Reclaim, Status};
 
 use crate::support::*;
 
@@ -102,5 +102,66 @@ async fn a_ledger_that_is_moved_and_then_grows_before_an_edge_opens_it_takes_pay
     spread_shards(&listed([&moved, &second])).await;
     let edge = Ledger::open(&listed([&moved, &second]), options()).await.unwrap();
     assert_eq!(replays(&edge, &many("before")).await, many("before").len());
+    pay_all(&edge, &many("new")).await;
+}
+
+#[tokio::test]
+async fn shards_that_are_all_moved_and_then_grow_before_an_edge_opens_them_take_payments() {
+    let ([_, second, first_copy, second_copy], third) = (&copied().await, Store::sqlite());
+    let grown = listed([first_copy, second_copy, &third]);
+    join_shards(&grown).await;
+    let edge = Ledger::open(&grown, options()).await.unwrap();
+    spread_shards(&grown).await;
+    assert_eq!(replays(&edge, &many("before")).await, many("before").len());
+    pay_all(&edge, &many("new")).await;
+    let error = Operator::open(&listed([first_copy, second, &third])).await.err().unwrap();
+    assert!(error.to_string().contains("replaced"), "{error}");
+}
+
+#[tokio::test]
+async fn so_do_they_if_one_is_replaced_or_restored() {
+    for is_restored in [false, true] {
+        let ([first, _, first_copy, second_copy], empty) = (&copied().await, Store::sqlite());
+        let second = if is_restored { second_copy } else { &empty };
+        let moved = listed([first_copy, second]);
+        match is_restored {
+            true => drop(Operator::after_restore(&moved, &[1]).await.unwrap()),
+            false => Growth::open(&moved).await.unwrap().join(Some(1)).await.unwrap(),
+        }
+        assert!(Operator::open(&moved).await.unwrap().accept_loss().await.is_err());
+        accept_loss(&moved).await;
+        pay_all(&Ledger::open(&moved, options()).await.unwrap(), &many("new")).await;
+        assert!(Operator::open(&listed([first, second])).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_join_does_not_let_a_copy_in_beside_an_original() {
+    let ([first, _, _, copy], third) = (&copied().await, Store::sqlite());
+    let error = Growth::open(&listed([first, copy, &third])).await.unwrap().join(None).await.unwrap_err();
+    assert!(error.to_string().contains("is a copy"), "{error}");
+}
+
+#[tokio::test]
+async fn a_join_from_outside_the_edges_container_takes_no_live_shard_for_a_copy() {
+    let ([first, second, ..], third) = (&copied().await, Store::sqlite());
+    let edge = open(&listed([first, second])).await;
+    // What an edge with another machine ID notes, and one that is shown no birth time.
+    first.execute("UPDATE homes SET born = -7").await.unwrap();
+    second
+        .execute(
+            "UPDATE homes SET machine = x'07'; DELETE FROM boots; UPDATE disks SET serial = 'x' || serial",
+        )
+        .await
+        .unwrap();
+    let identity = edge.stamp().unwrap().ledger;
+    join_shards(&listed([first, second, &third])).await;
+    assert_eq!(
+        Operator::open(&listed([first, second])).await.unwrap().stamp().await.unwrap().ledger,
+        identity
+    );
+    for store in [first, second] {
+        assert_eq!(store.number("SELECT count(*) FROM homes").await, 1);
+    }
     pay_all(&edge, &many("new")).await;
 }
