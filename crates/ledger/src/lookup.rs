@@ -172,13 +172,17 @@ impl Lookup<'_> {
         // A stamp that looks stale most likely is, and a claim that is written for nothing would be left in
         // doubt by a crash. So would one for a key that is still on the shard that its slot is leaving.
         // So would one for a retry that is only to be redirected again.
-        let may_be_redirected = origin == Origin::Caller && self.payment().may_redirect;
+        // So would one in quotes beside a settled bare key, once that has expired.
+        let is_quoted =
+            |address: &Address| address.role == Role::Claimed && address.key != address.key.bare();
+        let looks_first =
+            origin == Origin::Caller && (self.payment().may_redirect || addresses.iter().any(is_quoted));
         let looks_new = |address: &Address| {
             let view = self.drivers[address.shard].view();
             address.role != Role::Left
                 && view.is_some_and(|view| self.judge_absence(address, view) == Ok(Status::Absent))
         };
-        let mut findings = match !may_be_redirected && addresses.iter().all(looks_new) {
+        let mut findings = match !looks_first && addresses.iter().all(looks_new) {
             true => addresses.iter().map(|_| Finding::ABSENT).collect(),
             false => self.find(addresses).await?,
         };

@@ -97,3 +97,16 @@ async fn a_shard_that_is_down_hides_no_doubt_of_the_others() {
     let held = stores[0].number("SELECT count(*) FROM claims").await.cast_unsigned();
     until("they are counted", async || edge.latest_count_in_doubt(PATIENT).await == Some(held)).await;
 }
+
+#[tokio::test]
+async fn a_retry_in_quotes_writes_no_claim_that_a_kill_could_leave_behind() {
+    let store = Store::sqlite();
+    let ledger = open(&store.location()).await;
+    let bare = attempt("a-key-of-16-bytes");
+    pay(&ledger, &bare).await;
+    let watch = "CREATE TABLE written (id BLOB);
+        CREATE TRIGGER watch AFTER INSERT ON claims BEGIN INSERT INTO written VALUES (NEW.id); END";
+    store.execute(watch).await.unwrap();
+    assert_eq!(refusal(&ledger, &Attempt { key: key("\"a-key-of-16-bytes\""), ..bare }).await, paid());
+    assert_eq!(store.number("SELECT count(*) FROM written").await, 0);
+}
