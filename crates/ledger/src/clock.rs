@@ -17,7 +17,8 @@ use crate::proof;
 /// A ledger's identity and a reading of its clock. A caller repeats it to say when it first tried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
-    /// The ledger's random identity: above zero and below 2^62. It changes when history may be lost.
+    /// The ledger's random identity: above zero and below 2^62. It changes when history may be lost, and a lone
+    /// SQLite ledger's also at a reboot, which voids no stamp.
     pub ledger: u64,
     /// Seconds by the ledger's clock. It starts at Unix time, and stands still while no edge runs.
     pub time: u64,

@@ -15,8 +15,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::clock::{HEARTBEAT, View};
 use crate::key::KeyId;
-use crate::store::{KeyOp, Op, Outcome, Reply, Session, batch_len};
-use crate::{Error, Options};
+use crate::store::{Forebears, KeyOp, Op, Outcome, Reply, Session, batch_len};
+use crate::{Error, Options, Stamp};
 
 /// A gatherer commits a session's batches one after another, but the second can make its way there
 /// meanwhile. On other routes a batch is over by the time that it has been sent.
@@ -70,6 +70,7 @@ struct Health {
     pace: i64,
     /// Whether a release up to 0.2.0 had used the store when this process first reached it.
     had_earlier_release: Option<bool>,
+    forebears: Option<Forebears>,
     /// Why the store must not be used, although it may answer.
     bar: Option<Error>,
 }
@@ -112,6 +113,11 @@ impl Driver {
         let health = self.health.lock();
         let at = health.viewed_at?;
         health.view.filter(|_| at.elapsed() < period + HEARTBEAT && at + BREAK >= since)
+    }
+
+    /// `stamp` under the store's present identity, if it is from before a reboot. A lone store becomes the first shard.
+    pub(crate) fn rename(&self, stamp: Stamp) -> Stamp {
+        self.health.lock().forebears.as_ref().map_or(stamp, |forebears| forebears.rename(stamp))
     }
 
     pub(crate) fn may_have_old_rows(&self) -> bool {
@@ -342,6 +348,7 @@ impl Worker {
         match result {
             Ok(view) => {
                 (health.view, health.zone, health.waiting_since) = (Some(view), self.session.zone(), None);
+                health.forebears = self.session.forebears();
                 let now = std::time::Instant::now();
                 if health.viewed_at.replace(now).is_none_or(|before| now - before > BREAK) {
                     health.in_touch_since = Some(now);

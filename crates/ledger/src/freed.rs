@@ -76,6 +76,9 @@ pub(crate) async fn restamp(
             time = time.max(record::decode(&note)?);
         }
     }
-    let stamp = attempt.stamp.filter(|stamp| stamp.time < time).map(|stamp| Stamp { time, ..stamp });
+    let stamp = attempt
+        .stamp
+        .filter(|stamp| stamp.time < time)
+        .map(|stamp| Stamp { time, ..drivers[0].rename(stamp) });
     Ok(stamp.map(|stamp| Attempt { stamp: Some(stamp), ..attempt.clone() }))
 }

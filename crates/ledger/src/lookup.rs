@@ -11,7 +11,7 @@ use crate::finding::{Finding, Owner};
 use crate::key::KeyId;
 use crate::shards::{Halt, Layout};
 use crate::store::{KeyOp, Op, Outcome, Row};
-use crate::{Attempt, Claim, Decision, Error, Key, Origin, Payment, Reclaim, Status};
+use crate::{Attempt, Claim, Decision, Error, Key, Origin, Payment, Reclaim, Stamp, Status};
 
 /// How many rows of other scopes are read at a time. Each may hold a whole response.
 const STRAYS_AT_ONCE: usize = 4;
@@ -380,8 +380,10 @@ impl Lookup<'_> {
     /// A missing key is new only if this ledger would still remember every attempt since the stamp.
     fn judge_absence(&self, address: &Address, own_view: View) -> Result<Status, Error> {
         let view = self.layout.in_ledger_terms(address.shard, own_view);
+        let ledger = view.stamp().ledger;
+        let is_own = |stamp: Stamp| stamp.ledger == ledger || self.drivers[0].rename(stamp).ledger == ledger;
         Ok(match self.attempt.stamp {
-            Some(stamp) if stamp.ledger != view.stamp().ledger => Status::WrongLedger,
+            Some(stamp) if !is_own(stamp) => Status::WrongLedger,
             Some(stamp) if view.may_have_expired(stamp) => Status::TooOld,
             Some(stamp)
                 if address.role == Role::Claimed

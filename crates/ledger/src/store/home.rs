@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rusqlite::{Connection, OptionalExtension, TransactionBehavior, params};
 use rustix::fs::{Dev, major, minor};
 
+use super::Forebears;
 use crate::hash::hash;
 use crate::{claimant, clock};
 
@@ -21,6 +22,8 @@ pub(super) struct Home {
     machine: Option<[u8; 32]>,
     /// The kernel's boot ID.
     boot: Option<String>,
+    /// When the machine started, in milliseconds.
+    booted_at: Option<i64>,
     /// Whether the file is off the root file system, where containers with different machine IDs may share it.
     is_on_volume: bool,
     /// The serial numbers of the file's disk, which a copy of its blocks does not have.
@@ -41,12 +44,14 @@ impl Home {
             born: born.or(file.map(|file| (file.ino() | 1 << 63).cast_signed())),
             machine: machine.map(|id| hash("machine", [&id[..]])),
             boot: claimant::boot_id(),
+            booted_at: booted_at(),
             is_on_volume: !is_on_root,
         }
     }
 
-    /// Gives the ledger a new identity if edges have opened it only in other homes, and returns whether it did. A copy
-    /// lacks nothing that was there when it was made, so this notes no loss.
+    /// Gives the ledger a new identity if edges have opened it only in other homes, and returns whether they have. A copy
+    /// lacks nothing that was there when it was made, so this notes no loss. A reboot changes the identity too, but
+    /// keeps [the former one](Forebears) good.
     pub(super) fn move_in(&self, db: &mut Connection) -> rusqlite::Result<bool> {
         let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
         let home = params![self.born, self.machine];
@@ -67,11 +72,15 @@ impl Home {
                 AND NOT EXISTS (SELECT 1 FROM (SELECT born FROM joined EXCEPT SELECT born FROM homes) WHERE born = ?2)";
         tx.execute(mark, params![is_copy, self.born])?;
         tx.execute("INSERT INTO homes SELECT ?, ? EXCEPT SELECT * FROM homes", home)?;
-        tx.execute("INSERT OR IGNORE INTO boots VALUES (?)", [&self.boot])?;
-        if is_copy {
+        let is_rebooted = self.move_to_boot(&tx)?;
+        if is_copy || is_rebooted {
+            let identity = clock::new_identity();
+            if !is_copy {
+                Forebears::hand_on(&tx, identity)?;
+            }
             let lost_at: Option<i64> =
                 tx.query_row("SELECT noticed_at FROM losses", [], |row| row.get(0)).optional()?;
-            tx.execute("UPDATE ledger SET identity = ?", [clock::new_identity()])?;
+            tx.execute("UPDATE ledger SET identity = ?", [identity])?;
             tx.execute("DELETE FROM losses", [])?;
             tx.execute("INSERT INTO losses SELECT ?1 WHERE ?1 IS NOT NULL", [lost_at])?;
         }
@@ -93,6 +102,14 @@ impl Home {
             .map(drop)
     }
 
+    /// Whether a ledger that is no shard has not been used since the machine started. The boot ID alone would not show that:
+    /// earlier releases note none, and a container may have its own.
+    fn move_to_boot(&self, db: &Connection) -> rusqlite::Result<bool> {
+        let sql = "SELECT coalesce(ticked_at < ?, FALSE) AND NOT EXISTS (SELECT 1 FROM shard) FROM ledger";
+        Ok(db.execute("INSERT OR IGNORE INTO boots VALUES (?)", [&self.boot])? > 0
+            && db.query_row(sql, [self.booted_at], |row| row.get(0))?)
+    }
+
     /// Whether the ledger has been only on other disks. Another kernel may show more serial numbers, so one that is known will do.
     fn move_to_disk(&self, db: &Connection) -> rusqlite::Result<bool> {
         let has_any: bool = db.query_row("SELECT EXISTS (SELECT 1 FROM disks)", [], |row| row.get(0))?;
@@ -102,6 +119,11 @@ impl Home {
         }
         Ok(is_new)
     }
+}
+
+fn booted_at() -> Option<i64> {
+    let uptime = fs::read_to_string("/proc/uptime").ok()?.split(' ').next()?.parse().ok()?;
+    clock::unix_time().checked_sub(Duration::try_from_secs_f64(uptime).ok()?).map(clock::millis)
 }
 
 /// What Linux shows in `devices` of a disk, or of a partition's disk. It shows nothing for LVM, RAID, btrfs or an overlay.

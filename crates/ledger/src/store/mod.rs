@@ -13,6 +13,7 @@
 
 mod batch;
 mod file;
+mod forebears;
 mod home;
 mod location;
 mod postgres;
@@ -28,6 +29,7 @@ use futures_util::future::ready;
 
 pub(crate) use self::batch::{Answer, ClaimRow, KeyOp, Op, Outcome, Row, Table, batch_len};
 use self::batch::{EXPIRY_STEP, Header, MAX_LISTED, Pending, SESSION_LIFE, steps};
+pub(crate) use self::forebears::Forebears;
 pub(crate) use self::location::locations;
 pub use self::location::{check_location, join_locations};
 use self::location::{check_one_location, is_postgres};
@@ -255,6 +257,14 @@ impl Session {
         match &mut self.store {
             Store::Sqlite(store) => store.is_copy(),
             Store::Postgres(_) => Ok(false),
+        }
+    }
+
+    /// As the last batch found them.
+    pub(crate) fn forebears(&self) -> Option<Forebears> {
+        match &self.store {
+            Store::Sqlite(store) => Some(store.forebears.clone()),
+            Store::Postgres(_) => None,
         }
     }
 

@@ -56,6 +56,8 @@ END;
 CREATE TABLE IF NOT EXISTS homes (born INTEGER, machine BLOB) STRICT;
 CREATE TABLE IF NOT EXISTS boots (id TEXT PRIMARY KEY NOT NULL) STRICT;
 CREATE TABLE IF NOT EXISTS disks (serial TEXT PRIMARY KEY NOT NULL) STRICT;
+-- The identities of earlier boots, each with the second at which it ended: see `forebears.rs`.
+CREATE TABLE IF NOT EXISTS forebears (identity INTEGER NOT NULL, until INTEGER NOT NULL, heir INTEGER NOT NULL) STRICT;
 -- The birth time of the file as it became a shard.
 CREATE TABLE IF NOT EXISTS joined (born INTEGER) STRICT;
 -- It has a row from when the file is found to be a copy until it is given a shard map.

@@ -16,7 +16,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params, Tran
 use super::file::{check_has_one_name, check_is_within_reach};
 use super::home::Home;
 use super::{
-    ClaimRow, EXPIRY_STEP, FORMAT, Fence, Header, IfMissing, KeyOp, MAX_LISTED, Op, Outcome, Row,
+    ClaimRow, EXPIRY_STEP, FORMAT, Fence, Forebears, Header, IfMissing, KeyOp, MAX_LISTED, Op, Outcome, Row,
     SESSION_LIFE, SESSION_MARK, Table,
 };
 use crate::Error;
@@ -38,6 +38,7 @@ pub(super) struct Sqlite {
     retention: Option<Duration>,
     is_retention_due: bool,
     open: Option<Box<Open>>,
+    pub(super) forebears: Forebears,
 }
 
 struct Open {
@@ -62,7 +63,14 @@ impl Sqlite {
     ) -> Result<Self, Error> {
         // SQLite reads some relative names, such as ":memory:", as requests for a database that is not kept.
         let path = std::path::absolute(path).map_err(|error| file_error(path, &error))?;
-        Ok(Self { path, if_missing, retention, is_retention_due: false, open: None })
+        Ok(Self {
+            path,
+            if_missing,
+            retention,
+            is_retention_due: false,
+            open: None,
+            forebears: Forebears::default(),
+        })
     }
 
     /// Writes nothing, and holds up no edge. Returns its membership, if it has one.
@@ -97,14 +105,18 @@ impl Sqlite {
             self.bound_retention(clock::millis(retention), i64::MAX)?;
             self.is_retention_due = false;
         }
-        self.with_connection(|db| {
+        let mut forebears = self.forebears.clone();
+        let answer = self.with_connection(|db| {
             let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
             report_in(&tx, header)?;
             let outcomes = ops.iter().map(|op| apply(&tx, header, op)).collect::<Result<_, _>>()?;
             let view = view(&tx)?;
+            forebears.follow(&tx, view.identity)?;
             tx.commit()?;
             Ok((view, outcomes))
-        })
+        })?;
+        self.forebears = forebears;
+        Ok(answer)
     }
 
     pub(super) fn scan(

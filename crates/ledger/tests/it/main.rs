@@ -69,6 +69,7 @@ mod operator;
 mod postgres;
 mod power_cut;
 mod proofs;
+mod reboots;
 mod rejoining;
 mod replacements;
 mod replication;
