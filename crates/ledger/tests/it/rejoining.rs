@@ -114,19 +114,7 @@ async fn a_standby_that_takes_no_connections_without_more_wal_gets_it_before_and
     let run = Run::start(&[]).await;
     for misses_a_failover in [false, true] {
         let [primary, standby, third] = run.roles().await;
-        // No snapshot can be made from a checkpoint during a transaction with so many savepoints.
-        let (job, admin) = (run.admin(&primary).await, run.admin(&standby).await);
-        let savepoints = "SAVEPOINT a; INSERT INTO imported DEFAULT VALUES;".repeat(100);
-        job.batch_execute(&format!("BEGIN; CREATE TEMP TABLE imported (); {savepoints}")).await.unwrap();
-        let checkpointer = run.admin(&primary).await;
-        checkpointer.batch_execute("CHECKPOINT").await.unwrap();
-        let end = checkpointer.query_one("SELECT pg_current_wal_flush_lsn()::text", &[]).await.unwrap();
-        let has_it = format!("SELECT WHERE pg_last_wal_replay_lsn() >= '{}'", end.get::<_, &str>(0));
-        until("it has that", async || !admin.query(&has_it, &[]).await.unwrap().is_empty()).await;
-        admin.batch_execute("CHECKPOINT").await.unwrap();
-        run.cluster(&["kill", &standby]).await;
-        job.batch_execute("ROLLBACK").await.unwrap();
-        checkpointer.batch_execute("CHECKPOINT").await.unwrap();
+        kill_when_it_needs_more_wal(&run, &primary, &standby).await;
         if misses_a_failover {
             run.survive(&["switchover", &third]).await;
             until("it leads", async || run.ask("primary").await == third).await;
@@ -140,10 +128,36 @@ async fn a_standby_that_takes_no_connections_without_more_wal_gets_it_before_and
 
 #[tokio::test]
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
-async fn a_former_primary_takes_a_copy_if_the_wal_that_its_rewind_needs_is_gone() {
+async fn such_a_standby_takes_a_copy_if_that_wal_is_gone() {
     let run = Run::start(&[]).await;
-    let old = run.ask("primary").await;
-    run.lose_the_primary_with_wal_of_its_own().await;
+    let [primary, standby, third] = run.roles().await;
+    kill_when_it_needs_more_wal(&run, &primary, &standby).await;
+    // The file in which its WAL ends, and then the next.
+    drop_the_wal_so_far(&run).await;
+    drop_the_wal_so_far(&run).await;
+    run.cluster(&["start", &standby]).await;
+    run.until_healthy().await;
+    run.survive(&["kill", &third]).await;
+    run.check().await;
+}
+
+async fn kill_when_it_needs_more_wal(run: &Run, primary: &str, standby: &str) {
+    // No snapshot can be made from a checkpoint during a transaction with so many savepoints.
+    let (job, admin) = (run.admin(primary).await, run.admin(standby).await);
+    let savepoints = "SAVEPOINT a; INSERT INTO imported DEFAULT VALUES;".repeat(100);
+    job.batch_execute(&format!("BEGIN; CREATE TEMP TABLE imported (); {savepoints}")).await.unwrap();
+    let checkpointer = run.admin(primary).await;
+    checkpointer.batch_execute("CHECKPOINT").await.unwrap();
+    let end = checkpointer.query_one("SELECT pg_current_wal_flush_lsn()::text", &[]).await.unwrap();
+    let has_it = format!("SELECT WHERE pg_last_wal_replay_lsn() >= '{}'", end.get::<_, &str>(0));
+    until("it has that", async || !admin.query(&has_it, &[]).await.unwrap().is_empty()).await;
+    admin.batch_execute("CHECKPOINT").await.unwrap();
+    run.cluster(&["kill", standby]).await;
+    job.batch_execute("ROLLBACK").await.unwrap();
+    checkpointer.batch_execute("CHECKPOINT").await.unwrap();
+}
+
+async fn drop_the_wal_so_far(run: &Run) {
     let admin = run.admin(&run.ask("primary").await).await;
     for setting in ["wal_keep_size = 0", "max_slot_wal_keep_size = '64MB'"] {
         admin.batch_execute(&format!("ALTER SYSTEM SET {setting}")).await.unwrap();
@@ -157,6 +171,15 @@ async fn a_former_primary_takes_a_copy_if_the_wal_that_its_rewind_needs_is_gone(
         admin.query(is_kept, &[&current]).await.unwrap().is_empty()
     })
     .await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_former_primary_takes_a_copy_if_the_wal_that_its_rewind_needs_is_gone() {
+    let run = Run::start(&[]).await;
+    let old = run.ask("primary").await;
+    run.lose_the_primary_with_wal_of_its_own().await;
+    drop_the_wal_so_far(&run).await;
     let has_ended = run.first_to_log("pg_rewind: Done!");
     run.cluster(&["start", &old]).await;
     // Its guard could otherwise notice that before the rewind begins. The start has put fresh hooks in place.

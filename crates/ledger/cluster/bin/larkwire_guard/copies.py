@@ -24,6 +24,10 @@ from .node import TIMELINE, WRITE_WAL, Node, leads_to, log
 ROOM_FOR_A_COPY = 1.25
 RETRY_SECONDS = 5
 
+STREAMING = """
+    SELECT ARRAY(SELECT application_name FROM pg_stat_replication WHERE state = 'streaming' AND replay_lsn IS NOT NULL)
+"""
+
 
 def rewind(node: Node, arguments: list[str]) -> int:
     """Until the source's timeline is established, this folder may be one of only two that hold a commit."""
@@ -78,6 +82,16 @@ def complete(node: Node, source: Any, start: int) -> bool:
         log.warning("cannot fetch the WAL that the rewind needs: %s", error)
         return False
     return True
+
+
+def give_up_disk(node: Node, leader: Any, timeline: int) -> None:
+    """For a standby whose WAL ends before the primary's oldest. A member that streams holds all that it has."""
+    log.warning("giving up this disk, which is older than all of the primary's WAL")
+    if node.register.read().members.intersection(node.ask(leader, STREAMING)[0]):
+        # Patroni's own way of emptying the folder could be cut short, and would not be resumed.
+        condemn(node.data)
+    else:
+        copy_beside(node, leader, timeline)
 
 
 def copy_beside(node: Node, source: Any, timeline: int, until_established: bool = False) -> None:

@@ -93,6 +93,11 @@ def condemn(data: Path) -> None:
     sync(data)
 
 
+def is_given_up(data: Path) -> bool:
+    """Whether the next start replaces this data."""
+    return any((data / mark).exists() for mark in (READY, UNFINISHED))
+
+
 def reprieve(data: Path) -> None:
     (data / UNFINISHED).unlink()
     sync(data)

@@ -8,8 +8,8 @@ from patroni.postgresql.misc import parse_history
 from urllib3.exceptions import HTTPError
 
 from . import wal
-from .copies import copy_beside
-from .folder import READY, UNFINISHED, condemn
+from .copies import give_up_disk
+from .folder import is_given_up
 from .gate import Gate
 from .node import TIMELINE, WRITE_WAL, Node, log
 from .register import View
@@ -34,10 +34,7 @@ HEARING = f"""
     SELECT pg_is_in_recovery() AND {IS_TRUSTED}, pg_last_wal_receive_lsn(),
         (SELECT extract(epoch FROM now() - last_msg_receipt_time) FROM pg_stat_wal_receiver WHERE status = 'streaming')
 """
-PRIMARY = f"""
-    SELECT pg_current_wal_flush_lsn() - '0/0', {TIMELINE},
-        ARRAY(SELECT application_name FROM pg_stat_replication WHERE state = 'streaming' AND replay_lsn IS NOT NULL)
-"""
+PRIMARY = f"SELECT pg_current_wal_flush_lsn() - '0/0', {TIMELINE}"
 
 
 class Stopwatch:
@@ -68,7 +65,7 @@ class Standby:
         me, leader = view.member(node.name), view.member(view.holder)
         if not (own := node.ask(me, OWN)):
             return 0.5
-        if any((node.data / mark).exists() for mark in (READY, UNFINISHED)):
+        if is_given_up(node.data):
             # The next start replaces this data, so it must acknowledge nothing more.
             self.trust.close_gate()
             node.rest(me, "POST", "restart", {})
@@ -92,7 +89,7 @@ class Standby:
             self.ask_its_patroni(leader)
         if stuck_for > 1 or not primary:
             self.depose_if_lost(view, min(held_for, time.monotonic() - self.leader_answered))
-        is_in_step = bool(primary) and self.catch_up(run, primary[:3], stuck_for)
+        is_in_step = bool(primary) and self.catch_up(run, primary[:2], stuck_for)
         if self.in_step.seconds_at((is_in_step, view.key_revision)) > SETTLE_SECONDS and is_in_step:
             self.take_lead_back(view)
         return 1 if is_in_step else 0.3
@@ -105,10 +102,10 @@ class Standby:
             return
         self.leader_answered = time.monotonic()
 
-    def catch_up(self, run: str, primary: tuple[int, int, list[str]], stuck_for: float) -> bool:
+    def catch_up(self, run: str, primary: tuple[int, int], stuck_for: float) -> bool:
         """The primary's position, and the word that it is the current one, have to be from after this run began."""
         node, view = self.node, self.node.register.read()
-        me, (flushed, timeline, standbys) = view.member(node.name), primary
+        me, (flushed, timeline) = view.member(node.name), primary
         if not view.is_proved(timeline):
             return False
         if not self.goal or self.goal[:2] != (run, timeline):
@@ -121,12 +118,7 @@ class Standby:
             return False
         leader = view.member(view.holder)
         if followed is None and replayed < node.ask(leader, wal.OLDEST)[0]:
-            log.warning("giving up this disk, which is older than all of the primary's WAL")
-            if view.members.intersection(standbys):
-                # Patroni's own way of emptying the folder could be cut short, and would not be resumed.
-                condemn(node.data)
-            else:
-                copy_beside(node, leader, timeline)
+            give_up_disk(node, leader, timeline)
         elif stuck_for > STALL_SECONDS and self.is_misled(timeline, replayed):
             log.warning("restarting, to leave a timeline that was given up")
             self.replay = Stopwatch()

@@ -1,6 +1,7 @@
 """Reads what WAL a node holds, and fetches WAL in a way that acknowledges none of it."""
 
 import os
+import sys
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
@@ -15,6 +16,8 @@ from .trust import IS_TRUSTED
 
 # Each takes a session, and has to arrive within that session's limit.
 CHUNK_BYTES = 1 << 20
+# Where the header of a WAL page has that page's position.
+PAGE_ADDRESS = 8
 
 STANDBY = f"""
     SELECT pg_last_wal_replay_lsn() - '0/0',
@@ -71,6 +74,15 @@ def of_primary(node: Node, member: Any) -> dict[int, int]:
     with node.session(member) as run:
         timeline, flushed = run(f"SELECT {TIMELINE}, pg_current_wal_flush_lsn() - '0/0'")
         return {**forks(run, timeline), timeline: int(flushed)}
+
+
+def newest_file(data: Path) -> int:
+    """Where the last WAL file of that folder begins. One that is kept for reuse has a later name than its header."""
+    starts = [0]
+    for path in (data / "pg_wal").glob("[0-9A-F]" * 24):
+        with suppress(FileNotFoundError), opened(path) as file:
+            starts.append(int.from_bytes(os.pread(file, 8, PAGE_ADDRESS), sys.byteorder))
+    return max(starts)
 
 
 def forks(run: Callable[[str], Any], timeline: int) -> dict[int, int]:
