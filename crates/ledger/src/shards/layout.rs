@@ -42,6 +42,16 @@ impl Layout {
         if let Some(shard) = stranger {
             return Err(Error::Unavailable(Map::not_joined(shard)));
         }
+        // Unless it may be another ledger, whose keys of every slot the other stores would run again.
+        let is_foreign = |(member, place): (&Option<Member>, &Shard)| {
+            member.as_ref().is_some_and(|it| it.is_lone && it.identity != place.identity)
+        };
+        if let Some(shard) = map.and_then(|map| members.iter().zip(&map.shards).position(is_foreign)) {
+            return Err(Error::Unavailable(format!(
+                "the store that is listed as shard {shard} holds keys, and has not joined the others; check the list that \
+                 `larkwire ledger join` was given, or run `larkwire ledger identity --change --shard {shard}` if it was restored"
+            )));
+        }
         if map.is_none() && members.len() > 1 {
             return Err(Error::Unavailable("no shard has been reached".into()));
         }

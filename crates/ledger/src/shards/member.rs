@@ -2,7 +2,8 @@
 
 use super::map::{Map, Membership};
 use crate::clock::View;
-use crate::store::Session;
+use crate::key::KeyId;
+use crate::store::{Session, Table};
 use crate::{Error, record};
 
 /// What a store said of itself when it was last asked.
@@ -12,6 +13,8 @@ pub(super) struct Member {
     pub(super) membership: Option<Membership>,
     /// Its map is only inherited from the file that it is a copy of.
     pub(super) is_copy: bool,
+    /// It has keys and no map, as a ledger of one store does.
+    pub(super) is_lone: bool,
 }
 
 impl Member {
@@ -21,6 +24,7 @@ impl Member {
             if session.is_copy()? == is_copy {
                 return Ok(Self {
                     identity,
+                    is_lone: bytes.is_none() && !is_empty(session).await?,
                     membership: bytes.map(|it| record::decode(&it)).transpose()?,
                     is_copy,
                 });
@@ -38,9 +42,14 @@ impl Member {
     }
 }
 
+pub(super) async fn is_empty(session: &mut Session) -> Result<bool, Error> {
+    Ok(session.scan(Table::Claims, KeyId::ALL, 1).await?.is_empty()
+        && session.scan(Table::Settled, KeyId::ALL, 1).await?.is_empty())
+}
+
 /// Fails if the `newest` map does not give the store that is listed as `shard` that place.
 pub(super) fn check_place(listed: &[Option<Member>], shard: usize, newest: &Map) -> Result<(), Error> {
-    let Some(Member { identity, membership: Some(own), is_copy }) = &listed[shard] else { return Ok(()) };
+    let Some(Member { identity, membership: Some(own), is_copy, .. }) = &listed[shard] else { return Ok(()) };
     let Some((former, place)) = own.map.shards.get(shard).zip(newest.shards.get(shard)) else {
         return Ok(());
     };

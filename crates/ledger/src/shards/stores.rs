@@ -99,9 +99,7 @@ impl Stores {
     }
 
     pub(super) async fn is_empty(&mut self, shard: usize) -> Result<bool, Error> {
-        let session = &mut self.sessions[shard];
-        Ok(session.scan(Table::Claims, KeyId::ALL, 1).await?.is_empty()
-            && session.scan(Table::Settled, KeyId::ALL, 1).await?.is_empty())
+        member::is_empty(&mut self.sessions[shard]).await
     }
 
     /// The longest retention that any of the stores has on record.

@@ -390,3 +390,15 @@ async fn new_keys_are_drawn_from_shards_that_are_led_from_other_zones_while_one_
     servers[1].run(&["larkwire.zone=a"]);
     prefers(&edge, [true, true, false]).await;
 }
+
+#[tokio::test]
+async fn a_ledger_that_is_listed_before_another_ledgers_shards_runs_none_of_its_keys_again() {
+    let [own, mistyped, second, third] = [(); 4].map(|()| Store::sqlite());
+    pay_all(&open(&own.location()).await, &many("paid")).await;
+    join_shards(&listed([&mistyped, &second, &third])).await;
+    let edge = Ledger::open(&listed([&own, &second, &third]), Options::default()).await.unwrap();
+    for attempt in many("paid") {
+        let error = edge.claim(&attempt, &payment(), Reclaim::Never).await.unwrap_err();
+        assert!(error.to_string().contains("shard 0 holds keys"), "{error}");
+    }
+}
