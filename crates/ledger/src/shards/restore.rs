@@ -6,6 +6,7 @@
 //! An edge that is cut off with such a store goes on paying there [for a while](super::Shards::check_confirmed), and those
 //! keys are lost too. So the loss is dated at the end of that time.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::map::Map;
@@ -63,12 +64,14 @@ impl Stores {
     }
 
     /// For how many milliseconds an edge can go on paying at the former stores of `shards`. It needs the word of most
-    /// shards, which lasts a retention, unless those stores are most of them or it is of an earlier release.
+    /// shards, which lasts a retention, unless it is of an earlier release, or those stores are most of them together
+    /// with any that were replaced before and may still be in use.
     pub(super) async fn overlap(&mut self, map: &Map, shards: &[usize]) -> Result<i64, Error> {
         // An edge need not list a shard that has no slots.
         let listed = map.slots.iter().map(|slot| slot.home + 1).max().unwrap_or(1);
-        let mut has_no_end =
-            2 * (0..map.shards.len()).filter(|shard| shards.contains(shard)).count() > listed;
+        let earlier = self.overlaps().await?;
+        let is_replaced = |shard: &usize| shards.contains(shard) || earlier.contains_key(shard);
+        let mut has_no_end = 2 * (0..map.shards.len()).filter(is_replaced).count() > listed;
         for session in &mut self.sessions {
             has_no_end |= session.gaps().await?.had_earlier_release;
         }
@@ -81,19 +84,27 @@ impl Stores {
             .min(NO_END))
     }
 
-    /// Fails while an edge may be paying at a store that has been replaced.
+    /// The shards at whose former stores an edge may be paying, and for how many milliseconds more.
+    async fn overlaps(&mut self) -> Result<BTreeMap<usize, i64>, Error> {
+        let left = |(shard, view): (usize, &View)| Some((shard, view.lost_at? - view.clock.now));
+        Ok(self.views().await?.iter().enumerate().filter_map(left).filter(|&(_, left)| left > 0).collect())
+    }
+
+    /// Fails while there are any.
     pub(crate) async fn check_no_overlap(&mut self) -> Result<(), Error> {
-        let left = |(shard, view): (usize, &View)| Some((view.lost_at? - view.clock.now, shard));
-        let views = self.views().await?;
-        let Some((left @ 1.., shard)) = views.iter().enumerate().filter_map(left).max() else {
-            return Ok(());
+        let name = |(shard, left)| match left > NO_END / 2 {
+            true => format!("shard {shard}'s former store for any time"),
+            false => format!("shard {shard}'s former store for {} s more", left / 1000 + 1),
         };
-        let time =
-            if left > NO_END / 2 { "for any time".into() } else { format!("for {} s more", left / 1000 + 1) };
+        let stores = Vec::from_iter(self.overlaps().await?.into_iter().map(name));
+        if stores.is_empty() {
+            return Ok(());
+        }
         Err(Error::Unusable(format!(
-            "an edge that is cut off may be paying at shard {shard}'s former store {time}, and those keys are lost too; once \
-             that store or every edge that lists it has stopped for good, or if it was restored in place, run \
-             `larkwire ledger identity --old-stores-stopped`"
+            "an edge that is cut off may be paying at {}, and those keys are lost too; for each shard N that has only been \
+             restored in place, or whose former stores or every edge that lists them have stopped for good, run \
+             `larkwire ledger identity --old-stores-stopped --shard N`",
+            stores.join(" and at ")
         )))
     }
 
@@ -116,6 +127,12 @@ impl Stores {
         overlap: Option<i64>,
     ) -> Result<(), Error> {
         let (now, retention) = (self.latest().await?, self.retention().await?);
+        if overlap == Some(NO_END) && !shards.is_empty() {
+            // Their former stores are among those that can vouch for each other.
+            for shard in self.overlaps().await?.into_keys() {
+                self.sessions[shard].date_loss(now + NO_END).await?;
+            }
+        }
         for &shard in shards {
             self.sessions[shard].keep_at_least(retention).await?;
             self.note_loss(shard).await?;

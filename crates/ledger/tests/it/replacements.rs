@@ -9,6 +9,7 @@ use crate::support::*;
 on_new_stores!(
     lost_keys_are_refused_for_a_retention_after_a_cut_off_edge_must_have_stopped,
     the_loss_of_most_shards_lasts_until_their_stores_are_said_to_have_stopped,
+    so_does_it_if_they_are_replaced_one_by_one,
     so_does_any_loss_where_an_earlier_release_has_been_at_work,
 );
 
@@ -71,4 +72,18 @@ async fn so_does_any_loss_where_an_earlier_release_has_been_at_work(store: fn() 
     first.execute(&format!("{past_the_fence} {earlier}")).await.unwrap();
     Growth::open(&listed([&first, &new])).await.unwrap().join(Some(1)).await.unwrap();
     assert!(is_refused_after(400 * DAY, [&first, &new]).await);
+}
+
+async fn so_does_it_if_they_are_replaced_one_by_one(store: fn() -> Store) {
+    let [first, second, third, new_first] = [(); 4].map(|()| store());
+    join_shards(&listed([&first, &second, &third])).await;
+    open(&listed([&first, &second, &third])).await.close().await.unwrap();
+    let stores = [&new_first, &second, &third];
+    Growth::open(&listed(stores)).await.unwrap().join(Some(0)).await.unwrap();
+    let mut operator = Operator::after_restore(&listed(stores), &[1]).await.unwrap();
+    assert!(is_refused_after(400 * DAY, stores).await);
+    let error = operator.check_old_stores().await.unwrap_err().to_string();
+    for shard in 0..2 {
+        assert!(error.contains(&format!("shard {shard}'s former store for any time")), "{error}");
+    }
 }
