@@ -133,10 +133,20 @@ impl Operator {
     /// [changes its identity](Self::change_identity). Unlike [`open`](Self::open), it takes a backup from before the
     /// shard joined or was last replaced.
     pub async fn after_restore(location: &str, shards: &[usize]) -> Result<Self, Error> {
+        Self::take_back(location, shards, false).await
+    }
+
+    /// The same, with the operator's word that no edge can pay at the stores that were those shards until now. That says
+    /// nothing of the stores that [those had replaced](Self::old_stores_stopped).
+    pub async fn after_restore_in_place(location: &str, shards: &[usize]) -> Result<Self, Error> {
+        Self::take_back(location, shards, true).await
+    }
+
+    async fn take_back(location: &str, shards: &[usize], in_place: bool) -> Result<Self, Error> {
         let mut stores = Stores::open(location, IfMissing::Fail).await?;
         match shards {
             [] => stores.take_all_back().await?,
-            shards => stores.take_back(shards).await?,
+            shards => stores.take_back(shards, in_place).await?,
         }
         Ok(Self { stores, name: store::name(location)? })
     }
@@ -355,7 +365,7 @@ impl Operator {
 
     /// The same for one restored shard. The others go on taking keys that have no stamp.
     pub async fn change_identity_of(&mut self, shard: usize) -> Result<Stamp, Error> {
-        self.stores.take_back(&[shard]).await?;
+        self.stores.take_back(&[shard], false).await?;
         self.stamp().await
     }
 

@@ -56,16 +56,17 @@ enum Command {
     /// Give every shard an even share of the slots, once all edges list them. Payments go on meanwhile
     Spread,
     /// Show the ledger's identity, or change it
+    #[command(group = clap::ArgGroup::new("of_shards").args(["change", "old_stores_stopped"]).multiple(true))]
     Identity {
         /// Draw a new one. Do this after restoring a backup, before any edge connects
         #[arg(long)]
         change: bool,
-        /// Change only that of the shard that was restored, counted from 0. Repeat it for each one
-        #[arg(long, requires = "change")]
+        /// Speak only of this shard, counted from 0. Repeat it for each one
+        #[arg(long, requires = "of_shards")]
         shard: Vec<usize>,
         /// State that no edge can pay at a replaced or restored shard's former store: it was restored in place, or it or
-        /// every edge that lists it has stopped for good. If one can, its payments can run twice. With --shard, this
-        /// speaks only of those shards
+        /// every edge that lists it has stopped for good. If one can, its payments can run twice. With --change, this
+        /// says nothing of a store that was replaced earlier
         #[arg(long)]
         old_stores_stopped: bool,
         /// After commits were lost, let third-party clients, and apps that choose their own keys, pay again. Their
@@ -124,9 +125,12 @@ async fn execute(Args { ledger, json, command }: Args) -> anyhow::Result<ExitCod
             shares(&growth, json)
         }
         Command::Identity { change, shard, old_stores_stopped, accept_loss } => {
-            let mut operator =
-                if change { Operator::after_restore(&location, &shard).await? } else { open().await? };
-            if old_stores_stopped {
+            let mut operator = match (change, old_stores_stopped) {
+                (true, true) => Operator::after_restore_in_place(&location, &shard).await?,
+                (true, false) => Operator::after_restore(&location, &shard).await?,
+                (false, _) => open().await?,
+            };
+            if old_stores_stopped && !change {
                 operator.old_stores_stopped(&shard).await?;
             }
             let stamp = if accept_loss { operator.accept_loss().await? } else { operator.stamp().await? };

@@ -50,6 +50,12 @@ async fn the_word_on_one_shards_old_store_says_nothing_of_anothers() {
     assert_eq!(run(new, &["join", "--replace", "1"]).await, (true, true));
     assert_eq!(run(new, &restore("0")).await, (true, true));
     assert_eq!(run(new, &["identity", "--accept-loss"]).await, (false, true));
-    assert_eq!(run(new, &restore("1")).await, (true, false));
+    // Nor does a restore in place speak of the store that this one has replaced.
+    assert_eq!(run(new, &restore("1")).await, (true, true));
+    let stopped = |shard| ["identity", "--old-stores-stopped", "--shard", shard];
+    assert_eq!(run(new, &stopped("0")).await, (true, true));
+    assert_eq!(run(new, &stopped("2")).await, (false, false));
+    assert_eq!(run(new, &["identity", "--accept-loss"]).await, (false, true));
+    assert_eq!(run(new, &stopped("1")).await, (true, false));
     assert_eq!(run(new, &["identity", "--accept-loss"]).await, (true, false));
 }

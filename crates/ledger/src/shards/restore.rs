@@ -19,20 +19,18 @@ use crate::{Error, clock};
 const NO_END: i64 = 365_000 * 86_400_000;
 
 impl Stores {
-    /// Takes the stores that are listed as the `restored` shards to be those shards, less some commits.
-    pub(crate) async fn take_back(&mut self, restored: &[usize]) -> Result<(), Error> {
+    /// Takes the stores that are listed as the `restored` shards to be those shards, less some commits. `in_place` is an
+    /// operator's word that no edge can pay at the stores that were those shards until now.
+    pub(crate) async fn take_back(&mut self, restored: &[usize], in_place: bool) -> Result<(), Error> {
         let refuse = |cause: String| Err(Error::Unusable(cause));
-        let count = self.sessions.len();
-        if let Some(shard) = restored.iter().find(|&&shard| shard >= count) {
-            return refuse(format!("it has no shard {shard} among the {count} that are listed"));
-        }
+        self.check_are_listed(restored)?;
         let Some(map) = self.map.clone() else {
             return refuse(
                 "no store that is listed is a shard; list every shard, or a ledger of one store alone and without --shard".into(),
             );
         };
         // A restored store's own map may be from before the other shards got any keys.
-        map.check_all_listed(count)?;
+        map.check_all_listed(self.sessions.len())?;
         self.check_joined_but(restored)?;
         for &shard in restored {
             // Only the first shard had keys before it joined.
@@ -49,14 +47,31 @@ impl Stores {
         self.check_joined_but(restored)?;
         // With no shard left of it, the earlier ledger is another one, as the original of a lone store's backup is.
         let is_whole = map.slots.iter().all(|slot| restored.contains(&slot.home));
-        let overlap = if is_whole { None } else { Some(self.overlap(&map, restored).await?) };
+        // A backup from before its shard was last replaced has forgotten that an edge may be at that earlier store.
+        let has_forgotten = |&shard: &usize| {
+            self.members[shard]
+                .as_ref()
+                .is_some_and(|own| own.map.shards[shard].offset != map.shards[shard].offset)
+        };
+        let has_none = is_whole || in_place && !restored.iter().any(has_forgotten);
+        let overlap = if has_none { None } else { Some(self.overlap(&map, restored).await?) };
         self.seat(map, restored, overlap).await
     }
 
-    /// The same for a whole ledger, which may have only one store.
+    fn check_are_listed(&self, shards: &[usize]) -> Result<(), Error> {
+        let count = self.sessions.len();
+        match shards.iter().find(|&&shard| shard >= count) {
+            Some(shard) => {
+                Err(Error::Unusable(format!("it has no shard {shard} among the {count} that are listed")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// [Takes back](Self::take_back) a whole ledger, which may have only one store.
     pub(crate) async fn take_all_back(&mut self) -> Result<(), Error> {
         if self.map.is_some() {
-            return self.take_back(&Vec::from_iter(0..self.sessions.len())).await;
+            return self.take_back(&Vec::from_iter(0..self.sessions.len()), false).await;
         }
         self.check_joined()?;
         self.sessions[0].check_intact()?;
@@ -110,6 +125,7 @@ impl Stores {
 
     /// Takes an operator's word that no edge is, at those of `shards`, or of any shard if none is named.
     pub(crate) async fn end_overlap(&mut self, shards: &[usize]) -> Result<(), Error> {
+        self.check_are_listed(shards)?;
         for (shard, (view, session)) in self.views().await?.into_iter().zip(&mut self.sessions).enumerate() {
             if (shards.is_empty() || shards.contains(&shard)) && view.lost_at > Some(view.clock.now) {
                 session.date_loss(view.clock.now).await?;

@@ -11,6 +11,7 @@ on_new_stores!(
     the_loss_of_most_shards_lasts_until_their_stores_are_said_to_have_stopped,
     so_does_it_if_they_are_replaced_one_by_one,
     so_does_any_loss_where_an_earlier_release_has_been_at_work,
+    a_restore_in_place_adds_no_time_and_ends_none,
 );
 
 const HOUR: i64 = DAY / 24;
@@ -85,5 +86,28 @@ async fn so_does_it_if_they_are_replaced_one_by_one(store: fn() -> Store) {
     let error = operator.check_old_stores().await.unwrap_err().to_string();
     for shard in 0..2 {
         assert!(error.contains(&format!("shard {shard}'s former store for any time")), "{error}");
+    }
+}
+
+async fn a_restore_in_place_adds_no_time_and_ends_none(store: fn() -> Store) {
+    let stores = [store(), store()];
+    let location = listed(&stores);
+    join_shards(&location).await;
+    open(&location).await.close().await.unwrap();
+    let restore = async || {
+        stores[1].restore();
+        Operator::after_restore_in_place(&location, &[1]).await.unwrap().check_old_stores().await
+    };
+    stores[1].back_up();
+    assert_eq!(restore().await, Ok(()));
+    for is_backup_older in [false, true] {
+        stores[1].back_up();
+        // As for a new server, whose predecessor may still be in use.
+        let mut operator = Operator::after_restore(&location, &[1]).await.unwrap();
+        if !is_backup_older {
+            stores[1].back_up();
+        }
+        assert!(restore().await.is_err());
+        operator.old_stores_stopped(&[1]).await.unwrap();
     }
 }
