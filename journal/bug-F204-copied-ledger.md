@@ -49,3 +49,20 @@ does to stamps, to the shard map and to edges of 0.2.0, and there was no time to
 
 **Test.** `store::home::tests::a_copy_of_the_blocks_on_another_disk_is_a_new_home_whatever_the_machine_is_called`, on an imitation of `/sys`. The earlier unit test had
 never been seen to fail. It does, when the machine's ID is left out of the comparison, and again when boot IDs are.
+
+## An identity for each boot
+
+**Fix.** The first edge to open a lone SQLite ledger after a boot draws a new identity, and notes the former one with the clock's last second. A stamp counts if it has the present
+identity, or a former one and no later time. A reboot thus refuses nothing, while a clone refuses what its original or another clone gave out after they parted.
+Each note names its heir, so any other change of identity voids them all, even one by 0.2.0.
+
+The boot ID alone was the first design. But a container may have its own, and 0.2.0 notes none, so the identity would have changed under running edges. The ledger's last tick must
+therefore be from before the boot too. That also covers an image of 0.2.0.
+
+**Cost.** `larkwire_ledger_info` and `ledger identity` change at a reboot. An edge of 0.2.0 that runs after such a change refuses earlier stamps whose keys have not run.
+
+**Test.** `reboots`. The clone's test failed before. The others show that a reboot voids nothing, also after a growth or for a freed doubt, and that it ends no loss. No real reboot was tried.
+
+**Still open.** No fix is possible for a stamp from before the image, or for a key with none: each clone then has just what a rebooted original has, which must run it.
+A copy that sees no boot, as in a container on the same host or after a memory snapshot, has nothing new either. That is what the case plays, so it still shows.
+Shards were left out. Their identities are mixed into one stamp and change one at a time, and we had no time to test every mixture.

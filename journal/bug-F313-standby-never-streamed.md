@@ -12,5 +12,14 @@ and otherwise fetches a proved primary's WAL until it takes connections.
 
 **Test.** `rejoining::a_standby_that_takes_no_connections_without_more_wal_gets_it_before_and_after_a_failover`.
 
-**Left.** If the primary has dropped the WAL that such a standby needs, it never takes a fresh copy. That was found by reading `launch.py`, and its case
-then showed it: the standby had not joined after 90 s, where one that takes connections did. No fix was tried.
+## When that WAL is gone
+
+If the primary had dropped the WAL that such a standby needs, it never took a fresh copy. That was found by reading `launch.py`, and its case
+then showed it: the standby had not joined after 90 s, where one that takes connections did.
+
+**Fix.** That guard now stays until the server takes connections. If a whole file is missing between the standby's WAL and the primary's oldest, it gives the disk up, by the same code
+and rule as for any standby. The control file would not do for that: it lags, so a server that was merely replaying would have been copied again and again. The WAL files' own headers do.
+
+**Cost.** If the standby's last file is the one just before the primary's oldest, nothing shows whether it is whole. The standby then waits until the primary drops one more.
+
+**Test.** `rejoining::such_a_standby_takes_a_copy_if_that_wal_is_gone`.

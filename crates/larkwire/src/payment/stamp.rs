@@ -71,7 +71,8 @@ impl From<Stamp> for HeaderValue {
     }
 }
 
-/// The random identity of one ledger. It changes when the ledger is wiped or restored.
+/// The random identity of one ledger. It changes when the ledger is wiped or restored. A SQLite ledger's also changes
+/// at a reboot, which voids no stamp.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct LedgerId(NonZeroU64);
 

@@ -1,0 +1,12 @@
+# F430: A ledger that was listed before another's shards ran its keys again
+
+The operator tester found it in F201's fix. `join` was given a mistyped first location, and so set up a new ledger. Edges then listed the real first store with the
+new shards, and charged 21 of 30 retries again. 0.2.0 answered 503.
+
+**Cause.** Any store without a map counted as an empty one in a shard's place, and stopped only that place's keys. This one held keys of every slot.
+
+**Fix.** A store that has keys, no map, and another identity than the map gives its place stops every payment.
+
+**Cost.** So does a backup from before its shard joined, if its identity differs, until `identity --change --shard N`.
+
+**Test.** `shards::a_ledger_that_is_listed_before_another_ledgers_shards_runs_none_of_its_keys_again`.
