@@ -40,3 +40,21 @@ refuse new payments, and only a stamp or a proof could tell them apart. The same
 **Test.** `after_restores::a_lost_own_key_is_refused_for_as_long_as_its_proof_would_have_lasted`.
 
 This caused F305.
+
+## Third-party clients
+
+Their keys still ran again as soon as they expired, since a proof for each had been rejected for its size. A second charge is worse than a larger disk.
+
+**Fix.** A key leaves a proof unless a stamp dates it. The same test already said which keys need a confirmed shard.
+
+**Cost.** Measured on SQLite, with 1,000 payments by curl that had one credential. The record grows from 177 to 289 bytes. After expiry there is one row for
+each where there was none, with a record of 96 bytes, and 193 with its indexes. A route with `user`, a key in quotes and a redirect's notes each have more rows,
+and each row leaves a proof. With the default retention, a ledger that only third parties use holds 31 times the rows. Such a client cannot reuse a key for 30 days:
+it gets 410 for the same request and 422 for another. PostgreSQL's size and the cost of expiry in time were not measured.
+
+**Test.** `proofs::a_key_with_no_stamp_does_not_run_again_for_a_month_after_it_expires`, on both stores. One line of the first test demanded that a key with no stamp
+leave nothing, and now says so of a drawn key. Tests that fake a rollback by `DELETE`, or need a key to vanish, now take its proof away too or give it a stamp.
+
+**What remains** is the bound, which no finite ledger can remove, as shown above. A third party's key that a restore has lost is still refused for one
+retention only. A lost key and a new one are the same to the ledger, so the only way to refuse it for 30 days is to refuse every payment of every such client
+for that long. Larkwire's client can draw a key and pay meanwhile, and these cannot. The case now moves the ledger's clock past the proof.

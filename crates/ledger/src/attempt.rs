@@ -13,10 +13,17 @@ pub struct Attempt {
     /// Who asks.
     pub caller: Caller,
     /// The last stamp that the caller saw before its first try. Without one, a key that the ledger
-    /// has lost or expired looks new.
+    /// has lost, or whose proof has expired too, looks new.
     pub stamp: Option<Stamp>,
     /// The caller did not draw the key, so it may be older than the stamp, and among those that the ledger has lost.
     pub key_may_be_older: bool,
+}
+
+impl Attempt {
+    /// Whether its stamp shows how old the key can be.
+    pub(crate) fn is_dated(&self) -> bool {
+        self.stamp.is_some() && !self.key_may_be_older
+    }
 }
 
 /// A backend's response, as it is stored and replayed.

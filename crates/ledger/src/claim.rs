@@ -148,7 +148,7 @@ impl Hold {
             |stale| (stale.lock, stale.key),
         );
         if let Some(annex) = &mut lock.annex {
-            annex.leaves_proof |= attempt.key_may_be_older;
+            annex.leaves_proof |= !attempt.is_dated();
             annex.is_copy |= is_copy;
         }
         let repeats = lock.annex.as_ref().is_some_and(|annex| annex.is_copy) || *name != name.bare();

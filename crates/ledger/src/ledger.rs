@@ -184,7 +184,7 @@ impl Ledger {
     /// Replacing a shard changes the ledger's identity, so a stamp keeps a drawn key from running on both stores. Nothing
     /// does that for another key, whose absence counts only on a store that is known to be the shard still.
     fn check_absence(&self, layout: &Layout, attempt: &Attempt) -> Result<(), Halt> {
-        if attempt.stamp.is_none() || attempt.key_may_be_older {
+        if !attempt.is_dated() {
             self.shards.check_confirmed(layout, layout.slot(attempt.key.bare().id().slot()).home)?;
         }
         Ok(())

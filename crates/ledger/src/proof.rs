@@ -1,6 +1,6 @@
-//! What is left of an app's own key after it expires.
+//! What is left of an app's own key, or of one with no stamp, after it expires.
 //!
-//! A stamp cannot vouch for the age of such a key, so its record ends with a *proof*: a copy of itself without the
+//! No stamp vouches for the age of such a key, so its record ends with a *proof*: a copy of itself without the
 //! response. As a store expires the record, a trigger keeps the proof in its place for 30 days more. The triggers know
 //! this layout:
 //!

@@ -192,7 +192,7 @@ pub(crate) struct Annex {
     pub(crate) is_redirect: bool,
     /// This row repeats another: a user's, at the key's address without a user.
     pub(crate) is_copy: bool,
-    /// The key is the app's own, so it leaves a [proof](crate::proof) when it expires.
+    /// No stamp dates the key, so it leaves a [proof](crate::proof) when it expires.
     pub(crate) leaves_proof: bool,
     pub(crate) scope: Scope,
 }

@@ -152,15 +152,17 @@ async fn a_destroyed_edge_is_named_by_its_id_and_not_by_its_machine() {
     desk.refuses(&export, &format!("{FREE_THE_REST} --destroyed-edge {edge}"), "still exists").await;
 }
 
-/// Waits until everything that is settled by now has expired.
+/// Waits until everything that is settled by now has expired, and takes its proof away as 30 more days would.
 async fn expire_all(desk: &Desk) {
     let last = attempt(HOST, "the-last-key-to-expire");
     desk.pay(&last).await;
     let options = Options { retention: Duration::from_secs(1), ..Options::default() };
     let _edge = Ledger::open(&desk.stage.file("ledger.db").display().to_string(), options).await.unwrap();
     desk.run("retention --shorten 1s").await.unwrap();
-    let start = Instant::now();
+    let (start, db) = (Instant::now(), rusqlite::Connection::open(desk.stage.file("ledger.db")).unwrap());
+    db.busy_timeout(Duration::from_secs(120)).unwrap();
     while desk.ledger.status(&last).await != Ok(Status::Absent) {
+        db.execute("DELETE FROM proofs", []).unwrap();
         assert!(start.elapsed() < Duration::from_secs(120), "the keys do not expire");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }

@@ -180,6 +180,7 @@ async fn outlive_redirects(site: &Site, backend: &mut Mock, redirects: usize, re
     ledger.execute("CREATE TEMP TABLE oldest AS SELECT id FROM settled", []).unwrap();
     exchange(site, backend, at("/last"), response).await;
     assert_eq!(ledger.execute("DELETE FROM settled WHERE id IN oldest", []), Ok(2 * redirects + 1));
+    ledger.execute("DELETE FROM proofs", []).unwrap();
     backend.always("paid again");
 }
 

@@ -40,6 +40,7 @@ pub(crate) fn rewrite_as(release: Release, site: &Site, keep: impl Fn(Row) -> bo
         };
         changed.unwrap();
     }
+    ledger.execute("DELETE FROM proofs", []).unwrap();
 }
 
 async fn upgraded(rules: &str) -> (Site, Mock, Operator) {

@@ -44,8 +44,8 @@ async fn a_takeover_by_an_earlier_release_leaves_no_doubt_listed() {
     store.execute(&format!("CREATE TABLE copy AS {copy}")).await.unwrap();
     let takeover = granted(ledger.claim(&anns, &payment(), Reclaim::InDoubt).await.unwrap());
     takeover.complete(&receipt("paid")).await.unwrap();
-    let undo = "DELETE FROM settled WHERE id IN (SELECT id FROM copy); INSERT INTO claims SELECT * FROM copy";
-    store.execute(undo).await.unwrap();
+    let undo = unsettle("id IN (SELECT id FROM copy)") + "; INSERT INTO claims SELECT * FROM copy";
+    store.execute(&undo).await.unwrap();
     assert_eq!(store.number("SELECT count(*) FROM claims").await, 1);
 
     let mut operator = Operator::open(&store.location()).await.unwrap();
@@ -70,9 +70,9 @@ async fn a_killed_retry_in_quotes_makes_no_doubt_of_a_confirmed_payment() {
         .unwrap();
     retry.release().await.unwrap();
     pay(&ledger, &bare).await;
-    let undo = "DELETE FROM settled WHERE id IN (SELECT id FROM left_behind);
-        INSERT INTO claims SELECT id, token, session, TRUE, record FROM left_behind";
-    store.execute(undo).await.unwrap();
+    let undo = unsettle("id IN (SELECT id FROM left_behind)")
+        + "; INSERT INTO claims SELECT id, token, session, TRUE, record FROM left_behind";
+    store.execute(&undo).await.unwrap();
     assert_eq!(store.number("SELECT count(*) FROM claims").await, 1);
 
     let mut operator = Operator::open(&store.location()).await.unwrap();

@@ -28,7 +28,7 @@ async fn the_keys_of_every_shard_and_state_are_held(store: fn() -> Store) {
 async fn expiry_and_an_earlier_release_are_gaps(store: fn() -> Store) {
     let store = store();
     let ledger = open(&store.location()).await;
-    pay(&ledger, &attempt("a")).await;
+    pay(&ledger, &stamped("a", &ledger)).await;
     store.upkeep().await;
     let mut operator = Operator::open(&store.location()).await.unwrap();
     assert_eq!(operator.gaps().await, Ok(Gaps::default()));

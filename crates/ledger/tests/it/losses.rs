@@ -15,7 +15,7 @@ on_both_stores!(
 async fn no_edge_runs_a_key_with_no_stamp_until_every_lost_one_would_have_expired(location: &str) {
     let ledger = open(location).await;
     pay(&ledger, &attempt("lost")).await;
-    roll_back(location, "DELETE FROM settled").await;
+    roll_back(location, &unsettle("TRUE")).await;
     assert_eq!(refusal(&ledger, &attempt("lost")).await, Status::MayBeLost);
     // The claim that found the loss is taken back in the background.
     ledger.flush().await.unwrap();
@@ -35,7 +35,7 @@ async fn a_claim_that_a_rollback_brings_back_is_listed_as_in_doubt(location: &st
     let claim = claim(&ledger, &attempt("a")).await;
     execute(location, "CREATE TABLE backup AS SELECT * FROM claims").await;
     claim.complete(&receipt("paid")).await.unwrap();
-    roll_back(location, "DELETE FROM settled; INSERT INTO claims SELECT * FROM backup").await;
+    roll_back(location, &(unsettle("TRUE") + "; INSERT INTO claims SELECT * FROM backup")).await;
 
     until_status(&ledger, &attempt("a"), Status::InDoubt).await;
     assert_eq!(Operator::open(location).await.unwrap().list().await.unwrap()[0].state, State::EdgeSilent);

@@ -9,6 +9,7 @@ use crate::support::*;
 
 on_new_stores!(
     an_apps_own_key_does_not_run_again_for_a_month_after_it_expires,
+    a_key_with_no_stamp_does_not_run_again_for_a_month_after_it_expires,
     a_proof_moves_with_its_slot_and_outlasts_the_retention_there,
     a_doubt_that_is_freed_after_the_retention_runs_once,
 );
@@ -31,9 +32,9 @@ async fn outlast(store: &Store, days: i64) {
 async fn an_apps_own_key_does_not_run_again_for_a_month_after_it_expires(store: fn() -> Store) {
     let store = store();
     let ledger = open(&store.location()).await;
-    let [completed, resolved, unmarked] = ["completed", "resolved", "unmarked"].map(attempt);
+    let [completed, resolved, drawn] = ["completed", "resolved", "drawn"].map(attempt);
     pay(&ledger, &own(&completed, &ledger)).await;
-    pay(&ledger, &unmarked).await;
+    pay(&ledger, &stamped("drawn", &ledger)).await;
     leave_in_doubt(&ledger, &own(&resolved, &ledger)).await;
     let mut operator = Operator::open(&store.location()).await.unwrap();
     let doubt = operator.list().await.unwrap().remove(0);
@@ -46,11 +47,32 @@ async fn an_apps_own_key_does_not_run_again_for_a_month_after_it_expires(store: 
             assert_eq!(refusal(&ledger, &own(attempt, &ledger)).await, RAN);
             assert_eq!(ledger.status(attempt).await, Ok(RAN));
         }
-        assert_eq!(ledger.status(&unmarked).await, Ok(Status::Absent));
+        assert_eq!(ledger.status(&drawn).await, Ok(Status::Absent));
     }
     let other = Payment::new("POST", "/charges", b"amount=13");
     assert_eq!(refused(ledger.claim(&completed, &other, Reclaim::Never).await.unwrap()), Status::Mismatch);
     assert_eq!(operator.find(completed.key.text()).await.unwrap().len(), 1);
+
+    store.age(3 * DAY).await;
+    until_status(&ledger, &completed, Status::Absent).await;
+}
+
+async fn a_key_with_no_stamp_does_not_run_again_for_a_month_after_it_expires(store: fn() -> Store) {
+    let store = store();
+    let ledger = open(&store.location()).await;
+    let [completed, taken_over] = ["completed", "taken over"].map(attempt);
+    pay(&ledger, &completed).await;
+    leave_in_doubt(&ledger, &stamped("taken over", &ledger)).await;
+    let claim = granted(ledger.claim(&taken_over, &payment(), Reclaim::InDoubt).await.unwrap());
+    claim.complete(&receipt("paid")).await.unwrap();
+    for days in [2, 27] {
+        outlast(&store, days).await;
+        for attempt in [&completed, &taken_over] {
+            assert_eq!(refusal(&ledger, attempt).await, RAN);
+        }
+    }
+    let stranger = Attempt { caller: caller("Bearer bob", "bob's secret"), ..completed.clone() };
+    assert_eq!(refusal(&ledger, &stranger).await, Status::Taken);
 
     store.age(3 * DAY).await;
     until_status(&ledger, &completed, Status::Absent).await;

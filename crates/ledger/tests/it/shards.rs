@@ -303,9 +303,12 @@ async fn a_loss_on_one_shard_voids_old_stamps_and_stops_only_its_own_unstamped_k
 }
 
 async fn a_key_that_expired_before_its_slot_moved_is_not_taken_for_new(stores: &[String; 4]) {
+    let first = open(&stores[0]).await;
+    let stamp = first.stamp();
+    join_all((0..KEYS).map(async |n| pay(&first, &Attempt { stamp, ..numbered(n) }).await)).await;
+    first.close().await.unwrap();
     let brief = open_with(&stores[0], Options { retention: Duration::from_secs(1), ..options() }).await;
-    let stamp = brief.stamp();
-    join_all((0..KEYS).map(numbered).map(async |attempt| pay(&brief, &attempt).await)).await;
+    shorten_retention(&stores[0]).await;
     until("the keys have expired", async || settled_on(&stores[0]).await == 0).await;
     drop(brief);
     // The new shards have expired nothing, and with the longer retention they will not for a day.

@@ -80,7 +80,7 @@ async fn the_files_are_private_and_hold_no_credential_query_or_response() {
 async fn a_damaged_record_is_an_error_and_its_key_stays_taken() {
     let (_folder, path) = sqlite_file();
     let ledger = open(&path).await;
-    pay(&ledger, &attempt("a")).await;
+    pay(&ledger, &stamped("a", &ledger)).await;
     let db = Connection::open(&path).unwrap();
     let mut record: Vec<u8> = db.query_row("SELECT record FROM settled", [], |row| row.get(0)).unwrap();
     // The last byte of the sealed response. A fingerprint and the lock's annex follow it.

@@ -64,6 +64,13 @@ pub(crate) async fn accept_loss(location: &str) {
     operator.accept_loss().await.unwrap();
 }
 
+/// The SQL that takes away the settled rows with `condition`, as a rollback does. They leave no proofs.
+pub(crate) fn unsettle(condition: &str) -> String {
+    format!(
+        "UPDATE settled SET record = substr(record, 1, 1) WHERE {condition}; DELETE FROM settled WHERE {condition}"
+    )
+}
+
 pub(crate) fn key(name: &str) -> Key {
     Key::new("pay.example", None, format!("{name:-<16}").as_bytes()).unwrap()
 }
