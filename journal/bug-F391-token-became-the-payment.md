@@ -6,6 +6,6 @@ The tester of the client's fixes found it. `status` reported the token, with not
 
 **Fix.** Both ask for what a key asks for.
 
-**Cost.** Its tester showed that a payment with an empty body can now lose its handle at a second path (F414), and that a token request which fails still lends its own (F415). Both are open. The payment is refused until the token request has the tag `REPEATABLE`.
+**Cost.** Its tester showed that a payment with an empty body can now lose its handle at a second path (F414), and that a token request which fails still lends its own (F415). The payment is refused until the token request has the tag `REPEATABLE`.
 
 **Test.** `OkHttpLookalikesTest.kt`: "a token request that shares a payment's empty body does not become the payment".

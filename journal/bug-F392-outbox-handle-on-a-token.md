@@ -6,6 +6,6 @@ The tester of the client's fixes found it. It was the rest of F355.
 
 **Fix.** So can the request that reached Larkwire's interceptor with a handle.
 
-**Cost.** Such a payment is refused if a later interceptor changes both its path and its body (F417). The bug remains if the token request is built before Larkwire's interceptor (F416). Both are open.
+**Cost.** Such a payment is refused if a later interceptor changes both its path and its body (F417). The bug remained if the token request was built before Larkwire's interceptor (F416).
 
 **Test.** `OkHttpLookalikesTest.kt`: "a token request does not keep a handle that an interceptor has put on".

@@ -10,4 +10,4 @@ The tester of the client's fixes found it. It charged twice. It was the rest of 
 
 **Test.** `OkHttpLookalikesTest.kt`: "beside a handle that an interceptor has put on, no other write gets a key from its route".
 
-**Left.** In the order outbox, fallback, Larkwire the second pass forgets the handle (F418, open). Not tried: asking for the first handle that the call has seen.
+**Left.** In the order outbox, fallback, Larkwire the second pass forgot the handle ([F418](bug-F418-second-pass-forgot-the-handle.md)).

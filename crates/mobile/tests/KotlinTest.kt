@@ -66,6 +66,7 @@ fun main(): Unit = runBlocking {
     uploadsThroughOkHttp()
     lookalikesThroughOkHttp()
     followUpsThroughOkHttp()
+    stacksThroughOkHttp()
     paymentSample()
     renewalThroughOkHttp()
     // OkHttp 3's threads would keep the process for a minute.

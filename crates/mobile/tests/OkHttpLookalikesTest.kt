@@ -173,25 +173,73 @@ suspend fun lookalikesThroughOkHttp() {
     test("a token request that shares a payment's empty body does not become the payment") { name ->
         for (token in listOf("/open/token/valid", "/token/valid")) {
             val http = ours(settings = first { get(token).post(nothing).build() })
-            assertNull(doubtOf { http.fetch(get("/pay/$name").post(nothing).marked(Kind.PAYMENT)) })
+            assertIs<RequestException.NotProcessed>(outcomeOf { http.fetch(get("/pay/$name").post(nothing).marked(Kind.PAYMENT)) })
+            assertNull(doubtOf { http.fetch(get("/pay/$name").post(nothing)) })
         }
+        val failing = ours(settings = first { get("/crash/$name").post(nothing).build() })
+        assertIs<RequestException.NotProcessed>(outcomeOf { failing.fetch(get("/pay/$name").post(nothing).marked(Kind.PAYMENT)) })
+        assertEquals(0, count(name))
+    }
+    test("a payment with an empty body has its handle at a second path") { name ->
+        for (route in listOf("", "/open")) {
+            val http = ours(settings = again { it.newBuilder().url("$edge$route/crash/$name").build() })
+            assertNotNull(doubtOf { http.fetch(get("/guarded/$name").post(nothing).marked(Kind.PAYMENT)) })
+        }
+    }
+    test("a resumed payment with an empty body is not sent without its key after a 401") { name ->
+        val payment = get("/guarded/$name").post(nothing).resuming(prepared("/guarded/$name"))
+        doubtOf { ours(settings = again { it.newBuilder().url("$edge/open/pay/$name").build() }).fetch(payment) }
+        assertEquals(0, count(name))
+    }
+    test("DELETEs with no body and keys of their own each run") { name ->
+        fun delete(path: String) = get("$path/$name").method("DELETE", null).header("Idempotency-Key", "$name$path")
+        assertEquals("200 paid ", ours(settings = again { delete("/b/pay").build() }).fetch(delete("/a/pay")))
+        assertEquals(2, count(name))
+    }
+    test("a token request that is REPEATABLE does not use up a key that an interceptor has put on") { name ->
+        val http = plain {
+            addInterceptor { it.proceed(it.request().newBuilder().header("Idempotency-Key", name).build()) }.addInterceptor(shared)
+            first { it.rewritten("/token/valid", "refresh").newBuilder().marked(Kind.REPEATABLE).build() }()
+        }
+        assertEquals("200 paid 12.50" to 1, http.fetch(post("/pay/$name")) to count(name))
     }
     test("a DELETE with no body object runs once at a path that an interceptor gives it") { name ->
         fun delete(version: String) = get("/open/$version/pay/$name").method("DELETE", null)
         doubtOf { ours(settings = first { delete("v2").build() }).fetch(delete("v1")) }
         assertEquals(1, count(name))
     }
-    fun behindOutbox(handle: Handle, later: Settings) = plain {
-        addInterceptor { it.proceed(it.request().newBuilder().resuming(handle).build()) }.addInterceptor(shared).later()
+    for ((place, order) in listOf("first", "second", "last").withIndex()) {
+        fun behindOutbox(handle: Handle, later: Settings) = plain {
+            addInterceptor { it.proceed(it.request().newBuilder().resuming(handle).build()) }.later()
+            interceptors().add(if (order == "last") interceptors().size else place, shared)
+        }
+        test("a token request does not keep a handle that an interceptor has put on (Larkwire's is $order)") { name ->
+            val handle = prepared("/pay/$name")
+            doubtOf { behindOutbox(handle, first { it.rewritten("/open/token/valid", "refresh") }).fetch(post("/pay/$name")) }
+            val token = first { it.rewritten("/open/token/valid", "refresh").newBuilder().marked(Kind.REPEATABLE).build() }
+            assertEquals("200 paid 12.50", behindOutbox(handle, token).fetch(post("/pay/$name")))
+        }
+        test("beside a handle that an interceptor has put on, no other write gets a key from its route (Larkwire's is $order)") { name ->
+            val older = again { post("/pay/older-$name", "cents=1250").build() }
+            doubtOf { behindOutbox(runBlocking { prepared("/guarded/$name") }, older).fetch(post("/guarded/$name")) }
+            assertEquals(0, count("older-$name"))
+        }
+        test("an interceptor's handle stays through a new path and then a new body (Larkwire's is $order)") { name ->
+            val moving = Interceptor { it.proceed(it.request().newBuilder().url("$edge/v2/pay/$name").build()) }
+            val http = behindOutbox(prepared("/v2/pay/$name")) {
+                addInterceptor(moving).run { if (order == "last") addNetworkInterceptor(sealing) else addInterceptor(sealing) }
+            }
+            repeat(2) { assertEquals("200 paid sealed" to 1, http.fetch(post("/v1/pay/$name")) to count(name)) }
+        }
     }
-    test("a token request does not keep a handle that an interceptor has put on") { name ->
-        val token = first { it.rewritten("/open/token/valid", "refresh").newBuilder().marked(Kind.REPEATABLE).build() }
-        assertEquals("200 paid 12.50", behindOutbox(prepared("/pay/$name"), token).fetch(post("/pay/$name")))
-    }
-    test("beside a handle that an interceptor has put on, no other write gets a key from its route") { name ->
-        val older = again { post("/pay/older-$name", "cents=1250").build() }
-        doubtOf { behindOutbox(runBlocking { prepared("/guarded/$name") }, older).fetch(post("/guarded/$name")) }
-        assertEquals(0, count("older-$name"))
+    test("a failure has the handle that has run, of those that an interceptor prepares on each pass") { name ->
+        var last: Handle? = null
+        val preparing = Interceptor {
+            last = runBlocking { prepared("/guarded-crash/$name") }
+            it.proceed(it.request().newBuilder().tag(Handle::class.java, last).build())
+        }
+        val http = ours { again { it.newBuilder().header("Authorization", "fresh").build() }(); addInterceptor(preparing) }
+        assertEquals(doubtOf { http.fetch(post("/guarded-crash/$name")) }?.key(), last!!.key())
     }
     test("two passes at once charge once") { name ->
         val together = CyclicBarrier(2)
@@ -217,6 +265,11 @@ suspend fun lookalikesThroughOkHttp() {
     test("a token request that is redirected does not get the handle of a payment with the same empty body") { name ->
         val token = first { get("/open/moved-to/$name?/open/token/valid").post(nothing).marked(Kind.REPEATABLE).build() }
         assertEquals("200 paid ", ours(settings = token).fetch(get("/pay/$name").post(nothing).tag(prepared("/pay/$name"))))
+    }
+    test("a redirected POST with an empty body has its handle after a retry with another query") { name ->
+        val http = ours(settings = again { it.newBuilder().url("${it.url()}&try=2").build() })
+        assertNotNull(doubtOf { http.fetch(get("/open/moved-to/$name?/crash/$name").post(nothing)) })
+        assertEquals(1, count(name))
     }
     for (host in listOf(edge, "https://backup.test")) {
         test("a POST that was redirected into a payment at $host can be resumed") { name ->

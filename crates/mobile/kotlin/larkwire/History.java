@@ -19,10 +19,14 @@ final class History {
 
     private final Outgoing original;
     private final List<Entry> entries = new ArrayList<>();
-    /** The first handle that the app has put on a request. */
+    /** The handle that the app, or one of its interceptors, has put on its request. */
     private Handle tagged;
     /** The request as it last reached Larkwire's interceptor, with what earlier ones have put on it. */
     private Outgoing entering;
+    /** The app's request with a handle that an interceptor has put on, wherever that interceptor stands. */
+    private Outgoing adopted;
+    /** The {@code Idempotency-Key} that an interceptor has been seen to give the app's request. */
+    private String givenKey;
     /** The request as it reached OkHttp's own stages, in this pass. */
     private Outgoing passing;
     /** The app's request as it came to be sent, if it has come with its own body. */
@@ -44,6 +48,10 @@ final class History {
         private HttpUrl redirectedTo;
         private boolean mayHaveRun;
         private boolean mayHaveRunBefore;
+        /** It has the app's body object, and nothing has shown it to be another request. */
+        private boolean hasAppsBody;
+        /** More than an empty body shows that its pass is the app's request. */
+        private boolean isPlainlyApps;
         /** It is not the app's request, and came after that had got a 401. */
         private boolean isToken;
         /** A server with no verdict has refused or redirected it. That lets a follow-up by, but proves nothing. */
@@ -92,18 +100,49 @@ final class History {
     }
 
     synchronized void enter(Outgoing next) {
-        tagged = tagged == null ? next.handle() : tagged;
+        watch(next);
         entering = next;
+    }
+
+    /**
+     * Sees a request on its way between interceptors. Where the app's write has no key, a handle that one of them puts
+     * on counts as if the app had. The request that first shows it need not be the payment: it may be built from that.
+     */
+    synchronized void watch(Outgoing next) {
+        if (original.mayRunTwice() || original.key() != null) {
+            tagged = tagged == null ? next.handle() : tagged;
+            return;
+        }
+        if (next.key() == null) {
+            return;
+        }
+        boolean isApps = !isTaggedAsOther(next) && (next.mayTakeKeyOf(original) || adopted != null && next.mayTakeKeyOf(adopted));
+        if (next.handle() == null) {
+            givenKey = isApps || next.hasBodyObjectOf(original) ? next.key() : givenKey;
+            return;
+        }
+        if (isApps) {
+            adopted = next;
+        } else if (adopted == null && last(entry -> entry.isPlainlyApps) == null) {
+            adopted = original.withHandle(next.handle());
+        }
+        Predicate<Entry> isPayment = entry -> entry.isPlainlyApps || tagged != null && tagged.key().equals(entry.sent.key());
+        if (adopted != null && last(isPayment.and(entry -> entry.mayHaveRun && entry.handle != null)) == null) {
+            tagged = adopted.handle();
+        }
     }
 
     /** The request whose handle must not be lost on the way. */
     private Outgoing holder() {
+        if (adopted != null) {
+            return adopted;
+        }
         return original.handle() == null && entering.handle() != null ? entering : original;
     }
 
     /** Learns of a handle before anything can fail. */
     synchronized void meet(Outgoing next) {
-        tagged = tagged == null ? next.handle() : tagged;
+        watch(next);
         passing = next;
     }
 
@@ -129,12 +168,18 @@ final class History {
             return add(next);
         }
         boolean followsAppsRequest = next.isRedirected && passing.resembles(original) && !isTaggedAsOther(passing);
-        if (next.hasBodyObjectOf(original) && (unchanged == null || followsAppsRequest || next.mayTakeKeyOf(original))) {
+        if (next.hasBodyObjectOf(original) && isPlainlyApps(next)) {
             unchanged = next;
+            // What has succeeded before it, with only an empty body in common, was a token request.
+            entries.forEach(entry -> entry.hasAppsBody &= entry.isPlainlyApps || entry.invitesRetry);
         }
         Outgoing own = !followsAppsRequest && hasBorrowedMarks(next) ? next.withoutPaymentMarks() : next;
-        if (own.is(Kind.PAYMENT) && own.key() == null && original.key() != null) {
+        if (own.is(Kind.PAYMENT) && own.key() == null && (original.key() != null || adopted != null)) {
             throw refusal("it may be the app's payment, but has lost its key");
+        }
+        boolean hasLostMarks = (next.isMarkedAsPayment() || holder().isMarkedAsPayment()) && !own.isMarkedAsPayment();
+        if (hasLostMarks && !own.mayRunTwice() && own.hasBodyObjectOf(original) && !isPlainlyApps(own)) {
+            throw refusal("it has the empty body of the app's payment, and may be that payment at another path");
         }
         Entry same = last(entry -> entry.sent.hasPathOf(own) && entry.sent.hasBytesOf(own) && binds(entry, own));
         for (Entry entry : entries) {
@@ -163,7 +208,7 @@ final class History {
 
     /** An interceptor that builds a request afresh drops its tags. */
     private Outgoing withLostTags(Outgoing next) {
-        for (Outgoing source : Arrays.asList(passing, entering, original)) {
+        for (Outgoing source : Arrays.asList(passing, entering, holder(), original)) {
             // A path alone wins no handle, since a token request may share it.
             boolean isIt = next.hasBodyObjectOf(source) && (source == passing || next.mayTakeKeyOf(source))
                     || source.handle() == null && next.namesPathOf(source);
@@ -180,7 +225,14 @@ final class History {
             return Boolean.TRUE;
         }
         // It may be the app's payment in a form that has lost its key, and under a new one that would run again.
-        return holder().key() != null && !entry.sent.is(Kind.REPEATABLE) ? Boolean.FALSE : null;
+        boolean hasKey = original.key() != null || tagged != null;
+        return hasKey && !entry.sent.is(Kind.REPEATABLE) ? Boolean.FALSE : null;
+    }
+
+    /** Redirects and network interceptors change a request, but not whose it is. */
+    private boolean isPlainlyApps(Outgoing next) {
+        return !next.isRead && !isTaggedAsOther(next) && (next.mayTakeKeyOf(original) || passing.mayTakeKeyOf(original)
+                || last(entry -> entry.isPlainlyApps && next.sharesBodyWith(entry.sent)) != null);
     }
 
     private boolean isTaggedAsOther(Outgoing next) {
@@ -206,7 +258,8 @@ final class History {
 
     /** An interceptor that draws a key on each pass must not change that of a repeat, or of the app's own handle. */
     synchronized boolean overridesKey(Entry entry) {
-        boolean isAppsHandle = entry.handle == holder().handle() && original.request.header(Outgoing.KEY) == null;
+        boolean isAppsHandle = (entry.handle == holder().handle() || original.handle() == null && entry.handle == entering.handle())
+                && original.request.header(Outgoing.KEY) == null;
         return entry.handle != null && (entry.handle != entry.sent.handle() || isAppsHandle);
     }
 
@@ -252,7 +305,7 @@ final class History {
         }
         if (earlier.key() != null && entry.hasOtherKeyThan(next)) {
             boolean mayBeDrawnAnew = original.key() == null && !original.mayRunTwice();
-            return entry.invitesRetry || mayBeDrawnAnew || next.hasBodyObjectOf(earlier);
+            return entry.invitesRetry || mayBeDrawnAnew || next.hasBodyObjectOf(earlier) && next.mayTakeKeyOf(earlier);
         }
         return true;
     }
@@ -262,12 +315,14 @@ final class History {
         Entry entry = last(it -> next.hasMarksOf(it.sent));
         Outgoing owner = entry != null ? entry.sent : next.hasMarksOf(original) ? original : next.hasMarksOf(holder()) ? holder() : null;
         if (owner == null) {
-            return false;
+            return isTaggedAsOther(next) && givenKey != null && givenKey.equals(next.key());
         }
         if (next.is(Kind.REPEATABLE) && !owner.is(Kind.REPEATABLE)) {
-            return !next.sharesBodyWith(owner);
+            return !next.sharesBodyWith(owner) || !next.hasBodyObjectOf(owner) && !next.hasPathOf(owner);
         }
-        if (next.mayTakeKeyOf(owner) || next.hasMarksOf(original) && next.mayTakeKeyOf(original)) {
+        boolean isOnlyTag = next.key() == null && next.hasBodyObjectOf(owner);
+        if (isOnlyTag || next.mayTakeKeyOf(owner) || next.hasMarksOf(original) && next.mayTakeKeyOf(original)
+                || next.hasMarksOf(holder()) && (holder() == passing || next.mayTakeKeyOf(original))) {
             return false;
         }
         boolean wasAnswered = entry != null && (entry.status != 0 || entry.isUnauthorized);
@@ -357,14 +412,18 @@ final class History {
             return tagged;
         }
         Predicate<Entry> isWrite = entry -> !entry.sent.isRead && entry.sent.is(Kind.REPEATABLE) == original.is(Kind.REPEATABLE);
-        Predicate<Entry> isOwn = isWrite.and(entry -> entry.sent.resembles(original));
+        Predicate<Entry> isOwn = isWrite.and(entry -> entry.hasAppsBody);
         if (unchanged != null) {
-            isOwn = isWrite.and(entry -> entry.sent.hasBodyObjectOf(unchanged) || entry.sent.hasBytesOf(unchanged))
-                    .and(entry -> entry.sent.mayTakeKeyOf(unchanged));
-        } else if (last(isOwn) == null && entries.stream().filter(isWrite).count() == 1) {
-            isOwn = isWrite.and(entry -> entry.sent.isMarkedAsPayment());
+            isOwn = isOwn.or(isWrite.and(entry -> entry.sent.hasBytesOf(unchanged) && entry.sent.mayTakeKeyOf(unchanged)));
+        } else if (last(isOwn) == null) {
+            isOwn = isWrite.and(entry -> entry.isPlainlyApps || entry.sent.endsWithPathOf(original));
+            if (last(isOwn) == null && entries.stream().filter(isWrite).count() == 1) {
+                isOwn = isWrite.and(entry -> entry.sent.isMarkedAsPayment() && !hasOtherKey(entry.sent));
+            }
         }
-        Entry own = last(isOwn.and(entry -> entry.mayHaveRun));
+        isOwn = isOwn.and(entry -> entry.mayHaveRun);
+        Entry plain = last(isOwn.and(entry -> entry.isPlainlyApps));
+        Entry own = plain != null ? plain : last(isOwn);
         if (own == null || own.handle == null) {
             return null;
         }
@@ -418,8 +477,14 @@ final class History {
     private Entry add(Outgoing next) {
         Entry entry = new Entry(next);
         entry.isToken = isChallenged() && !next.resembles(original);
+        entry.isPlainlyApps = isPlainlyApps(next);
+        entry.hasAppsBody = next.hasBodyObjectOf(original) && (entry.isPlainlyApps || !hasOtherKey(next));
         entries.add(entry);
         return entry;
+    }
+
+    private boolean hasOtherKey(Outgoing next) {
+        return original.key() != null && !original.key().equals(next.key());
     }
 
     private Entry last(Predicate<Entry> test) {

@@ -46,6 +46,10 @@ final class Outgoing {
         return as(tagged.tag(Kind.class, other.tag(Kind.class)));
     }
 
+    Outgoing withHandle(Handle handle) {
+        return as(request.newBuilder().tag(Handle.class, handle));
+    }
+
     private Outgoing as(okhttp3.Request.Builder changed) {
         Outgoing copy = new Outgoing(changed.build(), body, digest);
         copy.isRedirected = isRedirected;
@@ -103,7 +107,7 @@ final class Outgoing {
 
     /** The same, by more than an empty body or the root. Those are enough to hold a request back, but not to give it a key. */
     boolean mayTakeKeyOf(Outgoing other) {
-        return !isEmpty() && hasBodyObjectOf(other) || sharesBodyWith(other) || namesPathOf(other);
+        return !isEmpty() && sharesBodyWith(other) || namesPathOf(other);
     }
 
     /** Any path with a final slash ends with the root. */
@@ -111,7 +115,7 @@ final class Outgoing {
         return other.path().equals("/") ? hasPathOf(other) : endsWithPathOf(other);
     }
 
-    private boolean endsWithPathOf(Outgoing other) {
+    boolean endsWithPathOf(Outgoing other) {
         return request.method().equals(other.request.method()) && path().endsWith(other.path());
     }
 

@@ -84,10 +84,21 @@ final class Transport implements Interceptor {
                 int first = client.get().interceptors().size();
                 Interceptor followUps = stages.get(first);
                 stages.set(first, inner -> transport.follow(inner, followUps));
+                for (int apps = 0; apps < first; apps++) {
+                    stages.set(apps, transport.watching(stages.get(apps)));
+                }
                 return transport;
             }
         }
         throw new ProtocolException("LarkwireInterceptor does not know this build of OkHttp, or lacks its R8 rules");
+    }
+
+    /** One of the app's interceptors may drop a handle that the one before it has put on. */
+    private Interceptor watching(Interceptor stage) {
+        return chain -> {
+            history.watch(new Outgoing(chain.request(), chain.request().body(), null));
+            return stage.intercept(chain);
+        };
     }
 
     /** One pass through the interceptor. Those after it may answer a 401, but it must not end a payment in doubt. */
