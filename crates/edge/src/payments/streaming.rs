@@ -138,7 +138,10 @@ impl Reply {
             }
         }
         let is_all = total <= MAX_STORED_BYTES;
-        if is_unframed {
+        // A server's own refusal, such as Node's 400 or 431, is a head that announces no content.
+        let is_bare_refusal =
+            head.status().is_client_error() && total == 0 && !head.headers().contains_key(CONTENT_TYPE);
+        if is_unframed && !is_bare_refusal {
             let (json, codings) = (json.ok_or(Refusal::UNFRAMED)?, coding::applied(head.headers()));
             let is_whole = lane.await.run(move || is_one_json_document(&codings, json.into())).await;
             if !matches!(is_whole, Ok(true)) {

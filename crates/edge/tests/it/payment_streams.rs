@@ -156,6 +156,25 @@ async fn a_response_that_only_a_close_ends_is_a_doubt_unless_it_shows_its_own_en
 }
 
 #[tokio::test]
+async fn a_servers_bare_refusal_is_no_doubt() {
+    for (response, retry) in [
+        ("400 Bad Request\r\nConnection: close\r\n\r\n", (400, Some(Replayed))),
+        ("431 Request Header Fields Too Large\r\nConnection: close\r\n\r\n", (431, Some(Replayed))),
+        ("402 \r\ncontent-type: text/plain\r\n\r\n", (502, Some(Unknown))),
+        ("402 \r\n\r\ndecli", (502, Some(Unknown))),
+        ("201 \r\n\r\n", (502, Some(Unknown))),
+        ("500 \r\n\r\n", (502, Some(Unknown))),
+    ] {
+        let (site, mut backend) = Site::with_mock(PATIENT).await;
+        let first = site.open(payment());
+        drop(begin(&mut backend, &format!("HTTP/1.1 {response}")).await);
+        let first = first.await.unwrap().unwrap();
+        assert!(retry.0 == 502 || first.status() == retry.0, "{response}");
+        assert_eq!((site.ask(payment()).await.gist(), backend.requests()), (retry, 1), "{response}");
+    }
+}
+
+#[tokio::test]
 async fn a_drain_waits_for_a_payment_that_was_answered_before_it_was_read() {
     let (site, mut backend) = Backend::with_site("").await;
     let _response = site.open(payment().map(|_| vec![b'u'; 200_000].into()));
