@@ -14,4 +14,4 @@ for under the body as written.
 The first fix only read that address. The tester of the payments' fixes showed that an edge of 0.2.0 then missed a new note, and ran
 the retry. Notes are now written there too (`redirects::a_multipart_redirect_is_also_noted_where_0_2_0_looks`).
 
-A multipart body within a part still counts as it is written, so a new inner boundary gets 422 (F379). That was not attempted.
+A new boundary within a part was [F379](bug-F379-nested-multipart-retry.md).

@@ -26,6 +26,8 @@ use crate::refusal::Refusal;
 
 /// Each level of JSON is read once more, so deeper values count as they are written.
 const MAX_DEPTH: usize = 24;
+/// The same for multipart bodies within parts.
+const MAX_NESTING: usize = 3;
 /// A compressed body that becomes larger than this counts as it is written.
 const MAX_INFLATED_BYTES: usize = 8 << 20;
 
@@ -96,7 +98,7 @@ fn canonical_content(kind: &str, content: &[u8]) -> (&'static str, Option<Vec<u8
     } else if is("application/x-www-form-urlencoded") {
         ("form", Some(fields(content)))
     } else if essence.starts_with("multipart/")
-        && let Some(parts) = multipart(parameters, content, is("multipart/form-data"))
+        && let Some(parts) = multipart(parameters, content, is("multipart/form-data"), 0)
     {
         (if is("multipart/form-data") { "multipart" } else { PARTS_IN_ORDER }, Some(parts))
     } else {
@@ -105,7 +107,7 @@ fn canonical_content(kind: &str, content: &[u8]) -> (&'static str, Option<Vec<u8
 }
 
 /// RFC 2046 section 5.1. Only the parts of a form have names, by which they may be sorted (RFC 7578).
-fn multipart(parameters: &str, content: &[u8], is_form: bool) -> Option<Vec<u8>> {
+fn multipart(parameters: &str, content: &[u8], is_form: bool, depth: usize) -> Option<Vec<u8>> {
     let boundary = parameter(parameters, "boundary").filter(|boundary| !boundary.is_empty())?;
     let (delimiter, content) = (format!("\r\n--{boundary}"), [b"\r\n", content].concat());
     let starts: Vec<_> = memchr::memmem::find_iter(&content, &delimiter).collect();
@@ -119,13 +121,30 @@ fn multipart(parameters: &str, content: &[u8], is_form: bool) -> Option<Vec<u8>>
         };
         let disposition = lines.iter().find(|line| line.name.eq_ignore_ascii_case("content-disposition"));
         let name = if is_form { parameter(str::from_utf8(disposition?.value).ok()?, "name")? } else { "" };
-        let lines = lines.iter().filter(|line| !line.name.eq_ignore_ascii_case("content-length"));
+        // 0.2.0 took the parts of a form as they were written, and its records and notes must still match.
+        let mut kinds = lines.iter().filter(|line| line.name.eq_ignore_ascii_case("content-type"));
+        let kind = kinds.next().filter(|_| kinds.next().is_none() && !is_form && depth < MAX_NESTING);
+        let inner = kind.and_then(|kind| nested(kind.value, &part[length..], depth + 1));
+        let lines = lines.iter().filter(|line| {
+            let is = |name| line.name.eq_ignore_ascii_case(name);
+            !(is("content-length") || is("content-type") && inner.is_some())
+        });
         let lines = lines.map(|line| (line.name.to_ascii_lowercase().into_bytes(), line.value.to_vec()));
         let head = in_order_of_names(lines.map(|(name, value)| (name.clone(), join([name, value]))));
-        let value = json(&part[length..]).unwrap_or_else(|| part[length..].into());
-        Some((name.into(), join([head, value])))
+        let value = || vec![json(&part[length..]).unwrap_or_else(|| part[length..].into())];
+        Some((name.into(), join([head].into_iter().chain(inner.map_or_else(value, Vec::from)))))
     };
     Some(in_order_of_names(starts.windows(2).map(part).collect::<Option<Vec<_>>>()?.into_iter()))
+}
+
+/// The type of a part that is itself multipart, without its boundary, and then its parts.
+fn nested(kind: &[u8], content: &[u8], depth: usize) -> Option<[Vec<u8>; 2]> {
+    let (essence, parameters) = str::from_utf8(kind).ok()?.split_once(';')?;
+    let essence = essence.trim().to_ascii_lowercase();
+    essence.starts_with("multipart/").then_some(())?;
+    let parts = multipart(parameters, content, essence == "multipart/form-data", depth)?;
+    let others = parameters.split(';').filter(|it| parameter(it, "boundary").is_none());
+    Some([join([essence.as_str()].into_iter().chain(others).map(|it| it.trim().into())), parts])
 }
 
 fn parameter<'a>(parameters: &'a str, name: &str) -> Option<&'a str> {

@@ -292,6 +292,31 @@ async fn a_keyed_stream_of_any_type_outlasts_the_body_timeout() {
 }
 
 #[tokio::test]
+async fn a_multipart_body_within_a_part_may_get_a_new_boundary_too() {
+    let site = paying_site("").await;
+    let of = |boundary: &str, depth: usize, (inner, amount): (&str, &str)| {
+        let (mut kind, mut body) = ("text/plain".to_owned(), amount.to_owned());
+        for level in 0..depth {
+            let boundary = format!("{boundary}-{level}-");
+            body = format!("--{boundary}\r\nContent-Type: {kind}\r\n\r\n{body}\r\n--{boundary}--\r\n");
+            kind = format!("multipart/{}; boundary={boundary}", if level == 0 { inner } else { "mixed" });
+        }
+        with(payment(), &[("content-type", &kind)]).map(|_| body.into())
+    };
+    for (depth, boundary, content, verdict) in [
+        (2, "b22", ("mixed", "1"), Replayed),
+        (4, "b22", ("mixed", "1"), Replayed),
+        (2, "b22", ("mixed", "2"), Mismatch),
+        (2, "b22", ("alternative", "1"), Mismatch),
+        (2000, "a1", ("mixed", "1"), Replayed),
+        (2000, "a1", ("mixed", "2"), Mismatch),
+    ] {
+        let (first, retry) = (of("a1", depth, ("mixed", "1")), of(boundary, depth, content));
+        assert_eq!(verdict_on(&site, first, retry).await, Some(verdict), "{depth} {content:?}");
+    }
+}
+
+#[tokio::test]
 async fn any_multipart_body_may_get_a_new_boundary_but_only_a_form_a_new_order() {
     let site = paying_site("").await;
     for kind in ["mixed", "Related"] {
