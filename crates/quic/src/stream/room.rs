@@ -36,6 +36,8 @@ pub(super) struct Writers {
     max_data: u64,
     /// The part of the connection's credit that bulk data leaves alone.
     credit_reserve: u64,
+    /// How much of it is sure to be there. A payment may reach into it, and the peer may never read that data.
+    reserve_left: u64,
 }
 
 impl Writers {
@@ -46,6 +48,7 @@ impl Writers {
     pub(super) fn on_initial_max_data(&mut self, limit: u64) {
         // Receivers renew credit once half of it is used at the latest, so this cannot hold renewal back.
         (self.max_data, self.credit_reserve) = (limit, (limit / 8).min(32 * 1024));
+        self.reserve_left = self.credit_reserve;
     }
 
     /// Some writer may have gained room.
@@ -69,6 +72,11 @@ impl Writers {
         self.awaited += awaited(stream.rank, bytes);
         self.written += bytes;
         self.writes += 1;
+        if let quarters @ 1.. = u64::from(stream.rank.quarters_to_leave)
+            && self.deficit.payment(level).is_some()
+        {
+            self.reserve_left = self.reserve_left.min(self.unused().saturating_mul(4) / quarters);
+        }
         self.deficit.on_write(level, bytes);
         if bytes > 0 || stream.served_at == 0 {
             stream.served_at = self.writes;
@@ -159,9 +167,17 @@ impl Writers {
         self.buffer() / 32
     }
 
+    fn unused(&self) -> u64 {
+        self.max_data.saturating_sub(self.written)
+    }
+
     fn credit(&self, stream: &SendStream) -> u64 {
-        let left = |reserve: u64| self.max_data.saturating_sub(self.written + reserve);
-        let reserve = self.credit_reserve * u64::from(stream.rank.quarters_to_leave) / 4;
+        let left = |reserve: u64| self.unused().saturating_sub(reserve);
+        let reserve = match u64::from(stream.rank.quarters_to_leave) {
+            4 => self.credit_reserve,
+            // Awaited messages share what there is, or they would wait for credit that never comes back.
+            quarters => self.credit_reserve.min(self.reserve_left + self.awaited) * quarters / 4,
+        };
         let credit = match self.deficit.payment(stream.rank.level) {
             // Awaited messages have had as much of their reserve as they hold, and get it back as they are read.
             Some(debt) => {
@@ -196,8 +212,10 @@ impl Streams {
     }
 
     pub(crate) fn on_max_data(&mut self, limit: u64) {
-        self.writers.max_data = self.writers.max_data.max(limit);
-        self.writers.on_room();
+        let writers = &mut self.writers;
+        writers.max_data = writers.max_data.max(limit);
+        writers.reserve_left = writers.reserve_left.max(writers.unused()).min(writers.credit_reserve);
+        writers.on_room();
     }
 
     /// Bytes kept until the peer acknowledges them.
@@ -284,5 +302,75 @@ impl Streams {
             bytes += self.table.send(other).map_or(0, |other| other.buffer.queued());
             bytes >= self.writers.stream_queue()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::config::Config;
+    use crate::frame::StreamRange;
+    use crate::scheduler::Class;
+    use crate::stream_id::{Dir, Side};
+    use crate::time::Time;
+    use crate::transport_parameters::TransportParameters;
+
+    const WINDOW: u64 = 256 * 1024;
+
+    fn open(streams: &mut Streams, urgency: u8, size: u64) -> StreamId {
+        let id = streams.open(Time::START, Dir::Uni).unwrap();
+        let (urgency, size) = (Some(urgency), Some(size));
+        streams.classify(id, Class::Message { urgency, incremental: false, size, in_burst: false });
+        id
+    }
+
+    fn write(streams: &mut Streams, id: StreamId, bytes: u64) -> u64 {
+        streams.write(id, &mut &mut [Bytes::from(vec![0; bytes as usize])][..]).unwrap_or(0) as u64
+    }
+
+    fn acknowledge(streams: &mut Streams, id: StreamId) {
+        let buffer = &mut streams.table.send_mut(id).unwrap().buffer;
+        buffer.sent = buffer.written();
+        let (offset, len) = (0, buffer.sent as _);
+        streams.on_acked(Time::START, StreamRange { stream: id, offset, len, fin: false });
+    }
+
+    #[test]
+    fn urgent_messages_pass_unread_ones_although_their_credit_comes_before_their_acknowledgements() {
+        let mut streams = Streams::new(Side::Server, &Config::server());
+        streams.on_peer_parameters(&TransportParameters {
+            initial_max_data: WINDOW,
+            initial_max_stream_data_uni: WINDOW,
+            initial_max_streams_uni: 100,
+            ..TransportParameters::default()
+        });
+        let unread = [(); 8].map(|()| open(&mut streams, 5, WINDOW));
+        for id in unread {
+            write(&mut streams, id, 40_000);
+            acknowledge(&mut streams, id);
+        }
+
+        let mut limit = WINDOW;
+        for number in 0..20 {
+            let (urgent, mut left) = (open(&mut streams, 0, 40_000), 40_000);
+            while left > 0 {
+                let mut written = write(&mut streams, urgent, left);
+                if written == 0 {
+                    acknowledge(&mut streams, urgent);
+                    written = write(&mut streams, urgent, left);
+                }
+                assert!(written > 0, "message {number} has no credit, though all of it so far was read");
+                (left, limit) = (left - written, limit + written);
+                streams.on_max_data(limit);
+                while let Some(id) = streams.poll_writable() {
+                    if unread.contains(&id) {
+                        write(&mut streams, id, 40_000);
+                    }
+                }
+            }
+            acknowledge(&mut streams, urgent);
+        }
     }
 }
