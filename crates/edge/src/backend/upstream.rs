@@ -24,6 +24,9 @@ use crate::progress::Progress;
 
 /// How long a request waits for a file descriptor.
 const SHORTAGE_LIMIT: Duration = Duration::from_secs(1);
+/// The most payments that an HTTP/2 connection carries. By default Hypercorn runs one more, and then answers none that
+/// is open, which leaves them in doubt.
+const PAYMENTS_PER_CONNECTION: u32 = 1000;
 
 /// Only its worker touches an upstream, apart from the monitor's looks, so its locks are free.
 #[repr(align(128))]
@@ -77,6 +80,7 @@ struct Shared {
     used: Instant,
     /// Whether a request that shares only in turn has it, and has not been answered.
     is_taken: bool,
+    payments: u32,
 }
 
 /// One request's place in an upstream, given up on drop.
@@ -206,11 +210,17 @@ impl Upstream {
 
     fn share(&self, key: &PoolKey) -> Option<Connection> {
         let mut shared = self.shared.lock();
-        let Shared { connection, last_upload, used, is_taken } =
-            shared[key.kind()].iter_mut().find(|it| key.sharing != Sharing::Never && it.has_room())?;
+        let connections = &mut shared[key.kind()];
+        let index = connections.iter().position(|it| key.sharing != Sharing::Never && it.has_room())?;
+        let Shared { connection, last_upload, used, is_taken, payments } = &mut connections[index];
         *is_taken = key.sharing == Sharing::InTurn;
         (*last_upload, *used) = (key.upload.clone(), Instant::now());
-        Some(Connection::Http2(connection.clone(), None))
+        *payments += u32::from(key.keyed);
+        let connection = connection.clone();
+        if *payments == PAYMENTS_PER_CONNECTION {
+            connections.remove(index);
+        }
+        Some(Connection::Http2(connection, None))
     }
 
     async fn dial(&self, key: &PoolKey) -> io::Result<Connection> {
@@ -238,7 +248,8 @@ impl Upstream {
         {
             let (connection, last_upload) = (connection.clone(), key.upload.clone());
             let (used, is_taken) = (Instant::now(), key.sharing == Sharing::InTurn);
-            self.shared.lock()[key.kind()].push(Shared { connection, last_upload, used, is_taken });
+            let payments = key.keyed.into();
+            self.shared.lock()[key.kind()].push(Shared { connection, last_upload, used, is_taken, payments });
         }
         Ok(connection)
     }

@@ -404,3 +404,17 @@ async fn a_payment_whose_target_is_too_long_once_escaped_is_refused_and_leaves_i
     ok(backend.next().await);
     assert!(paid.await.unwrap().starts_with("HTTP/1.1 200"));
 }
+
+/// Hypercorn runs a connection's 1,001st request, and then answers none that is open.
+#[tokio::test]
+async fn no_connection_carries_over_a_thousand_payments() {
+    let (site, mut backend) = Backend::with_site("").await;
+    for number in 0..1010 {
+        let key = format!("key-{number:032}");
+        let answer = site.send(request("POST", "/pay", &[("idempotency-key", &key)], "10 EUR"));
+        let stream = backend.next().await;
+        assert!(stream.1.stream_id().as_u32() < 2000, "payment {number}");
+        ok(stream);
+        assert_eq!(answer.await.unwrap().gist(), (200, None));
+    }
+}
