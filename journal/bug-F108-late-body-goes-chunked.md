@@ -41,4 +41,28 @@ Its tester found four faults within ten minutes, three of them new and in plain 
 - With a backend that read 1 MB a second, an upload stood still for 16 s, past OkHttp's time limits.
 
 So it harmed every backend that reads chunks, and still lost data. Refusing all long bodies would end uploads of unknown length that 0.2.0's manual
-promises. **Not tried:** keeping the body in a file, as nginx does. That mends the first three, and needs a bound on the disk.
+promises.
+
+## A third fix, which was not landed
+
+We kept every body of over 4 KiB with no length, but for gRPC and event streams, in an unlinked file, as nginx does. It was written and read off the worker's
+thread, in pieces of 16 KiB. A body could have 256 MiB and all of them 1 GiB. Past that, or if the disk failed, it went on in chunks, so nothing was refused.
+An HTTP/1.1 client then tried debug builds with a budget of 64 MiB. 0.2.0 gave the same results as the edge without the file.
+
+| Upload with no length | Without the file | With it |
+| --- | --- | --- |
+| 8 KiB to Django under gunicorn | 200, and lost | Whole |
+| A form of 20 MiB to Django under gunicorn or uvicorn | 200, and lost | Whole |
+| The same of 300 MiB | 200, and lost | 200, and lost |
+| Eight of 10 MiB at once, each on its own connection | Whole | Whole |
+| One beside 120 that have stalled | Whole | Whole |
+| 16 MiB to a backend that reads 1 MB a second, from a client that waits 10 s, as OkHttp does | Whole | The client times out |
+| An open upload that the backend echoes, or refuses with 401 | Answered at once | No answer while it is open |
+| A live upload of 80 KiB a second, whose client leaves after 3 s | Arrives as it is sent | The backend gets none of it |
+
+So the file mends the second and third faults, and the first up to its bound. The fourth stays, and no store can mend it or the last two rows: a
+length is known only at the end, and those programs need the backend to start before it. Seven of the edge's tests failed, such as
+`early_responses::an_upload_that_moves_keeps_its_silent_response_alive`. 0.2.0's manual promises that bodies stream and are never kept on disk, so this would
+break sound programs with any backend that reads chunks, to mend those with a backend that does not.
+
+Keeping only forms, JSON and XML in the file would spare most live uploads. We did not build that. It keeps the timeout, and still loses every other type.
