@@ -1,0 +1,9 @@
+# F469: On a very slow link, the client's own handshakes keep TCP from connecting
+
+The tester of the clients found it. At 48 kbit/s or less, with no answer over UDP, a request ended as not processed after 10 s, where curl took 0.2 s. At 64 to 96 kbit/s it took 6 to 8 s. With a named edge it passed. **It is open, and no fix was tried.**
+
+**Cause.** For a server that is no edge, `dial_blind` starts further QUIC and TCP dials about once a second, and each is ended after 4 s. Their packets fill the link's queue, so none finishes.
+
+**Not tried.** Starting no more dials to an address that has taken a TCP connection, and letting that handshake outlive 4 s.
+
+**Test.** The case `leads/own_hellos_keep_tcp_from_connecting.py`.
