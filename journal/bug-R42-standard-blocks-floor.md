@@ -1,4 +1,4 @@
-# Standard blocks miss the header bound on ordinary apps
+# R42: Standard blocks miss the header bound on ordinary apps
 
 The project's own figures showed it: medians of 11 to 65% of raw on the six apps of `bench/workloads`, against a promise of under 10%.
 

@@ -1,4 +1,4 @@
-# Departures from QUIC's security rules
+# R14: Departures from QUIC's security rules
 
 The audit of the engine against the RFCs had listed them, and they were left as stated limits.
 
