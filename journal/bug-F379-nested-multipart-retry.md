@@ -7,7 +7,7 @@ It was left by the fix of [F347](bug-F347-multipart-retry-gets-422.md). An OData
 **Fix.** A part that is multipart is read as the body is, to three levels, and its type counts without its boundary.
 
 The parts of a `multipart/form-data` body are left as they were. 0.2.0 read forms too, and a new meaning would miss its records and its notes of redirects.
-So a form that nests a multipart body must still keep that one's boundary.
+So a form that nests a multipart body must still keep that one's boundary, and that part is open.
 
 **Cost.** Each level reads its bytes once more. Not measured.
 

@@ -30,6 +30,9 @@ same bytes. The edge sees the same in both, and so does the phone. In the first,
 token. Whatever lets it, under the same key or a new one, charges twice in the second. Only the backend knows, so a route can
 take the status off its list.
 
+A later check of this argument found one gap: the 401 could be stored for the same credentials, and free the key only for others. That was not built. Clients answer
+a 401 with a fresh token, which would still charge twice, and a 401 from a login service's outage would refuse a sound token for good.
+
 **An empty default was tried.** It would make "once for each key" hold whatever a handler does. But the 401 for an expired token is
 then stored, and is the answer to every retry. The manual of 0.2.0 tells apps to resume with a fresh token after a 401, so all of
 those would stop paying, until they took a new key, which charges twice in the second history as before. So 401 stays, as the one

@@ -23,6 +23,11 @@ says `absent` it lists up to eight notes with the key's text, which share the fi
 `unknown`, whoever's it is, since it names no host or user
 (`scope_changes::a_question_about_a_request_that_0_2_0_sent_to_another_host_is_not_told_absent`).
 
+A retry whose token had lost the claim that named its user still missed such a note. If it has the handle's secret, it now lists the notes too, and one of 0.2.0 bars
+it if that secret opens it and it is for this request. That costs one more list, and a read for each note, on a ledger that an earlier release has used
+(`scope_changes::a_handle_finds_the_redirect_that_0_2_0_noted_though_its_token_has_lost_the_claim`). Without the secret the note cannot be opened, and may be any other
+user's, as in [F46](bug-F46-reload-changes-the-scope.md).
+
 **No fix is possible** for a retry of such a br or zstd body that is compressed anew. Its note has only a hash of the first bytes,
 so it is the same to the edge as the request that follows the redirect, which must run.
 

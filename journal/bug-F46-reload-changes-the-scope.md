@@ -31,7 +31,7 @@ is judged as above. An old one bars the key if the handle's secret opens it.
 
 **What is left.** No fix is possible for an old row and a retry with no secret: it is the same as another user's first use of an
 equal key, and refusing those would stop every app that numbers its keys, for a whole retention. And the list stops at eight rows,
-since a key such as `1` may have one for each user, and each must be read. A note of 0.2.0 is found only under a claim that the retry's token has.
+since a key such as `1` may have one for each user, and each must be read. A note of 0.2.0 is found only under a claim that the retry's token has, or by the secret.
 
 **Cost.** A payment on a route with `user` writes two rows, each with the response. Its key is also taken on the host's routes
 that have no `user`. A key that the client did not just draw takes a read for each claim of its token. It also takes the list, and a

@@ -205,8 +205,14 @@ impl Finding {
             Row::Settled(bytes) => SettledRecord::from_bytes(bytes)?.lock,
         };
         let has_secret = lock.has_secret_of(id, &attempt.caller);
+        // The address of such a note does not show that it is this request's. This release leaves one where all look.
+        let is_own_old_note = |payment| {
+            let key = lock.open(id, &attempt.caller).filter(|_| has_secret && lock.annex.is_none());
+            key.is_some_and(|key| lock.is_for(&key, payment))
+        };
         match kin(&lock, attempt, Owner::Anyone) {
             Kin::Same => Ok(Self::Foreign),
+            _ if is_note && !payment.is_none_or(is_own_old_note) => Ok(Self::Foreign),
             Kin::OtherEndpoint if payment.is_some() && !has_secret => Ok(Self::Foreign),
             _ if is_note => Self::of_note((view, id, row), attempt, payment, Owner::Anyone),
             _ if lock.annex.is_some() => Self::of_row((view, id, row), attempt, payment, Owner::Anyone),

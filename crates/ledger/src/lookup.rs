@@ -245,7 +245,9 @@ impl Lookup<'_> {
             return Ok(Vec::new());
         }
         let bare = self.attempt.key.bare();
-        let notes = bare.note_ids(None).filter(|_| self.payment.is_none()).map(|id| (id, true));
+        let may_miss_notes =
+            self.payment.is_none() || self.may_have_old_rows() && self.attempt.caller.has_secret();
+        let notes = bare.note_ids(None).filter(|_| may_miss_notes).map(|id| (id, true));
         let is_looked_for = |key: &Key| self.may_have_old_rows() && known.iter().any(|it| it.key == *key);
         let spellings = self.attempt.key.spellings().skip(1).filter(is_looked_for);
         let records = [bare.clone()].into_iter().chain(spellings).map(|key| (key.id(), false));

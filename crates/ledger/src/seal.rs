@@ -82,6 +82,10 @@ impl Caller {
         Self { traits: hash("traits", parts), ..self }
     }
 
+    pub(crate) fn has_secret(&self) -> bool {
+        self.secret.is_some()
+    }
+
     /// Whether it has no credentials.
     pub(crate) fn is_guest(&self) -> bool {
         self.credentials.is_empty()

@@ -497,6 +497,28 @@ async fn a_redirect_that_0_2_0_noted_is_found_under_a_former_user() {
 }
 
 #[tokio::test]
+async fn a_handle_finds_the_redirect_that_0_2_0_noted_though_its_token_has_lost_the_claim() {
+    for follower in ["its own", "another user"] {
+        let (issuer, mut backend) = (Issuer::new(), Mock::start());
+        let rules = format!("{EMAIL}\nrefused_statuses = [307]");
+        let site = Site::start_in(format_1(), &issuer.route(&backend, &rules)).await;
+        let restarted = site.sibling(&issuer.route(&backend, SUB)).await;
+        let ledger = rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
+        ledger.execute("DELETE FROM settled", []).unwrap();
+        let first = site.send(with(issuer.payment_of("7"), &[SECRET]));
+        backend.next().await.respond("HTTP/1.1 307 \r\nlocation: /v2\r\ncontent-length: 0\r\n\r\n").await;
+        assert_eq!(first.await.unwrap().verdict, Some(Invalid));
+        rewrite_as(Release::Second, &site, |row| row.position == 1);
+        backend.always("paid");
+
+        let retry = || with(issuer.payment_with(&[("sub", "7")]), &[SECRET]);
+        assert_eq!((verdict(&restarted, retry()).await, backend.requests()), (Some(Unknown), 1));
+        let next = if follower == "its own" { to("/v2", retry()) } else { issuer.payment_of("8") };
+        assert_eq!(restarted.ask(next).await.gist(), (200, None), "{follower}");
+    }
+}
+
+#[tokio::test]
 async fn keys_that_0_1_0_ran_in_quotes_are_looked_for_on_shards_that_joined_later() {
     let (issuer, backend) = (Issuer::new(), paying_backend());
     let site = crate::shards::sharded_with(format_1(), &issuer.route(&backend, SUB)).await;
