@@ -42,12 +42,8 @@ impl Removed {
         Self { named, is_request }
     }
 
-    /// It copies, since [`HeaderMap::remove`] reorders the rest.
     fn strip(&self, headers: &mut HeaderMap) {
-        if headers.keys().any(|name| self.has(name.as_ref())) {
-            let kept = headers.iter().filter(|(name, _)| !self.has(name.as_ref()));
-            *headers = kept.map(|(name, value)| (name.clone(), value.clone())).collect();
-        }
+        larkwire::semantics::remove_in_order(headers, |name| self.has(name.as_ref()));
         headers.values_mut().for_each(trim);
     }
 }

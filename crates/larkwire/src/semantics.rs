@@ -1,7 +1,7 @@
 //! What a head says about its request or response. The client, the server and the edge all go by these rules, and must agree.
 
 use http::header::{ACCEPT, CONTENT_TYPE};
-use http::{HeaderMap, HeaderValue, StatusCode};
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 
 const EVENT_STREAM: &[u8] = b"text/event-stream";
 const GRPC: &[u8] = b"application/grpc";
@@ -10,6 +10,14 @@ const GRPC: &[u8] = b"application/grpc";
 #[inline]
 pub fn is_bodiless(answers_head: bool, status: StatusCode) -> bool {
     answers_head || matches!(status, StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED)
+}
+
+/// Removes the fields whose names `is_unwanted`. It copies, since [`HeaderMap::remove`] reorders the rest.
+pub fn remove_in_order(headers: &mut HeaderMap, is_unwanted: impl Fn(&HeaderName) -> bool) {
+    if headers.keys().any(&is_unwanted) {
+        let kept = headers.iter().filter(|(name, _)| !is_unwanted(name));
+        *headers = kept.map(|(name, value)| (name.clone(), value.clone())).collect();
+    }
 }
 
 /// Whether the body is a series of messages, which must pass at once and may pause for long.

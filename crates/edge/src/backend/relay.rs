@@ -182,7 +182,8 @@ pub(super) fn response(
         .map(|(link, patience)| ReadOn { tasks: link.tasks(), patience });
     if is_told && owes_body && !is_bodiless {
         if is_uploading {
-            let length = response.headers_mut().remove(CONTENT_LENGTH);
+            let length = response.headers().get(CONTENT_LENGTH).cloned();
+            semantics::remove_in_order(response.headers_mut(), |name| name == CONTENT_LENGTH);
             response.headers_mut().insert(UPLOAD, length.unwrap_or(UNSIZED));
         }
         return Relayed::Now(response.map(|()| Body::new(ToldUpload::new(relay, is_uploading, reads_on))));

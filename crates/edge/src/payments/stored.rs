@@ -117,7 +117,7 @@ fn decoded(
     charge: impl Send + 'static,
 ) -> Response<Body> {
     for fields in std::iter::once(head.headers_mut()).chain(&mut trailers) {
-        OF_CODED_BYTES.iter().for_each(|name| drop(fields.remove(name)));
+        larkwire::semantics::remove_in_order(fields, |name| OF_CODED_BYTES.iter().any(|it| name == it));
     }
     if let Some(declared) = head.headers_mut().get_mut(CONTENT_LENGTH) {
         *declared = length.into();

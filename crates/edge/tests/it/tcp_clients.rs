@@ -232,3 +232,17 @@ async fn an_early_answer_in_chunks_ends_only_with_an_http1_clients_upload() {
         assert_eq!(read_until(&mut client, "0\r\n\r\n").await, format!("{chunks}0\r\n\r\n"));
     }
 }
+
+#[tokio::test]
+async fn fields_keep_their_order_beside_an_escaped_target_and_a_removed_length() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let fields = "x-a: 1\r\nx-b: 1\r\nx-c: 1\r\n";
+    let start = "GET /?q=\" HTTP/1.1\r\nhost: api.test\r\nconnection: close\r\nte: trailers\r\n";
+    let response = site.send_http1(&format!("{start}{fields}\r\n"));
+    let exchange = backend.next().await;
+    let request = exchange.lines().join("\r\n");
+    exchange.respond(format!("HTTP/1.1 200 \r\ncontent-length: 2\r\ndate: now\r\n{fields}\r\nok")).await;
+    let response = response.await.unwrap();
+    assert!(request.contains(fields), "{request}");
+    assert!(response.contains(&format!("date: now\r\n{fields}")), "{response}");
+}

@@ -13,6 +13,7 @@ use http::{HeaderMap, Request, Response, Version};
 use http_body::{Body, Frame, SizeHint};
 
 use super::rewrite::Position;
+use crate::semantics;
 
 pin_project_lite::pin_project! {
     pub(super) struct Trailed<B> {
@@ -39,7 +40,7 @@ pub(super) fn allow<B: Body>(
 ) -> Response<Trailed<B>> {
     let position = position.filter(|_| !response.body().is_end_stream());
     if position.is_some() {
-        response.headers_mut().remove(CONTENT_LENGTH);
+        semantics::remove_in_order(response.headers_mut(), |name| name == CONTENT_LENGTH);
     }
     response.map(|body| Trailed { body, position, lines: None })
 }

@@ -4,12 +4,12 @@
 
 mod http1;
 
-use http::header::Entry;
 use http::uri::PathAndQuery;
 use http::{HeaderName, Request};
 
 pub(super) use self::http1::{Http1, MAX_FIELDS, Position};
 use crate::http2::sections::{Observer, Sections};
+use crate::semantics;
 use crate::server::target::{self, RawTarget};
 
 const RAW_TARGET: &str = "larkwire-target";
@@ -20,10 +20,9 @@ pub(super) fn http2<O: Observer>(section_limit: usize, observer: O) -> Sections<
 
 /// Gives a request its [`RawTarget`]. A client may send the field itself, so it counts only if it fits the URI.
 pub(super) fn restore<B>(request: &mut Request<B>) {
-    let Entry::Occupied(entry) = request.headers_mut().entry(HeaderName::from_static(RAW_TARGET)) else {
-        return;
-    };
-    let raw = entry.remove();
+    let field = HeaderName::from_static(RAW_TARGET);
+    let Some(raw) = request.headers().get(&field).cloned() else { return };
+    semantics::remove_in_order(request.headers_mut(), |name| name == field);
     let escaped = request.uri().path_and_query().map(PathAndQuery::as_str);
     if target::escape(raw.as_bytes()).is_some_and(|it| Some(&*it) == escaped) {
         request.extensions_mut().insert(RawTarget(raw.as_bytes().to_vec().into()));
