@@ -23,6 +23,8 @@ pub(super) struct Evidence {
     names_scope: bool,
     /// A record that was used could as well be about another payment with the same key.
     lacks_scope: bool,
+    /// Such a record names a user, and the doubt has none.
+    pub(super) adds_a_user: bool,
     other_scope: bool,
 }
 
@@ -79,6 +81,7 @@ impl Evidence {
         } else {
             let names_scope = record.host.is_some() && record.user.is_some() == claim.key.user().is_some();
             *(if names_scope { &mut self.names_scope } else { &mut self.lacks_scope }) = true;
+            self.adds_a_user |= record.user.is_some() && claim.key.user().is_none();
             match &record.says {
                 Says::Ran(outcome) if self.ran.as_ref().is_some_and(|known| known != outcome) => {
                     self.unclear = Some("its records give different responses; keep only the last attempt's");

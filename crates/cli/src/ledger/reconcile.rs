@@ -25,6 +25,8 @@ const USED_ELSEWHERE: &str =
     "its key is also in use on another host or by another user; add `host` to the records";
 const NAMES_NO_HOST: &str = "its record may be of another host's payment, which the ledger has expired or lost; add \
                              `host` to the records, or give --host if they are all of one host";
+const ADDS_A_USER: &str = "its key has no user, so its record may be of a user's payment that the ledger has expired or \
+                           lost; export `user` only for payments on routes that have one";
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 1 if a payment that the records speak of could not be settled.")]
@@ -77,7 +79,7 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
     let mut spelling = args.listed().map(|_| Spelling::new(&doubts)).transpose()?;
     let (evidence, extent) = evidence::gather(&args.records, &doubts, spelling.as_mut(), operator).await?;
     let export = args.export(&extent, spelling)?;
-    let may_hide_a_host = host.is_none() && operator.gaps().await?.has_dropped_keys;
+    let has_dropped_keys = operator.gaps().await?.has_dropped_keys;
 
     if !args.dry_run {
         operator.settle_leftovers().await?;
@@ -85,12 +87,14 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
 
     let (mut settled, mut refused) = (0, 0);
     for (claim, evidence) in doubts.iter().zip(evidence) {
-        let lacks_scope = evidence.lacks_scope();
+        let (lacks_scope, adds_a_user) = (evidence.lacks_scope(), evidence.adds_a_user);
         let Some(mut resolution) = args.decide(claim, evidence.weigh(), &export) else { continue };
         if resolution.is_ok() && lacks_scope {
             if operator.is_used_elsewhere(&claim.key).await? {
                 resolution = Err(USED_ELSEWHERE.into());
-            } else if may_hide_a_host {
+            } else if has_dropped_keys && adds_a_user {
+                resolution = Err(ADDS_A_USER.into());
+            } else if has_dropped_keys && host.is_none() {
                 resolution = Err(NAMES_NO_HOST.into());
             }
         }

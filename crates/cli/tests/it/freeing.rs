@@ -133,6 +133,19 @@ async fn the_record_of_another_hosts_expired_payment_settles_nothing() {
 }
 
 #[tokio::test]
+async fn nor_does_a_users_record_settle_a_doubt_that_has_no_user() {
+    let desk = Desk::with_doubts(&[A]).await;
+    desk.pay(&attempt(HOST, "an-expired-payment")).await;
+    expire_all(&desk).await;
+    let (export, flags) =
+        (json!([{"key": A, "host": HOST, "user": "bob", "status": 201}]), format!("--host {HOST}"));
+    desk.refuses(&export.to_string(), &flags, "`user`").await;
+    assert_eq!(desk.status(A).await, Status::InDoubt);
+    desk.reconcile(&json!([{"key": A, "status": 201}]).to_string(), &flags).await.unwrap();
+    assert_eq!(desk.status(A).await, RAN);
+}
+
+#[tokio::test]
 async fn a_destroyed_edge_is_named_by_its_id_and_not_by_its_machine() {
     let desk = Desk::with_doubts(&[]).await;
     let _claim = desk.claim(&attempt(HOST, A)).await;
