@@ -67,6 +67,27 @@ async fn a_postgres_ledger_is_backed_up_and_restored() {
 }
 
 #[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn an_edge_that_waits_for_a_restore_holds_no_table_that_it_will_drop() {
+    let server = Postgres::start(&[]);
+    let (edge, restore) = (open(&server.url()).await, connect(&server.url()).await);
+    let waiting = "FROM pg_locks WHERE relation = 'larkwire.sessions'::regclass AND NOT granted";
+    let held = format!(
+        "SELECT FROM pg_locks WHERE granted AND pid IN (SELECT pid {waiting})
+         AND relation IN ('larkwire.claims'::regclass, 'larkwire.settled'::regclass)"
+    );
+    // PostgreSQL keeps a plan from its sixth use on, and then takes the locks from that.
+    for round in 0..8 {
+        pay(&edge, &attempt(&format!("paid-{round}"))).await;
+        restore.batch_execute("BEGIN; LOCK larkwire.sessions").await.unwrap();
+        let waits = format!("SELECT {waiting}");
+        until("the edge waits", async || !restore.query(&waits, &[]).await.unwrap().is_empty()).await;
+        assert!(restore.query(&held, &[]).await.unwrap().is_empty(), "round {round}");
+        restore.batch_execute("COMMIT").await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_backup_that_was_copied_over_a_file_with_a_log_is_refused() {
     let store = Store::sqlite();
     let Store::Sqlite(folder, path) = &store else { unreachable!() };

@@ -63,12 +63,15 @@ impl<'a> Columns<'a> {
 
 /// The column with the outcome of an [`Op::List`], if the operation at `index` is one. `larkwire.apply` is shared with
 /// earlier releases, so it takes that for a read, and this knows it by its fourth number.
+///
+/// A statement locks the tables that it names before it runs. `sessions` has to come first, as it does in a restore.
 pub(super) fn listed(index: &str) -> String {
     let (limit, first) = (format!("($8::bigint[])[4 * {index}]"), format!("($7::uuid[])[{index}]"));
     let range = format!("id BETWEEN {first} AND (left({first}::text, 18) || repeat('f', 16))::uuid");
     format!(
         "CASE WHEN NOT applied AND {limit} > 0 AND {first} IS NOT NULL THEN ARRAY(
-            SELECT id FROM larkwire.claims WHERE {range}
+            SELECT NULL::uuid FROM larkwire.sessions WHERE FALSE
+            UNION ALL SELECT id FROM larkwire.claims WHERE {range}
             UNION ALL SELECT id FROM larkwire.settled WHERE {range} LIMIT {limit}
         ) END AS listed"
     )
