@@ -19,3 +19,21 @@ The case is `operator/two-timelines-get-one-number.py`.
 
 **Test.** In `rejoining`: `an_election_keeps_such_a_timeline_although_no_upgraded_node_has_seen_it` and `an_upgraded_node_catches_up_on_a_reserved_timeline_that_the_last_release_began`.
 The winner's return with another disk has no test of its own.
+
+## Two timelines with one number
+
+The keeper of the known bugs showed that last fault. The upgraded node returned with its own timeline 2, which its trial had taken further than the live one. It won the next election with 1 of 23 rows.
+
+**Cause.** Elections compared positions by the timeline's number alone.
+
+**Fix.** A node is not past another whose timeline of that number forks elsewhere. That only takes proofs away, so it cannot elect a node that the old rule would not.
+And a node that never left its trial takes a copy when it finds a primary of 0.2.0 on the twin. My first version did that for any proved primary. But a trial's winner
+that wakes to a vacant key counts as proved once its reservation is given up, and the live timeline's follower would have copied it.
+
+**Cost.** An election that begins before that copy is in place waits, and logs which nodes have the twin.
+
+**Test.** `rejoining::a_node_gives_up_its_trial_if_the_last_release_has_begun_a_twin_of_that_timeline` and
+`elections::a_position_on_one_of_two_timelines_with_one_number_proves_nothing_of_the_other`.
+
+**Still open,** by reasoning, if both fork at the same byte. Their history files are then equal, and only the WAL after the fork differs, which the live primary may have dropped.
+Having every node with a trial's mark take a copy was weighed. An honest follower can have that mark too, and would acknowledge commits that its copy lacks.

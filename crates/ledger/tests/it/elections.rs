@@ -271,3 +271,21 @@ async fn an_old_disk_confirms_nothing_for_a_replaced_primary_that_has_yet_to_sto
     run.until_healthy().await;
     run.check().await;
 }
+
+#[test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+fn a_position_on_one_of_two_timelines_with_one_number_proves_nothing_of_the_other() {
+    let script = "
+from types import SimpleNamespace
+from larkwire_guard.election import Record, Report, Tally
+view = SimpleNamespace(record=Record(1, 1), size=3)
+for fork, winners in ((100, ['a']), (90, [])):
+    live = {1: 100, 2: 200}
+    reports = {'a': Report({1: fork, 2: 900}, False), 'b': Report(live, True, False), 'c': Report(live, False, False)}
+    assert list(filter(Tally(view, reports).proves, reports)) == winners, fork
+";
+    let patroni = std::env::var("LARKWIRE_PATRONI").unwrap_or_else(|_| "/opt/larkwire-patroni".into());
+    let mut python = std::process::Command::new(format!("{patroni}/bin/python"));
+    python.args(["-Bc", script]).current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/cluster/bin"));
+    assert!(python.status().unwrap().success());
+}

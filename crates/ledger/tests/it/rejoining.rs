@@ -259,3 +259,56 @@ async fn a_node_of_the_last_release_can_lead_with_data_that_it_got_during_a_tria
     run.until_resumed(Instant::now(), "the switchover").await;
     run.check().await;
 }
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_node_gives_up_its_trial_if_the_last_release_has_begun_a_twin_of_that_timeline() {
+    let run = Run::start(&[RELEASED]).await;
+    let [old, upgraded, other] = run.roles().await;
+    run.survive(&["upgrade", &upgraded]).await;
+    run.until_healthy().await;
+    // Its Patroni never hears that the promotion is over, and so tells nobody.
+    let (pg_ctl, go) = (run.file(&upgraded, "bin/pg_ctl"), run.file(&upgraded, "go"));
+    let (real, signal) = (fs::read_link(&pg_ctl).unwrap(), go.display());
+    let program = format!(
+        "#!/bin/sh\n[ $1 = promote ] || exec {0} \"$@\"\nuntil [ -e {signal} ]; do sleep 0.05; done\n{0} \"$@\" && sleep 600\n",
+        real.display()
+    );
+    fs::remove_file(&pg_ctl).unwrap();
+    fs::write(&pg_ctl, program).unwrap();
+    fs::set_permissions(&pg_ctl, fs::Permissions::from_mode(0o755)).unwrap();
+    let set_tags = async |node: &str, tags: &str| {
+        let reloads = run.first_to_log("Reloading PostgreSQL configuration");
+        run.configure(node, &format!("tags: {{{tags}}}"));
+        reloads.await;
+    };
+    set_tags(&other, "nofailover: true, failover_priority: 0").await;
+    let has_reserved = run.first_to_log("larkwire-guard: leading");
+    run.cluster(&["pause", &old]).await;
+    assert_eq!(has_reserved.await, upgraded);
+    run.cluster(&["pause", &other]).await;
+    let is_promoted = run.first_to_log("taking no commit until");
+    fs::write(go, "").unwrap();
+    is_promoted.await;
+    run.cluster(&["kill", &upgraded]).await;
+    run.cluster(&["forget", "leader"]).await;
+    let leads_again = run.first_to_log("the leader with the lock");
+    run.cluster(&["resume", &old]).await;
+    leads_again.await;
+    run.survive(&["resume", &other]).await;
+    set_tags(&other, "failover_priority: 3").await;
+    until("it leads", async || {
+        let _ = run.try_cluster(&["switchover", &other]).await;
+        run.ask("primary").await == other
+    })
+    .await;
+    run.until_resumed(Instant::now(), "the switchover").await;
+    for node in [&upgraded, &other] {
+        assert!(run.log_of(node).contains("selected new timeline ID: 2"));
+    }
+
+    run.cluster(&["start", &upgraded]).await;
+    run.until_healthy().await;
+    run.survive(&["kill", &old]).await;
+    run.check().await;
+}

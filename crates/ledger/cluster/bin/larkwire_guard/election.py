@@ -47,7 +47,12 @@ class Tally:
 
     def proves(self, name: str) -> bool:
         """A commit is on two nodes, of which one may have an old disk."""
-        covered = [report for other, report in self.reports.items() if self.position(other) <= self.position(name)]
+        covered = [
+            report
+            for other, report in self.reports.items()
+            if self.position(other) <= self.position(name)
+            and not report.contradicts(self.reports[name], self.established)
+        ]
         is_enough = len(covered) == self.view.size or sum(report.trusted for report in covered) >= self.view.size - 1
         return is_enough and self.position(name) > 0
 
@@ -160,6 +165,9 @@ class Election:
         missing = sorted(tally.view.members - tally.reports.keys()) or "a node with the latest timeline"
         ahead = sorted(name for name in tally.reports if tally.position(name) > tally.position(self.node.name))
         complaint = f"waiting for {missing}; {sorted(tally.reports)} have answered, and {ahead or 'none'} hold more"
+        own = tally.reports[self.node.name]
+        if twins := sorted(name for name, it in tally.reports.items() if it.contradicts(own, tally.established)):
+            complaint += f"; {twins} have another timeline {tally.established} than this node"
         if self.complaint != complaint:
             log.warning("no proof yet that no commit is missing: %s", complaint)
         self.complaint = complaint

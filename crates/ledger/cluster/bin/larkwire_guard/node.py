@@ -27,6 +27,8 @@ SESSION_SECONDS = 3
 # Both are on while a primary is on trial. Edges heed the second, in case their login is exempt from the first.
 READ_ONLY = "default_transaction_read_only"
 ON_TRIAL = "larkwire.on_trial"
+# It goes by the file's value, since the guard's sessions override that.
+HAS_A_TRIAL = f"EXISTS (SELECT FROM pg_file_settings WHERE name = '{ON_TRIAL}')"
 # False under the hooks of release 0.2.0.
 IS_GUARDED = "current_setting('larkwire.guarded', true) IS NOT DISTINCT FROM 'on'"
 SESSION_OPTIONS = f"-c statement_timeout=2000 -c synchronous_commit=off -c {READ_ONLY}=off -c {ON_TRIAL}=off"

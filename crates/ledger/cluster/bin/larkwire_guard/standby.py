@@ -8,10 +8,10 @@ from patroni.postgresql.misc import parse_history
 from urllib3.exceptions import HTTPError
 
 from . import wal
-from .copies import give_up_disk
+from .copies import copy_beside, give_up_disk
 from .folder import is_given_up
 from .gate import Gate
-from .node import TIMELINE, WRITE_WAL, Node, log
+from .node import HAS_A_TRIAL, IS_GUARDED, TIMELINE, WRITE_WAL, Node, log
 from .register import View
 from .trust import IS_TRUSTED, THIS_RUN, Trust
 
@@ -109,6 +109,11 @@ class Standby:
         if not view.is_proved(timeline):
             return False
         if not self.goal or self.goal[:2] != (run, timeline):
+            if self.has_a_twin_of(view, timeline):
+                log.warning("giving up this disk, which has another timeline %d than the primary", timeline)
+                self.trust.close_gate()
+                copy_beside(node, view.member(view.holder), timeline)
+                return False
             self.goal = (run, timeline, flushed)
         run, replayed, followed = node.ask(me, OWN)
         if (run, followed) == self.goal[:2] and replayed >= self.goal[2]:
@@ -124,6 +129,16 @@ class Standby:
             self.replay = Stopwatch()
             node.rest(me, "POST", "restart", {})
         return False
+
+    def has_a_twin_of(self, view: View, timeline: int) -> bool:
+        """Whether the primary is of an earlier release, and has reused the number of a trial that this disk never left."""
+        node, leader = self.node, view.member(view.holder)
+        history = node.data / f"pg_wal/{timeline:08X}.history"
+        if not history.exists() or node.ask(leader, f"SELECT {IS_GUARDED}")[0]:
+            return False
+        forks = {parent: end for parent, end, _ in parse_history(history.read_text())}
+        own, primary = wal.Report({**forks, timeline: 0}, False), wal.Report(wal.of_primary(node, leader), True)
+        return own.contradicts(primary, timeline) and bool(node.ask(view.member(node.name), f"SELECT {HAS_A_TRIAL}")[0])
 
     def is_misled(self, timeline: int, replayed: int) -> bool:
         """PostgreSQL turns only to a descendant of the last timeline that it heard of, even if it has none of that."""

@@ -3,12 +3,10 @@
 from dataclasses import replace
 from typing import Any
 
-from .node import IS_GUARDED, ON_TRIAL, TIMELINE, Node, end_read_only, log
+from .node import HAS_A_TRIAL, IS_GUARDED, TIMELINE, Node, end_read_only, log
 
-# The last column shows the file's value, since the guard's sessions override it.
 STATE = f"""
-    SELECT CASE WHEN NOT pg_is_in_recovery() THEN {TIMELINE} END,
-        EXISTS (SELECT FROM pg_file_settings WHERE name = '{ON_TRIAL}')
+    SELECT CASE WHEN NOT pg_is_in_recovery() THEN {TIMELINE} END, {HAS_A_TRIAL}
     WHERE NOT ({IS_GUARDED})
 """
 

@@ -54,6 +54,11 @@ class Report:
     def end(self) -> int:
         return self.ends[self.timeline]
 
+    def contradicts(self, other: "Report", timeline: int) -> bool:
+        """Whether the two have different timelines of that number, so that their positions there mean different WAL."""
+        shared = self.ends.keys() & other.ends.keys()
+        return timeline in shared and any(self.ends[it] != other.ends[it] for it in shared if it < timeline)
+
     def is_part_of(self, ends: Mapping[int, int]) -> bool:
         return self.end <= ends.get(self.timeline, -1)
 
