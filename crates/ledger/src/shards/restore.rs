@@ -46,7 +46,7 @@ impl Stores {
         let map = self.map.clone().unwrap_or(map);
         self.check_joined_but(restored)?;
         // With no shard left of it, the earlier ledger is another one, as the original of a lone store's backup is.
-        let is_whole = map.slots.iter().all(|slot| restored.contains(&slot.home));
+        let is_whole = (0..map.shards.len()).all(|shard| restored.contains(&shard));
         // A backup from before its shard was last replaced has forgotten that an edge may be at that earlier store.
         let has_forgotten = |&shard: &usize| {
             self.members[shard]

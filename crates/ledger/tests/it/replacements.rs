@@ -11,6 +11,7 @@ on_new_stores!(
     the_loss_of_most_shards_lasts_until_their_stores_are_said_to_have_stopped,
     so_does_it_if_they_are_replaced_one_by_one,
     so_does_any_loss_where_an_earlier_release_has_been_at_work,
+    so_does_that_of_the_first_shard_before_a_spread,
     a_restore_in_place_adds_no_time_and_ends_none,
 );
 
@@ -110,4 +111,13 @@ async fn a_restore_in_place_adds_no_time_and_ends_none(store: fn() -> Store) {
         assert!(restore().await.is_err());
         operator.old_stores_stopped(&[1]).await.unwrap();
     }
+}
+
+async fn so_does_that_of_the_first_shard_before_a_spread(store: fn() -> Store) {
+    let stores = [store(), store()];
+    pay_all(&open(&stores[0].location()).await, &many("paid")).await;
+    join_shards(&listed(&stores)).await;
+    // An edge that lists only the first shard's former store never hears of this.
+    let mut operator = Operator::after_restore(&listed(&stores), &[0]).await.unwrap();
+    assert!(operator.accept_loss().await.unwrap_err().to_string().contains("for any time"));
 }
