@@ -5,7 +5,8 @@ new shards, and charged 21 of 30 retries again. 0.2.0 answered 503.
 
 **Cause.** Any store without a map counted as an empty one in a shard's place, and stopped only that place's keys. This one held keys of every slot.
 
-**Fix.** A store that has keys, no map, and another identity than the map gives its place stops every payment.
+**Fix.** A store that has keys, no map, and another identity than the map gives its place stops every payment. The tester added that `identity --change --shard 0`
+then seated that store, and 19 of 30 ran again. The command now refuses it if the other stores were spread with no key, as after that typo. Beside a ledger that had keys, it still takes the operator's word.
 
 **Cost.** So does a backup from before its shard joined, if its identity differs, until `identity --change --shard N`.
 

@@ -39,6 +39,16 @@ impl Stores {
             {
                 return refuse(Map::not_joined(shard));
             }
+            if self.members[shard].is_none()
+                && map.spellings_until == Some(i64::MIN)
+                && !self.is_empty(shard).await?
+            {
+                return refuse(format!(
+                    "the store that is listed as shard {shard} holds keys, and the others were spread with none, so they are \
+                     another ledger; join empty stores to it instead, or use `larkwire ledger join --replace {shard}` with an \
+                     empty store if it is a backup whose keys had all expired by then"
+                ));
+            }
             self.sessions[shard].check_intact()?;
             self.sessions[shard].move_in()?;
         }

@@ -404,4 +404,7 @@ async fn a_ledger_that_is_listed_before_another_ledgers_shards_runs_none_of_its_
         let error = edge.claim(&attempt, &payment(), Reclaim::Never).await.unwrap_err();
         assert!(error.to_string().contains("shard 0 holds keys"), "{error}");
     }
+    // Nor does it pass for a backup, since that ledger never had keys in one store.
+    let error = Operator::after_restore(&listed([&own, &second, &third]), &[0]).await.err().unwrap();
+    assert!(error.to_string().contains("another ledger"), "{error}");
 }
