@@ -23,6 +23,8 @@ async fn pay(client: &Client, stored: &mut Option<String>) -> Result<String, Box
         }
     };
     match sent {
+        // A redirect, a decline or a refused token is no receipt.
+        Ok(response) if !response.status().is_success() => Err(response.status().to_string().into()),
         Ok(response) => Ok(String::from_utf8(response.into_body().bytes(1024).await?.into())?),
         Err(error) => {
             // Only "not processed" lets the app start afresh. Otherwise it keeps the handle and resumes later.

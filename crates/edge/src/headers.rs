@@ -44,7 +44,7 @@ impl Removed {
 
     fn strip(&self, headers: &mut HeaderMap) {
         larkwire::semantics::remove_in_order(headers, |name| self.has(name.as_ref()));
-        headers.values_mut().for_each(trim);
+        headers.values_mut().for_each(larkwire::semantics::trim);
     }
 }
 
@@ -126,16 +126,6 @@ fn names(headers: &HeaderMap, name: HeaderName) -> Vec<HeaderName> {
 pub(crate) fn list(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &[u8]> {
     let lines = headers.get_all(name).into_iter();
     lines.flat_map(|line| line.as_bytes().split(|&byte| byte == b',')).map(<[u8]>::trim_ascii)
-}
-
-/// RFC 9110 section 5.5.
-fn trim(value: &mut HeaderValue) {
-    let text = value.as_bytes().trim_ascii();
-    if text.len() < value.len() {
-        let mut trimmed = HeaderValue::from_bytes(text).expect("a part of a value is one");
-        trimmed.set_sensitive(value.is_sensitive());
-        *value = trimmed;
-    }
 }
 
 /// RFC 9110 section 7.6.1.

@@ -51,6 +51,16 @@ pub fn asks_for_stream(headers: &HeaderMap) -> bool {
     is_stream(headers) || accepted.any(|media_type| starts_with(media_type, EVENT_STREAM))
 }
 
+/// Removes the spaces around a field's value, which are no part of it (RFC 9110 section 5.5).
+pub fn trim(value: &mut HeaderValue) {
+    let text = value.as_bytes().trim_ascii();
+    if text.len() < value.len() {
+        let mut trimmed = HeaderValue::from_bytes(text).expect("a part of a value is one");
+        trimmed.set_sensitive(value.is_sensitive());
+        *value = trimmed;
+    }
+}
+
 /// The value of a field such as `content-length`.
 pub(crate) fn number(value: &HeaderValue) -> Option<u64> {
     value.to_str().ok()?.parse().ok()

@@ -178,3 +178,28 @@ async fn a_dropped_200_leaves_the_full_time_to_read_a_body_that_the_edge_has_hel
     let sent = request("PUT", "/", &[("content-type", "application/json")], body);
     assert!(time_left_to_read(sent, "text/plain").await >= Duration::from_secs(30));
 }
+
+#[tokio::test]
+async fn a_client_that_closes_loses_nothing_of_an_answered_upload_that_the_edge_still_holds() {
+    for length in [100_000, 3_000_000] {
+        let (site, mut backend) = Backend::with_site("").await;
+        let serve = async {
+            let (mut request, mut respond) = backend.next().await;
+            let created = Response::builder().status(201).header("content-length", 0).body(()).unwrap();
+            respond.send_response(created, true).unwrap();
+            let mut read = 0;
+            while let Some(Ok(data)) = soon("the body", request.body_mut().data()).await {
+                read += data.len();
+                sleep(Duration::from_micros(data.len() as u64)).await;
+                _ = request.body_mut().flow_control().release_capacity(data.len());
+            }
+            read
+        };
+        let client = site.client();
+        let leave = async {
+            let _response = client.send(request("PUT", "/", &[], vec![b'u'; length])).await.unwrap();
+            client.close().await;
+        };
+        assert_eq!(tokio::join!(leave, serve).1, length);
+    }
+}

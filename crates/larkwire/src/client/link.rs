@@ -139,9 +139,11 @@ impl Link {
                 connection.pause_repair(self.overload.is_busy());
                 connection.exchange(head, body, timeouts).await
             }
-            Wire::Tcp(tcp) => Box::pin(tcp.send(Request::from_parts(head.clone(), body), timeouts))
-                .await
-                .and_then(overload::unless_shed),
+            Wire::Tcp(tcp) => {
+                let response = Box::pin(tcp.send(Request::from_parts(head.clone(), body), timeouts)).await?;
+                let is_edge = tcp.is_edge || self.announcement.lock().is_some_and(|it| it.stamp.is_some());
+                if is_edge { overload::unless_shed(response) } else { Ok(response) }
+            }
         }?;
         self.overload.hear(response.headers());
         self.has_served.store(true, Relaxed);

@@ -45,6 +45,7 @@ mod policing;
 mod prepared;
 mod prober;
 mod proxy;
+mod read_ahead;
 mod repeat;
 mod retry;
 mod route;

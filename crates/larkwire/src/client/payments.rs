@@ -12,7 +12,7 @@ use super::retry::edge_error;
 use super::upload::REPLAY_LIMIT;
 use crate::deadline::after;
 use crate::payment::{self, Handle, Query, Slots, Stamp, Verdict};
-use crate::{Body, Error, Outcome, Timeouts};
+use crate::{Body, Error, ErrorKind, Outcome, Timeouts};
 
 /// The most that is read of an edge's refusal.
 const MAX_REASON_BYTES: usize = 4096;
@@ -167,6 +167,17 @@ async fn ask(link: Link, uri: Uri, timeouts: Timeouts) -> Result<Option<Stamp>, 
     let answer = send_query(&link, Query::Stamp, uri, timeouts).await?;
     if Verdict::from_headers(answer.headers()).is_some() {
         return Err(edge_error(Outcome::NotProcessed, answer).await);
+    }
+    // These speak of this one question, and an edge or a proxy in front of it can give them too.
+    match answer.status().as_u16() {
+        414 | 431 => {
+            let cause = "the request's URI is too long for its server";
+            return Err(
+                Error::new(Outcome::NotProcessed, ErrorKind::TooLarge, cause).with_status(answer.status())
+            );
+        }
+        400 | 408 | 429 | 500 | 502..=504 => return Ok(None),
+        _ => {}
     }
     let stamp = Stamp::from_headers(answer.headers()).filter(|_| answer.status() == StatusCode::NO_CONTENT);
     *link.announcement.lock() = Some(Announcement::new(stamp));

@@ -170,3 +170,64 @@ async fn only_a_named_edge_is_pinged_during_a_grpc_call() {
         (false, true, true)
     );
 }
+
+/// A server that answers each request with its target and its `x-name`, after a moment.
+async fn telling_server(site: &Site, streams: u32) -> SocketAddr {
+    let (listener, acceptor) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), site.acceptor(&[b"h2"]));
+    let address = listener.local_addr().unwrap();
+    let serve = async move |stream| {
+        let mut settings = h2::server::Builder::new();
+        // The client's first requests leave before these settings can reach it.
+        sleep(Duration::from_millis(100)).await;
+        let mut connection = settings.max_concurrent_streams(streams).handshake(stream).await.ok()?;
+        while let Some(Ok((request, mut respond))) = connection.accept().await {
+            let name = request.headers().get("x-name");
+            let told = format!("{:?} {name:?}", request.uri().path_and_query().unwrap().as_str());
+            tokio::spawn(async move {
+                sleep(Duration::from_millis(20)).await;
+                respond.send_response(Response::new(()), false)?.send_data(bytes::Bytes::from(told), true)
+            });
+        }
+        Some(())
+    };
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let stream = acceptor.accept(stream);
+            tokio::spawn(async move { serve(stream.await.ok()?).await });
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_path_starts_with_a_slash_and_no_value_has_outer_spaces() {
+    let site = Site::new();
+    let client = site.over(Version::HTTP_2, telling_server(&site, 100).await).build().unwrap();
+    let request = Request::get("https://api.test?a=1").header("x-name", "\t Ann Lee ").body(().into());
+    assert_eq!(fetch(&client, request.unwrap()).await.unwrap(), r#""/?a=1" Some("Ann Lee")"#);
+}
+
+#[tokio::test]
+async fn a_first_burst_keeps_to_a_limit_that_the_server_has_yet_to_state() {
+    let site = Site::new();
+    let client = site.over(Version::HTTP_2, telling_server(&site, 4).await).build().unwrap();
+    let get = |_| fetch(&client, Request::get("https://api.test/").body(().into()).unwrap());
+    assert_eq!(join_all((0..60).map(get)).await.iter().filter(|it| it.is_err()).count(), 0);
+}
+
+#[tokio::test]
+async fn a_304_may_declare_a_length_and_end_with_empty_data() {
+    let site = Site::new();
+    let (listener, acceptor) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), site.acceptor(&[b"h2"]));
+    let client = site.over(Version::HTTP_2, listener.local_addr().unwrap()).build().unwrap();
+    tokio::spawn(async move {
+        let stream = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
+        let mut connection = h2::server::handshake(stream).await.unwrap();
+        while let Some(Ok((_, mut respond))) = connection.accept().await {
+            let head = Response::builder().status(304).header("content-length", 12).body(()).unwrap();
+            respond.send_response(head, false).unwrap().send_data(bytes::Bytes::new(), true).unwrap();
+        }
+    });
+    let request = Request::get("https://api.test/").body(().into()).unwrap();
+    assert_eq!(fetch(&client, request).await.unwrap(), "");
+}

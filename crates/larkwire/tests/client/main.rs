@@ -10,6 +10,7 @@ mod reach;
 #[cfg(unix)]
 mod suspension;
 mod trust;
+mod uploads;
 mod wires;
 
 use std::convert::Infallible;

@@ -133,7 +133,7 @@ pub(crate) async fn fetch(client: &Client, request: Request<Body>) -> Result<Byt
 }
 
 /// Reads at 1 MB/s at most.
-async fn length_read_slowly(mut body: Body) -> usize {
+pub(crate) async fn length_read_slowly(mut body: Body) -> usize {
     let mut length = 0;
     while let Some(Ok(frame)) = body.frame().await {
         let read = frame.data_ref().map_or(0, Bytes::len);
@@ -493,4 +493,46 @@ async fn over_tcp_an_event_stream_may_pause_for_long_though_the_request_did_not_
     let client = client.build().unwrap();
     let response = client.send(post("/", "")).await.unwrap();
     assert_eq!(response.into_body().bytes(2).await.unwrap(), "ab");
+}
+
+#[tokio::test]
+async fn a_question_too_large_to_be_read_says_nothing_of_the_ledger() {
+    let site = Site::new();
+    let server = site.serve_with(async |_| Response::default());
+    let client = site.client_over(Version::HTTP_2, &server);
+    let refusal = client.prepare(&mut post(&format!("/pay?{}", "q".repeat(65_400)), "1")).await.unwrap_err();
+    assert_eq!(refusal.outcome(), Outcome::NotProcessed);
+    assert!(client.prepare(&mut post("/pay", "1")).await.unwrap().stamp().is_some());
+}
+
+#[tokio::test]
+async fn a_verdict_counts_only_from_a_named_edge_or_a_server_with_a_ledger() {
+    for (wire, sheds) in BOTH.into_iter().flat_map(|wire| [(wire, false), (wire, true)]) {
+        let (site, runs) = (Site::new(), Arc::new(AtomicUsize::new(0)));
+        let counted = runs.clone();
+        let relay = move |request: Request<Body>| {
+            counted.fetch_add((request.method() == "POST").into(), SeqCst);
+            let mut relayed = Response::builder().status(503);
+            relayed = relayed.header(payment::VERDICT, "unavailable");
+            relayed = if sheds { relayed.header("larkwire-shedding", "1") } else { relayed };
+            async { Ok::<_, Infallible>(relayed.body(Body::empty()).unwrap()) }
+        };
+        let (cert, key) = (site.identity.cert.pem(), site.identity.signing_key.serialize_pem());
+        let service = Server::builder(ServerTls::from_pem(cert.as_bytes(), key.as_bytes()).unwrap());
+        let service = service.workers(1).tcp(true).bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let service = service.serve(tower::service_fn(relay)).unwrap();
+        let edge = site.serve_with(async |_| {
+            Response::builder().status(503).header(payment::VERDICT, "unavailable").body(().into()).unwrap()
+        });
+
+        let mut client = site.client().tcp_fallback(wire != Version::HTTP_3);
+        if wire != Version::HTTP_3 {
+            client = client.network(Arc::new(Firewall::blocking()));
+        }
+        let client = client.build().unwrap();
+        let order = |to: &Server| Request::post(format!("https://{}/", to.local_addr())).body("1").unwrap();
+        assert_eq!(client.send(order(&service)).await.unwrap().status(), 503, "{wire:?}");
+        assert_eq!(runs.load(SeqCst), 1);
+        assert_eq!(client.send(order(&edge)).await.unwrap_err().outcome(), Outcome::NotProcessed);
+    }
 }

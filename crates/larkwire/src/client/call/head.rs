@@ -26,6 +26,10 @@ pub(super) fn settle(head: &mut Parts) -> Result<(), Error> {
         uri.authority = authority.filter(|authority| is_alone && !authority.as_str().contains('@'));
         head.uri = Uri::from_parts(uri).map_err(|_| invalid("the `host` header must be one HOST[:PORT]"))?;
     }
+    // RFC 9113 section 8.3.1
+    if head.uri.path_and_query().is_some_and(|target| target.as_str().starts_with('?')) {
+        head.uri = head.uri.to_string().parse().map_err(|_| invalid("the URI is too long"))?;
+    }
     if !head.method.is_safe() && head.headers.get_all(payment::KEY).iter().count() > 1 {
         return Err(invalid("the request has more than one `idempotency-key`: give it one, or none"));
     }

@@ -11,7 +11,6 @@ use std::time::Duration;
 use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response};
 use http_body::Body as _;
-use http_body_util::BodyExt;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::after_upload;
@@ -23,12 +22,13 @@ use super::overload;
 use super::oversight::{self, SentHandle};
 use super::payments;
 use super::prepared::Prepared;
+use super::read_ahead::read_ahead;
 use super::repeat::{Past, Safeguard};
 use super::retry::{Failure, Remedy, RetryPolicy, left_behind};
 use super::route::{Route, Routes};
-use super::upload::{REPLAY_LIMIT, Upload};
+use super::upload::Upload;
 use super::wait_queue::Rank;
-use crate::deadline::{Deadline, SUSPENSION, after};
+use crate::deadline::{SUSPENSION, after};
 use crate::payment::{self, Drawn, Handle};
 use crate::stream_limit::StreamLimit;
 use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, untimed, upload_mark};
@@ -87,10 +87,8 @@ impl Call {
         }
         let mut call = Self::start(routes, head).map_err(fail)?;
         handle.iter().try_for_each(|handle| head::check_against(&call.head, handle)).map_err(fail)?;
-        if body.as_bytes().is_none()
-            && body.size_hint().exact().is_some_and(|size| size <= REPLAY_LIMIT as u64)
-        {
-            body = Box::pin(read_ahead(body, call.deadline)).await.map_err(fail)?;
+        if let (None, Some(length)) = (body.as_bytes(), body.size_hint().exact()) {
+            body = Box::pin(read_ahead(body, length, call.deadline)).await.map_err(fail)?;
         }
         call.prepared = prepared;
         call.key_is_drawn = key_is_drawn;
@@ -161,8 +159,7 @@ impl Call {
         };
         self.past = Past::Answered;
         self.route.budget.earn();
-        let is_from_an_edge = link.announcement.lock().is_some_and(|it| it.stamp.is_some());
-        self.route.context.deliveries.follow(&mut response, is_from_an_edge);
+        self.route.context.deliveries.follow(&mut response);
         response.extensions_mut().insert(Attempts(self.attempts));
         let meter = self.measure(&response, &link);
         response.extensions_mut().insert(meter);
@@ -459,13 +456,4 @@ pub(super) fn conclude(error: Error, may_have_run: bool, handle: Option<&Handle>
         Some(handle) => error.with_handle(handle.clone()),
         None => error,
     }
-}
-
-/// Reads a short body of known length into memory, so that it is treated alike whatever its type.
-async fn read_ahead(body: Body, deadline: Instant) -> Result<Body, Error> {
-    let late =
-        || Error::new(Outcome::NotProcessed, ErrorKind::Timeout, "the request's body was not ready in time");
-    let collected = Deadline::at(deadline).bound(body.collect()).await.ok_or_else(late)?;
-    let collected = collected.map_err(|error| error.with_outcome(Outcome::NotProcessed))?;
-    Ok(if collected.trailers().is_some() { Body::new(collected) } else { collected.to_bytes().into() })
 }

@@ -23,8 +23,9 @@ impl Call {
     ) -> Result<Response<Body>, Failure> {
         use Outcome::{NotProcessed, OutcomeUnknown};
 
-        let Some(verdict) = Verdict::from_headers(response.headers()) else {
-            return self.unless_it_hides_a_run(response);
+        let verdict = match Verdict::from_headers(response.headers()) {
+            Some(verdict) if Box::pin(self.is_an_edge(link)).await => verdict,
+            _ => return self.unless_it_hides_a_run(response),
         };
         let retry_after =
             response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
@@ -70,6 +71,15 @@ impl Call {
             }
         };
         Err(Failure { error: Box::pin(edge_error(outcome, response)).await, remedy })
+    }
+
+    /// Another server can pass on the verdict of a call of its own, which says nothing of this request.
+    async fn is_an_edge(&mut self, link: &Link) -> bool {
+        self.route.context.has_edges
+            || is_query(&self.head)
+            // Its settings have said that it has yet to reach its ledger.
+            || link.quic().is_some() && link.announcement.lock().is_none()
+            || self.stamp_of(link, false).await.is_ok_and(|stamp| stamp.is_some())
     }
 
     async fn stale(&self, refusal: Response<Body>) -> Failure {

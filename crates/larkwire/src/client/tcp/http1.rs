@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use http::header::{CONTENT_LENGTH, HOST, TRANSFER_ENCODING};
+use http::header::HOST;
 use http::{HeaderValue, Request, Uri};
 use http_body::{Body as _, Frame};
 use http_body_util::BodyExt;
@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use super::errors::{from_hyper, from_unsent, unsent};
 use super::flushes::{Flushes, Waiter};
 use super::liveness::OpenRequest;
-use super::{Answer, Dialer, Stream};
+use super::{Answer, Dialer, Stream, framing};
 use crate::rewritten::Rewritten;
 use crate::{Body, Error, ErrorKind};
 
@@ -42,10 +42,7 @@ impl Http1 {
         open: OpenRequest,
     ) -> Result<Answer, Error> {
         to_origin_form(&mut request);
-        // hyper would take a GET of no stated length to have no body.
-        if request.body().size_hint().exact().is_none() && !request.headers().contains_key(CONTENT_LENGTH) {
-            request.headers_mut().insert(TRANSFER_ENCODING, HeaderValue::from_static("chunked"));
-        }
+        let request = framing::frame(request).await?;
         let reused = {
             let mut idle = self.idle.lock();
             idle.retain(|(sender, _)| !sender.is_closed());

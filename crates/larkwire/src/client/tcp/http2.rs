@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use h2::client::{Connection, SendRequest};
 use http::header::CONTENT_LENGTH;
-use http::{Method, Request, Response};
+use http::{Method, Request, Response, StatusCode};
 use http_body::{Body as _, Frame, SizeHint};
 use http_body_util::BodyExt;
 use larkwire_h3::Config;
@@ -27,8 +27,8 @@ use super::{Answer, Dialer, Stream};
 use crate::http2::{check_http2_sections, mark_never_indexed, receive, send_http2_body};
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
 
-/// What a server is taken to allow until it has said (RFC 9113 section 6.5.2).
-const FIRST_STREAMS: usize = 100;
+/// What a server is taken to allow until it has said. It would refuse any that are past its limit.
+const FIRST_STREAMS: usize = 1;
 /// h2 charges up to 256 bytes for each short frame until its stream gathers it, and ends the connection past this.
 /// It may read all that the socket holds before any stream has a turn.
 const SHORT_FRAME_BYTES: usize = 64 << 20;
@@ -162,7 +162,8 @@ pub(super) struct Sender {
 
 impl Sender {
     pub(super) async fn exchange(self, request: Request<Body>, stall: Duration) -> Result<Answer, Error> {
-        let (Self { mut sender, place }, (head, body)) = (self, request.into_parts());
+        let (Self { mut sender, place }, (mut head, body)) = (self, request.into_parts());
+        head.headers.values_mut().for_each(semantics::trim);
         let is_head = head.method == Method::HEAD;
         let sent = sender.send_request(Request::from_parts(head, ()), body.is_end_stream());
         let (response, mut sending) =
@@ -201,7 +202,10 @@ impl Sender {
             }
         };
         let download = Download { body, faults, upload, _gathering: gathering };
-        Ok((Response::from_parts(head, Body::new(download)), Box::pin(delivered)))
+        // h2 holds a 304 to the length that it declares, if an empty DATA frame ends it.
+        let is_void = head.status == StatusCode::NOT_MODIFIED;
+        let body = if is_void { Body::empty() } else { Body::new(download) };
+        Ok((Response::from_parts(head, body), Box::pin(delivered)))
     }
 }
 

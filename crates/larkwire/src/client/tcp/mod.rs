@@ -2,6 +2,7 @@
 
 mod errors;
 mod flushes;
+mod framing;
 mod http1;
 mod http2;
 mod liveness;
@@ -43,7 +44,7 @@ pub(super) struct Tcp {
     version: Version,
     rtt: Duration,
     /// The app has named the server as an edge.
-    is_edge: bool,
+    pub(super) is_edge: bool,
 }
 
 enum Version {

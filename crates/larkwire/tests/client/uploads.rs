@@ -1,0 +1,113 @@
+//! An upload arrives as the app gave it, or the app is told.
+
+use bytes::Bytes;
+use futures_util::stream;
+use http::{HeaderMap, Request, Response, Version};
+use http_body::Frame;
+use http_body_util::{BodyExt, Full, StreamBody};
+use larkwire::client::Unkeyed;
+use larkwire::{Body, Client, Server};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use crate::Site;
+use crate::wires::{PATIENCE, fetch, length_read_slowly, post};
+
+const WIRES: [Version; 3] = [Version::HTTP_3, Version::HTTP_2, Version::HTTP_11];
+
+async fn client_of<F>(
+    wire: Version,
+    handler: impl Fn(Request<Body>) -> F + Clone + Send + Sync + 'static,
+) -> (Client, Server)
+where
+    F: Future<Output = Response<Body>> + Send + 'static,
+{
+    let site = Site::new();
+    let server = site.serve_with(handler.clone());
+    let http1 =
+        site.serve_http1_on(TcpListener::bind("127.0.0.1:0").await.unwrap(), site.acceptor(&[]), handler);
+    let edge = if wire == Version::HTTP_11 { http1 } else { server.local_addr() };
+    (site.over(wire, edge).build().unwrap(), server)
+}
+
+/// How much a server that answers at once has read, after the client has closed.
+async fn read_after_closing(wire: Version, body: Body) -> usize {
+    let (lengths, mut read) = mpsc::unbounded_channel();
+    let (client, _server) = client_of(wire, move |request| {
+        let lengths = lengths.clone();
+        tokio::spawn(async move { lengths.send(length_read_slowly(request.into_body()).await) });
+        async { Response::default() }
+    })
+    .await;
+    let _response = client.send(post("/", body)).await.unwrap();
+    client.finish_uploads().await.unwrap();
+    client.close().await;
+    timeout(PATIENCE, read.recv()).await.unwrap().unwrap()
+}
+
+#[tokio::test]
+async fn closing_waits_for_an_upload_that_an_edge_has_answered() {
+    for wire in WIRES {
+        assert_eq!(read_after_closing(wire, vec![b'u'; 1_000_000].into()).await, 1_000_000, "{wire:?}");
+    }
+}
+
+#[tokio::test]
+async fn closing_waits_for_an_upload_from_memory_of_any_type() {
+    let full = || Full::new(Bytes::from(vec![b'u'; 1_000_000]));
+    for wire in [Version::HTTP_2, Version::HTTP_3] {
+        for body in [Body::new(full()), Body::new(full().boxed()), Body::new("u".repeat(1_000_000))] {
+            assert_eq!(read_after_closing(wire, body).await, 1_000_000, "{wire:?}");
+        }
+    }
+}
+
+type Part = Result<Frame<Bytes>, &'static str>;
+
+fn data(length: usize) -> Part {
+    Ok(Frame::data(vec![b'u'; length].into()))
+}
+
+fn sum() -> Part {
+    Ok(Frame::trailers(HeaderMap::from_iter([("x-sum".parse().unwrap(), 7.into())])))
+}
+
+/// What a server says that it got whole, if the client reports a success.
+async fn received(wire: Version, headers: &[(&'static str, &str)], parts: Vec<Part>) -> Option<String> {
+    let (client, _server) = client_of(wire, async |request: Request<Body>| {
+        let Ok(body) = request.into_body().collect().await else { return std::future::pending().await };
+        let trailers = body.trailers().map_or(0, HeaderMap::len);
+        Response::new(format!("{} and {trailers}", body.to_bytes().len()).into())
+    })
+    .await;
+    let mut request = post("/", Body::new(StreamBody::new(stream::iter(parts))));
+    request.extensions_mut().insert(Unkeyed);
+    for (name, value) in headers {
+        request.headers_mut().insert(*name, value.parse().unwrap());
+    }
+    let told = timeout(PATIENCE, fetch(&client, request)).await.unwrap().ok()?;
+    Some(String::from_utf8(told.into()).unwrap())
+}
+
+#[tokio::test]
+async fn a_stream_that_is_longer_than_declared_or_fails_at_its_end_is_no_success() {
+    for wire in WIRES {
+        let fifty = [("content-length", "50")];
+        assert_eq!(received(wire, &fifty, vec![data(20), data(30), data(0)]).await.unwrap(), "50 and 0");
+        assert_eq!(received(wire, &fifty, vec![data(100)]).await, None, "{wire:?}");
+        assert_eq!(received(wire, &fifty, vec![data(50), data(1)]).await, None, "{wire:?}");
+        assert_eq!(received(wire, &fifty, vec![data(50), Err("bad checksum")]).await, None, "{wire:?}");
+        assert_eq!(received(wire, &[("content-length", "0")], vec![data(1)]).await, None, "{wire:?}");
+    }
+}
+
+#[tokio::test]
+async fn trailers_arrive_over_http1_or_fail_their_request() {
+    let (announced, sized) = (("trailer", "x-other, X-Sum"), ("content-length", "50"));
+    let sent = async |headers: &[_]| received(Version::HTTP_11, headers, vec![data(50), sum()]).await;
+    assert_eq!(sent(&[announced]).await.unwrap(), "50 and 1");
+    assert_eq!(sent(&[announced, sized]).await.unwrap(), "50 and 1");
+    assert_eq!(sent(&[]).await, None);
+    assert_eq!(sent(&[sized]).await, None);
+}
