@@ -200,10 +200,7 @@ impl Finding {
         payment: Option<&Payment>,
         is_note: bool,
     ) -> Result<Self, Error> {
-        let lock = match &row {
-            Row::Claim(row) => ClaimRecord::from_bytes(&row.record)?.lock,
-            Row::Settled(bytes) => SettledRecord::from_bytes(bytes)?.lock,
-        };
+        let lock = lock_of(&row)?;
         let has_secret = lock.has_secret_of(id, &attempt.caller);
         // The address of such a note does not show that it is this request's. This release leaves one where all look.
         let is_own_old_note = |payment| {
@@ -259,6 +256,18 @@ impl Finding {
             (status, _) => status,
         }
     }
+}
+
+pub(crate) fn lock_of(row: &Row) -> Result<Lock, Error> {
+    Ok(match row {
+        Row::Claim(row) => ClaimRecord::from_bytes(&row.record)?.lock,
+        Row::Settled(bytes) => SettledRecord::from_bytes(bytes)?.lock,
+    })
+}
+
+/// Whether this release wrote the row in the attempt's scope. Its writer ran nothing unless it held the key's own row too.
+pub(crate) fn follows_own_row(lock: &Lock, attempt: &Attempt) -> bool {
+    lock.annex.is_some() && kin(lock, attempt, Owner::Anyone) == Kin::Same
 }
 
 fn kin(lock: &Lock, attempt: &Attempt, owner: Owner) -> Kin {

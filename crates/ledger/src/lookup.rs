@@ -7,8 +7,9 @@ use futures_util::future::{try_join, try_join_all};
 use crate::claim::Hold;
 use crate::clock::View;
 use crate::driver::{Driver, IfLate};
-use crate::finding::{Finding, Owner};
+use crate::finding::{Finding, Owner, follows_own_row, lock_of};
 use crate::key::KeyId;
+use crate::seal::Lock;
 use crate::shards::{Halt, Layout};
 use crate::store::{KeyOp, Op, Outcome, Row};
 use crate::{Attempt, Claim, Decision, Error, Key, Origin, Payment, Reclaim, Stamp, Status};
@@ -32,6 +33,13 @@ struct Address {
     role: Role,
     owner: Owner,
     is_note: bool,
+}
+
+impl Address {
+    /// Whether it is the key's own, in its scope and with no quotes, which every attempt that runs has to hold.
+    fn decides(&self) -> bool {
+        self.owner == Owner::Key && !self.is_note && self.key == self.key.bare()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,6 +71,8 @@ struct Visit {
     finding: Finding,
     /// Another attempt changed the row first.
     was_outrun: bool,
+    /// The row only repeats the one that [decides](Address::decides), or is left by an attempt that lost that one.
+    repeats: bool,
 }
 
 impl Visit {
@@ -193,7 +203,7 @@ impl Lookup<'_> {
             if !(expected == Status::Absent || is_doubt && reclaim == Reclaim::InDoubt && !is_noted) {
                 return Ok(Decision::Refused(expected));
             }
-            let first_spelling = self.first_spelling(&findings);
+            let first_spelling = self.first_spelling(addresses, &findings);
             let spelling = first_spelling.as_deref().unwrap_or(self.attempt.key.text());
             let visits =
                 addresses.iter().zip(findings).map(|(address, known)| self.hold(address, known, spelling));
@@ -231,11 +241,16 @@ impl Lookup<'_> {
     }
 
     async fn look_again(&self, addresses: &[Address], visits: &mut [Visit]) -> Result<(), Halt> {
-        let unwritten =
-            addresses.iter().zip(visits).filter(|(address, visit)| !address.is_note && visit.hold.is_none());
-        let looks = unwritten
-            .map(|(address, visit)| self.read(address).map_ok(|again| visit.finding = again.finding));
-        try_join_all(looks).await.map(drop)
+        let unwritten = addresses
+            .iter()
+            .zip(&mut *visits)
+            .filter(|(address, visit)| !address.is_note && visit.hold.is_none());
+        let looks = unwritten.map(|(address, visit)| {
+            self.read(address).map_ok(|again| *visit = Visit { was_outrun: visit.was_outrun, ..again })
+        });
+        try_join_all(looks).await?;
+        Self::set_leftovers_aside(addresses, visits);
+        Ok(())
     }
 
     /// Where else the key's text is on record. The attempt cannot name an address if its token has lost the claim that
@@ -285,9 +300,14 @@ impl Lookup<'_> {
     }
 
     /// How the attempt that is in doubt wrote the key.
-    fn first_spelling(&self, findings: &[Finding]) -> Option<Bytes> {
-        let spellings = findings.iter().filter_map(|finding| {
-            let Finding::InDoubt(stale) = finding else { return None };
+    fn first_spelling(&self, addresses: &[Address], findings: &[Finding]) -> Option<Bytes> {
+        let doubts = addresses.iter().zip(findings).filter_map(|(address, finding)| match finding {
+            Finding::InDoubt(stale) => Some((address, stale)),
+            _ => None,
+        });
+        let is_told = doubts.clone().any(|(address, stale)| address.decides() && stale.lock.annex.is_some());
+        let witnesses = doubts.filter(|(address, stale)| !(is_told && self.repeats(address, &stale.lock)));
+        let spellings = witnesses.filter_map(|(_, stale)| {
             let text = |key: &Key| Bytes::copy_from_slice(key.text());
             match &stale.lock.annex {
                 Some(annex) => Some(annex.spelling.clone().unwrap_or_else(|| text(&stale.name.bare()))),
@@ -298,6 +318,10 @@ impl Lookup<'_> {
         });
         // A key in quotes may have claimed the bare one too.
         spellings.max_by_key(Bytes::len)
+    }
+
+    fn repeats(&self, address: &Address, lock: &Lock) -> bool {
+        !address.is_note && !address.decides() && follows_own_row(lock, self.attempt)
     }
 
     fn places(&self, id: KeyId, key: &Key, role: Role, owner: Owner) -> Vec<Address> {
@@ -316,6 +340,17 @@ impl Lookup<'_> {
         Ok(visits.into_iter().map(|visit| visit.finding).collect())
     }
 
+    /// A killed edge leaves the rows of an attempt that the key's own row refused. They must not pass for a payment.
+    fn set_leftovers_aside(addresses: &[Address], visits: &mut [Visit]) {
+        let is_refused = addresses.iter().zip(&*visits).any(|(address, visit)| {
+            matches!(visit.finding, Finding::Status(Status::Taken) | Finding::Mismatch(_))
+                && address.decides()
+        });
+        for visit in visits.iter_mut().filter(|visit| is_refused && visit.repeats) {
+            visit.finding = Finding::Foreign;
+        }
+    }
+
     /// A redirect is noted before its key is freed. So notes that are read after the key's rows miss none.
     async fn in_order(
         &self,
@@ -326,6 +361,7 @@ impl Lookup<'_> {
         let first = addresses.partition_point(|address| !(address.is_note && may_redirect));
         let mut done = try_join_all(visits.by_ref().take(first)).await?;
         done.extend(try_join_all(visits).await?);
+        Self::set_leftovers_aside(addresses, &mut done);
         Ok(done)
     }
 
@@ -353,13 +389,13 @@ impl Lookup<'_> {
         );
         let (view, outcome) = self.submit(address, op).await?;
         let hold = hold.if_written(&outcome);
-        let finding = self.judge(address, view, outcome.into_row().filter(|_| hold.is_none()))?;
-        Ok(Visit { was_outrun: hold.is_none(), hold, finding })
+        let visit = self.judge(address, view, outcome.into_row().filter(|_| hold.is_none()))?;
+        Ok(Visit { was_outrun: hold.is_none(), hold, ..visit })
     }
 
     async fn read(&self, address: &Address) -> Result<Visit, Halt> {
         let (view, outcome) = self.submit(address, KeyOp::Read).await?;
-        Ok(Visit { hold: None, finding: self.judge(address, view, outcome.into_row())?, was_outrun: false })
+        Ok(self.judge(address, view, outcome.into_row())?)
     }
 
     async fn submit(&self, address: &Address, op: KeyOp) -> Result<(View, Outcome), Halt> {
@@ -371,12 +407,14 @@ impl Lookup<'_> {
         self.layout.covers(shard, &view).then_some((view, outcome)).ok_or(Halt::Outdated)
     }
 
-    fn judge(&self, address: &Address, view: View, row: Option<Row>) -> Result<Finding, Error> {
+    fn judge(&self, address: &Address, view: View, row: Option<Row>) -> Result<Visit, Error> {
         let read = if address.is_note { Finding::of_note } else { Finding::of_row };
-        match row {
-            Some(row) => read((&view, address.id, row), self.attempt, self.payment, address.owner),
-            None => self.judge_absence(address, view).map(Finding::Status),
-        }
+        let repeats = row.as_ref().map(lock_of).transpose()?.is_some_and(|lock| self.repeats(address, &lock));
+        let finding = match row {
+            Some(row) => read((&view, address.id, row), self.attempt, self.payment, address.owner)?,
+            None => Finding::Status(self.judge_absence(address, view)?),
+        };
+        Ok(Visit { hold: None, finding, was_outrun: false, repeats })
     }
 
     /// A missing key is new only if this ledger would still remember every attempt since the stamp.

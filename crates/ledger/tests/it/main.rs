@@ -60,6 +60,7 @@ mod failover;
 mod gaps;
 mod gatherer;
 mod keys;
+mod leftovers;
 mod locations;
 mod losses;
 mod manual;
