@@ -14,8 +14,15 @@ copy of a user's row, which is claimed with no such read. This release runs noth
 that this release wrote in the same scope are set aside. If it is in doubt, they have no say in the spelling. Rows of earlier releases and of other scopes count as before, since they
 may be payments.
 
-**What is left.** After such a race, `ledger list` can still show a doubt twice. `resolve` settles it, and `reconcile` refuses it. That is listed with F403.
+The tester of that fix found that the payment's row may be an earlier release's in quotes, or of another scope, and the leftover the key's own. A bare retry then
+charged again after an upgrade. So a key that the client did not just draw is now read first if it claims several rows, or if an earlier release has used the ledger.
+That costs such a key one more round trip to the ledger, which was not measured.
+
+**What is left.** A retry in another scope that races with its first attempt, and is killed, can still leave the key's own row. Nobody has shown that. After a race in one scope, `ledger list` can still show a doubt twice. `resolve` settles it, and `reconcile` refuses it. That is listed with F403.
 
 **Cost.** A row that is found is decoded twice. After a takeover in quotes with a fresh token and the secret, a retry with that token and no secret gets 403, as it does for a bare key.
 
-**Test.** Both tests in the ledger's `leftovers`.
+**Test.** The tests in the ledger's `leftovers`.
+
+`scope_changes::an_attempt_that_lost_the_shared_address_looks_there_again` staged its race when the shared address was tried, which is now only read. It is staged on the
+claim of the own row, in the same commit, and still fails without the second look.

@@ -182,11 +182,10 @@ impl Lookup<'_> {
         // A stamp that looks stale most likely is, and a claim that is written for nothing would be left in
         // doubt by a crash. So would one for a key that is still on the shard that its slot is leaving.
         // So would one for a retry that is only to be redirected again.
-        // So would one in quotes beside a settled bare key, once that has expired.
-        let is_quoted =
-            |address: &Address| address.role == Role::Claimed && address.key != address.key.bare();
-        let looks_first =
-            origin == Origin::Caller && (self.payment().may_redirect || addresses.iter().any(is_quoted));
+        // So would one at an address that the first attempt did not claim, having another spelling, scope or release.
+        let claims_several = addresses.iter().filter(|address| address.role == Role::Claimed).count() > 1;
+        let looks_first = origin == Origin::Caller
+            && (self.payment().may_redirect || claims_several || self.may_have_old_rows());
         let looks_new = |address: &Address| {
             let view = self.drivers[address.shard].view();
             address.role != Role::Left

@@ -373,7 +373,7 @@ async fn an_attempt_that_lost_the_shared_address_looks_there_again() {
     backend.always("paid again");
     let race = format!(
         "CREATE TABLE tried (n);
-         CREATE TRIGGER try BEFORE INSERT ON claims WHEN new.id = X'{id}' BEGIN INSERT INTO tried VALUES (1); END;
+         CREATE TRIGGER try BEFORE INSERT ON claims BEGIN INSERT INTO tried VALUES (1); END;
          CREATE TRIGGER win BEFORE INSERT ON sessions WHEN EXISTS (SELECT 1 FROM tried)
          BEGIN
              DELETE FROM tried;

@@ -58,3 +58,17 @@ async fn what_an_attempt_in_quotes_left_does_not_change_a_takeovers_spelling() {
     let takeover = granted(ledger.claim(&quoted, &payment(), Reclaim::InDoubt).await.unwrap());
     assert_eq!(takeover.first_spelling(), Some(BARE.as_bytes()));
 }
+
+#[tokio::test]
+async fn a_retry_that_a_row_of_another_scope_refuses_writes_nothing() {
+    let store = Store::sqlite();
+    let ledger = open(&store.location()).await;
+    pay(&ledger, &attempt(BARE)).await;
+    let watch = "CREATE TABLE written (id BLOB);
+        CREATE TRIGGER watch AFTER INSERT ON claims BEGIN INSERT INTO written VALUES (NEW.id); END";
+    store.execute(watch).await.unwrap();
+    let key = Key::new("pay.example", Some(b"ann"), key(BARE).text()).unwrap().named_by("sub");
+    let retry = Attempt { key, caller: caller("Bearer fresh", "another-secret"), ..attempt("") };
+    assert_eq!(refusal(&ledger, &retry).await, Status::Taken);
+    assert_eq!(store.number("SELECT count(*) FROM written").await, 0);
+}
