@@ -69,6 +69,15 @@ fn digest(method: &Method, uri: &Uri, headers: &HeaderMap, body: &[u8]) -> Payme
     if form == PARTS_IN_ORDER {
         payment = payment.earlier_meaning([method.as_bytes(), &path, &query, b"bytes", content]);
     }
+    // It dropped any preamble of a form.
+    if let Some((essence, parameters)) = kind.split_once(';')
+        && essence.trim().eq_ignore_ascii_case("multipart/form-data")
+        && content.len() <= MAX_BODY_BYTES
+        && preamble_may_hold_a_part(parameters, content)
+        && let Some(parts) = multipart(parameters, content, true, 0)
+    {
+        payment = payment.earlier_meaning([method.as_bytes(), &path, &query, b"multipart", &parts]);
+    }
     if inflated.is_some() {
         let (form, canonical) = canonical_content(kind, body);
         let coded = canonical.as_deref().unwrap_or(body);
@@ -98,6 +107,7 @@ fn canonical_content(kind: &str, content: &[u8]) -> (&'static str, Option<Vec<u8
     } else if is("application/x-www-form-urlencoded") {
         ("form", Some(fields(content)))
     } else if essence.starts_with("multipart/")
+        && !preamble_may_hold_a_part(parameters, content)
         && let Some(parts) = multipart(parameters, content, is("multipart/form-data"), 0)
     {
         (if is("multipart/form-data") { "multipart" } else { PARTS_IN_ORDER }, Some(parts))
@@ -137,11 +147,19 @@ fn multipart(parameters: &str, content: &[u8], is_form: bool, depth: usize) -> O
     Some(in_order_of_names(starts.windows(2).map(part).collect::<Option<Vec<_>>>()?.into_iter()))
 }
 
+/// Whether the boundary first comes with no CRLF before it. Lenient parsers start a part there.
+fn preamble_may_hold_a_part(parameters: &str, content: &[u8]) -> bool {
+    let find = |boundary| memchr::memmem::find(content, format!("--{boundary}").as_bytes());
+    parameter(parameters, "boundary")
+        .and_then(find)
+        .is_some_and(|at| at > 0 && !content[..at].ends_with(b"\r\n"))
+}
+
 /// The type of a part that is itself multipart, without its boundary, and then its parts.
 fn nested(kind: &[u8], content: &[u8], depth: usize) -> Option<[Vec<u8>; 2]> {
     let (essence, parameters) = str::from_utf8(kind).ok()?.split_once(';')?;
     let essence = essence.trim().to_ascii_lowercase();
-    essence.starts_with("multipart/").then_some(())?;
+    (essence.starts_with("multipart/") && !preamble_may_hold_a_part(parameters, content)).then_some(())?;
     let parts = multipart(parameters, content, essence == "multipart/form-data", depth)?;
     let others = parameters.split(';').filter(|it| parameter(it, "boundary").is_none());
     Some([join([essence.as_str()].into_iter().chain(others).map(|it| it.trim().into())), parts])

@@ -317,6 +317,26 @@ async fn a_multipart_body_within_a_part_may_get_a_new_boundary_too() {
 }
 
 #[tokio::test]
+async fn a_part_that_follows_a_bare_line_feed_is_no_preamble() {
+    let site = paying_site("").await;
+    for (kind, is_nested) in [("mixed", false), ("form-data", false), ("mixed", true)] {
+        let of = |amount: &str| {
+            let mut kind = format!("multipart/{kind}; boundary=b");
+            let mut body =
+                format!("\n--b\r\ncontent-disposition: form-data; name=a\r\n\r\n{amount}\r\n--b--\r\n");
+            if is_nested {
+                body = format!("--outer\r\ncontent-type: {kind}\r\n\r\n{body}\r\n--outer--\r\n");
+                kind = "multipart/mixed; boundary=outer".into();
+            }
+            with(payment(), &[("content-type", &kind)]).map(|_| body.into())
+        };
+        for (amount, verdict) in [("10", Replayed), ("99", Mismatch)] {
+            assert_eq!(verdict_on(&site, of("10"), of(amount)).await, Some(verdict), "{kind} {is_nested}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn any_multipart_body_may_get_a_new_boundary_but_only_a_form_a_new_order() {
     let site = paying_site("").await;
     for kind in ["mixed", "Related"] {
