@@ -2,6 +2,7 @@
 import asyncio
 import contextlib
 import ctypes
+import inspect
 import os
 import threading
 from collections.abc import Callable
@@ -67,6 +68,19 @@ def _never_copy_pointers(module: dict[str, Any]) -> None:
     module["Handle"].__reduce__ = lambda self: (type(self).parse, (self.stored(),))
 
 
+def _pickle_errors(module: dict[str, Any]) -> None:
+    """Python rebuilds an exception from its message, but the generated ones take their fields."""
+
+    def reduce(self: Exception) -> tuple[object, ...]:
+        fields = inspect.signature(type(self)).parameters
+        return type(self), tuple(getattr(self, field) for field in fields), vars(self)
+
+    for family in ("RequestError", "InvalidInput"):
+        for variant in module[family].__subclasses__():
+            variant.__reduce__ = reduce
+
+
 _relay_wake_ups(globals())
+_pickle_errors(globals())
 _never_copy_pointers(globals())
 _free_abandoned_results(globals())

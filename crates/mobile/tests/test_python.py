@@ -95,6 +95,17 @@ class Binding(unittest.IsolatedAsyncioTestCase):
                 copies.append(copied(handle))
             self.assertEqual([handle.key() for handle in copies], keys)
 
+    async def test_an_error_can_be_copied_and_pickled(self):
+        handle = await self.client.prepare(self.payment("pay"))
+        doubt = RequestError.OutcomeUnknown(Cause.NETWORK, "cut", handle)
+        others = (RequestError.NotProcessed(Cause.TLS, "no"), RequestError.Cancelled(), InvalidInput.Malformed("bad"))
+        for copied in (copy.copy, copy.deepcopy, lambda it: pickle.loads(pickle.dumps(it))):
+            same = copied(doubt)
+            self.assertIsInstance(same, RequestError.OutcomeUnknown)
+            self.assertEqual((same.kind, same.reason, same.handle.stored()), (Cause.NETWORK, "cut", handle.stored()))
+            for error in others:
+                self.assertEqual(repr(copied(error)), repr(error))
+
     async def test_a_client_or_a_call_is_its_own_copy_and_cannot_be_pickled(self):
         for each in (self.client, self.client.start(Request(url=f"{URL}/bytes/1"))):
             self.assertIs(copy.copy(each), each)
