@@ -4,7 +4,7 @@
 
 **Cause.** Larkwire saw a request only at its own interceptor and after the last.
 
-**Fix.** It also sees what each later interceptor is given. The cost is a stack frame for each.
+**Fix.** It also sees what each later interceptor is given. The cost is a stack frame for each, and [a refused token request](bug-F455-token-before-an-inner-outbox.md).
 
 **Test.** `OkHttpStacksTest.kt`, with an outbox and a rebuilder after Larkwire's interceptor.
 

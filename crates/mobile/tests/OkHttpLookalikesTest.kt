@@ -203,6 +203,36 @@ suspend fun lookalikesThroughOkHttp() {
         }
         assertEquals("200 paid 12.50" to 1, http.fetch(post("/pay/$name")) to count(name))
     }
+    test("the app's request keeps an interceptor's key if another tags it as REPEATABLE and a third changes its body") { name ->
+        for ((route, key) in listOf("" to "a-$name", "/open" to "b-$name")) {
+            val http = plain {
+                addInterceptor { it.proceed(it.request().newBuilder().header("Idempotency-Key", key).build()) }.addInterceptor(shared)
+                addInterceptor { it.proceed(it.request().newBuilder().marked(Kind.REPEATABLE).build()) }.addInterceptor(sealing)
+            }
+            val order = post("$route/pay/$key").header("Authorization", "fresh")
+            repeat(2) { assertEquals("200 paid sealed" to 1, http.fetch(order) to count(key)) }
+        }
+    }
+    test("a payment whose empty body a network interceptor fills is not sent without its key at a second path") { name ->
+        for (route in listOf("", "/open")) {
+            val http = ours { again { it.newBuilder().url("$edge$route/pay/$name").build() }(); addNetworkInterceptor(sealing) }
+            outcomeOf { http.fetch(get("/guarded/$name").post(nothing).header("Idempotency-Key", "$name$route")) }
+        }
+        assertEquals(0, count(name))
+    }
+    for (order in listOf("first", "last")) {
+        test("the app's write does not get the handle of a payment that an interceptor sends before it (Larkwire's is $order)") { name ->
+            val queued = post("/pay/queued-$name", "9.00").resuming(prepared("/pay/queued-$name"))
+            val outbox = Interceptor { chain ->
+                runCatching { chain.proceed(queued.build()).close() }
+                chain.proceed(chain.request())
+            }
+            val http = plain { addInterceptor(outbox).interceptors().add(if (order == "first") 0 else 1, shared) }
+            outcomeOf { http.fetch(post("/pay/$name")) }
+            assertEquals("200 paid 9.00", ours().fetch(queued))
+            assertEquals(1 to 0, count("queued-$name") to count(name))
+        }
+    }
     test("a DELETE with no body object runs once at a path that an interceptor gives it") { name ->
         fun delete(version: String) = get("/open/$version/pay/$name").method("DELETE", null)
         doubtOf { ours(settings = first { delete("v2").build() }).fetch(delete("v1")) }

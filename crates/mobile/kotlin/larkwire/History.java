@@ -25,6 +25,8 @@ final class History {
     private Outgoing entering;
     /** The app's request with a handle that an interceptor has put on, wherever that interceptor stands. */
     private Outgoing adopted;
+    /** Its handle has been seen only on a request that is unlike the app's, and may be that one's own. */
+    private boolean isGuess;
     /** The {@code Idempotency-Key} that an interceptor has been seen to give the app's request. */
     private String givenKey;
     /** The request as it reached OkHttp's own stages, in this pass. */
@@ -123,8 +125,10 @@ final class History {
         }
         if (isApps) {
             adopted = next;
+            isGuess = false;
         } else if (adopted == null && last(entry -> entry.isPlainlyApps) == null) {
             adopted = original.withHandle(next.handle());
+            isGuess = true;
         }
         Predicate<Entry> isPayment = entry -> entry.isPlainlyApps || tagged != null && tagged.key().equals(entry.sent.key());
         if (adopted != null && last(isPayment.and(entry -> entry.mayHaveRun && entry.handle != null)) == null) {
@@ -178,7 +182,7 @@ final class History {
             throw refusal("it may be the app's payment, but has lost its key");
         }
         boolean hasLostMarks = (next.isMarkedAsPayment() || holder().isMarkedAsPayment()) && !own.isMarkedAsPayment();
-        if (hasLostMarks && !own.mayRunTwice() && own.hasBodyObjectOf(original) && !isPlainlyApps(own)) {
+        if (hasLostMarks && !own.mayRunTwice() && own.hasBodyObjectOf(original) && (own != next || !isPlainlyApps(own))) {
             throw refusal("it has the empty body of the app's payment, and may be that payment at another path");
         }
         Entry same = last(entry -> entry.sent.hasPathOf(own) && entry.sent.hasBytesOf(own) && binds(entry, own));
@@ -208,7 +212,7 @@ final class History {
 
     /** An interceptor that builds a request afresh drops its tags. */
     private Outgoing withLostTags(Outgoing next) {
-        for (Outgoing source : Arrays.asList(passing, entering, holder(), original)) {
+        for (Outgoing source : Arrays.asList(passing, entering, isGuess ? original : holder(), original)) {
             // A path alone wins no handle, since a token request may share it.
             boolean isIt = next.hasBodyObjectOf(source) && (source == passing || next.mayTakeKeyOf(source))
                     || source.handle() == null && next.namesPathOf(source);
@@ -315,7 +319,7 @@ final class History {
         Entry entry = last(it -> next.hasMarksOf(it.sent));
         Outgoing owner = entry != null ? entry.sent : next.hasMarksOf(original) ? original : next.hasMarksOf(holder()) ? holder() : null;
         if (owner == null) {
-            return isTaggedAsOther(next) && givenKey != null && givenKey.equals(next.key());
+            return isTaggedAsOther(next) && givenKey != null && givenKey.equals(next.key()) && !next.namesPathOf(original);
         }
         if (next.is(Kind.REPEATABLE) && !owner.is(Kind.REPEATABLE)) {
             return !next.sharesBodyWith(owner) || !next.hasBodyObjectOf(owner) && !next.hasPathOf(owner);
