@@ -11,6 +11,19 @@ backend connection, and then [a probe](bug-F272-writes-hold-connections.md).
 | Small, no loss | 238, 211, 221 | 371, 386, 321 |
 | Small, `city` | 400, 367, 398 | 578, 585, 509 |
 
+We ran the comparison's `larkwire` stack on c16994b and ffed129 in turn, with seeds 21 to 23. This is the small requests' p99 in ms. The slower steady LTE
+and highway showed with every seed. We did not look for the cause.
+
+| | c16994b | ffed129 |
+| --- | --- | --- |
+| Steady LTE | 290, 272, 266 | 297, 304, 313 |
+| Verizon LTE | 1,044, 1,076, 1,353 | 1,227, 1,133, 1,356 |
+| AT&T LTE, driving | 3,336, 2,988, 3,594 | 3,340, 3,027, 3,561 |
+| 3G in a subway | 3,834, 4,547, 4,821 | 3,568, 4,485, 4,911 |
+| LTE on a highway | 2,150, 1,563, 1,964 | 2,179, 1,882, 2,136 |
+| EV-DO, driving | 25,854, 25,035, 13,591 | 19,628, over 1% failed, 13,812 |
+| `city` | 174, 188, 192 | 185, 183, 194 |
+
 We ran `bench/ledger/failover.py` on c16994b and d787a5d in the same way: one shard on three nodes, and 8 payers. Here too we did not separate
 the fixes. The likely costs are `remote_apply` and the extra rows.
 

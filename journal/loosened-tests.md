@@ -50,7 +50,7 @@ Two rules of time broke in today's code, once each, and the waits for a CPU were
   Its fourth attempt seems to have left after the silence began, with a limit of its own.
 
 A later run of 24 scenes, at a load average of up to 147, broke no rule of correctness. It failed by `deadlines`: 290 of 354,440 requests were up to 3.3 s late, all in `crowd` and `pressure`.
-In each of them the phones had waited for a CPU for at least half of that time, so the machine was the cause. No run of all the scenes has passed yet, and none has had a machine to itself.
+In each of them the phones had waited for a CPU for at least half of that time, so the machine was the cause. [The release's runs](release-0.3.0.md) came later.
 
 **The audit's own mistakes.** The upgrade scenes had not worked since handles changed their format: phones of 0.1.0 panicked on the new ones, which nothing reported. They also needed the changelog's `ignored_headers`.
 The first `doubts_have_causes` took the run after an operator's settlement for the one in doubt. The first `deadlines` for `pressure` gave the 2 s after waking only to requests that had begun before it,
