@@ -1,15 +1,30 @@
 # F460: `close()` cut an upload that an edge had answered
 
-The fourth client tester found it. A backend answered 201 at once. The app kept the response, `finish_uploads()` said Ok, and the backend got 122,834
-of 6,291,456 bytes.
+The fourth client tester found it. A backend answered at once with an empty 201. The app kept the response, `finish_uploads()` said Ok, and the backend got
+122,834 of 6,291,456 bytes. It is fixed for empty responses, and open for those with a body that the app leaves unread.
 
-**Cause.** The client followed such uploads only for other servers, since an edge ends its response after the upload. That helps only an app that
-reads to the end.
+**Cause.** The client follows such uploads only for other servers, since an edge ends its response after the upload. That helps only an app that reads to the end,
+and an empty response gives it no reason to.
 
-**Fix.** The client follows them for every server. That alone still lost the last 230 KB: the edge had acknowledged them, and dropped them when the
-connection closed. A server kept a received body only once its response had ended. It now does so once the response has begun.
+**Fix.** For an upload from memory, the client reads an edge's empty success to its end before it hands over the head.
 
-**Cost.** `close()` waits for those uploads. A closed connection's unread bodies stay in memory until the backend has read them or stalls.
+**Cost.** That head comes only after the upload, as a 204's does.
 
-**Test.** `uploads::closing_waits_for_an_upload_that_an_edge_has_answered`, and for the edge's part
-`told_uploads::a_client_that_closes_loses_nothing_of_an_answered_upload_that_the_edge_still_holds`.
+**Test.** `told_uploads::a_client_that_leaves_after_an_empty_success_loses_nothing_of_its_upload`.
+
+## A wider fix, which was undone
+
+The client followed the upload for every server, until it was acknowledged. That still lost the last 230 KB, which the edge held. So the HTTP/3 server also kept a received
+body after its connection had closed. Its tester found four faults in ten minutes:
+
+- Those bodies were charged to nobody. An edge with a budget of 64 MiB grew by 427 MiB.
+- Over HTTP/2 each payment was followed by a ping. If the link then died, `larkwire request` printed a whole receipt and exited as unknown.
+- The end was still lost if the response was dropped, if the edge was draining, or if the backend needed over 5 s more.
+
+An acknowledgement is the wrong evidence: only the response's end shows that a backend has been sent everything. To wait for that, `close()` would have to read a
+response that the app holds, and that may never end. `AfterUpload` asks the edge for a mark instead, and the bindings always do.
+
+## Pings in series
+
+The same tester saw `finish_uploads()` wait 75 s and then fail, after 400 whole uploads over HTTP/2. Each waited for a ping of its own, and h2 lets one be out at a time.
+That was so for other servers before, too. Now a ping serves all who were waiting when it left. The test is `http2::uploads_share_the_pings_that_show_their_arrival`.

@@ -47,10 +47,12 @@ pub(crate) struct Deliveries {
 }
 
 impl Deliveries {
-    /// Takes the [`Delivery`] off `response`, and follows it if the server may want the rest.
-    pub(crate) fn follow(&self, response: &mut Response<Body>) {
+    /// Takes the [`Delivery`] off `response`, and follows it if the server may want the rest and not say that it lacks it.
+    pub(crate) fn follow(&self, response: &mut Response<Body>, is_from_an_edge: bool) {
         let delivery = Delivery::take(response);
-        let Some(delivered) = delivery.filter(|_| response.status().as_u16() < 400) else {
+        // An edge ends a response only after its upload.
+        let Some(delivered) = delivery.filter(|_| response.status().as_u16() < 400 && !is_from_an_edge)
+        else {
             return;
         };
         let failure = self.failure.clone();

@@ -180,8 +180,8 @@ async fn a_dropped_200_leaves_the_full_time_to_read_a_body_that_the_edge_has_hel
 }
 
 #[tokio::test]
-async fn a_client_that_closes_loses_nothing_of_an_answered_upload_that_the_edge_still_holds() {
-    for length in [100_000, 3_000_000] {
+async fn a_client_that_leaves_after_an_empty_success_loses_nothing_of_its_upload() {
+    for (length, keeps) in [(100_000, false), (3_000_000, false), (3_000_000, true)] {
         let (site, mut backend) = Backend::with_site("").await;
         let serve = async {
             let (mut request, mut respond) = backend.next().await;
@@ -197,7 +197,8 @@ async fn a_client_that_closes_loses_nothing_of_an_answered_upload_that_the_edge_
         };
         let client = site.client();
         let leave = async {
-            let _response = client.send(request("PUT", "/", &[], vec![b'u'; length])).await.unwrap();
+            let response = client.send(request("PUT", "/", &[], vec![b'u'; length])).await.unwrap();
+            let _kept = keeps.then_some(response);
             client.close().await;
         };
         assert_eq!(tokio::join!(leave, serve).1, length);

@@ -129,15 +129,12 @@ impl Connection {
         self.quic.close(now, code.into(), reason);
 
         // The whole message may have arrived while the application was slow to read it. A server has a use
-        // for it only if it has begun to answer.
+        // for it only if it has already answered.
         let (server, trusted) = (self.is_server(), !matches!(error, ConnectionError::Violation { .. }));
         let may_read_on = |request: &Request| {
             trusted
-                && match (request.inbound.phase, request.outbound.phase) {
-                    (Phase::Head | Phase::Over, _) => false,
-                    (_, Phase::Over) | (Phase::Body, Phase::Body | Phase::End) => true,
-                    _ => !server,
-                }
+                && matches!(request.inbound.phase, Phase::Body | Phase::End)
+                && (!server || request.outbound.phase == Phase::Over)
         };
         for id in self.request_ids() {
             match self.requests.get(&id) {

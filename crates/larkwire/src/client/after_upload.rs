@@ -6,9 +6,9 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 
 use bytes::{Buf, Bytes};
-use http::Response;
 use http::header::CONTENT_LENGTH;
 use http::request::Parts;
+use http::{Response, StatusCode};
 use http_body::{Frame, SizeHint};
 use http_body_util::BodyExt;
 
@@ -43,9 +43,7 @@ pub(super) async fn wait(mut response: Response<Body>) -> Result<Response<Body>,
             held.remaining = semantics::number(&length);
             head.headers.extend(held.remaining.map(|length| (CONTENT_LENGTH, length.into())));
         }
-        (told, Some(delivered))
-            if told != Some(OVER) && matches!(head.status.as_u16(), 200..=299 | 302 | 303) =>
-        {
+        (told, Some(delivered)) if told != Some(OVER) && is_success(head.status) => {
             held.remaining = http_body::Body::size_hint(&held.rest).exact();
             tokio::select! {
                 biased;
@@ -56,6 +54,20 @@ pub(super) async fn wait(mut response: Response<Body>) -> Result<Response<Body>,
         _ => return Ok(Response::from_parts(head, held.rest)),
     }
     Ok(Response::from_parts(head, Body::new(held)))
+}
+
+/// An edge ends a success only after its upload, and an app has no reason to wait for the end of an empty one.
+pub(super) async fn wait_if_empty(response: Response<Body>) -> Result<Response<Body>, Error> {
+    if !is_success(response.status()) || http_body::Body::size_hint(response.body()).exact() != Some(0) {
+        return Ok(response);
+    }
+    let (head, body) = response.into_parts();
+    let end = body.collect().await.map_err(|error| error.with_outcome(Outcome::OutcomeUnknown))?;
+    Ok(Response::from_parts(head, if end.trailers().is_some() { Body::new(end) } else { Body::empty() }))
+}
+
+fn is_success(status: StatusCode) -> bool {
+    matches!(status.as_u16(), 200..=299 | 302 | 303)
 }
 
 /// A body whose start has been read.

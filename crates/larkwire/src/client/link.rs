@@ -141,13 +141,17 @@ impl Link {
             }
             Wire::Tcp(tcp) => {
                 let response = Box::pin(tcp.send(Request::from_parts(head.clone(), body), timeouts)).await?;
-                let is_edge = tcp.is_edge || self.announcement.lock().is_some_and(|it| it.stamp.is_some());
-                if is_edge { overload::unless_shed(response) } else { Ok(response) }
+                if tcp.is_edge || self.has_ledger() { overload::unless_shed(response) } else { Ok(response) }
             }
         }?;
         self.overload.hear(response.headers());
         self.has_served.store(true, Relaxed);
         Ok(response)
+    }
+
+    /// Whether the server has named a ledger, as only an edge does.
+    pub(super) fn has_ledger(&self) -> bool {
+        self.announcement.lock().is_some_and(|it| it.stamp.is_some())
     }
 
     /// Whether the server refuses a POST to `uri` without a key, if it has said.

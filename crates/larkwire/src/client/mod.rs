@@ -232,6 +232,7 @@ impl Client {
     /// Waits for the uploads from memory that a server has answered with a success before it had them whole.
     ///
     /// It fails if one has been cut short since the last call. One that its server declined is no failure.
+    /// It does not wait for an edge, which ends the response only after the upload: read that to its end.
     pub async fn finish_uploads(&self) -> Result<(), Error> {
         self.routes.context().deliveries.finish().await
     }

@@ -231,3 +231,30 @@ async fn a_304_may_declare_a_length_and_end_with_empty_data() {
     let request = Request::get("https://api.test/").body(().into()).unwrap();
     assert_eq!(fetch(&client, request).await.unwrap(), "");
 }
+
+#[tokio::test]
+async fn uploads_share_the_pings_that_show_their_arrival() {
+    let site = Site::new();
+    let server = site.serve_with(async |request: Request<larkwire::Body>| {
+        Response::new(request.into_body().bytes(usize::MAX).await.unwrap().len().to_string().into())
+    });
+    let (listener, far) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), server.local_addr());
+    let client = site.over(Version::HTTP_2, listener.local_addr().unwrap()).build().unwrap();
+    tokio::spawn(async move {
+        let (mut from_phone, mut to_phone) = listener.accept().await.unwrap().0.into_split();
+        let (mut from_edge, mut to_edge) = TcpStream::connect(far).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_phone, &mut to_edge).await });
+        let mut buffer = vec![0; 1 << 20];
+        while let Ok(length @ 1..) = from_edge.read(&mut buffer).await {
+            sleep(Duration::from_millis(100)).await;
+            _ = to_phone.write_all(&buffer[..length]).await;
+        }
+    });
+    let upload = async |_| {
+        let mut request = post("/", vec![b'u'; 2000]);
+        request.extensions_mut().insert(Unkeyed);
+        assert_eq!(fetch(&client, request).await.unwrap(), "2000");
+    };
+    join_all((0..400).map(upload)).await;
+    timeout(PATIENCE, client.finish_uploads()).await.unwrap().unwrap();
+}

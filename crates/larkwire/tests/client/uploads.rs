@@ -34,23 +34,17 @@ where
 /// How much a server that answers at once has read, after the client has closed.
 async fn read_after_closing(wire: Version, body: Body) -> usize {
     let (lengths, mut read) = mpsc::unbounded_channel();
-    let (client, _server) = client_of(wire, move |request| {
+    let (client, server) = client_of(wire, move |request| {
         let lengths = lengths.clone();
         tokio::spawn(async move { lengths.send(length_read_slowly(request.into_body()).await) });
         async { Response::default() }
     })
     .await;
+    server.set_extra_settings(Vec::new());
     let _response = client.send(post("/", body)).await.unwrap();
     client.finish_uploads().await.unwrap();
     client.close().await;
     timeout(PATIENCE, read.recv()).await.unwrap().unwrap()
-}
-
-#[tokio::test]
-async fn closing_waits_for_an_upload_that_an_edge_has_answered() {
-    for wire in WIRES {
-        assert_eq!(read_after_closing(wire, vec![b'u'; 1_000_000].into()).await, 1_000_000, "{wire:?}");
-    }
 }
 
 #[tokio::test]

@@ -29,6 +29,7 @@ use super::route::{Route, Routes};
 use super::upload::Upload;
 use super::wait_queue::Rank;
 use crate::deadline::{SUSPENSION, after};
+use crate::delivery::Delivery;
 use crate::payment::{self, Drawn, Handle};
 use crate::stream_limit::StreamLimit;
 use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, Timeouts, untimed, upload_mark};
@@ -159,7 +160,7 @@ impl Call {
         };
         self.past = Past::Answered;
         self.route.budget.earn();
-        self.route.context.deliveries.follow(&mut response);
+        self.route.context.deliveries.follow(&mut response, link.has_ledger());
         response.extensions_mut().insert(Attempts(self.attempts));
         let meter = self.measure(&response, &link);
         response.extensions_mut().insert(meter);
@@ -324,6 +325,9 @@ impl Call {
         // An edge with a ledger reads a keyed request whole before it answers.
         let meets_ledger = self.handle.as_ref().and_then(Handle::stamp).is_some();
         let awaits_upload = !meets_ledger && after_upload::applies(&head, &body);
+        let may_be_answered_early = !meets_ledger
+            && Delivery::is_owed_for(&body)
+            && (self.route.context.has_edges || link.has_ledger());
         if awaits_upload && self.handle.is_none() {
             Arc::make_mut(&mut head).headers.insert(upload_mark::UPLOAD, upload_mark::TELL);
         }
@@ -349,6 +353,8 @@ impl Call {
             let mut response = own_link.send(&head, body, timeouts).await?;
             if awaits_upload {
                 response = Box::pin(after_upload::wait(response)).await?;
+            } else if may_be_answered_early {
+                response = Box::pin(after_upload::wait_if_empty(response)).await?;
             }
             untimed::lift_limit(&mut response);
             Ok(response)

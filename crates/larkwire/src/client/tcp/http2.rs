@@ -74,7 +74,7 @@ impl Http2 {
             .await
             .map_err(|error| unsent(ErrorKind::Connect, error))?;
         let (streams, room, ending, has_ended_well) = Default::default();
-        let pings = Pings(connection.ping_pong().expect("it is taken once").into());
+        let pings = Pings::new(connection.ping_pong().expect("it is taken once"));
         let shared = Arc::new(Shared {
             streams,
             room,

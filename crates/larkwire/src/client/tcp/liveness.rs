@@ -4,6 +4,8 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -110,12 +112,21 @@ impl Liveness {
 }
 
 /// The one ping that h2 lets be out at a time.
-pub(super) struct Pings(pub(super) tokio::sync::Mutex<PingPong>);
+pub(super) struct Pings {
+    /// With the number of the last round trip that has ended.
+    turn: tokio::sync::Mutex<(PingPong, u64)>,
+    round_trips_begun: AtomicU64,
+}
 
 impl Pings {
+    pub(super) fn new(pings: PingPong) -> Self {
+        Self { turn: (pings, 0).into(), round_trips_begun: AtomicU64::new(0) }
+    }
+
     /// Sends one unless the last is still out, whose answer will do.
     fn send(&self) {
-        if let Ok(mut pings) = self.0.try_lock() {
+        if let Ok(mut turn) = self.turn.try_lock() {
+            let pings = &mut turn.0;
             _ = poll_fn(|cx| pings.poll_pong(cx)).now_or_never();
             _ = pings.send_ping(Ping::opaque());
         }
@@ -123,13 +134,19 @@ impl Pings {
 
     /// Waits until the server has read all that was written before now. `false` if the connection ends first.
     pub(super) async fn round_trip(&self) -> bool {
-        let mut pings = self.0.lock().await;
+        let earlier = self.round_trips_begun.load(SeqCst);
+        let (pings, last_ended) = &mut *self.turn.lock().await;
+        // One that began while this caller waited will do.
+        if *last_ended > earlier {
+            return true;
+        }
+        let number = self.round_trips_begun.fetch_add(1, SeqCst) + 1;
         while pings.send_ping(Ping::opaque()).is_err() {
             if poll_fn(|cx| pings.poll_pong(cx)).await.is_err() {
                 return false;
             }
         }
-        poll_fn(|cx| pings.poll_pong(cx)).await.is_ok()
+        poll_fn(|cx| pings.poll_pong(cx)).await.inspect(|_| *last_ended = number).is_ok()
     }
 }
 
