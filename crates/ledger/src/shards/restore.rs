@@ -58,10 +58,10 @@ impl Stores {
         // With no shard left of it, the earlier ledger is another one, as the original of a lone store's backup is.
         let is_whole = (0..map.shards.len()).all(|shard| restored.contains(&shard));
         // A backup from before its shard was last replaced has forgotten that an edge may be at that earlier store.
-        let has_forgotten = |&shard: &usize| {
-            self.members[shard]
-                .as_ref()
-                .is_some_and(|own| own.map.shards[shard].offset != map.shards[shard].offset)
+        let has_forgotten = |&shard: &usize| match &self.members[shard] {
+            Some(own) => own.map.shards[shard].offset != map.shards[shard].offset,
+            // The first shard joins with no offset. What another had is unknown.
+            None => shard > 0 || map.shards[0].offset != 0,
         };
         let has_none = is_whole || in_place && !restored.iter().any(has_forgotten);
         let overlap = if has_none { None } else { Some(self.overlap(&map, restored).await?) };

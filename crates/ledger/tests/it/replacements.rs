@@ -13,6 +13,7 @@ on_new_stores!(
     so_does_any_loss_where_an_earlier_release_has_been_at_work,
     so_does_that_of_the_first_shard_before_a_spread,
     a_restore_in_place_adds_no_time_and_ends_none,
+    nor_does_one_from_a_backup_that_is_older_than_the_join,
 );
 
 const HOUR: i64 = DAY / 24;
@@ -120,4 +121,21 @@ async fn so_does_that_of_the_first_shard_before_a_spread(store: fn() -> Store) {
     // An edge that lists only the first shard's former store never hears of this.
     let mut operator = Operator::after_restore(&listed(&stores), &[0]).await.unwrap();
     assert!(operator.accept_loss().await.unwrap_err().to_string().contains("for any time"));
+}
+
+async fn nor_does_one_from_a_backup_that_is_older_than_the_join(store: fn() -> Store) {
+    let stores = [store(), store()];
+    let location = listed(&stores);
+    pay_all(&open(&stores[0].location()).await, &many("paid")).await;
+    stores[0].back_up();
+    join_shards(&location).await;
+    spread_shards(&location).await;
+    let restore = async || {
+        stores[0].restore();
+        Operator::after_restore_in_place(&location, &[0]).await.unwrap().check_old_stores().await
+    };
+    assert_eq!(restore().await, Ok(()));
+    // As for a new server, whose predecessor may still be in use.
+    Operator::after_restore(&location, &[0]).await.unwrap();
+    assert!(restore().await.is_err());
 }
