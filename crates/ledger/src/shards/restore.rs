@@ -159,7 +159,14 @@ impl Stores {
                 self.sessions[shard].date_loss(now + NO_END).await?;
             }
         }
-        for &shard in shards {
+        let copies = Vec::from_iter(
+            (0..map.shards.len())
+                .filter(|&it| self.are_copies && self.members[it].is_some() && !shards.contains(&it)),
+        );
+        let moved = [shards, &copies].concat();
+        // Copies that come with a loss are no ledger that was moved whole, so they may be backups.
+        let (lacking, whole) = if shards.is_empty() { (&[][..], &copies[..]) } else { (&moved[..], &[][..]) };
+        for &shard in lacking {
             self.sessions[shard].keep_at_least(retention).await?;
             self.note_loss(shard).await?;
             let (own, _) = self.sessions[shard].commit(&[]).await?;
@@ -170,15 +177,9 @@ impl Stores {
                 self.sessions[shard].date_loss(end).await?;
             }
         }
-        let mut moved = shards.to_vec();
-        if self.are_copies {
+        for &shard in whole {
             // From now on, no original can be listed among them.
-            for shard in
-                (0..map.shards.len()).filter(|&it| self.members[it].is_some() && !shards.contains(&it))
-            {
-                map.shards[shard].offset += step();
-                moved.push(shard);
-            }
+            map.shards[shard].offset += step();
         }
         self.change_offsets(map, &moved, now).await
     }

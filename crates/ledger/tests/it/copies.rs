@@ -136,6 +136,26 @@ async fn so_do_they_if_one_is_replaced_or_restored() {
 }
 
 #[tokio::test]
+async fn a_copy_beside_a_replaced_or_restored_shard_may_lack_keys_too() {
+    for is_restored in [false, true] {
+        let ([first, second, backup, _], empty) = (&copied().await, Store::sqlite());
+        let edge = open(&listed([first, second])).await;
+        pay_all(&edge, &many("paid")).await;
+        edge.close().await.unwrap();
+        let left = listed([backup, &empty]);
+        let mut growth = Growth::open(&left).await.unwrap();
+        match is_restored {
+            true => drop(Operator::after_restore(&left, &[1]).await.unwrap()),
+            false => growth.join(Some(1)).await.unwrap(),
+        }
+        let edge = open(&left).await;
+        for attempt in many("paid") {
+            assert_eq!(edge.status(&attempt).await, Ok(Status::MayBeLost));
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_join_does_not_let_a_copy_in_beside_an_original() {
     let ([first, _, _, copy], third) = (&copied().await, Store::sqlite());
     let error = Growth::open(&listed([first, copy, &third])).await.unwrap().join(None).await.unwrap_err();
