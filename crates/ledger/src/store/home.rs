@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use rusqlite::{Connection, OptionalExtension, TransactionBehavior, params};
 use rustix::fs::{Dev, major, minor};
@@ -53,6 +53,7 @@ impl Home {
     /// lacks nothing that was there when it was made, so this notes no loss. A reboot changes the identity too, but
     /// keeps [the former one](Forebears) good.
     pub(super) fn move_in(&self, db: &mut Connection) -> rusqlite::Result<bool> {
+        self.wait_for_a_tick(db)?;
         let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
         let home = params![self.born, self.machine];
         // What is unknown on either side counts as the same. Earlier releases note no home, but the ledger's clock starts
@@ -102,12 +103,31 @@ impl Home {
             .map(drop)
     }
 
-    /// Whether a ledger that is no shard has not been used since the machine started. The boot ID alone would not show that:
-    /// earlier releases note none, and a container may have its own.
+    /// The last tick of a ledger that is no shard, if it has not been used since the machine started. The boot ID alone would
+    /// not show that: earlier releases note none, and a container may have its own.
+    fn tick_before_boot(&self, db: &Connection) -> rusqlite::Result<Option<i64>> {
+        let sql = "SELECT ticked_at FROM ledger WHERE ticked_at < ?1 AND NOT EXISTS (SELECT 1 FROM shard)
+            AND ?2 IS NOT NULL AND NOT EXISTS (SELECT 1 FROM boots WHERE id = ?2)";
+        db.query_row(sql, params![self.booted_at, self.boot], |row| row.get(0)).optional()
+    }
+
+    /// A container with an uptime of its own may start between two ticks of a running edge. Only the next tick tells that from
+    /// a clone that starts as soon after its image was made.
+    fn wait_for_a_tick(&self, db: &Connection) -> rusqlite::Result<()> {
+        let Some(ticked_at) = self.tick_before_boot(db)? else { return Ok(()) };
+        let left = ticked_at + 4 * clock::millis(clock::HEARTBEAT) - clock::millis(clock::unix_time());
+        let deadline = Instant::now() + Duration::from_millis(left.max(0).cast_unsigned());
+        while Instant::now() < deadline && self.tick_before_boot(db)?.is_some() {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        Ok(())
+    }
+
+    /// Whether the ledger has been used only before this boot.
     fn move_to_boot(&self, db: &Connection) -> rusqlite::Result<bool> {
-        let sql = "SELECT coalesce(ticked_at < ?, FALSE) AND NOT EXISTS (SELECT 1 FROM shard) FROM ledger";
-        Ok(db.execute("INSERT OR IGNORE INTO boots VALUES (?)", [&self.boot])? > 0
-            && db.query_row(sql, [self.booted_at], |row| row.get(0))?)
+        let is_rebooted = self.tick_before_boot(db)?.is_some();
+        db.execute("INSERT OR IGNORE INTO boots VALUES (?)", [&self.boot])?;
+        Ok(is_rebooted)
     }
 
     /// Whether the ledger has been only on other disks. Another kernel may show more serial numbers, so one that is known will do.
@@ -179,6 +199,28 @@ mod tests {
             .unwrap()
         });
         assert_eq!(is_copy, [true, false, false, true]);
+    }
+
+    #[test]
+    fn a_boot_just_after_a_tick_is_a_reboot_only_if_no_other_tick_follows() {
+        for is_in_use in [true, false] {
+            let folder = tempfile::tempdir().unwrap();
+            let path = folder.path().join("ledger");
+            ledger().execute("VACUUM INTO ?", [path.to_str()]).unwrap();
+            let [mut db, edge] = [(); 2].map(|()| Connection::open(&path).unwrap());
+            let tick = move |at: i64| edge.execute("UPDATE ledger SET ticked_at = ?", [at]).unwrap();
+            // A date ahead leaves the other thread any time that it needs.
+            let booted_at = clock::millis(clock::unix_time()) + if is_in_use { 600_000 } else { 0 };
+            tick(booted_at - 1);
+            let edge = std::thread::spawn(move || {
+                std::thread::sleep(Duration::from_millis(300));
+                is_in_use.then(|| tick(booted_at + 1))
+            });
+            let home = Home { boot: Some("new".into()), booted_at: Some(booted_at), ..Home::default() };
+            assert_eq!(home.move_in(&mut db), Ok(false));
+            edge.join().unwrap();
+            assert_eq!(db.query_row("SELECT identity = 1 FROM ledger", [], |row| row.get(0)), Ok(is_in_use));
+        }
     }
 
     #[test]
