@@ -6,7 +6,7 @@ The operator tester found what was left of F401. While an edge was cut off with 
 **Cause.** The advice named one shard, but gave a command that spoke for all. And one flag stood for two statements: that this restore left no old store, and that all earlier ones have stopped.
 
 **Fix.** With `--change`, the flag only keeps the restore from adding time. It does not even do that if the backup is from before its shard was last replaced, since that has forgotten the time.
-The advice names every shard whose time runs, and `--shard` now works without `--change`. A backup from before its shard joined does not show whether that was replaced since.
+The advice names every shard whose time runs, and `--shard` now works without `--change`. F480 and F483 close two holes in this.
 
 **Cost.** Restoring one backup twice needs a second command.
 

@@ -57,6 +57,8 @@ impl Stores {
         self.check_joined_but(restored)?;
         // With no shard left of it, the earlier ledger is another one, as the original of a lone store's backup is.
         let is_whole = (0..map.shards.len()).all(|shard| restored.contains(&shard));
+        // A time can lose its end after a backup is made, and no map shows that.
+        let in_place = in_place && !self.overlaps().await?.into_values().any(is_endless);
         // A backup from before its shard was last replaced has forgotten that an edge may be at that earlier store.
         let has_forgotten = |&shard: &usize| match &self.members[shard] {
             Some(own) => own.map.shards[shard].offset != map.shards[shard].offset,
@@ -117,7 +119,7 @@ impl Stores {
 
     /// Fails while there are any.
     pub(crate) async fn check_no_overlap(&mut self) -> Result<(), Error> {
-        let name = |(shard, left)| match left > NO_END / 2 {
+        let name = |(shard, left)| match is_endless(left) {
             true => format!("shard {shard}'s former store for any time"),
             false => format!("shard {shard}'s former store for {} s more", left / 1000 + 1),
         };
@@ -215,6 +217,10 @@ impl Stores {
             false => self.change(map).await,
         }
     }
+}
+
+fn is_endless(left: i64) -> bool {
+    left > NO_END / 2
 }
 
 /// What an offset grows by. It is random, so that two histories that start from one backup do not meet.

@@ -14,6 +14,7 @@ on_new_stores!(
     so_does_that_of_the_first_shard_before_a_spread,
     a_restore_in_place_adds_no_time_and_ends_none,
     nor_does_one_from_a_backup_that_is_older_than_the_join,
+    nor_does_one_from_before_a_time_lost_its_end,
 );
 
 const HOUR: i64 = DAY / 24;
@@ -138,4 +139,18 @@ async fn nor_does_one_from_a_backup_that_is_older_than_the_join(store: fn() -> S
     // As for a new server, whose predecessor may still be in use.
     Operator::after_restore(&location, &[0]).await.unwrap();
     assert!(restore().await.is_err());
+}
+
+async fn nor_does_one_from_before_a_time_lost_its_end(store: fn() -> Store) {
+    let stores = [store(), store(), store()];
+    let location = listed(&stores);
+    join_shards(&location).await;
+    open(&location).await.close().await.unwrap();
+    Operator::after_restore(&location, &[0]).await.unwrap();
+    stores[0].back_up();
+    Operator::after_restore(&location, &[1]).await.unwrap();
+    stores[0].restore();
+    let mut operator = Operator::after_restore_in_place(&location, &[0]).await.unwrap();
+    let error = operator.check_old_stores().await.unwrap_err().to_string();
+    assert!(error.contains("shard 0's former store for any time"), "{error}");
 }
