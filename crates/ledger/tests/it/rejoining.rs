@@ -141,6 +141,32 @@ async fn such_a_standby_takes_a_copy_if_that_wal_is_gone() {
     run.check().await;
 }
 
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn such_a_standby_keeps_its_disk_while_a_slow_archive_has_that_wal() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::set_permissions(&folder, fs::Permissions::from_mode(0o777)).unwrap();
+    let archive = folder.path().display();
+    let store = format!("--set=archive_command=cp %p {archive}/%f.part && mv {archive}/%f.part {archive}/%f");
+    let run = Run::start(&["--set=archive_mode=on", &store]).await;
+    let [primary, standby, _] = run.roles().await;
+    let fetch = format!("mkdir {archive}/asked 2>/dev/null && sleep 20; cp {archive}/%f %p");
+    kill_when_it_needs_more_wal(&run, &primary, &standby).await;
+    drop_the_wal_so_far(&run).await;
+    drop_the_wal_so_far(&run).await;
+    let settings = format!("postgresql: {{recovery_conf: {{restore_command: '{fetch}'}}}}");
+    fs::write(run.file(&standby, "conf/3.yml"), settings).unwrap();
+    let earlier = run.log_of(&standby).len();
+    let until_it_serves =
+        || Some(run.log_of(&standby)[earlier..].split_once("ready to accept read")?.0.to_owned());
+    run.cluster(&["start", &standby]).await;
+    until("it takes connections", async || until_it_serves().is_some()).await;
+    let log = until_it_serves().unwrap();
+    assert!(!log.contains("giving up this disk") && log.contains("restored log file"), "{log}");
+    run.until_healthy().await;
+    run.check().await;
+}
+
 async fn kill_when_it_needs_more_wal(run: &Run, primary: &str, standby: &str) {
     // No snapshot can be made from a checkpoint during a transaction with so many savepoints.
     let (job, admin) = (run.admin(primary).await, run.admin(standby).await);

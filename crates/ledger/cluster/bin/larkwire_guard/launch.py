@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 from typing import Any
 
 from patroni import psycopg
@@ -11,7 +12,11 @@ from . import wal
 from .copies import control_file, give_up_disk, proved_leader, timelines
 from .folder import is_given_up
 from .node import Node
+from .standby import Stopwatch
 from .trust import Trust, identity
+
+# How long an archive gets to bring the next WAL file. Before the first, PostgreSQL may sync the whole data folder.
+ARCHIVE_SECONDS = 600
 
 
 class Launch:
@@ -20,6 +25,7 @@ class Launch:
         self.trust = Trust(node)
         self.postmaster, self.server = postmaster, identity(postmaster)
         self.fetched = (0, 0)
+        self.growth = Stopwatch()
 
     def step(self) -> float | None:
         node, view = self.node, self.node.register.read()
@@ -52,9 +58,17 @@ class Launch:
         last_file = max(start - start % size, wal.newest_file(node.data))
         # If the two meet, only the end of its last file may be missing. The primary's next file to go settles that.
         if last_file + size < oldest:
-            give_up_disk(node, leader, timeline)
+            if self.growth.seconds_at(last_file) > ARCHIVE_SECONDS or not self.may_have_an_archive():
+                give_up_disk(node, leader, timeline)
         elif last_file >= oldest and not self.trust.is_gate_open():
             self.feed(leader, timeline, control, max(start, oldest))
+
+    def may_have_an_archive(self) -> bool:
+        data = self.node.data
+        settings = f"{self.node.config['postgresql'].get('config_dir') or data}/postgresql.conf"
+        command = ["postgres", "-C", "restore_command", "-D", str(data), f"--config-file={settings}"]
+        result = subprocess.run(command, stdout=subprocess.PIPE, check=False)
+        return result.returncode != 0 or bool(result.stdout.strip())
 
     def feed(self, leader: Any, timeline: int, control: dict[str, str], start: int) -> None:
         """Once it takes connections, `gate.py` does the rest."""
