@@ -284,6 +284,24 @@ for fork, winners in ((100, ['a']), (90, [])):
     reports = {'a': Report({1: fork, 2: 900}, False), 'b': Report(live, True, False), 'c': Report(live, False, False)}
     assert list(filter(Tally(view, reports).proves, reports)) == winners, fork
 ";
+    run_beside_the_guard(script);
+}
+
+#[test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+fn a_timeline_of_an_earlier_release_wins_nothing_if_two_nodes_went_on_without_it() {
+    let script = "
+from types import SimpleNamespace
+from larkwire_guard.election import Record, Report, Tally
+view = SimpleNamespace(record=Record(1, 1), size=3)
+for third, winners in (({1: 150}, []), ({1: 100}, ['a']), ({1: 100, 2: 110}, ['a'])):
+    reports = {'a': Report({1: 100, 2: 120}, False), 'b': Report({1: 200}, False), 'c': Report(third, True)}
+    assert list(filter(Tally(view, reports).proves, reports)) == winners, third
+";
+    run_beside_the_guard(script);
+}
+
+fn run_beside_the_guard(script: &str) {
     let patroni = std::env::var("LARKWIRE_PATRONI").unwrap_or_else(|_| "/opt/larkwire-patroni".into());
     let mut python = std::process::Command::new(format!("{patroni}/bin/python"));
     python.args(["-Bc", script]).current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/cluster/bin"));

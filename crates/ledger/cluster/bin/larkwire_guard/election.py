@@ -45,6 +45,13 @@ class Tally:
         """How much it has of the established timeline. No later one has confirmed anything."""
         return self.reports[name].ends.get(self.established, 0)
 
+    def is_abandoned(self, name: str) -> bool:
+        """Whether it is on a timeline that no election here began, and two nodes may hold a commit past its fork."""
+        record = self.view.record
+        ends = {other: report.ends.get(record.established, 0) for other, report in self.reports.items()}
+        is_unrecorded = self.established > record.reserved and self.position(name) > 0
+        return is_unrecorded and sum(end > ends[name] for end in ends.values()) > 1
+
     def proves(self, name: str) -> bool:
         """A commit is on two nodes, of which one may have an old disk."""
         covered = [
@@ -54,7 +61,7 @@ class Tally:
             and not report.contradicts(self.reports[name], self.established)
         ]
         is_enough = len(covered) == self.view.size or sum(report.trusted for report in covered) >= self.view.size - 1
-        return is_enough and self.position(name) > 0
+        return is_enough and self.position(name) > 0 and not self.is_abandoned(name)
 
 
 def win(node: Node) -> bool:
@@ -168,6 +175,8 @@ class Election:
         own = tally.reports[self.node.name]
         if twins := sorted(name for name, it in tally.reports.items() if it.contradicts(own, tally.established)):
             complaint += f"; {twins} have another timeline {tally.established} than this node"
+        if abandoned := sorted(filter(tally.is_abandoned, tally.reports)):
+            complaint += f"; do not force {abandoned}, whose timeline the others went on without"
         if self.complaint != complaint:
             log.warning("no proof yet that no commit is missing: %s", complaint)
         self.complaint = complaint
