@@ -10,10 +10,9 @@ timeline 1, promoted a node that lagged, and erased 138 of 1,183 confirmed payme
 My first version counted it if any node but the winner had it. That is wrong: a standby could acknowledge the former primary's commits, lose its disk, and get the abandoned timeline from the winner.
 The same argument showed that the winner itself could return with another disk and acknowledge them. It now streams from no timeline before the one that it reserved.
 
-**Still open.** A mixed cluster keeps a fault of 0.2.0's own: if the winner was promoted before it crashed, and nobody heard of that, two histories can have one number.
+**Left by that fix.** A mixed cluster kept a fault of 0.2.0's own: if the winner was promoted before it crashed, and nobody heard of that, two histories can have one number.
 A first attempt to show it failed, since Patroni's `/history` barred the other nodes. It shows if the winner dies before writing that key, and the former primary had only hung, goes on, and later hands over to a node of 0.2.0.
 The trial's switch to a new WAL file puts the abandoned history ahead, so that node wins the next election with none of the later payments. Nobody can follow it, and the shard stops. The other two had not been rewound a minute later.
-The case is `operator/two-timelines-get-one-number.py`.
 
 **Cost.** One more session to each other member every 2 s.
 
@@ -37,3 +36,4 @@ that wakes to a vacant key counts as proved once its reservation is given up, an
 
 **Still open,** by reasoning, if both fork at the same byte. Their history files are then equal, and only the WAL after the fork differs, which the live primary may have dropped.
 Having every node with a trial's mark take a copy was weighed. An honest follower can have that mark too, and would acknowledge commits that its copy lacks.
+The case `operator/twins-that-fork-at-one-byte-pass-for-one.py` shows it in the guard's logic alone. No real cluster has been made to fork so.

@@ -11,3 +11,6 @@ then seated that store, and 19 of 30 ran again. The command now refuses it if th
 **Cost.** So does a backup from before its shard joined, if its identity differs, until `identity --change --shard N`.
 
 **Test.** `shards::a_ledger_that_is_listed_before_another_ledgers_shards_runs_none_of_its_keys_again`.
+
+**Left.** Its tester showed that an edge which starts while that store is out of reach cannot see what it is, and the foreign shards are a majority: 14 of 20 retries ran again, as 9 did with 0.2.0.
+That is open, with the case `operator/wrong-join-runs-keys-again-while-the-first-store-is-away.py`. No fix was tried.

@@ -11,3 +11,5 @@ The change that [crossed the interceptors](okhttp.md#crossing-the-interceptors) 
 **Cost.** Both writes are refused. The queued one can be sent in a call of its own.
 
 **Test.** `OkHttpLookalikesTest.kt`: "the app's write does not get the handle of a payment that an interceptor sends before it".
+
+**Left.** The app's failure has the queued payment's handle, as it had before. That is open, with the case `okhttp/queued-payments-handle-is-the-calls.sh`.

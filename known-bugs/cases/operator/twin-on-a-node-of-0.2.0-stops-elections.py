@@ -1,0 +1,61 @@
+#!/usr/bin/env python3
+"""The mirror of F317. Nodes 0 and 2 are upgraded. Node 1, still of 0.2.0, is promoted to a new timeline and killed unheard. Later node 2 leads
+another of that number. Node 1 returns, and the upgrade is finished. Node 1 never takes a copy. The primary is then killed and restarted, and
+with all three nodes up and no disk lost, no primary is elected.
+
+--control: node 1 is killed just before its promotion."""
+
+from twins import *
+
+
+def case():
+    url = up_on_0_2_0()
+    for node in (2, 0):
+        cluster("upgrade", node), cluster("healthy", "--wait", 90)
+    (
+        set_priority(0, 3),
+        set_priority(1, 2),
+        set_priority(2, 0),
+        time.sleep(3),
+    )  # So that node 1 wins the race for the key.
+    until(lambda: cluster("primary") == "0", 60, "node 0 to take the lead back"), time.sleep(8)
+    edge = Edge(Backend(), [url])
+
+    def pays():
+        until(lambda: edge.pay(key()).status == 201, 60, "a payment")
+
+    pays()
+    slow_the_promotion()
+    after(lambda: cluster("pause", 0), 1, "larkwire-guard: leading")
+    cluster("pause", 2)
+    if not CONTROL:
+        after(GO.touch, 1, "ready to accept connections")
+    cluster("kill", 1), cluster("forget", "leader")  # Its lease would run out in 20 s.
+    after(lambda: cluster("resume", 0), 0, "I am (node0), the leader with the lock")
+    after(lambda: cluster("resume", 2), 0, "quorum to 0 of 1 (node2)")
+    set_priority(0, 1), (FOLDER / "node1/conf/3.yml").unlink(), set_priority(2, 1), pays()
+    time.sleep(3)
+    after(lambda: cluster("switchover", 2), 2, "selected new timeline ID")
+    pays()
+    confirmed = sum(edge.pay(key()).status == 201 for _ in range(20))
+    need(confirmed, "no payment was confirmed")
+    before = settled(url)
+    after(lambda: cluster("start", 1), 1, "ready to accept read-only")
+    time.sleep(3), cluster("upgrade", 1), time.sleep(20), pays()
+    say("node", leader := cluster("primary"), "leads; all are upgraded")
+    say(
+        "healthy:",
+        subprocess.run([TOOLS / "cluster", FOLDER, "healthy"], capture_output=True, text=True, check=False).stderr
+        or "yes",
+    )
+    cluster("kill", leader), cluster("start", leader)
+    deadline = time.monotonic() + 50
+    while not (now := settled(url)) and time.monotonic() < deadline:
+        time.sleep(1)
+    for node in range(3):
+        print(node, *[it[:300] for it in log(node).splitlines() if "larkwire-guard:" in it][-4:], sep="\n    ")
+    say(f"{before} rows before; primary: {cluster('primary') or 'none'}, with {now}")
+    return now < before
+
+
+main(case)
