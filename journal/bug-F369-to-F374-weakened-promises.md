@@ -1,7 +1,7 @@
 # F369 to F374: Promises that were weakened, and not listed
 
 A reader of the manual compared its guarantees with those of 0.2.0. Each of these had become a stated limit, which is no fix.
-They are now known issues, and each has a case that shows it on the real programs. No new fix was tried.
+They are now known issues, and each has a case that shows it on the real programs. No new fix was tried, but for [F373](bug-F373-redirect-goes-to-a-stranger.md), which is fixed.
 
 | Bug | What breaks | Its cause is in |
 | --- | --- | --- |

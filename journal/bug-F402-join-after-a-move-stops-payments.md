@@ -20,3 +20,5 @@ For a ledger of 0.2.0, which has no such notes, the file must be younger than it
 does not take the same file for a copy a second time. A copy by blocks keeps its birth time, so only an edge notices that one, and a `join` before it still stops payments.
 
 **Test.** `copies::a_join_from_outside_the_edges_container_takes_no_live_shard_for_a_copy` fails with the first fix, and the three before it fail with neither.
+
+What is left has the case `operator/moved-shards-then-join-stops-payments.py`, in which the disk moves to another machine.

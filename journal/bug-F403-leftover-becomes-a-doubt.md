@@ -16,3 +16,5 @@ with its shard. Having `list` settle leftovers helps only if someone runs it in 
 
 **Left.** An attempt that races with the first, and is killed, can still leave such a row. So can a retry after a route's `user` has changed.
 Reading first on every route with `user` was tried. It adds a commit to each third party's payment there, and the test of a race for the shared address no longer met that race, so it was taken out.
+The case `operator/killed-race-lists-a-doubt-twice.py` shows such a race: 30 of 100 doubts were listed twice. No confirmed payment was listed after its retention,
+most likely because its proof now stays for 30 days more (F31).

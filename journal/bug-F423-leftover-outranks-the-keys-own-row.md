@@ -18,7 +18,7 @@ The tester of that fix found that the payment's row may be an earlier release's 
 charged again after an upgrade. So a key that the client did not just draw is now read first if it claims several rows, or if an earlier release has used the ledger.
 That costs such a key one more round trip to the ledger, which was not measured.
 
-**What is left.** A retry in another scope that races with its first attempt, and is killed, can still leave the key's own row. The case `operator/killed-race-across-scopes-pays-again.py` shows that: with `backend_deduplicates`, a ledger 200 ms away and four kills, 53 of 200 confirmed payments ran again. It is open, and no fix was tried. After a race in one scope, `ledger list` can still show a doubt twice. `resolve` settles it, and `reconcile` refuses it. That is listed with F403.
+**What is left.** A retry in another scope that races with its first attempt, and is killed, can still leave the key's own row. The case `operator/killed-race-across-scopes-pays-again.py` shows that: with `backend_deduplicates`, a ledger 200 ms away and four kills, 53 of 200 confirmed payments ran again. The tester of the fix showed it too. It is open, and no fix was tried. After a race in one scope, `ledger list` can still show a doubt twice. `resolve` settles it, and `reconcile` refuses it. That is listed with F403.
 
 **Cost.** A row that is found is decoded twice. After a takeover in quotes with a fresh token and the secret, a retry with that token and no secret gets 403, as it does for a bare key.
 

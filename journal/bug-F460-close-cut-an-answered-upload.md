@@ -1,7 +1,8 @@
 # F460: `close()` cut an upload that an edge had answered
 
 The fourth client tester found it. A backend answered at once with an empty 201. The app kept the response, `finish_uploads()` said Ok, and the backend got
-122,834 of 6,291,456 bytes. It is fixed for empty responses, and open for those with a body that the app leaves unread.
+122,834 of 6,291,456 bytes. It is fixed for responses with `content-length: 0`, and open for any other that the app leaves unread.
+Two testers of the fix showed that this includes Node's empty response in chunks, and one showed that over TCP the client must also know the server for an edge.
 
 **Cause.** The client follows such uploads only for other servers, since an edge ends its response after the upload. That helps only an app that reads to the end,
 and an empty response gives it no reason to.

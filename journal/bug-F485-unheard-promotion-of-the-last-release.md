@@ -13,3 +13,4 @@ Electing one of the others was not tried, since a follower of that timeline may 
 **Test.** `elections::a_timeline_of_an_earlier_release_wins_nothing_if_two_nodes_went_on_without_it`.
 
 **Still open,** by reasoning, if that node gets the key before it is upgraded, since 0.2.0's hook then decides.
+The case `operator/unheard-promotion-of-0.2.0-wins-later.py` leaves that node on 0.2.0. In both of its runs an upgraded node got the key, so it has shown only the wait.

@@ -2,7 +2,7 @@
 
 The journal, the tests and the history of 0.2.0 knew of 56 faults, eight more from its checks (N), and 26 weakened promises (H).
 Most of the verdicts below come from reading the code. Only a named test or figure was run.
-An open entry that can be shown, and misses more than an aim of speed, is a [known issue](../docs/known-issues.md) with a test. Entry 9 is R9 in `known-bugs/bugs.toml`, and so on.
+An open entry that can be shown, and misses more than an aim of speed, is a [known issue](../docs/known-issues.md) with a test. Entry 9 is R9 in `known-bugs/bugs.toml`, and so on, and has a journal entry of that name. Entries 7, 10, 25 and 40 are listed under the F numbers in their rows.
 
 | Entry | Fault | State | Why |
 | --- | --- | --- | --- |
@@ -12,10 +12,10 @@ An open entry that can be shown, and misses more than an aim of speed, is a [kno
 | 4 | `backend_reads_body_first` runs twice if a handler acts on the head | No fix | Such a handler and a server that closes first both show a held body and a reset. It is the operator's word, and off by default. |
 | 5 | Patroni without our hooks loses commits | No fix | The edge has no say in another deployment's failover. |
 | 6 | A key in quotes runs again at an edge of 0.1.0 | Open | [Claiming the quoted form too](bug-R6-key-in-quotes-at-an-old-edge.md) was tried, and undone. Forms with parameters cannot be closed, as 0.1.0 takes endlessly many. |
-| 7 | A third party's key runs again after it expires | No fix | A ledger of finite size forgets some key, and nothing in such a retry shows its age. F31 has the proof. |
+| 7 | A third party's key runs again after it expires | Fixed in part | It is now refused for 30 days more. The rest is listed as F31, and has no fix: a ledger of finite size forgets some key, and nothing in such a retry shows its age. |
 | 8 | A standby with no slot is unseen while away | No fix | Its primary looks like a lone server. The default of `synchronous_standby_names` no longer matters. |
 | 9 | A kill loses the last log lines | Open | No payment's state is in the log alone. Waiting for the log would hang the edge. |
-| 10, 11 | A stranger gets a stored response | Fixed | F47, F270 and F307. Records of earlier releases keep what F47 shows cannot be mended. |
+| 10, 11 | A stranger gets a stored response | Fixed in part | F47, F270 and F307. Records of earlier releases keep what F47 shows cannot be mended, and that is listed. |
 | 12 | Sizes of compact blocks show how near two numbers are | Fixed | [R12](bug-R12-sizes-show-how-near-numbers-are.md), for up to 8 bytes a request. |
 | 13 | With edges, origins are not checked; HTTP/2's never-index bit is lost | Fixed in part | [R13](bug-R13-never-index-and-origins.md). The bit is passed on. Checking origins would break the deployments that 0.2.0 describes. |
 | 14 | Departures from QUIC's security rules | Fixed in part | [Two of four](bug-R14-quic-security-departures.md). Timing by a packet number's length is open. Ending the reuse of an ID lost requests, and was undone (F335). |
@@ -33,7 +33,7 @@ An open entry that can be shown, and misses more than an aim of speed, is a [kno
 | 31, 32, H3, N8 | Requests fail on crawling links, or wait up to 30 s in a silence | Open | Each ends with a true outcome. A stall cannot be told from a dead edge until something answers. |
 | 33, H8 | A begun response or an event stream fails with its edge | No fix | Going on from another response would splice two. The app gets an error. |
 | 35 | A policed upload never moves to TCP | Open | Not attempted. |
-| 37, H22 | A ride with no `priority` can be taken for a tile | Fixed in part | It reproduced, and is fixed for payments and requests with a `priority`. An unmarked read can still wait behind about 1,000 unread responses. |
+| 37, H22 | A ride with no `priority` can be taken for a tile | Fixed in part | It reproduced, and is fixed for payments and requests with a `priority`. An unmarked read can still wait behind about 1,000 unread responses, and a large response behind a full window (F472). |
 | 38, N1, H12 | An unmarked payment can end with no handle | Open | Only at a server that the app has not named as an edge, or after its routes change. The request was refused unrun, and nothing runs twice. |
 | 39, H17 | An edge that freezes in a SQLite commit stops the others; a worker's panic aborts | Open | No other process can take that lock safely. We know of no input that causes such a panic. |
 | 40 | The OkHttp interceptor gives wrong answers, and uses reflection | Fixed in part | F84 and F87. The reflection stays, and R8 was never run. |

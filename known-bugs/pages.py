@@ -15,8 +15,7 @@ SHORT = 15
 PAGE = """\
 # Known issues
 
-These bugs are open, worst first. Most have a [test](../known-bugs/README.md) that shows them and is expected to fail.
-One with no test is known only by reasoning about the code, unless its row says where it was seen.
+These bugs are open, worst first. A row's [test](../known-bugs/README.md) shows its bug, or one form of it, and is expected to fail.
 Where another page promises otherwise, this one is right. The advice follows from each bug's trigger, and is not itself tested.
 """
 

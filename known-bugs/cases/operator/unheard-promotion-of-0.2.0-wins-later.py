@@ -2,6 +2,7 @@
 """Nodes 0 and 2 are upgraded. The primary, node 0, hangs. Node 1, still of 0.2.0, is promoted, switches WAL files as
 `archive_timeout` would, and is killed before anyone hears of it. Node 0 goes on, and confirms payments. Node 1 returns, and the
 primary is killed and restarted. No disk is lost or old, so the next primary must have those payments.
+If node 1 gets the key, it leads without them. If another does, nobody leads.
 
 --control: node 1 is killed just before its promotion."""
 
@@ -46,7 +47,7 @@ def case():
     for node in range(3):
         print(node, *[it[:300] for it in log(node).splitlines() if "larkwire-guard:" in it][-4:], sep="\n    ")
     say(f"{before} rows before; primary: {cluster('primary') or 'none'}, with {now}")
-    return 0 < now < before
+    return now < before
 
 
 main(case)
