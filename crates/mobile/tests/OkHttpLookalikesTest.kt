@@ -196,12 +196,14 @@ suspend fun lookalikesThroughOkHttp() {
         assertEquals("200 paid ", ours(settings = again { delete("/b/pay").build() }).fetch(delete("/a/pay")))
         assertEquals(2, count(name))
     }
-    test("a token request that is REPEATABLE does not use up a key that an interceptor has put on") { name ->
+    test("the app's request keeps an interceptor's key if others tag it as REPEATABLE and change its path and body") { name ->
         val http = plain {
             addInterceptor { it.proceed(it.request().newBuilder().header("Idempotency-Key", name).build()) }.addInterceptor(shared)
-            first { it.rewritten("/token/valid", "refresh").newBuilder().marked(Kind.REPEATABLE).build() }()
+            addInterceptor { it.proceed(it.request().newBuilder().url("$edge/pay/$name").marked(Kind.REPEATABLE).build()) }
+            addInterceptor(sealing)
         }
-        assertEquals("200 paid 12.50" to 1, http.fetch(post("/pay/$name")) to count(name))
+        val order = post("/old/orders").header("Authorization", "fresh")
+        repeat(2) { assertEquals("200 paid sealed" to 1, http.fetch(order) to count(name)) }
     }
     test("the app's request keeps an interceptor's key if another tags it as REPEATABLE and a third changes its body") { name ->
         for ((route, key) in listOf("" to "a-$name", "/open" to "b-$name")) {

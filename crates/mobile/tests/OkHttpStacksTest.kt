@@ -41,7 +41,7 @@ private data class Stack(val parts: List<Part>, val place: Int, val body: Body, 
     private val isTokenTagged = token != null && token.isTagged && parts.indexOf(token) > rebuilder
     private val hasTokensBody = token?.isEmpty == true && (body == Body.SHARED_EMPTY || body == Body.NONE && isSigned)
     private val hidesMark = token != null && token.isFirst && parts.indexOf(token) < place
-    private val hidesKey = hidesMark && token!!.isDerived && mark == Mark.KEYING
+    private val hidesKey = token != null && token.isFirst && token.isDerived && mark == Mark.KEYING
 
     /** A route gives no key to a DELETE, and OkHttp 3 follows no POST's 307. */
     val isPayment = !(body == Body.NONE && mark <= Mark.REDIRECT_TO_ROUTE) && !(isOkHttp3 && mark == Mark.REDIRECT_TO_ROUTE)
@@ -57,7 +57,7 @@ private data class Stack(val parts: List<Part>, val place: Int, val body: Body, 
     val mayConfuseToken = hidesKey || token != null && !isTokenTagged && (
         hasTokensBody && (isSigned || mark <= Mark.REDIRECT_TO_ROUTE || mark == Mark.KEYING || mark == Mark.PAYMENT && token.isDerived) ||
             hasTokensBody && mark >= Mark.OUTBOX && hidesMark && !token.isDerived ||
-            token.isFirst && token.isDerived && (mark == Mark.PAYMENT || mark == Mark.KEYING))
+            token.isFirst && token.isDerived && mark == Mark.PAYMENT)
 }
 
 private fun Request.replacing(old: String, new: String) = newBuilder().url(url().toString().replace(old, new)).build()

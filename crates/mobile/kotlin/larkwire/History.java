@@ -27,8 +27,6 @@ final class History {
     private Outgoing adopted;
     /** Its handle has been seen only on a request that is unlike the app's, and may be that one's own. */
     private boolean isGuess;
-    /** The {@code Idempotency-Key} that an interceptor has been seen to give the app's request. */
-    private String givenKey;
     /** The request as it reached OkHttp's own stages, in this pass. */
     private Outgoing passing;
     /** The app's request as it came to be sent, if it has come with its own body. */
@@ -118,11 +116,10 @@ final class History {
         if (next.key() == null) {
             return;
         }
-        boolean isApps = !isTaggedAsOther(next) && (next.mayTakeKeyOf(original) || adopted != null && next.mayTakeKeyOf(adopted));
         if (next.handle() == null) {
-            givenKey = isApps || next.hasBodyObjectOf(original) ? next.key() : givenKey;
             return;
         }
+        boolean isApps = !isTaggedAsOther(next) && (next.mayTakeKeyOf(original) || adopted != null && next.mayTakeKeyOf(adopted));
         if (isApps) {
             adopted = next;
             isGuess = false;
@@ -319,7 +316,7 @@ final class History {
         Entry entry = last(it -> next.hasMarksOf(it.sent));
         Outgoing owner = entry != null ? entry.sent : next.hasMarksOf(original) ? original : next.hasMarksOf(holder()) ? holder() : null;
         if (owner == null) {
-            return isTaggedAsOther(next) && givenKey != null && givenKey.equals(next.key()) && !next.namesPathOf(original);
+            return false;
         }
         if (next.is(Kind.REPEATABLE) && !owner.is(Kind.REPEATABLE)) {
             return !next.sharesBodyWith(owner) || !next.hasBodyObjectOf(owner) && !next.hasPathOf(owner);
