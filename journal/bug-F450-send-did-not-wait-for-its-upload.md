@@ -9,3 +9,5 @@ The client tester found it. A server that is no edge answered a whole 202 at onc
 **Cost.** Such a `send` takes as long as its upload.
 
 **Test.** `test_python.py`: `test_send_gives_no_success_for_an_upload_that_its_server_never_reads`.
+
+Its tester showed that `send` now meets F398 too: a large upload that Hypercorn answers unread ends as unknown.

@@ -9,7 +9,7 @@ and an empty response gives it no reason to.
 
 **Fix.** For an upload from memory, the client reads an edge's empty success to its end before it hands over the head.
 
-**Cost.** That head comes only after the upload, as a 204's does.
+**Cost.** That head comes only after the upload, as a 204's does. If the backend never reads the upload, as under Hypercorn, `send` now waits for `body_timeout`, past its own deadline, and ends as unknown. The last tester showed that, and it is listed with F398.
 
 **Test.** `told_uploads::a_client_that_leaves_after_an_empty_success_loses_nothing_of_its_upload`.
 

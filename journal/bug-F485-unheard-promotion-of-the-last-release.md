@@ -13,4 +13,7 @@ Electing one of the others was not tried, since a follower of that timeline may 
 **Test.** `elections::a_timeline_of_an_earlier_release_wins_nothing_if_two_nodes_went_on_without_it`.
 
 **Still open,** by reasoning, if that node gets the key before it is upgraded, since 0.2.0's hook then decides.
-The case `operator/unheard-promotion-of-0.2.0-wins-later.py` leaves that node on 0.2.0. In both of its runs an upgraded node got the key, so it has shown only the wait.
+In two tries at that, an upgraded node got the key, and the shard waited.
+
+The last tester showed another way: if the primary returns with an empty disk, only one report is past the fork, and 20 of 20 confirmed payments ran again. To stop at one report would stop ordinary failovers.
+The case is `operator/unheard-promotion-wins-if-the-primary-loses-its-disk.py`. The fix also caused [F475](bug-F475-two-crashes-stop-a-shard.md).

@@ -46,14 +46,13 @@ public class Owner extends Kit {
                 String answer = tell(stack(lw, outbox, auth), post("/pay/b"));
                 report(count("b") != 1, "b: " + answer);
             }
-            // One interceptor gives the order's key, one tags the request REPEATABLE, one moves it to another path, and one compresses it.
-            // The app sends twice. Control: no gzip.
+            // An outbox puts on a stored handle, one interceptor tags the request REPEATABLE, and one compresses it. The app sends twice. Control: no gzip.
             if (cases.contains("c")) {
-                Interceptor keying = c -> c.proceed(c.request().newBuilder().header("Idempotency-Key", "order-0123456789").build());
+                Handle stored = Handle.Companion.parse(prepare(client, "/pay/c").stored());
+                Interceptor outbox = c -> c.proceed(c.request().newBuilder().tag(Handle.class, stored).build());
                 Interceptor tagging = c -> c.proceed(c.request().newBuilder().tag(Kind.class, Kind.REPEATABLE).build());
-                Interceptor moving = c -> c.proceed(c.request().newBuilder().url(API + "/v2/pay/c").build());
-                OkHttpClient http = control ? stack(keying, lw, tagging, moving) : stack(keying, lw, tagging, moving, GZIP);
-                for (int n = 0; n < 2; n++) System.out.println("  " + tell(http, post("/v1/pay/c")));
+                OkHttpClient http = control ? stack(outbox, tagging, lw) : stack(outbox, tagging, GZIP, lw);
+                for (int n = 0; n < 2; n++) System.out.println("  " + tell(http, post("/pay/c")));
                 report(count("c") > 1, "c: charges " + count("c"));
             }
             // An outbox prepares a handle on each pass, and a bodiless payment moves to another path after a 401. Control: it has a body.

@@ -41,11 +41,11 @@ def settled(url):
     return int(subprocess.run(command, text=True, capture_output=True, env=ENV, timeout=30, check=False).stdout or 0)
 
 
-def up_on_0_2_0():
+def up_on_0_2_0(is_direct=True):
     DIR.chmod(0o755), OLD.mkdir()
     tar = subprocess.check_output(["git", "-C", CHECKOUT, "archive", "c16994b:crates/ledger/cluster"])
     subprocess.run(["tar", "-xC", OLD], input=tar, check=True)
-    url = cluster("up", "--shards=1", "--direct", "--release", OLD, f"--owner={os.getpid()}")
+    url = cluster("up", "--shards=1", *["--direct"] * is_direct, "--release", OLD, f"--owner={os.getpid()}")
     atexit.register(cluster, "down")
     need(cluster("primary") == "0", "node 0 does not lead")
     return url
@@ -58,7 +58,10 @@ def slow_the_promotion():
     pg_ctl.unlink(), pg_ctl.write_text(program), pg_ctl.chmod(0o755)
 
 
-def switch_wal(node):
+def admin(node):
     settings = json.loads((FOLDER / "cluster.json").read_text())
-    admin = f"postgres://postgres:{settings['password']}@{settings['hosts'][node]}:15432/postgres"
-    subprocess.run(["psql", "-XAtc", "SELECT pg_switch_wal()", admin], check=True, capture_output=True)
+    return f"postgres://postgres:{settings['password']}@{settings['hosts'][node]}:15432/postgres"
+
+
+def switch_wal(node):
+    subprocess.run(["psql", "-XAtc", "SELECT pg_switch_wal()", admin(node)], check=True, capture_output=True)

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""Nodes 0 and 2 are upgraded. The primary, node 0, hangs. Node 1, still of 0.2.0, is promoted, switches WAL files as
-`archive_timeout` would, and is killed before anyone hears of it. Node 0 goes on, and confirms payments. Node 1 returns, and the
-primary is killed and restarted. No disk is lost or old, so the next primary must have those payments.
-If node 1 gets the key, it leads without them. If another does, nobody leads.
+"""Nodes 0 and 2 are upgraded. The primary, node 0, hangs. Node 1, of 0.2.0, is promoted
+and killed unheard. Node 0 goes on and confirms payments, which node 2 has too. Node 1 returns and is upgraded. Node 0 then loses its disk.
+Only one report is past node 1's fork, so node 1 is elected.
 
 --control: node 1 is killed just before its promotion."""
 
@@ -30,7 +29,7 @@ def case():
     after(lambda: cluster("pause", 0), 1, "larkwire-guard: leading")
     cluster("pause", 2)
     if not CONTROL:
-        after(GO.touch, 1, "ready to accept connections"), switch_wal(1)
+        after(GO.touch, 1, "ready to accept connections")
     cluster("kill", 1), cluster("forget", "leader")  # Its lease would run out in 20 s.
     after(lambda: cluster("resume", 0), 0, "I am (node0), the leader with the lock")
     after(lambda: cluster("resume", 2), 0, "quorum to 0 of 1 (node2)")
@@ -39,15 +38,16 @@ def case():
     need(paid, "no payment was confirmed")
     before = settled(url)
     after(lambda: cluster("start", 1), 1, "ready to accept read-only")
-    time.sleep(8)
-    edge.stop(), cluster("kill", 0), cluster("start", 0)
+    time.sleep(12)
+    cluster("upgrade", 1), time.sleep(12)
+    edge.stop(), cluster("kill", 0), cluster("wipe", 0), time.sleep(30), cluster("start", 0)
     deadline = time.monotonic() + 40
     while not (now := settled(url)) and time.monotonic() < deadline:
         time.sleep(1)
     for node in range(3):
         print(node, *[it[:300] for it in log(node).splitlines() if "larkwire-guard:" in it][-4:], sep="\n    ")
     say(f"{before} rows before; primary: {cluster('primary') or 'none'}, with {now}")
-    return now < before
+    return 0 < now < before
 
 
 main(case)
