@@ -11,3 +11,5 @@ since the sync of a large restored folder takes longer, and without an archive t
 **Cost.** A standby whose archive lacks the WAL too takes its copy 10 minutes later.
 
 **Test.** `rejoining::such_a_standby_keeps_its_disk_while_a_slow_archive_has_that_wal`.
+
+**Left.** Once the standby takes connections, a slow archive still costs it its disk ([F476](bug-F476-standby-on-a-slow-archive.md)).
