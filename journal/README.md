@@ -6,7 +6,7 @@ those of its day. Today's are in [performance.md](../docs/performance.md).
 The *reference workload* is a generated ride-hailing rush hour that is kept outside this repository. The built-in
 `rush-hour` of [the lab](../docs/lab.md#workloads) has the same shape, and `city` and `rural` are the lab's links.
 
-Each file named `bug-*.md` tells of one bug: who found it, its cause, the fix, the cost and the test. The testers were models.
+Each file in [bugs](bugs) tells of one bug: who found it, its cause, the fix, the cost and the test. The testers were models.
 F311, F328, F336, F338, F376, F381 to F389 and F405 to F409 name no bug, and nor do the gaps after F420.
 
 | Entry | Question |

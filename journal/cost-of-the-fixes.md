@@ -2,7 +2,7 @@
 
 We ran `bench/scale/scale.py cpu` on c16994b and 6e69b3b in turn, three times, on an otherwise idle machine with 32 cores. These are the
 edge's µs for a request in each run. No request failed. We did not separate the fixes. The likely main cost is that each PUT takes a new
-backend connection, and then [a probe](bug-F272-writes-hold-connections.md).
+backend connection, and then [a probe](bugs/bug-F272-writes-hold-connections.md).
 
 | | c16994b | 6e69b3b |
 | --- | --- | --- |

@@ -47,7 +47,7 @@ A POST with no key has no ledger behind it, and the transport cannot tell a paym
 
 After a failure or a 5xx, the same method and path count as a repeat, since a retry may carry a new timestamp or host.
 After a success the URL and body must match too, so that a token refresh on one GraphQL path stays its own request.
-Both guesses went wrong, and [F84](bug-F84-backup-host.md) replaced them.
+Both guesses went wrong, and [F84](bugs/bug-F84-backup-host.md) replaced them.
 
 A success is replayed only to the app's own request, of which a call has one. An interceptor that sends its own write twice may mean
 both, as with a second token, so that is refused. The test is "an interceptor's own write is not answered with the response to its last".
@@ -57,6 +57,6 @@ both, as with a second token, so that is refused. The test is "an interceptor's 
 Three waves of patches to the rules of likeness each caused new bugs. `OkHttpStacksTest.kt` now crosses 24 interceptors, alone and in pairs, with each place for Larkwire's,
 three bodies, nine ways to mark a payment, and a failure of the payment or its token request. It checks the backend's record of keys against the call's outcome.
 
-It found three faults that no tester had: [F452](bug-F452-handle-came-and-went.md), a second charge beside [F415](bug-F415-token-lent-its-handle.md), and a `REPEATABLE` token request that kept the
+It found three faults that no tester had: [F452](bugs/bug-F452-handle-came-and-went.md), a second charge beside [F415](bugs/bug-F415-token-lent-its-handle.md), and a `REPEATABLE` token request that kept the
 key if a signer gave it the payment's bytes. Its exceptions are the stacks in which Larkwire is shown the same as in one that must work. Each is a known issue.
 The suite runs a fixed sample of 1,200, and `STACKS` asks for more.

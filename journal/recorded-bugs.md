@@ -11,15 +11,15 @@ An open entry that can be shown, and misses more than an aim of speed, is a [kno
 | 3 | Two old disks lose a commit | No fix | They can be both copies. A third copy would stop payments whenever one node is down. The same entry. |
 | 4 | `backend_reads_body_first` runs twice if a handler acts on the head | No fix | Such a handler and a server that closes first both show a held body and a reset. It is the operator's word, and off by default. |
 | 5 | Patroni without our hooks loses commits | No fix | The edge has no say in another deployment's failover. |
-| 6 | A key in quotes runs again at an edge of 0.1.0 | Open | [Claiming the quoted form too](bug-R6-key-in-quotes-at-an-old-edge.md) was tried, and undone. Forms with parameters cannot be closed, as 0.1.0 takes endlessly many. |
+| 6 | A key in quotes runs again at an edge of 0.1.0 | Open | [Claiming the quoted form too](bugs/bug-R6-key-in-quotes-at-an-old-edge.md) was tried, and undone. Forms with parameters cannot be closed, as 0.1.0 takes endlessly many. |
 | 7 | A third party's key runs again after it expires | Fixed in part | It is now refused for 30 days more. The rest is listed as F31, and has no fix: a ledger of finite size forgets some key, and nothing in such a retry shows its age. |
 | 8 | A standby with no slot is unseen while away | No fix | Its primary looks like a lone server. The default of `synchronous_standby_names` no longer matters. |
 | 9 | A kill loses the last log lines | Open | No payment's state is in the log alone. Waiting for the log would hang the edge. |
 | 10, 11 | A stranger gets a stored response | Fixed in part | F47, F270 and F307. Records of earlier releases keep what F47 shows cannot be mended, and that is listed. |
-| 12 | Sizes of compact blocks show how near two numbers are | Fixed | [R12](bug-R12-sizes-show-how-near-numbers-are.md), for up to 8 bytes a request. |
-| 13 | With edges, origins are not checked; HTTP/2's never-index bit is lost | Fixed in part | [R13](bug-R13-never-index-and-origins.md). The bit is passed on. Checking origins would break the deployments that 0.2.0 describes. |
-| 14 | Departures from QUIC's security rules | Fixed in part | [Two of four](bug-R14-quic-security-departures.md). Timing by a packet number's length is open. Ending the reuse of an ID lost requests, and was undone (F335). |
-| 15 | Under pressure the largest connections are closed; a hostile peer grows the record of sent packets | Open in part | The first is how the budget is kept. The second is charged, but can pass `connection_memory`, and [the fix cost honest phones more](bug-R15-record-of-sent-packets.md). |
+| 12 | Sizes of compact blocks show how near two numbers are | Fixed | [R12](bugs/bug-R12-sizes-show-how-near-numbers-are.md), for up to 8 bytes a request. |
+| 13 | With edges, origins are not checked; HTTP/2's never-index bit is lost | Fixed in part | [R13](bugs/bug-R13-never-index-and-origins.md). The bit is passed on. Checking origins would break the deployments that 0.2.0 describes. |
+| 14 | Departures from QUIC's security rules | Fixed in part | [Two of four](bugs/bug-R14-quic-security-departures.md). Timing by a packet number's length is open. Ending the reuse of an ID lost requests, and was undone (F335). |
+| 15 | Under pressure the largest connections are closed; a hostile peer grows the record of sent packets | Open in part | The first is how the budget is kept. The second is charged, but can pass `connection_memory`, and [the fix cost honest phones more](bugs/bug-R15-record-of-sent-packets.md). |
 | 16 | A cut-off primary serves old rows to other programs | No fix | It cannot know. The ledger answers nothing from it. |
 | 17, H7, N2 | Late deadlines, and healthy backends ejected | Fixed in part | F297, F298, and the edge's own pause. A backend with no CPU for 0.3 s looks like a frozen one. [Starvation is now measured](loosened-tests.md). |
 | 18 | A new primary once restarted | Open | Not reproduced. It cost 4 s and lost nothing. |
@@ -38,7 +38,7 @@ An open entry that can be shown, and misses more than an aim of speed, is a [kno
 | 39, H17 | An edge that freezes in a SQLite commit stops the others; a worker's panic aborts | Open | No other process can take that lock safely. We know of no input that causes such a panic. |
 | 40 | The OkHttp interceptor gives wrong answers, and uses reflection | Fixed in part | F84 and F87. The reflection stays, and R8 was never run. |
 | 41, H6 | A loss delays other streams over TCP and in the handshake | Open | TCP has one stream. F178 narrowed the rest. |
-| 42, H5, N5 | Standard blocks miss 10% | No fix, for five apps of six | [Their floors](bug-R42-standard-blocks-floor.md) are 10.1 to 64.7%. Food delivery is open, at 11.4% against 8.0%. The flood gave 9.1%. |
+| 42, H5, N5 | Standard blocks miss 10% | No fix, for five apps of six | [Their floors](bugs/bug-R42-standard-blocks-floor.md) are 10.1 to 64.7%. Food delivery is open, at 11.4% against 8.0%. The flood gave 9.1%. |
 | 43, 44, 46 | Pinned entries after 255 cancellations, rejected heads, other departures from QUIC | Open | None loses data or hangs. |
 | 45, 52 to 56, N3 | What was never tested | Open | [The audit](loosened-tests.md) covers more. Still no phone, power cut, managed PostgreSQL or new fuzzing. |
 | 48, 50, 51 | Flaky and repeated tests | Fixed in part | No test repeats now, and 51 was SIGHUP. Simulated tests still tip when packet counts change. |

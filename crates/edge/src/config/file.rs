@@ -16,7 +16,7 @@ use super::values::{BackendUrl, Header, Host, Locations, Prefix, RefusedStatus, 
 use crate::users::UserSettings;
 
 /// The only status whose definition says that the request "has not been applied" (RFC 9110 section 15.5.2), and without
-/// which no payment could outlast its token. `journal/bug-F40-redirect-frees-the-key.md` has the others.
+/// which no payment could outlast its token. `journal/bugs/bug-F40-redirect-frees-the-key.md` has the others.
 const NOT_APPLIED: [StatusCode; 1] = [StatusCode::UNAUTHORIZED];
 
 #[derive(Clone, Deserialize)]

@@ -1,6 +1,6 @@
 # R44: Many interleaved large heads are rejected
 
-It is entry 44 of [the recorded bugs](recorded-bugs.md), from [held-header-blocks](held-header-blocks.md). Valid requests end as not processed. **It is open.**
+It is entry 44 of [the recorded bugs](../recorded-bugs.md), from [held-header-blocks](../held-header-blocks.md). Valid requests end as not processed. **It is open.**
 
 **Cause.** Partial heads count against the window. Once they take three quarters of it, the edge rejects some, since otherwise none might complete.
 

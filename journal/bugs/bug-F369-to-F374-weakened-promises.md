@@ -12,4 +12,4 @@ They are now known issues, and each has a case that shows it on the real program
 | F373 | A named redirect goes to a stranger | [F227](bug-F227-redirect-pins-credentials.md) |
 | F374 | A new address fails a write over TCP | TCP, whose connections cannot move |
 
-The reader's seventh is that a shard waits while two of its three nodes are down. That is entry 20 of [the recorded bugs](recorded-bugs.md): to go on would lose payments.
+The reader's seventh is that a shard waits while two of its three nodes are down. That is entry 20 of [the recorded bugs](../recorded-bugs.md): to go on would lose payments.

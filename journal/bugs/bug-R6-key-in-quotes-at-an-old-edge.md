@@ -1,6 +1,6 @@
 # R6: A bare key runs again in quotes at an edge of 0.1.0
 
-It was [on record](recorded-bugs.md) from 0.2.0. **It is open: two attempts failed.**
+It was [on record](../recorded-bugs.md) from 0.2.0. **It is open: two attempts failed.**
 
 **Cause.** 0.1.0 knows a key only as it is spelt. A key in quotes claims both spellings, but a bare one only its own.
 

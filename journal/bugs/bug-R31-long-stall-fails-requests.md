@@ -1,6 +1,6 @@
 # R31: A link's first long stall fails its requests
 
-It is entry 31 of [the recorded bugs](recorded-bugs.md), from [failure-detector](failure-detector.md). A stall of over 10 s fails open requests although their edge lives. **It is open.**
+It is entry 31 of [the recorded bugs](../recorded-bugs.md), from [failure-detector](../failure-detector.md). A stall of over 10 s fails open requests although their edge lives. **It is open.**
 
 **Cause.** A stall cannot be told from a dead edge until something answers, and the silence limit grows only once a link has stalled.
 

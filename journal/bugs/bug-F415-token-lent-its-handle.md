@@ -5,7 +5,7 @@ The tester of F391's fix found it. The token request shared the payment's empty 
 **Cause.** It may equally be the payment at a new path, and it was sent although it lacked the payment's tag.
 
 **Fix.** If the app's request is marked as a payment, a write with its empty body at another path is refused unless it keeps the marks, has its own key, or is `REPEATABLE`.
-[The crossed stacks](okhttp.md#crossing-the-interceptors) showed that this also charged twice: after a resume's 401, such a write lost the handle and was sent without it.
+[The crossed stacks](../okhttp.md#crossing-the-interceptors) showed that this also charged twice: after a resume's 401, such a write lost the handle and was sent without it.
 
 **Cost.** A bodiless payment with a key cannot move to another path after a 4xx. A token request that shares its body needs the tag, which it did on a first send already.
 

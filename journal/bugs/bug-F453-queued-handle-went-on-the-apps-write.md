@@ -4,7 +4,7 @@ The tester of the OkHttp fixes found it, and wrote the fix. An outbox intercepto
 The first was refused, and the second went under its key. So the queued payment never ran, while `status` said that it had.
 
 **Cause.** A handle that is first seen on a foreign request is taken for the app's, since that request may be built from the payment. That guess is fit to hold a write back.
-The change that [crossed the interceptors](okhttp.md#crossing-the-interceptors) also let it restore lost tags, to a request that never had them.
+The change that [crossed the interceptors](../okhttp.md#crossing-the-interceptors) also let it restore lost tags, to a request that never had them.
 
 **Fix.** Only a handle that has been seen on the app's request is put back.
 

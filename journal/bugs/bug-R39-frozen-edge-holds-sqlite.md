@@ -1,6 +1,6 @@
 # R39: An edge that freezes in a SQLite commit stops the others' payments
 
-It is entry 39 of [the recorded bugs](recorded-bugs.md), from the guarantees of 0.2.0. They stay stopped until it wakes or is killed. **It is open.**
+It is entry 39 of [the recorded bugs](../recorded-bugs.md), from the guarantees of 0.2.0. They stay stopped until it wakes or is killed. **It is open.**
 
 **Cause.** It holds the file's write lock.
 

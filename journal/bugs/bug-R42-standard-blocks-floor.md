@@ -5,7 +5,7 @@ The project's own figures showed it: medians of 11 to 65% of raw on the six apps
 ## What any encoder must send
 
 RFC 9204 can repeat only a whole value. A value that a connection has not carried must be spelled out, in a literal or in an insert, and costs the same in both.
-[header_floor.rs](../crates/lab/examples/header_floor.rs) adds that up, with two bytes of prefix and one for each line. It grants an endless table, no loss, free names and cookies cut into crumbs.
+[header_floor.rs](../../crates/lab/examples/header_floor.rs) adds that up, with two bytes of prefix and one for each line. It grants an endless table, no loss, free names and cookies cut into crumbs.
 As in all our figures, an insert counts against the request that caused it.
 
     python3 bench/workloads/generate.py banking > banking.jsonl

@@ -1,6 +1,6 @@
 # R12: Sizes of compact blocks showed how near two numbers were
 
-It was on record from [the design](compact-blocks.md). Beside an account number of 640000020, a guess that was 100 away took 3 bytes, and beside
+It was on record from [the design](../compact-blocks.md). Beside an account number of 640000020, a guess that was 100 away took 3 bytes, and beside
 660000000 it took 6. So a number in a normal field could be found by bisection.
 
 **Cause.** A number went as its difference from a base that was taken from earlier ones. Two more choices went by the spread of the samples:

@@ -10,7 +10,7 @@ on.
 **No fix is possible for payments with no body** over HTTP/1.1. The case with `--empty` left 9 of 18,977 in doubt. Take two
 histories. In one, a server that is stopping closes its listener with the connection still in the queue, and its kernel resets
 it. In the other, the server reads the head, charges, and dies, and the connection is reset
-([a reset shows nothing](proof-of-not-running.md)). In both the edge has written the whole request, has had it acknowledged,
+([a reset shows nothing](../proof-of-not-running.md)). In both the edge has written the whole request, has had it acknowledged,
 and reads a reset. To send it again charges twice in the second, so the only true answer to both is unknown.
 
 Holding something back does not part them. HTTP/1.1 has no reply to part of a head, so its last byte has the same two

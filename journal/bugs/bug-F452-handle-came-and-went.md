@@ -1,6 +1,6 @@
 # F452: A handle that one interceptor put on and the next dropped was never seen
 
-[The crossed stacks](okhttp.md#crossing-the-interceptors) found it, and [F355](bug-F355-interceptors-handle-was-lost.md) had foreseen it. Each resume charged again.
+[The crossed stacks](../okhttp.md#crossing-the-interceptors) found it, and [F355](bug-F355-interceptors-handle-was-lost.md) had foreseen it. Each resume charged again.
 
 **Cause.** Larkwire saw a request only at its own interceptor and after the last.
 

@@ -1,6 +1,6 @@
 # R15: A hostile peer grows the record of sent packets
 
-It was on record from [the audit of QUIC](quic-audit.md). A peer that acknowledges every other byte of 300 takes the record to 290,112 bytes. The
+It was on record from [the audit of QUIC](../quic-audit.md). A peer that acknowledges every other byte of 300 takes the record to 290,112 bytes. The
 bound is 377,200, and 1.5 more for each unacknowledged byte.
 
 The record is charged, so `memory_budget` holds, and under pressure such a connection is among the largest. But a connection's share leaves no
