@@ -1,0 +1,346 @@
+//! Decodes each header block of an HTTP/2 connection, and hands it on as plain literals.
+//!
+//! h2 drops the fields of trailers that are past its limit, and says nothing. It also refuses some paths. Neither can
+//! be mended in place, since the peer's table would then differ from h2's.
+//!
+//! h2 also ends a connection at the 101st empty DATA frame in its life. Those are legal, and serve some peers as
+//! heartbeats. So it never sees them, and the credit that their padding took is given back from here.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+
+use bytes::{Buf, BytesMut};
+use larkwire_h3::qpack::hpack::{Decoder, put_literal};
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use super::never_indexed;
+use crate::rewritten::{Rewrite, Rewritten, Step};
+
+// RFC 9113 sections 3.4, 4.1, 4.2, 6.2, 6.5 and 6.10.
+const PREFACE_BYTES: u64 = 24;
+const FRAME_HEADER_BYTES: usize = 9;
+const MAX_FRAME_BYTES: usize = 16_384;
+const DATA: u8 = 0x0;
+const HEADERS: u8 = 0x1;
+const RST_STREAM: u8 = 0x3;
+const SETTINGS: u8 = 0x4;
+const WINDOW_UPDATE: u8 = 0x8;
+const CONTINUATION: u8 = 0x9;
+const END_STREAM: u8 = 0x1;
+const END_HEADERS: u8 = 0x4;
+const PADDED: u8 = 0x8;
+const PRIORITY: u8 = 0x20;
+const SETTINGS_ACK: [u8; FRAME_HEADER_BYTES] = [0, 0, 0, SETTINGS, 0x1, 0, 0, 0, 0];
+const MAX_CREDIT: u32 = u32::MAX >> 1;
+/// More streams than a connection can have open. A peer that is owed credit on so many is left to h2.
+const MAX_OWED_STREAMS: usize = 1024;
+const FIELD_OVERHEAD: usize = 32;
+/// A reference to entry 0, at which h2 ends the connection with the proper GOAWAY.
+const BAD_BLOCK: [u8; 1] = [0x80];
+
+/// Wraps a client's connection to an HTTP/2 server, so that trailers of `section_limit` bytes or more fail their
+/// stream. By itself h2 would pass on a part of them as the whole. A proxy can use this towards its backends, and must
+/// then pass each head to [`mark_never_indexed`](super::mark_never_indexed).
+pub fn check_http2_sections<T>(io: T, section_limit: usize) -> impl AsyncRead + AsyncWrite + Unpin + Send
+where
+    T: AsyncRead + AsyncWrite + Unpin + Send,
+{
+    Rewritten::new(io, Sections::new(section_limit, (), None))
+}
+
+/// What a server wants to know of its streams.
+pub trait Observer {
+    /// Whether a block on this stream is a request's head.
+    fn opens(&self, _id: u32) -> bool {
+        false
+    }
+
+    /// Whether any other block may be kept, which has so many fields and bytes.
+    fn has_room(&self, _id: u32, _fields: usize, _bytes: usize) -> bool {
+        true
+    }
+
+    /// Either end has reset the stream.
+    fn on_reset(&self, _id: u32) {}
+
+    fn on_data_written(&self) {}
+
+    fn on_end_written(&self, _id: u32) {}
+}
+
+impl Observer for () {}
+
+impl<O: Observer> Observer for Rc<O> {
+    fn opens(&self, id: u32) -> bool {
+        O::opens(self, id)
+    }
+
+    fn has_room(&self, id: u32, fields: usize, bytes: usize) -> bool {
+        O::has_room(self, id, fields, bytes)
+    }
+
+    fn on_reset(&self, id: u32) {
+        O::on_reset(self, id);
+    }
+
+    fn on_data_written(&self) {
+        O::on_data_written(self);
+    }
+
+    fn on_end_written(&self, id: u32) {
+        O::on_end_written(self, id);
+    }
+}
+
+/// The field that is to carry a path as it came, and what gives the path in its place.
+type Escape = (&'static str, fn(&[u8]) -> Option<String>);
+
+pub struct Sections<O> {
+    section_limit: usize,
+    observer: O,
+    /// Only a server has it.
+    escape: Option<Escape>,
+    is_past_preface: bool,
+    ack: Ack,
+    decoder: Decoder,
+    /// A block whose last frame has yet to come.
+    open: Option<Block>,
+    /// h2 would read on, and keep any number of heads that nobody has found room for.
+    has_passed_head: bool,
+    /// The start of the frame header that is being written, and how many bytes come before that.
+    written: (Vec<u8>, usize),
+    /// The credit to give back on each stream, where 0 is the connection.
+    owed: BTreeMap<u32, u32>,
+}
+
+/// A client's acknowledgement of the server's settings. h2 enforces the default window until it has one, but a client
+/// may use the announced window first. So h2 is given one at once, and never sees the real one.
+#[derive(PartialEq)]
+enum Ack {
+    ToGive,
+    ToDrop,
+    Done,
+}
+
+struct Block {
+    stream: [u8; 4],
+    flags: u8,
+    bytes: Vec<u8>,
+    /// With the frames' headers, so that empty ones count.
+    wire_bytes: usize,
+}
+
+impl<O: Observer> Sections<O> {
+    pub fn from_client(section_limit: usize, observer: O, escape: Escape) -> Self {
+        Self::new(section_limit, observer, Some(escape))
+    }
+
+    fn new(section_limit: usize, observer: O, escape: Option<Escape>) -> Self {
+        let is_client = escape.is_none();
+        Self {
+            section_limit,
+            observer,
+            escape,
+            is_past_preface: is_client,
+            ack: if is_client { Ack::Done } else { Ack::ToGive },
+            decoder: Decoder::default(),
+            open: None,
+            has_passed_head: false,
+            written: (Vec::new(), if is_client { PREFACE_BYTES as usize } else { 0 }),
+            owed: BTreeMap::new(),
+        }
+    }
+
+    /// Drops the DATA frame of this `length` at the start of `input`, if it says nothing.
+    fn skip_empty(&mut self, input: &mut BytesMut, length: usize, flags: u8, id: u32) -> Option<Step> {
+        if flags & END_STREAM != 0 || id == 0 || self.owed.len() > MAX_OWED_STREAMS {
+            return None;
+        }
+        if flags & PADDED != 0 {
+            let padding = u8::try_from(length.checked_sub(1)?).ok()?;
+            if input.len() < FRAME_HEADER_BYTES + length {
+                return Some(Step::NeedMore);
+            }
+            if input[FRAME_HEADER_BYTES] != padding {
+                return None;
+            }
+            for id in [0, id] {
+                let owed = self.owed.entry(id).or_default();
+                *owed = MAX_CREDIT.min(*owed + length as u32);
+            }
+        } else if length > 0 {
+            return None;
+        }
+        input.advance(FRAME_HEADER_BYTES + length);
+        Some(Step::Emit(Vec::new()))
+    }
+
+    /// Takes in a frame of a block. `None` is an error of the connection.
+    fn add(&mut self, kind: u8, flags: u8, stream: [u8; 4], mut payload: &[u8]) -> Option<Vec<u8>> {
+        let wire_bytes = FRAME_HEADER_BYTES + payload.len();
+        let mut block = match self.open.take() {
+            Some(block) => Some(block).filter(|block| kind == CONTINUATION && block.stream == stream)?,
+            None => {
+                let padding = if flags & PADDED == 0 { 0 } else { *payload.split_off_first()? };
+                let start = if flags & PRIORITY == 0 { 0 } else { 5 };
+                payload = payload.get(start..payload.len().checked_sub(padding.into())?)?;
+                Block { stream, flags: flags & END_STREAM, bytes: Vec::new(), wire_bytes: 0 }
+            }
+        };
+        block.bytes.extend_from_slice(payload);
+        block.wire_bytes += wire_bytes;
+        if block.wire_bytes > self.section_limit.saturating_mul(4) {
+            return None;
+        }
+        if flags & END_HEADERS == 0 {
+            self.open = Some(block);
+            return Some(Vec::new());
+        }
+        Some(frames(stream, block.flags, &self.spell_out(stream_id(stream), &block.bytes)?))
+    }
+
+    /// A request's head past the limit is cut down to one just past it, which h2 answers with 431. Any other section
+    /// that does not fit becomes a malformed one, at which h2 resets the stream.
+    fn spell_out(&mut self, id: u32, block: &[u8]) -> Option<Vec<u8>> {
+        let is_head = self.observer.opens(id);
+        let (escape, mut fields) = (self.escape.filter(|_| is_head), 0);
+        let (mut literals, mut room, mut raw_target) = (Vec::new(), Some(self.section_limit), None);
+        let mut put = |name: &[u8], value: &[u8], never_indexed| {
+            let Some(left) = room else { return false };
+            fields += 1;
+            room = left.checked_sub(name.len() + value.len() + FIELD_OVERHEAD);
+            match room {
+                Some(_) => put_literal(&mut literals, name, value, never_indexed),
+                None => put_literal(&mut literals, b"x", &vec![b'x'; left], false),
+            }
+            room.is_some()
+        };
+        let (mut has_path, mut marked) = (false, never_indexed::Names::default());
+        let decoded = self.decoder.decode(block, |name, value, never_indexed| {
+            let is_path = name == b":path" && !std::mem::replace(&mut has_path, true);
+            match escape.filter(|_| is_path).and_then(|(field, escape)| Some((field, escape(value)?))) {
+                Some((field, escaped)) => {
+                    raw_target = Some((field, value.to_vec()));
+                    put(name, escaped.as_bytes(), never_indexed);
+                }
+                None if name == never_indexed::FIELD.as_bytes() => {}
+                None => {
+                    if put(name, value, never_indexed) && never_indexed {
+                        marked.add(name);
+                    }
+                }
+            }
+        });
+        raw_target.inspect(|(field, raw)| _ = put(field.as_bytes(), raw, false));
+        marked.into_value().inspect(|names| _ = put(never_indexed::FIELD.as_bytes(), names, false));
+        self.has_passed_head = is_head;
+        // To h2, a section of exactly the limit is past it.
+        let fits = || room > Some(0) && self.observer.has_room(id, fields, literals.len());
+        if !is_head && !fits() {
+            literals.clear();
+            put_literal(&mut literals, b"connection", b"close", false);
+        }
+        decoded.ok().map(|()| literals)
+    }
+}
+
+impl<O: Observer> Rewrite for Sections<O> {
+    fn step(&mut self, input: &mut BytesMut) -> Step {
+        if !std::mem::replace(&mut self.is_past_preface, true) {
+            return Step::Pass(PREFACE_BYTES);
+        }
+        let Some(&[a, b, c, kind, flags, ref stream @ ..]) = input.first_chunk::<FRAME_HEADER_BYTES>() else {
+            return Step::NeedMore;
+        };
+        let (length, stream) = (u32::from_be_bytes([0, a, b, c]) as usize, *stream);
+        if length > MAX_FRAME_BYTES {
+            return Step::PASS_ALL;
+        }
+        if self.ack == Ack::ToGive && kind == SETTINGS {
+            if input.len() < FRAME_HEADER_BYTES + length {
+                return Step::NeedMore;
+            }
+            self.ack = Ack::ToDrop;
+            return Step::Emit([&input.split_to(FRAME_HEADER_BYTES + length)[..], &SETTINGS_ACK].concat());
+        }
+        if self.ack == Ack::ToDrop && self.open.is_none() && input.starts_with(&SETTINGS_ACK) {
+            self.ack = Ack::Done;
+            input.advance(FRAME_HEADER_BYTES);
+            return Step::Emit(Vec::new());
+        }
+        if kind != HEADERS && self.open.is_none() {
+            if kind == RST_STREAM {
+                self.observer.on_reset(stream_id(stream));
+            }
+            let skipped = (kind == DATA).then(|| self.skip_empty(input, length, flags, stream_id(stream)));
+            return skipped.flatten().unwrap_or(Step::Pass((FRAME_HEADER_BYTES + length) as u64));
+        }
+        if input.len() < FRAME_HEADER_BYTES + length {
+            return Step::NeedMore;
+        }
+        let frame = input.split_to(FRAME_HEADER_BYTES + length);
+        let added = self.add(kind, flags, stream, &frame[FRAME_HEADER_BYTES..]);
+        Step::Emit(added.unwrap_or_else(|| frames(stream, 0, &BAD_BLOCK)))
+    }
+
+    fn poll_ready(&mut self, cx: &mut Context<'_>, _: bool) -> Poll<()> {
+        if std::mem::take(&mut self.has_passed_head) {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        Poll::Ready(())
+    }
+
+    fn append(&mut self) -> Vec<u8> {
+        let update = |(id, credit): (u32, u32)| {
+            [&[0, 0, 4, WINDOW_UPDATE, 0][..], &id.to_be_bytes(), &credit.to_be_bytes()].concat()
+        };
+        std::mem::take(&mut self.owed).into_iter().flat_map(update).collect()
+    }
+
+    fn on_written(&mut self, mut bytes: &[u8]) {
+        let (header, skip) = &mut self.written;
+        while !bytes.is_empty() {
+            let skipped = bytes.len().min(*skip);
+            (*skip, bytes) = (*skip - skipped, &bytes[skipped..]);
+            let (part, rest) = bytes.split_at(bytes.len().min(FRAME_HEADER_BYTES - header.len()));
+            header.extend_from_slice(part);
+            bytes = rest;
+            let Some(&[a, b, c, kind, flags, stream @ ..]) = header.first_chunk::<FRAME_HEADER_BYTES>()
+            else {
+                return;
+            };
+            header.clear();
+            *skip = u32::from_be_bytes([0, a, b, c]) as usize;
+            if kind == DATA {
+                self.observer.on_data_written();
+            }
+            match kind {
+                DATA | HEADERS if flags & END_STREAM != 0 => self.observer.on_end_written(stream_id(stream)),
+                RST_STREAM => self.observer.on_reset(stream_id(stream)),
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Leaves out the reserved bit.
+fn stream_id(bytes: [u8; 4]) -> u32 {
+    u32::from_be_bytes(bytes) & (u32::MAX >> 1)
+}
+
+fn frames(stream: [u8; 4], mut flags: u8, mut block: &[u8]) -> Vec<u8> {
+    let (mut frames, mut kind) = (Vec::with_capacity(block.len() + FRAME_HEADER_BYTES), HEADERS);
+    loop {
+        let (piece, rest) = block.split_at(block.len().min(MAX_FRAME_BYTES));
+        frames.extend_from_slice(&(piece.len() as u32).to_be_bytes()[1..]);
+        frames.extend([kind, if rest.is_empty() { flags | END_HEADERS } else { flags }]);
+        frames.extend(stream);
+        frames.extend_from_slice(piece);
+        if rest.is_empty() {
+            return frames;
+        }
+        (block, kind, flags) = (rest, CONTINUATION, 0);
+    }
+}

@@ -1,0 +1,34 @@
+//! What Larkwire's async client and server share: bodies, errors, sockets, TLS, the words of the payment protocol, and
+//! the driver that runs HTTP/3 on tokio. Apps depend on `larkwire`, which exports the stable part.
+
+pub mod net;
+pub mod payment;
+pub mod tls;
+
+#[doc(hidden)]
+pub mod delivery;
+#[doc(hidden)]
+pub mod driver;
+#[doc(hidden)]
+pub mod http2;
+#[doc(hidden)]
+pub mod message;
+#[doc(hidden)]
+pub mod probe;
+#[doc(hidden)]
+pub mod rewritten;
+#[doc(hidden)]
+pub mod semantics;
+#[doc(hidden)]
+pub mod shedding;
+#[doc(hidden)]
+pub mod untimed;
+#[doc(hidden)]
+pub mod upload_mark;
+
+mod body;
+mod error;
+
+pub use self::body::Body;
+pub use self::error::{BoxError, Error, ErrorKind, Outcome};
+pub use self::message::HeaderList;

@@ -1,0 +1,79 @@
+//! What a head says about its request or response. The client, the server and the edge all go by these rules, and must agree.
+
+use http::header::{ACCEPT, CONTENT_TYPE};
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+
+const EVENT_STREAM: &[u8] = b"text/event-stream";
+const GRPC: &[u8] = b"application/grpc";
+
+/// Whether a final response has no body, whatever length it declares (RFC 9110 section 6.4.1).
+#[inline]
+pub fn is_bodiless(answers_head: bool, status: StatusCode) -> bool {
+    answers_head || matches!(status, StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED)
+}
+
+/// Removes the fields whose names `is_unwanted`. It copies, since [`HeaderMap::remove`] reorders the rest.
+pub fn remove_in_order(headers: &mut HeaderMap, is_unwanted: impl Fn(&HeaderName) -> bool) {
+    if headers.keys().any(&is_unwanted) {
+        let kept = headers.iter().filter(|(name, _)| !is_unwanted(name));
+        *headers = kept.map(|(name, value)| (name.clone(), value.clone())).collect();
+    }
+}
+
+/// Whether the body is a series of messages, which must pass at once and may pause for long.
+#[inline]
+pub fn is_stream(headers: &HeaderMap) -> bool {
+    has_type(headers, &[EVENT_STREAM, GRPC])
+}
+
+/// Whether it is a gRPC call, or the answer to one.
+#[inline]
+pub fn is_grpc(headers: &HeaderMap) -> bool {
+    has_type(headers, &[GRPC])
+}
+
+/// Whether it is a series of server-sent events.
+#[inline]
+pub fn is_event_stream(headers: &HeaderMap) -> bool {
+    has_type(headers, &[EVENT_STREAM])
+}
+
+/// Whether a path segment is a number, or a long word with several digits, such as a UUID. `v2` and `refund-v2` are not.
+pub fn is_identifier(segment: &str) -> bool {
+    let digits = segment.bytes().filter(u8::is_ascii_digit).count();
+    digits > 0 && digits == segment.len() || digits >= 3 && segment.len() >= 6
+}
+
+/// Whether a request may be answered with a series of messages.
+pub fn asks_for_stream(headers: &HeaderMap) -> bool {
+    let lines = headers.get_all(ACCEPT).into_iter();
+    let mut accepted = lines.flat_map(|line| line.as_bytes().split(|&byte| byte == b','));
+    is_stream(headers) || accepted.any(|media_type| starts_with(media_type, EVENT_STREAM))
+}
+
+/// Removes the spaces around a field's value, which are no part of it (RFC 9110 section 5.5).
+pub fn trim(value: &mut HeaderValue) {
+    let text = value.as_bytes().trim_ascii();
+    if text.len() < value.len() {
+        let mut trimmed = HeaderValue::from_bytes(text).expect("a part of a value is one");
+        trimmed.set_sensitive(value.is_sensitive());
+        *value = trimmed;
+    }
+}
+
+/// The value of a field such as `content-length`.
+pub fn number(value: &HeaderValue) -> Option<u64> {
+    value.to_str().ok()?.parse().ok()
+}
+
+#[inline]
+fn has_type(headers: &HeaderMap, kinds: &[&[u8]]) -> bool {
+    headers
+        .get(CONTENT_TYPE)
+        .is_some_and(|value| kinds.iter().any(|kind| starts_with(value.as_bytes(), kind)))
+}
+
+#[inline]
+fn starts_with(media_type: &[u8], kind: &[u8]) -> bool {
+    media_type.trim_ascii().get(..kind.len()).is_some_and(|start| start.eq_ignore_ascii_case(kind))
+}

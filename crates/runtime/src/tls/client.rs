@@ -1,0 +1,116 @@
+//! Whom a client trusts, and what it remembers.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use larkwire_h3::quic::TokenCache;
+use rustls::client::{ClientSessionMemoryCache, ClientSessionStore, Resumption, WebPkiServerVerifier};
+use rustls::{ClientConfig, KeyLogFile, RootCertStore};
+
+use super::verifier::Verifier;
+use super::{Error, Pin, certificates, provider, read};
+
+/// A client's trust roots and resumption tickets. Clones share the tickets.
+#[derive(Clone, Debug)]
+pub struct ClientTls {
+    config: Arc<ClientConfig>,
+    /// The verifier inside `config`, unless the app brought its own.
+    verifier: Option<Arc<Verifier>>,
+    /// The tickets inside `config`, unless the app brought its own.
+    sessions: Option<Arc<ClientSessionMemoryCache>>,
+    /// They prove our address to servers that have seen it before.
+    #[doc(hidden)]
+    pub tokens: TokenCache,
+}
+
+impl ClientTls {
+    /// Trusts what the operating system trusts.
+    pub fn platform() -> Result<Self, Error> {
+        let standard = Arc::new(rustls_platform_verifier::Verifier::new(provider())?);
+        Self::trusting(Verifier { standard, roots: Vec::new(), pins: Vec::new() })
+    }
+
+    /// Trusts only the certificates in `roots`, and those that they have signed.
+    pub fn from_pem(roots: &[u8]) -> Result<Self, Error> {
+        let (roots, mut store) = (certificates(roots)?, RootCertStore::empty());
+        for root in &roots {
+            store.add(root.clone())?;
+        }
+        // With no revocation lists, the only way to fail is to have no roots.
+        let standard = WebPkiServerVerifier::builder_with_provider(store.into(), provider()).build();
+        let standard = standard.map_err(|_| Error::Missing("certificate"))?;
+        Self::trusting(Verifier { standard, roots, pins: Vec::new() })
+    }
+
+    fn trusting(verifier: Verifier) -> Result<Self, Error> {
+        // Some servers have no other key exchange. It is offered last, and with no key share.
+        let mut provider = Arc::unwrap_or_clone(provider());
+        provider.kx_groups.push(rustls::crypto::ring::kx_group::SECP384R1);
+        let builder =
+            ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions()?;
+        let verifier = Arc::new(verifier);
+        let builder = builder.dangerous().with_custom_certificate_verifier(verifier.clone());
+        Ok(Self { verifier: Some(verifier), ..Self::from_rustls(builder.with_no_client_auth()) }
+            .with_sessions(256))
+    }
+
+    /// Trusts only the certificates in a PEM file.
+    pub fn from_pem_file(roots: impl AsRef<Path>) -> Result<Self, Error> {
+        Self::from_pem(&read(roots.as_ref())?)
+    }
+
+    /// Uses a configuration of your own, as for client certificates. Early data is turned off.
+    pub fn from_rustls(mut config: ClientConfig) -> Self {
+        config.enable_early_data = false;
+        Self { config: Arc::new(config), verifier: None, sessions: None, tokens: TokenCache::default() }
+    }
+
+    /// Accepts a server only if it is trusted and one of `pins` is its key, or has signed a path to it.
+    ///
+    /// A pinned authority must be one that the server sends, or one given to [`from_pem`](Self::from_pem).
+    pub fn with_pins(self, pins: impl IntoIterator<Item = Pin>) -> Result<Self, Error> {
+        let mut verifier = Verifier::clone(self.verifier.as_ref().ok_or(Error::OwnVerifier)?);
+        verifier.pins.extend(pins);
+        let verifier = Arc::new(verifier);
+        // A resumed handshake shows no certificate, so no ticket from before the pins may be used.
+        let Self { config, sessions, .. } = self.fresh_sessions();
+        let mut config = Arc::unwrap_or_clone(config);
+        config.dangerous().set_certificate_verifier(verifier.clone());
+        Ok(Self { config: Arc::new(config), verifier: Some(verifier), sessions, ..self })
+    }
+
+    /// Writes every connection's secrets to the file that `SSLKEYLOGFILE` names, if it is set.
+    #[must_use]
+    pub fn with_key_log(mut self) -> Self {
+        Arc::make_mut(&mut self.config).key_log = Arc::new(KeyLogFile::new());
+        self
+    }
+
+    /// The same trust with no tickets, as another client would have.
+    #[must_use]
+    pub fn fresh_sessions(&self) -> Self {
+        Self { tokens: TokenCache::default(), ..self.clone() }.with_sessions(32)
+    }
+
+    fn with_sessions(mut self, count: usize) -> Self {
+        let sessions = Arc::new(ClientSessionMemoryCache::new(count));
+        Arc::make_mut(&mut self.config).resumption = Resumption::store(sessions.clone());
+        Self { sessions: Some(sessions), ..self }
+    }
+
+    /// Makes the next handshake with `name` a full one.
+    #[doc(hidden)]
+    pub fn forget_sessions(&self, name: &str) {
+        if let (Some(sessions), Ok(name)) = (&self.sessions, name.to_owned().try_into()) {
+            while sessions.take_tls13_ticket(&name).is_some() {}
+            sessions.remove_tls12_session(&name);
+        }
+    }
+
+    /// The rustls configuration, offering the protocols in `alpn`.
+    pub fn config(&self, alpn: &[&[u8]]) -> Arc<ClientConfig> {
+        let mut config = ClientConfig::clone(&self.config);
+        config.alpn_protocols = alpn.iter().map(|name| name.to_vec()).collect();
+        Arc::new(config)
+    }
+}

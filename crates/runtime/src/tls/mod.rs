@@ -1,0 +1,91 @@
+//! Certificates, trust roots and resumption.
+
+mod client;
+mod pins;
+mod secret;
+mod server;
+mod signatures;
+mod sni;
+mod tickets;
+mod verifier;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+pub use rustls;
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::{self, PemObject};
+
+pub use self::client::ClientTls;
+pub use self::pins::Pin;
+#[doc(hidden)]
+pub use self::secret::Secret;
+pub use self::server::ServerTls;
+
+/// The ALPN name of HTTP/3 (RFC 9114 section 3.1).
+#[doc(hidden)]
+pub const H3: &[u8] = b"h3";
+
+/// Certificates or keys that cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// A file could not be read.
+    #[error("cannot read {}: {cause}", path.display())]
+    Read {
+        /// The file.
+        path: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// The text holds no PEM section of the kind needed.
+    #[error("found no {0}; expected PEM text with a \"-----BEGIN ...-----\" line")]
+    Missing(&'static str),
+    /// A PEM section is damaged.
+    #[error("the {0} is not valid PEM: {1}")]
+    Pem(&'static str, pem::Error),
+    /// The private key belongs to another certificate.
+    #[error("the private key does not match the first certificate of the chain")]
+    KeyMismatch,
+    /// A pin is malformed.
+    #[error("the pin {0:?} is not \"sha256/\" and the base64 of a public key's SHA-256 hash")]
+    Pin(String),
+    /// Pins were given for settings that bring their own verifier.
+    #[error("pins cannot be added to a rustls configuration: check them in its verifier")]
+    OwnVerifier,
+    /// rustls refused a certificate or a key.
+    #[error(transparent)]
+    Rustls(#[from] rustls::Error),
+}
+
+/// The cryptography that Larkwire uses: `ring`, with AES-128 first, as QUIC's Initial packets need it anyway.
+pub fn provider() -> Arc<CryptoProvider> {
+    #[expect(deprecated, reason = "it lacks post-quantum key exchange, but needs no cmake to build")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    provider
+        .cipher_suites
+        .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    // P-384 takes eleven million instructions, and a rustls server that has it insists on it, even at the
+    // cost of a round trip.
+    provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    provider.signature_verification_algorithms = *signatures::ALGORITHMS;
+    Arc::new(provider)
+}
+
+fn read(path: &Path) -> Result<Vec<u8>, Error> {
+    std::fs::read(path).map_err(|cause| Error::Read { path: path.to_owned(), cause })
+}
+
+/// Every section of one kind in `text`, of which there must be at least one.
+fn sections<T: PemObject>(text: &[u8], what: &'static str) -> Result<Vec<T>, Error> {
+    let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
+    let found = T::pem_slice_iter(text).collect::<Result<Vec<_>, _>>().map_err(|e| Error::Pem(what, e))?;
+    if found.is_empty() { Err(Error::Missing(what)) } else { Ok(found) }
+}
+
+fn certificates(text: &[u8]) -> Result<Vec<CertificateDer<'static>>, Error> {
+    sections(text, "certificate")
+}

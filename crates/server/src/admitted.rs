@@ -1,0 +1,21 @@
+//! An HTTP/3 request that has been admitted, and waits for its turn.
+
+use larkwire_runtime::driver::{Head, Receiver, Sender};
+
+use super::Peer;
+use super::memory::Hold;
+
+/// A request that has been admitted.
+pub(super) struct Exchange {
+    pub(super) head: Head,
+    pub(super) peer: Peer,
+    /// Absent if the request has no body.
+    pub(super) receiver: Option<Receiver>,
+    pub(super) responder: Responder,
+}
+
+/// What is left of an [`Exchange`] once the service has its request.
+pub(super) struct Responder {
+    pub(super) sender: Sender,
+    pub(super) hold: Hold,
+}

@@ -1,0 +1,58 @@
+//! How a service has what it holds for a request counted against that request's connection.
+
+use std::sync::{Arc, Weak};
+
+use larkwire_h3::StreamId;
+use larkwire_runtime::driver::Session;
+
+use super::memory::{Account, Hold};
+
+/// The frame headers around a piece of a body.
+const FRAMING_BYTES: usize = 16;
+/// Over TCP the room is not known, and a piece of this size is charged for in advance.
+const TCP_SENDABLE_BYTES: usize = 8 * 1024;
+
+/// A request extension by which a service keeps within [`memory_budget`](super::Builder::memory_budget) and
+/// [`connection_memory`](super::Builder::connection_memory).
+#[derive(Clone)]
+pub struct Allowance {
+    account: Arc<Account>,
+    interactive: bool,
+    /// Only over HTTP/3.
+    stream: Option<(Weak<Session>, StreamId)>,
+}
+
+impl Allowance {
+    /// For the request that was admitted with `hold`.
+    pub(super) fn new(hold: &Hold, stream: Option<(Weak<Session>, StreamId)>) -> Self {
+        Self { account: hold.account().clone(), interactive: hold.is_interactive(), stream }
+    }
+
+    /// How many more bytes of the response the connection would take now. A service that reads no more than
+    /// that from its source, or 512 when it is less, leaves the rest of a stalled response there.
+    pub fn sendable(&self) -> usize {
+        let Some((session, id)) = &self.stream else { return TCP_SENDABLE_BYTES };
+        let Some(session) = session.upgrade() else { return 0 };
+        let h3 = &mut session.lock().h3;
+        self.account.settle(h3);
+        // A stream's head or its next write may rank it lower, so its credit may include room that is not for it.
+        h3.quic_mut().credit(*id).min(self.account.room_to_queue(h3)).saturating_sub(FRAMING_BYTES)
+    }
+
+    /// Sets `bytes` aside. `None` means that the connection's requests already hold their share.
+    pub async fn reserve(&self, bytes: usize) -> Option<Hold> {
+        self.account.reserve(bytes, self.interactive)
+    }
+
+    /// Counts `bytes` that are held already, with or without room. They count as bulk, so they keep out no
+    /// interactive request.
+    pub fn count(&self, bytes: usize) -> Hold {
+        self.account.count(bytes, false)
+    }
+}
+
+impl std::fmt::Debug for Allowance {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Allowance").field("interactive", &self.interactive).finish_non_exhaustive()
+    }
+}

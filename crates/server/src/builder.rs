@@ -1,0 +1,289 @@
+//! Configures a server, binds its sockets and starts its workers.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::{io, thread};
+
+use bytes::Bytes;
+use http::{Request, Response};
+use larkwire_h3::Config;
+use larkwire_h3::quic::{Endpoint, EndpointOptions};
+use larkwire_runtime::net::{Socket, UdpSocket};
+use larkwire_runtime::tls::ServerTls;
+use larkwire_runtime::{Body, BoxError};
+use parking_lot::Mutex;
+use tokio::runtime::LocalOptions;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tower_service::Service;
+
+use super::admission::Resources;
+use super::admitted::Exchange;
+use super::batching::Batching;
+use super::cid::EdgeIds;
+use super::heads::Mapped;
+use super::memory::{self, MemoryBudget};
+use super::sockets::{self, Sockets};
+use super::steering::Steering;
+use super::worker::{Parts, Worker};
+use super::{Common, Server, Settings, tcp};
+
+/// How many packets may be on their way from other workers to one worker.
+const STRAY_PACKETS: usize = 1024;
+
+/// A server's configuration. See [`Server::builder`].
+#[derive(Debug)]
+#[must_use]
+pub struct Builder {
+    tls: ServerTls,
+    protocol: Config,
+    workers: NonZeroUsize,
+    tcp: bool,
+    memory_budget: Option<usize>,
+    connection_memory: usize,
+    mapped: Mapped,
+    edge_id: Option<u16>,
+}
+
+/// A server that holds its port, and has yet to be given a service.
+#[derive(Debug)]
+pub struct Listener {
+    builder: Builder,
+    steering: Steering,
+    addr: SocketAddr,
+    pub(super) sockets: Vec<Sockets>,
+}
+
+impl Builder {
+    pub(super) fn new(tls: ServerTls) -> Self {
+        let workers = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        Self {
+            tls,
+            protocol: Config::server(),
+            workers,
+            tcp: true,
+            memory_budget: None,
+            connection_memory: memory::DEFAULT_CONNECTION_LIMIT,
+            mapped: |_| true,
+            edge_id: None,
+        }
+    }
+
+    /// How many threads serve, at least one. The default is one for each core.
+    pub fn workers(self, workers: usize) -> Self {
+        Self { workers: NonZeroUsize::new(workers).unwrap_or(NonZeroUsize::MIN), ..self }
+    }
+
+    /// Whether to serve HTTP/2 and HTTP/1.1 on the same TCP port, with `Alt-Svc`. The default is to.
+    pub fn tcp(self, tcp: bool) -> Self {
+        Self { tcp, ..self }
+    }
+
+    /// Replaces the limits, timers and extensions of [`Config::server`].
+    pub fn protocol(self, protocol: Config) -> Self {
+        Self { protocol, ..self }
+    }
+
+    /// Further SETTINGS to announce, as identifier and value.
+    pub fn extra_settings(mut self, settings: Vec<(u64, u64)>) -> Self {
+        self.protocol.extra_settings = settings;
+        self
+    }
+
+    /// The most memory that all clients together may use. It is charged as they use it.
+    ///
+    /// As it fills, windows shrink, and then new connections and requests are refused. Silent connections are
+    /// closed to make room, and so are the largest if their peers use credit that it no longer covers.
+    /// The default is three quarters of the machine's or the container's memory.
+    pub fn memory_budget(self, bytes: usize) -> Self {
+        Self { memory_budget: Some(bytes), ..self }
+    }
+
+    /// The most memory for one connection, with all of its requests: 128 MiB by default, and at least 2 MiB.
+    ///
+    /// Half is for bulk requests, a quarter for interactive ones, and the rest for buffers. A request
+    /// that does not fit is rejected as not processed. Each is charged for its head, 4 KiB, and a body of up to 4 KiB
+    /// or 32 KiB of a longer one.
+    /// A service counts what else it holds through its [`Allowance`](super::Allowance).
+    pub fn connection_memory(self, bytes: usize) -> Self {
+        Self { connection_memory: bytes, ..self }
+    }
+
+    /// Leaves a field out of an HTTP/3 request's `HeaderMap` unless `wanted` is true of its name.
+    ///
+    /// The [`HeaderList`](larkwire_runtime::HeaderList) still has them all. A proxy that forwards from the list is spared
+    /// checking and hashing each field again.
+    pub fn map_only(self, wanted: fn(&[u8]) -> bool) -> Self {
+        Self { mapped: wanted, ..self }
+    }
+
+    /// The number that a QUIC-LB load balancer reads from this server's connection IDs.
+    ///
+    /// It must be unique in the fleet and stay the same across restarts. By default it comes from the host's
+    /// name and the address.
+    pub fn edge_id(self, id: u16) -> Self {
+        Self { edge_id: Some(id), ..self }
+    }
+
+    /// Takes the port. With port 0 the system picks one that is free for both UDP and TCP.
+    pub fn bind(self, addr: SocketAddr) -> io::Result<Listener> {
+        let steering = Steering::new(self.workers.get());
+        let (addr, sockets) = sockets::bind(addr, self.workers.get(), self.tcp, &steering)?;
+        Ok(Listener { builder: self, steering, addr, sockets })
+    }
+
+    /// Serves HTTP/3 alone on a socket of your own, known as `addr`, as tasks of the current runtime.
+    ///
+    /// It starts no thread, so it works in tokio's paused time.
+    pub fn serve_on<S, B>(self, socket: Box<dyn Socket>, addr: SocketAddr, service: S) -> io::Result<Server>
+    where
+        S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>, Future: Send>
+            + Clone
+            + Send
+            + 'static,
+        B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
+    {
+        let (server, mut parts) = self.workers(1).assemble(addr, Steering::new(1))?;
+        let parts = parts.remove(0);
+        let (mapped, resources) = (parts.common.mapped, parts.resources.clone());
+        let start = move |exchange: Exchange| exchange.start(service.clone(), mapped, resources.clone());
+        tokio::spawn(Worker::new(parts, socket, None, start).run());
+        Ok(server)
+    }
+
+    /// Makes the server's handle, and all that each worker needs but its socket.
+    fn assemble(self, addr: SocketAddr, steering: Steering) -> io::Result<(Server, Vec<Parts>)> {
+        let secret = self.tls.secret();
+        let name = self.edge_id.map_or_else(|| format!("{} {addr}", host_name()), |id| id.to_string());
+        let [high, low, ..] = secret.derive("edge id", name.as_bytes());
+        let edge = self.edge_id.unwrap_or(u16::from_be_bytes([high, low]));
+        let id_key = self.tls.load_balancer_key();
+        // A key shared by the fleet would let any edge be tricked into resetting another's connections (RFC
+        // 9000 section 21.11). This one is the edge's alone, and the same after a restart.
+        let reset_key = Some(secret.derive("stateless reset", name.as_bytes()));
+        let token_key = Some(secret.derive("address token", &[]));
+
+        let settings = Settings::new(&self.tls, self.protocol);
+        let common = Arc::new(Common {
+            addr,
+            settings: Mutex::new(settings.clone()),
+            mapped: self.mapped,
+            draining: CancellationToken::new(),
+            closing: CancellationToken::new(),
+            stopping: CancellationToken::new(),
+            serving: TaskTracker::new(),
+        });
+        let budget = self.memory_budget.unwrap_or_else(super::machine::default_budget) / self.workers;
+        let (siblings, strays): (Vec<_>, Vec<_>) =
+            (0..self.workers.get()).map(|_| mpsc::channel(STRAY_PACKETS)).unzip();
+        let siblings: Arc<[_]> = siblings.into();
+        let part = |(index, strays)| {
+            let cid_generator = Some(Box::new(EdgeIds::new(&id_key, edge, steering, index)) as _);
+            let epoch = Some((larkwire_runtime::driver::now(), std::time::SystemTime::now()));
+            let options =
+                EndpointOptions { reset_key, token_key, epoch, cid_generator, ..EndpointOptions::default() };
+            Ok(Parts {
+                index,
+                endpoint: Endpoint::new(options, Some(settings.quic_tls.clone()))
+                    .map_err(io::Error::other)?,
+                common: common.clone(),
+                resources: Arc::new(Resources::new(MemoryBudget::new(budget, self.connection_memory))),
+                steering,
+                siblings: siblings.clone(),
+                strays,
+                serving: common.serving.token(),
+            })
+        };
+        let parts: Vec<Parts> = strays.into_iter().enumerate().map(part).collect::<io::Result<_>>()?;
+        let workers = parts.iter().map(|parts| parts.resources.clone()).collect();
+        Ok((Server { common, workers, threads: Vec::new() }, parts))
+    }
+}
+
+impl Listener {
+    /// The address that it holds.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.addr
+    }
+
+    /// Starts the workers, each with a clone of `service`.
+    pub fn serve<S, B>(self, service: S) -> io::Result<Server>
+    where
+        S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + Send + 'static,
+        B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
+    {
+        let service = Mutex::new(service);
+        self.serve_each(move |_| service.lock().clone())
+    }
+
+    /// Starts the workers, each with the service that `make` returns for its number.
+    ///
+    /// `make` runs on the worker's thread, inside its runtime, so the service need not be `Send` and may use
+    /// `tokio::task::spawn_local`. It is cloned for every request.
+    pub fn serve_each<S, B>(self, make: impl Fn(usize) -> S + Send + Sync + 'static) -> io::Result<Server>
+    where
+        S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
+        B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
+    {
+        let (mut server, parts) = self.builder.assemble(self.addr, self.steering)?;
+        let make = Arc::new(make);
+        for (parts, sockets) in parts.into_iter().zip(self.sockets) {
+            let (make, (report, started)) = (make.clone(), std::sync::mpsc::channel());
+            let thread = thread::Builder::new().name(format!("larkwire-{}", parts.index));
+            server.threads.push(thread.spawn(move || {
+                if let Err(error) = work(parts, sockets, &*make, || drop(report.send(Ok(())))) {
+                    let _ = report.send(Err(error));
+                }
+            })?);
+            started.recv().map_err(|_| io::Error::other("a worker panicked as it started"))??;
+        }
+        Ok(server)
+    }
+}
+
+/// A worker's thread.
+fn work<S, B>(
+    parts: Parts,
+    sockets: Sockets,
+    make: &dyn Fn(usize) -> S,
+    started: impl FnOnce(),
+) -> io::Result<()>
+where
+    S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
+    B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
+{
+    let batching = Batching::new(larkwire_runtime::driver::now());
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .on_thread_park(batching.rest())
+        .build_local(LocalOptions::default())?;
+    let result = runtime.block_on(async {
+        let service = make(parts.index);
+        if let Some(listener) = sockets.tcp {
+            let front = tcp::Front::new(parts.common.clone(), parts.resources.clone(), service.clone());
+            tokio::task::spawn_local(front.accept(tokio::net::TcpListener::from_std(listener)?));
+        }
+        let (mapped, resources) = (parts.common.mapped, parts.resources.clone());
+        let start = move |exchange: Exchange| exchange.start(service.clone(), mapped, resources.clone());
+        let worker = Worker::new(parts, Box::new(UdpSocket::new(sockets.udp)?), Some(batching), start);
+        started();
+        // As a task the worker takes its turn with the service's tasks. The future in `block_on` would not.
+        if let Err(failure) = tokio::task::spawn_local(worker.run()).await {
+            // The kernel would go on steering a share of all clients to a socket that no one reads.
+            tracing::error!(%failure, "a worker has died, so the process must too");
+            std::process::abort();
+        }
+        Ok(())
+    });
+    runtime.shutdown_background();
+    result
+}
+
+fn host_name() -> String {
+    cfg_select! {
+        unix => nix::unistd::gethostname().unwrap_or_default().to_string_lossy().into_owned(),
+        _ => std::env::var("COMPUTERNAME").unwrap_or_default(),
+    }
+}

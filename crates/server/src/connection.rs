@@ -1,0 +1,72 @@
+//! What a worker keeps for each HTTP/3 connection.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use larkwire_h3::{Field, StreamId};
+use larkwire_runtime::driver::{Head, Receiver, Sender, Session, State};
+
+use super::admission::{Quota, Resources};
+use super::admitted::{Exchange, Responder};
+use super::memory::Account;
+use super::request_queue::Class;
+use super::{Peer, Protocol};
+
+/// What a running request holds beside its head: its future, the service's, and a socket's registration.
+const REQUEST_BYTES: usize = 4096;
+/// A service may read a body of this size whole.
+const SMALL_BODY_BYTES: usize = 4096;
+/// Of a longer one it may hold a piece, and on the way on a copy of that, or this much if it is more.
+const GATHERED_BYTES: usize = 8 * 1024;
+
+pub(super) struct Connection {
+    pub(super) session: Arc<Session>,
+    pub(super) handshaking: bool,
+    pub(super) quota: Quota,
+}
+
+impl Connection {
+    pub(super) fn new(session: Arc<Session>, account: Arc<Account>, now: Instant) -> Self {
+        session.lock().h3.decode_on_demand();
+        Self { session, handshaking: true, quota: Quota::new(account, now) }
+    }
+
+    /// Finds the memory for a request and its place in the queue, or rejects it as not processed.
+    pub(super) fn admit(
+        &mut self,
+        resources: &Resources,
+        state: &mut State,
+        now: Instant,
+        id: StreamId,
+        head: Head,
+    ) -> Option<(Exchange, Class)> {
+        let piece = self.quota.account.piece_bytes();
+        let admitted = self.quota.admit(resources, now, cost(&head, piece), head.interactive);
+        let Some((hold, class)) = admitted else {
+            if let Some(until) = self.quota.refuses_bulk_until() {
+                state.h3.refuse_bulk_until(until);
+            }
+            state.h3.reject(id);
+            return None;
+        };
+        let exchange = Exchange {
+            peer: Peer::new(state.h3.quic().remote_address(), Protocol::Http3),
+            receiver: (!head.end).then(|| Receiver::new(&self.session, state, id).in_pieces_of(piece)),
+            responder: Responder { sender: Sender::new(&self.session, state, id), hold },
+            head,
+        };
+        Some((exchange, class))
+    }
+}
+
+/// What a request is taken to hold while it runs.
+fn cost(head: &Head, piece: usize) -> usize {
+    let list: usize = head.fields.iter().map(|it| it.name.len() + it.value.len() + size_of::<Field>()).sum();
+    let length = || {
+        let field = head.fields.iter().find(|field| field.name == "content-length")?;
+        str::from_utf8(&field.value).ok()?.parse().ok()
+    };
+    let streamed = piece + piece.max(GATHERED_BYTES);
+    let body = if head.end { 0 } else { length().filter(|&it| it <= SMALL_BODY_BYTES).unwrap_or(streamed) };
+    REQUEST_BYTES + list + body
+}

@@ -1,0 +1,172 @@
+//! Takes a worker's requests from its connections to its service, as fast as there is time for.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::task::{Context, Waker};
+use std::time::Instant;
+
+use larkwire_runtime::driver::{self, Notice, Owner, Phase, Session, State};
+
+use super::admission::{Resources, Waiter};
+use super::admitted::Exchange;
+use super::batching::Batching;
+use super::connection::Connection;
+use super::request_queue::{Class, RequestQueue, Turn};
+use super::tasks::Tasks;
+
+pub(super) struct Dispatcher<S, F> {
+    resources: Arc<Resources>,
+    /// By their handles.
+    connections: Vec<Option<Connection>>,
+    count: usize,
+    handshaking: usize,
+    start: S,
+    tasks: Tasks<F>,
+    /// A request that waits only for its connection to be unlocked.
+    admitted: Option<(Exchange, Class)>,
+    /// Only where the worker has a thread to itself.
+    batching: Option<Batching>,
+    /// When this round began.
+    now: Instant,
+    strained: bool,
+}
+
+impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
+    pub(super) fn new(resources: Arc<Resources>, batching: Option<Batching>, start: S) -> Self {
+        Self {
+            resources,
+            connections: Vec::new(),
+            count: 0,
+            handshaking: 0,
+            start,
+            tasks: Tasks::new(),
+            admitted: None,
+            batching,
+            now: driver::now(),
+            strained: false,
+        }
+    }
+
+    pub(super) fn insert(&mut self, connection: Connection) {
+        let index = connection.session.handle.0;
+        if self.connections.len() <= index {
+            self.connections.resize_with(index + 1, || None);
+        }
+        self.resources.tally.register(&connection.session);
+        self.connections[index] = Some(connection);
+        (self.count, self.handshaking) = (self.count + 1, self.handshaking + 1);
+    }
+
+    pub(super) fn connections(&self) -> impl Iterator<Item = &Connection> {
+        self.connections.iter().flatten()
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// How many connections are in their handshake.
+    pub(super) fn handshaking(&self) -> usize {
+        self.handshaking
+    }
+
+    /// Runs the requests that have been woken and starts some that wait, given how many datagrams have come
+    /// without a pause. Says whether the worker is strained.
+    pub(super) fn begin_round(&mut self, now: Instant, backlog: usize) -> bool {
+        self.tasks.poll_woken();
+        let mut queue = self.resources.queue.lock();
+        queue.begin_round(backlog);
+        (self.now, self.strained) = (now, queue.is_strained(now));
+        drop(queue);
+        while let Some(turn) = { self.resources.queue.lock().next(now) } {
+            match turn {
+                Turn::Start(Waiter::Http3(exchange)) => self.start(exchange),
+                Turn::Start(Waiter::Tcp(start)) => {
+                    self.resources.tally.count(|stats| stats.requests += u64::from(start.send(()).is_ok()));
+                }
+                Turn::Shed { request, interactive } => {
+                    if let Waiter::Http3(mut exchange) = request {
+                        exchange.responder.sender.reject();
+                    }
+                    self.resources.count_shed(interactive);
+                }
+            }
+        }
+        self.strained
+    }
+
+    /// Runs the requests that have been started or woken since the round began.
+    pub(super) fn run_requests(&mut self) {
+        self.tasks.poll_started();
+        self.tasks.poll_woken();
+    }
+
+    /// Has `worker` woken when there is more to do, and says `false` if there is already.
+    pub(super) fn park(&self, worker: &Waker) -> bool {
+        self.resources.round_wanted.register(worker);
+        self.tasks.park(worker) && !self.resources.queue.lock().is_busy()
+    }
+
+    /// A request that has been cancelled by now never reaches the service.
+    fn start(&mut self, exchange: Exchange) {
+        if exchange.responder.sender.poll_stopped(&mut Context::from_waker(Waker::noop())).is_ready() {
+            return;
+        }
+        self.resources.tally.count(|stats| stats.requests += 1);
+        // A panic has been printed, and has reset the request's stream.
+        if let Ok(Some(future)) = catch_unwind(AssertUnwindSafe(|| (self.start)(exchange))) {
+            self.tasks.start(future);
+        }
+    }
+}
+
+impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Owner for Dispatcher<S, F> {
+    fn notice(&mut self, session: &Arc<Session>, state: &mut State, notice: Notice) {
+        let (resources, now) = (&self.resources, self.now);
+        let Some(Some(connection)) = self.connections.get_mut(session.handle.0) else { return };
+        if connection.handshaking {
+            let closed = matches!(state.phase, Phase::Closed(_)) || state.h3.quic().is_closed();
+            if closed || !state.h3.quic().is_handshaking() {
+                connection.handshaking = false;
+                self.handshaking -= 1;
+                resources.tally.count(|stats| stats.handshakes += u64::from(!closed));
+            }
+        }
+        match notice {
+            Notice::Request(id, head) => self.admitted = connection.admit(resources, state, now, id, head),
+            Notice::Refused => resources.count_shed(false),
+            Notice::Failed => connection.quota.on_cancel(now),
+            Notice::Advanced => {
+                connection.quota.account.settle(&mut state.h3);
+                // A late acknowledgement is then the worker's own doing, and copies would make it later.
+                state.h3.quic_mut().pause_repair(self.strained);
+                self.batching.iter_mut().for_each(|batching| batching.on_visit(now, session.handle));
+            }
+            Notice::Status => {}
+            Notice::Gone => {
+                resources.tally.retire(session, &state.h3.stats());
+                resources.tally.count(|stats| stats.panics += u64::from(state.wrecked));
+                self.connections[session.handle.0] = None;
+                self.count -= 1;
+            }
+        }
+    }
+
+    fn after_request(&mut self) {
+        let Some((exchange, class)) = self.admitted.take() else { return };
+        let mut queue = self.resources.queue.lock();
+        if queue.try_start(class) {
+            drop(queue);
+            self.start(exchange);
+        } else {
+            queue.join(self.now, class, Waiter::Http3(exchange));
+        }
+    }
+}
+
+impl<S, F> Drop for Dispatcher<S, F> {
+    /// The queue outlives the worker, for its statistics.
+    fn drop(&mut self) {
+        let _waiting = std::mem::replace(&mut *self.resources.queue.lock(), RequestQueue::new());
+    }
+}

@@ -1,0 +1,51 @@
+//! 1xx responses.
+
+use std::sync::Weak;
+
+use http::Response;
+use larkwire_h3::StreamId;
+use larkwire_runtime::driver::Session;
+use tokio::sync::mpsc;
+
+use super::heads;
+
+/// A request extension that sends 1xx responses, such as 103 Early Hints. HTTP/1.1 requests have none.
+#[derive(Clone)]
+pub struct Interim(Stream);
+
+#[derive(Clone)]
+enum Stream {
+    Http3(Weak<Session>, StreamId),
+    Http2(mpsc::Sender<Response<()>>),
+}
+
+impl Interim {
+    pub(super) fn http3(session: Weak<Session>, id: StreamId) -> Self {
+        Self(Stream::Http3(session, id))
+    }
+
+    pub(super) fn http2(queue: mpsc::Sender<Response<()>>) -> Self {
+        Self(Stream::Http2(queue))
+    }
+
+    /// Sends `response` if it is a 1xx, the final response has not begun, and the client is keeping up.
+    pub fn send(&self, response: Response<()>) {
+        let is_sent = match &self.0 {
+            _ if !response.status().is_informational() => false,
+            Stream::Http2(queue) => queue.try_send(response).is_ok(),
+            Stream::Http3(session, id) => session.upgrade().is_some_and(|session| {
+                let fields = heads::response_fields(&response.into_parts().0, None);
+                session.update(|state, now| state.h3.send_response(now, *id, &fields, false)).is_ok()
+            }),
+        };
+        if !is_sent {
+            tracing::debug!("an interim response was left out");
+        }
+    }
+}
+
+impl std::fmt::Debug for Interim {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Interim").finish_non_exhaustive()
+    }
+}

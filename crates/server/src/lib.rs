@@ -1,0 +1,178 @@
+//! Serves any tower service over HTTP/3, and over HTTP/2 and HTTP/1.1 where UDP is blocked.
+//!
+//! ```no_run
+//! # async fn run() -> Result<(), larkwire::BoxError> {
+//! use larkwire::{Server, tls::ServerTls};
+//!
+//! let app = axum::Router::new().route("/", axum::routing::get(async || "hello"));
+//! let tls = ServerTls::from_pem_files("cert.pem", "key.pem")?;
+//! let server = Server::builder(tls).bind("[::]:443".parse()?)?.serve(app)?;
+//! tokio::signal::ctrl_c().await?;
+//! server.drain(std::time::Duration::from_secs(30)).await;
+//! # Ok(()) }
+//! ```
+//!
+//! Each worker is a thread with its own runtime, socket, share of the memory budget and copy of the service.
+//! A connection stays on one worker for life, so workers share nothing on the way from packet to response.
+//!
+//! A request's future and its response body are polled by the worker itself, and dropped as soon as the client
+//! cancels or goes. Work that must finish regardless, or that runs for long without waiting, belongs in a task of its own.
+
+mod admission;
+mod admitted;
+mod allowance;
+mod batching;
+mod builder;
+mod cid;
+mod connection;
+mod dispatcher;
+mod exchange;
+mod extensions;
+mod handshake_queue;
+mod heads;
+mod interim;
+mod load;
+mod machine;
+mod memory;
+mod own_answers;
+mod request_queue;
+mod roster;
+mod sockets;
+mod stats;
+mod steering;
+mod target;
+mod tasks;
+mod tcp;
+mod upgrade;
+mod upload_limit;
+mod worker;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+use std::{fmt, thread};
+
+use larkwire_h3::Config;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use self::admission::Resources;
+pub use self::allowance::Allowance;
+pub use self::builder::{Builder, Listener};
+pub use self::extensions::{Peer, Protocol, Rejected};
+use self::heads::Mapped;
+pub use self::interim::Interim;
+pub use self::memory::Hold;
+pub use self::stats::Stats;
+pub use self::target::RawTarget;
+pub use self::upgrade::Upgrade;
+pub use self::upload_limit::UploadLimit;
+pub use larkwire_runtime::http2::receive::{Reader as Http2Body, start as receive_http2_body};
+pub use larkwire_runtime::http2::{check_http2_sections, mark_never_indexed, send_http2_body};
+use larkwire_runtime::tls::{self, ServerTls};
+
+/// A running server. Dropping it closes every connection at once; [`drain`](Self::drain) first to be gentle.
+#[must_use = "dropping a server stops it"]
+pub struct Server {
+    common: Arc<Common>,
+    workers: Vec<Arc<Resources>>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// What all workers of a server see. None of it is touched for a packet or a request.
+struct Common {
+    addr: SocketAddr,
+    settings: Mutex<Settings>,
+    mapped: Mapped,
+    draining: CancellationToken,
+    /// Cancelled when a drain runs out of time.
+    closing: CancellationToken,
+    stopping: CancellationToken,
+    /// Holds a token for each worker that has HTTP/3 connections to drain, and for each that has TCP ones.
+    serving: TaskTracker,
+}
+
+/// What a new connection is given.
+#[derive(Clone)]
+struct Settings {
+    quic_tls: Arc<rustls::ServerConfig>,
+    tcp_tls: Arc<rustls::ServerConfig>,
+    protocol: Arc<Config>,
+}
+
+impl Server {
+    /// Starts to configure a server.
+    pub fn builder(tls: ServerTls) -> Builder {
+        Builder::new(tls)
+    }
+
+    /// The address that it serves, over UDP and TCP alike.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.common.addr
+    }
+
+    /// Gives new connections another certificate. Open ones are not disturbed.
+    ///
+    /// Resets and connection IDs keep the keys that the server started with.
+    pub fn set_tls(&self, tls: ServerTls) {
+        let mut settings = self.common.settings.lock();
+        *settings = Settings::new(&tls, Config::clone(&settings.protocol));
+    }
+
+    /// Changes the further SETTINGS that new connections are sent.
+    pub fn set_extra_settings(&self, extra_settings: Vec<(u64, u64)>) {
+        let mut settings = self.common.settings.lock();
+        settings.protocol = Arc::new(Config { extra_settings, ..Config::clone(&settings.protocol) });
+    }
+
+    /// Totals over all workers. It visits every connection, on the caller's thread.
+    pub fn stats(&self) -> Stats {
+        let mut stats = Stats::default();
+        for resources in &self.workers {
+            resources.add_to(&mut stats);
+        }
+        stats
+    }
+
+    /// Refuses new connections, sends GOAWAY on the open ones, and waits for their requests to finish.
+    ///
+    /// Connections that outlast `grace` are closed. The workers' runtimes, and any tasks that the service has
+    /// spawned on them, run on until the server is dropped.
+    pub async fn drain(&self, grace: Duration) {
+        self.common.draining.cancel();
+        self.common.serving.close();
+        if tokio::time::timeout(grace, self.common.serving.wait()).await.is_err() {
+            self.common.closing.cancel();
+            self.common.serving.wait().await;
+        }
+    }
+}
+
+impl Drop for Server {
+    /// Waits for the workers, so that the port is free afterwards.
+    fn drop(&mut self) {
+        self.common.stopping.cancel();
+        for worker in self.threads.drain(..).filter(|worker| worker.thread().id() != thread::current().id()) {
+            // A worker's panic has already been printed.
+            let _ = worker.join();
+        }
+    }
+}
+
+impl fmt::Debug for Server {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Server").field("addr", &self.common.addr).finish_non_exhaustive()
+    }
+}
+
+impl Settings {
+    fn new(tls: &ServerTls, protocol: Config) -> Self {
+        Self {
+            quic_tls: tls.config(&[tls::H3]),
+            tcp_tls: tls.config(&[b"h2", b"http/1.1", b"http/1.0"]),
+            protocol: Arc::new(protocol),
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! What a server answers by itself, in place of its service.
+
+use bytes::Bytes;
+use http::header::{CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
+use http::{HeaderValue, Response, StatusCode};
+use larkwire_runtime::payment::{VERDICT, Verdict};
+use larkwire_runtime::shedding::SHEDDING;
+
+/// The request was shed.
+pub(super) fn busy() -> Response<Bytes> {
+    let text = "edge_busy: The edge is overloaded. This attempt was not processed.\n";
+    let mut response = answer(StatusCode::SERVICE_UNAVAILABLE, Verdict::Unavailable, text);
+    response.headers_mut().insert(RETRY_AFTER, HeaderValue::from(1));
+    response.headers_mut().insert(SHEDDING, HeaderValue::from_static("?1"));
+    response
+}
+
+/// The response's head is past the limit that the client has announced.
+pub(super) fn head_too_large() -> Response<Bytes> {
+    let text =
+        "head_too_large: The response has more headers than this client takes. The request may have run.\n";
+    answer(StatusCode::BAD_GATEWAY, Verdict::Unknown, text)
+}
+
+fn answer(status: StatusCode, verdict: Verdict, text: &'static str) -> Response<Bytes> {
+    Response::builder()
+        .status(status)
+        .header(VERDICT, verdict)
+        .header(CONTENT_TYPE, "text/plain; charset=utf-8")
+        .header(CONTENT_LENGTH, text.len())
+        .header(CACHE_CONTROL, "no-store")
+        .body(text.into())
+        .expect("the fields are valid")
+}

@@ -1,0 +1,96 @@
+//! A worker's TCP connections. They run as tasks of their own, and this is how it finds those that must make way.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use larkwire_runtime::driver;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use super::memory::{Account, Holder, SILENT};
+
+#[derive(Default)]
+pub(super) struct Roster(Mutex<FxHashMap<usize, Arc<Member>>>);
+
+pub(super) struct Member {
+    pub(super) account: Arc<Account>,
+    pub(super) activity: watch::Sender<Activity>,
+    pub(super) is_shaking_hands: AtomicBool,
+    /// Cancelled when the connection must close at once.
+    pub(super) closing: CancellationToken,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Activity {
+    pub(super) running: usize,
+    /// When a request last came or ended.
+    pub(super) since: Instant,
+}
+
+impl Roster {
+    pub(super) fn join(&self, account: Arc<Account>, closing: CancellationToken) -> Arc<Member> {
+        let activity = watch::Sender::new(Activity { running: 0, since: driver::now() });
+        let member = Arc::new(Member { account, activity, is_shaking_hands: true.into(), closing });
+        self.0.lock().insert(Arc::as_ptr(&member).addr(), member.clone());
+        member
+    }
+
+    pub(super) fn leave(&self, member: &Arc<Member>) {
+        self.0.lock().remove(&Arc::as_ptr(member).addr());
+    }
+
+    /// A client that waits for an answer has nothing to say over TCP, so only one with no request is silent.
+    ///
+    /// A handshake costs a client nothing to begin, so no age would stop a flood of them. All that are unfinished count
+    /// as silent, but for the newest, which may hold `spared` bytes.
+    pub(super) fn holders(&self, now: Instant, mut spared: usize) -> Vec<Holder<Arc<Member>>> {
+        let holder = |member: &Arc<Member>| {
+            let Activity { running, since } = *member.activity.borrow();
+            let silent_for = if running == 0 { now.saturating_duration_since(since) } else { Duration::ZERO };
+            Holder {
+                connection: member.clone(),
+                bytes: member.account.bytes(),
+                silent_for,
+                is_surplus: false,
+            }
+        };
+        let mut holders: Vec<_> =
+            self.0.lock().values().filter(|member| !member.closing.is_cancelled()).map(holder).collect();
+        let mut unfinished: Vec<_> =
+            holders.iter_mut().filter(|holder| holder.connection.is_shaking_hands.load(Relaxed)).collect();
+        unfinished.sort_unstable_by_key(|holder| holder.silent_for);
+        for holder in unfinished {
+            if spared == 0 {
+                holder.silent_for += SILENT;
+            }
+            spared = spared.saturating_sub(holder.bytes);
+        }
+        holders
+    }
+}
+
+/// Makes surplus the connections that have had no request for longest, until the rest fit in `part`.
+pub(super) fn cut_down(holders: &mut [Holder<Arc<Member>>], part: usize) {
+    let mut held: usize = holders.iter().map(|holder| holder.bytes).sum();
+    holders.sort_unstable_by_key(|holder| Reverse(holder.silent_for));
+    for holder in holders {
+        if held > part && holder.connection.activity.borrow().running == 0 {
+            (holder.is_surplus, held) = (true, held - holder.bytes);
+        }
+    }
+}
+
+impl Member {
+    /// A request has come or ended, which changes the number that run by `change`.
+    pub(super) fn on_request(&self, change: isize) {
+        self.activity.send_modify(|activity| {
+            *activity =
+                Activity { running: activity.running.wrapping_add_signed(change), since: driver::now() };
+        });
+    }
+}

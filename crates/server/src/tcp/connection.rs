@@ -1,0 +1,205 @@
+//! What the requests of one TCP connection share, in either protocol.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::{self, HeaderValue};
+use http::uri::Authority;
+use http::{Request, Response};
+use http_body::{Frame, SizeHint};
+use http_body_util::{Either, Full};
+use larkwire_h3::{Config, Priority, Timeouts};
+use larkwire_runtime::{Body, BoxError, driver};
+use tokio::time::timeout;
+use tower_service::Service;
+
+use super::front::Front;
+use super::rewrite;
+use super::socket::Limits;
+use crate::admission::Quota;
+use crate::memory::Hold;
+use crate::request_queue::Class;
+use crate::roster::Member;
+use crate::{Allowance, Peer, heads, own_answers};
+
+/// What a running request is taken to hold in hyper or h2 and in the service, and for each of its fields.
+const REQUEST_BYTES: usize = 48 * 1024;
+const FIELD_BYTES: usize = 256;
+/// A field is held as it was read, as it was parsed, and as a proxy passes it on.
+const FIELD_COPIES: usize = 3;
+
+pub(super) type ResponseBody<B> = Either<Running<B>, Full<Bytes>>;
+
+pub(super) struct TcpConnection<S> {
+    front: Rc<Front<S>>,
+    pub(super) config: Config,
+    peer: Peer,
+    quota: RefCell<Quota>,
+    pub(super) member: Arc<Member>,
+    pub(super) limits: Rc<Limits>,
+}
+
+/// A request's memory, and its count as running. Both last until its last byte has left hyper or h2.
+pub(super) struct Admission {
+    hold: Hold,
+    class: Class,
+    member: Arc<Member>,
+}
+
+impl Admission {
+    pub(super) fn is_interactive(&self) -> bool {
+        self.hold.is_interactive()
+    }
+}
+
+impl Drop for Admission {
+    fn drop(&mut self) {
+        self.member.on_request(-1);
+    }
+}
+
+pin_project_lite::pin_project! {
+    /// A response body, whose request counts as running until it is dropped.
+    pub(super) struct Running<B> {
+        #[pin]
+        body: B,
+        _admission: Rc<Admission>,
+    }
+}
+
+impl<S> TcpConnection<S> {
+    pub(super) fn new(
+        front: Rc<Front<S>>,
+        config: Config,
+        peer: Peer,
+        member: Arc<Member>,
+        limits: Rc<Limits>,
+    ) -> Self {
+        let quota = RefCell::new(Quota::new(member.account.clone(), driver::now()));
+        Self { front, config, peer, quota, member, limits }
+    }
+
+    /// `None` if the server is too busy. Up to `window` bytes of the request's body may arrive unread.
+    pub(super) fn admit(&self, request: &Request<Body>, window: usize) -> Option<Rc<Admission>> {
+        let interactive = Priority::from_lines(request.headers().get_all("priority"))
+            .interactive()
+            .unwrap_or(!request.method().is_safe());
+        let (uri, headers) = (request.uri(), request.headers());
+        let text = headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum::<usize>()
+            + request.method().as_str().len()
+            + uri.authority().map_or(0, |it| it.as_str().len())
+            + uri.path_and_query().map_or(0, |it| it.as_str().len());
+        let bytes = REQUEST_BYTES + section_cost(headers.len(), text) + window;
+        let admitted =
+            self.quota.borrow_mut().admit(&self.front.resources, driver::now(), bytes, interactive);
+        self.member.on_request(admitted.is_some().into());
+        self.report_breach();
+        admitted.map(|(hold, class)| Rc::new(Admission { hold, class, member: self.member.clone() }))
+    }
+
+    pub(super) fn report_breach(&self) {
+        self.front.resources.report_breach();
+    }
+
+    pub(super) async fn answer<B>(
+        &self,
+        mut request: Request<Body>,
+        admission: Option<Rc<Admission>>,
+    ) -> Result<Response<ResponseBody<B>>, BoxError>
+    where
+        S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone,
+    {
+        let alt_svc = alt_svc(&request);
+        let mut response = if let Some(admission) = admission
+            && self.front.resources.take_turn(admission.class).await
+        {
+            rewrite::restore(&mut request);
+            request.extensions_mut().insert(self.peer);
+            request.extensions_mut().insert(Allowance::new(&admission.hold, None));
+            heads::join_cookies(request.headers_mut())?;
+            let mut service = self.front.service.clone();
+            poll_fn(|cx| service.poll_ready(cx).map_err(Into::into)).await?;
+            let response = service.call(request).await.map_err(Into::into)?;
+            response.map(|body| Either::Left(Running { body, _admission: admission }))
+        } else {
+            refusal(&request).map(|text| Either::Right(Full::new(text)))
+        };
+        response.headers_mut().entry(header::ALT_SVC).or_insert(alt_svc);
+        Ok(response)
+    }
+
+    /// Counts a request that the client cancelled before its answer.
+    pub(super) fn on_cancel(&self) {
+        self.quota.borrow_mut().on_cancel(driver::now());
+    }
+
+    /// How long the client may take nothing of this response.
+    pub(super) fn stall_limit<B>(&self, response: &Response<B>) -> Duration {
+        response.extensions().get::<Timeouts>().unwrap_or(&self.config.timeouts).body_stall
+    }
+
+    pub(super) fn is_draining(&self) -> bool {
+        self.front.common.draining.is_cancelled()
+    }
+
+    /// Returns once the server drains.
+    pub(super) async fn draining(&self) {
+        // Polling a token takes its lock.
+        self.front.common.draining.child_token().cancelled().await;
+    }
+
+    /// Returns once no request has run for `limit`, from now on. That also bounds a head that trickles in.
+    pub(super) async fn idle_for(&self, limit: Duration) {
+        let mut activity = self.member.activity.subscribe();
+        while activity.wait_for(|activity| activity.running == 0).await.is_ok()
+            && timeout(limit, activity.changed()).await.is_ok()
+        {}
+    }
+}
+
+/// What a head or trailers are charged, which have so many fields and bytes.
+pub(super) fn section_cost(fields: usize, bytes: usize) -> usize {
+    fields * FIELD_BYTES + bytes * FIELD_COPIES
+}
+
+/// Tells the client that its request was not processed.
+pub(super) fn refusal(request: &Request<Body>) -> Response<Bytes> {
+    let mut response = own_answers::busy();
+    response.headers_mut().insert(header::ALT_SVC, alt_svc(request));
+    response
+}
+
+/// Offers HTTP/3 on the port that the client used, which behind a port mapping is not the server's own.
+fn alt_svc(request: &Request<Body>) -> HeaderValue {
+    let host = || Authority::try_from(request.headers().get(header::HOST)?.as_bytes()).ok();
+    match request.uri().authority().map_or_else(|| host()?.port_u16(), Authority::port_u16) {
+        None => HeaderValue::from_static("h3=\":443\"; ma=86400"),
+        Some(port) => HeaderValue::try_from(format!("h3=\":{port}\"; ma=86400")).expect("a port is digits"),
+    }
+}
+
+impl<B: http_body::Body> http_body::Body for Running<B> {
+    type Data = B::Data;
+    type Error = B::Error;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
+        self.project().body.poll_frame(cx)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}

@@ -1,0 +1,234 @@
+//! One HTTP/1.1 connection, which hyper speaks, and the tunnel that it may become.
+
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::pin::{Pin, pin};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use futures_util::stream;
+use http::header::{CONNECTION, CONTENT_LENGTH, HeaderValue, UPGRADE};
+use http::{Method, Request, Response, StatusCode};
+use http_body::{Body as _, Frame, SizeHint};
+use http_body_util::{BodyExt, Either, Empty, StreamBody};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use larkwire_runtime::rewritten::Rewritten;
+use larkwire_runtime::{Body, BoxError, semantics};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tower_service::Service;
+
+use super::connection::{ResponseBody, TcpConnection};
+use super::flushed::Flushed;
+use super::rewrite::{self, MAX_FIELDS, Position};
+use super::trailers::{self, Trailed};
+use super::{BUFFER_BYTES, Stream};
+use crate::Upgrade;
+
+/// Only a response can tell a client of a drain. So one that is sending a request after another has time for the next.
+const NEXT_REQUEST: Duration = Duration::from_secs(1);
+
+/// The two directions of a connection that has switched protocols.
+type Tunnel<B> = (ResponseBody<B>, mpsc::Sender<Bytes>);
+
+/// A request's body, which tells when all of it has been read.
+struct Upload {
+    body: Incoming,
+    has_ended: Arc<AtomicBool>,
+}
+
+pub(super) async fn serve<S, B>(client: Rc<TcpConnection<S>>, stream: Stream) -> Result<(), BoxError>
+where
+    S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
+    B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
+{
+    let (position, requests, tunnel) = (Rc::<Position>::default(), Cell::new(0), RefCell::new(None));
+    let service = hyper::service::service_fn(|request| {
+        requests.update(|requests| requests + 1);
+        Box::pin(answer(&client, request, (requests.get(), &position), &tunnel))
+    });
+    let (linger, head_limit) = (&client.limits.linger, client.config.headers.section_bytes);
+    let stream = TokioIo::new(Rewritten::new(stream, rewrite::Http1::new(head_limit, position.clone())));
+    let mut builder = http1::Builder::new();
+    builder.header_read_timeout(None).max_headers(MAX_FIELDS).max_buf_size(BUFFER_BYTES.max(head_limit));
+    let mut connection = builder.serve_connection(stream, service);
+    let drained = async {
+        client.draining().await;
+        if position.heads.get() == 0 {
+            // A client connects in order to send a request.
+            let mut activity = client.member.activity.subscribe();
+            _ = timeout(client.config.handshake_limit, activity.changed()).await;
+        }
+        client.idle_for(NEXT_REQUEST).await;
+        while position.is_in_head.get() {
+            client.idle_for(NEXT_REQUEST).await;
+        }
+    };
+    let is_idle = tokio::select! {
+        biased;
+        result = &mut connection => result.map(|()| false),
+        () = client.idle_for(client.config.quic.idle_timeout) => Ok(true),
+        () = drained => Ok(true),
+    };
+    let is_idle = match is_idle {
+        Err(error) if error.is_user() && !client.limits.resets.get() => {
+            // A response has broken. With an upload unread, a close at once would be a reset, and lose its start.
+            let mut socket = connection.into_parts().io.into_inner().into_inner().into_inner().0;
+            socket.shutdown().await?;
+            return Err(error.into());
+        }
+        is_idle => is_idle?,
+    };
+    if is_idle {
+        // An idle client is sending nothing, and would hold up a drain by not noticing the close.
+        linger.set(None);
+        Pin::new(&mut connection).graceful_shutdown();
+        tokio::select! {
+            result = &mut connection => result?,
+            () = client.idle_for(client.config.handshake_limit) => return Ok(()),
+        }
+    }
+    let Some(tunnel) = tunnel.take() else { return Ok(()) };
+    let parts = connection.into_parts();
+    // The tunnel reads on by itself, where lingering would take its bytes.
+    linger.set(None);
+    carry(tunnel, parts.read_buf, parts.io.into_inner(), client.config.handshake_limit).await
+}
+
+/// Answers the connection's request of this `number`, counted from 1.
+async fn answer<S, B>(
+    client: &TcpConnection<S>,
+    request: Request<Incoming>,
+    (number, position): (u64, &Rc<Position>),
+    tunnel: &RefCell<Option<Tunnel<B>>>,
+) -> Result<Response<Either<Flushed<Trailed<ResponseBody<B>>>, Empty<Bytes>>>, BoxError>
+where
+    S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone,
+    B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
+{
+    let has_ended = Arc::new(AtomicBool::new(request.body().is_end_stream()));
+    let mut request = request.map(|body| Body::new(Upload { body, has_ended: has_ended.clone() }));
+    let asks_upgrade = request.headers().contains_key(UPGRADE)
+        && request.headers().get_all(CONNECTION).iter().any(names_upgrade)
+        && request.version() == http::Version::HTTP_11
+        && request.body().as_bytes().is_some();
+    let incoming = asks_upgrade.then(|| {
+        let (sender, mut receiver) = mpsc::channel(1);
+        let frames = stream::poll_fn(move |cx| {
+            receiver.poll_recv(cx).map(|data| data.map(Frame::data).map(Ok::<_, Infallible>))
+        });
+        request.extensions_mut().insert(Upgrade::new(Body::new(StreamBody::new(frames))));
+        sender
+    });
+    let (takes_trailers, is_head) = (trailers::are_asked_for(&request), request.method() == Method::HEAD);
+    let has_chunks = request.version() == http::Version::HTTP_11;
+    let admission = client.admit(&request, 0);
+    position.unflushed.borrow_mut().extend(admission.clone().map(|admission| admission as _));
+    let mut response = client.answer(request, admission).await?;
+    client.limits.stall.set(client.stall_limit(&response));
+    let has_length =
+        response.headers().contains_key(CONTENT_LENGTH) || response.body().size_hint().exact().is_some();
+    client.limits.resets.set(!has_chunks && !has_length);
+    // hyper closes the connection if the rest of a body is not read, whatever the response has said. It takes time
+    // that is quadratic in the length of a head that does not come whole.
+    let is_lost = position.is_lost.get() && number >= position.heads.get();
+    let is_last = client.is_draining() || !has_ended.load(Relaxed) || is_lost;
+    let switches = response.status() == StatusCode::SWITCHING_PROTOCOLS;
+    position.on_answer(number, switches);
+    if is_last && !switches {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    Ok(match incoming.filter(|_| switches) {
+        Some(incoming) => response.map(|body| {
+            tunnel.replace(Some((body, incoming)));
+            Either::Right(Empty::new())
+        }),
+        None => {
+            let may_trail = takes_trailers && !semantics::is_bodiless(is_head, response.status());
+            trailers::allow(response, may_trail.then(|| position.clone()))
+                .map(|body| Either::Left(Flushed::new(body, position.clone())))
+        }
+    })
+}
+
+impl http_body::Body for Upload {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(cx)).transpose()?;
+        if frame.as_ref().is_none_or(Frame::is_trailers) || self.body.is_end_stream() {
+            self.has_ended.store(true, Relaxed);
+        }
+        Poll::Ready(frame.map(Ok))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+fn names_upgrade(connection: &HeaderValue) -> bool {
+    connection
+        .as_bytes()
+        .split(|&byte| byte == b',')
+        .any(|option| option.trim_ascii().eq_ignore_ascii_case(b"upgrade"))
+}
+
+/// Carries bytes both ways. `early` came with the request.
+///
+/// Once the service's side has ended, the client's may go on until the service has taken nothing for `linger`.
+async fn carry<B>(
+    (outgoing, incoming): Tunnel<B>,
+    early: Bytes,
+    stream: impl AsyncRead + AsyncWrite,
+    linger: Duration,
+) -> Result<(), BoxError>
+where
+    B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
+{
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    let moved = &Cell::new(false);
+    let mut read = pin!(async move {
+        let mut data = BytesMut::from(early);
+        loop {
+            // What the service no longer wants is still read. Left unread, it would make the close a reset.
+            if !data.is_empty() && incoming.send(data.split().freeze()).await.is_ok() {
+                moved.set(true);
+            }
+            data.reserve(4096);
+            if !matches!(reader.read_buf(&mut data).await, Ok(1..)) {
+                break;
+            }
+        }
+    });
+    let mut write = pin!(async move {
+        let mut outgoing = pin!(outgoing);
+        while let Some(frame) = outgoing.frame().await {
+            writer.write_all(&frame?.into_data().unwrap_or_default()).await?;
+            writer.flush().await?;
+        }
+        Ok(writer.shutdown().await?)
+    });
+    let written = tokio::select! {
+        written = &mut write => written,
+        () = &mut read => return write.await,
+    };
+    while timeout(linger, &mut read).await.is_err() && moved.take() {}
+    written
+}

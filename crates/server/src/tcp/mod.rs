@@ -1,0 +1,121 @@
+//! HTTP/2 and HTTP/1.1 over TLS, for networks that block UDP.
+
+mod connection;
+mod flushed;
+mod forward;
+mod front;
+mod http1;
+mod http2;
+mod rewrite;
+mod socket;
+mod streams;
+mod trailers;
+
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{Request, Response};
+use larkwire_h3::Config;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use tower_service::Service;
+
+use self::connection::TcpConnection;
+pub(super) use self::front::Front;
+use self::socket::Socket;
+use super::roster::{Member, Roster};
+use super::{Peer, Protocol};
+use larkwire_runtime::{Body, BoxError};
+
+/// TLS records, the buffers of hyper or h2, and the header tables.
+const CONNECTION_BYTES: usize = 192 * 1024;
+/// What they may buffer of one message.
+const BUFFER_BYTES: usize = 32 * 1024;
+
+type Stream = TlsStream<Socket>;
+
+/// Takes a connection off the roster, also if its service panics.
+struct Listed<'a>(&'a Roster, &'a Arc<Member>);
+
+impl Drop for Listed<'_> {
+    fn drop(&mut self) {
+        self.0.leave(self.1);
+    }
+}
+
+impl<S, B> Front<S>
+where
+    S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone + 'static,
+    B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
+{
+    /// Accepts connections until the server drains.
+    pub(super) async fn accept(self, listener: TcpListener) {
+        let front = Rc::new(self);
+        while let Some(accepted) = front.common.draining.run_until_cancelled(listener.accept()).await {
+            match accepted {
+                Ok((stream, addr)) => drop(tokio::task::spawn_local(front.clone().connection(stream, addr))),
+                Err(error) => {
+                    // Most often there are no file descriptors left, which takes time to mend.
+                    tracing::warn!(%error, "cannot accept a TCP connection");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+            // A crowd of handshakes takes turns with the clients already here.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn connection(self: Rc<Self>, stream: TcpStream, addr: SocketAddr) {
+        let Some(account) = self.resources.open(CONNECTION_BYTES).await else {
+            return self.resources.tally.count(|stats| stats.refused_connections += 1);
+        };
+        self.resources.tally.count(|stats| stats.tcp_connections += 1);
+        let member = self.resources.roster.join(account, self.common.closing.child_token());
+        let _listed = Listed(&self.resources.roster, &member);
+        tokio::select! {
+            // A connection that must close has one more turn, to say so.
+            biased;
+            served = self.serve(stream, addr, member.clone()) => {
+                _ = served.inspect_err(|error| tracing::debug!(%error, %addr, "a TCP connection failed"));
+            }
+            () = member.closing.cancelled() => {}
+        }
+        self.resources.tally.count(|stats| stats.tcp_connections -= 1);
+    }
+
+    async fn serve(
+        self: &Rc<Self>,
+        stream: TcpStream,
+        addr: SocketAddr,
+        member: Arc<Member>,
+    ) -> Result<(), BoxError> {
+        let settings = self.common.settings.lock().clone();
+        let config = &settings.protocol;
+        let handshake = TlsAcceptor::from(settings.tcp_tls.clone()).accept(Socket::new(stream, config)?);
+        let stream = timeout(config.handshake_limit, handshake).await??;
+        member.is_shaking_hands.store(false, Relaxed);
+        self.resources.tally.count(|stats| stats.handshakes += 1);
+
+        let limits = stream.get_ref().0.limits();
+        let client = |protocol| {
+            Rc::new(TcpConnection::new(
+                self.clone(),
+                Config::clone(config),
+                Peer::new(addr, protocol),
+                member,
+                limits,
+            ))
+        };
+        // Boxed, or each would carry the room for the other.
+        match stream.get_ref().1.alpn_protocol() {
+            Some(b"h2") => Box::pin(http2::serve(client(Protocol::Http2), stream)).await,
+            _ => Box::pin(http1::serve(client(Protocol::Http1), stream)).await,
+        }
+    }
+}

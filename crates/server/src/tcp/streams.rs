@@ -1,0 +1,133 @@
+//! What h2 holds for the streams of one connection. It does not say, so this follows the frames that pass.
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+
+use larkwire_runtime::http2::sections::Observer;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use super::connection::section_cost;
+use crate::memory::{Account, Hold};
+
+/// A stream and its queued frames, in tables that never shrink.
+const STREAM_BYTES: usize = 1536;
+/// A stream that is reset stays in h2's queues until they move, which is up to the client.
+const ABANDONED_BYTES: usize = 512;
+/// This much of both is part of every connection's charge.
+const INCLUDED_BYTES: usize = 64 * 1024;
+/// Trailers up to this are part of every request's charge.
+const INCLUDED_TRAILER_BYTES: usize = 8 * 1024;
+
+pub(super) struct Streams {
+    account: Arc<Account>,
+    /// Those whose last frame has yet to be written.
+    open: RefCell<FxHashMap<u32, Open>>,
+    /// For each request that may still send trailers, whether it is interactive, and then their charge.
+    uploads: RefCell<FxHashMap<u32, (bool, Option<Hold>)>>,
+    newest: Cell<u32>,
+    /// Whether h2 has yet to hand over the newest. If another comes first, it has refused that one by itself.
+    is_unclaimed: Cell<bool>,
+    most_open: Cell<usize>,
+    abandoned: Cell<usize>,
+    charged: Cell<usize>,
+    data_frames: Cell<u64>,
+}
+
+struct Open {
+    is_answered: bool,
+    _gone: oneshot::Sender<()>,
+}
+
+impl Streams {
+    pub(super) fn new(account: Arc<Account>) -> Self {
+        let (open, uploads, newest, is_unclaimed, most_open, abandoned, data_frames) = Default::default();
+        let charged = Cell::new(INCLUDED_BYTES);
+        Self { account, open, uploads, newest, is_unclaimed, most_open, abandoned, charged, data_frames }
+    }
+
+    /// h2 has handed over a request. The receiver ends once the stream's last frame has left h2, or it is reset.
+    pub(super) fn accept(&self, id: u32) -> oneshot::Receiver<()> {
+        let (_gone, gone) = oneshot::channel();
+        self.is_unclaimed.set(false);
+        self.open.borrow_mut().insert(id, Open { is_answered: false, _gone });
+        self.most_open.set(self.most_open.get().max(self.open.borrow().len()));
+        self.charge();
+        gone
+    }
+
+    /// Until [`Self::end_upload`], the request's trailers are charged to it.
+    pub(super) fn begin_upload(&self, id: u32, interactive: bool) {
+        self.uploads.borrow_mut().insert(id, (interactive, None));
+    }
+
+    pub(super) fn end_upload(&self, id: u32) {
+        self.uploads.borrow_mut().remove(&id);
+    }
+
+    /// A frame has been queued for the stream.
+    pub(super) fn on_answer(&self, id: u32) {
+        self.open.borrow_mut().entry(id).and_modify(|open| open.is_answered = true);
+    }
+
+    /// How many streams h2 may have kept after their end.
+    pub(super) fn abandoned(&self) -> usize {
+        self.abandoned.get()
+    }
+
+    /// It grows while any response moves.
+    pub(super) fn progress(&self) -> u64 {
+        self.data_frames.get()
+    }
+
+    fn abandon(&self) {
+        self.abandoned.set(self.abandoned.get() + 1);
+        self.charge();
+    }
+
+    fn charge(&self) {
+        let bytes = self.most_open.get() * STREAM_BYTES + self.abandoned.get() * ABANDONED_BYTES;
+        if let Some(more) = bytes.checked_sub(self.charged.get()) {
+            self.charged.set(bytes);
+            self.account.grow(more);
+        }
+    }
+}
+
+impl Observer for Streams {
+    fn opens(&self, id: u32) -> bool {
+        let is_new = id > self.newest.get();
+        if is_new {
+            self.newest.set(id);
+            if self.is_unclaimed.replace(true) {
+                self.abandon();
+            }
+        }
+        is_new
+    }
+
+    fn has_room(&self, id: u32, fields: usize, bytes: usize) -> bool {
+        let cost = section_cost(fields, bytes);
+        cost <= INCLUDED_TRAILER_BYTES
+            || self.uploads.borrow_mut().get_mut(&id).is_some_and(|(interactive, hold)| {
+                hold.is_none() && {
+                    *hold = self.account.reserve(cost, *interactive);
+                    hold.is_some()
+                }
+            })
+    }
+
+    fn on_reset(&self, id: u32) {
+        if self.open.borrow_mut().remove(&id).is_some_and(|open| open.is_answered) {
+            self.abandon();
+        }
+    }
+
+    fn on_data_written(&self) {
+        self.data_frames.set(self.data_frames.get() + 1);
+    }
+
+    fn on_end_written(&self, id: u32) {
+        self.open.borrow_mut().remove(&id);
+    }
+}
