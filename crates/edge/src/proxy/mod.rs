@@ -1,0 +1,135 @@
+//! The service that each worker runs: one request in, one response out, through five phases.
+//!
+//! | Phase | Where | Gives |
+//! | --- | --- | --- |
+//! | Route | [`route`] | A [`Job`] |
+//! | Take the body | `first_bytes`, `payments` | The body, as a backend will get it |
+//! | Answer from a store | `payments` | An answer, or the right to ask a backend |
+//! | Upstream | `backend` | The backend's response |
+//! | Finish | [`finish`] | The response, counted and logged |
+//!
+//! Any phase may end a request with a [`Refusal`], which goes straight to the last.
+
+mod finish;
+mod route;
+
+use std::convert::Infallible;
+use std::future::ready;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use http::{Request, Response, StatusCode};
+use larkwire::Body;
+use larkwire::payment::STAMP;
+use larkwire::server::Peer;
+use parking_lot::Mutex;
+
+use self::finish::Visit;
+use self::route::Job;
+use crate::backend::Delivery;
+use crate::buffer::SMALL_BODY_BYTES;
+use crate::first_bytes::{self, Kind};
+use crate::head::Head;
+use crate::metrics::Metrics;
+use crate::payments::{self, Keyed, Payments};
+use crate::progress::Progress;
+use crate::refusal::{Answer, Refusal};
+use crate::routes::{Route, Routes};
+
+#[derive(Clone)]
+pub(crate) struct Proxy(Rc<Worker>);
+
+/// What a reload swaps. Each worker has its own, so the lock is free.
+#[derive(Default)]
+#[repr(align(128))]
+pub(crate) struct Live {
+    pub(crate) routes: Routes,
+    pub(crate) access_log: bool,
+}
+
+struct Worker {
+    live: Arc<Mutex<Live>>,
+    payments: Arc<Payments>,
+    metrics: Arc<Metrics>,
+}
+
+impl Proxy {
+    pub(crate) fn new(live: Arc<Mutex<Live>>, payments: Arc<Payments>, metrics: Arc<Metrics>) -> Self {
+        Self(Rc::new(Worker { live, payments, metrics }))
+    }
+}
+
+impl tower_service::Service<Request<Body>> for Proxy {
+    type Response = Response<Body>;
+    type Error = Infallible;
+    type Future = Pin<Box<dyn Future<Output = Result<Response<Body>, Infallible>>>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
+        Poll::Ready(Ok(()))
+    }
+
+    /// Each job has a future of its own, so that a read does not carry the room for a payment.
+    fn call(&mut self, request: Request<Body>) -> Self::Future {
+        let worker = self.0.clone();
+        let (mut parts, body) = request.into_parts();
+        let peer = *parts.extensions.get::<Peer>().expect("the server adds it to every request");
+        let live = worker.live.lock();
+        let route = route::find(&live.routes, &mut parts);
+        let mut visit = Visit::begin(route.as_ref().ok().cloned());
+        if live.access_log {
+            visit.log(peer, &parts);
+        }
+        drop(live);
+        match route::job(&parts, &body, &peer, route) {
+            Err(refusal) => Box::pin(ready(worker.finish(&visit, Err(refusal)))),
+            Ok(Job::Stamp) => Box::pin(ready(worker.finish(&visit, worker.stamp()))),
+            Ok(Job::KeyIsOptional) => Box::pin(ready(worker.finish(&visit, Ok(no_content())))),
+            Ok(Job::Status(keyed)) => {
+                Box::pin(async move { worker.finish(&visit, worker.payments.status(&keyed).await) })
+            }
+            Ok(Job::Pay(keyed, head, route)) => {
+                Box::pin(async move { worker.finish(&visit, worker.pay(keyed, head, body, route).await) })
+            }
+            Ok(Job::Forward(mut head, route)) => {
+                let kind = Kind::of(&parts.headers);
+                Box::pin(async move { worker.finish(&visit, forward(&mut head, body, kind, &route).await) })
+            }
+        }
+    }
+}
+
+impl Worker {
+    async fn pay(&self, keyed: Box<Keyed>, head: Head, body: Body, route: Arc<Route>) -> Answer {
+        let (body, progress) = Progress::watch(body);
+        let read = progress.timeout(*route.rules.body_timeout, payments::read_body(body, &head));
+        let (body, charge) = read.await.ok_or(Refusal::SLOW_BODY)??;
+        self.payments.clone().pay((keyed, head, body), route, charge).await
+    }
+
+    fn stamp(&self) -> Answer {
+        let mut response = no_content();
+        response.headers_mut().insert(STAMP, self.payments.stamp().ok_or(Refusal::LEDGER_DOWN)?.into());
+        self.payments.add_slots(response.headers_mut());
+        Ok(response)
+    }
+
+    fn finish(&self, visit: &Visit, answer: Answer) -> Result<Response<Body>, Infallible> {
+        Ok(visit.finish(answer, &self.payments, &self.metrics))
+    }
+}
+
+fn no_content() -> Response<Body> {
+    let mut response = Response::new(Body::empty());
+    *response.status_mut() = StatusCode::NO_CONTENT;
+    response
+}
+
+async fn forward(head: &mut Head, mut body: Body, kind: Kind, route: &Route) -> Answer {
+    let _charge;
+    if head.length.is_none_or(|length| length <= SMALL_BODY_BYTES as u64) && body.as_bytes().is_none() {
+        (body, _charge) = first_bytes::read(head, body, kind, route).await?;
+    }
+    route.pool.send(head, body, Delivery::of(head), &route.rules).await
+}
