@@ -216,7 +216,7 @@ class System:
         """
         for pool in ("http", "h2c"):
             text += f"pool.{pool}.backends = {json.dumps([f'{pool}://{backend}' for backend in backends])}\n"
-        more = "backend_reads_body_first = true\n" * setup.reads_first
+        more = "refused_statuses = [401]\n" + "backend_reads_body_first = true\n" * setup.reads_first
         # As the changelog says to, since the records of 0.1.0 do not cover these headers.
         more += f"ignored_headers = {json.dumps(NAMELESS)}\n" * upgraded
         for pool in ("http", "h2c"):

@@ -1,5 +1,7 @@
 # F40: a handler's 307 or 408 freed its key
 
+Superseded by [stated-refusals.md](../stated-refusals.md).
+
 The leads tester and the payments tester found it. A handler charged and then redirected with its framework's default 307, or
 timed out with 408. The edge said that it had not run, and a retry charged again.
 

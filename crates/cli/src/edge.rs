@@ -21,7 +21,7 @@ use crate::values::address;
 )]
 pub(crate) struct Args {
     /// A TOML file, in place of the flags below
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["listen", "backend", "cert", "key", "workers", "admin"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["listen", "backend", "cert", "key", "workers", "admin", "refused_statuses"])]
     config: Option<PathBuf>,
     /// The address for HTTP/3, and for HTTP/2 and HTTP/1.1 over TLS
     #[arg(long, value_name = "ADDR", value_parser = address, required_unless_present = "config")]
@@ -49,9 +49,24 @@ pub(crate) struct Args {
     /// The address for /metrics, /health and /ready [default: a free port on loopback]
     #[arg(long, value_name = "ADDR", value_parser = address)]
     admin: Option<SocketAddr>,
+    /// The statuses that the backend gives only before it acts, such as 401,429, or `none`. They free a payment's key,
+    /// and any other is stored as its result [default: none]
+    #[arg(long, value_name = "STATUSES", value_parser = statuses)]
+    refused_statuses: Option<Statuses>,
     /// Checks the settings and the files that they name, and exits
     #[arg(long)]
     check: bool,
+}
+
+#[derive(Clone)]
+struct Statuses(Vec<u16>);
+
+fn statuses(text: &str) -> Result<Statuses, &'static str> {
+    if matches!(text.trim(), "" | "none") {
+        return Ok(Statuses(Vec::new()));
+    }
+    let codes: Result<_, _> = text.split(',').map(|code| code.trim().parse()).collect();
+    codes.map(Statuses).map_err(|_| "write statuses with commas between them, such as 401,429, or `none`")
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -106,6 +121,7 @@ impl Args {
                 ledger,
                 workers: self.workers,
                 admin: self.admin,
+                refused_statuses: self.refused_statuses.clone().map(|statuses| statuses.0),
             }),
         };
         Ok(config?.in_zone(self.zone.clone()))

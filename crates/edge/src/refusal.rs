@@ -55,7 +55,7 @@ refusals! {
     MAY_BE_LOST: Stale, 412, "may_be_lost", "The ledger has lost keys, and this may be one of them, so its outcome cannot be checked.";
     TOO_OLD: Stale, 412, "too_old", "This request began before the oldest key on record, so its outcome cannot be checked.";
     MISMATCH: Mismatch, 422, "mismatch", "This key was used with another method, path, query, body or operation. That request may have run: ask for its status before paying with a new key.";
-    TAKEN: Taken, 403, "taken", "This key is in use under other credentials, headers or cookies. If that request was yours, it may have run.";
+    TAKEN: Taken, 403, "taken", "This key is in use under other credentials, headers or cookies. If that request was yours, it may have run. The route's `caller_headers` can name the only headers that must stay the same.";
     RUNNING: Running, 409, "running", "An earlier attempt is still running. Ask again with the same key.";
     COMPLETED: Completed, 410, "completed", "This request ran, but its response was not kept.";
     WITHHELD: Completed, 410, "withheld", "A request with this key has run. Send that request again, with its key, to get its response.";
@@ -65,8 +65,7 @@ refusals! {
     BACKEND_TIMEOUT: Unknown, 504, "backend_timeout", "The backend did not answer in time. The request may have run.";
     UPLOAD_STALLED: Unknown, 408, "upload_stalled", "The request body stopped coming. The backend has its start, so the request may have run.";
     UNFRAMED: Unknown, 502, "unframed", "The backend gave its response neither a length nor chunks, so it may have been cut short. The request may have run.";
-    REDIRECTED: Unknown, 502, "redirected", "This request was redirected, and may have run there. Send it again with its key, and follow the redirect.";
-    REDIRECTED_EARLIER: Unknown, 502, "redirected_earlier", "An earlier release of the edge redirected this request, and it may have run there. Send it with its key to where it was last redirected.";
+    REDIRECTED: Unknown, 502, "redirected", "An earlier release of the edge redirected this request, and it may have run there. Send it with its key to where it was last redirected.";
     NOT_STORED: Running, 409, "not_stored", "The response is waiting for the ledger. Ask again with the same key.";
     IN_DOUBT: Unknown, 502, "in_doubt", "This request may have run, and no response is on record. Do not send it with a new key.";
 }

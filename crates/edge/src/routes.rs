@@ -38,8 +38,7 @@ impl Routes {
     pub(crate) fn new(config: &Config, pools: &BTreeMap<&str, Arc<Pool>>, metrics: &Metrics) -> Self {
         let routes = config.routes.iter().map(|route| {
             let rules = route.settings.clone();
-            let host = rules.host.as_ref().map_or("", |host| host.as_str());
-            let meter = Arc::new(metrics.route(&format!("{host}{}/", *rules.path)));
+            let meter = Arc::new(metrics.route(&rules.name()));
             Arc::new(Route { rules, pool: pools[&*route.pool].clone(), users: route.users.clone(), meter })
         });
         let mut routes: Vec<_> = routes.collect();
@@ -122,7 +121,13 @@ impl Route {
         rules.hedge &= others.hedge;
         rules.backend_deduplicates &= others.backend_deduplicates;
         rules.backend_reads_body_first &= others.backend_reads_body_first;
-        rules.refused_statuses.retain(|own| others.refused_statuses.iter().any(|it| **it == **own));
+        if let Some(statuses) = &mut rules.refused_statuses {
+            statuses.retain(|own| others.refuses_with(**own));
+        }
+        rules.caller_headers = match (rules.caller_headers.take(), &others.caller_headers) {
+            (Some(own), Some(more)) => Some([own, more.clone()].concat()),
+            _ => None,
+        };
         rules.ignored_headers.retain(|own| others.ignored_headers.iter().any(|it| **it == **own));
         rules.ignored_cookies.retain(|own| others.ignored_cookies.contains(own));
         rules

@@ -38,11 +38,6 @@ suspend fun paymentSample() {
         checkout.sample(Client(config))
         assertEquals(listOf("paid 12.50") to 1, checkout.shown.toList() to count(name))
     }
-    test("the sample shows no receipt for a payment that was sent on unrun") { name ->
-        val checkout = Checkout("$URL/moved/$name")
-        checkout.sample(client)
-        assertEquals(listOf("pending") to 0, checkout.shown.toList() to count(name))
-    }
     test("a first send is not reported as not processed once a copy of its handle could run") { name ->
         val payment = Request("$URL/pay/$name", "POST")
         assertFailsWith<RequestException.NotProcessed> { cutOff.send(payment.copy(handle = client.prepare(payment))) }

@@ -39,7 +39,7 @@ workers = 1
 pool.test.backends = ["http://127.0.0.1:{test_port}"]
 pool.fast.backends = ["http://{fast}"]
 route = [
-    {{ path = "/", pool = "test", require_key = true, refused_statuses = [307, 401] }},
+    {{ path = "/", pool = "test", require_key = true, refused_statuses = [401] }},
     {{ path = "/open", pool = "test" }},
     {{ path = "/open/impatient", pool = "test", body_timeout = "2s" }},
     {{ path = "/bytes", pool = "fast" }},

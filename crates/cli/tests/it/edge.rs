@@ -6,6 +6,8 @@ use std::time::Duration;
 use larkwire_lab::stage::{Process, Stage};
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
 
 struct Site {
     stage: Stage,
@@ -169,4 +171,57 @@ async fn a_clean_stop_leaves_the_ledger_whole_in_its_one_file() {
     assert!(edge.terminate().await.unwrap().success());
     assert!(site.stage.file("ledger.db").exists() && !site.stage.file("ledger.db-wal").exists());
     assert!(site.configure("", "").arg("--check").output().await.unwrap().status.success());
+}
+
+/// Two attempts at one payment and one at another, at an edge with these flags before a backend that gives only 401.
+async fn verdicts_on_401(site: &Site, flags: &[&str], key: &str) -> Vec<String> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let backend = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            let _ = stream.read(&mut [0; 4096]).await;
+            let _ =
+                stream.write_all(b"HTTP/1.1 401 \r\ncontent-length: 0\r\nconnection: close\r\n\r\n").await;
+        }
+    });
+    let mut command = site.stage.command(["edge", "--listen", "127.0.0.1:0", "--backend", &backend]);
+    command.current_dir(site.stage.file("")).env_remove("RUST_LOG");
+    command.args(["--cert", "cert.pem", "--key", "key.pem", "--ledger", "ledger.db", "--workers", "1"]);
+    let mut edge = site.stage.serve("edge", command.args(flags)).await.unwrap();
+    let mut verdicts = Vec::new();
+    for key in [key, key, &format!("{key}-2")] {
+        let more = ["-i", "-X", "POST", "-H", &format!("idempotency-key: {key}"), "-H", "authorization: ann"];
+        let head = site.request(&edge, "/pay", &more).await;
+        let verdict = head.lines().find_map(|line| line.strip_prefix("larkwire-verdict: "));
+        verdicts.push(verdict.unwrap_or("none").to_owned());
+    }
+    edge.terminate().await.unwrap();
+    verdicts
+}
+
+#[tokio::test]
+async fn only_the_flag_lets_a_401_free_a_key_and_an_edge_without_it_says_so_once() {
+    for (flags, verdicts, warnings) in [
+        (&[][..], ["none", "replayed", "none"], 1),
+        (&["--refused-statuses", "none"], ["none", "replayed", "none"], 0),
+        (&["--refused-statuses", "401,429"], ["invalid"; 3], 0),
+    ] {
+        let site = Site::new().await;
+        assert_eq!(verdicts_on_401(&site, flags, "the-key-of-a-payment").await, verdicts, "{flags:?}");
+        assert_eq!(site.log().lines().filter(|line| line.contains("refused_statuses")).count(), warnings);
+    }
+}
+
+#[tokio::test]
+async fn the_flag_takes_no_redirect() {
+    let site = Site::new().await;
+    for (statuses, cause) in
+        [("401,307", "307 is a redirect"), ("200", "not an error"), ("4xx", "such as 401,429")]
+    {
+        let mut command =
+            site.stage.command(["edge", "--listen", "127.0.0.1:0", "--backend", "http://127.0.0.1:1"]);
+        command.args(["--cert", "cert.pem", "--key", "key.pem", "--check", "--refused-statuses", statuses]);
+        let output = command.output().await.unwrap();
+        assert!(!output.status.success() && crate::text(&output.stderr).contains(cause), "{output:?}");
+    }
 }

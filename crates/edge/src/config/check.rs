@@ -12,7 +12,9 @@ use larkwire::tls::{ClientTls, ServerTls};
 use toml::Spanned;
 
 use super::values::Location;
-use super::{Config, ConfigError, File, PoolConfig, PoolSettings, RouteConfig, RouteSettings};
+use super::{
+    Config, ConfigError, File, PoolConfig, PoolSettings, RouteConfig, RouteSettings, STATE_REFUSALS,
+};
 use crate::users::Users;
 
 /// Where settings came from, to resolve their paths and to place their errors.
@@ -142,6 +144,10 @@ impl Source<'_> {
             let place = (settings.host.clone().map(|host| host.0), settings.path.to_ascii_lowercase());
             if let Some(first) = seen.insert(place, self.line(route.span().start)) {
                 let cause = format!("the route on line {first} has the same host and path");
+                return Err(self.error(Some(route.span()), cause));
+            }
+            if settings.require_key && settings.refused_statuses.is_none() {
+                let cause = format!("a route with `require_key` must state {STATE_REFUSALS}");
                 return Err(self.error(Some(route.span()), cause));
             }
             let users = (settings.user.as_ref())

@@ -15,10 +15,6 @@ use toml::Spanned;
 use super::values::{BackendUrl, Header, Host, Locations, Prefix, RefusedStatus, Span, TableBytes, Target};
 use crate::users::UserSettings;
 
-/// The only status whose definition says that the request "has not been applied" (RFC 9110 section 15.5.2), and without
-/// which no payment could outlast its token. `journal/bugs/bug-F40-redirect-frees-the-key.md` has the others.
-const NOT_APPLIED: [StatusCode; 1] = [StatusCode::UNAUTHORIZED];
-
 #[derive(Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct File {
@@ -161,12 +157,15 @@ pub(crate) struct RouteSettings {
     pub(crate) stream_timeout: Span,
     pub(crate) hedge: bool,
     pub(crate) require_key: bool,
-    pub(crate) refused_statuses: Vec<RefusedStatus>,
+    /// `None` if the operator has not said. No status then frees a key, since only the backend's owner knows which come
+    /// before a handler acts. See `journal/stated-refusals.md`.
+    pub(crate) refused_statuses: Option<Vec<RefusedStatus>>,
     pub(crate) backend_deduplicates: bool,
     /// Lets a request whose body was still held go to another backend, so that a graceful restart leaves no payment in
     /// doubt. It is off because a handler that acts on the head alone would run twice after a reset on the way. Turn it
     /// on where handlers parse the body before they act. See `journal/proof-of-not-running.md`.
     pub(crate) backend_reads_body_first: bool,
+    pub(crate) caller_headers: Option<Vec<Header>>,
     pub(crate) credential_headers: Option<Vec<Header>>,
     pub(crate) credential_cookies: Option<Vec<String>>,
     pub(crate) ignored_headers: Vec<Header>,
@@ -176,6 +175,16 @@ pub(crate) struct RouteSettings {
 }
 
 impl RouteSettings {
+    /// Whether the operator has said that the backend gives `status` only before it acts.
+    pub(crate) fn refuses_with(&self, status: StatusCode) -> bool {
+        self.refused_statuses.iter().flatten().any(|refused| **refused == status)
+    }
+
+    /// Its host and prefix, for logs and metrics.
+    pub(crate) fn name(&self) -> String {
+        format!("{}{}/", self.host.as_ref().map_or("", |host| host.as_str()), *self.path)
+    }
+
     /// The default is under the client's, so that the edge's verdict arrives before the client gives up.
     pub(crate) fn head_timeout(&self) -> Duration {
         self.head_timeout.as_deref().copied().unwrap_or(Duration::from_secs(60))
@@ -198,9 +207,10 @@ impl Default for RouteSettings {
             stream_timeout: Span::secs(3600),
             hedge: true,
             require_key: false,
-            refused_statuses: NOT_APPLIED.map(RefusedStatus).into(),
+            refused_statuses: None,
             backend_deduplicates: false,
             backend_reads_body_first: false,
+            caller_headers: None,
             credential_headers: None,
             credential_cookies: None,
             ignored_headers: Vec::new(),

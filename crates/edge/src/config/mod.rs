@@ -19,8 +19,13 @@ use self::check::Source;
 pub(crate) use self::file::{File, PoolSettings, RouteSettings};
 pub(crate) use self::scopes::Scopes;
 pub use self::values::BackendUrl;
-pub(crate) use self::values::host_name;
+use self::values::RefusedStatus;
+pub(crate) use self::values::{Header, host_name};
 use crate::users::Users;
+
+/// The choice that only an operator can make.
+pub(crate) const STATE_REFUSALS: &str = "`refused_statuses`: write `refused_statuses = [401]` if the backend gives 401 \
+    only before it acts, so that a payment can run with a fresh token, or else `refused_statuses = []`";
 
 /// An edge's settings, checked, with every file that they name already read.
 #[derive(Clone)]
@@ -53,6 +58,8 @@ pub struct Flags {
     pub workers: Option<NonZeroU16>,
     /// The address for metrics and health. The default is a free port on loopback.
     pub admin: Option<SocketAddr>,
+    /// The statuses that the backend gives only before it acts, if the operator has said. They free a payment's key.
+    pub refused_statuses: Option<Vec<u16>>,
 }
 
 /// A setting that cannot be used. The message names the file, the line and the cause.
@@ -97,6 +104,12 @@ impl Config {
         }
         let defaults = File::default();
         let pool = PoolSettings { backends: flags.backends, ..PoolSettings::default() };
+        let mut route = RouteSettings::default();
+        if let Some(codes) = flags.refused_statuses {
+            let statuses: Result<_, _> = codes.into_iter().map(RefusedStatus::try_from).collect();
+            let statuses = statuses.map_err(|cause| ConfigError(format!("--refused-statuses: {cause}")))?;
+            route.refused_statuses = Some(statuses);
+        }
         let file = File {
             listen: Some(flags.listen),
             cert: Some(unplaced(flags.cert)),
@@ -104,7 +117,7 @@ impl Config {
             workers: flags.workers,
             admin: flags.admin.unwrap_or(defaults.admin),
             pool: [("default".into(), unplaced(pool))].into(),
-            route: vec![unplaced(RouteSettings::default())],
+            route: vec![unplaced(route)],
             ..defaults
         };
         Source { name: "", text: "", folder: Path::new(""), ledger: flags.ledger }.check(file)

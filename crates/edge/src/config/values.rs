@@ -207,8 +207,12 @@ checked! {
 checked! {
     /// A status with which a backend can refuse a request.
     RefusedStatus(StatusCode) from "u16", |code: u16| {
-        (StatusCode::from_u16(code).ok())
-            .filter(|status| matches!(status.as_u16(), 307 | 308 | 400..600))
-            .ok_or_else(|| format!("{code} is not an error status (400 to 599), nor 307 or 308"))
+        match StatusCode::from_u16(code) {
+            Ok(status) if status.is_client_error() || status.is_server_error() => Ok(status),
+            Ok(status) if status.is_redirection() => Err(format!(
+                "{code} is a redirect, which is stored as the payment's result: take it out, and pay at the final URL"
+            )),
+            _ => Err(format!("{code} is not an error status (400 to 599)")),
+        }
     }
 }

@@ -31,9 +31,6 @@ const MAX_NESTING: usize = 3;
 /// A compressed body that becomes larger than this counts as it is written.
 const MAX_INFLATED_BYTES: usize = 8 << 20;
 
-/// The format of every multipart body but a form.
-const PARTS_IN_ORDER: &str = "parts";
-
 /// A large or compressed body takes milliseconds and megabytes, so it waits for its turn.
 pub(super) async fn payment(
     head: &Head,
@@ -57,32 +54,14 @@ fn digest(method: &Method, uri: &Uri, headers: &HeaderMap, body: &[u8]) -> Payme
     let inflated = inflate(headers, body);
     let content = inflated.as_deref().unwrap_or(body);
     let (form, canonical) = canonical_content(kind, content);
-    let mut payment = Payment::new(method, uri.path_and_query().map_or("/", PathAndQuery::as_str), body)
-        .meaning([
+    let payment =
+        Payment::new(method, uri.path_and_query().map_or("/", PathAndQuery::as_str), body).meaning([
             method.as_bytes(),
             &path,
             &query,
             form.as_bytes(),
             canonical.as_deref().unwrap_or(content),
         ]);
-    // 0.2.0 took parts in order as they were written, and most compressed bodies too.
-    if form == PARTS_IN_ORDER {
-        payment = payment.earlier_meaning([method.as_bytes(), &path, &query, b"bytes", content]);
-    }
-    // It dropped any preamble of a form.
-    if let Some((essence, parameters)) = kind.split_once(';')
-        && essence.trim().eq_ignore_ascii_case("multipart/form-data")
-        && content.len() <= MAX_BODY_BYTES
-        && preamble_may_hold_a_part(parameters, content)
-        && let Some(parts) = multipart(parameters, content, true, 0)
-    {
-        payment = payment.earlier_meaning([method.as_bytes(), &path, &query, b"multipart", &parts]);
-    }
-    if inflated.is_some() {
-        let (form, canonical) = canonical_content(kind, body);
-        let coded = canonical.as_deref().unwrap_or(body);
-        payment = payment.earlier_meaning([method.as_bytes(), &path, &query, form.as_bytes(), coded]);
-    }
     let values = |name| headers.get_all(name).into_iter().map(move |value| (name, value.as_bytes()));
     payment.operation(OPERATION_HEADERS.into_iter().flat_map(values))
 }
@@ -110,7 +89,7 @@ fn canonical_content(kind: &str, content: &[u8]) -> (&'static str, Option<Vec<u8
         && !preamble_may_hold_a_part(parameters, content)
         && let Some(parts) = multipart(parameters, content, is("multipart/form-data"), 0)
     {
-        (if is("multipart/form-data") { "multipart" } else { PARTS_IN_ORDER }, Some(parts))
+        (if is("multipart/form-data") { "multipart" } else { "parts" }, Some(parts))
     } else {
         ("bytes", None)
     }

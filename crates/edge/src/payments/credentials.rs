@@ -1,20 +1,20 @@
 //! Finds what in a request shows who sent it.
 //!
-//! A stored response goes to a retry only if at least one of its headers or cookies is a secret, and *all* of them are
-//! the same, but for those that are known to say nothing of the sender. A name that the edge does not know so errs
-//! towards refusing a replay. A route can name more secrets, and what else to ignore.
-
-use std::borrow::Cow;
+//! A stored response goes to a retry only if all that counts is the same, and at least one of those is a secret. A route
+//! says what counts with `caller_headers`. Without that every header and cookie does, but for those that are known to say
+//! nothing of the sender, so a name that the edge does not know errs towards refusing a replay.
+//!
+//! Stored records are locked by what these lists of words choose. They never change: a route names what they miss.
 
 use http::HeaderMap;
-use http::header::{AUTHORIZATION, COOKIE};
-use larkwire_ledger::{Caller, Release};
+use http::header::COOKIE;
+use larkwire_ledger::Caller;
 
 use super::incidental;
 use super::name::{Name, words};
-use crate::config::RouteSettings;
+use crate::config::{Header, RouteSettings};
 
-/// What the name of a header or a cookie says about its sender. Records of 0.2.0 are locked by exactly these weights.
+/// What the name of a header or a cookie says about its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Weight {
     /// Nothing that the edge knows of.
@@ -104,35 +104,6 @@ const PER_REQUEST: &[&str] = &[
     "useragent",
     "xsrf",
 ];
-/// The last words of names that give a trait which many people share, such as `x-user-timezone`.
-const TRAITS: &[&str] = &[
-    "build",
-    "city",
-    "consent",
-    "country",
-    "currency",
-    "flags",
-    "lang",
-    "language",
-    "locale",
-    "method",
-    "model",
-    "offset",
-    "os",
-    "plan",
-    "platform",
-    "preferences",
-    "region",
-    "role",
-    "roles",
-    "theme",
-    "tier",
-    "time",
-    "timezone",
-    "type",
-    "tz",
-    "version",
-];
 /// What apps send while nobody is logged in.
 const PLACEHOLDERS: &[&str] = &[
     "",
@@ -157,120 +128,96 @@ const PLACEHOLDERS: &[&str] = &[
 /// A header, or one cookie.
 struct Part<'a> {
     header: &'a str,
-    /// The cookie's name, or else the header's.
-    name: Cow<'a, str>,
     text: &'a [u8],
     /// Whether a retry has to repeat it.
     counts: bool,
-    /// Whether it would have to if the route ignored nothing.
+    /// Whether it would have to if the route left nothing out.
     counts_by_default: bool,
     is_secret: bool,
-    /// To 0.2.0, for which a route's lists replaced the known names.
-    old_weight: Weight,
 }
 
 /// The caller of a request with these cleaned headers.
 pub(super) fn caller(headers: &HeaderMap, rules: &RouteSettings, retry_secret: Option<&[u8]>) -> Caller {
-    let whole: Vec<&str> = match &rules.credential_headers {
-        Some(names) => names.iter().map(|name| name.as_str()).collect(),
-        None => vec![AUTHORIZATION.as_str(), COOKIE.as_str()],
-    };
     let mut parts = Vec::new();
-    for (name, value) in headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes())) {
+    for (name, value) in headers {
         if name == COOKIE {
-            let cookies = value.split(|&byte| byte == b';').map(<[u8]>::trim_ascii);
-            parts.extend(cookies.map(|cookie| Part::cookie(cookie, rules, whole.contains(&name))));
+            let cookies = value.as_bytes().split(|&byte| byte == b';').map(<[u8]>::trim_ascii);
+            parts.extend(cookies.map(|cookie| Part::cookie(cookie, rules)));
         } else {
-            parts.push(Part::header(name, value, rules));
+            parts.push(Part::header(name.as_str(), value.as_bytes(), rules));
         }
     }
-    parts.sort_by_key(Part::field);
-    let counted = parts.iter().filter(|part| part.counts);
-    let traits = counted.clone().filter(|part| !part.is_secret).map(Part::field);
     if !parts.iter().any(|part| part.is_secret) {
-        return Caller::new([], retry_secret).with_traits(traits);
+        return Caller::new([], retry_secret);
     }
-    let mut caller = Caller::new(counted.map(Part::field), retry_secret).with_traits(traits);
+    parts.sort_by_key(Part::field);
+    let caller = Caller::new(parts.iter().filter(|part| part.counts).map(Part::field), retry_secret);
+    if parts.iter().all(|part| part.counts == part.counts_by_default) {
+        return caller;
+    }
     // An identical retry has this whatever has become of the route's lists.
-    if parts.iter().any(|part| part.counts != part.counts_by_default) {
-        caller = caller.or(parts.iter().filter(|part| part.counts_by_default).map(Part::field));
-    }
-
-    // Earlier releases looked at less, and their records hold no trace of the rest. So what they knew a caller by holds
-    // only if all the rest is known to name nobody.
-    let is_weighed = |part: &&Part<'_>| part.old_weight != Weight::None;
-    if !parts.iter().filter(|part| !is_weighed(part)).any(Part::may_name_somebody) {
-        caller = caller.known_to(Release::Second, parts.iter().filter(is_weighed).map(Part::field));
-    }
-    let (seen, overlooked): (Vec<_>, Vec<_>) = parts.iter().partition(|part| whole.contains(&part.header));
-    if seen.iter().any(|part| part.old_weight == Weight::Proves)
-        && !overlooked.into_iter().any(Part::may_name_somebody)
-    {
-        let values = |&name| headers.get_all(name).into_iter().map(move |value| (name, value.as_bytes()));
-        caller = caller.known_to(Release::First, whole.iter().flat_map(values));
-    }
-    caller
+    caller.or(parts.iter().filter(|part| part.counts_by_default).map(Part::field))
 }
 
 impl<'a> Part<'a> {
     fn header(name: &'a str, text: &'a [u8], rules: &RouteSettings) -> Self {
-        let is_listed =
-            rules.credential_headers.as_ref().map(|names| names.iter().any(|it| it.as_str() == name));
-        let usual = weigh_header(name);
+        let is_in = |names: &[Header]| names.iter().any(|listed| listed.as_str() == name);
+        if rules.credential_headers.as_deref().is_some_and(is_in) {
+            return Self::credential(name, text, text);
+        }
+        let weight = weigh_header(name);
         let signer = incidental::signer(name, text);
-        let is_incidental = usual == Weight::None && signer.is_none() && incidental::is_header(name);
-        let is_ignored = is_incidental || rules.ignored_headers.iter().any(|it| it.as_str() == name);
-        let (counts, is_secret) = judge(text, usual, is_listed, is_ignored);
-        let old_weight = unless_empty(text, is_listed.map_or(usual, listed));
-        let text = signer.filter(|_| is_listed != Some(true)).unwrap_or(text);
-        let counts_by_default = counts || !is_incidental;
-        Self { header: name, name: name.into(), text, counts, counts_by_default, is_secret, old_weight }
+        let is_incidental = weight == Weight::None && signer.is_none() && incidental::is_header(name);
+        let counts = match &rules.caller_headers {
+            Some(names) => is_in(names),
+            None => !is_incidental && !is_in(&rules.ignored_headers),
+        };
+        Self {
+            header: name,
+            text: signer.unwrap_or(text),
+            counts,
+            counts_by_default: counts || !is_incidental,
+            is_secret: counts && weight == Weight::Proves && !is_placeholder(text),
+        }
     }
 
-    fn cookie(text: &'a [u8], rules: &RouteSettings, was_weighed: bool) -> Self {
+    fn cookie(text: &'a [u8], rules: &RouteSettings) -> Self {
         let (name, value) = text.split_at(text.iter().position(|&byte| byte == b'=').unwrap_or(0));
-        let (name, value) = (String::from_utf8_lossy(name), value.strip_prefix(b"=").unwrap_or(value));
-        let is_listed = rules.credential_cookies.as_ref().map(|names| names.iter().any(|it| *it == name));
-        let usual = weigh_cookie(&name, value);
-        let is_incidental = usual == Weight::None && incidental::is_cookie(&name);
-        let is_ignored = is_incidental || rules.ignored_cookies.iter().any(|it| *it == name);
-        let (counts, is_secret) = judge(value, usual, is_listed, is_ignored);
-        let old_weight =
-            unless_empty(value, is_listed.map_or(if was_weighed { usual } else { Weight::None }, listed));
-        let counts_by_default = counts || !is_incidental;
-        Self { header: COOKIE.as_str(), name, text, counts, counts_by_default, is_secret, old_weight }
+        let name = String::from_utf8_lossy(name);
+        let value = value.strip_prefix(b"=").unwrap_or(value);
+        let is_in = |names: &[String]| names.iter().any(|listed| *listed == name);
+        if rules.credential_cookies.as_deref().is_some_and(is_in) {
+            return Self::credential(COOKIE.as_str(), text, value);
+        }
+        let weight = weigh_cookie(&name, value);
+        let is_incidental = weight == Weight::None && incidental::is_cookie(&name);
+        let cookies_count =
+            rules.caller_headers.as_ref().is_none_or(|names| names.iter().any(|listed| **listed == COOKIE));
+        let counts = cookies_count && !is_incidental && !is_in(&rules.ignored_cookies);
+        Self {
+            header: COOKIE.as_str(),
+            text,
+            counts,
+            counts_by_default: !is_incidental,
+            is_secret: counts && weight == Weight::Proves && !is_placeholder(value),
+        }
+    }
+
+    /// One that the route lists as a secret.
+    fn credential(header: &'a str, text: &'a [u8], value: &[u8]) -> Self {
+        Self { header, text, counts: true, counts_by_default: true, is_secret: !is_placeholder(value) }
     }
 
     fn field(&self) -> (&'a str, &'a [u8]) {
         (self.header, self.text)
     }
-
-    fn may_name_somebody(&self) -> bool {
-        let names_nobody = match &words(&self.name).iter().map(String::as_str).collect::<Vec<_>>()[..] {
-            [.., "correlation" | "device" | "request" | "trace", "id" | "guid" | "uuid"] => true,
-            words => words.last().is_some_and(|word| TRAITS.contains(word)),
-        };
-        self.counts && !self.text.is_empty() && !names_nobody
-    }
-}
-
-/// Whether a value counts, and whether it is a secret. What a retry need not repeat cannot be its secret.
-fn judge(value: &[u8], usual: Weight, is_listed: Option<bool>, is_ignored: bool) -> (bool, bool) {
-    let (counts, weight) =
-        if is_listed == Some(true) { (true, Weight::Proves) } else { (!is_ignored, usual) };
-    (counts, counts && unless_empty(value, weight) == Weight::Proves)
-}
-
-fn listed(is_listed: bool) -> Weight {
-    if is_listed { Weight::Proves } else { Weight::None }
 }
 
 /// A placeholder is no secret, with or without a scheme before it.
-fn unless_empty(value: &[u8], weight: Weight) -> Weight {
+fn is_placeholder(value: &[u8]) -> bool {
     let last = value.rsplit(|&byte| byte == b' ').next().unwrap_or_default();
     let last = last.strip_prefix(b"\"").and_then(|last| last.strip_suffix(b"\"")).unwrap_or(last);
-    let is_placeholder = || PLACEHOLDERS.iter().any(|word| word.as_bytes().eq_ignore_ascii_case(last));
-    if weight == Weight::Proves && is_placeholder() { Weight::Distinguishes } else { weight }
+    PLACEHOLDERS.iter().any(|word| word.as_bytes().eq_ignore_ascii_case(last))
 }
 
 fn weigh_header(name: &str) -> Weight {

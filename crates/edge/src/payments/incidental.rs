@@ -1,6 +1,7 @@
 //! The headers and cookies that may differ between two attempts of one caller, since no backend knows a caller by them.
 //!
-//! A name that is missing here costs a replay. One too many can give a response to a stranger.
+//! A name that is missing here costs a replay. One too many can give a response to a stranger. Stored
+//! records depend on these lists, so they never change: a route sets `caller_headers` instead.
 
 use super::name::{Name, OPERATION_HEADERS, words};
 

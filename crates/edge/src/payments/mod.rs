@@ -6,7 +6,6 @@ mod coding;
 mod credentials;
 mod incidental;
 mod keyed;
-mod location;
 mod name;
 mod pauses;
 mod stored;
@@ -14,6 +13,7 @@ mod streaming;
 mod target;
 mod turns;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,6 +22,7 @@ use std::time::Duration;
 use http::{HeaderMap, Response, StatusCode};
 use larkwire::payment::{self, LedgerId, Slots, Stamp, Verdict};
 use larkwire_ledger::{Claim, Decision, Error, Ledger, Payment, Reclaim, Status};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::TaskTracker;
@@ -34,7 +35,7 @@ use self::streaming::{Ended, Reply};
 use self::turns::{Lane, Turns};
 use crate::backend::Delivery;
 use crate::buffer::Buffer;
-use crate::config::File;
+use crate::config::{File, RouteSettings, STATE_REFUSALS};
 use crate::head::Head;
 use crate::metrics::{Metrics, Step};
 use crate::refusal::{Answer, Refusal};
@@ -53,6 +54,7 @@ pub(crate) struct Payments {
     tasks: TaskTracker,
     /// Whether the ledger has ever been too slow for a payment, whose outcome may then be only in its queue.
     was_stalled: AtomicBool,
+    advised_routes: Mutex<BTreeSet<String>>,
     turns: Turns,
     metrics: Arc<Metrics>,
 }
@@ -60,7 +62,14 @@ pub(crate) struct Payments {
 impl Payments {
     pub(crate) fn new(ledger: Ledger, settings: &File, metrics: Arc<Metrics>) -> Self {
         let turns = Turns::new(settings.worker_count(), settings.memory_budget());
-        Self { ledger, tasks: TaskTracker::new(), was_stalled: false.into(), turns, metrics }
+        Self {
+            ledger,
+            tasks: TaskTracker::new(),
+            was_stalled: false.into(),
+            advised_routes: Mutex::default(),
+            turns,
+            metrics,
+        }
     }
 
     /// The stamp to announce, once the ledger has been reached.
@@ -116,7 +125,6 @@ impl Payments {
         charge: impl Sized + 'static,
     ) -> Answer {
         let payment = canonical::payment(&head, &keyed, &body.data, &self.turns).await?;
-        let payment = payment.may_redirect(route.rules.refused_statuses.iter().any(|it| it.is_redirection()));
         // The task outlives a request that is cancelled, and with that the request's own charge.
         let charge = (charge, keyed.reserve(TASK_BYTES * keyed.weight as usize + head.text().len()).await?);
         let (client, answer) = oneshot::channel();
@@ -126,14 +134,8 @@ impl Payments {
             let mut reply = Reply::new(client, keyed.allowance.clone());
             match decision {
                 Ok(Decision::Claimed(claim)) => {
-                    let answer = self.run(claim, (&keyed, &payment), (head, body), &route, &mut reply).await;
+                    let answer = self.run(claim, &keyed, (head, body), &route, &mut reply).await;
                     reply.finish(answer);
-                }
-                Ok(Decision::Refused(Status::RedirectedEarlier(Some((redirect, used_at)))))
-                    if stored::next_path(&redirect, &head)
-                        .is_some_and(|path| used_at.bars(&keyed.attempt.key, &path)) =>
-                {
-                    reply.answer(self.redirect_again(redirect, &keyed).await);
                 }
                 Ok(Decision::Refused(status)) => reply.answer(self.answer(status, &keyed).await),
                 Err(refusal) => reply.answer(Err(refusal)),
@@ -173,7 +175,7 @@ impl Payments {
     async fn run(
         &self,
         claim: Claim,
-        (keyed, payment): (&Keyed, &Payment),
+        keyed: &Keyed,
         (mut head, body): (Head, Buffer),
         route: &Route,
         reply: &mut Reply,
@@ -194,17 +196,14 @@ impl Payments {
                     let verdict = if claim.is_reclaimed() { Verdict::Unknown } else { Verdict::Invalid };
                     refused.headers_mut().insert(payment::VERDICT, verdict.into());
                 }
-                let redirect = answer.as_ref().ok().and_then(|refused| stored::from_redirect(refused, &head));
-                match redirect.filter(|_| !claim.is_reclaimed()) {
-                    Some((redirect, audience)) => {
-                        self.committed(claim.redirect(&keyed.attempt, payment, &redirect, audience).await)?
-                    }
-                    // If this fails the ledger keeps trying. Either way this attempt did not run.
-                    None => _ = self.committed(claim.release().await),
-                }
+                // If this fails the ledger keeps trying. Either way this attempt did not run.
+                _ = self.committed(claim.release().await);
                 return answer;
             }
-            Forwarded::Ran(ended) => self.store(claim, ended).await,
+            Forwarded::Ran(ended) => {
+                self.advise(&route.rules, ended.response.status());
+                self.store(claim, ended).await
+            }
             Forwarded::Unknown(refusal) => {
                 claim.abandon();
                 Err(refusal)
@@ -220,6 +219,20 @@ impl Payments {
             }
         }
         answer
+    }
+
+    /// A stored 401 keeps its key from ever paying, which an operator who has stated nothing may not expect.
+    fn advise(&self, rules: &RouteSettings, stored: StatusCode) {
+        if stored == StatusCode::UNAUTHORIZED
+            && rules.refused_statuses.is_none()
+            && self.advised_routes.lock().insert(rules.name())
+        {
+            tracing::warn!(
+                route = rules.name(),
+                "a 401 was stored as a payment's result, so that key can never pay. State the route's {STATE_REFUSALS}. \
+                 The flag is --refused-statuses"
+            );
+        }
     }
 
     /// A client gets a response only after the ledger has it, so that every later answer agrees.
@@ -251,9 +264,7 @@ impl Payments {
     async fn answer(&self, status: Status, keyed: &Keyed) -> Answer {
         Err(match status {
             Status::Completed(response) => return stored::replay(response, keyed, &self.turns).await,
-            Status::Redirected(Some(redirect)) => return self.redirect_again(redirect, keyed).await,
-            Status::Redirected(None) => Refusal::REDIRECTED,
-            Status::RedirectedEarlier(_) => Refusal::REDIRECTED_EARLIER,
+            Status::Redirected(_) | Status::RedirectedEarlier(_) => Refusal::REDIRECTED,
             Status::Unstored { .. } => Refusal::COMPLETED,
             Status::Withheld => Refusal::WITHHELD,
             Status::Absent => Refusal::ABSENT,
@@ -265,12 +276,6 @@ impl Payments {
             Status::MayBeLost => Refusal::MAY_BE_LOST,
             Status::TooOld => Refusal::TOO_OLD,
         })
-    }
-
-    async fn redirect_again(&self, redirect: larkwire_ledger::Response, keyed: &Keyed) -> Answer {
-        let mut redirect = stored::replay(redirect, keyed, &self.turns).await?;
-        redirect.headers_mut().insert(payment::VERDICT, Verdict::Invalid.into());
-        Ok(redirect)
     }
 }
 
@@ -295,7 +300,7 @@ async fn forward(
         Err(refusal) if refusal.verdict == Verdict::Unavailable => return Forwarded::NotRun(Err(refusal)),
         Err(refusal) => return Forwarded::Unknown(refusal),
     };
-    let is_refused = route.rules.refused_statuses.iter().any(|status| **status == response.status());
+    let is_refused = route.rules.refuses_with(response.status());
     if is_refused || is_takeover && !is_about_the_payment(response.status(), response.headers()) {
         return Forwarded::NotRun(Ok(response.map(Buffer::new)));
     }

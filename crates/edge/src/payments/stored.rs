@@ -4,20 +4,17 @@ use std::io::{self, Read};
 
 use bytes::Bytes;
 use futures_util::stream;
-use http::header::{CONTENT_ENCODING, CONTENT_LENGTH, ETAG, LOCATION};
+use http::header::{CONTENT_ENCODING, CONTENT_LENGTH, ETAG};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use larkwire::Body;
 use larkwire::payment::{VERDICT, Verdict};
-use larkwire_ledger::Audience;
 
 use super::coding;
 use super::keyed::Keyed;
-use super::location;
 use super::turns::Turns;
 use crate::buffer::Buffer;
-use crate::head::Head;
 use crate::refusal::{Answer, Refusal};
 
 /// The largest response that can be replayed, headers included.
@@ -49,27 +46,6 @@ pub(super) fn from_response(response: &Response<Buffer>) -> larkwire_ledger::Res
     }
     let body = Bytes::copy_from_slice(&response.body().data);
     larkwire_ledger::Response { status: response.status().as_u16(), headers, body }
-}
-
-/// As much of a redirect as it takes to follow it, and who may see that. `None` unless the response sends `request` to
-/// another URL.
-pub(super) fn from_redirect<B>(
-    response: &Response<B>,
-    request: &Head,
-) -> Option<(larkwire_ledger::Response, Audience)> {
-    let location = response.headers().get(LOCATION).filter(|_| response.status().is_redirection())?;
-    let is_elsewhere = !location::is_same_request(location.as_bytes(), &request.uri);
-    let headers = vec![(LOCATION.as_str().to_owned().into(), Bytes::copy_from_slice(location.as_bytes()))];
-    let status = response.status().as_u16();
-    let is_public = location::says_nothing_new(location.as_bytes(), &request.uri);
-    let audience = if is_public { Audience::Anyone } else { Audience::Sender };
-    is_elsewhere.then(|| (larkwire_ledger::Response { status, headers, body: Bytes::new() }, audience))
-}
-
-/// The canonical path to which a redirect sends `request`, unless that is at another host.
-pub(super) fn next_path(redirect: &larkwire_ledger::Response, request: &Head) -> Option<Vec<u8>> {
-    let (_, to) = redirect.headers.iter().find(|(name, _)| name == LOCATION.as_str())?;
-    location::path_within_host(to, &request.uri)
 }
 
 /// The response to a retry. The first attempt chose the coding, and a retry may come from another library.

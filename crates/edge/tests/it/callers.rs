@@ -127,6 +127,58 @@ async fn a_route_that_lists_a_credential_still_knows_the_usual_ones() {
 }
 
 #[tokio::test]
+async fn only_a_routes_caller_headers_tell_its_callers_apart() {
+    let site = paying_site("caller_headers = ['Authorization', 'x-tenant', 'x-nonce']").await;
+    for (name, verdict) in [
+        ("x-geo", Replayed),
+        ("x-client-time", Replayed),
+        ("x-api-key", Replayed),
+        ("cookie", Replayed),
+        ("authorization", Taken),
+        ("x-tenant", Taken),
+        ("x-nonce", Taken),
+    ] {
+        assert_eq!(verdict_on(&site, plus(name, "a=1"), plus(name, "a=2")).await, Some(verdict), "{name}");
+        assert_eq!(verdict_on(&site, plus(name, "a=1"), payment()).await, Some(verdict), "{name}");
+        assert_eq!(verdict_on(&site, payment(), plus(name, "a=2")).await, Some(verdict), "{name}");
+    }
+}
+
+#[tokio::test]
+async fn caller_headers_that_hold_no_credential_open_no_response() {
+    for names in ["[]", "['x-tenant']", "['x-tenant', 'x-api-key']", "['cookie']"] {
+        let site = paying_site(&format!("caller_headers = {names}")).await;
+        let ann = || plus("x-tenant", "ann");
+        assert_eq!(verdict_on(&site, ann(), ann()).await, Some(Taken), "{names}");
+        assert_eq!(verdict_on(&site, with(ann(), &[SECRET]), ann()).await, Some(Taken), "{names}");
+        let with_secret = || with(ann(), &[SECRET]);
+        assert_eq!(verdict_on(&site, with_secret(), with_secret()).await, Some(Replayed), "{names}");
+    }
+}
+
+#[tokio::test]
+async fn caller_headers_can_name_the_cookies_and_never_leave_out_a_listed_credential() {
+    let site = paying_site("caller_headers = ['cookie']\ncredential_headers = ['ticket']").await;
+    let from =
+        |cookie, ticket, place| with(payment(), &[("cookie", cookie), ("ticket", ticket), ("x-geo", place)]);
+    for (retry, verdict) in [
+        (from("sessionid=ann; AWSALB=2", "a", "2"), Replayed),
+        (from("sessionid=bob; AWSALB=1", "a", "1"), Taken),
+        (from("sessionid=ann; AWSALB=1", "b", "1"), Taken),
+    ] {
+        assert_eq!(verdict_on(&site, from("sessionid=ann; AWSALB=1", "a", "1"), retry).await, Some(verdict));
+    }
+}
+
+#[tokio::test]
+async fn a_retry_that_is_refused_for_its_headers_is_told_of_the_setting() {
+    let site = paying_site("").await;
+    site.ask(plus("x-geo", "1")).await;
+    let refusal = site.ask(plus("x-geo", "2")).await;
+    assert!(refusal.status == 403 && refusal.body.contains("`caller_headers`"), "{refusal:?}");
+}
+
+#[tokio::test]
 async fn a_reload_that_lists_a_credential_does_not_hide_a_caller() {
     let (site, mut backend) = Site::with_mock("").await;
     backend.always("paid");
@@ -139,7 +191,8 @@ async fn a_reload_that_lists_a_credential_does_not_hide_a_caller() {
 #[tokio::test]
 async fn a_reload_that_changes_what_is_ignored_does_not_hide_a_caller() {
     const IGNORING: &str = "ignored_headers = ['x-battery']\nignored_cookies = ['seen']";
-    for (before, after) in [("", IGNORING), (IGNORING, "")] {
+    const NAMING: &str = "caller_headers = ['authorization', 'kunde']";
+    for (before, after) in [("", IGNORING), (IGNORING, ""), ("", NAMING), (NAMING, ""), (IGNORING, NAMING)] {
         let (site, mut backend) = Site::with_mock(before).await;
         backend.always("paid");
         let from = |user| with(payment(), &[("x-battery", "7"), ("cookie", "seen=1"), ("kunde", user)]);

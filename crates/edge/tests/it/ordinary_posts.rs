@@ -57,10 +57,12 @@ async fn the_answer_to_an_ordinary_post_streams() {
 #[tokio::test]
 async fn the_first_attempt_at_a_route_that_requires_a_key_has_one() {
     let (site, mut backend) = Site::with_mock("").await;
-    let routes = one_route(&[&backend.url], "") + "[[route]]\npath = '/rides'\nrequire_key = true";
+    let routes = one_route(&[&backend.url], "")
+        + "[[route]]\npath = '/rides'\nrequire_key = true\nrefused_statuses = []";
     site.edge.reload(&config(site.folder.path(), &routes)).unwrap();
-    let too_many_to_announce: String =
-        (0..MAX_KEY_RULES).map(|n| format!("\n[[route]]\npath = '/{n}'\nrequire_key = true")).collect();
+    let too_many_to_announce: String = (0..MAX_KEY_RULES)
+        .map(|n| format!("\n[[route]]\npath = '/{n}'\nrequire_key = true\nrefused_statuses = []"))
+        .collect();
     for site in [site, Site::start(&routes).await, Site::start(&(routes + &too_many_to_announce)).await] {
         for (path, is_keyed) in [("/rides/7/pay", true), ("/login", false)] {
             let response = send(&site.client(), post(path));
@@ -81,7 +83,10 @@ async fn a_route_that_requires_a_key_gets_one_from_the_client_which_remembers_th
     let client = site.client();
     client.send(request("GET", "/a/../b", &[], "")).await.unwrap();
     site.edge
-        .reload(&config(site.folder.path(), &(routes + "[[route]]\npath = '/rides'\nrequire_key = true")))
+        .reload(&config(
+            site.folder.path(),
+            &(routes + "[[route]]\npath = '/rides'\nrequire_key = true\nrefused_statuses = []"),
+        ))
         .unwrap();
     for (path, attempts, is_keyed) in
         [("/rides/7/pay", 2, true), ("/rides/8/pay", 1, true), ("/login", 1, false)]
@@ -128,7 +133,7 @@ async fn a_post_marked_as_a_payment_is_keyed_on_any_route() {
 
 #[tokio::test]
 async fn a_handle_outlives_an_expired_token_and_no_refusal_of_it_reads_as_not_charged() {
-    let (site, mut backend) = Site::with_mock("").await;
+    let (site, mut backend) = Site::with_mock("refused_statuses = [401]").await;
     let (client, mut payment) = (site.client(), with(post("/pay"), &[("authorization", "Bearer old")]));
     let handle = client.prepare(&mut payment).await.unwrap();
     let expired = "HTTP/1.1 401 \r\ncontent-length: 0\r\n\r\n";

@@ -114,7 +114,7 @@ async fn a_key_used_for_another_method_path_query_or_body_gets_422() {
 
 #[tokio::test]
 async fn a_missing_short_long_or_doubled_key_gets_400() {
-    let (site, backend) = Site::with_mock("require_key = true").await;
+    let (site, backend) = Site::with_mock("require_key = true\nrefused_statuses = []").await;
     let long = "k".repeat(256);
     for keys in [&[][..], &[""], &["123456789012345"], &[&long], &[KEY, KEY]] {
         let headers: Vec<_> = keys.iter().map(|key| ("idempotency-key", *key)).collect();
@@ -155,21 +155,14 @@ async fn a_listed_refusal_frees_the_key_and_an_unlisted_one_does_not() {
 }
 
 #[tokio::test]
-async fn by_default_only_a_status_that_means_not_applied_frees_the_key() {
+async fn by_default_no_status_frees_the_key() {
     let (site, mut backend) = Site::with_mock("").await;
-    let frees = [401];
     for status in [301, 302, 303, 307, 308].into_iter().chain(400..=431).chain(500..=511) {
         let keyed = || with(payment(), &[("idempotency-key", &format!("{KEY}-{status}"))]);
         let first = site.send(keyed());
         backend.next().await.respond(format!("HTTP/1.1 {status} \r\ncontent-length: 0\r\n\r\n")).await;
-        assert_eq!(first.await.unwrap().gist(), (status, frees.contains(&status).then_some(Invalid)));
-        let second = site.send(keyed());
-        if frees.contains(&status) {
-            backend.next().await.respond(PAID).await;
-            assert_eq!(second.await.unwrap().gist(), (201, None), "{status}");
-        } else {
-            assert_eq!(second.await.unwrap().gist(), (status, Some(Replayed)));
-        }
+        assert_eq!(first.await.unwrap().gist(), (status, None));
+        assert_eq!(site.ask(keyed()).await.gist(), (status, Some(Replayed)));
     }
 }
 

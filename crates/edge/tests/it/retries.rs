@@ -7,7 +7,7 @@ use flate2::{Compression, GzBuilder};
 use http::Request;
 use http_body_util::BodyExt;
 use larkwire::Body;
-use larkwire::payment::Verdict::{self, Invalid, Mismatch, Replayed, Taken, Unknown};
+use larkwire::payment::Verdict::{self, Mismatch, Replayed, Taken, Unknown};
 
 use crate::payments::status_query;
 use crate::support::{KEY, SECRET, Site, next_data, payment, request, with};
@@ -229,25 +229,6 @@ async fn a_replay_is_in_a_coding_that_the_retry_can_read() {
         let replay = site.open(accepting(payment(), coding)).await.unwrap().unwrap();
         assert_eq!(replay.into_body().bytes(1000).await.unwrap(), coded);
     }
-}
-
-#[tokio::test]
-async fn a_payment_follows_a_redirect_and_so_does_its_retry() {
-    let (site, mut backend) = Site::with_mock("refused_statuses = [307]").await;
-    let first = site.send(payment());
-    backend.next().await.respond("HTTP/1.1 307 \r\nlocation: /pay/\r\ncontent-length: 0\r\n\r\n").await;
-    assert_eq!(first.await.unwrap().gist(), (307, Some(Invalid)));
-    backend.always("paid");
-    let followed =
-        || request("POST", "/pay/", &[("idempotency-key", KEY), ("authorization", "Bearer ann")], "10 EUR");
-    assert_eq!(site.ask(followed()).await.gist(), (200, None));
-
-    let retry = site.ask(payment()).await;
-    assert_eq!((retry.gist(), retry.headers["location"].as_bytes()), ((307, Some(Invalid)), &b"/pay/"[..]));
-    assert_eq!(site.ask(followed()).await.gist(), (200, Some(Replayed)));
-    assert_eq!(site.ask(payment().map(|_| "11 EUR".into())).await.verdict, Some(Mismatch));
-    assert_eq!(site.ask(with(payment(), &[("authorization", "Bearer bob")])).await.verdict, Some(Taken));
-    assert_eq!(backend.requests(), 2);
 }
 
 const NDJSON: &str =

@@ -41,7 +41,8 @@ async fn a_named_host_wins_whatever_its_case_port_or_final_dot() {
 
 #[tokio::test]
 async fn no_spelling_of_a_path_escapes_its_routes_rules() {
-    let site = site(&[("open", ""), ("pay", "path = '/v2/pay'\nrequire_key = true")]).await;
+    let site =
+        site(&[("open", ""), ("pay", "path = '/v2/pay'\nrequire_key = true\nrefused_statuses = []")]).await;
     for path in [
         "/v2/pay",
         "/x/../v2/pay",
@@ -85,7 +86,8 @@ async fn http1_needs_exactly_one_host_and_gets_no_tunnel() {
 
 #[tokio::test]
 async fn no_parsers_reading_of_a_path_escapes_its_routes_rules() {
-    let site = site(&[("open", ""), ("pay", "path = '/pay'\nrequire_key = true")]).await;
+    let site =
+        site(&[("open", ""), ("pay", "path = '/pay'\nrequire_key = true\nrefused_statuses = []")]).await;
     for path in [
         "//x/pay",
         "///x/pay/7",
@@ -108,7 +110,8 @@ async fn no_parsers_reading_of_a_path_escapes_its_routes_rules() {
 
 #[tokio::test]
 async fn a_format_or_a_script_in_the_path_gets_the_rules_of_the_protected_route_in_its_pool() {
-    let (site, mut backend) = Site::with_mock("[[route]]\npath = '/pay'\nrequire_key = true").await;
+    let (site, mut backend) =
+        Site::with_mock("[[route]]\npath = '/pay'\nrequire_key = true\nrefused_statuses = []").await;
     backend.always("paid");
     for (n, path) in
         ["/pay.json", "/pay.json/", "/pay%2Exml", "/app/index.php/pay.json"].into_iter().enumerate()
@@ -149,8 +152,8 @@ async fn a_script_in_a_pool_of_its_own_is_no_way_into_the_route_that_it_was_carv
     let (api, mut php) = (Mock::start(), Mock::start());
     php.always("php");
     let pools = format!("pool.api.backends = [{:?}]\npool.php.backends = [{:?}]", api.url, php.url);
-    let routes = "{ pool = 'api', require_key = true }, { path = '/cloud', pool = 'php' }, \
-                  { path = '/pay', pool = 'api', require_key = true }";
+    let routes = "{ pool = 'api', require_key = true, refused_statuses = [] }, { path = '/cloud', pool = 'php' }, \
+                  { path = '/pay', pool = 'api', require_key = true, refused_statuses = [] }";
     let site = Site::start(&format!("{pools}\nroute = [{routes}]")).await;
     assert_eq!(site.ask(request("POST", "/cloud/index.php/login", &[], "x")).await.body, "php");
     assert!(site.ask(request("POST", "/cloud/index.php/pay", &[], "x")).await.body.starts_with("bad_path"));
@@ -160,7 +163,9 @@ async fn a_script_in_a_pool_of_its_own_is_no_way_into_the_route_that_it_was_carv
 async fn a_path_that_looks_like_a_stricter_route_keeps_none_of_its_own_routes_leniency() {
     for keys in ["require_key = true", ""] {
         let lenient = "path = '/api'\nrefused_statuses = [409]";
-        let routes = format!("[[route]]\n{lenient}\n{keys}\n[[route]]\npath = '/api/pay'\n{keys}");
+        let routes = format!(
+            "[[route]]\n{lenient}\n{keys}\n[[route]]\npath = '/api/pay'\nrefused_statuses = []\n{keys}"
+        );
         let (site, mut backend) = Site::with_mock(&routes).await;
         for (path, is_freed) in [
             ("/api/pay.json", false),
@@ -183,7 +188,8 @@ async fn a_path_that_looks_like_a_stricter_route_keeps_none_of_its_own_routes_le
 
 #[tokio::test]
 async fn a_script_in_a_folder_gets_the_rules_of_that_folders_protected_route() {
-    let (site, mut backend) = Site::with_mock("[[route]]\npath = '/shop/pay'\nrequire_key = true").await;
+    let (site, mut backend) =
+        Site::with_mock("[[route]]\npath = '/shop/pay'\nrequire_key = true\nrefused_statuses = []").await;
     backend.always("ran");
     for path in ["/shop/index.php/pay", "/shop/app.cgi/pay.json", "/index.php/shop/pay"] {
         assert!(site.ask(request("POST", path, &[], "x")).await.body.starts_with("no_key"), "{path}");

@@ -100,7 +100,7 @@ async fn another_request_under_the_key_is_still_a_mismatch() {
 async fn a_payment_is_found_though_another_user_had_its_key_first() {
     for after in ["", EMAIL] {
         let (issuer, mut backend) = (Issuer::new(), Mock::start());
-        let site = Site::start(&issuer.route(&backend, SUB)).await;
+        let site = Site::start(&issuer.route(&backend, &format!("{SUB}\nrefused_statuses = [401]"))).await;
         let restarted = site.sibling(&issuer.route(&backend, after)).await;
         let (bob, refused) = (site.send(issuer.payment_of("8")), backend.next().await);
         let ann = site.send(with(issuer.payment_of("7"), &[SECRET]));
@@ -163,25 +163,6 @@ async fn routes_that_keep_their_scopes_refuse_no_user_for_anothers_key() {
     assert_eq!(verdict(&site, request("POST", "/guest", &[("idempotency-key", KEY)], "10 EUR")).await, None);
     assert_eq!(verdict(&site, issuer.payment_of("7")).await, None);
     assert_eq!(verdict(&site, issuer.payment_with(&[("sub", "8"), ("team", "7")])).await, None);
-}
-
-#[tokio::test]
-async fn a_payment_that_0_2_0_redirected_within_its_host_is_led_to_its_receipt() {
-    let backend = paying_backend();
-    let site = Site::start_in(written_by_0_2_0(), &one_route(&[&backend.url], "")).await;
-    let at = |path, key| {
-        request("POST", path, &[("idempotency-key", key), ("authorization", "Bearer ann")], "10 EUR")
-    };
-    let retry = site.ask(at("/pay", "moved-within-the-host")).await;
-    assert_eq!((retry.gist(), retry.headers["location"].as_bytes()), ((307, Some(Invalid)), &b"/v2/pay"[..]));
-    assert_eq!(
-        (verdict(&site, at("/v2/pay", "moved-within-the-host")).await, backend.requests()),
-        (Some(Replayed), 0)
-    );
-
-    // Here a later redirect led to the payment, and the noted one would lead to a second.
-    assert_eq!(verdict(&site, at("/v2/pay", "sent-to-another-host")).await, None);
-    assert_eq!(verdict(&site, at("/pay", "sent-to-another-host")).await, Some(Unknown));
 }
 
 #[tokio::test]
@@ -260,29 +241,6 @@ async fn a_question_with_the_secret_finds_its_payment_from_any_path() {
     let restarted = site.sibling(&issuer.route(&backend, SUB)).await;
     assert_eq!(verdict(&site, to("/pay/ride-1", with(issuer.payment_of("7"), &[SECRET]))).await, None);
     assert_eq!(verdict(&restarted, question(with(issuer.payment_of("7"), &[SECRET]))).await, Some(Replayed));
-}
-
-#[tokio::test]
-async fn a_compressed_request_that_0_2_0_redirected_is_not_forwarded_again() {
-    let backend = paying_backend();
-    let site = Site::start_in(written_by_0_2_0(), &one_route(&[&backend.url], "")).await;
-    let headers = [("idempotency-key", "zstd-sent-to-another-host"), ("content-encoding", "zstd")];
-    let retry =
-        with(payment(), &headers).map(|_| b"\x28\xb5\x2f\xfd\x20\x06\x31\0\x0010 EUR".to_vec().into());
-    assert_eq!((verdict(&site, retry).await, backend.requests()), (Some(Unknown), 0));
-}
-
-#[tokio::test]
-async fn a_redirect_of_0_2_0_is_repeated_only_if_its_follower_meets_the_payment() {
-    for (paid_at, expected) in [("/v2/pay", Invalid), ("/later", Unknown)] {
-        let (issuer, backend, folder) = (Issuer::new(), paying_backend(), written_by_0_2_0());
-        let unpaid = "DELETE FROM settled WHERE id = X'C9852CA83527C51799C6E74E86937691'";
-        rusqlite::Connection::open(folder.path().join("ledger.db")).unwrap().execute(unpaid, []).unwrap();
-        let site = Site::start_in(folder, &issuer.route(&backend, "")).await;
-        let at = |path| to(path, with(payment(), &[("idempotency-key", "moved-within-the-host")]));
-        assert_eq!(verdict(&site, at(paid_at)).await, None);
-        assert_eq!(verdict(&site, at("/pay")).await, Some(expected), "{paid_at}");
-    }
 }
 
 #[tokio::test]
@@ -469,52 +427,6 @@ async fn a_key_that_0_1_0_ran_in_quotes_is_found_in_either_spelling_under_a_form
                 "{key}"
             );
         }
-    }
-}
-
-#[tokio::test]
-async fn a_redirect_that_0_2_0_noted_is_found_under_a_former_user() {
-    for after in ["", EMAIL] {
-        let (issuer, mut backend) = (Issuer::new(), Mock::start());
-        let site =
-            Site::start_in(format_1(), &issuer.route(&backend, &format!("{SUB}\nrefused_statuses = [307]")))
-                .await;
-        let restarted = site.sibling(&issuer.route(&backend, after)).await;
-        let ledger = rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
-        ledger.execute("DELETE FROM settled", []).unwrap();
-        let first = site.send(issuer.payment_of("7"));
-        backend
-            .next()
-            .await
-            .respond("HTTP/1.1 307 \r\nlocation: //other.test/\r\ncontent-length: 0\r\n\r\n")
-            .await;
-        assert_eq!(first.await.unwrap().verdict, Some(Invalid));
-        // The one note that 0.2.0 keeps is written first.
-        rewrite_as(Release::Second, &site, |row| row.position == 1);
-        backend.always("paid again");
-        assert_eq!(verdict(&restarted, issuer.payment_of("7")).await, Some(Unknown), "{after}");
-    }
-}
-
-#[tokio::test]
-async fn a_handle_finds_the_redirect_that_0_2_0_noted_though_its_token_has_lost_the_claim() {
-    for follower in ["its own", "another user"] {
-        let (issuer, mut backend) = (Issuer::new(), Mock::start());
-        let rules = format!("{EMAIL}\nrefused_statuses = [307]");
-        let site = Site::start_in(format_1(), &issuer.route(&backend, &rules)).await;
-        let restarted = site.sibling(&issuer.route(&backend, SUB)).await;
-        let ledger = rusqlite::Connection::open(site.folder.path().join("ledger.db")).unwrap();
-        ledger.execute("DELETE FROM settled", []).unwrap();
-        let first = site.send(with(issuer.payment_of("7"), &[SECRET]));
-        backend.next().await.respond("HTTP/1.1 307 \r\nlocation: /v2\r\ncontent-length: 0\r\n\r\n").await;
-        assert_eq!(first.await.unwrap().verdict, Some(Invalid));
-        rewrite_as(Release::Second, &site, |row| row.position == 1);
-        backend.always("paid");
-
-        let retry = || with(issuer.payment_with(&[("sub", "7")]), &[SECRET]);
-        assert_eq!((verdict(&restarted, retry()).await, backend.requests()), (Some(Unknown), 1));
-        let next = if follower == "its own" { to("/v2", retry()) } else { issuer.payment_of("8") };
-        assert_eq!(restarted.ask(next).await.gist(), (200, None), "{follower}");
     }
 }
 

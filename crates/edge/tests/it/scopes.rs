@@ -1,6 +1,6 @@
 //! No change of the routes makes a key that has run look new.
 
-use larkwire::payment::Verdict::{Invalid, Replayed, Unknown};
+use larkwire::payment::Verdict::{Replayed, Unknown};
 use larkwire_ledger::Key;
 use larkwire_ledger::operator::{Operator, Resolution};
 use rcgen::{KeyPair, PKCS_ED25519};
@@ -74,9 +74,9 @@ async fn an_edge_that_starts_with_another_scope_still_finds_the_payment() {
 }
 
 #[tokio::test]
-async fn an_operator_frees_a_users_key_as_one_even_after_a_redirect() {
+async fn an_operator_frees_a_users_key_as_one() {
     let ((folder, [token, _]), mut backend) = (issuer(), Mock::start());
-    let rules = format!("{SUB}\nrunning_wait = '1h'\nrefused_statuses = [307]");
+    let rules = format!("{SUB}\nrunning_wait = '1h'");
     let site = Site::start_in(folder, &one_route(&[&backend.url], &rules)).await;
     let mut operator = Operator::open(site.folder.path().join("ledger.db").to_str().unwrap()).await.unwrap();
     let pay = |path: &str| {
@@ -84,9 +84,6 @@ async fn an_operator_frees_a_users_key_as_one_even_after_a_redirect() {
         *request.uri_mut() = format!("https://api.test{path}").parse().unwrap();
         site.send(request)
     };
-    let first = pay("/pay");
-    backend.next().await.respond("HTTP/1.1 307 \r\nlocation: /v2\r\ncontent-length: 0\r\n\r\n").await;
-    assert_eq!(first.await.unwrap().verdict, Some(Invalid));
     let followed = pay("/v2");
     drop(backend.next().await);
     followed.await.unwrap();
