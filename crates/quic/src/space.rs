@@ -1,9 +1,8 @@
-//! A packet number space, and its stream of TLS messages (RFC 9000 sections 12.3 and 19.6).
+//! A packet number space of the handshake, and a stream of TLS messages (RFC 9000 sections 12.3 and 19.6).
 
-use crate::ack::{MAX_ACK_DELAY, ReceivedPackets};
+use crate::ack::ReceivedPackets;
 use crate::coding::{put_varints, varint_len};
 use crate::frame::{self, Content, Role};
-use crate::packet::SpaceId;
 use crate::packet_builder::PacketBuilder;
 use crate::recovery::SentPackets;
 use crate::scheduler::Care;
@@ -18,12 +17,11 @@ pub(crate) struct Space {
 }
 
 impl Space {
-    pub(crate) fn new(id: SpaceId) -> Self {
-        // RFC 9000 section 13.2.1.
-        let max_ack_delay = if id == SpaceId::Data { MAX_ACK_DELAY } else { Span::ZERO };
+    pub(crate) fn new() -> Self {
         Self {
             sent: SentPackets::default(),
-            received: ReceivedPackets::new(max_ack_delay),
+            // RFC 9000 section 13.2.1.
+            received: ReceivedPackets::new(Span::ZERO),
             crypto: CryptoStream::default(),
         }
     }

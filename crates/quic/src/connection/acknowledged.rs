@@ -16,9 +16,9 @@ impl Quic {
         ack: &Ack<'_>,
         timestamp: Option<Span>,
     ) -> Result<(), TransportError> {
-        let is_newest = Some(ack.largest) > self.space.sent.largest_acked();
+        let is_newest = Some(ack.largest) > self.path.sent.largest_acked();
         let (mut newest, mut largest_sent_at, mut is_progress, mut marked) = (None, None, false, 0);
-        self.space.sent.on_ack(ack, |packet, frames| {
+        self.path.sent.on_ack(ack, |packet, frames| {
             largest_sent_at = (packet.number == ack.largest).then_some(packet.sent.at);
             marked += u64::from(packet.is_marked);
             if packet.status == Status::Passive {
@@ -27,57 +27,64 @@ impl Quic {
             is_progress = true;
             newest =
                 Some((packet.number, packet.sent)).filter(|_| packet.status == Status::InFlight).or(newest);
-            self.controller.on_acked(&packet.sent);
+            self.path.controller.on_acked(&packet.sent);
             if packet.is_mtu_probe {
-                self.mtu.on_probe_acked(now, packet.sent.size);
+                self.path.mtu.on_probe_acked(now, packet.sent.size);
             }
-            self.mtu.on_acked(packet.number, packet.sent.size);
+            self.path.mtu.on_acked(packet.number, packet.sent.size);
             for frame in frames {
                 self.repair.on_acked(frame, packet.sent.at);
                 match frame.content {
                     Content::Stream(range) => self.streams.on_acked(now, range),
                     Content::StreamControl(control) => self.streams.on_control_acked(control),
-                    Content::Crypto { offset, len } => self.space.crypto.on_acked(offset, len),
+                    Content::Crypto { offset, len } => self.crypto.on_acked(offset, len),
                     Content::Control(Control::RetireConnectionId(sequence)) => {
-                        self.peer_ids.on_retirement_acked(sequence)
+                        self.path.peer_ids.on_retirement_acked(sequence)
                     }
                     Content::Control(Control::NewToken) => self.token = None,
                     Content::Control(_) | Content::Ping => {}
                 }
             }
         })?;
-        self.space.received.on_ack(ack);
+        self.path.received.on_ack(ack);
         // Nothing else is an answer: a peer that has gone deaf still sends probes and data.
-        self.timers.on_answer(self.now);
+        self.path.contact.on_answer(self.now);
         // RFC 9001 section 4.1.2.
         self.confirm();
         if !is_progress && !is_newest {
             return Ok(());
         }
         let delay = self.ack_delay(ack);
-        if let Some(sent_at) = largest_sent_at.filter(|_| is_progress && ack.largest >= self.first_on_path) {
-            self.timers.acked_sent_at = self.timers.acked_sent_at.max(sent_at);
-            self.rtt.update(now - sent_at, delay.min(self.peer.max_ack_delay));
+        if let Some(sent_at) =
+            largest_sent_at.filter(|_| is_progress && ack.largest >= self.path.first_on_route)
+        {
+            self.path.contact.acked_sent_at = self.path.contact.acked_sent_at.max(sent_at);
+            self.path.rtt.update(now - sent_at, delay.min(self.path.peer_ack_delay));
         }
-        self.timers.on_progress();
+        self.path.contact.on_progress();
         if is_newest
-            && self.ecn.on_ack(marked, ack.ecn()) > 0
+            && self.path.ecn.on_ack(marked, ack.ecn()) > 0
             && let Some((_, sent)) = newest
         {
-            self.controller.on_congestion_mark(now, sent.at);
+            self.path.controller.on_congestion_mark(now, sent.at);
         }
         // Frames are sent again after three later packets, which is quick. The controller waits longer, or
         // reordering would pass for congestion.
-        self.detect_losses(newest.map(|(_, sent)| sent.at - self.controller.base_rtt() / 4));
+        self.detect_losses(newest.map(|(_, sent)| sent.at - self.path.controller.base_rtt() / 4));
         if let Some((number, sent)) = newest {
-            self.written_off = 0;
+            self.path.written_off = 0;
             // A delay well past the peer's own limit is not to be trusted either way.
             let delay =
-                Some(delay).filter(|delay| number == ack.largest && *delay <= 2 * self.peer.max_ack_delay);
+                Some(delay).filter(|delay| number == ack.largest && *delay <= 2 * self.path.peer_ack_delay);
             let delay = delay.filter(|delay| !self.waited_on_uplink(sent.at, *delay));
-            self.controller.on_ack_frame(now, &sent, delay, timestamp.filter(|_| number == ack.largest));
-            self.streams.on_congestion_window(self.controller.window());
-            self.qlog.metrics(now, &self.rtt, self.controller.window(), self.space.sent.bytes_in_flight());
+            self.path.controller.on_ack_frame(now, &sent, delay, timestamp.filter(|_| number == ack.largest));
+            self.streams.on_congestion_window(self.path.controller.window());
+            self.qlog.metrics(
+                now,
+                &self.path.rtt,
+                self.path.controller.window(),
+                self.path.sent.bytes_in_flight(),
+            );
         }
         Ok(())
     }
@@ -90,40 +97,40 @@ impl Quic {
     /// Has the frames of lost packets sent again. The controller hears of those that left by `overtaken_until`.
     pub(super) fn detect_losses(&mut self, overtaken_until: Option<Time>) {
         let mut long_lost = 0;
-        self.space.sent.detect_losses(self.now, self.rtt.loss_delay(), |packet, frames| {
+        self.path.sent.detect_losses(self.now, self.path.rtt.loss_delay(), |packet, frames| {
             self.qlog.packet_lost(self.now, SpaceId::Data, packet.number);
             if packet.is_mtu_probe {
                 // RFC 9000 section 14.4: its loss is no sign of congestion.
-                self.mtu.on_probe_lost(self.now);
+                self.path.mtu.on_probe_lost(self.now);
                 return Status::Settled;
             }
             self.stats.lost_packets += 1;
-            long_lost += u32::from(self.mtu.may_be_too_long(packet.number, packet.sent.size));
+            long_lost += u32::from(self.path.mtu.may_be_too_long(packet.number, packet.sent.size));
             for frame in frames.filter(|frame| frame.role != Role::Copy) {
-                resend(frame.content, &mut self.streams, &mut self.control, &mut self.space.crypto);
+                resend(frame.content, &mut self.streams, &mut self.control, &mut self.crypto);
             }
             Status::Suspect
         });
         if long_lost > 0 {
-            self.mtu.on_long_lost(self.now, long_lost);
+            self.path.mtu.on_long_lost(self.now, long_lost);
         }
-        self.space.sent.trim(overtaken_until, |packet| {
-            self.repair.on_lost(packet);
-            self.controller.on_lost(self.now, &packet.sent);
+        self.path.sent.trim(overtaken_until, |packet| {
+            self.path.radio.on_lost(packet);
+            self.path.controller.on_lost(self.now, &packet.sent);
         });
     }
 
     /// Has the frames of the oldest `count` packets sent again, though they may yet arrive (RFC 9002 section 6.2.4).
     pub(super) fn resend_oldest(&mut self, count: usize) {
-        self.space.sent.resend_oldest(count, |content| {
-            resend(content, &mut self.streams, &mut self.control, &mut self.space.crypto);
+        self.path.sent.resend_oldest(count, |content| {
+            resend(content, &mut self.streams, &mut self.control, &mut self.crypto);
         });
     }
 
     /// Whether an acknowledgement that the client held for `delay` says nothing of the downlink's queue.
     fn waited_on_uplink(&mut self, sent_at: Time, delay: Span) -> bool {
         self.has_third_party_client()
-            && self.uplink.on_ack(self.now, sent_at + self.controller.base_rtt() + delay)
+            && self.uplink.on_ack(self.now, sent_at + self.path.controller.base_rtt() + delay)
     }
 }
 

@@ -121,7 +121,7 @@ impl Quic {
         let until = match self.state {
             State::Open => {
                 self.error = Some(Box::new(error));
-                self.now + 3 * self.probe_timeout()
+                self.now + 3 * self.path.probe_timeout()
             }
             State::Closing(ref closing) => closing.until,
             State::Draining(_) | State::Drained => return,
@@ -159,7 +159,7 @@ impl Quic {
         let State::Closing(closing) = &mut self.state else { return None };
         let closing = std::mem::take(&mut closing.is_owed)
             .then(|| Closing { reason: closing.reason.clone(), ..**closing })?;
-        let (start, limit) = (out.len(), self.path.allow(BASE_MTU.into()));
+        let (start, limit) = (out.len(), self.path.route.allow(BASE_MTU.into()));
         let mut drafts = Vec::new();
         for id in [SpaceId::Initial, SpaceId::Handshake, SpaceId::Data] {
             let room = limit - (out.len() - start);
@@ -180,14 +180,14 @@ impl Quic {
                 _ => self.send_long(&draft, out),
             }
         }
-        Some(self.path.addresses.transmit(out.len() - start))
+        Some(self.path.route.addresses.transmit(out.len() - start))
     }
 
     /// Returns whether the connection was open.
     fn start_closing(&mut self, is_application: bool, code: u64, reason: Bytes) -> bool {
         let was_open = self.state.is_open();
         if was_open {
-            let until = self.now + 3 * self.probe_timeout();
+            let until = self.now + 3 * self.path.probe_timeout();
             self.state = State::Closing(Box::new(Closing {
                 is_application,
                 code,

@@ -15,7 +15,7 @@ use crate::keys::{OneRttKeys, initial_keys};
 use crate::mtu::MtuDiscovery;
 use crate::packet::SpaceId;
 use crate::path::FourTuple;
-use crate::space::Space;
+use crate::space::{CryptoStream, Space};
 use crate::stream::TooFragmented;
 use crate::stream_id::Side;
 use crate::time::{Span, Time};
@@ -23,7 +23,6 @@ use crate::transport_parameters::TransportParameters;
 
 /// What is kept of the peer's transport parameters.
 pub(super) struct Peer {
-    pub(super) max_ack_delay: Span,
     pub(super) ack_delay_exponent: u8,
     pub(super) takes_ack_frequency: bool,
 }
@@ -127,8 +126,8 @@ impl Setup {
 }
 
 impl Level {
-    fn new(id: SpaceId, keys: Keys) -> Option<Self> {
-        Some(Self { keys, space: Space::new(id), probes: false, forgeries: 0 })
+    fn new(keys: Keys) -> Option<Self> {
+        Some(Self { keys, space: Space::new(), probes: false, forgeries: 0 })
     }
 }
 
@@ -146,14 +145,14 @@ impl Handshake {
 impl Quic {
     pub(super) fn start_handshake(&mut self, config: &Config, setup: Setup) {
         self.local_ids.issue(setup.local_id, setup.reset_token);
-        self.peer_ids.current = setup.original_destination;
+        self.path.peer_ids.current = setup.original_destination;
         let (gaps, probe_gaps): (&[u16], &[u16]) = match (config.repair, config.urgent_handshake) {
             (false, _) => (&[], &[]),
             (true, false) => (HELLO_GAPS, PROBE_GAPS),
             (true, true) => (URGENT_HELLO_GAPS[0], &[]),
         };
         self.handshake = Some(Box::new(Handshake {
-            levels: [Level::new(SpaceId::Initial, setup.initial_keys()), None],
+            levels: [Level::new(setup.initial_keys()), None],
             setup,
             reading: SpaceId::Initial,
             writing: SpaceId::Initial,
@@ -170,10 +169,10 @@ impl Quic {
         self.write_tls().expect("no keys come before the peer is heard");
     }
 
-    pub(super) fn space_mut(&mut self, id: SpaceId) -> Option<&mut Space> {
+    pub(super) fn crypto_mut(&mut self, id: SpaceId) -> Option<&mut CryptoStream> {
         match id {
-            SpaceId::Data => Some(&mut self.space),
-            _ => Some(&mut self.handshake.as_mut()?.level(id)?.space),
+            SpaceId::Data => Some(&mut self.crypto),
+            _ => Some(&mut self.handshake.as_mut()?.level(id)?.space.crypto),
         }
     }
 
@@ -184,7 +183,7 @@ impl Quic {
         data: &[u8],
     ) -> Result<Result<(), TooFragmented>, TransportError> {
         let is_current = id == self.handshake.as_ref().map_or(SpaceId::Data, |handshake| handshake.reading);
-        let Some(assembler) = self.space_mut(id).map(|space| space.crypto.assembler()) else {
+        let Some(assembler) = self.crypto_mut(id).map(CryptoStream::assembler) else {
             return Ok(Ok(()));
         };
         let ahead = (offset + data.len() as u64).saturating_sub(assembler.read_offset());
@@ -222,7 +221,7 @@ impl Quic {
         if self.handshake.take().is_none() {
             return;
         }
-        self.timers.on_progress();
+        self.path.contact.on_progress();
         self.has_endpoint_news = true;
         if self.side.is_server() {
             self.tls = None;
@@ -270,14 +269,13 @@ impl Quic {
             let mut messages = Vec::new();
             let change = self.tls.as_mut().and_then(|tls| tls.write_hs(&mut messages));
             let writing = self.handshake.as_ref().map_or(SpaceId::Data, |handshake| handshake.writing);
-            self.space_mut(writing)
-                .into_iter()
-                .zip([messages])
-                .for_each(|(space, it)| space.crypto.write(it));
+            if let Some(crypto) = self.crypto_mut(writing) {
+                crypto.write(messages);
+            }
             let Some((change, handshake)) = change.zip(self.handshake.as_mut()) else { return Ok(()) };
             match change {
                 KeyChange::Handshake { keys } => {
-                    handshake.levels[SpaceId::Handshake as usize] = Level::new(SpaceId::Handshake, keys);
+                    handshake.levels[SpaceId::Handshake as usize] = Level::new(keys);
                     (handshake.reading, handshake.writing) = (SpaceId::Handshake, SpaceId::Handshake);
                 }
                 KeyChange::OneRtt { keys, next } => {
@@ -309,19 +307,19 @@ impl Quic {
             "the connection IDs differ from those in the packets",
         )?;
 
+        self.path.peer_ack_delay = Span::from_millis(peer.max_ack_delay);
         self.peer = Peer {
-            max_ack_delay: Span::from_millis(peer.max_ack_delay),
             ack_delay_exponent: peer.ack_delay_exponent as u8,
             takes_ack_frequency: peer.min_ack_delay.is_some(),
         };
-        self.timers.limit_idle_timeout(Span::from_millis(peer.max_idle_timeout));
-        self.mtu = MtuDiscovery::new(peer.max_udp_payload_size.try_into().unwrap_or(u16::MAX));
+        self.idle.limit_to(Span::from_millis(peer.max_idle_timeout));
+        self.path.mtu = MtuDiscovery::new(peer.max_udp_payload_size.try_into().unwrap_or(u16::MAX));
         self.streams.on_peer_parameters(&peer);
         self.local_ids.supply(peer.active_connection_id_limit);
-        (self.peer_ids.reset_token, self.has_endpoint_news) = (peer.reset_token, true);
+        (self.path.peer_ids.reset_token, self.has_endpoint_news) = (peer.reset_token, true);
         if peer.timestamps == 1 && self.repair.is_enabled() {
-            self.space.received.send_timestamps();
+            self.path.received.send_timestamps();
         }
-        peer.preferred_id.map_or(Ok(()), |id| self.peer_ids.add(id, 0))
+        peer.preferred_id.map_or(Ok(()), |id| self.path.peer_ids.add(id, 0))
     }
 }

@@ -52,13 +52,13 @@ impl Quic {
                 };
                 (handshake.setup.retry_source, handshake.setup.token) =
                     (Some(source), Bytes::copy_from_slice(token));
-                self.peer_ids.current = source;
+                self.path.peer_ids.current = source;
                 let keys = handshake.setup.initial_keys();
                 let Some(initial) = handshake.level(SpaceId::Initial) else { return false };
                 initial.keys = keys;
                 initial.space.sent.clear();
                 initial.space.crypto.rewind();
-                self.timers.on_progress();
+                self.path.contact.on_progress();
             }
             _ => return false,
         }
@@ -103,13 +103,13 @@ impl Quic {
         let opened = opened.filter(|opened| !received.is_duplicate(opened.number));
         let Some((opened, handshake)) = opened.zip(self.handshake.as_mut()) else { return Ok(false) };
         if handshake.peer_source.replace(source).is_none() {
-            self.peer_ids.current = source;
+            self.path.peer_ids.current = source;
         }
         if id == SpaceId::Handshake {
             // RFC 9000 section 8.1, and RFC 9001 section 4.9.1.
             handshake.has_peer_answered = true;
-            self.timers.on_answer(self.now);
-            self.path.validate();
+            self.path.contact.on_answer(self.now);
+            self.path.route.validate();
             if self.side.is_server() {
                 self.discard_initial_keys();
             }
@@ -130,7 +130,7 @@ impl Quic {
                 _ => return Err(Code::PROTOCOL_VIOLATION.because("a frame is out of place in the handshake")),
             }
         }
-        match self.space_mut(id).map(|space| &mut space.received) {
+        match self.handshake.as_mut().and_then(|it| it.level(id)).map(|level| &mut level.space.received) {
             Some(received) if is_taken => {
                 _ = received.insert(datagram.arrived, opened.number, eliciting, datagram.ecn)
             }
@@ -142,11 +142,11 @@ impl Quic {
 
     /// Writes the next datagram of the handshake, if there is one, with as many packets as fit.
     pub(super) fn transmit_handshake(&mut self, out: &mut Vec<u8>) -> Option<Transmit> {
-        let (start, limit) = (out.len(), self.path.allow(BASE_MTU.into()));
+        let (start, limit) = (out.len(), self.path.route.allow(BASE_MTU.into()));
         let mut drafts = [None; 2];
         for id in [SpaceId::Initial, SpaceId::Handshake] {
             drafts[id as usize] = self.draft_long(id, limit, limit - (out.len() - start), out);
-            if self.space_mut(id).is_some_and(|space| space.crypto.is_due()) {
+            if self.crypto_mut(id).is_some_and(|crypto| crypto.is_due()) {
                 break;
             }
         }
@@ -176,7 +176,7 @@ impl Quic {
             // RFC 9001 section 4.9.1.
             self.discard_initial_keys();
         }
-        Some(self.path.addresses.transmit(out.len() - start))
+        Some(self.path.route.addresses.transmit(out.len() - start))
     }
 
     /// Whether TLS messages wait to be sent. 1-RTT packets must not take their part of the amplification limit.
@@ -194,10 +194,10 @@ impl Quic {
         let is_waiting = !handshake.is_validated_by_peer || spaces().any(|sent| !sent.is_idle());
         let longest =
             if handshake.probe_gaps.is_empty() { LONGEST_PROBE_TIMEOUT } else { LONGEST_REPAIRED_TIMEOUT };
-        let timeout = self.timers.backed_off(self.rtt.probe_timeout(), longest);
+        let timeout = self.path.contact.backed_off(self.path.rtt.probe_timeout(), longest);
         let wait =
             handshake.gaps.first().map_or(timeout, |gap| timeout.min(Span::from_millis((*gap).into())));
-        let can_send = self.path.allow(BASE_MTU.into()) == usize::from(BASE_MTU);
+        let can_send = self.path.route.allow(BASE_MTU.into()) == usize::from(BASE_MTU);
         let probe_at = (is_waiting && can_send).then(|| handshake.sent_at + wait);
         spaces().map(|sent| sent.loss_at()).fold(probe_at, earliest)
     }
@@ -215,7 +215,7 @@ impl Quic {
         handshake.sent_at = self.now;
         if !handshake.is_repairing {
             handshake.gaps = handshake.probe_gaps;
-            self.timers.back_off();
+            self.path.contact.back_off();
         }
         let mut levels: Vec<_> = handshake.levels.iter_mut().flatten().collect();
         levels.iter_mut().for_each(|level| level.space.crypto.rewind());
@@ -242,13 +242,13 @@ impl Quic {
             }
         })?;
         if let Some(sent_at) = largest_sent_at.filter(|_| is_progress) {
-            self.timers.acked_sent_at = self.timers.acked_sent_at.max(sent_at);
-            self.rtt.update(arrived - sent_at, delay);
-            self.controller.seed_rtt(self.now, self.rtt.smoothed());
+            self.path.contact.acked_sent_at = self.path.contact.acked_sent_at.max(sent_at);
+            self.path.rtt.update(arrived - sent_at, delay);
+            self.path.controller.seed_rtt(self.now, self.path.rtt.smoothed());
         }
         // RFC 9002 section 6.2.1.
         if is_progress && is_validated {
-            self.timers.on_progress();
+            self.path.contact.on_progress();
         }
         self.detect_handshake_losses(id);
         Ok(())
@@ -256,7 +256,7 @@ impl Quic {
 
     fn detect_handshake_losses(&mut self, id: SpaceId) {
         let Some(level) = self.handshake.as_mut().and_then(|handshake| handshake.level(id)) else { return };
-        level.space.sent.detect_losses(self.now, self.rtt.loss_delay(), |packet, _| {
+        level.space.sent.detect_losses(self.now, self.path.rtt.loss_delay(), |packet, _| {
             self.stats.lost_packets += 1;
             self.qlog.packet_lost(self.now, id, packet.number);
             level.space.crypto.rewind();
@@ -268,7 +268,7 @@ impl Quic {
     /// RFC 9002 section 6.4.
     fn discard_initial_keys(&mut self) {
         if self.handshake.as_mut().and_then(|it| it.levels[SpaceId::Initial as usize].take()).is_some() {
-            self.timers.on_progress();
+            self.path.contact.on_progress();
         }
     }
 
@@ -285,7 +285,7 @@ impl Quic {
         PacketBuilder::new(
             out,
             record,
-            long_header(id, &self.peer_ids.current, &handshake.setup),
+            long_header(id, &self.path.peer_ids.current, &handshake.setup),
             numbers,
             room,
         )
@@ -305,7 +305,7 @@ impl Quic {
             return None;
         }
         let (numbers, record) = level.space.sent.next_packet();
-        let header = long_header(id, &self.peer_ids.current, &handshake.setup);
+        let header = long_header(id, &self.path.peer_ids.current, &handshake.setup);
         let mut packet = PacketBuilder::new(out, record, header, numbers, room)?;
         let has_ack = level.space.received.write(self.now, packet.room(), packet.out);
         if elicits {
@@ -337,7 +337,7 @@ impl Quic {
         level.space.sent.push(SentPacket::new(draft, Sent::uncounted(self.now, draft.size as u16), status));
         if draft.eliciting {
             handshake.sent_at = self.now;
-            self.timers.on_eliciting_sent(self.now);
+            self.on_eliciting_sent();
         }
         self.stats.sent_packets += 1;
         self.stats.sent_frames.crypto += u64::from(draft.recorded);

@@ -9,7 +9,7 @@ use super::transmit::ShortDraft;
 use crate::cid::{ConnectionId, LocalId};
 use crate::frame::{self, Control};
 use crate::mtu::BASE_MTU;
-use crate::path::{AMPLIFICATION_FACTOR, FourTuple, Path, Transmit};
+use crate::path::{AMPLIFICATION_FACTOR, FourTuple, Route, Transmit};
 use crate::recovery::RttEstimator;
 use crate::time::Time;
 
@@ -61,19 +61,19 @@ impl Quic {
         self.advance(now);
         if self.is_confirmed() {
             self.rotate_peer_id();
-            self.mtu.on_new_path();
-            self.forget_path();
+            self.path.mtu.on_new_path();
+            self.path.forget_link(self.now);
         }
     }
 
     /// Takes in the peer's newest packet that does more than probe.
     #[inline]
     pub(super) fn follow_peer(&mut self, datagram: Datagram, addressed_as: LocalId) {
-        let has_new_id = std::mem::replace(&mut self.addressed_as, addressed_as) != addressed_as;
-        if !datagram.from.has_same_remote(&self.path.addresses) {
+        let has_new_id = std::mem::replace(&mut self.path.addressed_as, addressed_as) != addressed_as;
+        if !datagram.from.has_same_remote(&self.path.route.addresses) {
             self.migrate(datagram, has_new_id);
         } else if self.side.is_server() {
-            self.path.addresses.local_ip = datagram.from.local_ip;
+            self.path.route.addresses.local_ip = datagram.from.local_ip;
         }
     }
 
@@ -81,14 +81,14 @@ impl Quic {
     #[cold]
     fn migrate(&mut self, Datagram { from, len, .. }: Datagram, has_new_id: bool) {
         let (old, deadline) =
-            (std::mem::replace(&mut self.path, Path::new(from, false)), self.new_deadline());
-        self.path.on_received(len);
+            (std::mem::replace(&mut self.path.route, Route::new(from, false)), self.new_deadline());
+        self.path.route.on_received(len);
         self.has_endpoint_news = true;
         let migration = self.migration.get_or_insert_default();
         let unfinished = migration.validation.take().filter(|_| !old.is_validated());
         let fallback = unfinished.map_or(old.addresses, |validation| validation.fallback);
         if from.has_same_remote(&fallback) {
-            self.path.validate();
+            self.path.route.validate();
         } else {
             migration.validation =
                 Some(Validation { challenges: Vec::new(), next_at: self.now, deadline, fallback });
@@ -96,7 +96,7 @@ impl Quic {
         if old.is_validated() {
             // RFC 9000 section 9.3.3: if the packet was a stranger's copy, the answer brings us back.
             let (data, off_path) =
-                (self.random.draw().to_be_bytes(), Some((self.peer_ids.current, BASE_MTU.into())));
+                (self.random.draw().to_be_bytes(), Some((self.path.peer_ids.current, BASE_MTU.into())));
             migration.push(PathFrame { kind: frame::PATH_CHALLENGE, data, to: old.addresses, off_path });
         }
         // RFC 9000 section 9.5. Only a peer that has kept our ID, as after a NAT's rebinding, may see its own kept.
@@ -107,16 +107,16 @@ impl Quic {
             self.rotate_peer_id();
         }
         if from.remote.ip() != old.addresses.remote.ip() {
-            self.mtu.on_new_path();
+            self.path.mtu.on_new_path();
         }
     }
 
     /// RFC 9000 section 8.2.2.
     pub(super) fn on_path_challenge(&mut self, datagram: Datagram, addressed_as: LocalId, data: [u8; 8]) {
-        let (to, mut id) = (datagram.from, Some(self.peer_ids.current));
-        if !to.has_same_remote(&self.path.addresses)
-            && addressed_as != self.addressed_as
-            && !self.peer_ids.current.is_empty()
+        let (to, mut id) = (datagram.from, Some(self.path.peer_ids.current));
+        if !to.has_same_remote(&self.path.route.addresses)
+            && addressed_as != self.path.addressed_as
+            && !self.path.peer_ids.current.is_empty()
         {
             // RFC 9000 section 9.5: no ID goes to two addresses.
             if self
@@ -126,10 +126,10 @@ impl Quic {
                 .replace(to)
                 .is_some_and(|last| !last.has_same_remote(&to))
             {
-                self.peer_ids.discard_next();
+                self.path.peer_ids.discard_next();
                 self.on_peer_ids_changed();
             }
-            id = self.peer_ids.next();
+            id = self.path.peer_ids.next();
         }
         let migration = self.migration.get_or_insert_default();
         // The answers to one datagram share its part of the amplification limit.
@@ -147,17 +147,17 @@ impl Quic {
         let Some(&(_, was_padded)) = validation.challenges.iter().find(|(sent, _)| *sent == data) else {
             return;
         };
-        let (fallback, is_news) = (validation.fallback, !self.path.is_validated());
+        let (fallback, is_news) = (validation.fallback, !self.path.route.is_validated());
         if was_padded {
             migration.validation = None;
         } else if is_news {
             // The address is proven, and a longer challenge must now prove the MTU.
             (validation.next_at, validation.deadline) = (self.now, deadline);
         }
-        self.path.validate();
+        self.path.route.validate();
         // RFC 9000 section 9.4: a new port alone is most likely the same link.
-        if is_news && fallback.remote.ip() != self.path.addresses.remote.ip() {
-            self.forget_path();
+        if is_news && fallback.remote.ip() != self.path.route.addresses.remote.ip() {
+            self.path.forget_link(self.now);
         }
     }
 
@@ -173,8 +173,8 @@ impl Quic {
     /// starts the validation again.
     pub(super) fn on_validation_failed(&mut self) {
         let validation = self.migration.as_mut().and_then(|migration| migration.validation.take());
-        if let Some(validation) = validation.filter(|_| !self.path.is_validated()) {
-            self.path = Path::new(validation.fallback, true);
+        if let Some(validation) = validation.filter(|_| !self.path.route.is_validated()) {
+            self.path.route = Route::new(validation.fallback, true);
             self.rotate_peer_id();
         }
     }
@@ -190,9 +190,9 @@ impl Quic {
             self.migration.take_if(|migration| migration.validation.is_none() && migration.probed.is_none());
             return None;
         }
-        let (data, next_at) = (self.random.draw().to_be_bytes(), self.now + self.probe_timeout());
+        let (data, next_at) = (self.random.draw().to_be_bytes(), self.now + self.path.probe_timeout());
         let challenge =
-            PathFrame { kind: frame::PATH_CHALLENGE, data, to: self.path.addresses, off_path: None };
+            PathFrame { kind: frame::PATH_CHALLENGE, data, to: self.path.route.addresses, off_path: None };
         let transmit = self.send_path_frame(&challenge, out)?;
         let validation = self.migration.as_mut()?.validation.as_mut()?;
         validation.challenges.drain(..validation.challenges.len().saturating_sub(2 * CHALLENGES as usize));
@@ -203,15 +203,15 @@ impl Quic {
 
     /// Queues the retirements that are due, and has the endpoint look for the new reset token.
     pub(super) fn on_peer_ids_changed(&mut self) {
-        for &sequence in self.peer_ids.take_retirements() {
+        for &sequence in self.path.peer_ids.take_retirements() {
             self.control.push(Control::RetireConnectionId(sequence));
         }
         self.has_endpoint_news = true;
     }
 
     fn send_path_frame(&mut self, frame: &PathFrame, out: &mut Vec<u8>) -> Option<Transmit> {
-        let (id, limit) = match frame.to.has_same_remote(&self.path.addresses) {
-            true => (self.peer_ids.current, self.path.allow(BASE_MTU.into())),
+        let (id, limit) = match frame.to.has_same_remote(&self.path.route.addresses) {
+            true => (self.path.peer_ids.current, self.path.route.allow(BASE_MTU.into())),
             false => frame.off_path?,
         };
         // With an ACK frame, a full window cannot hold the peer's response back.
@@ -219,7 +219,7 @@ impl Quic {
         frames.extend(frame.data);
         let acknowledges = frame.off_path.is_none();
         let has_ack =
-            acknowledges && self.space.received.write(self.now, limit.saturating_sub(64), &mut frames);
+            acknowledges && self.path.received.write(self.now, limit.saturating_sub(64), &mut frames);
         let mut packet = self.build_short(Some(&id), limit, out)?;
         if !packet.fits(frames.len()) {
             packet.abandon();
@@ -236,21 +236,12 @@ impl Quic {
     }
 
     fn rotate_peer_id(&mut self) {
-        self.peer_ids.rotate();
+        self.path.peer_ids.rotate();
         self.on_peer_ids_changed();
-    }
-
-    /// RFC 9000 section 9.4. What is in flight took the old path, and the answer to a PING will show its fate.
-    fn forget_path(&mut self) {
-        self.controller.on_new_path(self.now);
-        self.repair.on_new_path();
-        self.ecn.on_new_path();
-        (self.rtt, self.first_on_path) = (RttEstimator::default(), self.space.sent.next_number());
-        (self.written_off, self.timers.pings) = (self.space.sent.bytes_in_flight(), true);
     }
 
     /// RFC 9000 section 8.2.4.
     fn new_deadline(&self) -> Time {
-        self.now + CHALLENGES * self.probe_timeout().max(RttEstimator::default().probe_timeout())
+        self.now + CHALLENGES * self.path.probe_timeout().max(RttEstimator::default().probe_timeout())
     }
 }

@@ -23,26 +23,21 @@ pub(crate) use self::handshake::Setup;
 use self::handshake::{Handshake, Peer};
 use self::migration::Migration;
 pub use self::stats::{FrameCounts, Memory, Stats};
-use self::timers::Timers;
-use crate::cid::{LocalId, LocalIds, PeerIds, ResetToken};
+use self::timers::IdleTimer;
+use crate::cid::{LocalId, LocalIds, ResetToken};
 use crate::config::Config;
-use crate::congestion::Controller;
-use crate::ecn::EcnSender;
 use crate::error::ConnectionError;
 use crate::frame::{Control, Pending, StreamRange};
 use crate::keys::OneRttKeys;
-use crate::mtu::{BASE_MTU, MtuDiscovery};
-use crate::packet::SpaceId;
-use crate::path::Path;
+use crate::path::{Path, Route};
 use crate::qlog::Qlog;
 use crate::random::Random;
-use crate::recovery::RttEstimator;
 use crate::repair::{Decoder, Repair};
-use crate::space::Space;
+use crate::space::CryptoStream;
 use crate::stream::{StreamEvent, Streams};
 use crate::stream_id::Side;
 use crate::third_party::{Prompter, Uplink};
-use crate::time::{Clock, Span, Time};
+use crate::time::{Clock, Time};
 
 /// One QUIC connection: datagrams and time go in through `handle_*`, and work comes out through `poll_*`.
 ///
@@ -63,33 +58,22 @@ pub struct Quic {
     /// A server drops it with the handshake. A client keeps it for session tickets.
     tls: Option<Box<rustls::quic::Connection>>,
     keys: Option<OneRttKeys>,
-    /// The space of 1-RTT packets.
-    space: Space,
-    /// The packet number that will be left out next.
-    skip_at: u64,
+    /// The TLS messages that follow the handshake.
+    crypto: CryptoStream,
     streams: Streams,
     control: Pending<Control>,
     peer: Peer,
-    timers: Timers,
+    idle: IdleTimer,
+    /// When there is next something to send, short of news from the peer or the application.
+    wake_at: Option<Time>,
     path: Path,
     migration: Option<Box<Migration>>,
-    /// Packets below this number took an earlier path, and say nothing of this one (RFC 9000 section 9.4).
-    first_on_path: u64,
-    rtt: RttEstimator,
-    controller: Controller,
-    /// Room in the window that packets give up until the next acknowledgement, as they have left the link.
-    written_off: u64,
-    mtu: MtuDiscovery,
-    ecn: EcnSender,
     repair: Repair,
     /// Present on a client that has offered to use parity.
     decoder: Option<Box<Decoder>>,
     prompter: Prompter,
     uplink: Uplink,
     stats: Stats,
-    peer_ids: PeerIds,
-    /// The ID by which the peer last addressed us.
-    addressed_as: LocalId,
     pub(crate) local_ids: LocalIds,
     /// Our IDs, the peer's reset token or an address token need the endpoint's attention.
     pub(crate) has_endpoint_news: bool,
@@ -119,7 +103,9 @@ pub enum Event {
 
 impl Quic {
     pub(crate) fn new(now: Instant, config: &Config, setup: Setup, tls: rustls::quic::Connection) -> Self {
-        let (side, mut random) = (setup.side, Random(setup.seed));
+        let side = setup.side;
+        let mut random = Random(setup.seed);
+        let route = Route::new(setup.path, side.is_client() || setup.is_validated);
         let mut quic = Self {
             side,
             state: State::Open,
@@ -129,27 +115,19 @@ impl Quic {
             announces_connected: false,
             tls: Some(Box::new(tls)),
             keys: None,
-            space: Space::new(SpaceId::Data),
-            skip_at: 16 + random.draw() % 48,
+            crypto: CryptoStream::default(),
             streams: Streams::new(side, config),
             control: Pending::default(),
-            peer: Peer { max_ack_delay: Span::ZERO, ack_delay_exponent: 3, takes_ack_frequency: false },
-            timers: Timers::new(config.idle_timeout.into()),
-            path: Path::new(setup.path, side.is_client() || setup.is_validated),
+            peer: Peer { ack_delay_exponent: 3, takes_ack_frequency: false },
+            idle: IdleTimer::new(config.idle_timeout.into()),
+            wake_at: None,
+            path: Path::new(route, setup.local_id, config.initial_window.into(), &mut random),
             migration: None,
-            first_on_path: 0,
-            rtt: RttEstimator::default(),
-            controller: Controller::new(Time::START, config.initial_window.into()),
-            written_off: 0,
-            mtu: MtuDiscovery::new(BASE_MTU),
-            ecn: EcnSender::default(),
             repair: Repair::new(config.repair),
             decoder: (config.repair && side.is_client()).then(Box::default),
             prompter: Prompter::default(),
             uplink: Uplink::default(),
             stats: Stats::default(),
-            peer_ids: PeerIds::default(),
-            addressed_as: setup.local_id,
             local_ids: LocalIds::default(),
             has_endpoint_news: false,
             token: None,
@@ -178,7 +156,7 @@ impl Quic {
     /// Starts to bring what every packet needs into the processor's cache, beyond the connection's own fields.
     pub fn prefetch(&self) {
         self.keys.iter().for_each(OneRttKeys::prefetch);
-        self.space.sent.prefetch();
+        self.path.sent.prefetch();
         self.streams.prefetch();
     }
 
@@ -204,7 +182,7 @@ impl Quic {
 
     /// The peer's current address.
     pub fn remote_address(&self) -> SocketAddr {
-        self.path.addresses.remote
+        self.path.route.addresses.remote
     }
 
     /// For a client, the chain that the server presented, or that of the session which it resumed.
@@ -214,12 +192,12 @@ impl Quic {
 
     /// The smoothed round-trip time.
     pub fn rtt(&self) -> Duration {
-        self.controller.rtt().into()
+        self.path.controller.rtt().into()
     }
 
     /// The shortest round trip seen on this path.
     pub fn min_rtt(&self) -> Duration {
-        self.rtt.min().into()
+        self.path.rtt.min().into()
     }
 
     /// Whether this end can use PARITY frames, which it must then tell its peer.
@@ -264,7 +242,7 @@ impl Quic {
     }
 
     pub(crate) fn peer_reset_token(&self) -> Option<(SocketAddr, ResetToken)> {
-        Some((self.remote_address(), self.peer_ids.reset_token?))
+        Some((self.remote_address(), self.path.peer_ids.reset_token?))
     }
 
     pub(crate) fn is_confirmed(&self) -> bool {

@@ -53,8 +53,8 @@ impl Quic {
         bytes: &mut [u8],
     ) -> bool {
         let datagram = Datagram { from, ecn, arrived: self.advance(now), len: bytes.len() };
-        if from.has_same_remote(&self.path.addresses) {
-            self.path.on_received(bytes.len());
+        if from.has_same_remote(&self.path.route.addresses) {
+            self.path.route.on_received(bytes.len());
         } else if self.side.is_client() || !self.is_confirmed() {
             // RFC 9000 section 9: only a client moves, and not during the handshake.
             return false;
@@ -67,9 +67,12 @@ impl Quic {
             self.on_packets(datagram, bytes)
         };
         match result {
-            Ok(true) => self.timers.on_received(self.now),
+            Ok(true) => {
+                self.idle.on_received(self.now);
+                self.path.contact.on_received(self.now);
+            }
             // RFC 9000 section 10.3.1.
-            Ok(false) if tail.is_some() && tail == self.peer_ids.reset_token => {
+            Ok(false) if tail.is_some() && tail == self.path.peer_ids.reset_token => {
                 self.drain(ConnectionError::Reset)
             }
             Ok(false) => {}
@@ -135,7 +138,7 @@ impl Quic {
                 break;
             }
             for (arrived, ecn, mut packet) in ready {
-                let datagram = Datagram { from: self.path.addresses, ecn, arrived, len: packet.len() };
+                let datagram = Datagram { from: self.path.route.addresses, ecn, arrived, len: packet.len() };
                 if !self.is_closed() {
                     self.on_packet(datagram, &mut packet)?;
                 }
@@ -154,12 +157,12 @@ impl Quic {
         let (Some(keys), Some(&addressed_as)) = (&mut self.keys, packet[1..].first_chunk()) else {
             return Ok(false);
         };
-        let (size, numbers) = (packet.len(), (self.space.received.expected(), self.space.sent.next_number()));
+        let (size, numbers) = (packet.len(), (self.path.received.expected(), self.path.sent.next_number()));
         // RFC 9001 section 6.5.
-        let keep = || 3 * (self.rtt.probe_timeout() + self.peer.max_ack_delay);
+        let keep = || 3 * self.path.probe_timeout();
         let Some(opened) = keys.open(self.now, packet, number_at, numbers, keep)? else { return Ok(false) };
         // RFC 9000 section 12.3.
-        if self.space.received.is_duplicate(opened.number) {
+        if self.path.received.is_duplicate(opened.number) {
             return Ok(false);
         }
         opened.check()?;
@@ -178,17 +181,17 @@ impl Quic {
             self.on_rebuilt(&sources)?;
         }
         if contents.is_refused {
-            self.space.received.refuse(opened.number);
+            self.path.received.refuse(opened.number);
         } else {
             let arrival =
-                self.space.received.insert(datagram.arrived, opened.number, contents.eliciting, datagram.ecn);
+                self.path.received.insert(datagram.arrived, opened.number, contents.eliciting, datagram.ecn);
             // RFC 9000 section 9.3.
             if contents.non_probing && arrival.skipped.is_some() {
                 self.follow_peer(datagram, addressed_as);
             }
-            self.repair.on_heard(arrival);
+            self.path.radio.on_heard(arrival);
             self.help_third_party(arrival, opened.payload.len(), contents.eliciting);
-            self.on_peer_heard();
+            self.path.on_peer_heard(self.now);
         }
         Ok(true)
     }
@@ -207,7 +210,7 @@ impl Quic {
         match frame {
             Frame::Stream(range, data) => {
                 contents.is_refused |= self.streams.on_stream(now, range, data)?.is_err();
-                if let Some(decoder) = self.decoder.as_mut().filter(|_| self.repair.has_lost()) {
+                if let Some(decoder) = self.decoder.as_mut().filter(|_| self.path.radio.has_lost()) {
                     decoder.on_stream(range, data);
                 }
             }
@@ -248,7 +251,7 @@ impl Quic {
                 self.confirm();
             }
             Frame::NewConnectionId { issued, retire_prior_to } => {
-                self.peer_ids.add(issued, retire_prior_to)?;
+                self.path.peer_ids.add(issued, retire_prior_to)?;
                 self.on_peer_ids_changed();
             }
             Frame::RetireConnectionId(sequence) => {
@@ -260,8 +263,8 @@ impl Quic {
             Frame::PathChallenge(data) => self.on_path_challenge(datagram, addressed_as, data),
             Frame::PathResponse(data) => self.on_path_response(data),
             Frame::ConnectionClose { .. } | Frame::ApplicationClose { .. } => _ = self.on_peer_close(frame),
-            Frame::ImmediateAck => self.space.received.acknowledge_at_once(now),
-            Frame::AckFrequency(frequency) => self.space.received.on_ack_frequency(frequency)?,
+            Frame::ImmediateAck => self.path.received.acknowledge_at_once(now),
+            Frame::AckFrequency(frequency) => self.path.received.on_ack_frequency(frequency)?,
         }
         Ok(())
     }
@@ -286,18 +289,18 @@ impl Quic {
             return self.prompter.rest();
         }
         self.uplink.on_packet(self.now, payload_bytes);
-        let rtt = self.controller.base_rtt();
-        if self.space.sent.oldest().is_some_and(|oldest| self.uplink.is_holding_up(self.now, oldest.at + rtt))
+        let rtt = self.path.controller.base_rtt();
+        if self.path.sent.oldest().is_some_and(|oldest| self.uplink.is_holding_up(self.now, oldest.at + rtt))
         {
             // What is in flight has most likely arrived, so up to a window more may follow at the same pace.
-            self.written_off = self.written_off.max(self.controller.window());
+            self.path.written_off = self.path.written_off.max(self.path.controller.window());
         }
         let at_once =
             self.prompter.on_packet(self.now, arrival, eliciting, self.streams.opened_by_peer(), rtt);
-        if !self.repair.is_needed() {
+        if !self.repair.is_needed(&self.path.radio) {
             self.prompter.rest();
         } else if at_once {
-            self.space.received.acknowledge_at_once(self.now);
+            self.path.received.acknowledge_at_once(self.now);
         }
     }
 }

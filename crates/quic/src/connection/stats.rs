@@ -60,7 +60,12 @@ pub struct Memory {
 impl Quic {
     /// What the connection has measured and sent.
     pub fn stats(&self) -> Stats {
-        Stats { rtt: self.rtt(), window: self.controller.window(), mtu: self.mtu.current(), ..self.stats }
+        Stats {
+            rtt: self.rtt(),
+            window: self.path.controller.window(),
+            mtu: self.path.mtu.current(),
+            ..self.stats
+        }
     }
 
     /// What the connection holds.
@@ -70,7 +75,7 @@ impl Quic {
             unread: self.streams.window().unread() as usize,
             credit: self.streams.window().credit() as usize,
             streams: self.streams.len(),
-            sent_packets: self.space.sent.burst_bytes(),
+            sent_packets: self.path.sent.burst_bytes(),
         }
     }
 }

@@ -15,7 +15,7 @@ impl Quic {
         if self.is_closed() {
             return None;
         }
-        self.timers.on_request();
+        self.path.contact.on_request();
         self.streams.open(self.now, dir)
     }
 

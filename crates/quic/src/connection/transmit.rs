@@ -6,15 +6,13 @@ use std::time::Instant;
 use super::Quic;
 use crate::cid::LocalIds;
 use crate::coding::put_varints;
-use crate::congestion::{Room, Sent};
+use crate::congestion::Room;
 use crate::ecn::EcnCodepoint;
 use crate::frame::{self, Content, Control, Role};
 use crate::mtu::BASE_MTU;
 use crate::packet::SpaceId;
 use crate::packet_builder::{Draft, HeaderFields, PacketBuilder};
-use crate::path::{FourTuple, Transmit};
-use crate::recovery::{SentPacket, Status};
-use crate::repair::Conditions;
+use crate::path::{FourTuple, Purpose, Transmit};
 use crate::scheduler::Care;
 use crate::time::{Span, earliest};
 
@@ -34,16 +32,14 @@ const MAX_CONTROL_BYTES: usize = 80;
 pub(super) struct ShortDraft {
     pub(super) draft: Draft,
     pub(super) has_ack: bool,
-    /// It counts as in flight, and the probe timeout waits for it.
-    pub(super) is_awaited: bool,
-    pub(super) is_mtu_probe: bool,
+    pub(super) purpose: Purpose,
     /// It is the only one to leave now, and has room to spare.
     pub(super) is_alone: bool,
 }
 
 impl ShortDraft {
     pub(super) fn passive(draft: Draft, has_ack: bool) -> Self {
-        Self { draft, has_ack, is_awaited: false, is_mtu_probe: false, is_alone: false }
+        Self { draft, has_ack, purpose: Purpose::Passive, is_alone: false }
     }
 }
 
@@ -60,8 +56,8 @@ impl Quic {
         match transmit {
             Some(Transmit { size, destination, .. }) => {
                 self.stats.sent_bytes += size as u64;
-                if FourTuple::from_remote(destination).has_same_remote(&self.path.addresses) {
-                    self.path.on_sent(size);
+                if FourTuple::from_remote(destination).has_same_remote(&self.path.route.addresses) {
+                    self.path.route.on_sent(size);
                 }
             }
             None if self.is_closed() => {}
@@ -72,7 +68,7 @@ impl Quic {
 
     fn next_transmit(&mut self, max_datagrams: usize, out: &mut Vec<u8>) -> Option<Transmit> {
         if let Some(keys) = self.keys.as_mut().filter(|_| self.handshake.is_none() && self.state.is_open())
-            && let Err(error) = keys.prepare(self.space.sent.next_number(), self.space.sent.largest_acked())
+            && let Err(error) = keys.prepare(self.path.sent.next_number(), self.path.sent.largest_acked())
         {
             self.fail(error);
         }
@@ -89,13 +85,13 @@ impl Quic {
             return Some(transmit);
         }
         let mut room = self.room();
-        let (start, mtu) = (out.len(), usize::from(self.mtu.current()));
-        let ecn = self.ecn.codepoint().filter(|_| self.is_confirmed());
+        let (start, mtu) = (out.len(), usize::from(self.path.mtu.current()));
+        let ecn = self.path.ecn.codepoint().filter(|_| self.is_confirmed());
         let mut count = 0;
         while count < max_datagrams {
             // A probe is short enough to show an MTU black hole for what it is.
-            let limit = if self.timers.probes > 0 { BASE_MTU.into() } else { mtu };
-            let limit = limit.min(self.path.allow(out.len() - start + limit) - (out.len() - start));
+            let limit = if self.path.contact.probes > 0 { BASE_MTU.into() } else { mtu };
+            let limit = limit.min(self.path.route.allow(out.len() - start + limit) - (out.len() - start));
             let packet = self.draft_short(limit, room, count + 1 < max_datagrams, out);
             let Some(mut packet) = packet.or_else(|| (count == 0).then(|| self.draft_mtu_probe(out))?) else {
                 break;
@@ -113,43 +109,38 @@ impl Quic {
             }
         }
         let segment_size = (count > 1).then_some(mtu);
-        (count > 0).then(|| Transmit { ecn, segment_size, ..self.path.addresses.transmit(out.len() - start) })
+        (count > 0).then(|| Transmit {
+            ecn,
+            segment_size,
+            ..self.path.route.addresses.transmit(out.len() - start)
+        })
     }
 
     /// How much may leave now. Also readies what waits for such room: probes, lingering streams and parity.
     pub(super) fn room(&mut self) -> Room {
         let now = self.now;
-        if let Some(due) = self.timers.data_at.take_if(|due| *due <= now) {
-            self.controller.on_woken(now, due);
+        if let Some(due) = self.path.data_at.take_if(|due| *due <= now) {
+            self.path.controller.on_woken(now, due);
         }
-        self.poll_quick_probe();
-        let can_coalesce = self.timers.pings || self.are_copies_due();
+        if self.quick_probe_at().is_some_and(|at| at <= now) {
+            self.path.contact.nudge();
+        }
+        let can_coalesce = self.path.contact.pings || self.are_copies_due();
         let has_lingered = self.streams.linger_until().is_some_and(|until| until <= now);
         let has_work = can_coalesce || has_lingered || self.has_control() || self.streams.has_waiting();
-        let is_ring_full = self.space.sent.is_full(self.streams.held() as usize);
+        let is_ring_full = self.path.sent.is_full(self.streams.held() as usize);
         let mut room = match (has_work || self.repair.has_tail()) && !is_ring_full {
-            true => self.controller.room(now, self.in_flight(), self.mtu.current()),
+            true => self.path.controller.room(now, self.path.in_flight(), self.path.mtu.current()),
             false => Room { bulk: 0, urgent: 0 },
         };
-        if room.bulk > 0 && self.is_stalled() {
+        if room.bulk > 0 && self.path.is_stalled(self.now) {
             room.bulk = 0;
         }
         self.streams.release_lingering(now, |it| {
             can_coalesce || it.has_urgent() || it.has_waiting() && room.bulk > 0
         });
         if self.repair.has_tail() && room.bulk > 0 && !self.streams.has_waiting() {
-            let (controller, streams, ack_timeout) = (&self.controller, &self.streams, self.ack_timeout());
-            let link = Conditions {
-                now,
-                controller,
-                streams,
-                mtu: self.mtu.current(),
-                ack_timeout,
-                alone: false,
-                stalled: self.is_surely_stalled(),
-                max_copies: u8::MAX,
-            };
-            self.repair.cover_tail(&self.space.sent, link);
+            self.repair.cover_tail(&self.path.sent, self.path.conditions(now, &self.streams));
         }
         room
     }
@@ -162,14 +153,17 @@ impl Quic {
         may_pad: bool,
         out: &mut Vec<u8>,
     ) -> Option<ShortDraft> {
-        let (now, mtu, is_probe) = (self.now, u64::from(self.mtu.current()), self.timers.probes > 0);
+        let (now, mtu, is_probe) =
+            (self.now, u64::from(self.path.mtu.current()), self.path.contact.probes > 0);
         let (urgent, bulk) = (is_probe || room.urgent >= mtu, is_probe || room.bulk >= mtu);
-        let (ack_at, pings, prompts) = (self.ack_due(), self.timers.pings, self.prompter.is_due(now));
+        let (ack_at, pings, prompts) =
+            (self.path.ack_due(self.now, self.side), self.path.contact.pings, self.prompter.is_due(now));
         let (is_ack_due, has_control) = (ack_at.is_some_and(|at| at <= now), self.has_control());
         let has_urgent = urgent && self.streams.has_urgent();
         // Copies go first, but never take the last of the room from what they would copy.
         let has_copies = urgent && self.are_copies_due() && (room.urgent >= 2 * mtu || !has_urgent);
-        let are_late = has_copies && (self.controller.is_erratic(now) || self.is_surely_stalled());
+        let are_late =
+            has_copies && (self.path.controller.is_erratic(now) || self.path.is_surely_stalled(self.now));
         let has_bulk = bulk && (self.streams.has_waiting() || self.repair.has_parity());
         if !(is_ack_due || pings || prompts || urgent && has_control || has_urgent || has_copies || has_bulk)
         {
@@ -178,15 +172,15 @@ impl Quic {
 
         let hurries = has_bulk
             && self.peer.takes_ack_frequency
-            && self.streams.held() > self.controller.window()
-            && self.controller.poll_hurry(now);
+            && self.streams.held() > self.path.controller.window()
+            && self.path.controller.poll_hurry(now);
         let header = HeaderFields::Short {
-            destination: &self.peer_ids.current,
+            destination: &self.path.peer_ids.current,
             key_phase: self.keys.as_ref()?.phase(),
         };
-        let (numbers, record) = self.space.sent.next_packet();
+        let (numbers, record) = self.path.sent.next_packet();
         let mut packet = PacketBuilder::new(out, record, header, numbers, limit)?;
-        let received = &self.space.received;
+        let received = &self.path.received;
         let has_ack = received.wants_a_ride() && received.write(now, packet.room() - 1, packet.out);
         let ping = [if self.peer.takes_ack_frequency { frame::IMMEDIATE_ACK } else { frame::PING } as u8];
         if pings || hurries {
@@ -201,20 +195,25 @@ impl Quic {
                     control,
                     &self.local_ids,
                     self.token.as_deref(),
-                    self.peer.max_ack_delay,
+                    self.path.peer_ack_delay,
                     &mut packet,
                 );
             }
-            self.streams.put_controls(now, self.rtt.smoothed(), &mut packet);
-            if self.space.crypto.is_due() {
-                self.space.crypto.fill(&mut packet);
+            self.streams.put_controls(now, self.path.rtt.smoothed(), &mut packet);
+            if self.crypto.is_due() {
+                self.crypto.fill(&mut packet);
             }
         }
         let had_its_own = packet.is_eliciting();
         let mut repair_bytes = 0;
         if has_copies {
-            repair_bytes +=
-                self.repair.put_copies(now, self.controller.rate(), are_late, &mut self.streams, &mut packet);
+            repair_bytes += self.repair.put_copies(
+                now,
+                self.path.controller.rate(),
+                are_late,
+                &mut self.streams,
+                &mut packet,
+            );
         }
         let room_for_data = packet.room();
         if urgent {
@@ -242,10 +241,11 @@ impl Quic {
         let draft = packet.finish();
         self.stats.repair_bytes +=
             if draft.eliciting && !is_awaited { draft.size } else { repair_bytes } as u64;
-        (self.timers.pings, self.timers.probes) = (false, self.timers.probes.saturating_sub(1));
+        (self.path.contact.pings, self.path.contact.probes) =
+            (false, self.path.contact.probes.saturating_sub(1));
         let is_alone = !is_nearly_full && !is_more_waiting;
         Some(ShortDraft {
-            is_awaited: draft.eliciting && !is_prompt,
+            purpose: if draft.eliciting && !is_prompt { Purpose::Awaited } else { Purpose::Passive },
             is_alone,
             ..ShortDraft::passive(draft, has_ack)
         })
@@ -258,86 +258,53 @@ impl Quic {
         draft.seal(keys.local(), out);
         self.stats.sent_packets += 1;
         if packet.has_ack {
-            self.space.received.on_sent(now, draft.number, !draft.eliciting);
+            self.path.received.on_sent(now, draft.number, !draft.eliciting);
             self.stats.sent_frames.acks += 1;
         }
-        if ecn.is_some() {
-            self.ecn.on_marked();
-        }
+        let is_passive = packet.purpose == Purpose::Passive;
         if draft.eliciting {
-            self.prompter.on_sent(now, !packet.is_awaited, || self.controller.base_rtt());
+            self.prompter.on_sent(now, is_passive, || self.path.controller.base_rtt());
         }
-        if packet.is_awaited {
-            self.timers.on_eliciting_sent(now);
-            self.space.sent.timed_from = Some(now);
+        if !is_passive {
+            self.on_eliciting_sent();
         }
-        let (sent, status) =
-            match packet.is_awaited && (packet.is_mtu_probe || self.space.sent.would_keep(&draft)) {
-                true => (
-                    self.controller.on_sent(now, draft.size as u16, self.space.sent.bytes_in_flight()),
-                    Status::InFlight,
-                ),
-                false => (Sent::uncounted(now, draft.size as u16), Status::Passive),
-            };
-        let mut record = SentPacket::new(&draft, sent, status);
-        (record.is_marked, record.is_mtu_probe) = (ecn.is_some(), packet.is_mtu_probe);
-        self.space.sent.push(record);
+        self.path.on_sent(now, &draft, packet.purpose, ecn);
         if draft.recorded > 0 {
             self.on_frames_sent(&packet);
         }
-        if self.space.sent.next_number() == self.skip_at {
-            self.space.sent.skip_number();
-            // Each is about twice as far as the last, so that a receiver can tell them from losses.
-            let from = (self.skip_at + 2).next_power_of_two().max(64);
-            self.skip_at = from + 1 + self.random.draw() % (from - 2);
-        }
+        self.path.skip_number_if_due(&mut self.random);
     }
 
     fn on_frames_sent(&mut self, packet: &ShortDraft) {
-        let frames = self.space.sent.newest_frames(&packet.draft);
+        let frames = self.path.sent.newest_frames(&packet.draft);
         for frame in frames.clone() {
             if let Content::Stream(range) = frame.content {
                 self.stats.sent_frames.stream += 1;
                 self.sent_log.iter_mut().for_each(|log| log.push(range));
             }
         }
-        let (controller, streams, ack_timeout) = (&self.controller, &self.streams, self.ack_timeout());
-        let (now, mtu, alone) = (self.now, self.mtu.current(), packet.is_alone);
-        let is_rationed = alone && self.has_third_party_client() && self.is_confirmed();
-        let mut max_copies = if is_rationed { self.prompter.copies_allowed() } else { u8::MAX };
-        // Nobody has just asked for what a server pushes, and each copy would keep the client's radio awake.
-        if self.side.is_server() && !self.repair.has_lost() && self.timers.is_peer_at_rest(now) {
-            max_copies = 0;
+        let mut link = self.path.conditions(self.now, &self.streams);
+        link.alone = packet.is_alone;
+        if link.alone && self.has_third_party_client() && self.is_confirmed() {
+            link.max_copies = self.prompter.copies_allowed();
         }
-        self.repair.on_sent(
-            frames,
-            Conditions {
-                now,
-                controller,
-                streams,
-                mtu,
-                ack_timeout,
-                alone,
-                max_copies,
-                stalled: self.is_surely_stalled(),
-            },
-        );
+        // Nobody has just asked for what a server pushes, and each copy would keep the client's radio awake.
+        if self.side.is_server() && !link.radio.has_lost() && self.path.contact.is_peer_at_rest(self.now) {
+            link.max_copies = 0;
+        }
+        self.repair.on_sent(frames, link);
     }
 
     /// A padded PING, when nothing else may leave (RFC 9000 section 14.4).
     fn draft_mtu_probe(&mut self, out: &mut Vec<u8>) -> Option<ShortDraft> {
         let is_worthwhile = self.side.is_server() || self.stats.sent_bytes > CLIENT_MTU_SEARCH_AFTER;
-        let has_room = self.in_flight() + u64::from(BASE_MTU) < self.controller.window();
-        let size = (is_worthwhile && has_room && self.is_confirmed() && self.path.is_validated())
-            .then(|| self.mtu.poll_probe(self.now))??;
+        let has_room = self.path.in_flight() + u64::from(BASE_MTU) < self.path.controller.window();
+        let size = (is_worthwhile && has_room && self.is_confirmed() && self.path.route.is_validated())
+            .then(|| self.path.mtu.poll_probe(self.now))??;
         let mut packet = self.build_short(None, size.into(), out)?;
         packet.put_ping();
         packet.pad();
-        Some(ShortDraft {
-            is_awaited: true,
-            is_mtu_probe: true,
-            ..ShortDraft::passive(packet.finish(), false)
-        })
+        Some(ShortDraft { purpose: Purpose::MtuProbe, ..ShortDraft::passive(packet.finish(), false) })
     }
 
     /// Starts a 1-RTT packet of at most `room` bytes, for the peer's current ID unless another is given.
@@ -347,63 +314,59 @@ impl Quic {
         room: usize,
         out: &'a mut Vec<u8>,
     ) -> Option<PacketBuilder<'a>> {
-        let destination = destination.unwrap_or(&self.peer_ids.current);
+        let destination = destination.unwrap_or(&self.path.peer_ids.current);
         let header = HeaderFields::Short { destination, key_phase: self.keys.as_ref()?.phase() };
-        let (numbers, record) = self.space.sent.next_packet();
+        let (numbers, record) = self.path.sent.next_packet();
         PacketBuilder::new(out, record, header, numbers, room)
     }
 
     /// Nothing more can be sent for now. Works out when that changes. What is due and still could not leave waits
     /// for the peer, and not for a timer.
     fn on_drained(&mut self) {
-        let (now, in_flight, is_waiting) = (self.now, self.in_flight(), self.streams.has_waiting());
-        self.timers.probes = 0;
+        let (now, in_flight, is_waiting) = (self.now, self.path.in_flight(), self.streams.has_waiting());
+        self.path.contact.probes = 0;
         if !is_waiting && !self.repair.has_parity() {
             self.on_dry();
         }
         let is_urgent = self.has_control() || self.streams.has_urgent();
         let wants_room = is_urgent || is_waiting || self.repair.has_tail();
-        self.timers.data_at = wants_room
-            .then(|| self.controller.next_send(in_flight, is_urgent))
+        self.path.data_at = wants_room
+            .then(|| self.path.controller.next_send(in_flight, is_urgent))
             .flatten()
             .filter(|at| *at > now);
         let copies_at = self.repair.copies_due().and_then(|due| match due > now {
             true => Some(due),
-            false => self.controller.next_send(in_flight, true),
+            false => self.path.controller.next_send(in_flight, true),
         });
         let times = [
-            self.timers.data_at,
+            self.path.data_at,
             copies_at,
-            self.ack_due(),
+            self.path.ack_due(self.now, self.side),
             self.streams.linger_until(),
             self.quick_probe_at(),
             self.prompter.ping_at(),
             self.challenge_due(),
         ];
-        self.timers.wake_at = times.into_iter().map(|at| at.filter(|at| *at > now)).fold(None, earliest);
+        self.wake_at = times.into_iter().map(|at| at.filter(|at| *at > now)).fold(None, earliest);
     }
 
     fn on_dry(&mut self) {
-        self.controller.on_dry();
-        if self.space.sent.is_idle() {
-            self.controller.on_idle();
+        self.path.controller.on_dry();
+        if self.path.sent.is_idle() {
+            self.path.controller.on_idle();
             self.repair.on_idle();
-            self.space.sent.shrink();
+            self.path.sent.shrink();
             self.streams.shrink();
         }
     }
 
     fn has_control(&self) -> bool {
-        self.streams.has_control() || !self.control.is_empty() || self.space.crypto.is_due()
+        self.streams.has_control() || !self.control.is_empty() || self.crypto.is_due()
     }
 
     /// Until a server's handshake is over, what it may send is better spent on the handshake.
     fn are_copies_due(&self) -> bool {
         self.established && self.repair.copies_due().is_some_and(|due| due <= self.now)
-    }
-
-    fn in_flight(&self) -> u64 {
-        self.space.sent.bytes_in_flight().saturating_sub(self.written_off)
     }
 }
 

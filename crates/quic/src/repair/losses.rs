@@ -3,6 +3,7 @@
 use super::fades::FadeTest;
 use crate::ack::Arrival;
 use crate::congestion::LossCount;
+use crate::recovery::SentPacket;
 
 /// How many runs of losses it takes to trust that they are short.
 const KNOWN_RUNS: f64 = 20.0;
@@ -62,6 +63,10 @@ pub(crate) struct Radio {
 }
 
 impl Radio {
+    pub(crate) fn on_lost(&mut self, packet: &SentPacket) {
+        self.fades.on_lost(packet.number, packet.sent.followed);
+    }
+
     pub(crate) fn on_heard(&mut self, Arrival { number, skipped }: Arrival) {
         let Some(skipped) = skipped else {
             if self.excused.is_some_and(|excused| excused.abs_diff(number) < 2) && self.heard.lost < 0.5 {

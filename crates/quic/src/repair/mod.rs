@@ -13,11 +13,11 @@ use std::collections::vec_deque;
 
 use self::budget::CopyBudget;
 use self::copies::{Copies, Plan};
-use self::losses::{Losses, Radio};
+use self::losses::Losses;
+pub(crate) use self::losses::Radio;
 pub(crate) use self::parity::Decoder;
 use self::parity::{MAX_BLOCK_PACKETS, protect};
 use self::plan::{Traffic, Volley};
-use crate::ack::Arrival;
 use crate::congestion::Controller;
 use crate::frame::{Content, Role, SentFrame};
 use crate::packet_builder::PacketBuilder;
@@ -56,7 +56,6 @@ pub(crate) struct Repair {
     /// Bytes of bulk data sent for the first time since the last parity.
     uncovered: u64,
     budget: CopyBudget,
-    radio: Radio,
 }
 
 /// What repair's choices depend on.
@@ -64,6 +63,7 @@ pub(crate) struct Repair {
 pub(crate) struct Conditions<'a> {
     pub(crate) now: Time,
     pub(crate) controller: &'a Controller,
+    pub(crate) radio: &'a Radio,
     pub(crate) streams: &'a Streams,
     pub(crate) mtu: u16,
     /// How long an acknowledgement may take before it is overdue.
@@ -77,6 +77,10 @@ pub(crate) struct Conditions<'a> {
 }
 
 impl Conditions<'_> {
+    fn losses(&self) -> Losses {
+        self.radio.losses(self.controller.radio_loss())
+    }
+
     /// A copy saves one round trip at best. Where the link keeps packets for longer, it mostly stands in the way of
     /// the next request.
     fn affordable_copies(&self, care: Care) -> u8 {
@@ -102,7 +106,6 @@ impl Repair {
             burst_since: None,
             uncovered: 0,
             budget: CopyBudget::default(),
-            radio: Radio::default(),
         }
     }
 
@@ -111,12 +114,8 @@ impl Repair {
     }
 
     /// Whether it is on, and the link has shown itself to be lossy.
-    pub(crate) fn is_needed(&self) -> bool {
-        self.enabled && !self.paused && self.radio.has_lost()
-    }
-
-    pub(crate) fn has_lost(&self) -> bool {
-        self.radio.has_lost()
+    pub(crate) fn is_needed(&self, radio: &Radio) -> bool {
+        self.enabled && !self.paused && radio.has_lost()
     }
 
     pub(crate) fn copies_due(&self) -> Option<Time> {
@@ -132,23 +131,11 @@ impl Repair {
         !self.parity.is_empty()
     }
 
-    pub(crate) fn on_heard(&mut self, arrival: Arrival) {
-        self.radio.on_heard(arrival);
-    }
-
-    pub(crate) fn on_lost(&mut self, packet: &SentPacket) {
-        self.radio.fades.on_lost(packet.number, packet.sent.followed);
-    }
-
     #[inline]
     pub(crate) fn on_acked(&mut self, frame: &SentFrame, sent_at: Time) {
         if frame.role != Role::First(Care::Bulk) {
             self.copies.on_acked(frame.content, sent_at);
         }
-    }
-
-    pub(crate) fn on_new_path(&mut self) {
-        self.radio = Radio::default();
     }
 
     /// Everything is acknowledged, and nothing waits.
@@ -229,7 +216,7 @@ impl Repair {
         if !std::mem::take(&mut self.tail_exposed) || self.paused {
             return;
         }
-        let losses = self.losses(link);
+        let losses = link.losses();
         let after = if losses.has_long_runs() { PARITY_AMONG_LONG_RUNS_AFTER } else { PARITY_AFTER };
         if self.sends_parity && self.burst_is_older(after, link) && !link.controller.is_congested() {
             self.encode_parity(sent, losses, link);
@@ -282,14 +269,10 @@ impl Repair {
     fn volley(&self, care: Care, len: usize, link: Conditions<'_>) -> Volley {
         let packet_rate =
             if link.streams.is_busy() { link.controller.rate() / f64::from(link.mtu) } else { 0.0 };
-        self.losses(link).volley(
+        link.losses().volley(
             care,
             len,
             Traffic { alone: link.alone, packet_rate, rtt: link.controller.base_rtt() },
         )
-    }
-
-    fn losses(&self, link: Conditions<'_>) -> Losses {
-        self.radio.losses(link.controller.radio_loss())
     }
 }

@@ -151,5 +151,7 @@ fn reset_tokens_are_compared_in_constant_time() {
     let source = include_str!("../../src/cid.rs");
     let (_, body) = source.split_once("impl PartialEq for ResetToken").expect("equality is not derived");
     assert!(body.split_once("\n}").unwrap().0.contains("self.0.ct_eq(&other.0).into()"));
-    assert!(include_str!("../../src/connection/receive.rs").contains("tail == self.peer_ids.reset_token"));
+    assert!(
+        include_str!("../../src/connection/receive.rs").contains("tail == self.path.peer_ids.reset_token")
+    );
 }

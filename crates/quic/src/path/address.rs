@@ -1,4 +1,4 @@
-//! One network path: its addresses, and what is known of it (RFC 9000 sections 8 and 9).
+//! Where a path leads, and how much may be sent there before that is validated (RFC 9000 section 8).
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -50,15 +50,15 @@ pub struct Transmit {
     pub src_ip: Option<IpAddr>,
 }
 
-/// The path that a connection sends on.
+/// The two ends of a path, with its amplification limit.
 #[derive(Debug)]
-pub(crate) struct Path {
+pub(crate) struct Route {
     pub(crate) addresses: FourTuple,
     /// What may still be sent to an address that is not validated.
     allowance: Option<u64>,
 }
 
-impl Path {
+impl Route {
     pub(crate) fn new(addresses: FourTuple, validated: bool) -> Self {
         Self { addresses, allowance: (!validated).then_some(0) }
     }
