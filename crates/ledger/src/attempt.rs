@@ -12,10 +12,9 @@ pub struct Attempt {
     pub key: Key,
     /// Who asks.
     pub caller: Caller,
-    /// The last stamp that the caller saw before its first try. Without one, a key that the ledger
-    /// has lost, or whose proof has expired too, looks new.
+    /// The last stamp that the caller saw before its first try. Without one, the key's address is kept for good.
     pub stamp: Option<Stamp>,
-    /// The caller did not draw the key, so it may be older than the stamp, and among those that the ledger has lost.
+    /// The caller did not draw the key, so it may be older than the stamp. Its address is kept for good too.
     pub key_may_be_older: bool,
 }
 

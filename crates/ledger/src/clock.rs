@@ -4,21 +4,18 @@
 //! but never back, and never by more than [`MAX_STEP`] at once. So a jump of that machine's clock, a
 //! failover to a machine that is hours off and an outage of any length all count as one short step.
 //!
-//! A shard's clock also *gains*, to catch up with the other shards'. That must age nothing, and nor must one edge's
-//! short retention. So a tick only proposes a horizon. A trigger in the store holds it back to the longest retention
-//! on record, and by every gain that it has not yet come to.
+//! Each shard has a clock, and stamps come from the latest. They need not agree: a result is dated no earlier than its
+//! stamp, so a shard that is behind only keeps its keys for longer.
 
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
-use crate::proof;
-
 /// A ledger's identity and a reading of its clock. A caller repeats it to say when it first tried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
-    /// The ledger's random identity: above zero and below 2^62. It changes when history may be lost, and a lone
-    /// SQLite ledger's also at a reboot, which voids no stamp.
+    /// The ledger's random identity: above zero and below 2^62. It changes when history may be lost. A SQLite ledger
+    /// gives that of the edge's run instead, which a copy of the file does not know, or not up to that time.
     pub ledger: u64,
     /// Seconds by the ledger's clock. It starts at Unix time, and stands still while no edge runs.
     pub time: u64,
@@ -31,22 +28,30 @@ const MAX_STEP: i64 = 2_000;
 /// How long a claimant may be silent before its claims are in doubt. It is well over [`MAX_STEP`], so
 /// that an outage of the ledger itself puts nothing in doubt.
 pub(crate) const SILENCE: i64 = 6_000;
+/// How far a shard's clock may fall behind the others' before it leaps to them. A leap makes claims look silent until
+/// their edges' next batches, so a failover should cause none.
+const MAX_LAG: i64 = 300_000;
+/// A stamp that is further ahead of every clock in reach is not this ledger's.
+pub(crate) const MAX_LEAD: i64 = 2 * MAX_LAG;
 
-/// The ledger-wide state as one transaction saw it. All times are milliseconds.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// A store's state as one transaction saw it. All times are milliseconds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct View {
     pub(crate) identity: i64,
     pub(crate) clock: Clock,
     /// The time on the store's machine.
     pub(crate) wall: i64,
-    /// When commits were last found to be lost, unless an operator has accepted that. It lies ahead for as long as an edge
-    /// may be paying at the store that this one has replaced.
-    pub(crate) lost_at: Option<i64>,
-    /// The version of the store's shard map, or zero if it has none.
-    pub(crate) map_version: i64,
+    /// The longest that an edge has asked for, since an operator last shortened it.
+    pub(crate) retention: i64,
+    /// It has lost commits, and no operator has accepted that.
+    pub(crate) is_lost: bool,
+    /// It has ever expired or lost a key, or was migrated.
+    pub(crate) has_gaps: bool,
+    /// That of its charter, or zero if it has none.
+    pub(crate) version: i64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Clock {
     pub(crate) now: i64,
     /// The time on the store's machine at the last tick.
@@ -55,26 +60,17 @@ pub(crate) struct Clock {
     pub(crate) horizon: i64,
 }
 
+impl Stamp {
+    pub(crate) fn new(identity: i64, millis: i64) -> Self {
+        Self { ledger: identity.cast_unsigned(), time: (millis / 1000).cast_unsigned() }
+    }
+
+    pub(crate) fn millis(self) -> i64 {
+        millis(Duration::from_secs(self.time))
+    }
+}
+
 impl View {
-    pub(crate) fn stamp(&self) -> Stamp {
-        Stamp { ledger: self.identity.cast_unsigned(), time: (self.clock.now / 1000).cast_unsigned() }
-    }
-
-    /// Whether a key that was first tried after `stamp` may have expired since.
-    pub(crate) fn may_have_expired(&self, stamp: Stamp) -> bool {
-        i128::from(stamp.time) * 1000 < i128::from(self.clock.horizon)
-    }
-
-    /// Whether a key of unknown age may be among lost commits. They would all have expired in the end.
-    pub(crate) fn may_have_lost_keys(&self) -> bool {
-        self.lost_at.is_some_and(|at| at >= self.clock.horizon)
-    }
-
-    /// The same for an app's own key, whose [proof](crate::proof) would have outlasted it.
-    pub(crate) fn may_have_lost_proofs(&self) -> bool {
-        self.lost_at.is_some_and(|at| at + proof::LIFE >= self.clock.horizon)
-    }
-
     pub(crate) fn is_silent(&self, last_heard: Option<i64>) -> bool {
         last_heard.is_none_or(|heard| self.clock.now - heard > SILENCE)
     }
@@ -85,33 +81,20 @@ impl View {
         self
     }
 
-    /// The clock's next state, if a tick is due. A shard catches up with `target`, the latest of all shards' times.
-    pub(crate) fn tick(&self, retention: Duration, target: i64) -> Option<Clock> {
+    /// The clock's next state, if a tick is due. `latest` is the latest of all shards' times.
+    pub(crate) fn tick(&self, latest: i64) -> Option<Clock> {
         let passed = self.wall - self.clock.ticked_at;
         if passed.abs() < MIN_STEP {
             return None;
         }
-        let step = passed.clamp(0, MAX_STEP);
-        let slack = if self.map_version > 0 { slack(retention) } else { 0 };
-        // A jump makes every claim look abandoned until its edge's next batch, so a short outage is made up gradually.
-        let now = match target - self.clock.now - step {
-            behind if behind > slack / 2 => target,
-            behind => self.clock.now + step + behind.clamp(0, step.min(MAX_STEP - step + MIN_STEP)),
-        };
+        let mut now = self.clock.now + passed.clamp(0, MAX_STEP);
+        if latest - now > MAX_LAG {
+            now = latest;
+        }
         // A record is dated by a clock that may be a step behind.
-        let kept = millis(retention).saturating_add(MAX_STEP + slack);
-        Some(Clock { now, ticked_at: self.wall, horizon: self.clock.horizon.max(now.saturating_sub(kept)) })
+        let horizon = now.saturating_sub(self.retention.saturating_add(MAX_STEP));
+        Some(Clock { now, ticked_at: self.wall, horizon: horizon.max(self.clock.horizon) })
     }
-}
-
-/// The most by which a shard's date for a key may be early, and so how much longer it keeps the key. The least allows
-/// for shards that tick at different moments.
-pub(crate) fn slack(retention: Duration) -> i64 {
-    millis(retention / 4).clamp(4_000, 600_000)
-}
-
-pub(crate) fn new_identity() -> i64 {
-    rand::random_range(1..1 << 62)
 }
 
 pub(crate) fn unix_time() -> Duration {
@@ -126,19 +109,16 @@ pub(crate) fn millis(duration: Duration) -> i64 {
 mod tests {
     use super::*;
 
-    const DAY: Duration = Duration::from_secs(86_400);
+    const DAY: i64 = 86_400_000;
     const START: i64 = 1_800_000_000_000;
+    const FRESH: Clock = Clock { now: START, ticked_at: START, horizon: 0 };
 
-    fn after(walls: impl IntoIterator<Item = i64>, retention: Duration, mut clock: Clock) -> Clock {
+    fn after(walls: impl IntoIterator<Item = i64>, retention: i64, mut clock: Clock) -> Clock {
         for wall in walls {
-            clock = View { identity: 1, clock, wall, lost_at: None, map_version: 0 }
-                .tick(retention, 0)
-                .unwrap_or(clock);
+            clock = View { clock, wall, retention, ..View::default() }.tick(0).unwrap_or(clock);
         }
         clock
     }
-
-    const FRESH: Clock = Clock { now: START, ticked_at: START, horizon: 0 };
 
     #[test]
     fn the_clock_keeps_time_however_often_it_is_read() {
@@ -150,45 +130,29 @@ mod tests {
 
     #[test]
     fn a_jump_of_a_year_expires_nothing_and_silences_nobody() {
-        let clock = after([START + 365 * millis(DAY)], DAY, FRESH);
+        let clock = after([START + 365 * DAY], DAY, FRESH);
         assert_eq!(clock.now, START + MAX_STEP);
-        assert!(clock.horizon <= START - millis(DAY));
-        assert!(
-            !View { identity: 1, clock, wall: 0, lost_at: None, map_version: 0 }
-                .is_silent(Some(START - millis(HEARTBEAT)))
-        );
+        assert!(clock.horizon <= START - DAY);
+        assert!(!View { clock, ..View::default() }.is_silent(Some(START - millis(HEARTBEAT))));
     }
 
     #[test]
-    fn a_shard_makes_up_a_short_outage_gradually_and_a_long_one_at_once() {
-        let second_later =
-            View { identity: 1, clock: FRESH, wall: START + 1000, lost_at: None, map_version: 1 };
-        let tick = |behind| second_later.tick(DAY, START + behind).unwrap();
-        assert_eq!(
-            [-5000, 1000, 1300, 25_000, 400_000].map(|behind| tick(behind).now - START),
-            [1000, 1000, 1300, 2000, 400_000]
-        );
-        // An edge that has just started knows nothing of the other shards yet.
-        assert!(second_later.tick(DAY, 0).unwrap().horizon <= START - millis(DAY) - 600_000);
+    fn a_shard_makes_up_only_a_long_outage() {
+        let second_later = View { clock: FRESH, wall: START + 1000, ..View::default() };
+        let tick = |behind| second_later.tick(START + behind).unwrap().now - START;
+        assert_eq!([-5000, 25_000, 400_000].map(tick), [1000, 1000, 400_000]);
     }
 
     #[test]
     fn the_clock_goes_on_after_a_jump_back() {
-        let earlier = START - millis(DAY);
+        let earlier = START - DAY;
         assert_eq!(after([earlier, earlier + 1000], DAY, FRESH).now, START + 1000);
     }
 
     #[test]
     fn a_longer_retention_does_not_vouch_for_keys_already_expired() {
-        let short = after([START + 1000], Duration::from_secs(60), FRESH);
-        let view = View {
-            identity: 1,
-            clock: after([START + 2000], DAY, short),
-            wall: 0,
-            lost_at: None,
-            map_version: 0,
-        };
-        assert!(view.may_have_expired(Stamp { ledger: 1, time: view.stamp().time - 120 }));
-        assert!(!view.may_have_expired(Stamp { ledger: 1, time: view.stamp().time - 30 }));
+        let short = after([START + 1000], 60_000, FRESH);
+        assert_eq!(short.horizon, START + 1000 - 60_000 - MAX_STEP);
+        assert_eq!(after([START + 2000], DAY, short).horizon, short.horizon);
     }
 }

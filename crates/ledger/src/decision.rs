@@ -1,6 +1,6 @@
 //! The terms on which a key is claimed, and the answer.
 
-use crate::{Claim, Status};
+use crate::{Claim, Response};
 
 /// The answer to [`Ledger::claim`](crate::Ledger::claim).
 #[derive(Debug)]
@@ -29,4 +29,41 @@ pub enum Reclaim {
     Never,
     /// Yes: the backend deduplicates by key.
     InDoubt,
+}
+
+/// What one caller may know about a key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Status {
+    /// No attempt has run so far.
+    Absent,
+    /// A live edge holds the claim.
+    Running,
+    /// The claim's edge gave up, died or fell silent. The payment may have run, or may yet.
+    InDoubt,
+    /// It ran, with this response.
+    Completed(Response),
+    /// It ran, but its response was not kept.
+    Unstored {
+        /// That response's HTTP status.
+        status: u16,
+    },
+    /// It ran. The caller asked without the request, and has not shown enough to be given the response.
+    Withheld,
+    /// The key was used, and all but its address has expired.
+    Forgotten,
+    /// Before the migration, a request with this key was sent to another URL, where it may have run. Only a retry of
+    /// that request gets the redirect again.
+    Redirected(Option<Response>),
+    /// The key was used for another method, path, query or body.
+    Mismatch,
+    /// The key is in use, and this caller has not shown that it is theirs.
+    Taken,
+    /// The key is under [`Key::MIN_BYTES`](crate::Key::MIN_BYTES), and all of its host's callers share their keys.
+    ShortKey,
+    /// The key is not here, but the stamp is another ledger's, which may have run it.
+    WrongLedger,
+    /// The key is not here, but the stamp is so old that it may have run and expired.
+    TooOld,
+    /// The key is not here, but the ledger has lost commits, and no stamp shows that the key is newer.
+    MayBeLost,
 }

@@ -7,6 +7,9 @@ pub enum Error {
     /// The location or the store's settings are wrong, and a person has to change them.
     #[error("the ledger cannot be used: {0}")]
     Unusable(String),
+    /// The store is in format 1. An edge waits until it has been [migrated](crate::migrate).
+    #[error("the ledger is in format 1, which this larkwire cannot use; run `larkwire ledger migrate`")]
+    NeedsMigration,
     /// The claim is no longer this holder's: an operator settled it, or another edge took it over.
     #[error("the claim was settled or taken over by someone else")]
     Superseded,
@@ -19,7 +22,7 @@ impl Error {
     pub(crate) fn reason(&self) -> Option<&str> {
         match self {
             Self::Unavailable(reason) | Self::Unusable(reason) => Some(reason),
-            Self::Superseded | Self::Damaged => None,
+            Self::NeedsMigration | Self::Superseded | Self::Damaged => None,
         }
     }
 }

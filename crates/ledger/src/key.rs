@@ -5,10 +5,10 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Payment;
 use crate::hash::hash;
 
-/// An idempotency key within its scope: a host and, on routes that name one, a verified user.
+/// An idempotency key, with its request's host and verified user. The user is part of its address only on a host that
+/// the ledger has made [per user](crate::operator::Operator::make_per_user).
 ///
 /// A key in quotes, as a structured field's string (RFC 9651 section 3.3.3), is the same key as the bare one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -17,13 +17,9 @@ pub struct Key {
     user: Option<Bytes>,
     text: Bytes,
     #[serde(skip)]
-    former_user: Option<Bytes>,
-    #[serde(skip)]
-    naming: Option<Bytes>,
+    naming: Bytes,
     #[serde(skip)]
     issuer: Bytes,
-    #[serde(skip)]
-    path: Bytes,
 }
 
 impl Key {
@@ -45,56 +41,29 @@ impl Key {
         if host.len().max(user.map_or(0, <[u8]>::len)) > Self::MAX_BYTES {
             return Err(KeyError::ScopeTooLong);
         }
-        let (user, text) = (user.map(Bytes::copy_from_slice), Bytes::copy_from_slice(key));
         Ok(Self {
             host: host.to_ascii_lowercase(),
-            user,
-            text,
-            former_user: None,
-            naming: None,
+            user: user.map(Bytes::copy_from_slice),
+            text: Bytes::copy_from_slice(key),
+            naming: Bytes::new(),
             issuer: Bytes::new(),
-            path: Bytes::new(),
         })
     }
 
-    /// Says that earlier releases knew the key's user by another name. Their records are under that, and their edges
-    /// look there.
+    /// Says which claim of a token names the key's user.
     #[must_use]
-    pub fn formerly_of(self, user: &[u8]) -> Self {
-        Self { former_user: Some(Bytes::copy_from_slice(user)), ..self }
+    pub fn named_by(self, claim: &str) -> Self {
+        Self { naming: Bytes::copy_from_slice(claim.as_bytes()), ..self }
     }
 
-    /// Says what names the key's user, such as a claim of a token. A retry then finds its payment even if it comes
-    /// under another naming, or with no user. Two users of one naming never find each other's.
-    #[must_use]
-    pub fn named_by(self, naming: &str) -> Self {
-        Self { naming: Some(Bytes::copy_from_slice(naming.as_bytes())), ..self }
-    }
-
-    /// Says who gave the key's user its name. Another issuer's user of that name may be somebody else, and is not taken
-    /// for this one without a proof.
+    /// Says who gave the key's user its name. That is no part of the address, and only locks the response.
     #[must_use]
     pub fn issued_by(self, issuer: &[u8]) -> Self {
         Self { issuer: Bytes::copy_from_slice(issuer), ..self }
     }
 
-    pub(crate) fn issuer(&self) -> &[u8] {
-        &self.issuer
-    }
-
-    /// Says at which canonical path the key is used. A row of another scope is then its payment only if it has that too.
-    #[must_use]
-    pub fn at_path(self, path: &[u8]) -> Self {
-        Self { path: Bytes::copy_from_slice(path), ..self }
-    }
-
-    pub(crate) fn path(&self) -> &[u8] {
-        &self.path
-    }
-
-    /// The key's naming and its user, if it has both.
-    pub(crate) fn named_user(&self) -> Option<[&[u8]; 2]> {
-        Some([self.naming.as_deref()?, self.user()?])
+    pub(crate) fn named_user(&self) -> Option<User<'_>> {
+        Some(User { claim: &self.naming, name: self.user()?, issuer: &self.issuer })
     }
 
     /// The host that the key belongs to.
@@ -112,6 +81,7 @@ impl Key {
         &self.text
     }
 
+    /// The address of the key as it is. A claim is at that of the [bare](Self::bare) key in its host's scope.
     pub(crate) fn id(&self) -> KeyId {
         let scope = [self.host.as_bytes(), &self.text].into_iter().chain(self.user());
         let mut id = *KeyId::in_any_scope(&self.text).start();
@@ -129,53 +99,21 @@ impl Key {
         unquote(text)
     }
 
-    /// The bare key, and then the others under which 0.1.0, which took a key as it came, may have put it.
-    pub(crate) fn spellings(&self) -> impl Iterator<Item = Self> {
-        spellings(&self.text).into_iter().map(|text| Self { text: text.into(), ..self.clone() })
+    pub(crate) fn without_user(&self) -> Self {
+        Self { user: None, naming: Bytes::new(), issuer: Bytes::new(), ..self.clone() }
     }
 
-    /// The same key on a route that names no user, if this one has a [named](Self::named_by) user.
-    pub(crate) fn without_user(&self) -> Option<Self> {
-        self.named_user().map(|_| Self { user: None, ..self.clone() })
-    }
-
-    /// The key with `other`'s text.
-    pub(crate) fn spelt_as(&self, other: &Self) -> Self {
-        Self { text: other.text.clone(), ..self.clone() }
-    }
-
-    /// The same key as `user`'s.
-    pub(crate) fn of_user(&self, user: &[u8]) -> Self {
-        Self { user: Some(Bytes::copy_from_slice(user)), ..self.clone() }
-    }
-
-    /// Where it is noted that `payment` was redirected under this key, or with none that some request was. Notes are in
-    /// the key's slot, but apart from its records. A retry has the same meaning or the same bytes, so there is one for
-    /// each. 0.2.0 reads and writes the first too, or else one for an earlier meaning.
-    pub(crate) fn note_ids(&self, payment: Option<&Payment>) -> impl Iterator<Item = KeyId> + use<> {
-        let (id, earlier) = (self.id(), payment.map(|it| it.earlier_meanings.clone()).unwrap_or_default());
-        let [meaning, digest] = [payment.map(|it| it.meaning), payment.map(|it| it.digest)];
-        [meaning]
-            .into_iter()
-            .chain((digest != meaning).then_some(digest))
-            .chain(earlier.into_iter().map(Some))
-            .map(move |request| id.note(request))
-    }
-
-    pub(crate) fn of_former_user(&self) -> Option<Self> {
-        self.former_user.as_ref().map(|user| self.of_user(user))
+    pub(crate) fn spelt(&self, text: &[u8]) -> Self {
+        Self { text: Bytes::copy_from_slice(text), ..self.clone() }
     }
 }
 
-pub(crate) fn spellings(text: &[u8]) -> Vec<Vec<u8>> {
-    let bare = unquote(text);
-    let escaped = bare.iter().flat_map(|byte| b"\\".iter().filter(|_| b"\"\\".contains(byte)).chain([byte]));
-    let quoted = b"\"".iter().chain(escaped).chain(b"\"").copied().collect();
-    let mut spellings = vec![bare, quoted];
-    if !spellings.iter().any(|spelling| spelling == text) {
-        spellings.push(text.into());
-    }
-    spellings
+/// A verified user.
+#[derive(Clone, Copy)]
+pub(crate) struct User<'a> {
+    pub(crate) claim: &'a [u8],
+    pub(crate) name: &'a [u8],
+    pub(crate) issuer: &'a [u8],
 }
 
 /// Takes off quotes, with any parameters after them, for as long as there are any.
@@ -207,30 +145,33 @@ pub enum KeyError {
     ScopeTooLong,
 }
 
-/// A record's address. The first half hashes the key's text alone, so that an operator can find a key
-/// without knowing its scope.
+/// A record's address. The first half hashes the key's text alone, so that a phone can tell its slot, and an operator
+/// can find it without knowing its scope.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct KeyId(pub(crate) [u8; 16]);
 
 impl KeyId {
     pub(crate) const ALL: RangeInclusive<Self> = Self([0; 16])..=Self([0xff; 16]);
 
-    fn note(mut self, request: Option<[u8; 32]>) -> Self {
-        let scoped = hash("redirect", [&self.0[..]].into_iter().chain(request.as_ref().map(|it| &it[..])));
-        self.0[7] ^= 1;
-        self.0[8..].copy_from_slice(&scoped[..8]);
+    /// The addresses of one text in every scope.
+    pub(crate) fn in_any_scope(text: &[u8]) -> RangeInclusive<Self> {
+        let first = u128::from_be_bytes(*hash("key", [text]).first_chunk().expect("32 bytes")) >> 64 << 64;
+        Self(first.to_be_bytes())..=Self((first | u128::from(u64::MAX)).to_be_bytes())
+    }
+
+    /// Where a store notes that `host` has had a key.
+    pub(crate) fn of_host(host: &str) -> Self {
+        Self(*hash("host", [host.as_bytes()]).first_chunk().expect("32 bytes"))
+    }
+
+    /// Where it is noted when an operator last freed the key at this address. It is in the same slot, and in no
+    /// [text's range](Self::in_any_scope).
+    pub(crate) fn of_freeing(mut self) -> Self {
+        self.0[7] ^= 2;
         self
     }
 
-    pub(crate) fn in_any_scope(text: &[u8]) -> RangeInclusive<Self> {
-        Self(*hash("key", [text]).first_chunk().expect("32 bytes")).alike()
-    }
-
-    /// The addresses with the same first half: the records of one text in every scope, or else its notes.
-    pub(crate) fn alike(self) -> RangeInclusive<Self> {
-        let (mut first, mut last) = Self::ALL.into_inner();
-        first.0[..8].copy_from_slice(&self.0[..8]);
-        last.0[..8].copy_from_slice(&self.0[..8]);
-        first..=last
+    pub(crate) fn next(self) -> Option<Self> {
+        Some(Self(u128::from_be_bytes(self.0).checked_add(1)?.to_be_bytes()))
     }
 }

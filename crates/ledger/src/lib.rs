@@ -28,8 +28,9 @@
 //! # }
 //! ```
 //!
-//! The stores, SQLite and PostgreSQL, only compare and swap opaque records. What a record means is
-//! decided once, above them. A ledger can be spread over several: see [`Growth`].
+//! A key has one address, and a claim is one insert there. The stores, SQLite and PostgreSQL, only compare and swap
+//! opaque records. What a row or its absence means is decided once, by the pure functions in `rules.rs`. A ledger can be
+//! spread over several stores: see [`init`] and [`Growth`].
 
 mod attempt;
 mod claim;
@@ -38,8 +39,7 @@ mod clock;
 mod decision;
 mod driver;
 mod error;
-mod finding;
-mod freed;
+mod format1;
 mod hash;
 mod key;
 mod ledger;
@@ -47,25 +47,26 @@ mod lookup;
 pub mod operator;
 mod options;
 mod payment;
-mod proof;
+mod random;
 mod record;
-mod scope;
+mod rules;
+mod safeguard;
 mod seal;
 mod shards;
+#[cfg(any(test, feature = "simulation"))]
+pub mod simulation;
 mod store;
-mod token;
 
 pub use attempt::{Attempt, Response};
 pub use claim::Claim;
 pub use clock::Stamp;
-pub use decision::{Decision, Origin, Reclaim};
+pub use decision::{Decision, Origin, Reclaim, Status};
 pub use error::Error;
-pub use finding::Status;
+pub use format1::{Migrated, Migration, migrate};
 pub use key::{Key, KeyError};
 pub use ledger::{Ledger, default_path};
 pub use options::Options;
 pub use payment::Payment;
-pub use scope::Endpoint;
-pub use seal::{Audience, Caller, Release};
-pub use shards::{Growth, SLOTS, Share, check_stores};
-pub use store::{Gatherer, check_location, join_locations, location_in};
+pub use seal::Caller;
+pub use shards::{Growth, SLOTS, Share, init};
+pub use store::{Gatherer, check_location, check_stores, join_locations, location_in};

@@ -10,11 +10,8 @@ pub struct Payment {
     pub(crate) digest: [u8; 32],
     /// The same for every way of writing the request.
     pub(crate) meaning: [u8; 32],
-    /// What 0.2.0 may have had for that instead.
-    pub(crate) earlier_meanings: Vec<[u8; 32]>,
     /// Of the headers that say what the request does, if it has any.
     pub(crate) operation: Option<[u8; 32]>,
-    pub(crate) may_redirect: bool,
     /// The method and path, for operators. The query is left out, as it may hold credentials.
     pub(crate) summary: String,
 }
@@ -29,9 +26,7 @@ impl Payment {
         Self {
             digest,
             meaning: digest,
-            earlier_meanings: Vec::new(),
             operation: None,
-            may_redirect: false,
             summary: method.chars().chain([' ']).chain(path.chars()).take(Self::SUMMARY_CHARS).collect(),
         }
     }
@@ -40,21 +35,6 @@ impl Payment {
     #[must_use]
     pub fn meaning<'a>(self, canonical: impl IntoIterator<Item = &'a [u8]>) -> Self {
         Self { meaning: hash("meaning", canonical), ..self }
-    }
-
-    /// Adds a form that 0.2.0, which read fewer kinds of body, may have taken for the canonical one. It noted a redirect
-    /// under that.
-    #[must_use]
-    pub fn earlier_meaning<'a>(mut self, canonical: impl IntoIterator<Item = &'a [u8]>) -> Self {
-        self.earlier_meanings.push(hash("meaning", canonical));
-        self
-    }
-
-    /// Says whether its claim may end in a [redirect](crate::Claim::redirect). Such a claim takes a second commit, in
-    /// which it makes sure that no other attempt has just been redirected.
-    #[must_use]
-    pub fn may_redirect(self, may_redirect: bool) -> Self {
-        Self { may_redirect, ..self }
     }
 
     /// Adds the names and values of the headers that say what the request does, such as a method override.

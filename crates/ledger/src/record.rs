@@ -1,22 +1,25 @@
 //! The records that the stores keep as opaque bytes.
 //!
 //! They are in postcard's wire format, which has no field names. Any change to these types, or to a
-//! type inside them, needs a new [`FORMAT`](crate::store::FORMAT). Readers ignore bytes that follow a record,
-//! and a lock's [`meaning`](Lock::meaning) and then its [`annex`](Lock::annex) are kept there.
+//! type inside them, needs a new [`FORMAT`](crate::store::FORMAT).
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::claimant::Claimant;
-use crate::seal::Lock;
-use crate::token::Token;
-use crate::{Error, Key, Response, proof};
+use crate::seal::{Fingerprint, Lock};
+use crate::store::Token;
+use crate::{Error, Key, Response};
+
+/// A record's first byte. One of format 1 starts with the number of its lock's masks, which is far less.
+const TAG: u8 = 0xf2;
 
 /// An unsettled key. These are few, so they can afford all that an operator wants to know.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct ClaimRecord {
-    pub(crate) lock: Lock,
+    pub(crate) terms: Terms,
+    /// In its host's scope, and as the first attempt wrote it.
     pub(crate) key: Key,
     pub(crate) summary: String,
     pub(crate) claimant: Claimant,
@@ -26,10 +29,22 @@ pub(crate) struct ClaimRecord {
     pub(crate) reclaimed: bool,
 }
 
+/// What a claim hands on to its result, whoever settles it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    pub(crate) lock: Lock,
+    pub(crate) fingerprint: Fingerprint,
+    /// The earliest date that the result may have, in the ledger's milliseconds.
+    pub(crate) not_before: i64,
+    /// No stamp dates the key, so its address outlasts the result.
+    pub(crate) is_kept: bool,
+}
+
 /// A settled key. A day can bring hundreds of millions, so it holds only what a replay needs.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct SettledRecord {
     pub(crate) lock: Lock,
+    pub(crate) fingerprint: Fingerprint,
     pub(crate) status: u16,
     pub(crate) response: Stored,
 }
@@ -44,64 +59,25 @@ pub(crate) enum Stored {
     ByOperator(Option<Response>),
 }
 
-/// The value of a key's row.
-pub(crate) trait Record: Serialize + DeserializeOwned {
-    /// Whether it may hold the key's text.
-    const NAMES_KEY: bool;
-
-    fn lock(&mut self) -> &mut Lock;
-
-    fn into_bytes(mut self) -> Bytes {
-        let (mut bytes, lock) = (encode(&self), self.lock());
-        bytes.extend(lock.meaning.iter().flatten());
-        if let Some(annex) = &mut lock.annex {
-            annex.spelling.take_if(|_| !Self::NAMES_KEY);
-            bytes.extend(encode(annex));
-        }
-        bytes.into()
-    }
-
-    fn from_bytes(bytes: &[u8]) -> Result<Self, Error> {
-        let (mut record, rest) = postcard::take_from_bytes::<Self>(bytes).map_err(|_| Error::Damaged)?;
-        if let Some((meaning, annex)) = rest.split_first_chunk() {
-            record.lock().meaning = Some(*meaning);
-            record.lock().annex = (!annex.is_empty()).then(|| decode(annex)).transpose()?;
-        }
-        Ok(record)
+impl Terms {
+    /// The row that ends the claim.
+    pub(crate) fn settle(&self, status: u16, response: Stored) -> crate::store::Settled {
+        let record = SettledRecord { lock: self.lock.clone(), fingerprint: self.fingerprint, status, response };
+        crate::store::Settled { record: write(&record), at: self.not_before, is_kept: self.is_kept, is_old: false }
     }
 }
 
-impl SettledRecord {
-    /// The record as a store is to keep it, with a [`proof`] if it leaves one.
-    pub(crate) fn into_row(self) -> Bytes {
-        if !self.lock.annex.as_ref().is_some_and(|annex| annex.leaves_proof) {
-            return self.into_bytes();
-        }
-        let response = match &self.response {
-            // A retry needs it to reach the URL at which the payment ran.
-            redirect if self.lock.is_redirect() => redirect.clone(),
-            Stored::ByOperator(_) => Stored::ByOperator(None),
-            Stored::Nothing | Stored::Sealed { .. } => Stored::Nothing,
-        };
-        let shorter = Self { lock: self.lock.clone(), status: self.status, response };
-        proof::attach(&self.into_bytes(), &shorter.into_bytes())
-    }
+/// Whether a record is of format 1.
+pub(crate) fn is_old(record: &[u8]) -> bool {
+    record.first() != Some(&TAG)
 }
 
-impl Record for ClaimRecord {
-    const NAMES_KEY: bool = true;
-
-    fn lock(&mut self) -> &mut Lock {
-        &mut self.lock
-    }
+pub(crate) fn write(record: &impl Serialize) -> Bytes {
+    encode(&(TAG, record)).into()
 }
 
-impl Record for SettledRecord {
-    const NAMES_KEY: bool = false;
-
-    fn lock(&mut self) -> &mut Lock {
-        &mut self.lock
-    }
+pub(crate) fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    decode(bytes.strip_prefix(&[TAG]).ok_or(Error::Damaged)?)
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {

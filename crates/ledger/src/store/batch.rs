@@ -1,122 +1,130 @@
 //! The operations that a batch is made of, and what each can come to.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
 use crate::clock::{Clock, View};
 use crate::key::KeyId;
-use crate::token::Token;
+use crate::{Error, random};
 
 /// A transaction takes on no more work once it holds this many operations, or this many [bytes](Op::bytes).
 pub(super) const MAX_BATCH_OPS: usize = 256;
 const MAX_BATCH_BYTES: usize = 4 << 20;
-/// Any number of users may have one key, and each address that is listed costs a read.
-pub(super) const MAX_LISTED: i64 = 8;
 /// The most keys that one [`Op::Expire`] removes.
 pub(super) const EXPIRY_STEP: i64 = 512;
-/// The milliseconds of silence after which [`Op::Expire`] removes a row of `sessions`. A process that
+/// The milliseconds past the horizon after which [`Op::Expire`] removes a silent row of `runs`. A process that
 /// wakes later still takes that for a rollback, which is safe.
-pub(super) const SESSION_LIFE: i64 = 30 * 86_400_000;
+pub(super) const RUN_LIFE: i64 = 30 * 86_400_000;
 
-/// The ledger's state after a batch, and the outcome of each operation.
-pub(crate) type Answer = (View, Vec<Outcome>);
+/// What a store says to a batch.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Answer {
+    /// Its state after the batch.
+    pub(crate) view: View,
+    /// Its record of the charter, if it has one and the sender knows another version.
+    pub(crate) charter: Option<Bytes>,
+    pub(crate) outcomes: Vec<Outcome>,
+}
 
 /// The answer to a batch that has been sent.
 pub(super) type Pending = BoxFuture<'static, Result<Answer, Error>>;
 
 /// Who sends a batch, and what it knows.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Header {
-    pub(super) session: i64,
-    /// The last of the batch's numbers. It has one for each of its [`steps`].
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub(super) run: i64,
     pub(super) sequence: i64,
     /// The last batch that is known to be durable.
     pub(super) confirmed: i64,
-    /// The ledger's next identity, should the store turn out to have lost that batch.
+    /// The store's next identity, should it turn out to have lost that batch.
     pub(super) spare_identity: i64,
+    /// That of the store's charter, as the sender last heard.
+    pub(super) version: i64,
 }
 
 /// One step of a batch. Doing it twice is the same as doing it once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Op {
     Key(KeyId, KeyOp),
+    Read(Page),
     /// Sets the clock, unless someone else has since the tick at `previous`.
-    Tick {
-        previous: i64,
-        next: Clock,
-    },
+    Tick { previous: i64, next: Clock },
     /// Removes the oldest keys beyond the horizon. It counts as applied if more may be left.
     Expire,
     /// Counts the claims that are abandoned, or whose holder is silent.
     CountInDoubt,
-    SetIdentity(i64),
-    /// Gives up to [`MAX_LISTED`] addresses that hold a row, and [start as this one does](KeyId::alike).
-    List(KeyId),
-}
-
-impl Op {
-    /// The size of the response that it stores. All else is small.
-    fn bytes(&self) -> usize {
-        match self {
-            Self::Key(_, KeyOp::Settle { record, .. }) => record.len(),
-            _ => 0,
-        }
-    }
+    /// Gives the time of a run's last batch, unless the store has changed its identity since that run began.
+    LastHeard(i64),
+    /// Brings the retention on record within bounds.
+    BoundRetention { least: i64, most: i64 },
+    /// Gives the store a new identity, and has it refuse undated keys.
+    DeclareLoss { identity: i64 },
+    AcceptLoss,
+    /// Replaces the charter if it has the `previous` version. A claim under that one has committed by then, or never will.
+    WriteCharter { previous: i64, version: i64, record: Bytes },
+    /// Drops some of the kept addresses that are from before `day`, starting at `from`.
+    Forget { day: i16, from: KeyId },
+    /// Gives the number of kept addresses, and then their bytes.
+    WeighKept,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum KeyOp {
     Read,
-    /// Adds a claim if the key has no row.
-    Claim {
-        token: Token,
-        record: Bytes,
-    },
+    /// Adds a claim if the key has no row, and the charter has that `version`. A dated key has no kept address to look for.
+    Claim { token: Token, record: Bytes, version: i64, is_dated: bool },
     /// Replaces a claim.
-    Reclaim {
-        previous: Token,
-        token: Token,
-        record: Bytes,
-    },
+    Reclaim { previous: Token, token: Token, record: Bytes },
     /// Marks a claim as given up by its holder.
-    Abandon {
-        token: Token,
-    },
+    Abandon { token: Token },
     /// Removes a claim.
-    Release {
-        token: Token,
-    },
-    /// Turns a claim into a settled key, dated by the ledger's clock.
-    Settle {
-        token: Token,
-        record: Bytes,
-    },
+    Release { token: Token },
+    /// Turns a claim into a result.
+    Settle { token: Token, row: Settled },
+    /// Writes a result, whatever is there.
+    Put(Settled),
+    /// Adds a kept address.
+    Keep(Day),
+}
+
+/// The first rows of one table in a range of addresses.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Page {
+    pub(crate) table: Table,
+    pub(crate) range: RangeInclusive<KeyId>,
+    pub(crate) rows: usize,
+    /// It ends with the row that brings its records to this size.
+    pub(crate) bytes: usize,
+}
+
+/// A row only ever moves to a later one of these. So reads in this order miss none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Table {
+    Unsettled,
+    Results,
+    /// The results of format 1.
+    Old,
+    Kept,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Outcome {
     Applied,
-    /// Nothing was written. For a [`KeyOp`], this is the key's row.
+    /// Nothing was written. For a [`KeyOp`], this is the key's row, unless that is in [`Table::Old`].
     Found(Option<Row>),
-    Count(i64),
-    Listed(Vec<KeyId>),
-}
-
-impl Outcome {
-    pub(crate) fn into_row(self) -> Option<Row> {
-        match self {
-            Self::Applied | Self::Count(_) | Self::Listed(_) => None,
-            Self::Found(row) => row,
-        }
-    }
+    Rows(Vec<(KeyId, Row)>),
+    Numbers(Vec<i64>),
+    Forgot { count: i64, next: Option<KeyId> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Row {
     Claim(ClaimRow),
-    Settled(Bytes),
+    Settled(Settled),
+    Kept(Day),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,24 +136,101 @@ pub(crate) struct ClaimRow {
     pub(crate) record: Bytes,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Table {
-    Claims,
-    Settled,
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Settled {
+    pub(crate) record: Bytes,
+    /// Its date. A store that writes it takes its own time instead, if that is later.
+    pub(crate) at: i64,
+    /// Its address is kept when it expires.
+    pub(crate) is_kept: bool,
+    /// It belongs in [`Table::Old`].
+    pub(crate) is_old: bool,
+}
+
+/// When a kept address lost its result: days since 2020 on the store's machine, negated for a result of format 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Day(pub(crate) i16);
+
+/// Names one holding of a claim. A write that shows another token does nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Token(#[serde(with = "postcard::fixint::be")] pub(crate) i64);
+
+impl Op {
+    /// The size of the response that it stores. All else is small.
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Key(_, KeyOp::Settle { row, .. } | KeyOp::Put(row)) => row.record.len(),
+            _ => 0,
+        }
+    }
+}
+
+impl Page {
+    pub(crate) fn new(table: Table, range: RangeInclusive<KeyId>) -> Self {
+        Self { table, range, rows: MAX_BATCH_OPS, bytes: 1 << 20 }
+    }
+
+    /// The page after the one that gave `rows`, unless they were the last.
+    pub(crate) fn after(&self, rows: &[(KeyId, Row)]) -> Option<Self> {
+        let bytes: usize = rows.iter().map(|(_, row)| row.bytes()).sum();
+        if rows.len() < self.rows && bytes < self.bytes {
+            return None;
+        }
+        let range = rows.last()?.0.next()?..=*self.range.end();
+        (!range.is_empty()).then_some(Self { range, ..*self })
+    }
 }
 
 impl Table {
-    pub(super) fn name(self) -> &'static str {
+    pub(crate) const ALL: [Self; 4] = [Self::Unsettled, Self::Results, Self::Old, Self::Kept];
+}
+
+impl Outcome {
+    pub(crate) fn into_row(self) -> Option<Row> {
+        if let Self::Found(row) = self { row } else { None }
+    }
+
+    pub(crate) fn into_rows(self) -> Result<Vec<(KeyId, Row)>, Error> {
+        if let Self::Rows(rows) = self { Ok(rows) } else { Err(Error::Damaged) }
+    }
+
+    pub(crate) fn into_numbers(self) -> Result<Vec<i64>, Error> {
+        if let Self::Numbers(numbers) = self { Ok(numbers) } else { Err(Error::Damaged) }
+    }
+}
+
+impl Row {
+    pub(super) fn bytes(&self) -> usize {
         match self {
-            Self::Claims => "claims",
-            Self::Settled => "settled",
+            Self::Claim(ClaimRow { record, .. }) | Self::Settled(Settled { record, .. }) => record.len(),
+            Self::Kept(_) => 0,
         }
+    }
+}
+
+impl Day {
+    /// That of a [host's note](KeyId::of_host), which is never dropped or counted.
+    pub(crate) const FOR_GOOD: Self = Self(i16::MAX);
+
+    pub(crate) fn at(unix_millis: i64) -> Self {
+        Self((unix_millis / 86_400_000 - 18_262).clamp(1, i64::from(i16::MAX) - 1) as i16)
+    }
+
+    pub(crate) fn is_old(self) -> bool {
+        self.0 < 0
+    }
+}
+
+impl Token {
+    pub(crate) fn random() -> Self {
+        Self(random::number().cast_signed())
     }
 }
 
 /// How many of some pieces of work, from the first on, one transaction takes.
 pub(crate) fn batch_len<'a>(pieces: impl Iterator<Item = &'a [Op]>) -> usize {
-    let (mut count, mut bytes) = (0, 0);
+    let mut count = 0;
+    let mut bytes = 0;
     let fits = |ops: &&[Op]| {
         let has_room = count < MAX_BATCH_OPS && bytes < MAX_BATCH_BYTES;
         count += ops.len();
@@ -153,9 +238,4 @@ pub(crate) fn batch_len<'a>(pieces: impl Iterator<Item = &'a [Op]>) -> usize {
         has_room
     };
     pieces.take_while(fits).count()
-}
-
-/// How many sequence numbers a batch uses up. A gatherer applies each operation as a batch of its own.
-pub(super) fn steps(ops: &[Op]) -> i64 {
-    ops.len().max(1) as i64
 }

@@ -1,119 +1,157 @@
-//! The arguments and results of `larkwire.apply`.
+//! The arguments and results of `larkwire.apply_batches`.
 
 use bytes::Bytes;
+use tokio_postgres::Statement;
+use tokio_postgres::types::ToSql;
 use uuid::Uuid;
 
+use super::connection::Connection;
+use crate::Error;
 use crate::clock::{Clock, SILENCE, View};
 use crate::key::KeyId;
-use crate::store::{ClaimRow, EXPIRY_STEP, KeyOp, MAX_LISTED, Op, Outcome, Row, SESSION_LIFE};
-use crate::token::Token;
+use crate::store::{
+    Answer, ClaimRow, Day, EXPIRY_STEP, Header, KeyOp, Op, Outcome, RUN_LIFE, Row, Settled, Token,
+};
 
-/// Operations as the arrays that `larkwire.apply` takes.
+/// Operations as the arrays that the function takes.
 #[derive(Default)]
-pub(super) struct Columns<'a> {
-    pub(super) kinds: Vec<&'static str>,
-    pub(super) keys: Vec<Option<Uuid>>,
-    pub(super) numbers: Vec<i64>,
-    pub(super) records: Vec<Option<&'a [u8]>>,
+struct Columns<'a> {
+    kinds: Vec<&'static str>,
+    keys: Vec<Option<Uuid>>,
+    numbers: Vec<i64>,
+    records: Vec<Option<&'a [u8]>>,
+}
+
+/// Commits `batches` in one transaction.
+pub(super) async fn commit(
+    connection: &Connection,
+    apply: &Statement,
+    batches: &[(&Header, &[Op])],
+) -> Result<Vec<Answer>, Error> {
+    let mut headers = Vec::from_iter(batches.iter().map(|(header, _)| header));
+    headers.sort_by_key(|header| (header.run, header.sequence));
+    let numbers = |it: &&Header| [it.run, it.sequence, it.confirmed, it.spare_identity, it.version];
+    let headers = Vec::from_iter(headers.into_iter().flat_map(numbers));
+
+    let mut order = Vec::new();
+    for (batch, (_, ops)) in batches.iter().enumerate() {
+        order.extend((0..ops.len()).map(|index| (batch, index)));
+    }
+    // The sort is stable, so operations on one key stay in order.
+    order.sort_by_key(|&(batch, index)| lock_order(&batches[batch].1[index]));
+    let mut columns = Columns::default();
+    for &(batch, index) in &order {
+        let (header, ops) = batches[batch];
+        columns.push(header.run, &ops[index]);
+    }
+
+    let Columns { kinds, keys, numbers, records } = &columns;
+    let arguments: [&(dyn ToSql + Sync); _] = [&connection.replicated, &headers, kinds, keys, numbers, records];
+    let rows = connection.commit(apply, &arguments).await?;
+    answers(batches, &order, &rows).ok_or(Error::Damaged)
+}
+
+/// Every transaction locks runs, then keys in this order, and the ledger's row last, so none can deadlock.
+fn lock_order(op: &Op) -> impl Ord + use<> {
+    match op {
+        Op::Key(_, KeyOp::Keep(_)) => (true, None),
+        Op::Key(id, _) => (false, Some(*id)),
+        _ => (true, None),
+    }
 }
 
 impl<'a> Columns<'a> {
-    pub(super) fn push(&mut self, op: &'a Op) {
+    fn push(&mut self, run: i64, op: &'a Op) {
+        let settled = |token: i64, row: &Settled| [token, row.at, row.is_kept.into(), row.is_old.into()];
         let (kind, numbers, record): (_, &[i64], _) = match op {
             Op::Key(_, KeyOp::Read) => ("read", &[], None),
-            Op::Key(_, KeyOp::Claim { token, record }) => ("claim", &[token.0], Some(record)),
+            Op::Key(_, KeyOp::Claim { token, record, version, is_dated }) => {
+                ("claim", &[token.0, run, *version, (*is_dated).into()], Some(record))
+            }
             Op::Key(_, KeyOp::Reclaim { previous, token, record }) => {
-                ("reclaim", &[previous.0, token.0], Some(record))
+                ("reclaim", &[token.0, run, previous.0], Some(record))
             }
             Op::Key(_, KeyOp::Abandon { token }) => ("abandon", &[token.0], None),
             Op::Key(_, KeyOp::Release { token }) => ("release", &[token.0], None),
-            Op::Key(_, KeyOp::Settle { token, record }) => ("settle", &[token.0], Some(record)),
-            Op::Tick { previous, next } => {
-                ("tick", &[*previous, next.now, next.ticked_at, next.horizon], None)
-            }
-            Op::Expire => ("expire", &[EXPIRY_STEP, SESSION_LIFE], None),
+            Op::Key(_, KeyOp::Settle { token, row }) => ("settle", &settled(token.0, row), Some(&row.record)),
+            Op::Key(_, KeyOp::Put(row)) => ("put", &settled(0, row), Some(&row.record)),
+            Op::Key(_, KeyOp::Keep(day)) => ("keep", &[day.0.into()], None),
+            Op::Read(page) => ("page", &[page.table as i64, page.rows as i64, page.bytes as i64], None),
+            Op::Tick { previous, next } => ("tick", &[*previous, next.now, next.ticked_at, next.horizon], None),
+            Op::Expire => ("expire", &[EXPIRY_STEP, RUN_LIFE], None),
             Op::CountInDoubt => ("count", &[SILENCE], None),
-            Op::SetIdentity(identity) => ("identity", &[*identity], None),
-            Op::List(id) => {
-                return self.push_row("read", Some(*id.alike().start()), &[0, 0, 0, MAX_LISTED], None);
-            }
+            Op::LastHeard(_) => unreachable!("only a file's stamps name runs"),
+            Op::BoundRetention { least, most } => ("retention", &[*least, *most], None),
+            Op::DeclareLoss { identity } => ("lose", &[*identity], None),
+            Op::AcceptLoss => ("accept", &[], None),
+            Op::WriteCharter { previous, version, record } => ("charter", &[*previous, *version], Some(record)),
+            Op::Forget { day, .. } => ("forget", &[(*day).into()], None),
+            Op::WeighKept => ("weigh", &[], None),
         };
-        self.push_row(kind, key_of(op), numbers, record);
-    }
-
-    /// Adds an operation that does nothing.
-    pub(super) fn push_blank(&mut self) {
-        self.push_row("read", None, &[], None);
-    }
-
-    fn push_row(
-        &mut self,
-        kind: &'static str,
-        key: Option<KeyId>,
-        numbers: &[i64],
-        record: Option<&'a Bytes>,
-    ) {
+        let keys = match op {
+            Op::Key(id, _) | Op::Forget { from: id, .. } => [Some(id), None],
+            Op::Read(page) => [Some(page.range.start()), Some(page.range.end())],
+            _ => [None, None],
+        };
         self.kinds.push(kind);
-        self.keys.push(key.map(|id| Uuid::from_bytes(id.0)));
+        self.keys.extend(keys.map(|id| id.map(|id| Uuid::from_bytes(id.0))));
         self.numbers.extend(numbers);
         self.numbers.resize(4 * self.kinds.len(), 0);
         self.records.push(record.map(|record| &record[..]));
     }
 }
 
-/// The column with the outcome of an [`Op::List`], if the operation at `index` is one. `larkwire.apply` is shared with
-/// earlier releases, so it takes that for a read, and this knows it by its fourth number.
-///
-/// A statement locks the tables that it names before it runs. `sessions` has to come first, as it does in a restore.
-pub(super) fn listed(index: &str) -> String {
-    let (limit, first) = (format!("($8::bigint[])[4 * {index}]"), format!("($7::uuid[])[{index}]"));
-    let range = format!("id BETWEEN {first} AND (left({first}::text, 18) || repeat('f', 16))::uuid");
-    format!(
-        "CASE WHEN NOT applied AND {limit} > 0 AND {first} IS NOT NULL THEN ARRAY(
-            SELECT NULL::uuid FROM larkwire.sessions WHERE FALSE
-            UNION ALL SELECT id FROM larkwire.claims WHERE {range}
-            UNION ALL SELECT id FROM larkwire.settled WHERE {range} LIMIT {limit}
-        ) END AS listed"
-    )
-}
-
-/// Every transaction locks keys in this order, and the ledger's row last, so none can deadlock.
-pub(super) fn lock_order(op: &Op) -> impl Ord + use<> {
-    (key_of(op).is_none(), key_of(op))
-}
-
-fn key_of(op: &Op) -> Option<KeyId> {
-    if let Op::Key(id, _) = op { Some(*id) } else { None }
-}
-
-pub(super) fn outcome(row: &tokio_postgres::Row) -> Option<Outcome> {
-    if row.try_get("applied").ok()? {
-        return Some(Outcome::Applied);
-    }
-    if let Some(ids) = row.try_get::<_, Option<Vec<Uuid>>>("listed").ok()? {
-        return Some(Outcome::Listed(ids.into_iter().map(|id| KeyId(id.into_bytes())).collect()));
-    }
-    let results: Option<Vec<Option<i64>>> = row.try_get("results").ok()?;
-    let record = row.try_get::<_, Option<Vec<u8>>>("payload").ok()?.map(Bytes::from);
-    Some(match (results.as_deref(), record) {
-        (None, record) => Outcome::Found(record.map(Row::Settled)),
-        (Some(&[Some(token), Some(abandoned), last_heard]), Some(record)) => {
-            let claim = ClaimRow { token: Token(token), abandoned: abandoned != 0, last_heard, record };
-            Outcome::Found(Some(Row::Claim(claim)))
+fn answers(
+    batches: &[(&Header, &[Op])],
+    order: &[(usize, usize)],
+    rows: &[tokio_postgres::Row],
+) -> Option<Vec<Answer>> {
+    let (state, rows) = rows.split_last()?;
+    let view = view(state)?;
+    let charter = payload(state)?;
+    let unanswered = |op: &Op| if let Op::Read(_) = op { Outcome::Rows(Vec::new()) } else { Outcome::Applied };
+    let mut answers = Vec::from_iter(batches.iter().map(|(header, ops)| Answer {
+        view,
+        charter: if header.version == view.version { None } else { charter.clone() },
+        outcomes: ops.iter().map(unanswered).collect(),
+    }));
+    for row in rows {
+        let step = usize::try_from(row.try_get::<_, i32>("step").ok()?).ok()?;
+        let &(batch, index) = order.get(step.checked_sub(1)?)?;
+        let address = row.try_get::<_, Option<Uuid>>("address").ok()?.map(|id| KeyId(id.into_bytes()));
+        let numbers = || row.try_get::<_, Vec<i64>>("said").ok();
+        match (&batches[batch].1[index], &mut answers[batch].outcomes[index]) {
+            (_, Outcome::Rows(rows)) => rows.push((address?, key_row(row)??)),
+            (Op::CountInDoubt | Op::WeighKept, outcome) => *outcome = Outcome::Numbers(numbers()?),
+            (Op::Forget { .. }, outcome) => *outcome = Outcome::Forgot { count: *numbers()?.first()?, next: address },
+            (_, outcome) => *outcome = Outcome::Found(key_row(row)?),
         }
-        (Some(&[_]), None) => Outcome::Count(row.try_get("doubts").ok()?),
-        _ => return None,
-    })
+    }
+    Some(answers)
 }
 
-pub(super) fn view(row: &tokio_postgres::Row) -> Option<View> {
-    let [identity, now, ticked_at, horizon, wall] =
-        row.try_get::<_, Vec<i64>>("results").ok()?.try_into().ok()?;
-    Some(View {
-        identity,
-        clock: Clock { now, ticked_at, horizon },
-        wall,
-        lost_at: row.try_get("lost_at").ok()?,
-        map_version: row.try_get("map_version").ok()?,
-    })
+/// The first number is the row's [`Table`](crate::store::Table).
+fn key_row(row: &tokio_postgres::Row) -> Option<Option<Row>> {
+    let Some(numbers) = row.try_get::<_, Option<Vec<Option<i64>>>>("said").ok()? else { return Some(None) };
+    Some(Some(match (&numbers[..], payload(row)?) {
+        (&[Some(0), Some(token), Some(abandoned), last_heard], Some(record)) => {
+            Row::Claim(ClaimRow { token: Token(token), abandoned: abandoned != 0, last_heard, record })
+        }
+        (&[Some(table @ (1 | 2)), Some(at), Some(is_kept)], Some(record)) => {
+            Row::Settled(Settled { record, at, is_kept: is_kept != 0, is_old: table == 2 })
+        }
+        (&[Some(3), Some(day)], None) => Row::Kept(Day(day.try_into().ok()?)),
+        _ => return None,
+    }))
+}
+
+fn payload(row: &tokio_postgres::Row) -> Option<Option<Bytes>> {
+    Some(row.try_get::<_, Option<Vec<u8>>>("payload").ok()?.map(Bytes::from))
+}
+
+fn view(row: &tokio_postgres::Row) -> Option<View> {
+    let [identity, now, ticked_at, horizon, wall, retention, is_lost, has_gaps, version] =
+        row.try_get::<_, Vec<i64>>("said").ok()?.try_into().ok()?;
+    let clock = Clock { now, ticked_at, horizon };
+    Some(View { identity, clock, wall, retention, is_lost: is_lost != 0, has_gaps: has_gaps != 0, version })
 }

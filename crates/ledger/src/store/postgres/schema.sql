@@ -1,35 +1,46 @@
--- Format 1. Times are milliseconds.
+-- Format 2. Times are milliseconds. No table has the name of one that an edge of format 1 writes to.
 CREATE SCHEMA IF NOT EXISTS larkwire;
 
--- The three small tables are rewritten all the time. A low fill factor has dead rows pruned early, and
--- keeps sessions off each other's pages. Truncating a table would lock out payments.
+-- The small tables are rewritten all the time. A low fill factor has dead rows pruned early, and
+-- keeps runs off each other's pages. Truncating a table would lock out payments.
 CREATE TABLE larkwire.ledger (
-    format    integer NOT NULL,
-    identity  bigint NOT NULL,
-    now       bigint NOT NULL,
-    ticked_at bigint NOT NULL,
-    horizon   bigint NOT NULL,
+    format     integer PRIMARY KEY,
+    identity   bigint NOT NULL,
+    now        bigint NOT NULL,
+    ticked_at  bigint NOT NULL,
+    horizon    bigint NOT NULL DEFAULT 0,
+    retention  bigint NOT NULL DEFAULT 0,
+    is_lost    boolean NOT NULL DEFAULT false,
+    has_gaps   boolean NOT NULL DEFAULT false,
+    kept       bigint NOT NULL DEFAULT 0,
     -- Where expiry resumes, so that it need not step over index entries that await vacuum.
-    swept     bigint NOT NULL
+    swept      bigint NOT NULL DEFAULT 0,
+    old_swept  bigint NOT NULL DEFAULT 0,
+    -- How far the dates in `old` are ahead of the ledger's clock.
+    old_offset bigint NOT NULL DEFAULT 0
 ) WITH (fillfactor = 10, vacuum_truncate = off);
 
-CREATE TABLE larkwire.sessions (
+CREATE TABLE larkwire.charter (version bigint PRIMARY KEY, record bytea);
+INSERT INTO larkwire.charter VALUES (0, NULL);
+
+CREATE TABLE larkwire.runs (
     id       bigint PRIMARY KEY,
     sequence bigint NOT NULL,
     heard    bigint NOT NULL
 ) WITH (fillfactor = 10, vacuum_truncate = off);
 
-CREATE TABLE larkwire.claims (
+CREATE TABLE larkwire.unsettled (
     id        uuid PRIMARY KEY,
     token     bigint NOT NULL,
-    session   bigint NOT NULL,
+    run       bigint NOT NULL,
     abandoned boolean NOT NULL,
     record    bytea NOT NULL
 ) WITH (vacuum_truncate = off, autovacuum_vacuum_cost_delay = 0);
 
-CREATE TABLE larkwire.settled (
+CREATE TABLE larkwire.results (
     id         uuid PRIMARY KEY,
     settled_at bigint NOT NULL,
+    is_kept    boolean NOT NULL,
     record     bytea NOT NULL
 ) WITH (
     vacuum_truncate = off,
@@ -38,28 +49,136 @@ CREATE TABLE larkwire.settled (
     -- No plan depends on statistics, and ANALYZE holds a snapshot that keeps dead rows alive everywhere.
     autovacuum_analyze_threshold = 2147483647
 );
-CREATE INDEX ON larkwire.settled (settled_at);
+CREATE INDEX ON larkwire.results (settled_at);
 -- Ciphertext does not compress.
-ALTER TABLE larkwire.settled ALTER record SET STORAGE EXTERNAL;
+ALTER TABLE larkwire.results ALTER record SET STORAGE EXTERNAL;
+
+-- The results of format 1. The migration puts that format's table in its place.
+CREATE TABLE larkwire.old (LIKE larkwire.results INCLUDING ALL);
+
+-- A row of its own would cost an address 84 bytes. So a row holds up to 96: those from `first` to the next row's.
+-- Writers hold the lock on the ledger's row.
+CREATE TABLE larkwire.kept (
+    first uuid PRIMARY KEY,
+    ids   uuid[] NOT NULL,
+    days  smallint[] NOT NULL
+) WITH (fillfactor = 85, vacuum_truncate = off, autovacuum_vacuum_scale_factor = 0.05);
+INSERT INTO larkwire.kept VALUES ('00000000-0000-0000-0000-000000000000', '{}', '{}');
 
 CREATE FUNCTION larkwire.wall() RETURNS bigint LANGUAGE sql
     RETURN (date_part('epoch', clock_timestamp()) * 1000)::bigint;
 
--- A whole batch is one statement, so it takes one round trip, and an edge that is paused midway holds
--- no lock. It needs READ COMMITTED: each statement in it must see what was committed before it began.
---
--- Operation i is kinds[i], with keys[i], records[i] and four numbers from numbers[4i - 3]. The result has a
--- row for each, and then one with the ledger's state as it stood after all of them.
-CREATE FUNCTION larkwire.apply(
-    sender bigint, batch bigint, confirmed bigint, spare_identity bigint, needs_standby boolean,
-    kinds text[], keys uuid[], numbers bigint[], records bytea[]
-) RETURNS TABLE (applied boolean, results bigint[], payload bytea) LANGUAGE plpgsql AS $apply$
+-- Whether the address of a row of format 1 is kept: 0.3.0 ended the record of an undated key with one of these marks.
+CREATE FUNCTION larkwire.is_marked(record bytea) RETURNS boolean LANGUAGE sql
+    RETURN encode(substring(record FROM length(record) - 7), 'hex') IN ('f19c006c776b70e7', 'f19c006c777066e7');
+
+-- Returns how many addresses it has added.
+CREATE FUNCTION larkwire.keep(address uuid, day smallint) RETURNS integer LANGUAGE plpgsql AS $keep$
 DECLARE
-    kind text;
-    i integer := 0;
-    n bigint[];
+    bucket larkwire.kept;
+BEGIN
+    SELECT * INTO STRICT bucket FROM larkwire.kept WHERE first <= address ORDER BY first DESC LIMIT 1;
+    IF address = ANY (bucket.ids) THEN
+        RETURN 0;
+    END IF;
+    bucket.ids := bucket.ids || address;
+    bucket.days := bucket.days || day;
+    IF cardinality(bucket.ids) > 96 THEN
+        SELECT array_agg(id ORDER BY id), array_agg(since ORDER BY id) INTO bucket.ids, bucket.days
+            FROM unnest(bucket.ids, bucket.days) AS entry (id, since);
+        INSERT INTO larkwire.kept VALUES (bucket.ids[49], bucket.ids[49:], bucket.days[49:]);
+        bucket.ids := bucket.ids[:48];
+        bucket.days := bucket.days[:48];
+    END IF;
+    UPDATE larkwire.kept SET ids = bucket.ids, days = bucket.days WHERE first = bucket.first;
+    RETURN 1;
+END
+$keep$;
+
+-- Returns whether more may be left. The caller holds the lock on the ledger's row.
+CREATE FUNCTION larkwire.expire(most bigint, run_life bigint) RETURNS boolean LANGUAGE plpgsql AS $expire$
+DECLARE
+    state larkwire.ledger := (SELECT ledger FROM larkwire.ledger);
+    today smallint := least(greatest(larkwire.wall() / 86400000 - 18262, 1), 32766);
     expired bigint;
     latest bigint;
+    addresses uuid[];
+    old_expired bigint;
+    old_latest bigint;
+    old_addresses uuid[];
+    added bigint;
+BEGIN
+    WITH gone AS (
+        DELETE FROM larkwire.results WHERE ctid = ANY (ARRAY(
+            SELECT ctid FROM larkwire.results WHERE settled_at >= state.swept AND settled_at < state.horizon
+            ORDER BY settled_at LIMIT most
+        )) RETURNING id, settled_at, is_kept
+    ) SELECT count(*), max(settled_at), array_agg(id) FILTER (WHERE is_kept) INTO expired, latest, addresses FROM gone;
+    WITH gone AS (
+        DELETE FROM larkwire.old WHERE ctid = ANY (ARRAY(
+            SELECT ctid FROM larkwire.old WHERE settled_at >= state.old_swept AND settled_at < state.horizon + state.old_offset
+            ORDER BY settled_at LIMIT most
+        )) RETURNING id, settled_at, is_kept OR larkwire.is_marked(record) AS is_kept
+    ) SELECT count(*), max(settled_at), array_agg(id) FILTER (WHERE is_kept)
+        INTO old_expired, old_latest, old_addresses FROM gone;
+    IF expired + old_expired > 0 THEN
+        added := (SELECT coalesce(sum(larkwire.keep(id, today)), 0) FROM unnest(addresses) AS id)
+            + (SELECT coalesce(sum(larkwire.keep(id, -today)), 0) FROM unnest(old_addresses) AS id);
+        UPDATE larkwire.ledger SET has_gaps = true, kept = kept + added,
+            swept = greatest(swept, latest), old_swept = greatest(old_swept, old_latest);
+    END IF;
+    IF greatest(expired, old_expired) = most THEN
+        RETURN true;
+    END IF;
+    DELETE FROM larkwire.runs WHERE heard < state.horizon - run_life;
+    RETURN false;
+END
+$expire$;
+
+-- The rows of one table from `low` to `high`, as `columns.rs` reads them.
+CREATE FUNCTION larkwire.page(source bigint, low uuid, high uuid, most bigint)
+RETURNS TABLE (address uuid, numbers bigint[], payload bytea) LANGUAGE plpgsql AS $page$
+BEGIN
+    CASE source
+    WHEN 0 THEN
+        RETURN QUERY SELECT id, ARRAY[0, token, abandoned::integer, (SELECT heard FROM larkwire.runs WHERE id = run)], record
+            FROM larkwire.unsettled WHERE id BETWEEN low AND high ORDER BY id LIMIT most;
+    WHEN 1 THEN
+        RETURN QUERY SELECT id, ARRAY[1, settled_at, is_kept::integer], record
+            FROM larkwire.results WHERE id BETWEEN low AND high ORDER BY id LIMIT most;
+    WHEN 2 THEN
+        RETURN QUERY SELECT id, ARRAY[2, settled_at - (SELECT old_offset FROM larkwire.ledger), is_kept::integer], record
+            FROM larkwire.old WHERE id BETWEEN low AND high ORDER BY id LIMIT most;
+    WHEN 3 THEN
+        RETURN QUERY SELECT entry.* FROM (
+            SELECT * FROM larkwire.kept WHERE first <= high
+                AND first >= (SELECT first FROM larkwire.kept WHERE first <= low ORDER BY first DESC LIMIT 1)
+            ORDER BY first
+        ) AS bucket, LATERAL (
+            SELECT id, ARRAY[3, day::bigint], NULL::bytea FROM unnest(bucket.ids, bucket.days) AS entry (id, day)
+            WHERE id BETWEEN low AND high ORDER BY id
+        ) AS entry LIMIT most;
+    END CASE;
+END
+$page$;
+
+-- Any number of senders' batches are one statement, so they take one round trip, and an edge that is paused midway holds
+-- no lock. It needs READ COMMITTED: each statement in it must see what was committed before it began.
+--
+-- A sender is five numbers of `headers`. Operation i is kinds[i], with records[i], two addresses from keys[2i - 1] and
+-- four numbers from numbers[4i - 3]. The result has rows for each that was not simply applied, and then one for step 0,
+-- with the store's state as it stood after all of them.
+CREATE FUNCTION larkwire.apply_batches(
+    needs_standby boolean, headers bigint[], kinds text[], keys uuid[], numbers bigint[], records bytea[]
+) RETURNS TABLE (step integer, address uuid, said bigint[], payload bytea) LANGUAGE plpgsql AS $apply$
+DECLARE
+    kind text;
+    key uuid;
+    n bigint[];
+    applied boolean;
+    known bigint[] := '{}';
+    total bigint;
+    added bigint := 0;
 BEGIN
     -- A reload can change these under an open connection.
     IF current_setting('fsync') = 'off' OR current_setting('full_page_writes') = 'off' THEN
@@ -68,53 +187,82 @@ BEGIN
     ELSIF needs_standby AND current_setting('synchronous_standby_names') = '' THEN
         RAISE 'synchronous_standby_names is empty on a replicated server, so a failover can lose payments; %',
             'under Patroni, set synchronous_mode and synchronous_mode_strict' USING ERRCODE = 'config_file_error';
+    -- A restore makes a table's key after its rows.
+    ELSIF num_nulls(
+        to_regclass('larkwire.ledger_pkey'), to_regclass('larkwire.charter_pkey'), to_regclass('larkwire.runs_pkey'),
+        to_regclass('larkwire.unsettled_pkey'), to_regclass('larkwire.results_pkey'), to_regclass('larkwire.old_pkey'),
+        to_regclass('larkwire.kept_pkey')
+    ) > 0 THEN
+        RAISE 'it lacks a primary key, so a restore is under way or was cut short';
     END IF;
 
-    UPDATE larkwire.sessions SET sequence = batch, heard = (SELECT now FROM larkwire.ledger)
-        WHERE id = sender AND sequence >= confirmed AND sequence < batch;
-    IF NOT FOUND THEN
-        INSERT INTO larkwire.sessions AS old SELECT sender, batch, now FROM larkwire.ledger
-            ON CONFLICT (id) DO UPDATE SET sequence = batch, heard = excluded.heard WHERE old.sequence < batch;
+    FOR i IN 0 .. cardinality(headers) / 5 - 1 LOOP
+        -- The run, its sequence number, the last that was confirmed, a spare identity, and the charter that it knows.
+        n := headers[5 * i + 1 : 5 * i + 5];
+        known := known || n[5];
+        UPDATE larkwire.runs SET sequence = n[2], heard = (SELECT now FROM larkwire.ledger)
+            WHERE id = n[1] AND sequence >= n[3] AND sequence < n[2];
         IF NOT FOUND THEN
-            RAISE 'a later batch has overtaken this one';
-        ELSIF confirmed > 0 THEN
-            UPDATE larkwire.ledger SET identity = spare_identity;
+            INSERT INTO larkwire.runs AS former SELECT n[1], n[2], now FROM larkwire.ledger
+                ON CONFLICT (id) DO UPDATE SET sequence = n[2], heard = excluded.heard WHERE former.sequence < n[2];
+            IF NOT FOUND THEN
+                RAISE 'a later batch has overtaken this one';
+            ELSIF n[3] > 0 THEN
+                UPDATE larkwire.ledger SET identity = n[4], is_lost = true, has_gaps = true;
+            END IF;
         END IF;
-    END IF;
+    END LOOP;
 
+    step := 0;
     FOREACH kind IN ARRAY kinds LOOP
-        i := i + 1;
-        n := numbers[4 * i - 3 : 4 * i];
-        results := NULL;
-        payload := NULL;
+        step := step + 1;
+        key := keys[2 * step - 1];
+        n := numbers[4 * step - 3 : 4 * step];
+        applied := true;
         CASE kind
         WHEN 'claim' THEN
-            -- The insert comes first. It waits for a settlement in progress, which the check then sees.
-            INSERT INTO larkwire.claims VALUES (keys[i], n[1], sender, false, records[i]) ON CONFLICT DO NOTHING;
+            -- The insert comes first. It waits for a settlement or a new charter in progress, which the check then sees.
+            INSERT INTO larkwire.unsettled VALUES (key, n[1], n[2], false, records[step]) ON CONFLICT DO NOTHING;
             applied := FOUND;
-            PERFORM FROM larkwire.settled WHERE id = keys[i];
-            IF applied AND FOUND THEN
-                DELETE FROM larkwire.claims WHERE id = keys[i];
+            PERFORM FROM larkwire.charter WHERE version = n[3] AND NOT EXISTS (SELECT FROM larkwire.results WHERE id = key)
+                AND (n[4] = 1 OR (SELECT key <> ALL (ids) FROM larkwire.kept WHERE first <= key ORDER BY first DESC LIMIT 1));
+            IF applied AND NOT FOUND THEN
+                DELETE FROM larkwire.unsettled WHERE id = key;
                 applied := false;
             END IF;
-        WHEN 'settle' THEN
-            DELETE FROM larkwire.claims WHERE id = keys[i] AND token = n[1];
-            applied := FOUND;
-            IF applied THEN
-                INSERT INTO larkwire.settled SELECT keys[i], now, records[i] FROM larkwire.ledger;
+        WHEN 'settle', 'put' THEN
+            IF kind = 'settle' THEN
+                DELETE FROM larkwire.unsettled WHERE id = key AND token = n[1];
+                applied := FOUND;
+            ELSIF n[4] = 0 THEN
+                DELETE FROM larkwire.results WHERE id = key;
+            END IF;
+            IF applied AND n[4] = 0 THEN
+                INSERT INTO larkwire.results SELECT key, greatest(now, n[2]), n[3] = 1, records[step] FROM larkwire.ledger;
+            ELSIF applied THEN
+                DELETE FROM larkwire.old WHERE id = key;
+                INSERT INTO larkwire.old (id, settled_at, is_kept, record)
+                    SELECT key, greatest(now, n[2]) + old_offset, n[3] = 1, records[step] FROM larkwire.ledger;
             END IF;
         WHEN 'read' THEN
             applied := false;
         WHEN 'reclaim' THEN
-            UPDATE larkwire.claims SET token = n[2], session = sender, abandoned = false, record = records[i]
-                WHERE id = keys[i] AND token = n[1];
+            UPDATE larkwire.unsettled SET token = n[1], run = n[2], abandoned = false, record = records[step]
+                WHERE id = key AND token = n[3];
             applied := FOUND;
         WHEN 'abandon' THEN
-            UPDATE larkwire.claims SET abandoned = true WHERE id = keys[i] AND token = n[1];
+            UPDATE larkwire.unsettled SET abandoned = true WHERE id = key AND token = n[1];
             applied := FOUND;
         WHEN 'release' THEN
-            DELETE FROM larkwire.claims WHERE id = keys[i] AND token = n[1];
+            DELETE FROM larkwire.unsettled WHERE id = key AND token = n[1];
             applied := FOUND;
+        WHEN 'page' THEN
+            total := 0;
+            FOR address, said, payload IN SELECT * FROM larkwire.page(n[1], key, keys[2 * step], n[2]) LOOP
+                RETURN NEXT;
+                total := total + coalesce(length(payload), 0);
+                EXIT WHEN total >= n[3];
+            END LOOP;
         WHEN 'tick' THEN
             -- Upkeep shares a batch with payments, so it never waits for another edge's.
             PERFORM FROM larkwire.ledger WHERE ticked_at = n[1] AND now <= n[2] FOR UPDATE SKIP LOCKED;
@@ -124,44 +272,70 @@ BEGIN
             END IF;
         WHEN 'expire' THEN
             PERFORM FROM larkwire.ledger FOR UPDATE SKIP LOCKED;
-            applied := NOT FOUND;
             IF FOUND THEN
-                WITH gone AS (
-                    DELETE FROM larkwire.settled WHERE ctid = ANY (ARRAY(
-                        SELECT ctid FROM larkwire.settled
-                        WHERE settled_at >= (SELECT swept FROM larkwire.ledger)
-                            AND settled_at < (SELECT horizon FROM larkwire.ledger)
-                        ORDER BY settled_at LIMIT n[1]
-                    )) RETURNING settled_at
-                ) SELECT count(*), max(settled_at) INTO expired, latest FROM gone;
-                UPDATE larkwire.ledger SET swept = latest WHERE swept < latest;
-                applied := expired = n[1];
-                IF NOT applied THEN
-                    DELETE FROM larkwire.sessions WHERE heard < (SELECT now FROM larkwire.ledger) - n[2];
-                END IF;
+                applied := larkwire.expire(n[1], n[2]);
             END IF;
         WHEN 'count' THEN
-            SELECT false, ARRAY[count(*)] INTO applied, results FROM larkwire.claims AS claim
+            RETURN QUERY SELECT step, key, ARRAY[count(*)], NULL::bytea FROM larkwire.unsettled AS claim
                 WHERE abandoned OR NOT EXISTS (
-                    SELECT FROM larkwire.sessions
-                    WHERE id = claim.session AND heard >= (SELECT now FROM larkwire.ledger) - n[1]
+                    SELECT FROM larkwire.runs WHERE id = claim.run AND heard >= (SELECT now FROM larkwire.ledger) - n[1]
                 );
-        WHEN 'identity' THEN
-            UPDATE larkwire.ledger SET identity = n[1];
-            applied := true;
+        WHEN 'keep' THEN
+            -- Each edge notes its hosts as it starts, and mostly finds that done.
+            IF NOT EXISTS (SELECT FROM larkwire.page(3, key, key, 1)) THEN
+                PERFORM FROM larkwire.ledger FOR UPDATE;
+                added := added + larkwire.keep(key, n[1]::smallint) * (n[1] <> 32767)::integer;
+            END IF;
+        WHEN 'forget' THEN
+            PERFORM FROM larkwire.ledger FOR UPDATE;
+            address := (SELECT first FROM larkwire.kept WHERE first >= key ORDER BY first OFFSET 256 LIMIT 1);
+            WITH sifted AS (
+                SELECT first, cardinality(ids) AS had, rest.* FROM larkwire.kept, LATERAL (
+                    SELECT coalesce(array_agg(id), '{}') AS ids, coalesce(array_agg(day), '{}') AS days
+                    FROM unnest(kept.ids, kept.days) AS entry (id, day) WHERE abs(day) >= n[1]
+                ) AS rest (left_ids, left_days)
+                WHERE first BETWEEN key AND coalesce(address, 'ffffffff-ffff-ffff-ffff-ffffffffffff')
+            ), emptied AS (
+                DELETE FROM larkwire.kept USING sifted WHERE kept.first = sifted.first AND left_ids = '{}' AND kept.first > key
+            ), thinned AS (
+                UPDATE larkwire.kept SET ids = left_ids, days = left_days FROM sifted
+                WHERE kept.first = sifted.first AND cardinality(left_ids) < had AND (left_ids <> '{}' OR kept.first = key)
+            ) SELECT coalesce(sum(had - cardinality(left_ids)), 0) INTO total FROM sifted;
+            added := added - total;
+            RETURN QUERY SELECT step, address, ARRAY[total], NULL::bytea;
+        WHEN 'weigh' THEN
+            RETURN QUERY SELECT step, key, ARRAY[kept, pg_total_relation_size('larkwire.kept')], NULL::bytea FROM larkwire.ledger;
+        WHEN 'retention' THEN
+            UPDATE larkwire.ledger SET retention = greatest(n[1], least(retention, n[2])) WHERE retention NOT BETWEEN n[1] AND n[2];
+        WHEN 'lose' THEN
+            UPDATE larkwire.ledger SET identity = n[1], is_lost = true, has_gaps = true;
+        WHEN 'accept' THEN
+            UPDATE larkwire.ledger SET is_lost = false;
+        WHEN 'charter' THEN
+            -- A batch that has written a claim commits before this does, and a later one sees the new version.
+            LOCK TABLE larkwire.unsettled IN SHARE ROW EXCLUSIVE MODE;
+            UPDATE larkwire.charter SET version = n[2], record = records[step] WHERE version = n[1];
+            applied := FOUND;
         END CASE;
 
-        IF NOT applied AND keys[i] IS NOT NULL THEN
-            -- One statement, or a key that moves between the tables could be missed in both.
-            SELECT ARRAY[token, abandoned::integer, (SELECT heard FROM larkwire.sessions WHERE id = session)], record
-                INTO results, payload FROM larkwire.claims WHERE id = keys[i]
-            UNION ALL SELECT NULL, record FROM larkwire.settled WHERE id = keys[i];
+        IF NOT applied THEN
+            -- One statement, or a key that moves between the tables could be missed in all.
+            SELECT ARRAY[0, token, abandoned::integer, (SELECT heard FROM larkwire.runs WHERE id = run)], record
+                INTO said, payload FROM larkwire.unsettled WHERE id = key
+            UNION ALL SELECT ARRAY[1, settled_at, is_kept::integer], record FROM larkwire.results WHERE id = key
+            UNION ALL SELECT ARRAY[3, days[array_position(ids, key)]], NULL
+                FROM (SELECT * FROM larkwire.kept WHERE first <= key ORDER BY first DESC LIMIT 1) AS bucket WHERE key = ANY (ids);
+            RETURN NEXT;
         END IF;
-        RETURN NEXT;
     END LOOP;
+    IF added <> 0 THEN
+        UPDATE larkwire.ledger SET kept = kept + added;
+    END IF;
 
     -- Read last: the horizon passes a key before the key is removed, so this covers whatever was missing.
-    RETURN QUERY SELECT true, ARRAY[identity, now, ticked_at, horizon, larkwire.wall()], NULL::bytea
-        FROM larkwire.ledger;
+    RETURN QUERY SELECT 0, NULL::uuid,
+        ARRAY[identity, now, ticked_at, horizon, larkwire.wall(), retention, is_lost::integer, has_gaps::integer, version],
+        CASE WHEN version <> ANY (known) THEN record END
+        FROM larkwire.ledger, larkwire.charter;
 END
 $apply$;

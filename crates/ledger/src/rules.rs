@@ -1,0 +1,137 @@
+//! What a row, or the lack of one, means to an attempt. These functions do no I/O, and are the same for every store.
+
+use crate::claim::Doubt;
+use crate::clock::{MAX_LEAD, View};
+use crate::key::KeyId;
+use crate::record::{self, ClaimRecord, SettledRecord, Stored};
+use crate::safeguard::Safeguard;
+use crate::seal::{Caller, Fingerprint, Lock, RecordKey};
+use crate::store::{ClaimRow, Row};
+use crate::{Attempt, Error, Payment, Stamp, Status};
+
+/// How much of its past the ledger can answer for, at one shard.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Memory {
+    /// The whole ledger's.
+    pub(crate) identity: i64,
+    /// The latest of the shards' times.
+    pub(crate) now: i64,
+    /// Dated keys that were settled before this may be gone.
+    pub(crate) horizon: i64,
+    pub(crate) is_lost: bool,
+}
+
+/// A [`Status`], and with a doubt the means to take it over.
+pub(crate) enum Finding {
+    Status(Status),
+    InDoubt(Box<Doubt>),
+}
+
+/// A missing key is new only if the ledger would still remember every attempt at it.
+pub(crate) fn judge_absence(stamp: Option<Stamp>, is_dated: bool, memory: Memory) -> Status {
+    if let Some(stamp) = stamp {
+        if stamp.ledger != memory.identity.cast_unsigned() && Safeguard::Identity.holds() {
+            return Status::WrongLedger;
+        }
+        if stamp.millis() > memory.now + MAX_LEAD {
+            return Status::WrongLedger;
+        }
+        if stamp.millis() < memory.horizon && Safeguard::Horizon.holds() {
+            return Status::TooOld;
+        }
+    }
+    if memory.is_lost && !is_dated && Safeguard::Loss.holds() {
+        return Status::MayBeLost;
+    }
+    Status::Absent
+}
+
+/// The earliest date for a result. It then expires only once the horizon has passed its stamp.
+pub(crate) fn earliest_date(stamp: Option<Stamp>, now: i64) -> i64 {
+    match Safeguard::LateDate.holds() {
+        true => stamp.map_or(now, |stamp| stamp.millis().max(now)),
+        false => 0,
+    }
+}
+
+/// Whether a SQLite ledger gave out `stamp`, given when it last heard from the run that the stamp names.
+pub(crate) fn was_given_out(stamp: Stamp, last_heard: Option<i64>) -> bool {
+    last_heard.is_some_and(|heard| stamp.millis() <= heard || !Safeguard::Heartbeat.holds())
+}
+
+/// The row at the attempt's own address. Without `payment`, the attempt is only a question.
+pub(crate) fn judge_row(
+    view: &View,
+    id: KeyId,
+    row: Row,
+    attempt: &Attempt,
+    payment: Option<&Payment>,
+) -> Result<Finding, Error> {
+    let caller = attempt.caller.as_user(attempt.key.named_user());
+    let status = match row {
+        Row::Kept(_) => Status::Forgotten,
+        Row::Claim(row) if record::is_old(&row.record) => Status::Taken,
+        Row::Claim(row) => {
+            let record: ClaimRecord = record::read(&row.record)?;
+            match admit(&record.terms.lock, &record.terms.fingerprint, id, &caller, payment) {
+                Ok(_) if is_running(view, &row) => Status::Running,
+                Ok(key) => return Ok(Finding::InDoubt(Box::new(Doubt { token: row.token, record, key }))),
+                Err(status) => status,
+            }
+        }
+        Row::Settled(row) => {
+            let record: SettledRecord = record::read(&row.record)?;
+            match admit(&record.lock, &record.fingerprint, id, &caller, payment) {
+                Ok(key) => replay(record, &key, id, attempt, payment)?,
+                Err(status) => status,
+            }
+        }
+    };
+    Ok(Finding::Status(status))
+}
+
+/// Opens a record that is the caller's own, and for the same request.
+fn admit(
+    lock: &Lock,
+    fingerprint: &Fingerprint,
+    id: KeyId,
+    caller: &Caller,
+    payment: Option<&Payment>,
+) -> Result<RecordKey, Status> {
+    // The caller is checked first, or a stranger could test guesses at the request.
+    let key = lock.open(id, caller).ok_or(Status::Taken)?;
+    match payment {
+        Some(payment) if !fingerprint.matches(&Fingerprint::new(&key, payment)) => Err(Status::Mismatch),
+        _ => Ok(key),
+    }
+}
+
+/// The answer to an attempt that has opened a result.
+pub(crate) fn replay(
+    record: SettledRecord,
+    key: &RecordKey,
+    id: KeyId,
+    attempt: &Attempt,
+    payment: Option<&Payment>,
+) -> Result<Status, Error> {
+    if record.lock.is_anonymous() {
+        return Ok(Status::Taken);
+    }
+    // Callers who share their headers may differ only in the query or the body, which a question lacks.
+    let is_sure = payment.is_some()
+        || attempt.key.user().is_some()
+        || record.lock.open(id, &attempt.caller.by_secret()).is_some();
+    Ok(match record.response {
+        Stored::Nothing | Stored::ByOperator(None) => Status::Unstored { status: record.status },
+        _ if !is_sure => Status::Withheld,
+        Stored::ByOperator(Some(response)) => Status::Completed(response),
+        Stored::Sealed { token, data } => {
+            Status::Completed(record::decode(key.unseal(token, &mut Vec::from(data)).ok_or(Error::Damaged)?)?)
+        }
+    })
+}
+
+/// This decides only whether to wait. Safety never rests on it.
+pub(crate) fn is_running(view: &View, row: &ClaimRow) -> bool {
+    !row.abandoned && !view.is_silent(row.last_heard)
+}

@@ -1,0 +1,61 @@
+//! Names the checks that keep a payment from running twice. The simulation takes each out in turn, to show that it
+//! would notice. In every other build they all hold, at no cost.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Safeguard {
+    /// An absent key does not run under another ledger's stamp.
+    Identity,
+    /// Nor under a stamp from before the horizon.
+    Horizon,
+    /// Nor with no date, after lost commits.
+    Loss,
+    /// Absence is judged again by the transaction that wrote the claim.
+    SameTransaction,
+    /// An undated key leaves its address.
+    KeptAddress,
+    /// A result is dated no earlier than its stamp.
+    LateDate,
+    /// A SQLite ledger honours a stamp only if it has the heartbeat that gave it.
+    Heartbeat,
+    /// A claim that was taken over is never freed.
+    Takeover,
+    /// An operator frees a claim only if its edge can send nothing more.
+    DeadEdge,
+    /// A write that shows another claim's token does nothing.
+    Token,
+    /// A batch does nothing after a later one of its sender's.
+    Sequence,
+    /// A store that lacks a confirmed batch changes its identity.
+    Witness,
+    /// A store takes a claim only under the charter that it has.
+    CharterVersion,
+    /// A key in a moving slot is looked for on the shard that the slot is leaving.
+    LookBack,
+    /// That shard takes the slot's keys until it has heard of the move.
+    LetGo,
+    /// A slot does not leave a shard that holds a claim in it.
+    HeldSlot,
+    /// A slot takes its old shard's horizon along.
+    MovedHorizon,
+    /// No slot leaves a shard that has lost commits.
+    MovedLoss,
+    /// A host that has had a key keeps its scope.
+    UsedHost,
+    /// A host takes no key while its scope is being declared.
+    PendingScope,
+}
+
+#[cfg(test)]
+thread_local! {
+    pub(crate) static TAKEN_OUT: std::cell::Cell<Option<Safeguard>> = const { std::cell::Cell::new(None) };
+}
+
+impl Safeguard {
+    pub(crate) fn holds(self) -> bool {
+        #[cfg(test)]
+        if TAKEN_OUT.get() == Some(self) {
+            return false;
+        }
+        true
+    }
+}
