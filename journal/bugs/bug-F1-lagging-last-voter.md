@@ -7,7 +7,7 @@ payments were rewound away and ran again.
 
 **Fix.** The proof no longer reads the voters. A candidate has to be at or past all members but one, each trusted, or past all members.
 The guard keeps its own list of members in etcd, since Patroni forgets those that are down. If another node has the proof, the key is handed to it.
-See [the guard's argument](../../crates/ledger/cluster/bin/larkwire_guard/README.md).
+See [the guard's argument](../../deploy/patroni/bin/larkwire_guard/README.md).
 
 A mark that names the voters under which it was earned would have let a sole voter lead. It was left out: it rests on the order of
 Patroni's writes, and a sole node can confirm nothing anyway.

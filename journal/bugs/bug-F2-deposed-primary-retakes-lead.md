@@ -7,7 +7,7 @@ to it, or the shard stayed down for good.
 
 **Fix.** An election reserves a timeline in etcd. The new primary is read-only until a standby has replayed onto that timeline, and only then
 records it as established. Elections compare positions on the established timeline, and `pg_rewind` runs only towards a proved primary.
-A primary whose timeline has been ended stops itself. See [the guard's argument](../../crates/ledger/cluster/bin/larkwire_guard/README.md).
+A primary whose timeline has been ended stops itself. See [the guard's argument](../../deploy/patroni/bin/larkwire_guard/README.md).
 
 Writing `/history` from the hook was the first idea. Patroni's source shows that it is no fence: a leader whose view is stale creates the key again
 when it renews it, and then overwrites `/history`.

@@ -1,7 +1,7 @@
 #!/bin/sh
 # Installs what `cluster` and the PostgreSQL tests need: PostgreSQL and etcd from Debian, and Patroni 4 from PyPI.
 set -eu
-requirements=$(dirname "$0")/requirements.txt
+requirements=$(dirname "$0")/../../../deploy/patroni/requirements.txt
 patroni=${LARKWIRE_PATRONI:-/opt/larkwire-patroni}
 sudo=$([ "$(id -u)" = 0 ] || echo sudo)
 

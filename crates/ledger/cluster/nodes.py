@@ -21,6 +21,8 @@ from typing import Any, TypeVar
 from processes import Group, Service
 
 HERE = Path(__file__).resolve().parent
+# The guard and its settings.
+DEPLOY = HERE.parents[2] / "deploy/patroni"
 PATRONI = Path(os.environ.get("LARKWIRE_PATRONI", "/opt/larkwire-patroni")) / "bin"
 # Each further shard takes the next port after the first two.
 POSTGRES, REST, ETCD, ETCD_PEER = 15432, 18008, 12379, 12380
@@ -128,7 +130,7 @@ class Node:
 
     @property
     def release(self) -> Path:
-        return self.earlier_release if self.earlier_release.exists() else HERE
+        return self.earlier_release if self.earlier_release.exists() else DEPLOY
 
     @property
     def etcd(self) -> Service:
@@ -308,8 +310,7 @@ class Member:
         etcd_hosts = [node.host] if settings.relayed else settings.hosts
         account = {"password": settings.password}
         parameters = {"unix_socket_directories": "", "dynamic_shared_memory_type": "mmap"}
-        if settings.disk_mb:
-            parameters |= {"max_wal_size": f"{settings.disk_mb // 4}MB"}
+        shared = wal_limits(settings.disk_mb) | settings.parameters
         # One shard is as well off on any machine.
         preferred = settings.shards > 1 and self == Shard(node.cluster, self.shard).preferred()
         return {
@@ -318,7 +319,7 @@ class Member:
             "tags": {"failover_priority": 2 if preferred else 1, **settings.tags},
             "etcd3": {"hosts": [f"{host}:{ETCD}" for host in etcd_hosts], "use_proxies": settings.relayed},
             # Patroni takes some parameters only from here.
-            "bootstrap": {"dcs": {"postgresql": {"parameters": settings.parameters}}},
+            "bootstrap": {"dcs": {"postgresql": {"parameters": shared}}},
             "restapi": {"listen": node.listen(REST + self.shard), "connect_address": self.address(REST)},
             "postgresql": {
                 "listen": node.listen(POSTGRES + self.shard),
@@ -330,9 +331,18 @@ class Member:
                     "replication": {"username": "replicator", **account},
                 },
                 "pg_hba": [f"host {database} all all scram-sha-256" for database in ("all", "replication")],
-                "parameters": parameters | settings.parameters,
+                "parameters": parameters | shared,
             },
         }
+
+
+def wal_limits(disk_mb: int | None) -> dict[str, str]:
+    """Those of patroni.yml are for disks of hundreds of gigabytes."""
+    if not disk_mb:
+        return {}
+    shares = {"wal_keep_size": 8, "min_wal_size": 8, "max_slot_wal_keep_size": 4, "max_wal_size": 4}
+    # PostgreSQL takes no less than two files.
+    return {name: f"{max(32, disk_mb // share)}MB" for name, share in shares.items()}
 
 
 def fetch(url: str, body: bytes | None = None, seconds: float = 1) -> dict[str, Any]:

@@ -304,6 +304,8 @@ for third, winners in (({1: 150}, []), ({1: 100}, ['a']), ({1: 100, 2: 110}, ['a
 fn run_beside_the_guard(script: &str) {
     let patroni = std::env::var("LARKWIRE_PATRONI").unwrap_or_else(|_| "/opt/larkwire-patroni".into());
     let mut python = std::process::Command::new(format!("{patroni}/bin/python"));
-    python.args(["-Bc", script]).current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/cluster/bin"));
+    python
+        .args(["-Bc", script])
+        .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/patroni/bin"));
     assert!(python.status().unwrap().success());
 }

@@ -4,8 +4,6 @@ use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use larkwire_ledger::{Options, Reclaim};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio_postgres::Client;
 
 use crate::support::*;
@@ -48,12 +46,8 @@ async fn owners_url(server: &Postgres) -> (String, Client) {
 
 /// Has an edge use a primary with one standby, which then dies. `start` starts what is left to release its commits.
 async fn assert_confirms_nothing(setting: &str, cause: &str, start: impl AsyncFnOnce(&Postgres) -> Stream) {
-    let server = Postgres::start(&["wal_level=logical"]);
-    let (url, admin) = owners_url(&server).await;
-    admin
-        .batch_execute("SELECT pg_create_logical_replication_slot('changes', 'test_decoding')")
-        .await
-        .unwrap();
+    let server = Postgres::start(&[]);
+    let (url, _) = owners_url(&server).await;
     let standby = server.start_standby();
     server.reload(&format!("synchronous_standby_names = '{setting}'")).await;
     let edge = open_with(&url, Options { timeout: Duration::from_secs(4), ..options() }).await;
@@ -89,13 +83,31 @@ async fn an_archiver_with_a_name_of_its_own_does_not_pass_for_any_standby() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-async fn a_logical_consumer_confirms_nothing_whatever_its_name() {
-    let consume = async |server: &Postgres| {
-        Stream::start(server, "db2", "pg_recvlogical", "-S changes --start -f changes -F 1 -s 1").await
-    };
-    for setting in ["*", "ANY 1 (walreceiver, db2)"] {
-        assert_confirms_nothing(setting, "the logical consumer 'db2'", consume).await;
-    }
+async fn a_server_that_allows_logical_consumers_takes_payments_only_while_it_is_alone() {
+    let server = Postgres::start(&["wal_level=logical"]);
+    let (url, admin) = owners_url(&server).await;
+    let create_slot = "SELECT pg_create_logical_replication_slot('changes', 'test_decoding')";
+    admin.batch_execute(create_slot).await.unwrap();
+    let consumer =
+        Stream::start(&server, "db2", "pg_recvlogical", "-S changes --start -f changes -F 1 -s 1").await;
+    let edge = open_with(&url, Options { timeout: Duration::from_secs(4), ..options() }).await;
+    pay(&edge, &attempt("alone")).await;
+
+    // Whether or not a consumer is in sight, and although a standby would confirm every commit.
+    drop(consumer);
+    let _standby = server.start_standby();
+    server.reload("synchronous_standby_names = 'ANY 1 (walreceiver, db2)'").await;
+    until("it refuses", async || edge.flush().await.is_err_and(|it| it.to_string().contains("wal_level")))
+        .await;
+    edge.claim(&attempt("a"), &payment(), Reclaim::Never).await.expect_err("a consumer could confirm it");
+
+    admin.batch_execute("SELECT pg_drop_replication_slot('changes')").await.unwrap();
+    server.crash();
+    server.run(&[]);
+    until("it commits", async || edge.flush().await.is_ok()).await;
+    pay(&edge, &attempt("replicated")).await;
+    // So no consumer can come and go unseen.
+    server.admin().await.batch_execute(create_slot).await.unwrap_err();
 }
 
 #[tokio::test]
@@ -174,142 +186,6 @@ async fn an_archiver_with_a_standbys_name_confirms_nothing_for_a_role_that_canno
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-async fn a_subscriber_that_comes_and_goes_within_one_commit_confirms_nothing() {
-    let (server, other) = (Postgres::start(&["wal_level=logical"]), Postgres::start(&[]));
-    let (admin, subscriber) = (server.admin().await, other.admin().await);
-    admin.batch_execute("CREATE PUBLICATION nothing").await.unwrap();
-    let subscribe = format!(
-        "CREATE SUBSCRIPTION db2 CONNECTION '{}' PUBLICATION nothing WITH (enabled = false)",
-        server.url()
-    );
-    subscriber.batch_execute(&subscribe).await.unwrap();
-    let standby = server.start_standby();
-    server.reload("synchronous_standby_names = 'ANY 1 (walreceiver, db2)'").await;
-    let edge = open_with(&server.url(), Options { timeout: Duration::from_secs(8), ..options() }).await;
-    pay(&edge, &attempt("replicated")).await;
-
-    // The standby stays connected, and receives nothing more. The commit's session looks again only afterwards.
-    let receiver =
-        standby.admin().await.query_one("SELECT pid FROM pg_stat_wal_receiver", &[]).await.unwrap();
-    let _receiver = pause(receiver.get(0));
-    let come_and_go = async {
-        let waiting = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
-        until("it waits", async || !admin.query(waiting, &[]).await.unwrap().is_empty()).await;
-        let _session = pause(admin.query(waiting, &[]).await.unwrap()[0].get(0));
-        let end: String =
-            admin.query_one("SELECT pg_current_wal_flush_lsn()::text", &[]).await.unwrap().get(0);
-        let is_past = format!(
-            "SELECT FROM pg_stat_replication WHERE replay_lsn >= '{end}' AND application_name = 'db2'"
-        );
-        subscriber.batch_execute("ALTER SUBSCRIPTION db2 ENABLE").await.unwrap();
-        until("it has answered", async || !admin.query(&is_past, &[]).await.unwrap().is_empty()).await;
-        subscriber.batch_execute("ALTER SUBSCRIPTION db2 DISABLE").await.unwrap();
-        let streams = "SELECT FROM pg_stat_replication WHERE application_name = 'db2'";
-        until("it is gone", async || admin.query(streams, &[]).await.unwrap().is_empty()).await;
-    };
-    let (attempt, payment) = (attempt("a"), payment());
-    let (claim, ()) = tokio::join!(edge.claim(&attempt, &payment, Reclaim::Never), come_and_go);
-    claim.expect_err("no standby has it");
-}
-
-/// A consumer of the slot `changes` connects as `db2`, and reports all WAL as applied. It reports none as flushed, so
-/// its slot stays as it was. The server has seen it leave when this returns.
-async fn acknowledge_without_a_trace(server: &Postgres, admin: &Client) {
-    let message = |tag: &[u8], body: &[u8]| [tag, &(body.len() as u32 + 4).to_be_bytes(), body].concat();
-    let mut socket = TcpStream::connect((server.host.as_str(), PORT)).await.unwrap();
-    let login = b"\0\x03\0\0user\0postgres\0replication\0database\0application_name\0db2\0\0";
-    let start = message(b"Q", b"START_REPLICATION SLOT changes LOGICAL 0/0\0");
-    socket.write_all(&[message(b"", login), start].concat()).await.unwrap();
-    let is_there = async |condition: &str| {
-        let streams =
-            format!("SELECT FROM pg_stat_replication WHERE application_name = 'db2' AND {condition}");
-        !admin.query(&streams, &[]).await.unwrap().is_empty()
-    };
-    until("it streams", async || is_there("state = 'streaming'").await).await;
-    let positions =
-        "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint, (confirmed_flush_lsn - '0/0')::bigint
-        FROM pg_replication_slots WHERE slot_name = 'changes'";
-    let positions = admin.query_one(positions, &[]).await.unwrap();
-    let (end, flushed): (i64, i64) = (positions.get(0), positions.get(1));
-    let report = [&b"r"[..], &[end, flushed, end, 0].map(i64::to_be_bytes).concat(), &[0]].concat();
-    socket.write_all(&[message(b"d", &report), message(b"X", b"")].concat()).await.unwrap();
-    socket.read_to_end(&mut Vec::new()).await.unwrap();
-    until("it is gone", async || !is_there("true").await).await;
-}
-
-#[tokio::test]
-#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-async fn a_consumer_that_leaves_no_trace_confirms_nothing_if_the_standbys_position_can_be_seen() {
-    for has_slot in [true, false] {
-        let server = Postgres::start(&["wal_level=logical"]);
-        let ((url, admin), standby) = (owners_url(&server).await, server.start_standby());
-        let consumers_slot = "SELECT pg_create_logical_replication_slot('changes', 'test_decoding')";
-        admin.batch_execute(consumers_slot).await.unwrap();
-        if has_slot {
-            admin.batch_execute("SELECT pg_create_physical_replication_slot('standby')").await.unwrap();
-            standby.reload("primary_slot_name = 'standby'").await;
-            let in_use = "SELECT FROM pg_replication_slots WHERE active";
-            until("it uses that", async || !admin.query(in_use, &[]).await.unwrap().is_empty()).await;
-        } else {
-            admin.batch_execute("GRANT pg_read_all_stats TO edge").await.unwrap();
-        }
-        server.reload("synchronous_standby_names = 'ANY 1 (walreceiver, db2)'").await;
-        let edge = open_with(&url, Options { timeout: Duration::from_secs(8), ..options() }).await;
-        until("it commits", async || edge.flush().await.is_ok()).await;
-
-        let receiver =
-            standby.admin().await.query_one("SELECT pid FROM pg_stat_wal_receiver", &[]).await.unwrap();
-        let receiver = pause(receiver.get(0));
-        let release_every_commit = async {
-            loop {
-                let waiting =
-                    "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'edge'";
-                if let Some(session) = admin.query(waiting, &[]).await.unwrap().first() {
-                    let _session = pause(session.get(0));
-                    acknowledge_without_a_trace(&server, &admin).await;
-                }
-                tokio::time::sleep(Duration::from_millis(20)).await;
-            }
-        };
-        let (attempt, payment) = (attempt("a"), payment());
-        tokio::select! {
-            claim = edge.claim(&attempt, &payment, Reclaim::Never) => drop(claim.expect_err("no standby has it")),
-            () = release_every_commit => (),
-        }
-        drop(receiver);
-        until("it commits again", async || edge.flush().await.is_ok()).await;
-    }
-}
-
-#[tokio::test]
-#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-async fn a_slot_that_is_read_without_a_pause_stops_no_payment() {
-    let server = Postgres::start(&["wal_level=logical"]);
-    let (admin, standby) = (server.admin().await, server.start_standby());
-    // Each commit then lasts for many reads.
-    standby.reload("recovery_min_apply_delay = '100ms'").await;
-    server.reload("synchronous_standby_names = 'walreceiver'").await;
-    admin
-        .batch_execute("SELECT pg_create_logical_replication_slot('changes', 'test_decoding')")
-        .await
-        .unwrap();
-    let read = "SELECT pg_logical_slot_get_changes('changes', NULL, NULL)";
-    let read_for_ever = async {
-        loop {
-            admin.batch_execute(read).await.unwrap();
-        }
-    };
-    let pay_some = async {
-        let edge = open(&server.url()).await;
-        for key in 0..5 {
-            pay(&edge, &attempt(&key.to_string())).await;
-        }
-    };
-    tokio::select! { () = read_for_ever => (), () = pay_some => () }
-}
-
-#[tokio::test]
-#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn under_the_guard_only_a_standby_that_is_named_confirms_a_commit() {
     let server = Postgres::start(&["larkwire.guarded=on"]);
     let _standby = server.start_standby();
@@ -322,13 +198,13 @@ async fn under_the_guard_only_a_standby_that_is_named_confirms_a_commit() {
 }
 
 #[tokio::test]
-#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
-async fn a_shard_that_allows_logical_consumers_outlives_a_silent_standby_and_its_primary() {
-    let run = Run::start(&["--set=wal_level=logical"]).await;
-    let [primary, standby, _] = run.roles().await;
-    run.survive(&["pause", &standby]).await;
-    run.cluster(&["resume", &standby]).await;
-    run.until_healthy().await;
-    run.survive(&["kill", &primary]).await;
-    run.check().await;
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_standby_that_is_no_member_of_the_shard_confirms_nothing() {
+    let server = Postgres::start(&["larkwire.members=db1,db2,walreceiver"]);
+    let _standby = server.start_standby();
+    server.reload("synchronous_standby_names = 'ANY 1 (walreceiver, db2)'").await;
+    let edge = open_with(&server.url(), Options { timeout: Duration::from_secs(4), ..options() }).await;
+    until("it commits", async || edge.flush().await.is_ok()).await;
+    server.reload("synchronous_standby_names = 'ANY 1 (walreceiver, db4)'").await;
+    until("it refuses", async || edge.flush().await.is_err_and(|it| it.to_string().contains("'db4'"))).await;
 }

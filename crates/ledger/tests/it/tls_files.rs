@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use larkwire_ledger::location_in;
-use rcgen::generate_simple_self_signed;
+use larkwire_ledger::{Ledger, location_in};
+use rcgen::{BasicConstraints, CertificateParams, IsCa, KeyPair, generate_simple_self_signed};
 
 use crate::support::*;
 
@@ -40,4 +40,37 @@ async fn a_new_connection_reads_renewed_certificates() {
         "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE application_name = 'larkwire'";
     admin.batch_execute(end).await.unwrap();
     pay(&ledger, &attempt("a")).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_server_may_show_the_authority_that_is_trusted_if_that_has_its_name() {
+    // As `openssl req -x509` makes them.
+    let authority = |name: &str| {
+        let key = KeyPair::generate().unwrap();
+        let mut certificate = CertificateParams::new([name.to_owned()]).unwrap();
+        certificate.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        (certificate.self_signed(&key).unwrap().pem(), key.serialize_pem())
+    };
+    let server = Postgres::create();
+    let serve = |name: &str| {
+        let (certificate, key) = authority(name);
+        server.write("server.key", &key);
+        let roots = server.write("server.crt", &certificate);
+        server.run(&["ssl=on"]);
+        roots
+    };
+    let url = |roots: &str| format!("{}?sslmode=verify-full&sslrootcert={roots}", server.url());
+    let refusal = async |roots: &str| match Ledger::open(&url(roots), options()).await {
+        Ok(edge) => edge.flush().await.unwrap_err().to_string(),
+        Err(error) => error.to_string(),
+    };
+
+    let roots = serve("elsewhere");
+    assert!(refusal(&roots).await.contains("not valid for name"));
+    server.crash();
+    let roots = serve(&server.host);
+    let stranger = server.write("stranger.crt", &authority(&server.host).0);
+    assert!(refusal(&stranger).await.contains("UnknownIssuer"));
+    pay(&open(&url(&roots)).await, &attempt("a")).await;
 }

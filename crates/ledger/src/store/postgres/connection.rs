@@ -11,7 +11,6 @@ use futures_util::future::{OptionFuture, join3};
 use parking_lot::Mutex;
 use tokio::net::{TcpStream, UnixStream};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
 use tokio_postgres::binary_copy::BinaryCopyInWriter;
 use tokio_postgres::config::Host;
 use tokio_postgres::error::{Severity, SqlState};
@@ -22,7 +21,7 @@ use tokio_util::either::Either;
 
 use super::activity::end_stranded_batches;
 use super::columns::listed;
-use super::senders::{self, Streams};
+use super::senders;
 use super::target::{Server, Target};
 use super::timeout::with_timeout;
 use crate::clock::SILENCE;
@@ -56,10 +55,6 @@ const SESSION_SETTINGS: &str = "
 /// Processes that start together take turns to create tables. The lock's number spells "larkwire".
 pub(super) const LOCK_SCHEMA: &str = "PERFORM pg_advisory_xact_lock(x'6c61726b77697265'::bigint)";
 const WAITS_FOR_STANDBY: &str = "current_setting('synchronous_standby_names') <> ''";
-
-/// A slot that is read through SQL confirms nothing, and may never stand still. A consumer that streams would have
-/// to connect anew for each of this many commits, and leave unseen.
-const COMMITS_WHILE_SLOTS_MOVE: usize = 3;
 
 /// How often a connection looks for stranded batches.
 const SWEEP_PERIOD: Duration = Duration::from_secs(4);
@@ -113,9 +108,8 @@ pub(super) struct Connection {
     sweep: Statement,
     next_sweep: Mutex<Instant>,
     fingerprint: Statement,
-    progress: Statement,
-    /// The server's streams when they were last found in order.
-    checked_streams: Mutex<Streams>,
+    /// The fingerprint of the server's streams when they were last found in order.
+    checked_streams: Mutex<String>,
 }
 
 impl Login {
@@ -180,17 +174,16 @@ impl Login {
             "ordinality",
             replicated,
         );
-        let (client, sweep, progress) = (&self.client, end_stranded_batches(), senders::progress());
+        let (client, sweep) = (&self.client, end_stranded_batches());
         let keeps_proofs = format!("SELECT {}", has_trigger("settled", "keep_proof"));
-        let (keeps_proofs, apply, sweep, fingerprint, progress) = tokio::try_join!(
+        let (keeps_proofs, apply, sweep, fingerprint) = tokio::try_join!(
             client.query_typed(&keeps_proofs, &[]),
             client.prepare(&apply),
             client.prepare(&sweep),
-            client.prepare(senders::FINGERPRINT),
-            client.prepare(&progress)
+            client.prepare(senders::FINGERPRINT)
         )
         .map_err(query_error)?;
-        let checked_streams = if replicated { check_streams(client).await? } else { Streams::default() };
+        let checked_streams = if replicated { check_streams(client).await? } else { String::new() };
         // Warnings so far were about logging in or creating tables. The first batch's commit covers those.
         self.warning.lock().take();
         let zone = facts.zone.as_deref().map(Arc::from);
@@ -204,7 +197,6 @@ impl Login {
             sweep,
             next_sweep: Instant::now().into(),
             fingerprint,
-            progress,
             checked_streams: checked_streams.into(),
         })
     }
@@ -278,11 +270,10 @@ impl Connection {
             .await;
             let rows = rows.map_err(query_error)?;
             if let Some(streams) = streams.transpose().map_err(query_error)?
-                && self.checked_streams.lock().fingerprint != streams.get::<_, &str>(0)
+                && *self.checked_streams.lock() != streams.get::<_, &str>(0)
             {
                 self.commit_among_checked_streams().await?;
             }
-            self.see_it_on_a_standby().await?;
             // That warning has no code of its own and its text is translated, so every warning counts.
             match self.login.warning.lock().take() {
                 Some(warning) => {
@@ -297,33 +288,14 @@ impl Connection {
     /// After a change of the streams, nothing shows who released a commit. So another follows it.
     async fn commit_among_checked_streams(&self) -> Result<(), Error> {
         let client = &self.login.client;
-        let mut among_same_streams = 0;
         loop {
             let checked = check_streams(client).await?;
             client.batch_execute(senders::COMMIT_AGAIN).await.map_err(query_error)?;
             let after: String = client.query_one(&self.fingerprint, &[]).await.map_err(query_error)?.get(0);
-            among_same_streams += usize::from(senders::are_same_streams(&checked.fingerprint, &after));
-            if checked.fingerprint == after || among_same_streams == COMMITS_WHILE_SLOTS_MOVE {
+            if checked == after {
                 *self.checked_streams.lock() = checked;
                 return Ok(());
             }
-        }
-    }
-
-    /// Waits until one of [`Streams::witnesses`] has all that is committed by now.
-    async fn see_it_on_a_standby(&self) -> Result<(), Error> {
-        let Some(witnesses) = self.checked_streams.lock().witnesses.clone() else { return Ok(()) };
-        let (mut goal, mut pause) = (None, Duration::ZERO);
-        loop {
-            let row =
-                self.login.client.query_one(&self.progress, &[&witnesses]).await.map_err(query_error)?;
-            let goal: i64 = *goal.get_or_insert(row.get(0));
-            match row.get::<_, Option<i64>>(1) {
-                Some(flushed) if flushed >= goal => return Ok(()),
-                Some(_) => sleep(pause).await,
-                None => return Err(Error::Unavailable("no standby is streaming".into())),
-            }
-            pause += Duration::from_millis(1);
         }
     }
 
@@ -359,7 +331,7 @@ impl Connection {
     }
 }
 
-async fn check_streams(client: &Client) -> Result<Streams, Error> {
+async fn check_streams(client: &Client) -> Result<String, Error> {
     let survey = client.query_typed(&senders::survey(), &[]).await.map_err(query_error)?;
     senders::check(survey.first().ok_or(Error::Damaged)?)
 }

@@ -2,8 +2,8 @@
 //! PostgreSQL takes the word of any whose name is in `synchronous_standby_names`.
 //!
 //! Commits wait until they are replayed, which a backup or an archiver never reports, even one that passes for a
-//! standby here. A logical consumer can report that, and leave before anyone looks. So where there can be one, a
-//! commit also waits until a standby's own position has passed it, if the role can see that.
+//! standby here. A logical consumer can report that, and leave before anyone looks, so a replicated server must
+//! allow none.
 
 use tokio_postgres::Row;
 
@@ -28,28 +28,12 @@ const SENDERS: &str = "
     END AS kind FROM sender
 ";
 
-/// The WAL that each stream has `flushed`, where the role can see that. Any role sees it in a slot.
-const POSITIONS: &str = "
-    SELECT pid, CASE WHEN state IS NULL THEN restart_lsn WHEN replay_lsn IS NOT NULL THEN flush_lsn END AS flushed
-    FROM pg_stat_get_wal_senders() LEFT JOIN pg_get_replication_slots() ON active_pid = pid AND datoid IS NULL
-    WHERE state IS NOT NULL OR slot_name IS NOT NULL
-";
-
 /// It changes whenever the answer of [`check`] can, and unlike that it is cheap enough to ask after every commit.
-/// A logical consumer that has come and gone since the last time shows in its slot.
 pub(super) const FINGERPRINT: &str = "
     SELECT current_setting('synchronous_standby_names')
         || ARRAY(SELECT (pid, write_lsn IS NULL) FROM pg_stat_get_wal_senders())::text
         || ARRAY(SELECT active_pid FROM pg_get_replication_slots() WHERE datoid IS NULL AND active)::text
-        || '|' || ARRAY(
-            SELECT confirmed_flush_lsn FROM pg_get_replication_slots() WHERE datoid IS NOT NULL AND NOT active
-        )::text
 ";
-
-/// Whether two values of [`FINGERPRINT`] differ at most in the slots.
-pub(super) fn are_same_streams(one: &str, other: &str) -> bool {
-    one.rsplit_once('|').map(|parts| parts.0) == other.rsplit_once('|').map(|parts| parts.0)
-}
 
 /// A commit that waits for a standby, and so for all commits before it.
 pub(super) const COMMIT_AGAIN: &str = "SELECT pg_logical_emit_message(true, 'larkwire', '')::text";
@@ -65,24 +49,6 @@ pub(super) fn standbys() -> String {
     )
 }
 
-/// The end of the primary's WAL, and the most that any of the streams `$1` has of it.
-pub(super) fn progress() -> String {
-    format!(
-        "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint,
-            (SELECT max(coalesce(flushed, '0/0')) - '0/0' FROM ({POSITIONS}) AS stream WHERE pid = ANY($1))::bigint"
-    )
-}
-
-/// The streams at a moment when only standbys could release a commit.
-#[derive(Default)]
-pub(super) struct Streams {
-    /// Their [`FINGERPRINT`].
-    pub(super) fingerprint: String,
-    /// The standbys of which one has to show each commit in [`progress`]. `None` if there can be no logical
-    /// consumer, or if a standby that can release commits shows nothing.
-    pub(super) witnesses: Option<Vec<i32>>,
-}
-
 /// The query for [`check`]. It takes the fingerprint first, so that a stream that it misses changes the next one.
 pub(super) fn survey() -> String {
     format!(
@@ -90,18 +56,29 @@ pub(super) fn survey() -> String {
         SELECT (TABLE fingerprint), current_setting('synchronous_standby_names'),
             coalesce(array_agg(name), '{{}}'), coalesce(array_agg(kind), '{{}}'),
             current_setting('larkwire.guarded', true) IS NOT DISTINCT FROM 'on',
-            coalesce(array_agg(pid), '{{}}'), ARRAY(SELECT pid FROM ({POSITIONS}) AS stream),
-            current_setting('wal_level') = 'logical'
+            coalesce(current_setting('effective_wal_level', true), current_setting('wal_level')),
+            coalesce(current_setting('larkwire.members', true), '')
         FROM ({SENDERS}) AS sender WHERE (TABLE fingerprint) IS NOT NULL"
     )
 }
 
-/// Fails unless only standbys can release a commit.
-pub(super) fn check(survey: &Row) -> Result<Streams, Error> {
-    let (setting, names, kinds): (&str, Vec<&str>, Vec<&str>) = (survey.get(1), survey.get(2), survey.get(3));
+/// Fails unless only standbys can release a commit. Returns the [`FINGERPRINT`] of the streams that it has checked.
+pub(super) fn check(survey: &Row) -> Result<String, Error> {
+    let setting: &str = survey.get(1);
+    let names: Vec<&str> = survey.get(2);
+    let kinds: Vec<&str> = survey.get(3);
+    let is_guarded: bool = survey.get(4);
+    let wal_level: &str = survey.get(5);
+    let members: &str = survey.get(6);
     // Emptying it releases the commits that are waiting.
     if setting.is_empty() {
         return Err(Error::Unavailable("synchronous_standby_names has changed".into()));
+    }
+    if wal_level != "replica" {
+        return Err(Error::Unusable(format!(
+            "wal_level is {wal_level}, so a logical consumer can confirm a commit that no standby has; drop the \
+             logical slots, set wal_level to replica and restart the server"
+        )));
     }
     let takes_any = lists(setting, "*");
     for (name, kind) in names.iter().zip(&kinds) {
@@ -115,35 +92,59 @@ pub(super) fn check(survey: &Row) -> Result<Streams, Error> {
             )));
         }
     }
-    // Elections under Patroni ask only the standbys that it names.
-    if takes_any && survey.get(4) {
+    // Elections under Patroni ask only the shard's members.
+    if takes_any && is_guarded {
         return Err(Error::Unavailable("Patroni has yet to name a synchronous standby".into()));
+    }
+    if !members.is_empty()
+        && let Some(stranger) = entries(setting).iter().find(|entry| !is_member(members, entry))
+    {
+        return Err(Error::Unavailable(format!(
+            "commits can wait for '{stranger}', which is not in larkwire.members ({members}); stop that node"
+        )));
     }
     // A backup could come, confirm a commit and go between two looks.
     if takes_any && names.is_empty() {
         return Err(Error::Unavailable("no standby is streaming".into()));
     }
-    let (pids, with_position, is_logical): (Vec<i32>, Vec<i32>, bool) =
-        (survey.get(5), survey.get(6), survey.get(7));
-    let counted = pids.into_iter().zip(names).filter(|(_, name)| takes_any || lists(setting, name));
-    let witnesses =
-        counted.map(|(pid, _)| with_position.contains(&pid).then_some(pid)).collect::<Option<_>>();
-    Ok(Streams { fingerprint: survey.get(0), witnesses: witnesses.filter(|_| is_logical) })
+    Ok(survey.get(0))
+}
+
+fn is_member(members: &str, name: &str) -> bool {
+    members.split(',').any(|member| member.trim().eq_ignore_ascii_case(name))
 }
 
 /// Whether a value of `synchronous_standby_names` has that entry.
 fn lists(setting: &str, name: &str) -> bool {
-    let (setting, name) = (setting.to_ascii_lowercase(), name.to_ascii_lowercase());
-    let mut unquoted =
-        setting.split('"').step_by(2).flat_map(|part| part.split([',', '(', ')', ' ', '\t', '\n']));
-    !name.is_empty()
-        && (setting.contains(&format!("\"{}\"", name.replace('"', "\"\"")))
-            || unquoted.any(|word| word == name))
+    entries(setting).iter().any(|entry| entry.eq_ignore_ascii_case(name))
+}
+
+/// The names in a value of `synchronous_standby_names`, which the server has found well formed.
+fn entries(setting: &str) -> Vec<String> {
+    let mut entries = Vec::new();
+    let mut entry = String::new();
+    let mut is_quoted = false;
+    let mut characters = setting.chars().peekable();
+    while let Some(character) = characters.next() {
+        match character {
+            '"' if is_quoted && characters.next_if_eq(&'"').is_some() => entry.push('"'),
+            '"' => is_quoted = !is_quoted,
+            _ if is_quoted => entry.push(character),
+            // What came before it was the method and the count.
+            '(' => entry.clear(),
+            ',' => entries.push(std::mem::take(&mut entry)),
+            ')' => {}
+            _ if character.is_ascii_whitespace() => {}
+            _ => entry.push(character),
+        }
+    }
+    entries.push(entry);
+    entries
 }
 
 #[cfg(test)]
 mod tests {
-    use super::lists;
+    use super::{entries, lists};
 
     #[test]
     fn entries_are_found_in_every_form_of_the_setting() {
@@ -152,5 +153,6 @@ mod tests {
         }
         assert!(lists("ANY 1 (*)", "*") && lists("a, \"*\"", "*") && !lists("\"a * b\"", "*"));
         assert!(lists("\"a \"\"b\"\"\"", "a \"b\"") && !lists("a, b", ""));
+        assert_eq!(entries("ANY 1 (db0, \"db-(1), b\")"), ["db0", "db-(1), b"]);
     }
 }

@@ -5,10 +5,12 @@ use std::fmt;
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use larkwire_runtime::tls::{self, ClientTls};
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore};
 use tokio_postgres::Config;
 use tokio_postgres::config::{Host, SslMode};
@@ -63,8 +65,14 @@ impl Target {
     }
 
     fn read_tls_files(&self) -> Result<ClientConfig, String> {
-        let is_plain = self.config.get_ssl_mode() == SslMode::Disable;
-        self.tls.client_config(if is_plain { RootCertStore::empty() } else { self.tls.load_roots()? })
+        let mut config = match self.config.get_ssl_mode() {
+            SslMode::Disable => trusting_nobody().map_err(|error| error.to_string())?,
+            _ => Arc::unwrap_or_clone(self.tls.trust()?.config(&[b"postgresql"])),
+        };
+        if let Some(identity) = self.tls.identity()? {
+            config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(identity));
+        }
+        Ok(config)
     }
 }
 
@@ -169,37 +177,35 @@ impl TlsOptions {
         Ok((format!("{base}{}", rest.join("&")), options))
     }
 
-    fn load_roots(&self) -> Result<RootCertStore, String> {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(match self.roots.as_deref() {
-            None | Some("system") => rustls_native_certs::load_native_certs().certs,
-            Some(path) => sections(path)?,
-        });
-        if roots.is_empty() {
-            return Err("no certificate authority was found; give sslrootcert=FILE, in PEM".into());
-        }
-        Ok(roots)
+    fn trust(&self) -> Result<ClientTls, String> {
+        let (source, trust) = match self.roots.as_deref() {
+            None | Some("system") => ("the system's authorities", ClientTls::platform()),
+            Some(path) => (path, ClientTls::from_pem_file(path)),
+        };
+        trust.map_err(|error| match error {
+            tls::Error::Read { .. } => error.to_string(),
+            _ => format!("{source}: {error}; give sslrootcert=FILE, in PEM"),
+        })
     }
 
-    fn client_config(&self, roots: RootCertStore) -> Result<ClientConfig, String> {
-        let builder = ClientConfig::builder_with_provider(crypto_provider())
-            .with_safe_default_protocol_versions()
-            .map_err(|error| error.to_string())?
-            .with_root_certificates(roots);
-        let mut config = match (&self.certificate, &self.key) {
-            (None, None) => builder.with_no_client_auth(),
-            (Some(certificate), Some(path)) => {
-                let key = sections::<PrivateKeyDer>(path)?.into_iter().next();
-                let key = key.ok_or_else(|| format!("{path} holds no private key in PEM"))?;
-                builder
-                    .with_client_auth_cert(sections(certificate)?, key)
-                    .map_err(|error| format!("{path}: {error}"))?
-            }
+    fn identity(&self) -> Result<Option<CertifiedKey>, String> {
+        let (certificate, path) = match (&self.certificate, &self.key) {
+            (None, None) => return Ok(None),
+            (Some(certificate), Some(key)) => (certificate, key),
             _ => return Err("sslcert and sslkey go together".into()),
         };
-        config.alpn_protocols = vec![b"postgresql".to_vec()];
-        Ok(config)
+        let key = sections::<PrivateKeyDer>(path)?.into_iter().next();
+        let key = key.ok_or_else(|| format!("{path} holds no private key in PEM"))?;
+        let identity = CertifiedKey::from_der(sections(certificate)?, key, &crypto_provider());
+        identity.map(Some).map_err(|error| format!("{path}: {error}"))
     }
+}
+
+/// tokio-postgres takes a connector even where it uses none.
+fn trusting_nobody() -> Result<ClientConfig, rustls::Error> {
+    let builder =
+        ClientConfig::builder_with_provider(crypto_provider()).with_safe_default_protocol_versions()?;
+    Ok(builder.with_root_certificates(RootCertStore::empty()).with_no_client_auth())
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, and neither has PostgreSQL by default")]
