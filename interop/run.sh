@@ -10,20 +10,8 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 peers=$PWD/target/interop
 shared=$PWD/../shared
-mkdir -p "$peers"
 
-bench/debian13.sh "$peers/ngtcp2" ngtcp2-client ngtcp2-server
-bench/debian13.sh "$peers/nginx" nginx
-# This curl's QUIC is ngtcp2. That of Debian 13 itself can hang with any server: see README.md.
-SUITE=trixie-backports bench/debian13.sh "$peers/curl" curl
-[[ -x $peers/venv/bin/pip ]] || python3 -m venv "$peers/venv"
-"$peers/venv/bin/pip" install --quiet --disable-pip-version-check --requirement interop/requirements.txt
-if ! command -v chromium >/dev/null; then
-    apt=(apt-get -qq -o DPkg::Lock::Timeout=300)
-    ((EUID == 0)) || apt=(sudo "${apt[@]}")
-    "${apt[@]}" update
-    "${apt[@]}" install --yes --no-install-recommends chromium
-fi
+interop/install.sh
 
 if [[ -z ${QIFS_DIR:-} && -f $shared/qifs/qifs.tar.xz ]]; then
     export QIFS_DIR=$peers/qifs
@@ -48,4 +36,4 @@ export RELEASED
 export PATH=$peers/curl/bin:$peers/ngtcp2/bin:$peers/nginx/bin:$peers/venv/bin:$PATH
 PATH=$PWD/target/release:$PWD/bench/target/release:$PATH
 # Tests that share a module's servers stay in one process (conftest.py).
-pytest -p no:cacheprovider --numprocesses=auto --maxprocesses=10 --dist=loadgroup -rfEs interop "$@"
+pytest -p no:cacheprovider --numprocesses=auto --maxprocesses=16 --dist=loadgroup -rfEs interop "$@"

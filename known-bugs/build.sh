@@ -12,7 +12,7 @@ programs() {
 }
 
 released() {
-    printf '%s\n' 00a40c0 c16994b | xargs -n 1 -P 2 interop/build-released.sh target/interop/released >/dev/null
+    printf '%s\n' 00a40c0 c16994b 976cd9b | xargs -n 1 -P 3 interop/build-released.sh target/interop/released >/dev/null
 }
 
 apps() {

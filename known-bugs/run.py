@@ -2,7 +2,7 @@
 """Runs the case of each open bug, which is expected to fail. It needs root, and build.sh to have run.
 
 A steady case that passes, or cannot run, fails the run. An unsteady case is only reported, whatever it does.
-$LARKWIRE, $LARKWIRE_AUDIT, $LARKWIRE_RELEASED (0.1.0) and $LARKWIRE_0_2_0 name other builds of the programs.
+$LARKWIRE, $LARKWIRE_AUDIT, $LARKWIRE_RELEASED (0.1.0), $LARKWIRE_0_2_0 and $LARKWIRE_0_3_0 name other builds.
 """
 
 import argparse
@@ -22,7 +22,7 @@ from pathlib import Path
 from catalogue import CASES, ROOT, Bug, load
 
 BUILT = ROOT / "target/known-bugs"
-RELEASES = {"LARKWIRE_RELEASED": "00a40c0", "LARKWIRE_0_2_0": "c16994b"}
+RELEASES = {"LARKWIRE_RELEASED": "00a40c0", "LARKWIRE_0_2_0": "c16994b", "LARKWIRE_0_3_0": "976cd9b"}
 SHOWS, PASSES, BROKEN, LATE = "shows its bug", "passes", "could not run", "timed out"
 # A case has its own loopback, shared memory and process IDs. When it ends, the kernel ends all that it started.
 ISOLATED = ["unshare", "--net", "--ipc", "--pid", "--fork", "--kill-child", "--mount-proc", "bash", "-c"]
@@ -125,6 +125,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("bugs", nargs="*", help="only these bugs")
     parser.add_argument("--rank", type=int, action="append", help="only bugs of this rank (may be repeated)")
+    parser.add_argument("--steady", action="store_true", help="only the cases that can fail the run")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="cases at once")
     parser.add_argument("--limit", type=int, default=220, help="seconds for each case")
     parser.add_argument("--verbose", action="store_true", help="print all that each case printed")
@@ -143,9 +144,8 @@ def main() -> None:
     outcomes = []
     try:
         slowest_first = sorted(bugs, key=lambda bug: -bug.seconds)
-        for played in as_completed(
-            [pool.submit(player.play, bug, case) for bug in slowest_first for case in bug.cases]
-        ):
+        cases = [(bug, case) for bug in slowest_first for case in (bug.steady if options.steady else bug.cases)]
+        for played in as_completed([pool.submit(player.play, bug, case) for bug, case in cases]):
             outcomes.append(outcome := played.result())
             print(f"{outcome}\n{outcome.output}" if options.verbose else outcome, flush=True)
     finally:

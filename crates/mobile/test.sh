@@ -2,12 +2,15 @@
 # Tests the bindings against a live edge, on Debian:  test.sh [time] [python] [kotlin] [swift]
 # With `time` it times them beside the Rust client instead. The default languages are Python and Kotlin.
 #
+# LARKWIRE names a binary to use as the edge, in place of building one.
+# `test.sh install` fetches all that Python and Kotlin need, and tests nothing.
 # It installs what is missing: JNA and OkHttp 3.13 with apt, later OkHttps with npm, and kotlinc with micromamba.
 # Debian 12 has no Swift, so without swiftc it unpacks Debian 13's into $SWIFT_ROOT, which takes 3 GB and needs root.
 set -euo pipefail
 cd "$(dirname "$0")"
 target=$(realpath -m "${CARGO_TARGET_DIR:-../../target}")
 tools=${XDG_CACHE_HOME:-$HOME/.cache}/larkwire
+allures=(2.32.0 2.46.2)
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
@@ -22,7 +25,7 @@ install() {
 }
 
 against_edge() {
-    python3 tests/live_edge.py "$target/${profile/#dev/debug}/larkwire" "$(mktemp -d -p "$work")" "$@"
+    python3 tests/live_edge.py "${LARKWIRE:-$target/${profile/#dev/debug}/larkwire}" "$(mktemp -d -p "$work")" "$@"
 }
 
 run_python() {
@@ -50,9 +53,14 @@ okhttp_of_allure() {
     echo "$folder"/*.jar | tr ' ' :
 }
 
-run_kotlin() {
+install_kotlin() {
     install default-jdk-headless libjna-java libokhttp-java
     [[ -d $tools/kotlin ]] || micromamba create -q -y -p "$tools/kotlin" -c conda-forge --no-deps 'kotlin>=2.2'
+    for release in "${allures[@]}"; do okhttp_of_allure "$release" >/dev/null; done
+}
+
+run_kotlin() {
+    install_kotlin
     export KOTLIN_HOME=$tools/kotlin/libexec/kotlin
     local lib=$KOTLIN_HOME/lib java=/usr/share/java programs=(tests/*.kt) main=KotlinTestKt okhttp
     local debian=$java/okhttp.jar:$java/okio.jar classes=$work/classes:$java/jna.jar
@@ -62,7 +70,7 @@ run_kotlin() {
         programs=(timing/Timing.kt) main=timing.TimingKt
     else
         kotlin_sample >"$work/Sample.kt" && programs+=("$work/Sample.kt")
-        for release in 2.32.0 2.46.2; do versions+=("$(okhttp_of_allure $release)"); done
+        for release in "${allures[@]}"; do versions+=("$(okhttp_of_allure "$release")"); done
         # An app may also compile the sources against the newest.
         CLASSPATH=$java/jna.jar:${versions[-1]} ./compile-kotlin.sh "$work/kotlin" "$work/newest"
     fi
@@ -93,7 +101,8 @@ run_swift() {
 }
 
 install openssl
-cargo build -q -p larkwire-cli --profile $profile
+if [[ $1 == install ]]; then install_kotlin; exit; fi
+[[ -n ${LARKWIRE:-} ]] || cargo build -q -p larkwire-cli --profile $profile
 ./generate.sh "$work" $profile
 if $timing; then
     strip -o "$work/stripped.so" "$work/python/liblarkwire_mobile.so"

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Runs every example in the workspace, and checks what it does.
+# Runs every example in the workspace, and checks what it does. Arguments go to cargo.
 set -euo pipefail
 cd "$(dirname "$0")/../../.."
-cargo build -q --workspace --examples
+cargo build -q --examples "$@"
 examples=${CARGO_TARGET_DIR:-target}/debug/examples
 
 root_pem=$(mktemp)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # What can be checked for phones on Debian with no NDK and no Xcode: the client's tests run on arm64 Linux under qemu,
-# and the bindings compile for Android and iOS. .ci/install installs the compilers and qemu.
+# and the bindings compile for Android and iOS. .ci/release installs the compilers and qemu.
 set -euo pipefail
 cd "$(dirname "$0")/../../.."
 export CARGO_TARGET_DIR=$PWD/target/phones

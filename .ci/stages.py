@@ -1,0 +1,77 @@
+"""The stages of CI. Builds and linters share all cores. The suites follow, each on cores of its own."""
+
+from pathlib import Path
+
+from schedule import Stage
+
+TARGET = Path(__file__).resolve().parent.parent / "target"
+RELEASES = {"LARKWIRE_RELEASED": "00a40c0", "LARKWIRE_0_2_0": "c16994b", "LARKWIRE_0_3_0": "976cd9b"}
+
+# Every use of the workspace's one build gives these flags, or cargo would build it again.
+WORKSPACE = "--locked --workspace --features larkwire/opentelemetry"
+# The feature slows every packet, so its one test has a build apart.
+QLOG = (
+    f"cargo nextest run --locked --package larkwire-cli --features qlog --test it --target-dir {TARGET}/ci/qlog"
+    """ --config profile.dev.opt-level=0 --config 'profile.dev.package."*".opt-level=0'"""
+    " --config profile.dev.debug=false traces_are_written"
+)
+WHOLE_EDGE = "cargo test --locked --release --package larkwire-lab --test promises"
+
+
+def building_in(folder: str, command: str) -> str:
+    """Cargo locks the folder that it builds in, so builds that run side by side need one each."""
+    return f"export CARGO_TARGET_DIR={TARGET}/ci/{folder}\n{command}"
+
+
+def environment() -> dict[str, str]:
+    """Defaults for every stage."""
+    released = {name: f"{TARGET}/interop/released/{commit}/larkwire" for name, commit in RELEASES.items()}
+    return {"CARGO_INCREMENTAL": "0", **released}
+
+
+STAGES = [
+    Stage("install", ".ci/install"),
+    Stage("build", f"cargo build {WORKSPACE} --all-targets"),
+    Stage("build-release", "cargo build --locked --release --package larkwire-cli"),
+    Stage("build-released", "known-bugs/build.sh released"),
+    Stage("build-qlog", f"{QLOG} --no-run", ("install",)),
+    Stage("build-apps", "known-bugs/build.sh apps"),
+    Stage("build-bindings", building_in("bindings", "known-bugs/build.sh bindings"), ("install",)),
+    Stage("build-peers", "cargo build --release --manifest-path bench/Cargo.toml --workspace", ("install",)),
+    Stage("lint-rust", building_in("clippy", ".ci/lint workspace manual")),
+    Stage("lint-tools", building_in("clippy-tools", ".ci/lint tools"), ("install",)),
+    Stage("lint-peers", ".ci/lint peers", ("build-peers",)),
+    Stage("lint-python", ".ci/lint python", ("install",)),
+    Stage("doctests", f"cargo test {WORKSPACE} --doc", ("build",)),
+    Stage("whole-edge", building_in("whole-edge", f"{WHOLE_EDGE} -- --ignored --nocapture")),
+    # The longest come first, since they get their cores in this order.
+    Stage(
+        "services",
+        # They mostly wait.
+        f"NEXTEST_TEST_THREADS=$((2 * $(nproc))) crates/ledger/cluster/test.sh {WORKSPACE}",
+        ("install", "build", "build-released"),
+        own_cores=10,
+    ),
+    Stage(
+        "faults",
+        f"LARKWIRE={TARGET}/release/larkwire scripts/faults.sh small",
+        ("install", "build-release"),
+        own_cores=8,
+    ),
+    Stage("interop", "interop/run.sh", ("install", "build-release", "build-released", "build-peers"), own_cores=8),
+    Stage("test", f"cargo nextest run {WORKSPACE}", ("install", "build"), own_cores=6),
+    Stage(
+        "mobile",
+        building_in("bindings", f"LARKWIRE={TARGET}/debug/larkwire crates/mobile/test.sh"),
+        ("build", "build-bindings"),
+        own_cores=3,
+    ),
+    Stage(
+        "known-bugs",
+        f"LARKWIRE_AUDIT={TARGET}/debug/larkwire-audit known-bugs/run.py --steady",
+        ("build", "build-release", "build-released", "build-apps", "build-bindings"),
+        own_cores=3,
+    ),
+    Stage("examples", f"crates/larkwire/examples/run.sh {WORKSPACE}", ("build",), own_cores=1),
+    Stage("qlog", QLOG, ("build-qlog",), own_cores=1),
+]
