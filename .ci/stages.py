@@ -15,12 +15,16 @@ QLOG = (
     """ --config profile.dev.opt-level=0 --config 'profile.dev.package."*".opt-level=0'"""
     " --config profile.dev.debug=false traces_are_written"
 )
-WHOLE_EDGE = "cargo test --locked --release --package larkwire-lab --test promises"
 
 
 def building_in(folder: str, command: str) -> str:
     """Cargo locks the folder that it builds in, so builds that run side by side need one each."""
     return f"export CARGO_TARGET_DIR={TARGET}/ci/{folder}\n{command}"
+
+
+def campaign(part: int, own_cores: int) -> Stage:
+    command = f"LARKWIRE={TARGET}/release/larkwire scripts/faults.sh small 1 {part}"
+    return Stage(f"faults-{part}", command, ("install", "build-release"), own_cores)
 
 
 def environment() -> dict[str, str]:
@@ -43,23 +47,26 @@ STAGES = [
     Stage("lint-peers", ".ci/lint peers", ("build-peers",)),
     Stage("lint-python", ".ci/lint python", ("install",)),
     Stage("doctests", f"cargo test {WORKSPACE} --doc", ("build",)),
-    Stage("whole-edge", building_in("whole-edge", f"{WHOLE_EDGE} -- --ignored --nocapture")),
     # The longest come first, since they get their cores in this order.
     Stage(
         "services",
-        # They mostly wait.
-        f"NEXTEST_TEST_THREADS=$((2 * $(nproc))) crates/ledger/cluster/test.sh {WORKSPACE}",
+        # A cluster under Patroni keeps most of a core busy.
+        f"NEXTEST_TEST_THREADS=$(nproc) crates/ledger/cluster/test.sh {WORKSPACE}",
         ("install", "build", "build-released"),
-        own_cores=10,
+        own_cores=12,
     ),
-    Stage(
-        "faults",
-        f"LARKWIRE={TARGET}/release/larkwire scripts/faults.sh small",
-        ("install", "build-release"),
-        own_cores=8,
-    ),
-    Stage("interop", "interop/run.sh", ("install", "build-release", "build-released", "build-peers"), own_cores=8),
+    campaign(1, own_cores=2),
+    campaign(2, own_cores=4),
+    campaign(3, own_cores=4),
+    campaign(4, own_cores=4),
+    Stage("interop", "interop/run.sh", ("install", "build-release", "build-released", "build-peers"), own_cores=6),
     Stage("test", f"cargo nextest run {WORKSPACE}", ("install", "build"), own_cores=6),
+    Stage(
+        "whole-edge",
+        f"cargo nextest run {WORKSPACE} --run-ignored only --no-capture whole_edge_of_7500",
+        ("install", "build"),
+        own_cores=4,
+    ),
     Stage(
         "mobile",
         building_in("bindings", f"LARKWIRE={TARGET}/debug/larkwire crates/mobile/test.sh"),

@@ -1,14 +1,44 @@
 #!/usr/bin/env bash
 # Runs the fault campaign on SQLite and on PostgreSQL under Patroni, side by side. It needs root, for small disks.
 #
-#     scripts/faults.sh small [SEED]   every kind of fault once, in about 6 minutes
-#     scripts/faults.sh full [SEED]    over 500 faults and 100,000 payments, as eight campaigns of 10 minutes and 2 cores each
+#     scripts/faults.sh small [SEED [PART...]]   every kind of fault once, as four campaigns of about 6 minutes
+#     scripts/faults.sh full [SEED [PART...]]    over 500 faults and 100,000 payments, as eight of 15 to 25 minutes
 #
+# The campaigns are its parts, numbered from 1. Each runs on cores of its own, and waits for them if too few are free.
 # LARKWIRE names a binary to use in place of building one. Logs and histories are kept if a campaign fails, or KEEP is set.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-size=${1:?usage: scripts/faults.sh small|full [SEED]}
-seed=${2:-1}
+size=${1:?usage: scripts/faults.sh small|full [SEED [PART...]]}
+first_seed=${2:-1}
+
+case $size in
+small)
+    steps=at-claim,at-forward,at-execution,at-store,at-answer,race,operator,edge-deaf,edge-mute,edge-paused
+    campaigns=(
+        "sqlite --phones 20"
+        "postgres --phones 10 --only ledger-growth,$steps,primary-killed,primary-paused,ledger-full"
+        "postgres --phones 10 --only primary-cut-off,primary-old-disk,primary-old-disk-late,replica-empty-disk,ledger-clock"
+        "postgres --phones 10 --only primary-empty-disk,primary-empty-disk-late,replica-old-disk,replica-old-disk-late,replica-empty-disk-late"
+    )
+    ;;
+full)
+    campaigns=()
+    for _ in 1 2 3 4; do campaigns+=("sqlite --phones 100 --faults 85"); done
+    for _ in 1 2 3 4; do campaigns+=("postgres --phones 100 --faults 45"); done
+    ;;
+*)
+    echo "the size is small or full" >&2
+    exit 2
+    ;;
+esac
+parts=("${@:3}")
+((${#parts[@]})) || mapfile -t parts < <(seq ${#campaigns[@]})
+for part in "${parts[@]}"; do
+    if [[ ! $part =~ ^[1-9]$ ]] || ((part > ${#campaigns[@]})); then
+        echo "the parts are 1 to ${#campaigns[@]}" >&2
+        exit 2
+    fi
+done
 
 crates/ledger/cluster/install.sh
 if [ -z "${LARKWIRE:-}" ]; then
@@ -20,60 +50,62 @@ out=$(mktemp -d -t larkwire-faults.XXXXXX)
 # PostgreSQL runs as its own user, and has to reach its folder.
 chmod a+x "$out"
 
-names=() pids=()
-trap 'kill "${pids[@]}" 2>/dev/null || true' EXIT
+# Nine PostgreSQL servers with their Patronis keep three cores busy. Short of CPU, requests miss their deadlines.
+mapfile -t lanes < <(python3 -c '
+import os
+cores = sorted(os.sched_getaffinity(0))
+count = max(len(cores) // 4, 1)
+for lane in range(count): print(*cores[lane::count], sep=",")')
 
-# start NAME COMMAND...: runs one campaign in the background, with the next seed.
-start() {
-    local name=$1-$seed
-    shift
-    "$@" --out "$out/$name" --seed "$seed" --faketime "$faketime" >"$out/$name.txt" 2>"$out/$name.log" &
-    names+=("$name") pids+=($!) seed=$((seed + 1))
+name_of() {
+    echo "${campaigns[$1 - 1]%% *}-$((first_seed + $1 - 1))"
 }
 
-# The small disk is mounted in a namespace of its own, so it goes away with the campaign.
-on_sqlite() {
-    mkdir "$out/disk-$seed"
-    # shellcheck disable=SC2016
-    start sqlite unshare --mount sh -c 'mount -t tmpfs -o size=400m ledger "$0" && exec "$@" --small-disk "$0"' \
-        "$out/disk-$seed" "$LARKWIRE" faults "$@"
+# play PART CORES: becomes that campaign.
+play() {
+    local name store flags command
+    name=$(name_of "$1")
+    read -r store flags <<<"${campaigns[$1 - 1]}"
+    if [ "$store" = sqlite ]; then
+        # The small disk is mounted in a namespace of its own, so it goes away with the campaign.
+        mkdir "$out/disk-$1"
+        # shellcheck disable=SC2016
+        command=(unshare --mount sh -c 'mount -t tmpfs -o size=400m ledger "$0" && exec "$@" --small-disk "$0"'
+            "$out/disk-$1" "$LARKWIRE" faults)
+    else
+        command=("$LARKWIRE" faults --cluster crates/ledger/cluster/cluster)
+    fi
+    # shellcheck disable=SC2086
+    exec taskset --cpu-list "$2" "${command[@]}" $flags --out "$out/$name" --seed $((first_seed + $1 - 1)) \
+        --faketime "$faketime" >"$out/$name.txt" 2>"$out/$name.log"
 }
 
-on_postgres() {
-    start postgres "$LARKWIRE" faults --cluster crates/ledger/cluster/cluster "$@"
-}
+pids=() finished=0 failed=0
+trap 'kill "${pids[@]:finished}" 2>/dev/null || true' EXIT
 
-case $size in
-small)
-    steps=at-claim,at-forward,at-execution,at-store,at-answer,race,operator,edge-deaf,edge-mute,edge-paused
-    on_sqlite --phones 20
-    on_postgres --phones 10 --only "ledger-growth,$steps,primary-killed,primary-paused,ledger-full"
-    on_postgres --phones 10 --only primary-cut-off,primary-old-disk,primary-old-disk-late,replica-empty-disk,ledger-clock
-    on_postgres --phones 10 --only primary-empty-disk,primary-empty-disk-late,replica-old-disk,replica-old-disk-late,replica-empty-disk-late
-    ;;
-full)
-    for _ in 1 2 3 4; do on_sqlite --phones 100 --faults 85; done
-    for _ in 1 2 3 4; do on_postgres --phones 100 --faults 45; done
-    ;;
-*)
-    echo "the size is small or full" >&2
-    exit 2
-    ;;
-esac
-
-echo "Running ${names[*]} in $out"
-failed=0
-for index in "${!pids[@]}"; do
-    name=${names[index]} verdict=passed
-    wait "${pids[index]}" || verdict=FAILED
+# Waits for the oldest campaign that is running, and reports it.
+finish_one() {
+    local name verdict=passed
+    name=$(name_of "${parts[finished]}")
+    wait "${pids[finished]}" || verdict=FAILED
+    finished=$((finished + 1))
     printf '\n== %s %s, %d s in\n' "$name" "$verdict" "$SECONDS"
     cat "$out/$name.txt"
     if [ $verdict = FAILED ]; then
         failed=$((failed + 1))
         tail -n 20 "$out/$name.log"
     fi
+}
+
+echo "Running parts ${parts[*]} in $out, up to ${#lanes[@]} at a time"
+for index in "${!parts[@]}"; do
+    ((index < ${#lanes[@]})) || finish_one
+    play "${parts[index]}" "${lanes[index % ${#lanes[@]}]}" &
+    pids+=($!)
 done
-pids=()
+while ((finished < ${#parts[@]})); do finish_one; done
+
+shopt -s nullglob
 python3 - "$out"/*/summary.json <<'END'
 import json, sys
 runs = [json.load(open(path)) for path in sys.argv[1:]]
@@ -82,6 +114,6 @@ print("\nIn all:", sum(len(run["faults"]) for run in runs), "faults,",
       sum(sum(run["in_doubt"].values()) for run in runs), "left in doubt,",
       sum(len(run["findings"]["violations"]) + len(run["problems"]) for run in runs), "violations")
 END
-printf '\n%d passed, %d failed\n' $((${#names[@]} - failed)) $failed
+printf '\n%d passed, %d failed\n' $((${#parts[@]} - failed)) $failed
 [ $failed = 0 ]
 [ -n "${KEEP:-}" ] || rm -r "$out"

@@ -108,7 +108,7 @@ fn peers_that_hold_back_their_inserts_stay_within_the_memory_bound() {
 }
 
 #[test]
-#[ignore = "takes minutes unless built for release; .ci/run runs it"]
+#[ignore = "takes minutes; `.ci/run whole-edge` runs it"]
 fn both_hold_for_a_whole_edge_of_7500_connections() {
     busy_phones_stay_within_the_limits(7500);
     hoarding_peers_stay_within_the_bound(7500);
