@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use larkwire_lab::link::LinkArgs;
 use larkwire_lab::report::Report;
-use larkwire_lab::workload::{Generator, Kind, Workload};
+use larkwire_lab::workload::{Apps, Generator, Kind, Workload};
 
 use crate::{process, values};
 
@@ -20,10 +20,13 @@ pub(crate) struct Scenario {
     /// The built-in workload to run when no file is given
     #[arg(long, default_value = "rush-hour")]
     kind: Kind,
+    /// The apps of `--kind trips` [default: tuning]
+    #[arg(long, conflicts_with = "workload")]
+    apps: Option<Apps>,
     /// How many phones [default: 100, or all of a file's]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     phones: Option<u32>,
-    /// For how long they start requests [default: 40, or all of a file]
+    /// For how long they start requests [default: 40, 120 for trips, or all of a file]
     #[arg(long, value_name = "S", value_parser = clap::value_parser!(u32).range(1..))]
     seconds: Option<u32>,
     /// Scale the built-in workload's rate of everything but payments
@@ -32,7 +35,7 @@ pub(crate) struct Scenario {
     /// Scale its tiles
     #[arg(long, value_name = "PERCENT", default_value = "100", conflicts_with = "workload")]
     tile_percent: u16,
-    /// Its mean time between one phone's payments
+    /// The mean time between one phone's payments in rush hour
     #[arg(long, value_name = "MS", default_value = "30000", conflicts_with = "workload")]
     payment_gap_ms: NonZeroU32,
     /// Have its phones begin one after another over this time, so that the load rises evenly
@@ -41,6 +44,9 @@ pub(crate) struct Scenario {
     /// Leave out the `priority` header, as most apps do
     #[arg(long)]
     no_priority: bool,
+    /// Have every app of `--kind trips` send it
+    #[arg(long, conflicts_with_all = ["no_priority", "workload"])]
+    priority: bool,
     /// Turn compact blocks and repair off
     #[arg(long)]
     pub(crate) standard: bool,
@@ -72,6 +78,11 @@ impl Scenario {
     /// The workload, with `seed` deciding a built-in one.
     pub(crate) fn workload_from(&self, seed: u64) -> anyhow::Result<Workload> {
         let duration = self.seconds.map(|seconds| Duration::from_secs(seconds.into()));
+        let is_trips = self.kind == Kind::Trips;
+        anyhow::ensure!(
+            is_trips || (self.apps.is_none() && !self.priority),
+            "--apps and --priority need --kind trips"
+        );
         let workload = match &self.workload {
             Some(path) => Workload::read(path)?
                 .first_phones(self.phones.map_or(usize::MAX, |phones| phones as usize))
@@ -79,12 +90,14 @@ impl Scenario {
             None => Workload::generated(Generator {
                 kind: self.kind,
                 phones: self.phones.unwrap_or(100),
-                duration: duration.unwrap_or(Duration::from_secs(40)),
+                duration: duration.unwrap_or(Duration::from_secs(if is_trips { 120 } else { 40 })),
                 seed,
                 rate: f64::from(self.rate_percent.get()) / 100.0,
                 payment_gap: Duration::from_millis(self.payment_gap_ms.get().into()),
                 tile_percent: self.tile_percent,
                 ramp: Duration::from_secs(self.ramp_seconds.into()),
+                apps: self.apps.unwrap_or(Apps::Tuning),
+                all_mark_priority: self.priority,
             }),
         };
         Ok(if self.no_priority { workload.without_priority() } else { workload })

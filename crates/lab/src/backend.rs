@@ -4,20 +4,22 @@
 //! every request with an idempotency key is an execution of that key, and is recorded.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::TryFutureExt;
 use futures_util::future::OptionFuture;
-use http::header::{CONNECTION, CONTENT_TYPE};
+use http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE};
 use http::{HeaderName, HeaderValue, Request, Response, StatusCode, Version};
-use http_body::Body;
-use http_body_util::{BodyExt, Full};
+use http_body::{Body, Frame, SizeHint};
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -30,7 +32,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::history::{self, Event, Executed, Fingerprinter};
-use crate::workload::{self, Workload};
+use crate::workload::{self, Answer, Workload};
 
 /// Response header: the [`Fingerprint`](history::Fingerprint) of the request as it arrived.
 pub const RECEIVED: HeaderName = HeaderName::from_static("x-received");
@@ -38,6 +40,9 @@ pub const RECEIVED: HeaderName = HeaderName::from_static("x-received");
 pub const EXECUTION: HeaderName = HeaderName::from_static("x-execution");
 /// Answers with a JSON object that maps each key to how often it was executed.
 pub const EXECUTIONS_PATH: &str = "/_backend/executions";
+
+/// The `cache-control` of a tile.
+pub const SHAREABLE: HeaderValue = HeaderValue::from_static("public, max-age=3600");
 
 /// An edge's connections arrive in bursts.
 const BACKLOG: u32 = 4096;
@@ -54,6 +59,13 @@ pub struct Backend {
     payment_time: Duration,
     refusing: AtomicBool,
     executions: Mutex<BTreeMap<String, u32>>,
+}
+
+/// A response's body, which may keep its length to itself.
+#[derive(Debug, Default)]
+pub struct Content {
+    rest: Bytes,
+    hides_length: bool,
 }
 
 impl Backend {
@@ -93,18 +105,20 @@ impl Backend {
     pub async fn execute(
         self: Arc<Self>,
         request: Request<impl Body<Data = Bytes, Error: std::error::Error + Send + Sync + 'static> + Unpin>,
-    ) -> anyhow::Result<Response<Full<Bytes>>> {
+    ) -> anyhow::Result<Response<Content>> {
         let (head, mut body) = request.into_parts();
         let path = head.uri.path_and_query().map_or("/", |target| target.as_str());
         if path == EXECUTIONS_PATH {
             let executions = serde_json::to_vec(&*self.executions.lock())?;
             return Ok(Response::builder()
                 .header(CONTENT_TYPE, "application/json")
-                .body(executions.into())?);
+                .body(Content { rest: executions.into(), hides_length: false })?);
         }
 
         if self.refusing.load(Relaxed) {
-            return Ok(Response::builder().status(StatusCode::SERVICE_UNAVAILABLE).body(Full::default())?);
+            return Ok(Response::builder()
+                .status(StatusCode::SERVICE_UNAVAILABLE)
+                .body(Content::default())?);
         }
 
         let mut fingerprinter = Fingerprinter::new(&head.method, &head.uri, &head.headers);
@@ -130,7 +144,12 @@ impl Backend {
             history.verify()?;
         }
         OptionFuture::from(pause.map(sleep)).await;
-        Ok(response.body(Full::new(self.body(path.as_bytes())))?)
+        let answer = self.answer(path.as_bytes());
+        if answer.is_shareable && head.method.is_safe() {
+            response = response.header(CACHE_CONTROL, SHAREABLE);
+        }
+        let rest = workload::right_body(path.as_bytes(), answer.bytes);
+        Ok(response.body(Content { rest, hides_length: !answer.has_length })?)
     }
 
     /// How many keys have been executed, and how many of those more than once.
@@ -140,10 +159,31 @@ impl Backend {
     }
 
     /// A path that no workload knows is answered with itself.
-    fn body(&self, path: &[u8]) -> Bytes {
-        let listed = self.workload.as_ref().and_then(|workload| workload.response_bytes(path));
-        let length = listed.or_else(|| workload::built_in_response_bytes(path)).unwrap_or(path.len() as u64);
-        workload::right_body(path, length)
+    fn answer(&self, path: &[u8]) -> Answer {
+        let listed = self.workload.as_ref().and_then(|workload| workload.answer(path));
+        let unknown = Answer { bytes: path.len() as u64, is_shareable: false, has_length: true };
+        listed.or_else(|| workload::built_in_answer(path)).unwrap_or(unknown)
+    }
+}
+
+impl Body for Content {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        let piece = std::mem::take(&mut self.rest);
+        Poll::Ready((!piece.is_empty()).then(|| Ok(Frame::data(piece))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.rest.is_empty()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        if self.hides_length { SizeHint::new() } else { SizeHint::with_exact(self.rest.len() as u64) }
     }
 }
 

@@ -2,6 +2,7 @@
 
 pub mod backend;
 pub mod campaign;
+pub mod certificate;
 pub mod fleet;
 pub mod history;
 pub mod link;

@@ -13,6 +13,8 @@ use nix::unistd::Pid;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
+use crate::certificate::Chain;
+
 /// Set in a process that must exit when its standard input ends, which it does when its parent dies in any way.
 const TETHER_VARIABLE: &str = "LARKWIRE_EXIT_WITH_STDIN";
 
@@ -49,14 +51,27 @@ pub fn exit_with_parent() {
 impl Stage {
     /// Writes a self-signed certificate for `localhost`, the loopback address and `server_name` into `folder`.
     pub fn new(program: PathBuf, folder: PathBuf, server_name: &str) -> anyhow::Result<Self> {
-        let stage = Self { program, folder };
-        let made =
-            rcgen::generate_simple_self_signed([server_name, "localhost", "127.0.0.1"].map(String::from))?;
-        let written = fs::create_dir_all(&stage.folder)
-            .and_then(|()| fs::write(stage.certificate(), made.cert.pem()))
-            .and_then(|()| fs::write(stage.key(), made.signing_key.serialize_pem()));
-        written.with_context(|| format!("cannot write to {}", stage.folder.display()))?;
-        Ok(stage)
+        let made = rcgen::generate_simple_self_signed(names(server_name).map(String::from))?;
+        let chain = Chain {
+            certificates: made.cert.pem(),
+            key: made.signing_key.serialize_pem(),
+            root: made.cert.pem(),
+        };
+        Self { program, folder }.holding(&chain)
+    }
+
+    /// The same with a [`Chain`] of 4 kB. Clients must trust [`root`](Self::root).
+    pub fn with_long_chain(program: PathBuf, folder: PathBuf, server_name: &str) -> anyhow::Result<Self> {
+        Self { program, folder }.holding(&Chain::new(&names(server_name), &rcgen::PKCS_ECDSA_P256_SHA256)?)
+    }
+
+    fn holding(self, chain: &Chain) -> anyhow::Result<Self> {
+        let written = fs::create_dir_all(&self.folder)
+            .and_then(|()| fs::write(self.certificate(), &chain.certificates))
+            .and_then(|()| fs::write(self.key(), &chain.key))
+            .and_then(|()| fs::write(self.root(), &chain.root));
+        written.with_context(|| format!("cannot write to {}", self.folder.display()))?;
+        Ok(self)
     }
 
     /// The path of a file in the folder.
@@ -64,9 +79,14 @@ impl Stage {
         self.folder.join(name)
     }
 
-    /// The edges' certificate, which is also the root that clients trust.
+    /// The edges' certificate or chain.
     pub fn certificate(&self) -> PathBuf {
         self.file("cert.pem")
+    }
+
+    /// The root that clients trust. A self-signed certificate is its own.
+    pub fn root(&self) -> PathBuf {
+        self.file("root.pem")
     }
 
     /// The edges' private key.
@@ -104,6 +124,10 @@ impl Stage {
         }
         Ok(process)
     }
+}
+
+fn names(server_name: &str) -> [&str; 3] {
+    [server_name, "localhost", "127.0.0.1"]
 }
 
 impl Process {

@@ -41,3 +41,29 @@ async fn it_answers_alike_in_both_versions_of_http_and_records_every_execution()
     assert_eq!(check.status.code(), Some(1));
     assert!(text(&check.stdout).contains("BROKEN     no key was executed twice"), "{check:?}");
 }
+
+#[tokio::test]
+async fn only_tiles_are_shareable_and_some_responses_state_no_length() {
+    let (_folder, stage) = stage();
+    let backend =
+        stage.serve("backend", &mut stage.command(["backend", "--listen", ANY_PORT])).await.unwrap();
+    let for_an_hour = Some("public, max-age=3600");
+    for (path, marks, has_length) in [
+        ("/tiles/v3/16/1/2.mvt", for_an_hour, true),
+        ("/map/v4/16/1/2.mvt", for_an_hour, true),
+        ("/v3/quotes/1", None, true),
+        ("/v3/cars/1", None, false),
+    ] {
+        for version in [Version::HTTP_11, Version::HTTP_2] {
+            let request = Request::get(format!("http://{}{path}", backend.address())).body(Bytes::new());
+            let response = send(request.unwrap(), version).await;
+            let header = |name| response.headers().get(name).map(|value| value.to_str().unwrap());
+            assert_eq!(
+                (header("cache-control"), header("content-length").is_some()),
+                (marks, has_length),
+                "{path}"
+            );
+            assert!(response.body().starts_with(path.as_bytes()));
+        }
+    }
+}

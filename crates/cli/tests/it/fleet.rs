@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use http::{Request, Response};
 use larkwire::tls::ServerTls;
 use larkwire::{Body, Server};
-use larkwire_lab::backend::RECEIVED;
+use larkwire_lab::backend::{RECEIVED, SHAREABLE};
 use larkwire_lab::history::Fingerprint;
 use larkwire_lab::report::Report;
 use larkwire_lab::stage::Stage;
@@ -86,6 +86,16 @@ async fn any_server_will_do_and_each_wrong_answer_is_counted() {
             "/long" => response.body("/long/".into()),
             "/other" => response.body("/0ther".into()),
             "/altered" => response.header(RECEIVED, altered.to_string()).body(path.into()),
+            "/altered-tile" | "/cached" | "/cached-short" => {
+                let tile = response.header(RECEIVED, altered.to_string()).header("cache-control", SHAREABLE);
+                match path.as_str() {
+                    "/altered-tile" => tile.body(path.into()),
+                    _ => tile.header("age", 3).body("/cached".into()),
+                }
+            }
+            "/cached-private" => {
+                response.header(RECEIVED, altered.to_string()).header("age", 3).body(path.into())
+            }
             "/refused" => response.status(404).body(Body::empty()),
             _ => response.body(path.into()),
         };
@@ -96,9 +106,42 @@ async fn any_server_will_do_and_each_wrong_answer_is_counted() {
     let listener = Server::builder(tls).workers(1).bind(ANY_PORT.parse().unwrap()).unwrap();
     let server = listener.serve(tower::service_fn(answer)).unwrap();
     let paths = ["/right", "/short", "/long", "/other", "/altered", "/refused"];
-    write_workload(&stage, paths.map(|path| (0, "GET", path)));
+    let cached = ["/altered-tile", "/cached", "/cached-short", "/cached-private"];
+    write_workload(&stage, paths.into_iter().chain(cached).map(|path| (0, "GET", path)));
 
     let (code, report) = replay(&stage, server.local_addr(), "").await;
-    assert_eq!((code, report.requests, report.failed, report.wrong), (Some(1), 6, 1, 4), "{report}");
+    assert_eq!((code, report.requests, report.failed, report.wrong), (Some(1), 10, 1, 7), "{report}");
+    assert_eq!(report.counters["answers_from_a_cache"], 2);
     assert!(report.link_bytes.up > 0 && report.link_bytes.down > 0);
+}
+
+#[tokio::test]
+async fn each_stay_of_a_whole_trip_has_a_new_connection_and_its_history_passes() {
+    let (_folder, stage) = stage();
+    let read = |at_ms, start| {
+        json!({"phone": 0, "at_ms": at_ms, "method": "GET", "path": "/me", "headers": [], "request_bytes": 0,
+            "response_bytes": 2000, "class": "ride", "start": start, "no_length": true})
+    };
+    // It is cancelled before its answer can have crossed the link.
+    let tile = json!({"phone": 0, "at_ms": 0, "method": "GET", "path": "/tile", "headers": [], "request_bytes": 0,
+        "response_bytes": 900_000, "class": "tile", "cancel_after_ms": 600});
+    let lines = [read(0, "launch"), tile, read(2500, "return"), read(5000, "restart")];
+    fs::write(stage.file("workload"), lines.map(|line| format!("{line}\n")).concat()).unwrap();
+    let mut command =
+        stage.command(["backend", "--listen", ANY_PORT, "--history", "backend", "--workload", "workload"]);
+    let backend = stage.serve("backend", command.current_dir(stage.file(""))).await.unwrap();
+    let mut command = stage.edge(ANY_PORT, backend.address(), stage.file("ledger"));
+    let edge = stage.serve("edge", command.args(["--workers", "1"])).await.unwrap();
+
+    let (code, report) = replay(&stage, edge.address(), "--link clean --history phones").await;
+    assert_eq!((code, report.requests, report.failed, report.cancelled), (Some(0), 4, 0, 1), "{report}");
+    let trips = report.trips.as_ref().unwrap();
+    let stays = [&trips.launch, &trips.return_, &trips.restart].map(|it| it.first_answer_ms.count);
+    // On a machine so busy that a read outlasts the gap, the next stay rightly keeps its connection.
+    assert_eq!(stays.iter().sum::<u64>() + trips.stays_on_an_old_connection, 3, "{report}");
+    assert_eq!(stays.iter().sum::<u64>(), report.counters["connections"], "{report}");
+
+    let check =
+        stage.command(["check", "phones", "backend"]).current_dir(stage.file("")).output().await.unwrap();
+    assert!(check.status.success(), "{}", text(&check.stdout));
 }

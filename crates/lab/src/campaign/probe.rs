@@ -176,5 +176,15 @@ pub(super) fn request(class: Class, path: &str, response_bytes: u64) -> Request 
         if class == Class::Payment { (Method::POST, 300) } else { (Method::GET, 0) };
     let headers = vec![(Bytes::from_static(b"x-request-id"), uuid::Uuid::new_v4().to_string().into())];
     let path = Bytes::copy_from_slice(path.as_bytes());
-    Request { phone: 0, at: Duration::ZERO, method, path, headers, request_bytes, response_bytes, class }
+    Request {
+        phone: 0,
+        at: Duration::ZERO,
+        method,
+        path,
+        headers,
+        request_bytes,
+        response_bytes,
+        class,
+        ..Request::default()
+    }
 }

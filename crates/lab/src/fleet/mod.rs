@@ -5,11 +5,12 @@
 
 mod options;
 mod phone;
+mod rider;
 mod tower;
 mod worker;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use larkwire::Timeouts;
@@ -18,7 +19,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 pub use self::options::{Observation, Observer, Options, Progress, Target};
-pub use self::phone::{Finished, Handling, Phone};
+pub use self::phone::{Finished, Handling, Phone, may_be_cached};
 pub use self::tower::{Cuts, Tower};
 use self::worker::Tally;
 use crate::history::{self, Role, millis};
@@ -50,9 +51,10 @@ impl Fleet {
         options.target.phone(0, options.target.client(), None)?;
         let swapper = options.mint_ids.then(|| options.workload.id_swapper());
         let threads = options.threads.clamp(1, phones.len());
-        let options = Arc::new(Options { threads, ..options });
+        let warm_up = if options.workload.has_stays() { Duration::ZERO } else { options.warm_up };
+        let options = Arc::new(Options { threads, warm_up, ..options });
 
-        let epoch = Instant::now() + options.warm_up.max(worker::SET_UP);
+        let epoch = Instant::now() + warm_up.max(worker::set_up_time(phones.len() / threads));
         let mut fleet =
             Self { options, epoch, stop: CancellationToken::new(), tallies: vec![], threads: vec![] };
         for thread in 0..threads {

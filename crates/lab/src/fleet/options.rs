@@ -59,7 +59,7 @@ pub struct Options {
     pub standard: bool,
     /// Swap the workload's request and trace IDs for minted ones.
     pub mint_ids: bool,
-    /// The time over which phones connect beforehand. With zero, each connects for its first request.
+    /// The time over which phones connect beforehand. With zero, and on whole trips, each connects for its first request.
     pub warm_up: Duration,
     /// At the end, send every payment again from its handle.
     pub audit: bool,
@@ -122,7 +122,7 @@ pub struct Observation<'a> {
 /// Counts of requests so far.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
-    /// Those that have started.
+    /// Those that have started, and that the app has not cancelled.
     pub sent: u64,
     /// Those that got the right answer.
     pub answered: u64,

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http::HeaderValue;
+use http::header::{AGE, CACHE_CONTROL, SERVER};
 use http::uri::Authority;
+use http::{HeaderMap, HeaderValue};
 use http_body_util::BodyExt;
 use larkwire::client::{Client, Keyed, SafeToRunLate};
 use larkwire::payment::{self, Handle, Verdict};
 use larkwire::{Body, Error, Field, HeaderBytes, HeaderList};
 
-use crate::backend::{EXECUTION, RECEIVED};
+use crate::backend::{EXECUTION, RECEIVED, SHAREABLE};
 use crate::history::{self, Drawn, Ended, Event, Fingerprint, Outcome, Purpose, Response, Writer, millis};
 use crate::report::Ending;
 use crate::workload::Request;
@@ -66,7 +67,7 @@ struct Stopwatch {
 }
 
 impl Phone {
-    /// Sends `request` and reads its whole response.
+    /// Sends `request` and reads its whole response, unless its time to be cancelled comes first.
     pub async fn call(&self, request: &Request, handling: Handling<'_>) -> Finished {
         let mut message = self.message(request);
         if matches!(handling, Handling::Keyed) {
@@ -110,9 +111,14 @@ impl Phone {
             used = response.extensions().get::<Handle>().cloned();
             finished.read(request, response, &mut watch).await
         };
-        finished.outcome = match exchange.await {
-            Ok(response) => Outcome::Response(response),
-            Err(error) => {
+        let ended = match request.cancel_after {
+            Some(after) => tokio::time::timeout(after, exchange).await.ok(),
+            None => Some(exchange.await),
+        };
+        finished.outcome = match ended {
+            None => Outcome::Cancelled,
+            Some(Ok(response)) => Outcome::Response(response),
+            Some(Err(error)) => {
                 watch.lap();
                 used = error.handle().cloned();
                 match error.outcome() {
@@ -157,6 +163,15 @@ impl Phone {
     }
 }
 
+/// Whether a response is a tile that a shared cache may have served. Any other must answer the very request.
+///
+/// A cache states a hit's `age` (RFC 9111 section 4). nginx does not, so its name is enough.
+pub fn may_be_cached(response: &HeaderMap) -> bool {
+    let is_nginx = response.get(SERVER).is_some_and(|name| name.as_bytes().starts_with(b"nginx"));
+    response.get(CACHE_CONTROL).is_some_and(|marks| marks == SHAREABLE)
+        && (response.contains_key(AGE) || is_nginx)
+}
+
 /// The request as it leaves the client under `handle`.
 fn under(handle: &Handle, request: &http::Request<Bytes>) -> Drawn {
     let mut headers = request.headers().clone();
@@ -178,13 +193,14 @@ impl Finished {
                 })
             }
             Outcome::Response(response) => {
-                // A replay describes an earlier attempt, whose headers only the history knows.
-                let intact =
-                    response.replayed || response.received.is_none_or(|seen| seen == self.fingerprint);
+                // A replay or a cached tile describes an earlier request, whose headers are not known here.
+                let intact = response.replayed
+                    || response.cached
+                    || response.received.is_none_or(|seen| seen == self.fingerprint);
                 if response.right_body && intact { Ending::Answered(wait) } else { Ending::Wrong }
             }
             Outcome::NotProcessed(why) | Outcome::Unknown(why) => Ending::Failed(why.clone()),
-            Outcome::Cancelled => Ending::Unfinished,
+            Outcome::Cancelled => Ending::Cancelled(wait),
         }
     }
 
@@ -219,6 +235,8 @@ impl Finished {
             status: head.status.as_u16(),
             // A fingerprint that cannot be read was damaged on the way back.
             right_body: check.is_right() && !matches!(received, Some(Err(_))),
+            cached: may_be_cached(&head.headers)
+                && matches!(received, Some(Ok(seen)) if seen != self.fingerprint),
             received: received.and_then(Result::ok),
             execution: text(EXECUTION).map(Into::into),
             replayed: self.verdict == Some(Verdict::Replayed),

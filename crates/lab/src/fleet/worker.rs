@@ -5,31 +5,27 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
 use http::Method;
 use larkwire::Timeouts;
-use larkwire::payment::{self, Handle};
+use larkwire::payment;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use super::rider::Rider;
 use super::{Finished, Handling, Observation, Options, Phone, Progress, Tower};
-use crate::history::Purpose;
+use crate::history::{Outcome, Purpose};
 use crate::report::{Ending, LinkBytes, Payments, Recorder, Report};
-use crate::workload::{Class, IdSwapper, Request};
+use crate::workload::{IdSwapper, Request, Start};
 
-/// The least time that threads get to make their phones before the clock starts.
-pub(super) const SET_UP: Duration = Duration::from_millis(200);
 /// A request that starts this long after it was due shows that the fleet itself is short of CPU.
 const LATE: Duration = Duration::from_millis(50);
 /// Phones dial during this share of the warm-up. The rest is for the last handshakes to finish.
 const DIALLING_SHARE: f64 = 0.7;
 /// The slowest transfer that the end of a run waits for.
 const CRAWL_BYTES_PER_SECOND: u64 = 8_000;
-/// How many payments one phone audits at once.
-const AUDIT_WIDTH: usize = 2;
 /// The audit begins evenly over this time, so that it is no burst.
 const AUDIT_RAMP: Duration = Duration::from_secs(2);
 
@@ -56,18 +52,16 @@ pub(super) struct Tally {
     counters: BTreeMap<&'static str, u64>,
 }
 
-/// A phone, and the payments that it keeps for the audit.
-struct Rider {
-    phone: Phone,
-    receipts: Mutex<Vec<(Request, Handle, Purpose)>>,
-}
-
 /// A request that has started. It counts as unfinished unless it is given another ending before it is dropped.
 struct Open<'a> {
     tally: &'a Mutex<Tally>,
-    class: Class,
-    at: Duration,
+    request: &'a Request,
     ending: Ending,
+}
+
+/// The least time that a thread gets to make this many phones before the clock starts.
+pub(super) fn set_up_time(phones: usize) -> Duration {
+    Duration::from_millis(200) + Duration::from_micros(50) * phones as u32
 }
 
 impl Worker {
@@ -78,7 +72,7 @@ impl Worker {
     }
 
     async fn run(self: Arc<Self>) -> anyhow::Result<()> {
-        let Options { target, link, history, standard, .. } = &*self.options;
+        let link = &self.options.link;
         let tower = Tower::start(
             (self.options.sockets / self.options.threads).try_into()?,
             self.options.cuts.clone(),
@@ -86,13 +80,8 @@ impl Worker {
         let (timetables, requests) = (TaskTracker::new(), TaskTracker::new());
         let mut riders = Vec::with_capacity(self.phones.len());
         for (index, &number) in self.phones.iter().enumerate() {
-            let client = target.client().standard(*standard).network(tower.add_phone(
-                link.as_ref(),
-                number,
-                self.epoch,
-            ));
-            let phone = target.phone(number, client, history.clone())?;
-            let rider = Arc::new(Rider { phone, receipts: Mutex::default() });
+            let network = tower.add_phone(link.as_ref(), number, self.epoch);
+            let rider = Arc::new(Rider::new(number, self.options.clone(), network));
             if !self.options.warm_up.is_zero() {
                 tokio::spawn(self.clone().warm_up(rider.clone(), self.place(index)));
             }
@@ -130,23 +119,40 @@ impl Worker {
 
     async fn warm_up(self: Arc<Self>, rider: Arc<Rider>, place: f64) {
         sleep_until((self.epoch - self.options.warm_up.mul_f64(1.0 - DIALLING_SHARE * place)).into()).await;
-        if let Err(error) = rider.phone.client.connect().await {
-            tracing::debug!(%error, phone = rider.phone.number, "cannot connect ahead of the workload");
+        if let Err(error) = rider.phone().client.connect().await {
+            tracing::debug!(%error, phone = rider.number, "cannot connect ahead of the workload");
         }
     }
 
     async fn follow_timetable(self: Arc<Self>, rider: Arc<Rider>, requests: TaskTracker) {
-        let mut timetable = self.options.workload.requests(rider.phone.number);
-        if let Some(swapper) = self.swapper.clone() {
-            timetable = swapper.mint(timetable, rider.phone.client.minter().clone());
-        }
+        let mut swapper = self.swapper.clone();
         let timetable = async {
-            for request in timetable {
-                sleep_until((self.epoch + request.at).into()).await;
-                requests.spawn(self.clone().send(rider.clone(), request));
+            for mut request in self.options.workload.requests(rider.number) {
+                let due = self.epoch + request.at;
+                if let Some(start) = request.start
+                    && rider.falls_idle_by(due).await
+                {
+                    // Boxed, so that a phone pays for a close only while it is in one.
+                    Box::pin(self.end_stay(&rider, start, due)).await;
+                    self.tally.lock().recorder.began(rider.number, start, request.at);
+                }
+                sleep_until(due.into()).await;
+                if let Some(swapper) = &mut swapper {
+                    swapper.mint_into(&mut request, rider.phone().client.minter());
+                }
+                requests.spawn(rider.open.track_future(self.clone().send(rider.clone(), request)));
             }
         };
         self.stop.run_until_cancelled(timetable).await;
+    }
+
+    async fn end_stay(&self, rider: &Rider, next: Start, next_due: Instant) {
+        if let Some(phone) = rider.running() {
+            self.tally.lock().read_connection(&phone);
+        }
+        if let Some(ended) = rider.leave(next, next_due).await {
+            self.tally.lock().read_client(&ended);
+        }
     }
 
     async fn send(self: Arc<Self>, rider: Arc<Rider>, mut request: Request) {
@@ -161,8 +167,7 @@ impl Worker {
         let stand_in = client_keys.then(|| Bytes::from(uuid::Uuid::new_v4().to_string()));
         let key = request.header(payment::KEY.as_str()).or(stand_in.as_ref());
         self.tally.lock().start(&request, key, due);
-        let mut open =
-            Open { tally: &self.tally, class: request.class, at: request.at, ending: Ending::Unfinished };
+        let mut open = Open { tally: &self.tally, request: &request, ending: Ending::Unfinished };
 
         // A handle that is taken first cannot be steered, so the audit of a client's key starts from the last one.
         let handling = match key {
@@ -170,8 +175,9 @@ impl Worker {
             Some(_) if self.options.audit => Handling::Take,
             _ => Handling::None,
         };
-        let first_edge = self.options.observer.as_ref().and_then(|_| rider.phone.edge());
-        let finished = rider.phone.call(&request, handling).await;
+        let phone = rider.phone();
+        let first_edge = self.options.observer.as_ref().and_then(|_| phone.edge());
+        let finished = phone.call(&request, handling).await;
         open.ending = finished.ending(due.elapsed());
         self.tally.lock().finish(&request, key, &finished, &open.ending);
         if let Some(observer) = &self.options.observer {
@@ -180,27 +186,16 @@ impl Worker {
                 due,
                 finished: &finished,
                 first_edge,
-                last_edge: rider.phone.edge(),
+                last_edge: phone.edge(),
             });
         }
+        drop(open);
         let purpose = if finished.is_confirmed() { Purpose::Audit } else { Purpose::Resume };
         // Without a stamp nothing deduplicates the payment, and sending it again would run it again.
         if let Some(handle) = finished.handle.filter(|handle| self.options.audit && handle.stamp().is_some())
         {
             rider.receipts.lock().push((request, handle, purpose));
         }
-    }
-}
-
-impl Rider {
-    /// Sends every payment again. The history's checker judges the answers.
-    async fn audit(self: Arc<Self>, delay: Duration) {
-        sleep(delay).await;
-        let (phone, receipts) = (&self.phone, std::mem::take(&mut *self.receipts.lock()));
-        let again = |(request, handle, purpose)| async move {
-            phone.call(&request, Handling::Again(&handle, purpose)).await;
-        };
-        stream::iter(receipts).for_each_concurrent(AUDIT_WIDTH, again).await;
     }
 }
 
@@ -244,24 +239,38 @@ impl Tally {
         if let Some(bytes) = finished.header_bytes {
             self.recorder.header_bytes(request.at, bytes.raw as usize, bytes.encoded as usize);
         }
-        if let Ending::Answered(_) = ending {
-            self.progress.answered += 1;
-            self.keys.extend(key.map(|key| (key.clone(), true)));
-        } else {
-            self.progress.failed += 1;
+        if matches!(&finished.outcome, Outcome::Response(response) if response.cached) {
+            self.count("answers_from_a_cache", 1);
+        }
+        match ending {
+            Ending::Answered(_) => {
+                self.progress.answered += 1;
+                self.keys.extend(key.map(|key| (key.clone(), true)));
+            }
+            Ending::Cancelled(_) => self.progress.sent -= 1,
+            Ending::Failed(_) | Ending::Wrong | Ending::Unfinished => self.progress.failed += 1,
         }
     }
 
     fn read_meters(&mut self, tower: &Tower, riders: &[Arc<Rider>]) {
         (self.link_bytes.up, self.link_bytes.down) = tower.bytes_up_and_down();
-        for client in riders.iter().map(|rider| &rider.phone.client) {
-            let stats = client.stats();
-            self.count("connections", stats.connections);
-            self.count("moves_from_a_silent_edge", stats.moves);
-            self.count("retries", stats.retries);
-            if let Some(stats) = client.connection().map(|connection| connection.stats()) {
-                self.raise_peaks(stats.blocked_streams_peak as u64, stats.decoder_bytes_peak as u64);
-            }
+        for phone in riders.iter().filter_map(|rider| rider.running()) {
+            self.read_client(&phone);
+            self.read_connection(&phone);
+        }
+    }
+
+    /// Call it once for each process.
+    fn read_client(&mut self, phone: &Phone) {
+        let stats = phone.client.stats();
+        self.count("connections", stats.connections);
+        self.count("moves_from_a_silent_edge", stats.moves);
+        self.count("retries", stats.retries);
+    }
+
+    fn read_connection(&mut self, phone: &Phone) {
+        if let Some(stats) = phone.client.connection().map(|connection| connection.stats()) {
+            self.raise_peaks(stats.blocked_streams_peak as u64, stats.decoder_bytes_peak as u64);
         }
     }
 
@@ -278,6 +287,6 @@ impl Tally {
 impl Drop for Open<'_> {
     fn drop(&mut self) {
         let ending = std::mem::replace(&mut self.ending, Ending::Unfinished);
-        self.tally.lock().recorder.ended(self.class, self.at, ending);
+        self.tally.lock().recorder.ended(self.request, ending);
     }
 }

@@ -242,6 +242,7 @@ impl Checker {
         match response.received {
             // A replay answers an earlier call, so it is judged with its key.
             Some(_) if response.replayed && sent.key.is_some() => {}
+            Some(_) if response.cached && sent.key.is_none() => {}
             Some(received) if received != sent.fingerprint => {
                 self.violate(Rule::Exact, place, "the backend received something other than was sent");
             }

@@ -105,7 +105,8 @@ fn is_end_to_end(name: &HeaderName) -> bool {
             | "transfer-encoding"
             | "upgrade"
     );
-    let about_the_hop = matches!(name, "forwarded" | "via" | "x-real-ip") || name.starts_with("x-forwarded-");
+    let about_the_hop =
+        matches!(name, "early-data" | "forwarded" | "via" | "x-real-ip") || name.starts_with("x-forwarded-");
     !(of_one_hop || about_the_hop || name.starts_with("larkwire-"))
 }
 

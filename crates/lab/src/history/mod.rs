@@ -147,6 +147,9 @@ pub struct Response {
     /// Whether the edge marked it as a stored response.
     #[serde(default, skip_serializing_if = "is_default")]
     pub replayed: bool,
+    /// Whether it is a tile from a shared cache, so that `received` describes another request.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub cached: bool,
 }
 
 /// A request that a backend read whole and acted on. It is written before the response is sent.

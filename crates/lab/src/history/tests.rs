@@ -29,6 +29,7 @@ fn answer(request: u64, execution: Option<&str>) -> Outcome {
     Outcome::Response(Response {
         status: 200,
         right_body: true,
+        cached: false,
         received,
         execution: execution.map(Into::into),
         replayed,
@@ -43,8 +44,14 @@ fn executed(request: u64, execution: Option<&str>) -> Event {
 
 impl Story {
     fn honest() -> Self {
-        let taken =
-            Response { status: 403, right_body: false, received: None, execution: None, replayed: false };
+        let taken = Response {
+            status: 403,
+            right_body: false,
+            received: None,
+            execution: None,
+            replayed: false,
+            cached: false,
+        };
         let calls = [
             (TILE, 1, Purpose::First, answer(TILE, None)),
             (REFUSED, 1, Purpose::First, Outcome::NotProcessed("shed".into())),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use clap::value_parser;
 
 use super::spec::RADIO_QUEUE_BYTES;
-use super::{Direction, LinkSpec, LossRuns, Outage, Policer, Radio, RateChange, Rates, Trace};
+use super::{Direction, LinkSpec, LossRuns, Outage, Policer, Radio, RateChange, Rates, Trace, Tunnels};
 
 /// The flags that describe a link. Without `--link`, they change `clean`.
 #[derive(Debug, Clone, Default, PartialEq, clap::Args)]
@@ -73,6 +73,9 @@ pub struct LinkArgs {
     /// Lose everything for a while; may be repeated
     #[arg(long, value_name = "AT_MS:FOR_MS", value_parser = outage)]
     pub outage: Vec<Outage>,
+    /// Give each phone an outage of its own in every period, of up to twice that mean length
+    #[arg(long, value_name = "PERIOD_MS:MEAN_MS", value_parser = tunnels)]
+    pub tunnels: Option<Tunnels>,
     /// Change both rates at a given time; may be repeated
     #[arg(long, value_name = "AT_MS:UP_KBIT:DOWN_KBIT", value_parser = rate_change)]
     pub rate_change: Vec<RateChange>,
@@ -132,6 +135,7 @@ impl LinkArgs {
             retry_delay: self.retry_ms.unwrap_or(base.retry_delay),
             policer: self.policer,
             outages: self.outage.clone(),
+            tunnels: self.tunnels,
             seed,
         }
     }
@@ -194,6 +198,14 @@ fn rates(up_kbit: u32, down_kbit: u32) -> Result<Rates, String> {
 fn outage(text: &str) -> Result<Outage, String> {
     let [at, length] = whole_numbers(text)?.map(|ms| Duration::from_millis(ms.into()));
     Ok(Outage { at, length })
+}
+
+fn tunnels(text: &str) -> Result<Tunnels, String> {
+    let [period, mean_length] = whole_numbers(text)?.map(|ms| Duration::from_millis(ms.into()));
+    if mean_length.is_zero() || period < 2 * mean_length {
+        return Err("the mean length must be above 0, and at most half of the period".into());
+    }
+    Ok(Tunnels { period, mean_length })
 }
 
 fn rate_change(text: &str) -> Result<RateChange, String> {

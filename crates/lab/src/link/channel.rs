@@ -15,6 +15,7 @@ use super::{Direction, Fate, LinkSpec, REORDER_DELAY};
 pub(crate) struct Channel {
     spec: Arc<LinkSpec>,
     direction: Direction,
+    id: u64,
     epoch: Instant,
     rng: Xoshiro256PlusPlus,
     bottleneck: Bottleneck,
@@ -37,6 +38,7 @@ impl Channel {
             last_arrival: f64::NEG_INFINITY,
             spec,
             direction,
+            id,
             epoch,
         }
     }
@@ -51,7 +53,7 @@ impl Channel {
         let Some(left) = self.bottleneck.admit(spec, entered, bytes, grant) else {
             return (Fate::Dropped, 0);
         };
-        if self.loss.loses(spec, left, rng) || spec.outages.iter().any(|outage| outage.covers(left)) {
+        if self.loss.loses(spec, left, rng) || spec.is_out(self.id, left) {
             return (Fate::Lost, 0);
         }
 

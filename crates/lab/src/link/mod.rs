@@ -26,7 +26,7 @@ pub(crate) use self::channel::Channel;
 pub use self::direction::Direction;
 pub use self::radio::Radio;
 pub use self::relay::{Relay, RelayStats};
-pub use self::spec::{LinkSpec, LossRuns, Outage, Policer, RateChange, Rates};
+pub use self::spec::{LinkSpec, LossRuns, Outage, Policer, RateChange, Rates, Tunnels};
 pub use self::trace::Trace;
 
 /// How much longer than its neighbours a reordered packet is held.

@@ -3,6 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
 use super::{Direction, Radio, Trace};
 
 /// A radio's queue is deep, and keeps every packet through a stall.
@@ -47,6 +50,8 @@ pub struct LinkSpec {
     pub policer: Option<Policer>,
     /// Times when every packet is lost.
     pub outages: Vec<Outage>,
+    /// Further outages, which each phone meets at times of its own.
+    pub tunnels: Option<Tunnels>,
     /// Decides every random event.
     pub seed: u64,
 }
@@ -96,6 +101,15 @@ pub struct Outage {
     pub length: Duration,
 }
 
+/// One outage in each `period`, at a random time within it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Tunnels {
+    /// At least twice `mean_length`, and not zero.
+    pub period: Duration,
+    /// Each lasts from none to twice this.
+    pub mean_length: Duration,
+}
+
 impl LinkSpec {
     /// 120 ms, 1.5 Mbit/s up and 8 down, with no loss.
     pub fn clean() -> Self {
@@ -118,6 +132,7 @@ impl LinkSpec {
             retry_delay: Duration::from_millis(8),
             policer: None,
             outages: Vec::new(),
+            tunnels: None,
             seed: 1,
         }
     }
@@ -154,6 +169,32 @@ impl LinkSpec {
         Self { up_trace, down_trace, queue_bytes: Some(RADIO_QUEUE_BYTES), ..self }
     }
 
+    /// The first time from `at` on when link number `id` is in no outage or tunnel.
+    pub fn next_coverage(&self, id: u64, mut at: Duration) -> Duration {
+        while let Some(outage) = self.outages_near(id, at).find(|it| (it.at..it.at + it.length).contains(&at))
+        {
+            at = outage.at + outage.length;
+        }
+        at
+    }
+
+    /// Whether link number `id` is in an outage or a tunnel, this many seconds from its epoch.
+    pub(super) fn is_out(&self, id: u64, seconds: f64) -> bool {
+        let at = Duration::try_from_secs_f64(seconds).unwrap_or_default();
+        self.outages_near(id, at).any(|outage| outage.covers(seconds))
+    }
+
+    fn outages_near(&self, id: u64, at: Duration) -> impl Iterator<Item = Outage> {
+        let tunnel = self.tunnels.map(|Tunnels { period, mean_length }| {
+            let number = (at.as_nanos() / period.as_nanos()) as u32;
+            let link = Xoshiro256PlusPlus::seed_from_u64(self.seed.rotate_left(32) ^ id).random::<u64>();
+            let mut rng = Xoshiro256PlusPlus::seed_from_u64(link ^ u64::from(number));
+            let length = mean_length.mul_f64(2.0 * rng.random::<f64>());
+            Outage { at: period * number + period.saturating_sub(length).mul_f64(rng.random()), length }
+        });
+        self.outages.iter().copied().chain(tunnel)
+    }
+
     pub(super) fn trace(&self, direction: Direction) -> Option<&Trace> {
         match direction {
             Direction::Up => self.up_trace.as_deref(),
@@ -174,7 +215,7 @@ impl Rates {
 }
 
 impl Outage {
-    pub(super) fn covers(&self, seconds: f64) -> bool {
+    fn covers(&self, seconds: f64) -> bool {
         (self.at.as_secs_f64()..(self.at + self.length).as_secs_f64()).contains(&seconds)
     }
 }

@@ -252,3 +252,20 @@ fn generated_traces_swing_and_stall_as_their_kind_does() {
         assert!(trace == radio.trace(Direction::Down, 5) && trace != radio.trace(Direction::Down, 6));
     }
 }
+
+#[test]
+fn each_phone_meets_tunnels_of_its_own_which_cut_both_directions() {
+    let spec = Arc::new(parse("--tunnels 60000:6000").unwrap().spec());
+    let epoch = Instant::now();
+    let lost = |direction, phone| {
+        let mut link = Link::new(spec.clone(), direction, phone, epoch);
+        Vec::from_iter((0..60_000).map(|n| link.push(epoch + MS * 500 * n, 0, ()) == Fate::Lost))
+    };
+    let down = lost(Direction::Down, 0);
+    assert_near(down.iter().filter(|&&lost| lost).count() as f64 / 60_000.0, 0.1, 0.01);
+    assert!(down == lost(Direction::Up, 0) && down != lost(Direction::Down, 1));
+    for (n, &is_lost) in (0..).zip(&down) {
+        assert_eq!(spec.next_coverage(0, MS * 500 * n) > MS * 500 * n, is_lost);
+    }
+    assert!(parse("--tunnels 1000:501").is_err() && parse("--tunnels 0:0").is_err());
+}

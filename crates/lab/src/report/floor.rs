@@ -1,7 +1,7 @@
 //! The waits that a link itself imposes, whatever the transport.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,13 @@ pub struct Floor {
     pub tile_ms: Waits,
 }
 
+/// A phone's link, which one class of requests has to itself.
+struct Lane {
+    up: Channel,
+    down: Channel,
+    last_arrival: Instant,
+}
+
 impl Floor {
     /// The floor for the first 1,000 phones of a workload, each at its own place in the link's traces.
     pub fn of(workload: &Workload, link: &LinkSpec) -> Self {
@@ -36,26 +43,47 @@ impl Floor {
             queue_bytes: Some(u64::MAX),
             policer: None,
             outages: Vec::new(),
+            tunnels: None,
             ..link.clone()
         });
         let (mut recorder, epoch) = (Recorder::default(), Instant::now());
         for phone in workload.phones().into_iter().take(MAX_PHONES) {
             let channel = |direction| Channel::new(lossless.clone(), direction, phone.into(), epoch);
-            let mut links = [(); 2].map(|()| (channel(Direction::Up), channel(Direction::Down)));
-            for Request { class, at, request_bytes, response_bytes, .. } in workload.requests(phone) {
-                if class == Class::Other {
-                    continue;
-                }
-                let (up, down) = &mut links[usize::from(class.is_interactive())];
-                let asked = cross(up, epoch + in_coverage(link, at), request_bytes);
-                let answered = cross(down, epoch + in_coverage(link, asked - epoch), response_bytes);
-                recorder.ended(class, at, Ending::Answered(answered - (epoch + at)));
+            let mut lanes = [(); 2].map(|()| Lane {
+                up: channel(Direction::Up),
+                down: channel(Direction::Down),
+                last_arrival: epoch,
+            });
+            let in_coverage = |at: Instant| epoch + link.next_coverage(phone.into(), at - epoch);
+            for request in workload.requests(phone).filter(|request| request.class != Class::Other) {
+                let lane = &mut lanes[usize::from(request.class.is_interactive())];
+                recorder.ended(&request, lane.exchange(&request, epoch + request.at, in_coverage));
             }
         }
         let report = recorder.report();
         let [interactive_ms, tile_ms] =
             [report.interactive_ms, report.tile_ms].map(|waits| Waits { curve: Vec::new(), ..waits });
         Self { interactive_ms, tile_ms }
+    }
+}
+
+impl Lane {
+    fn exchange(
+        &mut self,
+        request: &Request,
+        due: Instant,
+        in_coverage: impl Fn(Instant) -> Instant,
+    ) -> Ending {
+        let asked = cross(&mut self.up, in_coverage(due), request.request_bytes);
+        // A response whose turn comes after its cancellation takes nothing of the link.
+        if request.cancel_after.is_none_or(|after| self.last_arrival < due + after) {
+            self.last_arrival = cross(&mut self.down, in_coverage(asked), request.response_bytes);
+        }
+        let wait = self.last_arrival - due;
+        match request.cancel_after {
+            Some(after) if after <= wait => Ending::Cancelled(after),
+            _ => Ending::Answered(wait),
+        }
     }
 }
 
@@ -67,14 +95,4 @@ fn cross(channel: &mut Channel, now: Instant, body_bytes: u64) -> Instant {
         Fate::Arrives(at) => at,
         Fate::Dropped | Fate::Lost => last,
     })
-}
-
-/// The first time from `at` on that is in no outage.
-fn in_coverage(link: &LinkSpec, mut at: Duration) -> Duration {
-    while let Some(outage) =
-        link.outages.iter().find(|outage| (outage.at..outage.at + outage.length).contains(&at))
-    {
-        at = outage.at + outage.length;
-    }
-    at
 }

@@ -5,9 +5,11 @@ mod floor;
 mod html;
 mod markup;
 mod recorder;
+mod samples;
 #[cfg(test)]
 mod tests;
 mod text;
+mod trips;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::chart::Chart;
 pub use self::floor::Floor;
 pub use self::recorder::{Ending, Recorder};
+pub use self::trips::{Openings, Trips};
 
 /// The wait given to a request with no right answer, so that it counts as slower than any success.
 pub const NEVER_MS: f64 = 1e9;
@@ -38,6 +41,9 @@ pub struct Report {
     pub wrong: u64,
     /// Those that never ended.
     pub unfinished: u64,
+    /// Those that the app cancelled, as a pan does the last one's tiles. Each waited until then.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub cancelled: u64,
     /// How many failed for each reason.
     pub failures: BTreeMap<String, u64>,
     /// The waits of rides and payments together.
@@ -50,6 +56,9 @@ pub struct Report {
     pub payment_ms: Waits,
     /// The waits of requests of class `other`.
     pub other_ms: Waits,
+    /// The figures of whole trips, if the workload has stays.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trips: Option<Trips>,
     /// The waits that the link itself imposes, if the link is known.
     pub floor: Option<Floor>,
     /// The size of request headers.
@@ -165,12 +174,13 @@ impl Report {
         self.markers.extend(events.map(|(at, label)| Marker { at_ms: at.as_millis() as u64, label }));
     }
 
-    /// The rows of the table of waits: the classes, and then their floors.
+    /// The rows of the table of waits: the classes, their floors, and the parts of whole trips.
     fn rows(&self) -> impl Iterator<Item = (&str, &Waits)> {
+        let trips = self.trips.iter().flat_map(Trips::rows);
         let floors = self.floor.iter().flat_map(|floor| {
             [("floor, interactive", &floor.interactive_ms), ("floor, map tiles", &floor.tile_ms)]
         });
-        self.classes().chain(floors.filter(|(_, waits)| waits.count > 0))
+        self.classes().chain(floors.chain(trips).filter(|(_, waits)| waits.count > 0))
     }
 
     /// The classes that had requests, with names for people.
@@ -184,6 +194,10 @@ impl Report {
         ];
         all.into_iter().filter(|(_, waits)| waits.count > 0)
     }
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// A whole number with commas between thousands.

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hdrhistogram::Histogram;
-
-use super::{HeaderBytes, NEVER_MS, Report, WINDOW, Waits, Window};
-use crate::workload::Class;
+use super::samples::Samples;
+use super::trips::TripRecorder;
+use super::{HeaderBytes, Report, WINDOW, Window};
+use crate::workload::{Class, Request, Start};
 
 /// Errors can hold addresses and IDs, so the number of distinct reasons needs a limit.
 const MAX_REASONS: usize = 20;
@@ -20,6 +20,8 @@ pub struct Recorder {
     failures: BTreeMap<String, u64>,
     wrong: u64,
     unfinished: u64,
+    cancelled: u64,
+    trips: TripRecorder,
 }
 
 /// How a request ended.
@@ -27,6 +29,9 @@ pub struct Recorder {
 pub enum Ending {
     /// With the right answer, this long after it was due.
     Answered(Duration),
+    /// The app cancelled it, this long after it was due. That counts as its wait: were it left out, a slower
+    /// transport would lose its slowest tiles, and look faster.
+    Cancelled(Duration),
     /// With an explicit error or a status of 400 or more, for this reason.
     Failed(String),
     /// With other bytes than were right.
@@ -43,33 +48,35 @@ struct Step {
     encoded: Samples,
 }
 
-/// Whole numbers: exact up to 2,047, and within 0.1% above.
-#[derive(Debug, Clone)]
-struct Samples {
-    values: Histogram<u64>,
-    sum: u64,
-    /// Samples that are larger than any value.
-    endless: u64,
-}
-
 impl Recorder {
-    /// Records how a request that was due `at` ended. Call it once for every request.
-    pub fn ended(&mut self, class: Class, at: Duration, ending: Ending) {
-        let mut micros = None;
+    /// Records that a phone begins a stay `at` that time, with no connection. All its earlier requests have ended.
+    pub fn began(&mut self, phone: u32, start: Start, at: Duration) {
+        self.trips.began(phone, start, at);
+    }
+
+    /// Records how a request ended. Call it once for every request.
+    pub fn ended(&mut self, request: &Request, ending: Ending) {
+        let Request { class, at, .. } = *request;
+        let mut waited = None;
         match ending {
             Ending::Answered(wait) => {
-                micros = Some(wait.as_micros() as u64);
+                waited = Some(wait);
                 self.count_answers((at + wait).as_secs() as usize, 1);
+            }
+            Ending::Cancelled(wait) => {
+                waited = Some(wait);
+                self.cancelled += 1;
             }
             Ending::Failed(reason) => self.count_failures(reason, 1),
             Ending::Wrong => self.wrong += 1,
             Ending::Unfinished => self.unfinished += 1,
         }
-        self.classes.entry(class).or_default().record(micros);
+        self.trips.ended(request, waited);
+        self.classes.entry(class).or_default().record_wait(waited);
         let step = self.step(at);
         step.requests += 1;
         if class.is_interactive() {
-            step.interactive.record(micros);
+            step.interactive.record_wait(waited);
         }
     }
 
@@ -96,6 +103,8 @@ impl Recorder {
         }
         self.wrong += other.wrong;
         self.unfinished += other.unfinished;
+        self.cancelled += other.cancelled;
+        self.trips.merge(&other.trips);
     }
 
     /// The report so far.
@@ -114,6 +123,8 @@ impl Recorder {
             failed: self.failures.values().sum(),
             wrong: self.wrong,
             unfinished: self.unfinished,
+            cancelled: self.cancelled,
+            trips: self.trips.report(),
             failures: self.failures.clone(),
             interactive_ms: whole.interactive.waits(),
             tile_ms: waits(Class::Tile),
@@ -157,58 +168,5 @@ impl Step {
             median: self.encoded.values.value_at_quantile(0.5),
             mean: (mean * 100.0).round() / 100.0,
         }
-    }
-}
-
-impl Samples {
-    fn record(&mut self, value: Option<u64>) {
-        match value {
-            Some(value) => self.values.record(value).expect("the histogram grows as needed"),
-            None => self.endless += 1,
-        }
-        self.sum += value.unwrap_or(0);
-    }
-
-    fn add(&mut self, other: &Self) {
-        self.values.add(&other.values).expect("the histogram grows as needed");
-        self.sum += other.sum;
-        self.endless += other.endless;
-    }
-
-    fn count(&self) -> u64 {
-        self.values.len() + self.endless
-    }
-
-    /// The nearest-rank quantile of samples in microseconds.
-    fn millis_at(&self, quantile: f64) -> f64 {
-        let rank = (quantile * self.count() as f64).ceil();
-        let finite = self.values.len() as f64;
-        if rank > finite {
-            return NEVER_MS;
-        }
-        // Half a rank lower, so that the histogram's own rounding up lands on `rank`.
-        self.values.value_at_quantile((rank - 0.5).max(0.0) / finite.max(1.0)) as f64 / 1e3
-    }
-
-    fn waits(&self) -> Waits {
-        // Twelve points for each tenfold step into the tail, for as long as a sample is left out there.
-        let slower = (0..).map(|step| (10f64.powf(f64::from(step) / -12.0) * 1e7).round() / 1e7);
-        let curve = slower.take_while(|share| share * self.count() as f64 >= 1.0);
-        let curve = curve.map(|share| (self.millis_at((1.0 - share).max(1e-9)), share));
-        Waits {
-            count: self.count(),
-            unanswered: self.endless,
-            p50: self.millis_at(0.5),
-            p99: self.millis_at(0.99),
-            p999: self.millis_at(0.999),
-            max: self.millis_at(1.0),
-            curve: curve.take_while(|(ms, _)| *ms < NEVER_MS).collect(),
-        }
-    }
-}
-
-impl Default for Samples {
-    fn default() -> Self {
-        Self { values: Histogram::new(3).expect("3 digits is a valid precision"), sum: 0, endless: 0 }
     }
 }

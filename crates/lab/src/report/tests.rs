@@ -1,12 +1,16 @@
 use super::*;
-use crate::workload::Class;
+use crate::workload::{Class, Request, Start};
+
+fn request(class: Class, at: Duration) -> Request {
+    Request { class, at, ..Request::default() }
+}
 
 /// Rides that waited 1 to `count` ms, one starting every 10 ms.
 fn rides(count: u64) -> Recorder {
     let mut recorder = Recorder::default();
     for n in 1..=count {
         let at = Duration::from_millis((n - 1) * 10);
-        recorder.ended(Class::Ride, at, Ending::Answered(Duration::from_millis(n)));
+        recorder.ended(&request(Class::Ride, at), Ending::Answered(Duration::from_millis(n)));
         recorder.header_bytes(at, 1500, if at < WINDOW { 300 } else { 20 });
     }
     recorder
@@ -27,7 +31,7 @@ fn a_failure_counts_as_slower_than_any_success() {
     let mut recorder = rides(997);
     let mut other = Recorder::default();
     for ending in [Ending::Failed("status 503".into()), Ending::Wrong, Ending::Unfinished] {
-        other.ended(Class::Payment, Duration::ZERO, ending);
+        other.ended(&request(Class::Payment, Duration::ZERO), ending);
     }
     recorder.merge(&other);
     let report = recorder.report();
@@ -40,8 +44,8 @@ fn a_failure_counts_as_slower_than_any_success() {
 fn an_answer_counts_in_the_second_in_which_it_ended() {
     let mut recorder = rides(100);
     let mut other = Recorder::default();
-    other.ended(Class::Tile, Duration::ZERO, Ending::Answered(Duration::from_millis(3500)));
-    other.ended(Class::Tile, Duration::ZERO, Ending::Wrong);
+    other.ended(&request(Class::Tile, Duration::ZERO), Ending::Answered(Duration::from_millis(3500)));
+    other.ended(&request(Class::Tile, Duration::ZERO), Ending::Wrong);
     recorder.merge(&other);
     let report = recorder.report();
     assert_eq!((report.answers, report.tile_ms.unanswered), (vec![91, 9, 0, 1], 1));
@@ -70,7 +74,7 @@ fn an_empty_run_has_a_zero_for_every_documented_key() {
 fn text_from_users_and_peers_stays_text() {
     let hostile = "</svg><script>alert(1)</script>\u{1b}[2J";
     let mut recorder = rides(1000);
-    recorder.ended(Class::Ride, Duration::ZERO, Ending::Failed(hostile.into()));
+    recorder.ended(&request(Class::Ride, Duration::ZERO), Ending::Failed(hostile.into()));
     let mut report = recorder.report();
     report.markers.push(Marker { at_ms: 3000, label: hostile.into() });
     report.counters.insert(hostile.into(), 1);
@@ -83,7 +87,7 @@ fn text_from_users_and_peers_stays_text() {
 #[test]
 fn a_run_with_nothing_to_plot_still_has_a_valid_page() {
     let mut recorder = Recorder::default();
-    recorder.ended(Class::Ride, Duration::ZERO, Ending::Unfinished);
+    recorder.ended(&request(Class::Ride, Duration::ZERO), Ending::Unfinished);
     for page in [Report::default(), recorder.report()].map(|report| report.to_html("run")) {
         assert!(page.contains("<svg") && !page.contains("NaN") && !page.contains("inf "), "{page}");
     }
@@ -100,4 +104,36 @@ fn the_floor_is_the_round_trip_plus_the_stalls_and_ignores_loss() {
     assert!((200.0..400.0).contains(&city.tile_ms.p50), "{city:?}");
     assert!(Floor::of(&workload, &LinkSpec::city().over(Radio::Subway)).interactive_ms.p99 > 1000.0);
     assert!(Report { floor: Some(city), ..Report::default() }.to_string().contains("floor, interactive"));
+}
+
+#[test]
+fn a_first_screen_ends_with_the_last_tile_of_its_first_second() {
+    let ms = Duration::from_millis;
+    let mut recorder = Recorder::default();
+    for (start, began, last_tile) in
+        [(Start::Launch, 0, Ending::Answered(ms(1))), (Start::Return, 9_000, Ending::Wrong)]
+    {
+        recorder.began(0, start, ms(began));
+        let first = Request { start: Some(start), ..request(Class::Ride, ms(began)) };
+        recorder.ended(&first, Ending::Answered(ms(2)));
+        recorder.ended(&request(Class::Tile, ms(began + 999)), last_tile);
+        recorder.ended(&request(Class::Tile, ms(began)), Ending::Answered(ms(700)));
+        recorder.ended(&request(Class::Tile, ms(began + 1_000)), Ending::Answered(ms(5_000)));
+        for response_bytes in [3_000, 3_001] {
+            let later = Request { response_bytes, ..request(Class::Ride, ms(began + 1_000)) };
+            recorder.ended(&later, Ending::Answered(ms(1)));
+        }
+    }
+    let mut merged = Recorder::default();
+    merged.merge(&recorder);
+    let trips = merged.report().trips.unwrap();
+    assert_eq!((trips.launch.first_answer_ms.max, trips.launch.first_screen_ms.max.round()), (2.0, 1_000.0));
+    assert_eq!((trips.return_.first_screen_ms.max, trips.restart.first_screen_ms.count), (NEVER_MS, 0));
+    assert_eq!(trips.connected_small_ms.count, 2);
+}
+
+#[test]
+fn a_run_with_no_stays_has_no_keys_for_them() {
+    let json = rides(10).report().to_json();
+    assert!(!json.contains("trips") && !json.contains("cancelled"), "{json}");
 }

@@ -10,10 +10,11 @@ pub(super) const COUNTERS: &str = "Counters";
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Wait for the whole answer, in ms (interactive = rides and payments)")?;
-        writeln!(f, "  {:<18}{:>11}{:>11}{:>11}{:>11}", "", "requests", "median", "p99", "p99.9")?;
+        let width = self.rows().map(|(name, _)| name.len()).fold(18, usize::max);
+        writeln!(f, "  {:<width$}{:>11}{:>11}{:>11}{:>11}", "", "requests", "median", "p99", "p99.9")?;
         for (name, waits) in self.rows() {
             let [p50, p99, p999] = [waits.p50, waits.p99, waits.p999].map(wait_text);
-            writeln!(f, "  {name:<18}{:>11}{p50:>11}{p99:>11}{p999:>11}", grouped(waits.count))?;
+            writeln!(f, "  {name:<width$}{:>11}{p50:>11}{p99:>11}{p999:>11}", grouped(waits.count))?;
         }
         for (topic, lines) in self.findings() {
             writeln!(f, "\n{topic}")?;
@@ -45,7 +46,7 @@ impl Report {
     }
 
     fn request_findings(&self) -> Vec<String> {
-        let right = self.requests.saturating_sub(self.failed + self.wrong + self.unfinished);
+        let right = self.requests.saturating_sub(self.failed + self.wrong + self.unfinished + self.cancelled);
         let [sent, right, failed, wrong, unfinished] =
             [self.requests, right, self.failed, self.wrong, self.unfinished].map(grouped);
         let summary = format!(
@@ -53,7 +54,9 @@ impl Report {
         );
         let reasons =
             self.failures.iter().map(|(reason, count)| format!("{} failed: {reason}", grouped(*count)));
-        std::iter::once(summary).chain(reasons).collect()
+        let cancelled = (self.cancelled > 0)
+            .then(|| format!("{} were cancelled by the app, and waited until then", grouped(self.cancelled)));
+        std::iter::once(summary).chain(cancelled).chain(reasons).collect()
     }
 
     fn header_findings(&self) -> Vec<String> {

@@ -84,7 +84,8 @@ impl Edge {
         let value = |name: &str| {
             request.iter().find(|field| field.name == name).map_or(&[][..], |field| &field.value)
         };
-        let length = self.workload.response_bytes(value(":path"));
+        let answer = self.workload.answer(value(":path"));
+        let length = answer.map(|answer| answer.bytes);
         let seconds = clock.as_secs();
         let date = format!(
             "Fri, 15 Jan 2027 {:02}:{:02}:{:02} GMT",
@@ -92,12 +93,15 @@ impl Edge {
             seconds / 60 % 60,
             seconds % 60
         );
-        let head = vec![
+        let mut head = vec![
             Field::new(":status", if length.is_some() { "200" } else { "404" }),
             Field::new("content-type", "application/octet-stream"),
             Field::new("content-length", length.unwrap_or(0).to_string()),
             Field::new("date", date),
         ];
+        if answer.is_some_and(|answer| !answer.has_length) {
+            head.retain(|field| field.name != "content-length");
+        }
         let body = length
             .filter(|_| value(":method") != b"HEAD")
             .map_or(Bytes::new(), |length| right_body(value(":path"), length));

@@ -39,6 +39,7 @@ pub struct Simulation {
     /// The edge's settings.
     pub server: Config,
     /// Whether a phone connects only when its first request is due, and not 5 s before the workload starts.
+    /// It always does on whole trips.
     pub cold: bool,
     id_swapper: Option<IdSwapper>,
 }
@@ -100,7 +101,7 @@ impl Simulation {
         let work = || {
             let (mut recorder, mut totals) = (Recorder::default(), Totals::default());
             while let Some(&phone) = phones.get(next.fetch_add(1, Ordering::Relaxed)) {
-                totals.add(&Trip::new(self, phone).run(|ended| ended.record(&mut recorder)));
+                totals.add(&Trip::new(self, phone).record(&mut recorder));
             }
             (recorder, totals)
         };

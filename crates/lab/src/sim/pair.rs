@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::BytesMut;
-use larkwire_h3::quic::{ConnectionHandle, DatagramEvent, Endpoint, FourTuple, Quic, Transmit};
+use larkwire_h3::quic::{ConnectionHandle, DatagramEvent, Endpoint, FourTuple, Quic, TokenCache, Transmit};
 use larkwire_h3::{Config, Connection};
 
 use super::site::{self, Site, TLS};
@@ -50,6 +50,7 @@ pub struct Pair<C = Connection, S = Connection> {
     client: End<C>,
     server: End<S>,
     address: SocketAddr,
+    client_tls: Arc<rustls::ClientConfig>,
 }
 
 struct End<N> {
@@ -70,8 +71,7 @@ impl<C: Node, S: Node> Pair<C, S> {
         server: Config,
         epoch: Instant,
     ) -> Self {
-        let phone_site =
-            Site(std::rc::Rc::new(site::endpoint(link.seed << 32 | u64::from(phone), None).into()));
+        let phone_site = Site::of_phone(link.seed << 32 | u64::from(phone), None);
         Self {
             now: epoch,
             up: Link::new(link.clone(), Direction::Up, phone.into(), epoch),
@@ -80,7 +80,15 @@ impl<C: Node, S: Node> Pair<C, S> {
             client: End { site: phone_site, config: client.into(), node: None, touched: false },
             server: End { site: site.clone(), config: server.into(), node: None, touched: false },
             address: SocketAddr::new(Ipv4Addr::from(0x7f00_0002u32.wrapping_add(phone)).into(), 50_000),
+            client_tls: TLS.client.clone(),
         }
+    }
+
+    /// Replaces the client's process with one that has no ticket or token, for a server on [`Site::for_trips`].
+    pub(super) fn start_process(&mut self, seed: u64) {
+        self.client.node = None;
+        self.client.site = Site::of_phone(seed, Some(TokenCache::default()));
+        self.client_tls = site::new_process_tls();
     }
 
     /// Starts a connection, in place of any earlier one.
@@ -89,7 +97,7 @@ impl<C: Node, S: Node> Pair<C, S> {
         let dialled = site.0.borrow_mut().connect(
             self.now,
             &config.quic,
-            TLS.client.clone(),
+            self.client_tls.clone(),
             EDGE_ADDRESS,
             SERVER_NAME,
         );

@@ -1,6 +1,7 @@
 //! One phone's whole workload, replayed against the simulated edge with every answer checked.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::iter::Peekable;
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,7 @@ use rustc_hash::FxHashMap;
 use super::edge::{Arrived, Edge};
 use super::{Pair, Simulation, Site, Totals};
 use crate::report::{Ending, LinkBytes, Recorder};
-use crate::workload::{BodyCheck, Request, Requests, WARM_UP};
+use crate::workload::{BodyCheck, Request, Requests, Start, WARM_UP};
 
 /// How long the run goes on after the last request has started or ended. What is left is unfinished.
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -29,8 +30,22 @@ pub struct Trip {
     queued: VecDeque<Request>,
     open: FxHashMap<StreamId, Open>,
     line: Line,
-    ended: Vec<Ended>,
+    /// When the app cancels each request that it may. One that has ended keeps its entry.
+    cancellations: BinaryHeap<Reverse<Duration>>,
+    /// Decides the random choices of the app's next process.
+    process_seed: u64,
+    news: Vec<News>,
     totals: Totals,
+}
+
+enum News {
+    /// A stay begins with no connection.
+    Began {
+        phone: u32,
+        start: Start,
+        at: Duration,
+    },
+    Ended(Ended),
 }
 
 /// A request and how it went.
@@ -70,9 +85,14 @@ impl Trip {
     pub fn new(simulation: &Simulation, phone: u32) -> Self {
         let Simulation { workload, link, client, server, cold, id_swapper } = simulation.clone();
         let start = Instant::now();
-        let site = Site::new(!(link.seed << 32 | u64::from(phone)));
+        let seed = link.seed << 32 | u64::from(phone);
+        let has_stays = workload.has_stays();
+        let site = if has_stays { Site::for_trips(!seed) } else { Site::new(!seed) };
         let mut pair = Pair::new(&site, &link, phone, client, server, start + WARM_UP);
         pair.now = start;
+        if has_stays {
+            pair.start_process(seed);
+        }
         let mut requests = workload.requests(phone);
         let minter = id_swapper
             .is_some()
@@ -84,38 +104,61 @@ impl Trip {
             pair,
             minter,
             epoch: start + WARM_UP,
-            cold,
+            cold: cold || has_stays,
             upcoming: requests.peekable(),
             edge: Edge::new(workload),
             queued: VecDeque::new(),
             open: FxHashMap::default(),
             line: Line::Down,
-            ended: Vec::new(),
+            cancellations: BinaryHeap::new(),
+            process_seed: seed,
+            news: Vec::new(),
             totals: Totals::default(),
         }
     }
 
     /// Runs to the end, and hands each request to `on_end` as it ends.
-    pub fn run(mut self, mut on_end: impl FnMut(Ended)) -> Totals {
+    pub fn run(self, mut on_end: impl FnMut(Ended)) -> Totals {
+        self.follow(|news| match news {
+            News::Began { .. } => {}
+            News::Ended(ended) => on_end(ended),
+        })
+    }
+
+    /// Runs to the end, and records all of it.
+    pub(super) fn record(self, recorder: &mut Recorder) -> Totals {
+        self.follow(|news| match news {
+            News::Began { phone, start, at } => recorder.began(phone, start, at),
+            News::Ended(ended) => ended.record(recorder),
+        })
+    }
+
+    fn follow(mut self, mut on_news: impl FnMut(News)) -> Totals {
         if !self.cold {
             self.dial();
         }
         let mut give_up = self.epoch + PATIENCE;
-        while self.upcoming.peek().is_some() || self.open.len() + self.queued.len() > 0 {
-            let next_request = self.upcoming.peek().map(|request| self.epoch + request.at);
-            if !self.pair.step(next_request.unwrap_or(give_up)) && next_request.is_none() {
+        while self.upcoming.peek().is_some() || !self.is_idle() {
+            let next_request = self.upcoming.peek().map(|request| request.at);
+            let next_cancellation = self.cancellations.peek().map(|at| at.0);
+            let next_action =
+                next_request.into_iter().chain(next_cancellation).min().map(|at| self.epoch + at);
+            if !self.pair.step(next_action.unwrap_or(give_up)) && next_action.is_none() {
                 break;
             }
             self.serve();
             self.listen();
+            self.cancel();
+            self.leave();
             self.send();
-            if next_request.is_some() || !self.ended.is_empty() {
+            if next_action.is_some() || !self.news.is_empty() {
                 give_up = self.pair.now + PATIENCE;
             }
-            self.ended.drain(..).for_each(&mut on_end);
+            self.news.drain(..).for_each(&mut on_news);
         }
         let unsent = self.queued.drain(..).map(|request| Ended::unsent(request, Ending::Unfinished));
-        unsent.chain(self.open.drain().map(|(id, open)| open.end(id, Ending::Unfinished))).for_each(on_end);
+        let open = self.open.drain().map(|(id, open)| open.end(id, Ending::Unfinished));
+        unsent.chain(open).map(News::Ended).for_each(on_news);
 
         self.count_connection();
         let (up, down) = (self.pair.up.stats(), self.pair.down.stats());
@@ -184,7 +227,7 @@ impl Trip {
         self.totals
             .count("requests_blocked", open.arrived.as_ref().is_some_and(|request| request.blocked).into());
         self.totals.count("responses_blocked", open.response_blocked.into());
-        self.ended.push(open.end(id, ending));
+        self.end(open.end(id, ending));
     }
 
     /// The real client keys what is not idempotent, so it may send again whatever has had no answer yet.
@@ -194,17 +237,82 @@ impl Trip {
             self.totals.count("retries", 1);
             self.queued.push_back(open.request);
         } else {
-            self.ended.push(open.end(id, Ending::Failed(failure.to_string())));
+            self.end(open.end(id, Ending::Failed(failure.to_string())));
         }
+    }
+
+    /// Cancels the requests whose time has come.
+    fn cancel(&mut self) {
+        let clock = self.clock();
+        let entries = self.cancellations.len();
+        while self.cancellations.peek().is_some_and(|at| at.0 <= clock) {
+            self.cancellations.pop();
+        }
+        if self.cancellations.len() == entries {
+            return;
+        }
+        for request in std::mem::take(&mut self.queued) {
+            match request.cancelled_by(clock) {
+                Some(ending) => self.end(Ended::unsent(request, ending)),
+                None => self.queued.push_back(request),
+            }
+        }
+        let cancelled =
+            self.open.iter().filter_map(|(id, open)| Some((*id, open.request.cancelled_by(clock)?)));
+        let mut cancelled = Vec::from_iter(cancelled);
+        cancelled.sort_by_key(|(id, _)| u64::from(*id));
+        for (id, ending) in cancelled {
+            self.pair.client().expect("an open request has a connection").cancel(id);
+            let open = self.open.remove(&id).expect("a request ends once");
+            self.end(open.end(id, ending));
+        }
+    }
+
+    /// Ends the connection once a stay's last request has ended.
+    fn leave(&mut self) {
+        let now = self.pair.now;
+        if self.line != Line::Down
+            && self.is_idle()
+            && self.upcoming.peek().is_some_and(|next| next.start.is_some())
+            && let Some(client) = self.pair.client()
+        {
+            client.close(now);
+            self.line = Line::Down;
+        }
+    }
+
+    fn begin_stay(&mut self, start: Start, first: &Request) {
+        // What a client saves is of no use to a phone with one edge, so a restart knows as little as a launch.
+        if start != Start::Return {
+            self.count_connection();
+            self.pair.take_server();
+            self.process_seed = self.process_seed.wrapping_add(1 << 48);
+            self.pair.start_process(self.process_seed);
+        }
+        self.news.push(News::Began { phone: first.phone, start, at: first.at });
+    }
+
+    fn is_idle(&self) -> bool {
+        self.open.is_empty() && self.queued.is_empty()
+    }
+
+    fn end(&mut self, ended: Ended) {
+        self.news.push(News::Ended(ended));
     }
 
     fn send(&mut self) {
         let (now, clock) = (self.pair.now, self.clock());
         while let Some(request) = self.upcoming.next_if(|request| self.epoch + request.at <= now) {
+            if let Some(start) = request.start
+                && self.is_idle()
+            {
+                self.begin_stay(start, &request);
+            }
+            self.cancellations.extend(request.cancel_after.map(|after| Reverse(request.at + after)));
             self.queued.push_back(request);
         }
         while let Some(request) = self.queued.pop_front_if(|request| request.is_overdue(clock)) {
-            self.ended.push(Ended::unsent(request, Ending::Failed("not sent before its deadline".into())));
+            self.end(Ended::unsent(request, Ending::Failed("not sent before its deadline".into())));
         }
         if self.line == Line::Down && !self.queued.is_empty() {
             self.dial();
@@ -218,13 +326,13 @@ impl Trip {
                 Ok(sent) => {
                     if has_body && let Err(error) = client.send_body(now, sent.id, request.body(), true) {
                         client.cancel(sent.id);
-                        self.ended.push(Ended::unsent(request, Ending::Failed(error.to_string())));
+                        self.end(Ended::unsent(request, Ending::Failed(error.to_string())));
                         continue;
                     }
                     self.open.insert(sent.id, Open::new(request, fields, sent.header_bytes));
                 }
                 Err(SendError::Blocked) => return self.queued.push_front(request),
-                Err(error) => self.ended.push(Ended::unsent(request, Ending::Failed(error.to_string()))),
+                Err(error) => self.end(Ended::unsent(request, Ending::Failed(error.to_string()))),
             }
         }
     }
@@ -251,6 +359,10 @@ impl Trip {
 }
 
 impl Request {
+    fn cancelled_by(&self, clock: Duration) -> Option<Ending> {
+        self.cancel_after.filter(|after| self.at + *after <= clock).map(Ending::Cancelled)
+    }
+
     fn is_overdue(&self, clock: Duration) -> bool {
         clock >= self.at + Timeouts::default().head
     }
@@ -299,10 +411,10 @@ impl Ended {
         Self { request, ending, sent: None, request_blocked: false, response_blocked: false }
     }
 
-    pub(super) fn record(self, recorder: &mut Recorder) {
+    fn record(self, recorder: &mut Recorder) {
         if let Some((_, bytes)) = self.sent {
             recorder.header_bytes(self.request.at, bytes.raw as usize, bytes.encoded as usize);
         }
-        recorder.ended(self.request.class, self.request.at, self.ending);
+        recorder.ended(&self.request, self.ending);
     }
 }

@@ -9,6 +9,17 @@ use rand::{RngExt, SeedableRng};
 /// The largest request or response body that a workload may name. Bodies are built in memory.
 pub(super) const MAX_BODY_BYTES: u64 = 1 << 30;
 
+/// What the backend answers to a path.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Answer {
+    /// The length of the body.
+    pub bytes: u64,
+    /// Whether a shared cache may keep it, as it may a tile.
+    pub is_shareable: bool,
+    /// Whether its head states that length.
+    pub has_length: bool,
+}
+
 /// Checks a response body chunk by chunk, without keeping it.
 #[derive(Debug, Clone)]
 pub struct BodyCheck {
@@ -48,17 +59,23 @@ pub fn right_body(path: &[u8], length: u64) -> Bytes {
     body.into()
 }
 
-/// The length of the right body for a path of the built-in workloads, or for `/bytes/N`.
-///
-/// It follows from the path alone, so a backend can serve any seed and any number of phones.
-pub fn built_in_response_bytes(path: &[u8]) -> Option<u64> {
-    let path = str::from_utf8(path).ok()?;
+/// The right answer for a path of rush hour or the floods, or for `/bytes/N`.
+pub(super) fn rush_hour_answer(path: &str) -> Option<Answer> {
+    Some(Answer {
+        bytes: rush_hour_bytes(path)?,
+        is_shareable: path.starts_with("/tiles/"),
+        has_length: true,
+    })
+}
+
+fn rush_hour_bytes(path: &str) -> Option<u64> {
     let (resource, query) = path.split_once('?').unwrap_or((path, ""));
     let mut segments = resource.split('/').skip(1);
     match (segments.next()?, segments.next()?) {
         ("tiles", _) => {
             let percent: u16 = query.strip_prefix("size=").map_or(Ok(100), str::parse).ok()?;
-            Some(tile_bytes(resource) * u64::from(percent) / 100)
+            // A median of 6 kB.
+            Some(log_normal(resource, 8.7, 0.7).min(60_000) * u64::from(percent) / 100)
         }
         ("v2", "quotes") => Some(600),
         ("v2", "rides") => Some(400),
@@ -69,13 +86,18 @@ pub fn built_in_response_bytes(path: &[u8]) -> Option<u64> {
     }
 }
 
-/// Log-normal, with a median of 6 kB and a cap of 60.
-fn tile_bytes(path: &str) -> u64 {
+/// Random numbers that follow from a path.
+pub(super) fn rng_of(path: &str) -> Xoshiro256PlusPlus {
     let mut hasher = rustc_hash::FxHasher::default();
     hasher.write(path.as_bytes());
-    let mut rng = Xoshiro256PlusPlus::seed_from_u64(hasher.finish());
+    Xoshiro256PlusPlus::seed_from_u64(hasher.finish())
+}
+
+/// A size that follows from a path, and whose logarithm has this mean and deviation over all paths.
+pub(super) fn log_normal(path: &str, mu: f64, sigma: f64) -> u64 {
+    let mut rng = rng_of(path);
     // The Box-Muller transform.
     let radius = (-2.0 * (1.0 - rng.random::<f64>()).ln()).sqrt();
     let normal = radius * (std::f64::consts::TAU * rng.random::<f64>()).cos();
-    ((8.7 + 0.7 * normal).exp() as u64).min(60_000)
+    (mu + sigma * normal).exp() as u64
 }

@@ -72,13 +72,15 @@ impl Workload {
 
     /// Writes the workload as a file, phone by phone.
     pub fn write(&self, out: impl Write) -> io::Result<()> {
-        Request::write_all(self.phones().into_iter().flat_map(|phone| self.requests(phone)), out)
+        self.write_requests(self.phones().into_iter().flat_map(|phone| self.requests(phone)), out)
     }
-}
 
-impl Request {
-    /// Writes these requests as a workload file.
-    pub fn write_all(requests: impl IntoIterator<Item = Self>, mut out: impl Write) -> io::Result<()> {
+    /// Writes these requests as a workload file. Their responses lack a length where this workload's do.
+    pub fn write_requests(
+        &self,
+        requests: impl IntoIterator<Item = Request>,
+        mut out: impl Write,
+    ) -> io::Result<()> {
         let text = String::from_utf8_lossy;
         for request in requests {
             let line = Line {
@@ -94,6 +96,9 @@ impl Request {
                 request_bytes: request.request_bytes,
                 response_bytes: request.response_bytes,
                 class: request.class,
+                start: request.start,
+                cancel_after_ms: request.cancel_after.map(|after| after.as_millis() as u32),
+                no_length: self.answer(&request.path).is_some_and(|answer| !answer.has_length),
             };
             serde_json::to_writer(&mut out, &line)?;
             out.write_all(b"\n")?;

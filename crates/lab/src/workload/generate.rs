@@ -8,6 +8,7 @@ use http::Method;
 use rand::{Rng, RngExt};
 
 use super::headers::{Call, Rider, base64, header, uuid};
+use super::trips::{self, Apps, Trips};
 use super::{Class, Request, Requests};
 
 /// The settings of a built-in workload. A phone's requests depend on nothing but these and its number.
@@ -29,6 +30,10 @@ pub struct Generator {
     pub tile_percent: u16,
     /// The time over which the phones begin, one after another, so that the load rises evenly.
     pub ramp: Duration,
+    /// The apps of whole trips.
+    pub apps: Apps,
+    /// Whether all of those apps send `priority`. Their requests are otherwise the same.
+    pub all_mark_priority: bool,
 }
 
 /// The built-in workloads.
@@ -40,6 +45,8 @@ pub enum Kind {
     Flood,
     /// Such floods for 3 s in every 5, with no priority, one ride in twenty, and a long value that 40 requests share
     Surges,
+    /// Whole trips: launches, short stays and returns, with pans that cancel tiles, and responses of real sizes
+    Trips,
 }
 
 impl Generator {
@@ -54,17 +61,24 @@ impl Generator {
             payment_gap: Duration::from_secs(30),
             tile_percent: 100,
             ramp: Duration::ZERO,
+            apps: Apps::Tuning,
+            all_mark_priority: false,
         }
     }
 
     /// One phone's requests, without end.
     pub(super) fn requests(self, phone: u32) -> Requests {
-        let rider = Rider::new(phone, self.seed);
+        let rider = || Rider::new(phone, self.seed);
         let begins_ms = self.ramp.as_millis() as u64 * u64::from(phone) / u64::from(self.phones.max(1));
         match self.kind {
-            Kind::RushHour => Box::new(RushHour::new(rider, self, begins_ms as f64)),
-            Kind::Flood => Box::new(flood(rider, self.rate, begins_ms)),
-            Kind::Surges => Box::new(surges(rider, self.rate, begins_ms)),
+            Kind::RushHour => Box::new(RushHour::new(rider(), self, begins_ms as f64)),
+            Kind::Flood => Box::new(flood(rider(), self.rate, begins_ms)),
+            Kind::Surges => Box::new(surges(rider(), self.rate, begins_ms)),
+            Kind::Trips => {
+                let Self { apps, seed, rate, tile_percent, all_mark_priority, .. } = self;
+                let settings = trips::Settings { apps, seed, rate, tile_percent, all_mark_priority };
+                Box::new(Trips::new(settings, phone, begins_ms))
+            }
         }
     }
 }

@@ -9,11 +9,12 @@ use http::Method;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 
-use super::{Class, Request, built_in_response_bytes};
+use super::body::rush_hour_answer;
+use super::{Class, Request};
 
 const TOKEN_LIFE_MS: u64 = 60_000;
 /// What the phones' clocks show, in Unix milliseconds, when the workload starts.
-const WALL_CLOCK_MS: u64 = 1_790_000_000_000;
+pub(super) const WALL_CLOCK_MS: u64 = 1_790_000_000_000;
 const HANDSETS: [&str; 5] = ["Pixel 8a", "SM-A556E", "Nokia G42", "Xperia 10 VI", "RMX3890"];
 
 /// One generated phone.
@@ -39,8 +40,7 @@ pub(super) struct Call {
 
 impl Rider {
     pub(super) fn new(number: u32, seed: u64) -> Self {
-        let run = Xoshiro256PlusPlus::seed_from_u64(!seed).random::<u64>();
-        let mut rng = Xoshiro256PlusPlus::seed_from_u64(run ^ u64::from(number));
+        let mut rng = phone_rng(number, seed);
         let handset = HANDSETS[rng.random_range(..HANDSETS.len())];
         let arms =
             (0..12).map(|_| format!("e{}={}", rng.random_range(0..10_000), rng.random_range('a'..='c')));
@@ -102,13 +102,19 @@ impl Rider {
             phone: self.number,
             at: Duration::from_millis(at_ms),
             method: call.method,
-            response_bytes: built_in_response_bytes(call.path.as_bytes()).expect("a built-in path"),
+            response_bytes: rush_hour_answer(&call.path).expect("a built-in path").bytes,
             path: call.path.into(),
             headers,
             request_bytes: call.request_bytes,
             class: call.class,
+            ..Request::default()
         }
     }
+}
+
+pub(super) fn phone_rng(phone: u32, seed: u64) -> Xoshiro256PlusPlus {
+    let run = Xoshiro256PlusPlus::seed_from_u64(!seed).random::<u64>();
+    Xoshiro256PlusPlus::seed_from_u64(run ^ u64::from(phone))
 }
 
 pub(super) fn header(name: &'static str, value: impl Into<Bytes>) -> (Bytes, Bytes) {

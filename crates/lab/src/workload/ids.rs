@@ -87,14 +87,19 @@ impl IdSwapper {
     /// One phone's `requests`, with each per-request and per-trace ID replaced by a minted one of the same form.
     pub fn mint(mut self, requests: Requests, minter: Minter) -> Requests {
         Box::new(requests.map(move |mut request| {
-            self.swap(&mut request, |form| match form {
-                IdForm::Hex(32) => Some(hex::encode(minter.trace_id())),
-                IdForm::Hex(16) => Some(hex::encode(minter.span_id())),
-                IdForm::Hex(_) => None,
-                IdForm::Uuid => Some(uuid::Uuid::from_bytes(minter.uuid()).to_string()),
-            });
+            self.mint_into(&mut request, &minter);
             request
         }))
+    }
+
+    /// The same for one request.
+    pub fn mint_into(&mut self, request: &mut Request, minter: &Minter) {
+        self.swap(request, |form| match form {
+            IdForm::Hex(32) => Some(hex::encode(minter.trace_id())),
+            IdForm::Hex(16) => Some(hex::encode(minter.span_id())),
+            IdForm::Hex(_) => None,
+            IdForm::Uuid => Some(uuid::Uuid::from_bytes(minter.uuid()).to_string()),
+        });
     }
 
     /// Replaces each ID in `request` with one from `mint`, in the original's letter case.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use super::Class;
+use super::{Class, Start};
 
 #[derive(Serialize, Deserialize)]
 #[serde(expecting = "a JSON object for one request")]
@@ -20,6 +20,12 @@ pub(super) struct Line<'a> {
     pub(super) request_bytes: u64,
     pub(super) response_bytes: u64,
     pub(super) class: Class,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) start: Option<Start>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) cancel_after_ms: Option<u32>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) no_length: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -10,16 +10,18 @@ mod recorded;
 mod request;
 #[cfg(test)]
 mod tests;
+mod trips;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::body::{BodyCheck, built_in_response_bytes, right_body};
+pub use self::body::{Answer, BodyCheck, right_body};
 pub use self::file::ReadError;
 pub use self::generate::{Generator, Kind};
 pub use self::ids::{IdForm, IdSwapper};
 use self::recorded::Recorded;
-pub use self::request::{Class, Request, SERVER_NAME};
+pub use self::request::{Class, Request, SERVER_NAME, Start};
+pub use self::trips::Apps;
 
 /// The time that phones have to connect before the workload's clock starts, unless told otherwise.
 pub const WARM_UP: Duration = Duration::from_secs(5);
@@ -92,15 +94,31 @@ impl Workload {
         }))
     }
 
-    /// The length of the right response body for `path`, or `None` if the workload has no such path.
-    pub fn response_bytes(&self, path: &[u8]) -> Option<u64> {
+    /// The right answer for `path`, or `None` if the workload has no such path.
+    pub fn answer(&self, path: &[u8]) -> Option<Answer> {
         match &self.source {
-            Source::Recorded(recorded) => recorded.response_bytes(path),
-            Source::Generated(_) => built_in_response_bytes(path),
+            Source::Recorded(recorded) => recorded.answer(path),
+            Source::Generated(_) => built_in_answer(path),
+        }
+    }
+
+    /// Whether it is of whole trips: some request has a [`Start`]. No phone then connects ahead of its requests.
+    pub fn has_stays(&self) -> bool {
+        match &self.source {
+            Source::Recorded(recorded) => recorded.has_stays(),
+            Source::Generated(generator) => generator.kind == Kind::Trips,
         }
     }
 
     fn new(source: Source) -> Self {
         Self { source, max_phones: usize::MAX, end: Duration::MAX, priority: true }
     }
+}
+
+/// The right answer for a path of the built-in workloads, or for `/bytes/N`.
+///
+/// It follows from the path alone, so a backend can serve any seed and any number of phones.
+pub fn built_in_answer(path: &[u8]) -> Option<Answer> {
+    let path = str::from_utf8(path).ok()?;
+    body::rush_hour_answer(path).or_else(|| trips::answer(path))
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use http::Method;
 
 use super::line::{Header, Line};
-use super::{Class, Request};
+use super::{Answer, Class, Request, Start};
 
 /// How many of a phone's distinct headers are searched for a repeat.
 const RECENT_HEADERS: usize = 96;
@@ -19,16 +19,18 @@ const RECENT_HEADERS: usize = 96;
 #[derive(Debug)]
 pub(super) struct Recorded {
     phones: BTreeMap<u32, Phone<Bytes>>,
-    response_bytes: HashMap<Bytes, u64>,
+    answers: HashMap<Bytes, Answer>,
     methods: Vec<Method>,
+    has_stays: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Builder {
     /// Each phone, with the numbers of its recent headers, latest first.
     phones: BTreeMap<u32, (Phone<Vec<u8>>, VecDeque<u32>)>,
-    response_bytes: HashMap<Bytes, u64>,
+    answers: HashMap<Bytes, Answer>,
     methods: Vec<Method>,
+    has_stays: bool,
 }
 
 #[derive(Debug, Default)]
@@ -50,6 +52,8 @@ struct Stored {
     request_bytes: u32,
     method: u8,
     class: Class,
+    start: Option<Start>,
+    cancel_after_ms: Option<u32>,
 }
 
 impl Recorded {
@@ -62,8 +66,12 @@ impl Recorded {
         Duration::from_micros(last.map(|request| request.at_micros).max().unwrap_or(0))
     }
 
-    pub(super) fn response_bytes(&self, path: &[u8]) -> Option<u64> {
-        self.response_bytes.get(path).copied()
+    pub(super) fn answer(&self, path: &[u8]) -> Option<Answer> {
+        self.answers.get(path).copied()
+    }
+
+    pub(super) fn has_stays(&self) -> bool {
+        self.has_stays
     }
 
     pub(super) fn requests(self: Arc<Self>, phone: u32) -> impl Iterator<Item = Request> {
@@ -85,18 +93,26 @@ impl Recorded {
             method: self.methods[usize::from(stored.method)].clone(),
             headers: headers.collect(),
             request_bytes: stored.request_bytes.into(),
-            response_bytes: self.response_bytes[&path],
+            response_bytes: self.answers[&path].bytes,
             path,
             class: stored.class,
+            start: stored.start,
+            cancel_after: stored.cancel_after_ms.map(|ms| Duration::from_millis(ms.into())),
         })
     }
 }
 
 impl Builder {
     pub(super) fn add(&mut self, line: &Line, at: Duration, method: Method) -> Result<(), String> {
-        if !self.response_bytes.contains_key(line.path.as_bytes()) {
-            self.response_bytes.insert(Bytes::copy_from_slice(line.path.as_bytes()), line.response_bytes);
+        if !self.answers.contains_key(line.path.as_bytes()) {
+            let answer = Answer {
+                bytes: line.response_bytes,
+                is_shareable: line.class == Class::Tile,
+                has_length: !line.no_length,
+            };
+            self.answers.insert(Bytes::copy_from_slice(line.path.as_bytes()), answer);
         }
+        self.has_stays |= line.start.is_some();
         let method = self.methods.iter().position(|known| *known == method).unwrap_or_else(|| {
             self.methods.push(method);
             self.methods.len() - 1
@@ -123,6 +139,8 @@ impl Builder {
             request_bytes: line.request_bytes as u32,
             method: method.try_into().map_err(|_| "a workload may use at most 256 methods")?,
             class: line.class,
+            start: line.start,
+            cancel_after_ms: line.cancel_after_ms,
         });
         Ok(())
     }
@@ -137,8 +155,12 @@ impl Builder {
             lists.shrink_to_fit();
             (number, Phone { text: text.into_boxed_slice().into(), headers, lists, requests })
         });
-        let recorded =
-            Recorded { phones: phones.collect(), response_bytes: self.response_bytes, methods: self.methods };
+        let recorded = Recorded {
+            phones: phones.collect(),
+            answers: self.answers,
+            methods: self.methods,
+            has_stays: self.has_stays,
+        };
         (!recorded.phones.is_empty()).then_some(recorded)
     }
 }

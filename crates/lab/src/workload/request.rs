@@ -49,8 +49,20 @@ impl Class {
     }
 }
 
+/// How a stay in the app begins. The phone has no connection then.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Start {
+    /// As a new process that knows nothing.
+    Launch,
+    /// In the process of the last stay, with all that it holds in memory.
+    Return,
+    /// As a new process, with the state that the last one saved.
+    Restart,
+}
+
 /// One request of a workload.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Request {
     /// The phone that sends it.
     pub phone: u32,
@@ -68,6 +80,10 @@ pub struct Request {
     pub response_bytes: u64,
     /// Where the report counts it. The transport must not see this.
     pub class: Class,
+    /// Set on the first request of a stay.
+    pub start: Option<Start>,
+    /// How long after `at` the app cancels it, if it has not ended.
+    pub cancel_after: Option<Duration>,
 }
 
 impl Request {

@@ -137,3 +137,68 @@ fn only_per_request_and_per_trace_ids_are_swapped() {
     let distinct = |side: usize| traces.iter().map(|pair| &pair[side]).collect::<HashSet<_>>().len();
     assert_eq!((distinct(0), distinct(1)), (traces.len(), traces.len()));
 }
+
+fn trips(apps: Apps, phones: u32) -> Generator {
+    Generator { apps, ..Generator::new(Kind::Trips, phones, Duration::from_secs(300), 1) }
+}
+
+#[test]
+fn whole_trips_read_back_with_their_starts_cancellations_and_missing_lengths() {
+    let workload = Workload::generated(trips(Apps::HeldOut, 3));
+    let mut file = Vec::new();
+    workload.write(&mut file).unwrap();
+    let read = Workload::parse("w", &*file).unwrap();
+    assert!(read.has_stays() && !parse(LINE).unwrap().has_stays());
+    assert_eq!(all(&read), all(&workload));
+    assert!(all(&read).iter().all(|request| read.answer(&request.path) == built_in_answer(&request.path)));
+}
+
+#[test]
+fn both_groups_of_apps_have_the_stated_rates_and_sizes() {
+    for apps in [Apps::Tuning, Apps::HeldOut] {
+        let requests = all(&Workload::generated(trips(apps, 150)));
+        assert!(requests.is_sorted_by_key(|request| (request.phone, request.at)));
+        let rate = requests.len() as f64 / 150.0 / 300.0;
+        assert!((1.0..2.0).contains(&rate), "{apps:?}: {rate} a second");
+        let marked = requests.iter().filter(|request| request.header("priority").is_some()).count();
+        assert!(marked * 2 < requests.len());
+
+        for stay in requests.chunk_by(|_, next| next.start.is_none()) {
+            assert!(stay[0].start.is_some() && stay[0].method == "GET" && stay[0].class == Class::Ride);
+            assert!(
+                stay.iter()
+                    .all(|it| it.at + it.cancel_after.unwrap_or_default()
+                        < stay[0].at + Duration::from_secs(60))
+            );
+        }
+
+        let (tiles, calls): (Vec<_>, Vec<_>) =
+            requests.iter().partition(|request| request.class == Class::Tile);
+        let mean = tiles.iter().map(|tile| tile.response_bytes).sum::<u64>() / tiles.len() as u64;
+        assert!((45_000..55_000).contains(&mean), "{apps:?}: tiles of {mean} bytes");
+        assert!(calls.iter().all(|call| (100..30_000).contains(&call.response_bytes)));
+        let chunked = calls.iter().filter(|call| !built_in_answer(&call.path).unwrap().has_length).count();
+        assert!((30..70).contains(&(chunked * 100 / calls.len())), "{apps:?}: {chunked} of {}", calls.len());
+    }
+}
+
+#[test]
+fn a_twentieth_of_a_maps_tiles_get_half_of_the_requests() {
+    let workload = Workload::generated(trips(Apps::Rides, 600));
+    let mut counts = std::collections::HashMap::new();
+    let requests = workload.phones().into_iter().flat_map(|phone| workload.requests(phone));
+    for tile in requests.filter(|request| request.class == Class::Tile) {
+        *counts.entry(tile.path).or_insert(0) += 1;
+    }
+    let mut counts = Vec::from_iter(counts.into_values());
+    counts.sort_by(|a, b| b.cmp(a));
+    let percent = counts[..counts.len() / 20].iter().sum::<u64>() * 100 / counts.iter().sum::<u64>();
+    assert!((46..54).contains(&percent), "{percent}% of requests, over {} tiles", counts.len());
+}
+
+#[test]
+fn priority_is_all_that_marking_it_changes() {
+    let marked = Workload::generated(Generator { all_mark_priority: true, ..trips(Apps::HeldOut, 3) });
+    assert!(all(&marked).iter().all(|request| request.header("priority").is_some()));
+    assert_eq!(all(&marked.without_priority()), all(&Workload::generated(trips(Apps::HeldOut, 3))));
+}

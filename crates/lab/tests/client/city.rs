@@ -20,7 +20,7 @@ const FAULT_AT: Duration = Duration::from_secs(4);
 
 pub(crate) fn serve(request: Request<Body>) -> Response<Body> {
     let path = request.uri().path_and_query().unwrap().as_str().as_bytes();
-    let length = workload::built_in_response_bytes(path).unwrap_or(100);
+    let length = workload::built_in_answer(path).map_or(100, |answer| answer.bytes);
     Response::new(right_body(path, length).into())
 }
 

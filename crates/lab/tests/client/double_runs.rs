@@ -62,6 +62,7 @@ async fn broken(
         request_bytes: 20,
         response_bytes: 4,
         class: Class::Other,
+        ..Default::default()
     };
     for _ in 0..calls {
         let finished = phone.call(&request, handling).await;

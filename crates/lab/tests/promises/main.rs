@@ -12,3 +12,4 @@ mod lost_acknowledgements;
 mod malformed;
 mod pinned_table;
 mod shutdown;
+mod whole_trips;

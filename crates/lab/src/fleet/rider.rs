@@ -1,0 +1,98 @@
+//! A phone through its whole trip, in which its app's process can end and start again.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::{StreamExt, stream};
+use larkwire::client::SavedState;
+use larkwire::net::Network;
+use larkwire::payment::Handle;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout_at};
+use tokio_util::task::TaskTracker;
+
+use super::{Handling, Options, Phone};
+use crate::history::Purpose;
+use crate::workload::{Request, Start};
+
+/// How many payments one phone audits at once.
+const AUDIT_WIDTH: usize = 2;
+
+pub(super) struct Rider {
+    pub(super) number: u32,
+    /// Its requests that have not ended.
+    pub(super) open: TaskTracker,
+    /// The payments that it keeps for the audit.
+    pub(super) receipts: Mutex<Vec<(Request, Handle, Purpose)>>,
+    options: Arc<Options>,
+    network: Arc<dyn Network>,
+    process: Mutex<Process>,
+}
+
+/// A phone that is away holds no client unless it is to return to one, so that 100,000 fit.
+enum Process {
+    Running(Phone),
+    Ended(SavedState),
+}
+
+impl Rider {
+    pub(super) fn new(number: u32, options: Arc<Options>, network: Arc<dyn Network>) -> Self {
+        let process = Mutex::new(Process::Ended(SavedState::default()));
+        Self { number, open: TaskTracker::new(), receipts: Mutex::default(), options, network, process }
+    }
+
+    /// The app's process, which this starts if need be.
+    pub(super) fn phone(&self) -> Phone {
+        let mut process = self.process.lock();
+        let saved = match &mut *process {
+            Process::Running(phone) => return phone.clone(),
+            Process::Ended(saved) => std::mem::take(saved),
+        };
+        let Options { target, standard, history, .. } = &*self.options;
+        let client = target.client().standard(*standard).network(self.network.clone()).restore(saved);
+        let phone = target.phone(self.number, client, history.clone());
+        let phone = phone.expect("the fleet has built a client from this target before it started");
+        *process = Process::Running(phone.clone());
+        phone
+    }
+
+    /// The app's process, if there is one.
+    pub(super) fn running(&self) -> Option<Phone> {
+        match &*self.process.lock() {
+            Process::Running(phone) => Some(phone.clone()),
+            Process::Ended(_) => None,
+        }
+    }
+
+    /// Waits for its open requests, and says whether they had all ended by `limit`.
+    pub(super) async fn falls_idle_by(&self, limit: Instant) -> bool {
+        self.open.close();
+        let is_idle = timeout_at(limit.into(), self.open.wait()).await.is_ok();
+        self.open.reopen();
+        is_idle
+    }
+
+    /// Ends the connection, and keeps what a stay that begins as `next` has. Gives the process, if that ends too.
+    pub(super) async fn leave(&self, next: Start, next_due: Instant) -> Option<Phone> {
+        let phone = self.running()?;
+        // The goodbye leaves at once. The rest of a close is a wait, which must not delay the next stay.
+        let _ = timeout_at(next_due.into(), phone.client.close()).await;
+        *self.process.lock() = Process::Ended(match next {
+            Start::Return => return None,
+            Start::Restart => phone.client.save(),
+            Start::Launch => SavedState::default(),
+        });
+        Some(phone)
+    }
+
+    /// Sends every payment again. The history's checker judges the answers.
+    pub(super) async fn audit(self: Arc<Self>, delay: Duration) {
+        sleep(delay).await;
+        let phone = &self.phone();
+        let receipts = std::mem::take(&mut *self.receipts.lock());
+        let again = |(request, handle, purpose)| async move {
+            phone.call(&request, Handling::Again(&handle, purpose)).await;
+        };
+        stream::iter(receipts).for_each_concurrent(AUDIT_WIDTH, again).await;
+    }
+}
