@@ -10,7 +10,8 @@ set -euo pipefail
 
 dir=$(realpath -m "$1")
 shift
-[[ $(cat "$dir/packages" 2>/dev/null) == "$*" ]] && exit
+wanted="${SUITE:+$SUITE: }$*"
+[[ $(cat "$dir/packages" 2>/dev/null) == "$wanted" ]] && exit
 
 # shellcheck disable=SC2016 # apt expands these, not the shell.
 mirror=${DEBIAN_MIRROR:-$(apt-get indextargets --no-release-info --format '$(REPO_URI)' | grep -m1 '/debian/$' || true)}
@@ -41,4 +42,4 @@ for package in "$@"; do
     done
 done
 rm -r "$dir/apt"
-echo "$*" >"$dir/packages"
+echo "$wanted" >"$dir/packages"

@@ -21,8 +21,9 @@ install_quiche_tools() {
     "${apt[@]}" update && "${apt[@]}" install --yes --no-install-recommends cmake libclang-dev g++ make
 }
 
+# Debian 13's own nginx takes no early data over QUIC.
 add_nginx() {
-    "$root/bench/debian13.sh" "$peers/nginx" nginx
+    SUITE=forky "$root/bench/debian13.sh" "$peers/nginx" nginx
     programs+=(--nginx "$peers/nginx/bin/nginx")
 }
 

@@ -1,6 +1,8 @@
 //! Runs nginx or Caddy so that it looks like any other server here: it says when it is ready, and ends with us.
 
+use std::fs::Permissions;
 use std::net::{SocketAddr, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf, absolute};
 use std::time::Duration;
 
@@ -16,6 +18,9 @@ pub(crate) struct Args {
     /// Worker processes or threads
     #[arg(long, default_value_t = 2)]
     workers: u32,
+    /// Give nginx a cache of this size for shareable responses, with its files in memory
+    #[arg(long)]
+    cache_mib: Option<u32>,
     /// The server's program [default: nginx or caddy, on PATH]
     #[arg(long)]
     program: Option<PathBuf>,
@@ -26,6 +31,7 @@ pub(crate) async fn nginx(args: Args) -> anyhow::Result<()> {
 }
 
 pub(crate) async fn caddy(args: Args) -> anyhow::Result<()> {
+    anyhow::ensure!(args.cache_mib.is_none(), "Caddy has no cache");
     run(args, "caddy", include_str!("../Caddyfile"), &["run", "--adapter", "caddyfile", "--config"]).await
 }
 
@@ -39,10 +45,14 @@ async fn run(args: Args, name: &str, template: &str, flags: &[&str]) -> anyhow::
         ("@PORT@", address.port().to_string()),
         ("@BACKEND@", args.server.backend.to_string()),
         ("@WORKERS@", args.workers.to_string()),
+        ("@CACHE@", if args.cache_mib.is_some() { "tiles" } else { "off" }.into()),
+        ("@CACHE_MIB@", args.cache_mib.unwrap_or(1).to_string()),
         ("@CERT@", path(&args.server.cert)?),
         ("@KEY@", path(&args.server.key)?),
     ];
-    let folder = tempfile::tempdir()?;
+    let folder = tempfile::tempdir_in("/dev/shm")?;
+    // nginx's workers give up root, and must reach their cache.
+    std::fs::set_permissions(&folder, Permissions::from_mode(0o711))?;
     let config = values.iter().fold(template.to_owned(), |text, (key, value)| text.replace(key, value));
     std::fs::write(folder.path().join("config"), config)?;
 

@@ -12,6 +12,9 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// Requests at once on one connection. No workload here comes near it unless the stack has fallen behind.
 pub const MAX_STREAMS: u32 = 1024;
 
+/// The code of an orderly close (RFC 9114 section 8.1).
+pub const H3_NO_ERROR: u32 = 0x100;
+
 /// A connection ID that starts with a phone's number, as those of `larkwire fleet` do. The link goes by that number,
 /// so a phone meets the same stretch of a trace on every stack.
 pub fn connection_id(phone: u32) -> [u8; 8] {

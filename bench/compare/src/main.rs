@@ -5,12 +5,14 @@ mod quinn_peer;
 mod run;
 
 use std::io::{BufWriter, stdout};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Parser;
 use compare::{replay, serve};
-use larkwire_lab::workload::{Generator, Kind, Workload};
+use larkwire_lab::stage::Stage;
+use larkwire_lab::workload::{Generator, Kind, SERVER_NAME, Workload};
 
 use self::quinn_peer::Tuning;
 
@@ -52,6 +54,8 @@ enum Command {
         #[arg(long, default_value_t = 1)]
         seed: u64,
     },
+    /// Writes a certificate chain of 4 kB for the workloads' host: cert.pem, key.pem, and root.pem for clients
+    WriteChain { folder: PathBuf },
 }
 
 #[tokio::main(worker_threads = 2)]
@@ -69,6 +73,7 @@ async fn main() -> anyhow::Result<ExitCode> {
             let generator = Generator::new(kind, phones, Duration::from_secs(seconds), seed);
             Workload::generated(generator).write(BufWriter::new(stdout()))?;
         }
+        Command::WriteChain { folder } => drop(Stage::with_long_chain(PathBuf::new(), folder, SERVER_NAME)?),
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -11,9 +11,11 @@ use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, HeaderValue};
 use http::uri::Authority;
 use larkwire_lab::backend::RECEIVED;
+use larkwire_lab::fleet::may_be_cached;
 use larkwire_lab::history::Fingerprint;
 use larkwire_lab::report::{Ending, Recorder};
-use larkwire_lab::workload::{Class, Generator, Kind, Request, WARM_UP, Workload};
+use larkwire_lab::workload::{Generator, Kind, Request, Start, WARM_UP, Workload};
+use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -77,6 +79,18 @@ pub trait Client: Send + Sync + 'static {
     /// Connects from a socket of its own, with each [`connection_id`](crate::connection_id) made for `phone`.
     fn connect(&self, phone: u32) -> impl Future<Output = anyhow::Result<Self::Connection>> + Send;
 
+    /// Ends a connection, and tells the server.
+    fn close(&self, _connection: &Self::Connection) {}
+
+    /// Drops a phone's tickets and tokens. It keeps them otherwise, even across a restart that its library could
+    /// not save them for.
+    fn forget(&self, _phone: u32) {}
+
+    /// How many connections have had their early data accepted.
+    fn early_connections(&self) -> u64 {
+        0
+    }
+
     /// Sends a request, and gives the whole response. Dropping the future cancels the request.
     fn send(
         &self,
@@ -85,12 +99,15 @@ pub trait Client: Send + Sync + 'static {
     ) -> impl Future<Output = anyhow::Result<http::Response<Vec<u8>>>> + Send;
 }
 
+/// A stay's connection, which its first request dials.
+type Line<C> = Arc<OnceCell<<C as Client>::Connection>>;
+
 struct Phone<C: Client> {
     client: Arc<C>,
     index: u32,
     hedge: Hedge,
     authority: Authority,
-    connection: OnceCell<C::Connection>,
+    recorder: Arc<Mutex<Recorder>>,
     epoch: Instant,
     give_up: Instant,
 }
@@ -102,9 +119,11 @@ pub async fn run<C: Client>(args: &Args, client: C) -> anyhow::Result<ExitCode> 
         None => args.rush_hour.workload(),
     };
     let (client, numbers, start) = (Arc::new(client), workload.phones(), Instant::now());
-    let epoch = if args.cold { start } else { start + WARM_UP };
+    let is_cold = args.cold || workload.has_stays();
+    let epoch = if is_cold { start } else { start + WARM_UP };
     let give_up = epoch + workload.duration() + Duration::from_secs(args.patience_seconds);
 
+    let recorder = Arc::<Mutex<Recorder>>::default();
     let mut phones = JoinSet::new();
     for (index, &number) in numbers.iter().enumerate() {
         let phone = Arc::new(Phone {
@@ -112,20 +131,18 @@ pub async fn run<C: Client>(args: &Args, client: C) -> anyhow::Result<ExitCode> 
             index: index.try_into()?,
             hedge: args.hedge,
             authority: args.server_name.parse()?,
-            connection: OnceCell::new(),
+            recorder: recorder.clone(),
             epoch,
             give_up,
         });
         let connect_at =
-            (!args.cold).then(|| start + (WARM_UP / 2).mul_f64(index as f64 / numbers.len() as f64));
+            (!is_cold).then(|| start + (WARM_UP / 2).mul_f64(index as f64 / numbers.len() as f64));
         phones.spawn(phone.run(connect_at, workload.requests(number)));
     }
-    let mut recorder = Recorder::default();
-    for (class, at, ending) in phones.join_all().await.into_iter().flatten() {
-        recorder.ended(class, at, ending);
-    }
+    phones.join_all().await;
 
-    let report = recorder.report();
+    let mut report = recorder.lock().report();
+    report.counters.insert("connections_with_early_data".into(), client.early_connections());
     println!("{}", if args.json { report.to_json() } else { report.to_string() });
     Ok(ExitCode::from(u8::from(report.failed + report.wrong + report.unfinished > 0)))
 }
@@ -141,37 +158,53 @@ impl RushHour {
 }
 
 impl<C: Client> Phone<C> {
-    async fn run(
-        self: Arc<Self>,
-        connect_at: Option<Instant>,
-        requests: impl Iterator<Item = Request>,
-    ) -> Vec<(Class, Duration, Ending)> {
+    async fn run(self: Arc<Self>, connect_at: Option<Instant>, requests: impl Iterator<Item = Request>) {
+        let mut line = Line::<C>::default();
         if let Some(at) = connect_at {
             sleep_until(at).await;
-            let phone = self.clone();
+            let (phone, line) = (self.clone(), line.clone());
             // If this fails, the first request tries again and reports why.
-            tokio::spawn(async move { phone.connection().await.is_ok() });
+            tokio::spawn(async move { phone.connection(&line).await.is_ok() });
         }
         let mut open = JoinSet::new();
         for request in requests {
-            sleep_until(self.epoch + request.at).await;
-            let phone = self.clone();
-            open.spawn(async move {
-                let ending = match timeout_at(phone.give_up, phone.exchange(&request)).await {
-                    Ok(ending) => ending.unwrap_or_else(|error| Ending::Failed(format!("{error:#}"))),
-                    Err(_) => Ending::Unfinished,
-                };
-                (request.class, request.at, ending)
-            });
+            let due = self.epoch + request.at;
+            // As in a fleet, a stay begins anew only if the last one's requests have ended by then.
+            if let Some(start) = request.start
+                && timeout_at(due, all_ended(&mut open)).await.is_ok()
+            {
+                if let Some(connection) = std::mem::take(&mut line).get() {
+                    self.client.close(connection);
+                }
+                self.recorder.lock().began(request.phone, start, request.at);
+                sleep_until(due).await;
+                if start == Start::Launch {
+                    self.client.forget(self.index);
+                }
+            }
+            sleep_until(due).await;
+            open.spawn(self.clone().send(line.clone(), request));
         }
-        open.join_all().await
+        all_ended(&mut open).await;
     }
 
-    async fn connection(&self) -> anyhow::Result<&C::Connection> {
-        self.connection.get_or_try_init(|| self.client.connect(self.index)).await
+    async fn send(self: Arc<Self>, line: Line<C>, request: Request) {
+        let (limit, at_limit) = match request.cancel_after {
+            Some(after) => (self.epoch + request.at + after, Ending::Cancelled(after)),
+            None => (self.give_up, Ending::Unfinished),
+        };
+        let ending = match timeout_at(limit, self.exchange(&line, &request)).await {
+            Ok(ending) => ending.unwrap_or_else(|error| Ending::Failed(format!("{error:#}"))),
+            Err(_) => at_limit,
+        };
+        self.recorder.lock().ended(&request, ending);
     }
 
-    async fn exchange(&self, request: &Request) -> anyhow::Result<Ending> {
+    async fn connection<'a>(&self, line: &'a Line<C>) -> anyhow::Result<&'a C::Connection> {
+        line.get_or_try_init(|| self.client.connect(self.index)).await
+    }
+
+    async fn exchange(&self, line: &Line<C>, request: &Request) -> anyhow::Result<Ending> {
         let mut message = request.to_http(self.authority.clone());
         if request.request_bytes > 0 && request.header("content-length").is_none() {
             message.headers_mut().insert(CONTENT_LENGTH, request.request_bytes.into());
@@ -183,7 +216,7 @@ impl<C: Client> Phone<C> {
         }
         let sent = Fingerprint::of(message.method(), message.uri(), message.headers(), message.body());
 
-        let connection = self.connection().await?;
+        let connection = self.connection(line).await?;
         let response = match hedged {
             true => self.hedge.first(|| self.client.send(connection, message.clone())).await?,
             false => self.client.send(connection, message).await?,
@@ -193,8 +226,14 @@ impl<C: Client> Phone<C> {
         let mut body = request.body_check();
         body.push(response.body());
         // Only the demo backend says what it received.
-        let arrived_whole =
-            response.headers().get(RECEIVED).is_none_or(|received| *received == sent.to_string());
+        let arrived_whole = may_be_cached(response.headers())
+            || response.headers().get(RECEIVED).is_none_or(|received| *received == sent.to_string());
         Ok(if body.is_right() && arrived_whole { Ending::Answered(wait) } else { Ending::Wrong })
+    }
+}
+
+async fn all_ended(open: &mut JoinSet<()>) {
+    while let Some(ended) = open.join_next().await {
+        ended.expect("no request's task panics or is aborted");
     }
 }

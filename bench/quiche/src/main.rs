@@ -70,6 +70,7 @@ impl Tuning {
     fn config(self) -> quiche::Result<quiche::Config> {
         let mut config = quiche::Config::new(quiche::PROTOCOL_VERSION)?;
         config.set_application_protos(quiche::h3::APPLICATION_PROTOCOL)?;
+        config.enable_early_data();
         config.set_max_idle_timeout(IDLE_TIMEOUT.as_millis() as u64);
         config.set_max_recv_udp_payload_size(MAX_DATAGRAM);
         config.set_max_send_udp_payload_size(MAX_DATAGRAM);

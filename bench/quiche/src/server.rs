@@ -21,11 +21,19 @@ pub(crate) async fn run(args: serve::Args, tuning: Tuning) -> anyhow::Result<()>
     let backend = Backend::new(args.backend);
     serve::announce(socket.local_addr()?);
 
-    // In a comparison each phone has one connection and keeps its address.
+    // In a comparison each connection keeps its address.
     let mut sessions = HashMap::new();
+    let mut client_ids = HashMap::new();
     let mut datagram = [0; MAX_DATAGRAM];
     loop {
         let (length, peer) = socket.recv_from(&mut datagram).await?;
+        // A new connection can get the port of one whose goodbye was lost.
+        if let Ok(header) = quiche::Header::from_slice(&mut datagram[..length], 0)
+            && header.ty == quiche::Type::Initial
+            && client_ids.insert(peer, header.scid.to_vec()).is_some_and(|last| last != *header.scid)
+        {
+            sessions.remove(&peer);
+        }
         // quiche ends a connection whose first packet is damaged, and the client's next one must start another.
         if sessions.get(&peer).is_some_and(mpsc::UnboundedSender::is_closed) {
             sessions.remove(&peer);
@@ -42,6 +50,7 @@ pub(crate) async fn run(args: serve::Args, tuning: Tuning) -> anyhow::Result<()>
                     move |stream, request| {
                         tokio::spawn(respond(backend.clone(), stream, request, responses.clone()));
                     },
+                    |_| {},
                 ));
                 new.insert(session)
             }
@@ -72,6 +81,7 @@ async fn respond(
         head: Some(head),
         body,
         urgency,
+        may_go_early: true,
         stream: Some(stream),
         reply: None,
     }));

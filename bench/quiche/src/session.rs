@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
+use compare::H3_NO_ERROR;
 use quiche::h3::{self, Event, Header};
 use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, oneshot};
@@ -27,12 +28,15 @@ pub(crate) struct Message {
 pub(crate) enum Input {
     Datagram(Vec<u8>),
     Send(Outgoing),
+    Close,
 }
 
 pub(crate) struct Outgoing {
     pub(crate) head: Option<Vec<Header>>,
     pub(crate) body: Bytes,
     pub(crate) urgency: u8,
+    /// Whether it may go before the handshake has ended. Early data can be replayed, so no write may.
+    pub(crate) may_go_early: bool,
     /// The stream of a response. A request has none until its head is written.
     pub(crate) stream: Option<u64>,
     /// Where a request's response goes.
@@ -64,13 +68,15 @@ impl Session {
         Ok(Self { quic, h3: None, socket, path, tuning, unsent: Vec::new(), arriving, replies, paced: None })
     }
 
-    /// Runs until the connection or `inputs` closes. Each whole request goes to `on_request`.
+    /// Runs until the connection or `inputs` closes. Each whole request goes to `on_request`, and `watch` sees the
+    /// connection whenever it may have changed.
     pub(crate) async fn run(
         mut self,
         inputs: mpsc::UnboundedReceiver<Input>,
         on_request: impl FnMut(u64, Message),
+        watch: impl FnMut(&quiche::Connection),
     ) {
-        if let Err(error) = self.exchange(inputs, on_request).await {
+        if let Err(error) = self.exchange(inputs, on_request, watch).await {
             eprintln!("a connection failed: {error:#}");
         }
     }
@@ -79,10 +85,12 @@ impl Session {
         &mut self,
         mut inputs: mpsc::UnboundedReceiver<Input>,
         mut on_request: impl FnMut(u64, Message),
+        mut watch: impl FnMut(&quiche::Connection),
     ) -> anyhow::Result<()> {
         let mut batch = Vec::new();
         while !self.quic.is_closed() {
-            if self.h3.is_none() && self.quic.is_established() {
+            watch(&self.quic);
+            if self.h3.is_none() && (self.quic.is_established() || self.quic.is_in_early_data()) {
                 self.h3 = Some(h3::Connection::with_transport(&mut self.quic, &h3::Config::new()?)?);
             }
             self.read(&mut on_request)?;
@@ -102,6 +110,7 @@ impl Session {
                     // A datagram that quiche cannot use is as good as lost.
                     Input::Datagram(mut datagram) => drop(self.quic.recv(&mut datagram, self.path)),
                     Input::Send(message) => self.unsent.push(message),
+                    Input::Close => drop(self.quic.close(true, H3_NO_ERROR.into(), b"")),
                 }
             }
         }
@@ -177,6 +186,9 @@ impl Session {
     }
 
     fn write_message(&mut self, message: &mut Outgoing) -> h3::Result<()> {
+        if !message.may_go_early && !self.quic.is_established() {
+            return Err(h3::Error::Done);
+        }
         let (quic, h3) = (&mut self.quic, self.h3.as_mut().ok_or(h3::Error::Done)?);
         let (end, round_robin) = (message.body.is_empty(), self.tuning.round_robin);
         let stream = match (message.stream, &message.head) {

@@ -21,6 +21,9 @@ pub(crate) async fn run(args: serve::Args, tuning: Tuning) -> anyhow::Result<()>
         .with_no_client_auth()
         .with_single_cert(chain, key)?;
     tls.alpn_protocols = vec![b"h3".to_vec()];
+    // rustls takes early data only with tickets that it keeps itself.
+    tls.session_storage = rustls::server::ServerSessionMemoryCache::new(1 << 16);
+    tls.max_early_data_size = u32::MAX;
     let mut config = quinn::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls)?));
     config.transport_config(transport(Some(tuning))?);
     let socket = serve::bind(args.listen)?;
@@ -37,7 +40,11 @@ pub(crate) async fn run(args: serve::Args, tuning: Tuning) -> anyhow::Result<()>
 }
 
 async fn connection(incoming: quinn::Incoming, backend: Backend) -> anyhow::Result<()> {
-    let mut connection = h3::server::Connection::new(Connection::new(incoming.await?)).await?;
+    let quic = match incoming.accept()?.into_0rtt() {
+        Ok((early, _)) => early,
+        Err(connecting) => connecting.await?,
+    };
+    let mut connection = h3::server::Connection::new(Connection::new(quic)).await?;
     while let Some(resolver) = connection.accept().await? {
         tokio::spawn(request(resolver, backend.clone()));
     }

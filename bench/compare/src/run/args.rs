@@ -3,12 +3,15 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+use larkwire_lab::workload::Apps;
+
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// Cases, or the groups constant, recorded, generated, radio and transfers [default: all groups]
+    /// Cases, or the groups trips, constant, recorded, generated, radio and transfers [default: all groups]
     ///
-    /// A case is cold-start, download, upload, or a link's name. -no-loss or -radio may follow the name, and then
-    /// -no-priority. Each link's floor is measured too.
+    /// A case is starts, cold-start, download, upload, or a link's name. -no-loss or -radio may follow the name, and
+    /// then -no-priority. Each link's floor is measured too. For whole trips, -trips, -trips-priority or
+    /// -tunnels-trips follows the name.
     #[arg(long, value_delimiter = ',')]
     pub(super) cases: Vec<String>,
     /// A folder of recorded links in Mahimahi's format: NAME.up and NAME.down, plain or with .xz
@@ -22,15 +25,21 @@ pub(crate) struct Args {
     /// Another build of larkwire, as one more stack; may be repeated
     #[arg(long, value_name = "NAME=PROGRAM", value_parser = build)]
     pub(super) build: Vec<(String, PathBuf)>,
-    /// The workload file [default: the built-in rush hour, from each run's seed]
+    /// The workload file, for all but whole trips [default: the built-in rush hour, from each run's seed]
     #[arg(long)]
     pub(super) workload: Option<PathBuf>,
+    /// The apps of whole trips. Tune only with `--apps tuning`
+    #[arg(long, default_value = "held-out")]
+    pub(super) apps: Apps,
     /// How many of the workload's phones to run
     #[arg(long, default_value_t = 100)]
     pub(super) phones: u32,
     /// How many of its seconds
     #[arg(long, default_value_t = 40)]
     pub(super) seconds: u64,
+    /// How many seconds of whole trips, and of starts
+    #[arg(long, default_value_t = 100)]
+    pub(super) trip_seconds: u64,
     /// The first repeat's seed, which the others count up from [default: a fresh one]
     #[arg(long)]
     pub(super) seed: Option<u32>,

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use larkwire_lab::link::{Direction, LinkSpec};
-use larkwire_lab::workload::{Class, Generator, Kind, Request, Workload};
+use larkwire_lab::workload::{Apps, Class, Generator, Kind, Request, Workload};
 use serde::{Deserialize, Serialize};
 
 use super::Args;
@@ -32,6 +32,12 @@ pub(super) enum Traffic {
     Workload {
         priority: bool,
     },
+    /// Whole trips, with `priority` from every app or only from those that send it anyway.
+    Trips {
+        priority: bool,
+    },
+    /// Launches, returns and restarts alone, so many that their 99th percentiles are steady.
+    Starts,
     /// The workload's interactive requests alone, without their headers: what the link itself costs them.
     Floor,
     /// Each phone connects and asks one small question.
@@ -69,9 +75,14 @@ impl Case {
                 let traffic = workloads.into_iter().chain(floor);
                 cases.extend(traffic.map(|traffic| Self { link: link.with(faults), traffic }));
             }
+            let trips = [(Faults::Usual, false), (Faults::Usual, true), (Faults::Tunnels, false)];
+            cases.extend(trips.map(|(faults, priority)| Self {
+                link: link.with(faults),
+                traffic: Traffic::Trips { priority },
+            }));
         }
         let city = links.iter().find(|link| link.name == "city").expect("it is one of the lab's");
-        let others = [Traffic::ColdStart, Traffic::Download, Traffic::Upload];
+        let others = [Traffic::Starts, Traffic::ColdStart, Traffic::Download, Traffic::Upload];
         cases.extend(others.map(|traffic| Self { link: city.clone(), traffic }));
         cases
     }
@@ -80,6 +91,8 @@ impl Case {
     fn group(&self) -> Option<&'static str> {
         match (self.traffic, self.link.capacity, self.link.faults) {
             (Traffic::Floor, ..) => None,
+            (Traffic::Trips { priority: false }, Capacity::Recorded, Faults::Usual) => Some("trips"),
+            (Traffic::Trips { .. } | Traffic::Starts, ..) => (self.link.name == "city").then_some("trips"),
             (Traffic::ColdStart | Traffic::Download | Traffic::Upload, ..) => Some("transfers"),
             (.., Faults::RadioDelays) => CALM_LINKS.contains(&&*self.link.name).then_some("radio"),
             (_, Capacity::Constant, faults) => (faults == Faults::Usual).then_some("constant"),
@@ -103,10 +116,14 @@ impl Display for Case {
             (Faults::Usual, _) | (Faults::NoLoss, Traffic::Floor) => "",
             (Faults::NoLoss, _) => "-no-loss",
             (Faults::RadioDelays, _) => "-radio",
+            (Faults::Tunnels, _) => "-tunnels",
         };
         match self.traffic {
             Traffic::Workload { priority: true } => write!(f, "{link}{faults}"),
             Traffic::Workload { priority: false } => write!(f, "{link}{faults}-no-priority"),
+            Traffic::Trips { priority: false } => write!(f, "{link}{faults}-trips"),
+            Traffic::Trips { priority: true } => write!(f, "{link}{faults}-trips-priority"),
+            Traffic::Starts => f.write_str("starts"),
             Traffic::Floor => write!(f, "{link}{faults}-floor"),
             Traffic::ColdStart => f.write_str("cold-start"),
             Traffic::Download => f.write_str("download"),
@@ -127,6 +144,11 @@ impl Traffic {
             }
             None => Ok(rush_hour(args.phones, duration)),
         };
+        let trips = |apps, all_mark_priority| {
+            let usual =
+                Generator::new(Kind::Trips, args.phones, Duration::from_secs(args.trip_seconds), seed);
+            Workload::generated(Generator { apps, all_mark_priority, ..usual })
+        };
         let riders = rush_hour(COLD_PHONES, Duration::MAX);
         let first_ride = |phone| riders.requests(phone).find(|request| request.class == Class::Ride);
         let transfer = |method, request_bytes, response_bytes| {
@@ -145,6 +167,8 @@ impl Traffic {
         match self {
             Self::Workload { priority: true } => workload()?.write(out)?,
             Self::Workload { priority: false } => workload()?.without_priority().write(out)?,
+            Self::Trips { priority } => trips(args.apps, priority).write(out)?,
+            Self::Starts => trips(Apps::Starts, false).write(out)?,
             Self::Floor => {
                 let workload = workload()?;
                 let all = workload.phones().into_iter().flat_map(|phone| workload.requests(phone));
@@ -153,16 +177,22 @@ impl Traffic {
                     request.headers.retain(|(name, _)| name == "idempotency-key");
                 }
                 small.sort_by_key(|request| request.at);
-                Request::write_all(small, out)?;
+                workload.write_requests(small, out)?;
             }
             Self::ColdStart => {
                 let rides = (0..COLD_PHONES).filter_map(first_ride);
-                Request::write_all(rides.map(|ride| Request { at: COLD_GAP * ride.phone, ..ride }), out)?;
+                riders
+                    .write_requests(rides.map(|ride| Request { at: COLD_GAP * ride.phone, ..ride }), out)?;
             }
-            Self::Download => Request::write_all(transfer(http::Method::GET, 0, BULK_BYTES), out)?,
-            Self::Upload => Request::write_all(transfer(http::Method::PUT, BULK_BYTES, 10), out)?,
+            Self::Download => riders.write_requests(transfer(http::Method::GET, 0, BULK_BYTES), out)?,
+            Self::Upload => riders.write_requests(transfer(http::Method::PUT, BULK_BYTES, 10), out)?,
         }
         Ok(())
+    }
+
+    /// Whether its phones come and go.
+    pub(super) fn has_stays(self) -> bool {
+        matches!(self, Self::Trips { .. } | Self::Starts)
     }
 
     /// How long a peer's client waits for open requests after the last one has started.

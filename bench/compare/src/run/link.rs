@@ -11,6 +11,9 @@ const GENERATED: [&str; 6] = ["steady", "walking", "driving", "highway", "subway
 
 /// A radio's queue is deep enough to keep every packet of a stall.
 const QUEUE: &str = "--queue-kb=1000";
+const NO_LOSS: &str = "--loss-percent=0";
+/// One of up to 20 s in every 90, so that half outlast a silence limit of 10 s.
+const TUNNELS: &str = "--tunnels=90000:10000";
 const RADIO_DELAYS: [&str; 4] = ["--grant-ms=20", "--batch-ms=10", "--retry-percent=10", "--retry-ms=8"];
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -39,6 +42,8 @@ pub(super) enum Faults {
     NoLoss,
     /// No loss, but grants, batches and link-layer retries.
     RadioDelays,
+    /// The usual ones, and tunnels.
+    Tunnels,
 }
 
 impl Link {
@@ -72,11 +77,11 @@ impl Link {
                 vec!["--link=city".into(), format!("--radio={kind}"), QUEUE.into()]
             }
         };
-        if self.faults != Faults::Usual {
-            flags.push("--loss-percent=0".into());
-        }
-        if self.faults == Faults::RadioDelays {
-            flags.extend(RADIO_DELAYS.map(String::from));
+        match self.faults {
+            Faults::Usual => {}
+            Faults::NoLoss => flags.push(NO_LOSS.into()),
+            Faults::RadioDelays => flags.extend([NO_LOSS].into_iter().chain(RADIO_DELAYS).map(String::from)),
+            Faults::Tunnels => flags.push(TUNNELS.into()),
         }
         flags
     }

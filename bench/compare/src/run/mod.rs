@@ -34,7 +34,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let cores = std::thread::available_parallelism()?.get();
     let cores_per_job = (f64::from(args.phones) * CORES_PER_PHONE).max(LEAST_CORES_PER_JOB);
     let jobs = args.jobs.map_or((cores as f64 / cores_per_job).ceil() as usize, NonZeroUsize::get);
-    eprintln!("{} runs of about a minute, {jobs} at a time.", trials.len());
+    eprintln!("{} runs of a minute or two, {jobs} at a time.", trials.len());
     if args.dry_run {
         return Ok(ExitCode::SUCCESS);
     }
@@ -44,8 +44,8 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
 
     let mut results = Results::new(format!(
-        "{} phones for {} s, {jobs} runs at a time on {cores} cores.",
-        args.phones, args.seconds
+        "{} phones for {} s, or {} s of whole trips ({:?} apps), {jobs} runs at a time on {cores} cores.",
+        args.phones, args.seconds, args.trip_seconds, args.apps
     ));
     let runs = trials.iter().map(async |trial| (trial, trial.run(&args, scratch.path()).await));
     let mut runs = futures_util::stream::iter(runs).buffer_unordered(jobs);

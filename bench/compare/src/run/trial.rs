@@ -41,7 +41,8 @@ impl Trial<'_> {
     pub(super) async fn run(&self, args: &Args, scratch: &Path) -> anyhow::Result<Outcome> {
         let (Self { case, stack, seed }, workload) = (*self, self.workload(scratch));
         let folder = tempfile::tempdir_in(scratch)?;
-        let stage = Stage::new(args.larkwire.clone(), folder.path().into(), SERVER_NAME)?;
+        let new_stage = if case.traffic.has_stays() { Stage::with_long_chain } else { Stage::new };
+        let stage = new_stage(args.larkwire.clone(), folder.path().into(), SERVER_NAME)?;
         let mut backend =
             stage.command(["backend", "--listen", "127.0.0.1:0", "--threads", "2", "--workload"]);
         let backend = stage.serve("backend", backend.arg(&workload)).await?;
@@ -54,7 +55,7 @@ impl Trial<'_> {
 
         let mut client = stack.client(case.traffic)?;
         client.arg(format!("--edge={}", link.address())).args(["--json", "--server-name", SERVER_NAME]);
-        client.arg("--ca").arg(stage.certificate()).arg("--workload").arg(&workload);
+        client.arg("--ca").arg(stage.root()).arg("--workload").arg(&workload);
         client.args((case.traffic == Traffic::ColdStart).then_some("--cold"));
         let (json, log) = (stage.file("report.json"), stage.file("client.log"));
         // Its exit code says only what the report says better.
@@ -62,6 +63,10 @@ impl Trial<'_> {
         let Ok(mut report) = serde_json::from_slice::<Report>(&fs::read(json)?) else {
             anyhow::bail!("the client gave no report: {}", fs::read_to_string(log)?.trim());
         };
+        anyhow::ensure!(
+            report.trips.is_some() || !case.traffic.has_stays(),
+            "this build's fleet is from before whole trips, and kept its connections"
+        );
 
         link.terminate().await?;
         // An edge would wait for its phones to say goodbye. It is killed when it is dropped.

@@ -5,9 +5,11 @@ use std::fmt::{self, Display};
 use larkwire_lab::report::{Chart, NEVER_MS, Report, Waits};
 
 use super::figures::{
-    FAILED, Figures, MEGABYTES, Measure, P50, P99, P999, Row, TILE_P50, TILE_P99, TILE_P999, TRANSFER,
+    CANCELLED, FAILED, Figures, MEGABYTES, Measure, P50, P99, P999, Row, TILE_P50, TILE_P99, TILE_P999,
+    TRANSFER,
 };
 use super::table::Table;
+use super::trips::{CONNECTED_P99, EARLY, OPENINGS};
 use crate::run::case::Traffic;
 use crate::run::link::{Capacity, Faults};
 use crate::run::stack::Role;
@@ -23,19 +25,23 @@ impl Summary<'_> {
         };
         let interactive = ("interactive", chart("Ride updates and payments", P99, |r| &r.interactive_ms));
         match self.0.case.traffic {
-            Traffic::Workload { .. } => {
+            Traffic::Workload { .. } | Traffic::Trips { .. } => {
                 vec![interactive, ("tiles", chart("Map tiles", TILE_P99, |r| &r.tile_ms))]
             }
-            Traffic::ColdStart => vec![interactive],
+            Traffic::ColdStart | Traffic::Starts => vec![interactive],
             Traffic::Floor | Traffic::Download | Traffic::Upload => Vec::new(),
         }
     }
 
-    fn measures(&self) -> &'static [Measure] {
+    fn measures(&self) -> Vec<Measure> {
         match self.0.case.traffic {
-            Traffic::Workload { .. } => &[P50, P99, P999, TILE_P50, TILE_P99, MEGABYTES, FAILED],
-            Traffic::Floor | Traffic::ColdStart => &[P50, P99, MEGABYTES, FAILED],
-            Traffic::Download | Traffic::Upload => &[TRANSFER, MEGABYTES],
+            Traffic::Workload { .. } => vec![P50, P99, P999, TILE_P50, TILE_P99, MEGABYTES, FAILED],
+            Traffic::Trips { .. } => {
+                vec![P50, P99, CONNECTED_P99, TILE_P50, TILE_P99, CANCELLED, MEGABYTES, FAILED, EARLY]
+            }
+            Traffic::Starts => OPENINGS.into_iter().chain([MEGABYTES, FAILED, EARLY]).collect(),
+            Traffic::Floor | Traffic::ColdStart => vec![P50, P99, MEGABYTES, FAILED],
+            Traffic::Download | Traffic::Upload => vec![TRANSFER, MEGABYTES],
         }
     }
 

@@ -27,13 +27,22 @@ pub(super) const MEGABYTES: Measure = Measure {
     text: |megabytes| format!("{megabytes:.1}"),
 };
 /// The share of requests with no right answer.
-pub(super) const FAILED: Measure = Measure {
-    name: "failed",
-    of: |r| (r.failed + r.wrong + r.unfinished) as f64 / r.requests as f64,
-    text: |share| if share == 0.0 { "0".into() } else { format!("{:.2}%", share * 100.0) },
-};
+pub(super) const FAILED: Measure =
+    Measure::share("failed", |r| (r.failed + r.wrong + r.unfinished) as f64 / r.requests as f64);
+/// The share of requests that the app gave up on, as it does on the tiles that a pan leaves behind.
+pub(super) const CANCELLED: Measure = Measure::share("cancelled", |r| r.cancelled as f64 / r.requests as f64);
 
-const fn wait(name: &'static str, of: fn(&Report) -> f64) -> Measure {
+impl Measure {
+    pub(super) const fn share(name: &'static str, of: fn(&Report) -> f64) -> Self {
+        Self {
+            name,
+            of,
+            text: |share| if share == 0.0 { "0".into() } else { format!("{:.2}%", share * 100.0) },
+        }
+    }
+}
+
+pub(super) const fn wait(name: &'static str, of: fn(&Report) -> f64) -> Measure {
     Measure { name, of, text: wait_text }
 }
 

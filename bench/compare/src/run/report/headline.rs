@@ -75,7 +75,8 @@ impl Display for Headline<'_> {
                 "In a ratio, a wait of over {LONGEST_MS} ms or no answer counts as {LONGEST_MS} ms."
             )?;
         }
-        if self.0.iter().any(|it| it.case.link.capacity != Capacity::Constant) {
+        let is_radio = |it: &Figures| it.case.link.capacity != Capacity::Constant;
+        if self.0.iter().any(|it| is_radio(it) && matches!(it.case.traffic, Traffic::Workload { .. })) {
             self.link_by_link(f, &builds)?;
         }
         Ok(())

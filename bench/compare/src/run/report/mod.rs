@@ -6,6 +6,7 @@ mod headline;
 mod table;
 #[cfg(test)]
 mod tests;
+mod trips;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use self::case::Summary;
 use self::figures::Figures;
 use self::headline::Headline;
+use self::trips::WholeTrips;
 use super::trial::{Outcome, Trial};
 
 const FILE: &str = "results.json";
@@ -98,7 +100,8 @@ impl Results {
     /// Writes everything to `folder`, and prints the headline, or else what there is.
     pub(super) fn write_up(&self, folder: &Path) -> anyhow::Result<()> {
         let figures = Figures::of_each_case(&self.runs);
-        let (method, headline) = (self.method(), Headline(&figures).to_string());
+        let method = self.method();
+        let headline = format!("{}{}", WholeTrips(&figures), Headline(&figures));
         let mut cases = String::new();
         for summary in figures.iter().map(Summary) {
             cases += &summary.to_string();

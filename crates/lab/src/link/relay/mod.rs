@@ -1,6 +1,7 @@
 //! A UDP relay that puts a link of its own between each client and a server.
 
 mod alarm;
+mod nat;
 mod phones;
 mod port;
 mod shared;
@@ -27,7 +28,8 @@ use super::LinkSpec;
 /// Each client address has its own link, but those of one of a fleet's phones share one.
 ///
 /// The server sees each client at an address of its own. If the server is on Linux's IPv4 loopback, those are
-/// 127.x.y.z addresses on one socket, and up to 8 million clients fit. Otherwise each client takes an open file.
+/// 127.x.y.z addresses on a few sockets, up to 8 million clients fit, and a fleet's phone keeps its IP address from one
+/// connection to the next. Otherwise each client takes an open file.
 /// A client is forgotten after ten silent minutes, as a carrier's NAT would forget it.
 #[derive(Debug)]
 pub struct Relay {

@@ -26,8 +26,8 @@ pub(super) struct Port {
 pub(super) enum Facing {
     /// Every client's.
     Clients,
-    /// The server's, for any client: the loopback address that they come to is the client's number.
-    ServerForAll,
+    /// The server's, for any client: the loopback address that they come to, and this port's number, say which.
+    ServerForAll(u8),
     /// The server's, for the client with this number.
     ServerFor(u32),
 }

@@ -79,3 +79,22 @@ fn the_sockets_of_one_phone_share_its_queue() {
     hello[8] = 0x5a;
     assert_eq!(phones::sender_of(&hello), None, "a random ID names no phone");
 }
+
+#[test]
+fn a_phone_keeps_its_ip_address_while_it_has_ports_and_each_socket_gets_its_own_answers() {
+    let server = socket();
+    let spec = LinkSpec { rtt: Duration::ZERO, ..LinkSpec::clean() };
+    let listen = "127.0.0.1:0".parse().unwrap();
+    let relay = Relay::start(listen, server.local_addr().unwrap(), spec, NonZeroUsize::MIN).unwrap();
+    let sockets = [(); 9].map(|()| socket());
+    let seen = Vec::from_iter((0u8..).zip(&sockets).map(|(n, socket)| {
+        socket.send_to(&[0xc0, 0, 0, 0, 1, 1, 9, 4, 0, 0, 0, 7, n], relay.local_addr()).unwrap();
+        let seen = echo(&server);
+        let mut answer = [0; 13];
+        socket.recv(&mut answer).unwrap();
+        assert_eq!(answer[12], n);
+        seen
+    }));
+    assert_eq!(HashSet::<_>::from_iter(&seen).len(), 9);
+    assert!(seen[..8].iter().all(|address| address.ip() == seen[0].ip()), "{seen:?}");
+}

@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use super::alarm::Alarm;
+use super::nat::{self, Alias, Nat};
 use super::phones::{self, Channels};
 use super::port::{self, Batch, Facing, Port};
 use super::shared::{RelayStats, Shared};
@@ -23,14 +24,13 @@ use crate::link::{Channel, Direction, Fate};
 /// What an MTU of 1,500 bytes leaves for UDP over IPv4. Loopback alone would carry 64 KiB.
 const MAX_PAYLOAD: usize = 1472;
 const FORGET_AFTER: Duration = Duration::from_secs(600);
-/// Client number N appears to a loopback server as this address plus N.
-const FIRST_ALIAS: Ipv4Addr = Ipv4Addr::new(127, 64, 0, 1);
 
 pub(super) struct Worker {
     shared: Arc<Shared>,
     front: Port,
-    /// The one socket towards a server on loopback.
-    back: Option<Port>,
+    /// The sockets towards a server on loopback, which all clients share.
+    back: Vec<Port>,
+    nat: Nat,
     inbox: (mpsc::Sender<Batch>, mpsc::Receiver<Batch>),
     numbers: FxHashMap<SocketAddr, u32>,
     clients: FxHashMap<u32, Client>,
@@ -45,8 +45,7 @@ struct Client {
     address: SocketAddr,
     /// The address of ours that it sends to.
     relay_ip: Option<IpAddr>,
-    /// Its own socket towards the server, unless the worker has one for all.
-    back: Option<Port>,
+    back: Back,
     /// The number of the fleet's phone that it has shown itself to be.
     phone: Option<u32>,
     answered: bool,
@@ -54,15 +53,23 @@ struct Client {
     last_packet: Instant,
 }
 
+/// How a client's packets reach the server.
+enum Back {
+    Shared(Alias),
+    Own(Port),
+}
+
 impl Worker {
     pub(super) fn new(socket: std::net::UdpSocket, shared: Arc<Shared>) -> io::Result<Self> {
         let inbox = mpsc::channel(64);
         let has_aliases =
             cfg!(target_os = "linux") && shared.server.is_ipv4() && shared.server.ip().is_loopback();
-        let back = has_aliases.then(|| open_back(shared.server, Facing::ServerForAll, &inbox.0));
+        let ports = 0..if has_aliases { nat::PORTS } else { 0 };
+        let back = ports.map(|port| open_back(shared.server, Facing::ServerForAll(port), &inbox.0));
         Ok(Self {
             front: Port::new(socket, Facing::Clients, inbox.0.clone())?,
-            back: back.transpose()?,
+            back: back.collect::<io::Result<_>>()?,
+            nat: Nat::default(),
             shared,
             inbox,
             numbers: FxHashMap::default(),
@@ -99,10 +106,10 @@ impl Worker {
             (Facing::Clients, _) => (self.admit(now, &datagram), Direction::Up),
             _ if datagram.remote != self.shared.server => return,
             (Facing::ServerFor(number), _) => (Some(number), Direction::Down),
-            (Facing::ServerForAll, Some(IpAddr::V4(alias))) => {
-                (alias.to_bits().checked_sub(FIRST_ALIAS.to_bits()), Direction::Down)
+            (Facing::ServerForAll(port), Some(IpAddr::V4(ip))) => {
+                (self.nat.client(Alias { ip, port }), Direction::Down)
             }
-            (Facing::ServerForAll, _) => return,
+            (Facing::ServerForAll(_), _) => return,
         };
         let Some(number) = number else { return };
         let Some(client) = self.clients.get_mut(&number) else { return };
@@ -136,18 +143,29 @@ impl Worker {
     /// The number of the client that sent `datagram`, which may be a new one.
     fn admit(&mut self, now: Instant, datagram: &Datagram) -> Option<u32> {
         if let Some(&number) = self.numbers.get(&datagram.remote) {
-            return Some(number);
+            match self.clients[&number].back {
+                // It was silent for so long that its port has gone to another, so it gets a new one.
+                Back::Shared(alias) if self.nat.client(alias) != Some(number) => {
+                    drop(self.clients.remove(&number))
+                }
+                _ => return Some(number),
+            }
         }
         let Shared { server, clients_seen, .. } = &*self.shared;
         let number = clients_seen.fetch_add(1, Ordering::Relaxed) % (1 << 23);
-        let back = self.back.is_none().then(|| open_back(*server, Facing::ServerFor(number), &self.inbox.0));
-        let back = back.transpose().inspect_err(|error| {
-            tracing::warn!(client = %datagram.remote, %error, "cannot open a socket for a new client");
-        });
+        let back = if self.back.is_empty() {
+            let port = open_back(*server, Facing::ServerFor(number), &self.inbox.0).inspect_err(|error| {
+                tracing::warn!(client = %datagram.remote, %error, "cannot open a socket for a new client");
+            });
+            Back::Own(port.ok()?)
+        } else {
+            let last_packet = |other| self.clients.get(&other).map(|client| client.last_packet);
+            Back::Shared(self.nat.assign(now, number, phones::sender_of(&datagram.payload), last_packet))
+        };
         let client = Client {
             address: datagram.remote,
             relay_ip: datagram.local_ip,
-            back: back.ok()?,
+            back,
             phone: None,
             answered: false,
             link: new_link(&self.shared, number, now),
@@ -163,11 +181,12 @@ impl Worker {
         while let Some(next) = self.arrivals.first_entry().filter(|next| next.key().0 <= now) {
             let ((at, _), (number, direction, payload)) = next.remove_entry();
             let Some(client) = self.clients.get(&number) else { continue };
-            let alias = Ipv4Addr::from_bits(FIRST_ALIAS.to_bits() + number).into();
-            let (port, from, to) = match (direction, &self.back, &client.back) {
-                (Direction::Up, Some(back), _) => (back, Some(alias), self.shared.server),
-                (Direction::Up, _, Some(back)) => (back, None, self.shared.server),
-                _ => (&self.front, client.relay_ip, client.address),
+            let (port, from, to) = match (direction, &client.back) {
+                (Direction::Up, Back::Shared(alias)) => {
+                    (&self.back[usize::from(alias.port)], Some(alias.ip.into()), self.shared.server)
+                }
+                (Direction::Up, Back::Own(back)) => (back, None, self.shared.server),
+                (Direction::Down, _) => (&self.front, client.relay_ip, client.address),
             };
             port.send(from, to, &payload).await;
             self.late_micros.record(at.elapsed().as_micros() as u64).expect("the histogram grows");
@@ -175,7 +194,12 @@ impl Worker {
     }
 
     fn forget_silent_clients(&mut self) {
-        for (_, client) in self.clients.extract_if(|_, client| client.last_packet.elapsed() > FORGET_AFTER) {
+        for (number, client) in
+            self.clients.extract_if(|_, client| client.last_packet.elapsed() > FORGET_AFTER)
+        {
+            if let Back::Shared(alias) = client.back {
+                self.nat.forget(number, alias);
+            }
             self.numbers.remove(&client.address);
         }
         self.shared.phones.forget_unused();
