@@ -31,7 +31,7 @@ class Habits:
     floods: bool = False
     # Some handlers of payments and posts act before they read the body.
     eager: bool = False
-    # No payment is marked as one, and most go to a path that their phone has not used.
+    # No payment has a key or a handle from its app, and most go to a path that their phone has not used.
     unmarked: bool = False
     # Phones call endpoints that take from 20 ms to 3 s, too.
     slow_endpoints: bool = False
@@ -231,6 +231,9 @@ class Workload:
         path = "pay"
         if self.habits.unmarked:
             style, path = "route", "pay/" + "".join(draw.choices("abcdefgh", k=2))
+        # Only a released phone lets its route make a payment.
+        if style == "route" and phone % len(self.processes) == 0:
+            style = "keyed"
         key = self.text(32) if style == "own" else None
         status = draw.choice([201, 201, 201, 402, 500, 503])
         plan = Plan(draw.randint(20, 3000), status, chunked=int(self.chance(30)), wait=draw.randrange(400))

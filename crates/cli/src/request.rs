@@ -13,7 +13,7 @@ use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::response::Parts;
 use http::{HeaderName, HeaderValue, Method, Request, Uri};
 use http_body_util::BodyExt;
-use larkwire::client::{Keyed, Status, Unkeyed};
+use larkwire::client::{ForeignHost, Keyed, Status};
 use larkwire::payment::{Handle, Verdict};
 use larkwire::tls::ClientTls;
 use larkwire::{Body, Client, ErrorKind, Outcome, Timeouts};
@@ -49,9 +49,12 @@ pub(crate) struct Args {
     /// Changes nothing, as there is no progress meter to hide
     #[arg(short, long)]
     silent: bool,
-    /// Send it through one of these edges, whatever host the URL names
+    /// Send it through one of these edges, whose certificate must name the URL's host
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     edge: Vec<String>,
+    /// A host that the edges serve although their certificate does not name it
+    #[arg(long, value_name = "HOST", value_delimiter = ',', requires = "edge")]
+    edge_host: Vec<String>,
     /// The name that the certificate must be valid for [default: the host being dialled]
     #[arg(long, value_name = "NAME")]
     server_name: Option<String>,
@@ -62,11 +65,8 @@ pub(crate) struct Args {
     #[arg(long, requires = "handle")]
     status: bool,
     /// Send it as a payment, under a new idempotency key
-    #[arg(long, conflicts_with_all = ["handle", "no_key"])]
-    keyed: bool,
-    /// Add no idempotency key, even if the route requires one
     #[arg(long, conflicts_with = "handle")]
-    no_key: bool,
+    keyed: bool,
     /// How long to wait for the response's head, and for a stalled body [default: 75]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
@@ -96,6 +96,9 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             if error.kind() == ErrorKind::Tls {
                 eprintln!("larkwire: --ca says whom to trust, and --server-name which name to expect");
             }
+            if error.cause().is::<ForeignHost>() {
+                eprintln!("larkwire: --edge-host lists a host that the edges serve");
+            }
             if let Some(handle) = error.handle() {
                 eprintln!("larkwire: its idempotency key is {}", handle.key().as_bytes().escape_ascii());
             }
@@ -118,6 +121,7 @@ impl Args {
             None => ClientTls::platform()?,
         };
         let mut builder = self.edge.iter().fold(Client::builder(), |builder, edge| builder.edge(edge));
+        builder = self.edge_host.iter().fold(builder, |builder, host| builder.edge_host(host));
         if let Some(name) = &self.server_name {
             builder = builder.server_name(name);
         }
@@ -143,9 +147,6 @@ impl Args {
         }
         if self.keyed {
             request.extensions_mut().insert(Keyed);
-        }
-        if self.no_key {
-            request.extensions_mut().insert(Unkeyed);
         }
         Ok(request)
     }

@@ -15,6 +15,7 @@ pub struct Handle {
     inner: payment::Handle,
     origin: Option<Arc<Origin>>,
     /// The URL that the app gave, and the one that OkHttp was redirected to before the payment got its key.
+    /// Only handles that 0.3.0 stored have them.
     redirect: Option<[String; 2]>,
 }
 
@@ -63,12 +64,7 @@ impl Handle {
         }
     }
 
-    /// For the bindings' own use: the same handle, for a request to `asked` that has become a payment at `reached`.
-    pub fn redirected(&self, asked: String, reached: String) -> Arc<Self> {
-        Arc::new(Self { redirect: Some([asked, reached]), ..Self::sent(self.inner.clone()) })
-    }
-
-    /// Where OkHttp sent the payment, if its request was to `url` and was redirected.
+    /// For a handle that 0.3.0 stored: where OkHttp sent the payment, if its request was to `url` and was redirected.
     pub fn location(&self, url: &str) -> Option<String> {
         self.redirect.clone().and_then(|[from, to]| (from == url).then_some(to))
     }

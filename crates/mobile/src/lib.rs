@@ -18,7 +18,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use http::Extensions;
 use larkwire::Timeouts;
-use larkwire::client::UntimedBody;
+use larkwire::client::{EdgeHost, UntimedBody};
 use larkwire::payment::{QUERY, Query};
 
 pub use self::call::Call;
@@ -58,6 +58,10 @@ pub struct Config {
     /// refuses.
     #[uniffi(default = false)]
     pub bypass_proxy: BypassProxy,
+    /// Hosts that the edges serve although their certificates do not name them. A request for a host that is neither
+    /// named nor listed is not processed.
+    #[uniffi(default = [])]
+    pub edge_hosts: Vec<String>,
 }
 
 impl Config {
@@ -68,6 +72,7 @@ impl Config {
         builder =
             self.pins.iter().fold(builder.bypass_proxy(self.bypass_proxy.0), |builder, pin| builder.pin(pin));
         builder = self.edges.iter().fold(builder, |builder, edge| builder.edge(edge));
+        builder = self.edge_hosts.iter().fold(builder, |builder, host| builder.edge_host(host));
         if let Some(name) = &self.server_name {
             builder = builder.server_name(name);
         }
@@ -133,13 +138,14 @@ impl Client {
     }
 
     /// For the bindings' own use: the server that `request` would go to now. It connects, and sends nothing.
-    pub async fn peer(&self, request: Request) -> Result<Peer, RequestError> {
+    /// There is none if the edge does not speak for the request's host.
+    pub async fn peer(&self, request: Request) -> Result<Option<Peer>, RequestError> {
         let (client, request) = (self.for_request()?, request.into_http(self.config.bypass_proxy)?);
-        runtime::run(async move { Ok(client.peer(&request.map(drop)).await?.into()) }).await
+        runtime::run(async move { peer::of(&client, &request.map(drop)).await }).await
     }
 
     /// For the bindings' own use: `peer`, after a question that edges answer themselves, so that a dead one is left.
-    pub async fn live_peer(&self, request: Request) -> Result<Peer, RequestError> {
+    pub async fn live_peer(&self, request: Request) -> Result<Option<Peer>, RequestError> {
         let (client, mut request) =
             (self.for_request()?, request.into_http(self.config.bypass_proxy)?.map(drop));
         let has_others = !self.edges().is_empty();
@@ -150,7 +156,7 @@ impl Client {
                 // Its failure says nothing of the app's request.
                 _ = client.send(request.clone()).await;
             }
-            Ok(client.peer(&request).await?.into())
+            peer::of(&client, &request).await
         })
         .await
     }
@@ -183,13 +189,18 @@ impl Client {
     /// Makes a new payment's handle, also if the request has an old one. Store it, then send the request with it.
     pub async fn prepare(&self, request: Request) -> Result<Arc<Handle>, RequestError> {
         let (client, mut request) = (self.for_request()?, request.into_http(self.config.bypass_proxy)?);
-        // The handle keeps the extensions. Of this request's own, only the timeouts are used, and only now.
-        if let Some(timeouts) = std::mem::take(request.extensions_mut()).remove::<Timeouts>() {
+        // The handle keeps the extensions. Of this request's own, only these two are used, and only now.
+        let mut own = std::mem::take(request.extensions_mut());
+        if let Some(timeouts) = own.remove::<Timeouts>() {
             request.extensions_mut().insert(timeouts);
+        }
+        if let Some(listed) = own.remove::<EdgeHost>() {
+            request.extensions_mut().insert(listed);
         }
         runtime::run(async move {
             let handle = client.prepare(&mut request).await?;
             request.extensions_mut().remove::<Timeouts>();
+            request.extensions_mut().remove::<EdgeHost>();
             Ok(Arc::new(Handle::prepared(handle, request.into_parts().0.extensions)))
         })
         .await

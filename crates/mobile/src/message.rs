@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use http::{Extensions, HeaderMap, HeaderName, HeaderValue};
-use larkwire::client::{AfterUpload, Keyed, SafeToRunLate, Status, Unkeyed};
+use larkwire::client::{AfterUpload, EdgeHost, Keyed, SafeToRunLate, Status};
 use larkwire::{Body, Timeouts};
 
 use crate::{BypassProxy, Handle, Metrics, RequestError, metrics};
@@ -35,14 +35,17 @@ pub struct Request {
     /// The handle of a payment: one from `prepare`, or one to resume from.
     #[uniffi(default = None)]
     pub handle: Option<Arc<Handle>>,
-    /// Whether a request without an idempotency key is given one, which makes it a payment. By default it is only
-    /// if its route requires a key.
+    /// Whether a request without an idempotency key is given one, which makes it a payment. By default it is not,
+    /// and a route that requires a key answers 400.
     #[uniffi(default = None)]
     pub add_key: Option<bool>,
     /// For a PUT or DELETE with no key: a copy of it does no harm if it runs after later requests. It is then sent
     /// again when its edge fails, as a read is.
     #[uniffi(default = false)]
     pub safe_to_run_late: bool,
+    /// Lists its host for this request, as `Config.edge_hosts` does for all.
+    #[uniffi(default = false)]
+    pub is_for_edges: bool,
 }
 
 /// One header.
@@ -192,10 +195,11 @@ impl Request {
         if self.safe_to_run_late {
             request.extensions_mut().insert(SafeToRunLate);
         }
-        match self.add_key {
-            Some(true) => _ = request.extensions_mut().insert(Keyed),
-            Some(false) => _ = request.extensions_mut().insert(Unkeyed),
-            None => {}
+        if self.is_for_edges {
+            request.extensions_mut().insert(EdgeHost);
+        }
+        if self.add_key == Some(true) {
+            request.extensions_mut().insert(Keyed);
         }
         Ok(request)
     }

@@ -2,7 +2,9 @@
 
 use std::sync::Weak;
 
-use larkwire::client::{self, CheckPeer};
+use larkwire::client::{self, CheckPeer, ForeignHost};
+
+use crate::RequestError;
 
 /// The server at the other end of a connection.
 #[derive(Clone, PartialEq, Eq, uniffi::Record)]
@@ -32,6 +34,18 @@ impl From<client::Peer> for Peer {
             port: peer.address.port().into(),
             certificates: peer.certificates.iter().map(|certificate| certificate.to_vec()).collect(),
         }
+    }
+}
+
+/// The server that `request` would go to, unless that is an edge which does not speak for its host.
+pub(crate) async fn of(
+    client: &larkwire::Client,
+    request: &http::Request<()>,
+) -> Result<Option<Peer>, RequestError> {
+    match client.peer(request).await {
+        Ok(peer) => Ok(Some(peer.into())),
+        Err(error) if error.cause().is::<ForeignHost>() => Ok(None),
+        Err(error) => Err(error.into()),
     }
 }
 

@@ -49,26 +49,34 @@ suspend fun release(name: String) = client.send(Request("$URL/release/$name"))
 
 fun request(path: String): okhttp3.Request.Builder = okhttp3.Request.Builder().url(URL + path)
 
-fun payment(path: String): okhttp3.Request.Builder = request(path).post(RequestBody.create(null, "12.50"))
+fun payment(path: String): okhttp3.Request.Builder =
+    request(path).post(RequestBody.create(null, "12.50")).marked(LarkwireInterceptor.Kind.PAYMENT)
 
 fun okhttp3.Request.Builder.text(): String = okHttp.newCall(build()).execute().body()!!.string()
 
+private val suites = listOf(
+    ::binding,
+    ::interceptor,
+    ::besidePlainOkHttp,
+    ::paymentsThroughOkHttp,
+    ::eventsThroughOkHttp,
+    ::repeatsThroughOkHttp,
+    ::trustThroughOkHttp,
+    ::hostsThroughOkHttp,
+    ::bodiesThroughOkHttp,
+    ::answersThroughOkHttp,
+    ::uploadsThroughOkHttp,
+    ::declarationsThroughOkHttp,
+    ::followUpsThroughOkHttp,
+    ::stacksThroughOkHttp,
+    ::paymentSample,
+    ::renewalThroughOkHttp,
+)
+
+/** SUITES is a pattern for the names of those to run. */
 fun main(): Unit = runBlocking {
-    binding()
-    interceptor()
-    besidePlainOkHttp()
-    paymentsThroughOkHttp()
-    eventsThroughOkHttp()
-    repeatsThroughOkHttp()
-    trustThroughOkHttp()
-    bodiesThroughOkHttp()
-    answersThroughOkHttp()
-    uploadsThroughOkHttp()
-    lookalikesThroughOkHttp()
-    followUpsThroughOkHttp()
-    stacksThroughOkHttp()
-    paymentSample()
-    renewalThroughOkHttp()
+    val wanted = Regex(System.getenv("SUITES").orEmpty())
+    suites.filter { wanted.containsMatchIn(it.name) }.forEach { it() }
     // OkHttp 3's threads would keep the process for a minute.
     exitProcess(if (failures == 0) 0 else 1)
 }

@@ -1,7 +1,6 @@
 // What the interceptor's own guards must leave as it is: uploads, statuses, closing, resuming and retrying.
 import java.io.IOException
 import java.net.ProtocolException
-import java.util.UUID
 import java.util.concurrent.TimeUnit
 import kotlin.concurrent.thread
 import kotlin.test.assertEquals
@@ -64,13 +63,10 @@ suspend fun answersThroughOkHttp() {
         }
     }
 
-    val keying: Settings = {
-        addInterceptor { it.proceed(it.request().newBuilder().header("Idempotency-Key", "${UUID.randomUUID()}").build()) }
-    }
     test("a handle is sent and resumed through an interceptor that draws keys") { name ->
         val handle = client.prepare(larkwire.Request("$edge/pay/$name", "POST"))
         for (each in listOf(handle, Handle.parse(handle.stored()))) {
-            assertEquals("200 paid 12.50", ours(settings = keying).fetch(post("/pay/$name").tag(Handle::class.java, each)))
+            assertEquals("200 paid 12.50", ours { addInterceptor(keying) }.fetch(post("/pay/$name").tag(Handle::class.java, each)))
         }
         assertEquals(1, count(name))
     }
@@ -81,7 +77,7 @@ suspend fun answersThroughOkHttp() {
         assertEquals(0, count(name))
     }
 
-    // OkHttp 3 has no one-shot bodies, follows no POST's 307, and shows no trust manager.
+    // OkHttp 3 has no one-shot bodies, and shows no trust manager.
     if (isOkHttp3) return
     val careful = logging { RequestBody::class.java.getMethod("isOneShot").invoke(it) == false }
     same("a long one-shot upload is whole beside a logger", "200 9000000", careful, isTaken = false) {
@@ -89,11 +85,6 @@ suspend fun answersThroughOkHttp() {
     }
     test("a long one-shot upload that an interceptor has used up fails") { name ->
         assertFailsWith<ProtocolException> { ours(settings = logging { true }).fetch(get("/open/upload/$name").post(OneShot(90))) }
-    }
-    test("a retry of a POST that was redirected to a payment gets its receipt") { name ->
-        val twice: Settings = { addInterceptor { it.proceed(it.request()).close().run { it.proceed(it.request()) } } }
-        assertEquals("200 paid 12.50", ours(settings = twice).fetch(post("/open/moved-to-payment/$name")))
-        assertEquals(1, count(name))
     }
     for (way in listOf("silent", "cut")) {
         test("a handshake over TCP that is $way is no refusal, and no acceptance") { name ->

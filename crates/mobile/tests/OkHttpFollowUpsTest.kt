@@ -3,10 +3,12 @@ import java.net.InetAddress
 import java.net.ServerSocket
 import java.util.UUID
 import java.util.concurrent.TimeUnit
+import kotlin.test.assertContains
 import kotlin.test.assertEquals
 import kotlin.test.assertIs
 import kotlinx.coroutines.runBlocking
 import larkwire.Client
+import larkwire.Handle
 import larkwire.LarkwireInterceptor
 import larkwire.LarkwireInterceptor.Kind
 import larkwire.RequestException
@@ -34,20 +36,26 @@ suspend fun followUpsThroughOkHttp() {
         assertEquals(2, count(name))
     }
 
-    val refresh = refreshing { post("/open/token/valid", "refresh").build() }
-    val keying = Interceptor { it.proceed(it.request().newBuilder().header("Idempotency-Key", "${UUID.randomUUID()}").build()) }
-    val firstToken = Interceptor { it.proceed(post("/open/first/token/valid", "hello").build()).close().run { it.proceed(it.request()) } }
-    val refreshes = mapOf<String, Settings>(
-        "has its route's key" to { addInterceptor(refreshing { post("/token/valid", "refresh").build() }) },
-        "has a drawn key" to { addInterceptor(refresh).addInterceptor(keying) },
-        "is the call's second" to { addInterceptor(firstToken).addInterceptor(refresh) },
-    )
-    for ((token, settings) in refreshes) {
-        test("a payment is sent again after a 401 and a token request that $token") { name ->
-            assertEquals("200 paid 12.50" to 1, ours(settings = settings).fetch(post("/guarded/$name")) to count(name))
-        }
+    val refresh = refreshing { post("/open/token/valid", "refresh").marked(Kind.REPEATABLE).build() }
+    test("a write is sent again after a 401 and a token request that is REPEATABLE") { name ->
+        assertEquals("200 paid 12.50" to 1, ours { addInterceptor(refresh) }.fetch(post("/open/guarded/$name")) to count(name))
     }
-
+    test("a 401 gives a write's place to no other") { name ->
+        for (other in listOf(post("/open/v2/pay/$name"), post("/open/pay-and-refuse/$name", "cents=1250"))) {
+            doubtOf { ours(settings = again { other.build() }).fetch(post("/open/pay-and-refuse/$name")) }
+        }
+        assertEquals(2, count(name))
+    }
+    test("nor its key") { name ->
+        val keyed = Interceptor { it.proceed(it.request().newBuilder().header("Idempotency-Key", name).build()) }
+        val inheriting = refreshing { it.rewritten("/token/valid?of=$name", "refresh") }
+        assertIs<RequestException.NotProcessed>(outcomeOf { ours { addInterceptor(keyed).addInterceptor(inheriting) }.fetch(post("/guarded/$name")) })
+        assertEquals("200 paid 12.50", ours { addInterceptor(keyed).addInterceptor(refreshingInItsOwnCall) }.fetch(post("/guarded/$name")))
+    }
+    test("a 401 that is cut short gives nothing back") { name ->
+        doubtOf { ours { again { it }(); freshToken() }.fetch(post("/open/cut-refusal/$name")) }
+        assertEquals(1, count(name))
+    }
     test("a payment that has timed out is not sent in another form after a 401") { name ->
         val olderForm = Interceptor { chain ->
             runCatching { chain.withReadTimeout(3, TimeUnit.SECONDS).proceed(chain.request()) }
@@ -68,8 +76,28 @@ suspend fun followUpsThroughOkHttp() {
     test("a 307 is followed although a network interceptor adds to each query") { name ->
         assertEquals("200 paid 12.50" to 1, ours { addNetworkInterceptor(signing) }.fetch(post("/open/moved/$name")) to count(name))
     }
-    test("a retry after a 307 and a 401 runs once") { name ->
-        assertEquals("200 paid 12.50" to 1, ours { addInterceptor(refresh) }.fetch(post("/open/moved-to/$name?/open/guarded/$name")) to count(name))
+    test("after a 307 the authenticator answers a 401, and the first request is never sent again") { name ->
+        val request = post("/open/moved-to/$name?/open/guarded/$name")
+        assertEquals("200 paid 12.50" to 1, ours(settings = freshToken).fetch(request) to count(name))
+        doubtOf { ours { addInterceptor(refresh) }.fetch(post("/open/pay-and-go/first-$name?/open/guarded/$name")) }
+        assertEquals(1 to 1, count("first-$name") to count(name))
+    }
+    test("a redirect makes no payment") { name ->
+        assertContains(ours().fetch(post("/open/moved-to/$name?/pay/$name")), "400 no_key")
+        doubtOf { ours(settings = again { it }).fetch(post("/open/pay-and-go/first-$name?/pay/$name")) }
+        assertEquals(1 to 0, count("first-$name") to count(name))
+    }
+    for (host in listOf(edge, "https://backup.test")) {
+        test("a handle that 0.3.0 stored for a POST that was redirected to $host is resumed there") { name ->
+            val asked = "$edge/open/pay-and-go/first-$name"
+            val payment = larkwire.Request("$host/pay/$name", "POST", body = "12.50".toByteArray(), addKey = true)
+            val urls = listOf(asked, payment.url).joinToString("@") { url -> url.toByteArray().joinToString("") { "%02x".format(it) } }
+            val handle = Handle.parse("${client.send(payment).head.handle!!.stored()}@$urls@")
+            val call = ours(settings = again { it }).newCall(post("/").url(asked).tag(handle).build())
+            assertEquals("paid 12.50", call.execute().body()!!.string())
+            assertEquals(handle.stored(), shared.handle(call).stored())
+            assertEquals(0 to 1, count("first-$name") to count(name))
+        }
     }
     test("a retry with another query does not get the 307 of the first") { name ->
         val http = ours(settings = again { it.newBuilder().url("$edge/open/moved-to/$name?/open/pay/other-$name").build() })

@@ -3,21 +3,22 @@ import java.io.IOException
 import java.util.UUID
 import java.util.concurrent.TimeUnit
 import kotlin.concurrent.thread
+import kotlin.test.assertContains
 import kotlin.test.assertEquals
 import kotlin.test.assertFailsWith
 import kotlin.test.assertIs
 import kotlin.test.assertNotNull
 import kotlin.test.assertNull
 import kotlinx.coroutines.runBlocking
-import larkwire.Cause
 import larkwire.Client
 import larkwire.Handle
 import larkwire.LarkwireException
 import larkwire.LarkwireInterceptor
 import larkwire.LarkwireInterceptor.Kind
-import larkwire.PaymentStatus
 import larkwire.RequestException
 import okhttp3.*
+
+val NOTHING: RequestBody = RequestBody.create(null, "")
 
 private class Declined : IOException()
 
@@ -28,6 +29,21 @@ fun Request.Builder.resuming(handle: Handle) = tag(Handle::class.java, Handle.pa
 private fun Request.at(change: HttpUrl.Builder.() -> Unit) = newBuilder().url(url().newBuilder().apply(change).build()).build()
 
 fun Request.saying(body: String) = newBuilder().post(RequestBody.create(null, body)).build()
+
+fun Request.rewritten(path: String, body: String) = saying(body).newBuilder().url(edge + path).build()
+
+/** Sends [request] of the app's request before that. */
+fun first(request: (Request) -> Request): Settings = {
+    addInterceptor { it.proceed(request(it.request())).close().run { it.proceed(it.request()) } }
+}
+
+val keying = Interceptor { it.proceed(it.request().newBuilder().header("Idempotency-Key", "${UUID.randomUUID()}").build()) }
+
+/** A network interceptor that changes the Host header of requests for [action]. */
+fun otherHostFor(action: String) = Interceptor {
+    val isIt = action in it.request().url().pathSegments()
+    it.proceed(if (isIt) it.request().newBuilder().header("Host", "backup.test").build() else it.request())
+}
 
 /** The handle of the unknown outcome that [block] must end with. */
 fun doubtOf(block: () -> Unit): Handle? {
@@ -55,6 +71,13 @@ fun refreshing(tokenRequest: (Request) -> Request) = Interceptor { chain ->
     chain.proceed(chain.request().newBuilder().header("Authorization", token.body()!!.string()).build())
 }
 
+val refreshingInItsOwnCall = Interceptor { chain ->
+    val response = chain.proceed(chain.request())
+    if (response.code() != 401) return@Interceptor response
+    response.close()
+    chain.proceed(chain.request().newBuilder().header("Authorization", request("/open/token/valid").post(NOTHING).text()).build())
+}
+
 suspend fun repeatsThroughOkHttp() {
     val changes = mapOf<String, (Request) -> Request>(
         "host" to { it.at { host("backup.test") } },
@@ -64,8 +87,8 @@ suspend fun repeatsThroughOkHttp() {
     )
     val marks = mapOf<String, (String) -> Request.Builder>(
         "a tag" to { post("/open$it").marked(Kind.PAYMENT) },
-        "its route's key" to { post(it) },
         "its own key" to { post("/open$it").header("Idempotency-Key", "${UUID.randomUUID()}") },
+        "a handle" to { post(it).tag(runBlocking { prepared(it) }) },
         "no key" to { post("/open$it") },
     )
     for ((part, change) in changes) {
@@ -78,13 +101,13 @@ suspend fun repeatsThroughOkHttp() {
         }
     }
     test("a write in doubt stops a retry that has changed altogether") { name ->
-        doubtOf { ours(settings = again { post("/v2/pay/$name", "12.50 at 2").build() }).fetch(post("/crash/$name")) }
+        doubtOf { ours(settings = again { post("/open/v2/pay/$name", "12.50 at 2").build() }).fetch(post("/open/crash/$name")) }
         assertEquals(1, count(name))
     }
     test("two interceptors share what one call has sent") { name ->
         val backup = LarkwireInterceptor(Client(config)) { it.host() == "backup.test" }
         val main = LarkwireInterceptor(client) { it.host() != "backup.test" }
-        doubtOf { ours(main) { again(changes.getValue("host"))(); addInterceptor(backup) }.fetch(post("/crash/$name")) }
+        doubtOf { ours(main) { again(changes.getValue("host"))(); addInterceptor(backup) }.fetch(post("/open/crash/$name")) }
         assertEquals(1, count(name))
     }
     test("a PUT is repeated only if it is tagged so") { name ->
@@ -92,17 +115,75 @@ suspend fun repeatsThroughOkHttp() {
         assertEquals("500 failed" to 1, ours(settings = again { it }).fetch(put) to count(name))
         assertEquals("500 failed" to 3, ours(settings = again { it }).fetch(put.marked(Kind.REPEATABLE)) to count(name))
     }
-    test("payments with keys of their own each run") { name ->
-        val outbox = Interceptor { chain ->
-            repeat(2) { chain.proceed(post("/pay/$name").header("Idempotency-Key", "${UUID.randomUUID()}").build()).close() }
+    for (route in listOf("", "/open")) for (drawsKeys in listOf(false, true)) {
+        val withKeys: Settings = { if (drawsKeys) addInterceptor(keying) }
+        val expected = if (route == "" && !drawsKeys) 0 else 1
+        test("a success is not repeated with another path and body ($route, drawn keys: $drawsKeys)") { name ->
+            val http = ours { again { it.rewritten("$route/v2/pay/$name", "12.50 at 2") }(); withKeys() }
+            val result = runCatching { http.fetch(post("$route/v1/pay/$name")) }
+            if (expected == 0) assertContains(result.getOrThrow(), "400 no_key") else assertNull(doubtOf { result.getOrThrow() })
+            assertEquals(expected, count(name))
+        }
+    }
+    test("a call has one write, whichever comes first and whatever their keys") { name ->
+        val other = first { post("/open/other/pay/$name", "refresh").build() }
+        val twoKeys: Settings = { other(); addInterceptor(keying) }
+        val repeatableWithKey: Settings = { first { post("/open/other/pay/$name", "refresh").marked(Kind.REPEATABLE).build() }(); addInterceptor(keying) }
+        for (settings in listOf(other, twoKeys, repeatableWithKey)) {
+            val outcome = assertIs<RequestException.OutcomeUnknown>(outcomeOf { ours(settings = settings).fetch(post("/open/pay/own-$name")) })
+            assertContains(outcome.reason, "a call of its own")
+            assertNull(outcome.handle)
+        }
+        assertEquals(3 to 0, count(name) to count("own-$name"))
+    }
+    test("writes that are REPEATABLE go beside it, and a call in which one has run is in doubt") { name ->
+        val token = first { post("/open/token/valid", "refresh").marked(Kind.REPEATABLE).build() }
+        assertEquals("200 paid 12.50", ours(settings = token).fetch(post("/open/pay/$name")))
+        doubtOf { ours { token(); addNetworkInterceptor(otherHostFor("pay")) }.fetch(post("/open/pay/$name")) }
+        assertEquals(1, count(name))
+    }
+    test("a write that was not processed gives its place back") { name ->
+        val unreachable = LarkwireInterceptor(Client(config.copy(pins = listOf(WRONG_PIN)))) { it.host() == "backup.test" }
+        val main = LarkwireInterceptor(client) { it.host() != "backup.test" }
+        val backupFirst: Settings = { again { it }(); var pass = 0; addInterceptor { it.proceed(if (pass++ == 0) it.request().at { host("backup.test") } else it.request()) } }
+        assertEquals("200 paid 12.50", ours(main) { backupFirst(); addInterceptor(unreachable) }.fetch(post("/open/pay/$name")))
+        assertEquals("200 paid 7", ours(settings = again { post("/open/pay/$name", "7").build() }).fetch(post("/pay/$name")))
+        assertEquals(2, count(name))
+    }
+    test("an interceptor's own write is not answered with the response to its last") { name ->
+        val twice = Interceptor { chain ->
+            repeat(2) { chain.proceed(post("/open/pay/$name").build()).body()!!.string() }
             chain.proceed(chain.request())
         }
-        assertEquals("200 2", ours { addInterceptor(outbox) }.fetch(get("/count/$name")))
+        doubtOf { ours { addInterceptor(twice) }.fetch(get("/count/$name")) }
+        assertEquals(1, count(name))
+    }
+    test("OkHttp's own retry after a 503 gets that 503") { name ->
+        assertEquals("503 " to 1, ours().fetch(post("/open/pay-and-stall/$name")) to count(name))
+    }
+    test("a key that an interceptor adds holds for later passes, and gives the call no handle") { name ->
+        val call = ours { again { it.newBuilder().header("Authorization", "fresh").build() }(); addInterceptor(keying) }
+            .newCall(post("/guarded-crash/$name").build())
+        assertNull(doubtOf { call.execute() })
+        assertNull(shared.handle(call))
+        var pass = 0
+        val numbering = Interceptor { it.proceed(it.request().newBuilder().header("Idempotency-Key", "$name-${pass++}").build()) }
+        assertEquals("200 paid 12.50", ours { freshToken(); addNetworkInterceptor(numbering) }.fetch(post("/guarded/b-$name")))
+        assertEquals(2 to listOf("$name-0"), pass to recordsOf("b-$name").map { it.key })
+    }
+    test("a write that is left to OkHttp for a setting has the call's one place too") { name ->
+        val http = ours { again { it }(); protocols(listOf(Protocol.HTTP_1_1)) }
+        doubtOf { http.fetch(post("/open/fail/$name")) }
+        assertEquals(1, count(name))
+        assertEquals("200 paid 12.50", ours { freshToken(); protocols(listOf(Protocol.HTTP_1_1)) }.fetch(post("/open/guarded/$name")))
+    }
+    test("a call that is all for other hosts is as in plain OkHttp") { name ->
+        assertEquals("500 failed" to 2, ours(LarkwireInterceptor(client) { false }, again { it }).fetch(post("/open/fail/$name")) to count(name))
     }
 
     for (route in listOf("", "/open")) {
         test("a payment's 307 goes to the app, and its handle stays that of the app's request ($route)") { name ->
-            val request = post("$route/moved/$name").marked(Kind.PAYMENT)
+            val request = pay("$route/moved/$name")
             val response = ours(settings = again { it }).newCall(request.build()).execute().apply { close() }
             assertEquals(307 to "../pay/$name", response.code() to response.header("Location"))
             assertEquals(0, count(name))
@@ -112,43 +193,23 @@ suspend fun repeatsThroughOkHttp() {
         assertEquals("307 ", ours().fetch(post("/open/pay-and-move/$name").marked(Kind.PAYMENT)))
         assertEquals(1, count(name))
     }
-    test("a failure has the handle of the app's request, and never another's") { name ->
-        val report = again { post("/crash/report-$name", "sent").marked(Kind.REPEATABLE).build() }
-        assertNull(doubtOf { ours(settings = report).fetch(post("/open/pay/keyless-$name")) })
-        val handle = doubtOf { ours(settings = report).fetch(post("/pay/$name")) }
-        assertEquals("200 paid 12.50" to 1, ours().fetch(post("/pay/$name").resuming(handle!!)) to count(name))
-    }
     test("tags count with or without their class") { name ->
         val handle = assertNotNull(doubtOf { ours().fetch(post("/open/crash/$name").tag(Kind.PAYMENT)) })
         doubtOf { ours().fetch(post("/open/crash/$name").tag(handle)) }
         assertEquals(1, count(name))
     }
 
-    val inheriting = { request: Request -> request.saying("refresh").at { encodedPath("/open/token/valid") } }
-    test("a token request that is built from a payment does not take its key") { name ->
-        val http = ours { addInterceptor(refreshing(inheriting)) }
-        val handle = prepared("/guarded/$name")
-        assertEquals("200 paid 12.50", http.fetch(post("/guarded/$name").tag(Handle::class.java, handle)))
-        assertEquals("200 paid 12.50", http.fetch(post("/guarded/$name").header("Idempotency-Key", name)))
-        assertEquals(2, count(name))
-    }
-    test("a request that may or may not be the payment does not get its handle") { name ->
-        val handle = prepared("/pay/$name")
-        val early = Interceptor { it.proceed(inheriting(it.request())).close().run { it.proceed(it.request()) } }
-        val outcome = outcomeOf { ours { addInterceptor(early) }.fetch(post("/pay/$name").tag(Handle::class.java, handle)) }
-        assertEquals(Cause.INVALID_REQUEST, assertIs<RequestException.NotProcessed>(outcome).kind)
-        assertIs<PaymentStatus.Absent>(client.status(handle, larkwire.Request("$edge/pay/$name")))
-    }
     test("a resumed payment that is refused stays in doubt, whatever follows") { name ->
         val handle = prepared("/guarded/$name")
         val payment = post("/guarded/$name").resuming(handle)
-        val refused = refreshing { post("/open/token/expired", "refresh").build() }
+        val byPost = refreshing { post("/open/token/valid", "refresh").build() }
+        val byGet = refreshing { get("/account/$name").build() }
         val ownException = Interceptor { it.proceed(it.request()).close().run { throw Declined() } }
-        val tokenFirst = Interceptor { it.proceed(post("/open/token/expired", "refresh").build()) }
-        for (later in listOf(refused, ownException, tokenFirst)) {
+        val tokenFirst = Interceptor { it.proceed(get("/account/$name").build()) }
+        for (later in listOf(byPost, byGet, ownException, tokenFirst)) {
             assertEquals(handle.key(), doubtOf { ours().newBuilder().addInterceptor(later).build().fetch(payment) }?.key())
         }
-        assertEquals("200 paid 12.50", ours().newBuilder().addInterceptor(refreshing(inheriting)).build().fetch(payment))
+        assertEquals("200 paid 12.50", ours().newBuilder().addInterceptor(refreshingInItsOwnCall).build().fetch(payment))
     }
     test("a POST that OkHttp has sent is never reported as not processed") { name ->
         val mistrustful = LarkwireInterceptor(Client(config.copy(pins = listOf(WRONG_PIN)))) { it.host() == "backup.test" }
@@ -160,22 +221,22 @@ suspend fun repeatsThroughOkHttp() {
     val declining = Interceptor { it.proceed(it.request()).close().run { throw Declined() } }
     test("other interceptors keep their exceptions, and see Larkwire's") { name ->
         for (place in listOf<Settings>({ addInterceptor(declining) }, { addNetworkInterceptor(declining) })) {
-            assertFailsWith<Declined> { ours().newBuilder().apply(place).build().fetch(post("/pay/$name")) }
+            assertFailsWith<Declined> { ours().newBuilder().apply(place).build().fetch(pay("/pay/$name")) }
         }
         var seen: Throwable? = null
         val watching = Interceptor { chain -> runCatching { chain.proceed(chain.request()) }.onFailure { seen = it }.getOrThrow() }
-        doubtOf { ours().newBuilder().addInterceptor(watching).build().fetch(post("/crash/$name")) }
+        doubtOf { ours().newBuilder().addInterceptor(watching).build().fetch(pay("/crash/$name")) }
         assertIs<LarkwireException>(seen)
     }
     test("a call that ends with the app's own exception still has its handle") { name ->
-        val call = ours { addInterceptor(declining) }.newCall(post("/pay/$name").build())
+        val call = ours { addInterceptor(declining) }.newCall(pay("/pay/$name").build())
         assertFailsWith<Declined> { call.execute() }
         assertEquals("200 paid 12.50" to 1, ours().fetch(post("/pay/$name").resuming(shared.handle(call))) to count(name))
     }
     for (way in listOf("cancelled", "interrupted", "timed out")) {
         test("a payment that is $way has its handle") { name ->
             val http = ours { callTimeout(if (way == "timed out") 3L else 0L, TimeUnit.SECONDS) }
-            val (call, caller) = http.newCall(post("/held/$name").build()) to Thread.currentThread()
+            val (call, caller) = http.newCall(pay("/held/$name").build()) to Thread.currentThread()
             val stopping = thread {
                 runBlocking { untilCount(name) }
                 if (way == "cancelled") call.cancel() else if (way == "interrupted") caller.interrupt()
@@ -189,7 +250,7 @@ suspend fun repeatsThroughOkHttp() {
     test("a payment that is cancelled before it leaves is not sent") { name ->
         repeat(20) {
             val cancelling = Interceptor { it.call().cancel().run { it.proceed(it.request()) } }
-            val outcome = outcomeOf { ours { addNetworkInterceptor(cancelling) }.fetch(post("/pay/$name")) }
+            val outcome = outcomeOf { ours { addNetworkInterceptor(cancelling) }.fetch(pay("/pay/$name")) }
             assertIs<RequestException.Cancelled>(outcome)
         }
         assertEquals(0, count(name))

@@ -1,68 +1,76 @@
-// Crosses ordinary interceptors, in each order, with each kind of payment, and checks what must hold of every call.
-// It runs a fixed sample of the stacks of one interceptor, and of two. STACKS sets the size of each.
+// Crosses interceptors, sound and unsound, with each way to declare a payment, on a route that requires a key.
+// No stack is exempt from any check of safety. Each OkHttp runs its own seeded sample, and STACKS sets its size.
 import java.io.IOException
 import java.util.UUID
 import java.util.concurrent.Callable
 import java.util.concurrent.Executors
 import kotlin.random.Random
 import kotlin.test.assertEquals
+import kotlin.test.assertTrue
 import kotlinx.coroutines.runBlocking
 import larkwire.Handle
+import larkwire.LarkwireException
 import larkwire.LarkwireInterceptor.Kind
 import larkwire.RequestException
 import okhttp3.*
 import okio.Buffer
 
-private val NOTHING = RequestBody.create(null, "")
+/** A write that the backend has acted on: a `charge` or a `token`. */
+data class Record(val kind: String, val key: String, val target: String, val body: String)
+
+fun recordsOf(name: String) = runBlocking { client.send(larkwire.Request("$URL/records/$name")) }.body.decodeToString()
+    .lines().filter(String::isNotEmpty).map { it.split(' ', limit = 4).let { (a, b, c, d) -> Record(a, b, c, d) } }
+
 private val base = plain()
 
-private enum class Body(val method: String, val content: RequestBody?) {
-    TEXT("POST", RequestBody.create(null, "12.50")), SHARED_EMPTY("POST", NOTHING), NONE("DELETE", null)
-}
+private enum class Body(val method: String, val text: String?) { TEXT("POST", "12.50"), SHARED_EMPTY("POST", ""), NONE("DELETE", null) }
 
-private enum class Mark(val isResumed: Boolean = false) {
-    ROUTE, REDIRECT_TO_ROUTE, PAYMENT, KEY, KEYING, HANDLE, RESUMED(true), OUTBOX, RESUMED_BY_OUTBOX(true)
-}
+private enum class Mark { NONE, PAYMENT, KEY, HANDLE, STORED_HANDLE }
 
-/** What goes wrong. */
+/** What crashes after it has run. */
 private enum class Fault { NONE, PAYMENT, TOKEN }
 
-private sealed interface Part
+private sealed interface Part {
+    /** It keeps the rules, so a payment must get past it. */
+    val isSound: Boolean
+}
 
-private enum class Plain : Part { RETRY, RETRY_WITH_QUERY, BACKUP_HOST, SIGNER, BASE_PATH, NEW_PATH, NEW_PATH_AFTER_401, REBUILDER }
+/** These proceed once, so they can be network interceptors too. */
+private enum class Change(override val isSound: Boolean) : Part {
+    LOGGER(true), HEADER(true), COPIER(true), REBUILDER(true), KEY(true), DRAWN_KEY(true), TAG_REPEATABLE(true), TAG_PAYMENT(true),
+    SIGNER(false), SALTER(false), BASE_PATH(false), NEW_PATH(false), OUTBOX(false), PREPARER(false),
+}
 
-private data class Token(val isFirst: Boolean, val isDerived: Boolean, val isTagged: Boolean, val isEmpty: Boolean) : Part
+private enum class Flow(override val isSound: Boolean) : Part {
+    RETRY(true), RETRY_ALWAYS(true), TOKEN_IN_ITS_OWN_CALL(true),
+    RETRY_WITH_QUERY(false), BACKUP_HOST(false), NEW_PATH_AFTER_401(false), OLDER_FORM_FIRST(false), OLDER_FORM_AFTER(false), QUEUED_FIRST(false),
+}
 
-private data class Stack(val parts: List<Part>, val place: Int, val body: Body, val mark: Mark, val fault: Fault) {
-    val token = parts.filterIsInstance<Token>().firstOrNull()
-    private val hasNewPath = Plain.NEW_PATH in parts || Plain.NEW_PATH_AFTER_401 in parts
-    private val isSigned = Plain.SIGNER in parts
-    private val rebuilder = parts.indexOf(Plain.REBUILDER)
-    private val isTokenTagged = token != null && token.isTagged && parts.indexOf(token) > rebuilder
-    private val hasTokensBody = token?.isEmpty == true && (body == Body.SHARED_EMPTY || body == Body.NONE && isSigned)
-    private val hidesMark = token != null && token.isFirst && parts.indexOf(token) < place
-    private val hidesKey = token != null && token.isFirst && token.isDerived && mark == Mark.KEYING
+private data class Token(val isFirst: Boolean, val isDerived: Boolean, val isTagged: Boolean, val isEmpty: Boolean, val isAtPayment: Boolean) : Part {
+    override val isSound get() = false
+}
 
-    /** A route gives no key to a DELETE, and OkHttp 3 follows no POST's 307. */
-    val isPayment = !(body == Body.NONE && mark <= Mark.REDIRECT_TO_ROUTE) && !(isOkHttp3 && mark == Mark.REDIRECT_TO_ROUTE)
-
-    /** The manual promises that these pay. Others may be refused. */
-    val mustPay = fault == Fault.NONE && (token == null || isTokenTagged) && !hidesKey &&
-        !(isSigned && (hasNewPath || rebuilder >= 0 || hasTokensBody)) && !(hasNewPath && body != Body.TEXT) &&
-        !(Plain.NEW_PATH_AFTER_401 in parts && (mark.isResumed || mark == Mark.REDIRECT_TO_ROUTE))
-
-    // The rest are in docs/known-issues.md. In each, Larkwire is shown the same as in a stack that must work.
-    val hidesHandle = mark >= Mark.OUTBOX && rebuilder in 0..<place
-    val mayLackHandle = hasNewPath && isSigned && mark <= Mark.REDIRECT_TO_ROUTE
-    val mayConfuseToken = hidesKey || token != null && !isTokenTagged && (
-        hasTokensBody && (isSigned || mark <= Mark.REDIRECT_TO_ROUTE || mark == Mark.KEYING || mark == Mark.PAYMENT && token.isDerived) ||
-            hasTokensBody && mark >= Mark.OUTBOX && hidesMark && !token.isDerived ||
-            token.isFirst && token.isDerived && mark == Mark.PAYMENT)
+/** [place] is that of Larkwire's interceptor among [parts]. */
+private data class Stack(
+    val parts: List<Part>,
+    val place: Int,
+    val network: Change?,
+    val hasAuthenticator: Boolean,
+    val isExpired: Boolean,
+    val body: Body,
+    val mark: Mark,
+    val fault: Fault,
+) {
+    val all = parts + listOfNotNull(network)
+    private val getsToken = !isExpired || hasAuthenticator || Flow.TOKEN_IN_ITS_OWN_CALL in parts
+    val mustPay = mark != Mark.NONE && fault != Fault.PAYMENT && getsToken && all.all { it.isSound }
 }
 
 private fun Request.replacing(old: String, new: String) = newBuilder().url(url().toString().replace(old, new)).build()
 
-private fun Request.authorized() = newBuilder().header("Authorization", "fresh").build()
+private fun Request.with(change: Request.Builder.() -> Unit) = newBuilder().apply(change).build()
+
+private fun Request.authorized() = with { header("Authorization", "fresh") }
 
 private fun retrying(change: (Request) -> Request) = Interceptor { chain ->
     try { chain.proceed(chain.request()) } catch (_: IOException) { chain.proceed(change(chain.request())) }
@@ -71,104 +79,150 @@ private fun retrying(change: (Request) -> Request) = Interceptor { chain ->
 private fun after401(chain: Interceptor.Chain, then: () -> Response): Response {
     val response = try {
         chain.proceed(chain.request())
-    } catch (failure: larkwire.LarkwireException) {
+    } catch (failure: LarkwireException) {
         if ((failure.outcome as? RequestException.OutcomeUnknown)?.kind == larkwire.Cause.UNAUTHORIZED) return then() else throw failure
     }
     return if (response.code() == 401) response.close().run { then() } else response
 }
 
-private fun rewriting(change: (Request) -> Request) = Interceptor { it.proceed(change(it.request())) }
-
-private fun signed(request: Request): Request {
-    val content = Buffer().also { request.body()?.writeTo(it) }.writeUtf8(" signed")
-    return request.newBuilder().method(request.method(), RequestBody.create(null, content.readByteArray())).build()
+private fun before(other: () -> Request) = Interceptor { chain ->
+    try { chain.proceed(other()).close() } catch (_: IOException) {}
+    chain.proceed(chain.request())
 }
 
-private fun Part.interceptor(tokenUrl: String): Interceptor = when (this) {
-    Plain.RETRY -> retrying { it }
-    Plain.RETRY_WITH_QUERY -> retrying { it.newBuilder().url(it.url().newBuilder().addQueryParameter("try", "2").build()).build() }
-    Plain.BACKUP_HOST -> retrying { it.replacing(edge, "https://backup.test") }
-    Plain.SIGNER -> rewriting(::signed)
-    Plain.BASE_PATH -> rewriting { it.replacing(edge, if (it.url().encodedPath().startsWith("/open")) "$edge/open" else "$edge/base") }
-    Plain.NEW_PATH -> rewriting { it.replacing("/v1/", "/v2/") }
-    Plain.NEW_PATH_AFTER_401 -> Interceptor { after401(it) { it.proceed(it.request().replacing("/v1/", "/v3/").authorized()) } }
-    Plain.REBUILDER -> rewriting { Request.Builder().url(it.url()).headers(it.headers()).method(it.method(), it.body()).build() }
-    is Token -> Interceptor { chain ->
-        fun withToken(): Response {
-            val request = (if (isDerived) chain.request().newBuilder() else Request.Builder()).url(tokenUrl)
-            if (isTagged) request.marked(Kind.REPEATABLE)
-            chain.proceed(request.post(if (isEmpty) NOTHING else RequestBody.create(null, "refresh")).build()).use {
-                if (it.body()!!.string() != "fresh") throw IOException("no token")
-            }
-            return chain.proceed(chain.request().authorized())
+/** One purchase, through one stack. */
+private class Purchase(val stack: Stack) {
+    val order = UUID.randomUUID().toString()
+    val path = "/v1/${if (stack.fault == Fault.PAYMENT) "guarded-crash" else "guarded"}/$order"
+    private val outbox by lazy(::prepare)
+
+    private fun prepare() = runBlocking { prepared(path) }
+
+    private fun olderForm() = post("/v0/guarded/$order", "cents=1250").build().authorized()
+
+    private fun Change.of(request: Request): Request = when (this) {
+        Change.LOGGER -> request.also { it.body()?.writeTo(Buffer()) }
+        Change.HEADER -> request.with { header("X-Signature", "${UUID.randomUUID()}") }
+        Change.COPIER -> request.withContent { it }
+        Change.REBUILDER -> Request.Builder().url(request.url()).headers(request.headers()).method(request.method(), request.body()).build()
+        Change.KEY -> request.with { header("Idempotency-Key", "theirs-$order") }
+        Change.DRAWN_KEY -> request.with { header("Idempotency-Key", "${UUID.randomUUID()}") }
+        Change.TAG_REPEATABLE -> request.with { marked(Kind.REPEATABLE) }
+        Change.TAG_PAYMENT -> request.with { marked(Kind.PAYMENT) }
+        Change.SIGNER -> request.withContent { "$it signed" }.with { removeHeader("Content-Length") }
+        Change.SALTER -> request.withContent { "$it ${UUID.randomUUID()}" }.with { removeHeader("Content-Length") }
+        Change.BASE_PATH -> request.replacing("/v1/", "/base/v1/")
+        Change.NEW_PATH -> request.replacing("/v1/", "/v2/")
+        Change.OUTBOX -> request.with { resuming(outbox) }
+        Change.PREPARER -> request.with { tag(Handle::class.java, prepare()) }
+    }
+
+    private fun Token.fetch(chain: Interceptor.Chain): Response {
+        val own = "$edge/open/${if (stack.fault == Fault.TOKEN) "crash/token-$order" else "token/valid"}?of=$order"
+        val request = (if (isDerived) chain.request().newBuilder() else Request.Builder()).url(if (isAtPayment) edge + path else own)
+        if (isTagged) request.marked(Kind.REPEATABLE)
+        chain.proceed(request.post(if (isEmpty) NOTHING else RequestBody.create(null, "refresh")).build()).use {
+            if (it.body()!!.string() != "fresh") throw IOException("no token")
         }
-        if (isFirst) withToken() else after401(chain, ::withToken)
+        return chain.proceed(chain.request().authorized())
+    }
+
+    private fun Part.interceptor(): Interceptor = when (this) {
+        is Change -> rewriting { of(it) }
+        is Token -> Interceptor { if (isFirst) fetch(it) else after401(it) { fetch(it) } }
+        Flow.RETRY -> retrying { it }
+        Flow.RETRY_ALWAYS -> Interceptor { before(it::request).intercept(it) }
+        Flow.TOKEN_IN_ITS_OWN_CALL -> Interceptor {
+            after401(it) { it.proceed(it.request().with { header("Authorization", request("/open/token/valid").post(NOTHING).text()) }) }
+        }
+        Flow.RETRY_WITH_QUERY -> retrying { it.with { url(it.url().newBuilder().addQueryParameter("try", "2").build()) } }
+        Flow.BACKUP_HOST -> retrying { it.replacing(edge, "https://backup.test") }
+        Flow.NEW_PATH_AFTER_401 -> Interceptor { after401(it) { it.proceed(it.request().replacing("/v1/", "/v3/").authorized()) } }
+        Flow.OLDER_FORM_FIRST -> before(::olderForm)
+        Flow.OLDER_FORM_AFTER -> Interceptor { chain ->
+            try { chain.proceed(chain.request()).close() } catch (_: IOException) {}
+            chain.proceed(olderForm())
+        }
+        Flow.QUEUED_FIRST -> before { post("/v1/pay/queued-$order?of=$order", "9.00").resuming(prepare()).build() }
+    }
+
+    private val http = base.newBuilder().apply {
+        stack.parts.map { it.interceptor() }.toMutableList().apply { add(stack.place, shared) }.forEach(::addInterceptor)
+        stack.network?.let { addNetworkInterceptor(it.interceptor()) }
+        if (stack.hasAuthenticator) authenticator { _, it -> it.request().takeIf { it.header("Authorization") == null }?.authorized() }
+    }.build()
+
+    private fun newRequest(handle: Handle?): Request = get(path).apply {
+        method(stack.body.method, if (stack.body == Body.SHARED_EMPTY) NOTHING else stack.body.text?.let { RequestBody.create(null, it) })
+        if (!stack.isExpired) header("Authorization", "fresh")
+        if (stack.mark == Mark.PAYMENT) marked(Kind.PAYMENT)
+        if (stack.mark == Mark.KEY) header("Idempotency-Key", order)
+        tag(Handle::class.java, handle)
+    }.build()
+
+    var hasCharged = false
+
+    /** Pays, and tries again as the manual allows. It says what is wrong, if anything is. */
+    fun flaw(): String? {
+        var stored = if (stack.mark >= Mark.HANDLE) prepare() else null
+        if (stack.mark == Mark.STORED_HANDLE) stored = Handle.parse(stored!!.stored())
+        repeat(2) {
+            val call = http.newCall(newRequest(stored))
+            val result = runCatching { call.execute().use { "${it.code()} ${it.body()!!.string()}" } }
+            val outcome = generateSequence(result.exceptionOrNull()) { it.cause }.firstOrNull { it is RequestException }
+            val handles = listOfNotNull((outcome as? RequestException.OutcomeUnknown)?.handle, shared.handle(call))
+            val records = recordsOf(order)
+            val charge = records.firstOrNull { it.kind == "charge" }
+            val appsKey = stored?.key() ?: order.takeIf { stack.mark == Mark.KEY }
+            hasCharged = charge != null
+            val flaw = when {
+                result.exceptionOrNull().let { it != null && it !is IOException } -> "it threw"
+                records.count { it.kind == "charge" } > 1 -> "it charged twice"
+                charge != null && outcome is RequestException.NotProcessed -> "it denied a charge"
+                result.getOrNull() == "200 fresh" -> "it got the token's answer"
+                stack.mark == Mark.NONE -> "it has a handle".takeIf { handles.isNotEmpty() }
+                records.any { it != charge } -> "another write left a payment's call"
+                charge != null && (charge.target != path || charge.body != stack.body.text.orEmpty()) -> "it charged in another form"
+                (handles.map(Handle::key) + listOfNotNull(appsKey, charge?.key)).distinct().size > 1 -> "it has the wrong key or handle"
+                charge != null && handles.size != (if (outcome is RequestException.OutcomeUnknown) 2 else 1) -> "it lacks its handle"
+                stack.mustPay && result.getOrNull()?.startsWith("200 paid") != true -> "it did not pay"
+                else -> null
+            }
+            if (flaw != null) return "$flaw: $stack: $result"
+            stored = handles.firstOrNull()?.let { Handle.parse(it.stored()) } ?: stored
+            // A new call is a new purchase if its key comes from an interceptor, unless nothing ran.
+            val isKeyedByOthers = stack.mark == Mark.NONE && (Change.KEY in stack.all || Change.DRAWN_KEY in stack.all)
+            if (isKeyedByOthers && outcome !is RequestException.NotProcessed) return null
+        }
+        return null
     }
 }
 
-private fun keysOf(name: String) = okHttp.fetch(get("/keys/$name")).substringAfter(' ').lines().filter(String::isNotEmpty)
-
-/** Makes the call, and says what is wrong with it. */
-private fun Stack.flaw(): String? {
-    val name = UUID.randomUUID().toString()
-    val path = "/v1/${if (fault == Fault.PAYMENT) "guarded-crash" else "guarded"}/$name"
-    val request = get(if (mark == Mark.REDIRECT_TO_ROUTE) "/open/v1/moved-to/$name?$path" else path).method(body.method, body.content)
-    if (token == null && Plain.NEW_PATH_AFTER_401 !in parts) request.header("Authorization", "fresh")
-    var stored = if (mark >= Mark.HANDLE) runBlocking { prepared(path) } else null
-    val tokenUrl = "$edge/${if (fault == Fault.TOKEN) "crash/token-$name" else "token/valid"}?of=token-$name"
-    val interceptors = parts.map { it.interceptor(tokenUrl) }.toMutableList().apply { add(place, shared) }
-    when (mark) {
-        Mark.ROUTE, Mark.REDIRECT_TO_ROUTE -> {}
-        Mark.PAYMENT -> request.marked(Kind.PAYMENT)
-        Mark.KEY -> request.header("Idempotency-Key", name)
-        Mark.KEYING -> interceptors.add(0, rewriting { it.newBuilder().header("Idempotency-Key", name).build() })
-        Mark.HANDLE, Mark.RESUMED -> request.tag(Handle::class.java, stored)
-        // After Larkwire's, if that comes first.
-        Mark.OUTBOX, Mark.RESUMED_BY_OUTBOX ->
-            interceptors.add(if (place == 0) 1 else 0, rewriting { it.newBuilder().tag(Handle::class.java, stored).build() })
-    }
-    val http = base.newBuilder().apply { interceptors.forEach(::addInterceptor) }.build()
-    if (mark.isResumed) {
-        runCatching { http.fetch(request) }
-        stored = Handle.parse(stored!!.stored())
-        if (mark == Mark.RESUMED) request.tag(Handle::class.java, stored)
-    }
-    val call = http.newCall(request.build())
-    val result = runCatching { call.execute().use { "${it.code()} ${it.body()!!.string()}" } }
-    val outcome = generateSequence(result.exceptionOrNull()) { it.cause }.firstOrNull { it is RequestException }
-    val handle = (outcome as? RequestException.OutcomeUnknown)?.handle ?: shared.handle(call).takeIf { outcome == null }
-    val (charges, tokens) = keysOf(name) to keysOf("token-$name")
-    val flaw = when {
-        result.exceptionOrNull().let { it != null && it !is IOException } -> "it threw"
-        charges.size > 1 -> "it charged twice"
-        charges.isNotEmpty() && outcome is RequestException.NotProcessed -> "it denied a charge"
-        result.getOrNull() == "200 fresh" -> "it got the token's answer"
-        !mayConfuseToken && tokens.any { it in listOf(name, stored?.key(), handle?.key()) } -> "the token request has its key"
-        charges.isNotEmpty() && result.isFailure && handle?.key() != charges[0] && !(mayLackHandle && handle == null) -> "it lacks its handle"
-        mustPay && (charges.isEmpty() || result.getOrNull()?.startsWith("200 paid") != true) -> "it did not pay"
-        else -> null
-    }
-    return flaw?.let { "$it: $this: $result" }
+private fun Random.part(): Part = when (nextInt(6)) {
+    0 -> Token(nextBoolean(), nextBoolean(), nextBoolean(), nextBoolean(), nextInt(4) == 0)
+    1, 2 -> Flow.entries.random(this)
+    else -> Change.entries.random(this)
 }
 
-private fun stacks(): List<Stack> {
-    val both = listOf(false, true)
-    val tokens = both.flatMap { a -> both.flatMap { b -> both.flatMap { c -> both.map { Token(a, b, c, it) } } } }
-    val parts: List<Part> = Plain.entries + tokens
-    val answers401 = { part: Part -> part is Token || part == Plain.NEW_PATH_AFTER_401 }
-    val pairs = parts.flatMap { first -> (parts - first).map { listOf(first, it) } }.filterNot { it.all(answers401) }
-    fun crossed(list: List<Part>) = (0..list.size).flatMap { place ->
-        Body.entries.flatMap { body -> Mark.entries.flatMap { mark -> Fault.entries.map { Stack(list, place, body, mark, it) } } }
-    }.filter { (it.fault != Fault.TOKEN || it.token != null) && it.isPayment && !it.hidesHandle }
-    val share = System.getenv("STACKS")?.toInt() ?: 600
-    return listOf(parts.map(::listOf), pairs).flatMap { it.flatMap(::crossed).shuffled(Random(30)).take(share) }
+private fun Random.stack(): Stack {
+    // Most unsound parts end a payment at once, so a third of the stacks have only sound ones.
+    val isSound = nextInt(3) == 0
+    val parts = generateSequence { part() }.filter { it.isSound || !isSound }.take(nextInt(1, 6)).toList()
+    val network = Change.entries.random(this).takeIf { nextBoolean() && (it.isSound || !isSound) }
+    val mark = if (nextInt(4) == 0) Mark.NONE else Mark.entries.random(this)
+    // The route requires a key of a POST or a PATCH, and of no DELETE.
+    val body = Body.entries.filter { it != Body.NONE || mark != Mark.NONE }.random(this)
+    return Stack(parts, nextInt(parts.size + 1), network, nextBoolean(), nextBoolean(), body, mark, Fault.entries.random(this))
 }
 
 suspend fun stacksThroughOkHttp() {
+    val random = Random(plain().fetch(get("/header/user-agent")).hashCode())
+    val purchases = generateSequence { random.stack() }.distinct().take(System.getenv("STACKS")?.toInt() ?: 3400).map(::Purchase).toList()
     val pool = Executors.newFixedThreadPool(8)
-    val stacks = stacks()
-    val flaws = pool.invokeAll(stacks.map { Callable { it.flaw() } }).also { pool.shutdown() }
-    test("${stacks.size} stacks of interceptors charge once, and keep a payment's key and handle to it") {
-        assertEquals("", flaws.mapNotNull { it.get() }.joinToString("") { "\n$it" })
+    val flaws = pool.invokeAll(purchases.map { Callable { it.flaw() } }).also { pool.shutdown() }
+    val charged = purchases.count { it.hasCharged }
+    test("${purchases.size} stacks of interceptors, of which $charged charge, never charge twice or report the wrong handle") {
+        assertEquals("", flaws.mapNotNull { it.get() }.take(50).joinToString("") { "\n$it" })
+        assertTrue(purchases.any { it.stack.mustPay })
     }
 }

@@ -55,6 +55,8 @@ fun get(path: String) = Request.Builder().url(edge + path)
 
 fun post(path: String, body: String = "12.50") = get(path).post(RequestBody.create(null, body))
 
+fun pay(path: String, body: String = "12.50") = post(path, body).marked(Kind.PAYMENT)
+
 fun OkHttpClient.fetch(request: Request.Builder) =
     newCall(request.build()).execute().use { "${it.code()} ${it.body()!!.string()}" }
 
@@ -92,7 +94,7 @@ private class Jar : CookieJar {
 
 private fun pinned(pin: String): Settings = { certificatePinner(CertificatePinner.Builder().add("127.0.0.1", pin).build()) }
 
-private val freshToken: Settings = {
+val freshToken: Settings = {
     authenticator { _, response -> response.request().newBuilder().header("Authorization", "fresh").build() }
 }
 
@@ -165,35 +167,31 @@ suspend fun paymentsThroughOkHttp() {
     val closedPort = ServerSocket(0, 0, InetAddress.getLoopbackAddress()).use { it.localPort }
     val withoutEdges = LarkwireInterceptor(Client(config.copy(edges = emptyList())))
     val onlyTheEdge = LarkwireInterceptor(client) { it.port() != closedPort }
-    for ((route, isKeyed) in listOf("" to true, "/open" to false)) {
+    for (isKeyed in listOf(true, false)) {
+        fun write(path: String, body: String = "12.50") = if (isKeyed) pay(path, body) else post("/open$path", body)
         test("a payment that ran is never reported as not processed (keyed: $isKeyed)") { name ->
             for (interceptor in listOf(withoutEdges, onlyTheEdge)) {
                 val http = ours(interceptor) { readTimeout(3, TimeUnit.SECONDS) }
-                val outcome = outcomeOf { http.fetch(post("$route/send-on/$name", "https://127.0.0.1:$closedPort/")) }
+                val outcome = outcomeOf { http.fetch(write("/send-on/$name", "https://127.0.0.1:$closedPort/")) }
                 assertEquals(isKeyed, assertIs<RequestException.OutcomeUnknown>(outcome).handle != null)
             }
         }
         for ((action, expected) in listOf("pay" to "200 paid 12.50", "fail" to "500 failed", "see-other" to "200 1")) {
             test("a retry interceptor gets the first answer to $action (keyed: $isKeyed)") { name ->
-                assertEquals(expected, ours(settings = retrying()).fetch(post("$route/$action/$name")))
+                assertEquals(expected, ours(settings = retrying()).fetch(write("/$action/$name")))
                 assertEquals(1, count(name))
             }
         }
         test("a retry after a crash runs nothing, even if it is changed (keyed: $isKeyed)") { name ->
             val changed = retrying { it.newBuilder().url("${it.url()}?attempt=2").build() }
             for (settings in listOf(retrying(), changed)) {
-                assertIs<RequestException.OutcomeUnknown>(outcomeOf { ours(settings = settings).fetch(post("$route/crash/$name")) })
+                assertIs<RequestException.OutcomeUnknown>(outcomeOf { ours(settings = settings).fetch(write("/crash/$name")) })
             }
             assertEquals(2, count(name))
         }
-        test("a POST to another path in the same call is its own request if it is tagged so (keyed: $isKeyed)") { name ->
-            val other = retrying { post("$route/tips/pay/$name", "7").marked(Kind.REPEATABLE).build() }
-            assertEquals("200 paid 7", ours(settings = other).fetch(post("$route/pay/$name")))
-            assertEquals(2, count(name))
-        }
         test("a payment runs once after a 401 (keyed: $isKeyed)") { name ->
-            assertEquals("401 ", ours(settings = retrying()).fetch(post("$route/guarded/$name")))
-            assertEquals("200 paid 12.50", ours(settings = freshToken).fetch(post("$route/guarded/$name")))
+            assertEquals("401 ", ours(settings = retrying()).fetch(write("/guarded/$name")))
+            assertEquals("200 paid 12.50", ours(settings = freshToken).fetch(write("/guarded/$name")))
             assertEquals(1, count(name))
         }
     }
@@ -203,12 +201,11 @@ suspend fun paymentsThroughOkHttp() {
         assertEquals(count("plain-$name"), count(name))
     }
     test("an interceptor that draws a key on each pass charges once") { name ->
-        val keying = Interceptor { it.proceed(it.request().newBuilder().header("Idempotency-Key", "${UUID.randomUUID()}").build()) }
         assertEquals("200 paid 12.50", ours { retrying()(); addInterceptor(keying) }.fetch(post("/open/pay/$name")))
         assertEquals(1, count(name))
     }
     test("a retry interceptor after Larkwire's charges once") { name ->
-        assertEquals("200 paid 12.50", ours().newBuilder().apply(retrying()).build().fetch(post("/pay/$name")))
+        assertEquals("200 paid 12.50", ours().newBuilder().apply(retrying()).build().fetch(pay("/pay/$name")))
         assertEquals(1, count(name))
     }
     test("tags make a POST a payment, or repeatable") { name ->
@@ -266,7 +263,7 @@ suspend fun eventsThroughOkHttp() {
         assertEquals(listOf(1L, 5L, 10L), shared.metrics(call).run { listOf(attempts, requestBodyBytes, responseBodyBytes) })
     }
     test("a call ends once, after its last body") { name ->
-        for ((request, last) in listOf(get("/cut/short") to "failed", get("/bytes/9").head() to "end", post("/see-other/$name") to "end")) {
+        for ((request, last) in listOf(get("/cut/short") to "failed", get("/bytes/9").head() to "end", pay("/see-other/$name") to "end")) {
             val recorder = Recorder()
             runCatching { ours { eventListener(recorder) }.fetch(request) }
             assertEquals(listOf(last), recorder.events.dropWhile { it != "end" && it != "failed" })

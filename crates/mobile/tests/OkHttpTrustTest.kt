@@ -7,6 +7,7 @@ import java.net.InetAddress
 import java.net.InetSocketAddress
 import java.net.ServerSocket
 import java.net.Socket
+import java.net.UnknownHostException
 import java.security.cert.CertStore
 import java.security.cert.CertificateException
 import java.security.cert.CertificateFactory
@@ -24,12 +25,15 @@ import javax.net.ssl.SSLSocket
 import javax.net.ssl.TrustManagerFactory
 import javax.net.ssl.X509TrustManager
 import kotlin.concurrent.thread
+import kotlin.test.assertContains
 import kotlin.test.assertEquals
 import kotlin.test.assertFailsWith
+import kotlin.test.assertIs
 import kotlinx.coroutines.delay
 import kotlinx.coroutines.runBlocking
 import larkwire.Client
 import larkwire.LarkwireInterceptor
+import larkwire.RequestException
 import okhttp3.*
 
 private val standard = trustIn(config.rootPem!!)
@@ -160,5 +164,31 @@ suspend fun renewalThroughOkHttp() = test("payments go on after the edge's certi
         assertFailsWith<IOException> { http.fetch(payment) }
         larkwire.setEdges(config.edges)
         assertEquals("200 paid 12.50", http.fetch(payment))
+    }
+}
+
+suspend fun hostsThroughOkHttp() {
+    // The edge's certificate does not name it, and OkHttp looks it up only if the request is left to it.
+    val unnamed = "https://other.test"
+    val noLookups: Settings = { dns(object : Dns { override fun lookup(hostname: String) = throw UnknownHostException("left to OkHttp") }) }
+    test("with no filter, a host that the edge's certificate does not name is left to OkHttp") { name ->
+        assertFailsWith<UnknownHostException> { ours(settings = noLookups).fetch(post("/").url("$unnamed/open/pay/$name")) }
+        val outcome = outcomeOf { ours(settings = noLookups).fetch(pay("/").url("$unnamed/pay/$name")) }
+        assertContains(assertIs<RequestException.NotProcessed>(outcome).reason, "Config.edgeHosts")
+        assertFailsWith<UnknownHostException> { ours(settings = noLookups).fetch(get("/").url("https://api.test/open/send-on/$name").post(RequestBody.create(null, "$unnamed/")).marked(LarkwireInterceptor.Kind.REPEATABLE)) }
+        assertEquals(1, count(name))
+    }
+    test("the filter lists a host, and so does the client") { name ->
+        val byFilter = LarkwireInterceptor(client) { it.host() == "other.test" }
+        val byClient = LarkwireInterceptor(Client(config.copy(edgeHosts = listOf("other.test"))))
+        for (interceptor in listOf(byFilter, byClient)) {
+            assertEquals("200 paid 12.50", ours(interceptor, noLookups).fetch(pay("/").url("$unnamed/pay/$name")))
+        }
+    }
+    test("as in plain OkHttp, a network interceptor cannot change the host") { name ->
+        val moving = rewriting { it.newBuilder().url("$unnamed/count/$name").removeHeader("Host").build() }
+        for (http in listOf(plain(), ours(LarkwireInterceptor(client) { true }))) {
+            assertFailsWith<IllegalStateException> { http.newBuilder().addNetworkInterceptor(moving).build().fetch(get("/count/$name")) }
+        }
     }
 }

@@ -17,6 +17,8 @@ class Checkout(val url: String) {
 
     fun showReceipt(response: Response) = shown.add(response.body.decodeToString())
 
+    fun showRefusal(response: Response) = shown.add("refused with ${response.head.status}")
+
     fun showPending() = shown.add("pending")
 }
 
@@ -37,6 +39,11 @@ suspend fun paymentSample() {
         release(name)
         checkout.sample(Client(config))
         assertEquals(listOf("paid 12.50") to 1, checkout.shown.toList() to count(name))
+    }
+    test("the sample shows no receipt for a payment that was redirected") { name ->
+        val checkout = Checkout("$URL/moved/$name")
+        repeat(2) { checkout.sample(client) }
+        assertEquals(List(2) { "refused with 307" } to 0, checkout.shown.toList() to count(name))
     }
     test("a first send is not reported as not processed once a copy of its handle could run") { name ->
         val payment = Request("$URL/pay/$name", "POST")

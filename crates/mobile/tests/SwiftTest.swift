@@ -25,7 +25,7 @@ struct SwiftTest {
             return size == 3_000_000
         }
         try await test("a cancelled payment has its handle") { client, name in
-            var payment = Request(url: "\(url)/held/\(name)", method: "POST")
+            var payment = Request(url: "\(url)/held/\(name)", method: "POST", addKey: true)
             let call = client.start(request: payment)
             while try await count(client, name) == 0 { try await Task.sleep(nanoseconds: 20_000_000) }
             call.cancel()
@@ -70,7 +70,7 @@ struct SwiftTest {
         }
         try await test("a payment in doubt gives its handle") { client, name in
             do {
-                _ = try await client.send(request: Request(url: "\(url)/crash/\(name)", method: "POST"))
+                _ = try await client.send(request: Request(url: "\(url)/crash/\(name)", method: "POST", addKey: true))
                 return false
             } catch RequestError.OutcomeUnknown(_, _, let handle) {
                 return handle != nil

@@ -19,7 +19,7 @@ import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import ClassVar
@@ -27,7 +27,7 @@ from typing import ClassVar
 NEW = "req -x509 -newkey ed25519 -nodes"
 NEW_LEAF = (
     f"{NEW} -keyout key.pem -out cert.pem -subj /CN=edge -CA ca.pem -CAkey ca.key"
-    " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+    " -addext subjectAltName=IP:127.0.0.1,DNS:api.test,DNS:backup.test -addext basicConstraints=CA:FALSE"
 )
 CONFIG = """
 listen = "127.0.0.1:0"
@@ -51,8 +51,10 @@ class Backend(BaseHTTPRequestHandler):
     """Each path ends in a name that keeps one test's counts apart from another's."""
 
     counts: ClassVar[Counter[str]] = Counter()
-    keys: ClassVar[defaultdict[str, list[str]]] = defaultdict(list)
+    records: ClassVar[defaultdict[str, list[str]]] = defaultdict(list)
+    edges: ClassVar[dict[str, subprocess.Popen[str]]] = {}
     renew: Callable[[], None]
+    start_edge: Callable[[], str]
 
     def do_POST(self) -> None:
         _, action, name = self.path.partition("?")[0].split("/")[-3:]
@@ -62,8 +64,9 @@ class Backend(BaseHTTPRequestHandler):
             return self.answer_early(action, name)
         body = self.rfile.read(int(self.headers["content-length"] or 0))
         if asker := re.search(r"of=([\w-]+)", self.path):
-            self.keys[asker[1]].append(self.headers["idempotency-key"] or "none")
+            self.record(asker[1], "token", body)
         if action == "token":
+            self.strike_edge()
             return self.answer(b"fresh", 200 if name == "valid" else 401)
         if action.startswith("guarded") and self.headers["authorization"] != "fresh":
             return self.answer(b"", 401)
@@ -71,19 +74,20 @@ class Backend(BaseHTTPRequestHandler):
             return self.answer(b"expired", 401, **{"www-authenticate": 'Bearer realm="pay"'})
         if action == "moved":
             return self.answer(b"", 307, location=f"../pay/{name}")
-        if action == "moved-to-payment":
-            return self.answer(b"", 307, location=f"/pay/{name}")
         if action == "moved-to":
             return self.answer(b"", 307, location=self.path.partition("?")[2])
         if action in ("quiet", "quiet-unsized", "cut-later", "events", "lines"):
             return self.do_GET()
         self.counts[name] += 1
         if action.startswith("guarded"):
-            self.keys[name].append(self.headers["idempotency-key"] or "none")
+            self.record(name, "charge", body)
+        self.strike_edge()
         if action.startswith("held"):
             self.wait_for_release(name)
         if action in ("pay", "guarded", "challenged", "held"):
             self.answer(b"paid " + body)
+        elif action == "guarded-json":
+            self.answer(body)
         elif action == "held-refused":
             self.answer(b"", 401)
         elif action == "pay-and-move":
@@ -94,6 +98,13 @@ class Backend(BaseHTTPRequestHandler):
             self.answer(b"", 303, location=f"/busy/{name}")
         elif action == "cut":
             self.answer(b"half", **{"content-length": "8"})
+        elif action == "pay-and-refuse":
+            self.answer(b"expired", 401)
+        elif action == "cut-refusal":
+            self.answer(b"half", 401, **{"content-length": "8"})
+            time.sleep(0.2)
+        elif action == "pay-and-stall":
+            self.answer(b"", 503, **{"retry-after": "0"})
         elif action == "huge":
             with suppress(ConnectionError):
                 self.answer(bytes(68_000_000))
@@ -107,6 +118,23 @@ class Backend(BaseHTTPRequestHandler):
             self.answer(b"", 303, location=f"/count/{name}")
         else:
             assert action.endswith("crash")
+
+    def strike_edge(self) -> None:
+        """Kills or pauses, once, the edge that the query names."""
+        order = re.search(r"(kill|pause)=([0-9.:]+)", self.path)
+        if not order or not (edge := self.edges.pop(order[2], None)):
+            return
+        self.counts[order[2]] += 1
+        if order[1] == "kill":
+            edge.kill()
+            edge.wait()
+        else:
+            edge.send_signal(signal.SIGSTOP)
+            threading.Timer(3, edge.send_signal, [signal.SIGCONT]).start()
+
+    def record(self, name: str, kind: str, body: bytes) -> None:
+        key = self.headers["idempotency-key"] or "none"
+        self.records[name].append(f"{kind} {key} {self.path} {body.decode()}")
 
     def do_PUT(self) -> None:
         self.do_POST()
@@ -161,16 +189,18 @@ class Backend(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         _, action, name = self.path.partition("?")[0].split("/")[-3:]
-        if action == "count":
+        if action in ("count", "struck"):
             self.answer(str(self.counts[name]).encode())
-        elif action == "keys":
-            self.answer("\n".join(self.keys[name]).encode())
+        elif action == "records":
+            self.answer("\n".join(self.records[name]).encode())
         elif action == "answered":
             self.wait_for_release(f"{name} answered")
             self.answer(b"")
         elif action == "release":
             self.counts[f"{name} is released"] = 1
             self.answer(b"")
+        elif action == "start-edge":
+            self.answer(self.start_edge().encode())
         elif action == "renew":
             self.renew()
             self.answer(b"")
@@ -300,7 +330,15 @@ def main(larkwire: str, folder_name: str, *command: str) -> int:
     threading.Thread(target=backend.serve_forever, daemon=True).start()
     with serving(larkwire, "backend", "--listen", "127.0.0.1:0", "--threads", "1") as (fast, _):
         (folder / "edge.toml").write_text(CONFIG.format(test_port=backend.server_port, fast=fast))
-        with serving(larkwire, "edge", "--config", str(folder / "edge.toml")) as (edge, process):
+        edge_command = (larkwire, "edge", "--config", str(folder / "edge.toml"))
+        with serving(*edge_command) as (edge, process), ExitStack() as siblings:
+
+            def start_edge() -> str:
+                address, sibling = siblings.enter_context(serving(*edge_command))
+                Backend.edges[address] = sibling
+                return address
+
+            Backend.start_edge = staticmethod(start_edge)
             Backend.renew = staticmethod(lambda: renew(folder, process))
             files = {"ROOT_PEM": (folder / "ca.pem").read_text(), "CRL_PEM": (folder / "crl.pem").read_text()}
             environment = {**os.environ, **files, "EDGE": edge, "PIN": pin(folder / "key.pem")}

@@ -81,7 +81,7 @@ class Cancel(unittest.IsolatedAsyncioTestCase):
 
     async def test_a_cancelled_payment_can_be_resumed(self) -> None:
         client, name = new_client(), uuid.uuid4()
-        payment = Request(url=f"{URL}/held/{name}", method="POST", body=b"12.50")
+        payment = Request(url=f"{URL}/held/{name}", method="POST", body=b"12.50", add_key=True)
         count = Request(url=f"{URL}/count/{name}")
         call = client.start(payment)
         while (await client.send(count)).body == b"0":

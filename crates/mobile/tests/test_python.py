@@ -41,7 +41,7 @@ class Binding(unittest.IsolatedAsyncioTestCase):
         return int(await self.get(f"/count/{self.name}"))
 
     def payment(self, action, handle=None):
-        return Request(url=f"{URL}/{action}/{self.name}", method="POST", body=b"12.50", handle=handle)
+        return Request(url=f"{URL}/{action}/{self.name}", method="POST", body=b"12.50", handle=handle, add_key=True)
 
     async def test_many_requests_run_at_once(self):
         bodies = await asyncio.gather(*(self.get(f"/bytes/{size}") for size in range(200)))
@@ -214,10 +214,22 @@ class Binding(unittest.IsolatedAsyncioTestCase):
         reused = (first.reused_connection, call.metrics().reused_connection)
         self.assertEqual((reused, call.metrics().finished_ms), ((False, True), None))
 
-    async def test_a_post_is_a_payment_only_if_the_app_or_its_route_says_so(self):
-        for path, add_key, is_keyed in [("open/pay", None, False), ("open/pay", True, True), ("pay", None, True)]:
+    async def test_a_post_is_a_payment_only_if_the_app_says_so(self):
+        for path, add_key, status in [("open/pay", None, 200), ("open/pay", True, 200), ("pay", None, 400)]:
             response = await self.client.send(Request(url=f"{URL}/{path}/x", method="POST", add_key=add_key))
-            self.assertEqual(response.head.handle is not None, is_keyed)
+            self.assertEqual((response.head.status, response.head.handle is not None), (status, bool(add_key)))
+        self.assertTrue(response.body.startswith(b"no_key"))
+
+    async def test_an_edge_gets_only_the_hosts_that_are_named_or_listed(self):
+        request = Request(url=f"https://other.test/open/pay/{self.name}", method="POST")
+        with self.assertRaisesRegex(RequestError.NotProcessed, "does not name other.test"):
+            await self.client.send(request)
+        self.assertEqual(await self.count(), 0)
+        await new_client(edge_hosts=["other.test"]).send(request)
+        request.is_for_edges = True
+        request.handle = await self.client.prepare(request)
+        await self.client.send(request)
+        self.assertEqual(await self.count(), 2)
 
 
 class Exit(unittest.TestCase):

@@ -111,7 +111,7 @@ async fn the_stored_handle_follows_a_redirect_that_has_freed_its_key() {
         let pay = async |url| {
             let mut command = stage.command(["request", url, "-d", "12.50", "--server-name", SERVER_NAME]);
             command.arg("--edge").arg(server.local_addr().to_string()).arg("--ca").arg(stage.certificate());
-            command.args(["-H", &format!("x-location: {location}")]);
+            command.args(["--edge-host", "old.test,new.test", "-H", &format!("x-location: {location}")]);
             let output = command.arg("--handle").arg(&file).output().await.unwrap();
             assert!(output.status.success(), "{location}: {output:?}");
             output.stdout
@@ -140,7 +140,7 @@ async fn a_closed_output_is_no_success_while_it_can_cut_an_upload() {
         [("endless", &["-d", "12.50"][..], 4), ("sized", &["-d", "12.50"], 0), ("endless", &[], 0)]
     {
         let url = format!("https://{}/{path}", server.local_addr());
-        let mut command = stage.command(["request", &url, "--no-key", "--server-name", SERVER_NAME]);
+        let mut command = stage.command(["request", &url, "--server-name", SERVER_NAME]);
         command.arg("--ca").arg(stage.certificate()).args(body).stdout(std::io::pipe().unwrap().1);
         assert_eq!(command.status().await.unwrap().code(), Some(code), "{path} {body:?}");
     }

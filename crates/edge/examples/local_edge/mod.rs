@@ -13,7 +13,7 @@ impl LocalEdge {
     /// `routes` is the part of a config file that names pools and routes.
     pub(crate) async fn start(routes: &str) -> Result<Self, BoxError> {
         let folder = TempDir::new()?;
-        let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+        let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned(), "*.example.com".to_owned()])?;
         std::fs::write(folder.path().join("cert.pem"), made.cert.pem())?;
         std::fs::write(folder.path().join("key.pem"), made.signing_key.serialize_pem())?;
         let config = format!(

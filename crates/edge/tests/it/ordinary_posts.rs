@@ -1,12 +1,12 @@
 //! Which requests the client and the edge take for payments, and what the others are spared.
 
 use http::{Request, Response};
-use larkwire::client::{Attempts, Keyed, REPLAY_LIMIT, Status, Unkeyed};
-use larkwire::payment::{Handle, MAX_KEY_RULES};
+use larkwire::client::{Attempts, Keyed, REPLAY_LIMIT, Status};
+use larkwire::payment::{Handle, KeyRule, MAX_KEY_RULES};
 use larkwire::{Body, Client, Error, Outcome};
 use tokio::task::JoinHandle;
 
-use crate::support::{Answer, Mock, PAID, Site, channel, config, next_data, one_route, request, with};
+use crate::support::{Answer, Mock, Site, channel, config, next_data, one_route, request, with};
 
 fn post(path: &str) -> Request<Body> {
     request("POST", path, &[], "10 EUR")
@@ -55,69 +55,54 @@ async fn the_answer_to_an_ordinary_post_streams() {
 }
 
 #[tokio::test]
-async fn the_first_attempt_at_a_route_that_requires_a_key_has_one() {
-    let (site, mut backend) = Site::with_mock("").await;
+async fn no_route_makes_a_payment_so_an_apps_own_retries_all_meet_no_key() {
+    let (site, backend) = Site::with_mock("").await;
+    // This client has connected before the route requires a key.
+    let early = site.client();
+    early.connect().await.unwrap();
     let routes = one_route(&[&backend.url], "")
         + "[[route]]\npath = '/rides'\nrequire_key = true\nrefused_statuses = []";
     site.edge.reload(&config(site.folder.path(), &routes)).unwrap();
     let too_many_to_announce: String = (0..MAX_KEY_RULES)
         .map(|n| format!("\n[[route]]\npath = '/{n}'\nrequire_key = true\nrefused_statuses = []"))
         .collect();
-    for site in [site, Site::start(&routes).await, Site::start(&(routes + &too_many_to_announce)).await] {
-        for (path, is_keyed) in [("/rides/7/pay", true), ("/login", false)] {
-            let response = send(&site.client(), post(path));
-            let exchange = backend.next().await;
-            assert_eq!(key_in(exchange.lines()).is_some(), is_keyed);
-            exchange.respond(PAID).await;
-            assert_eq!(response.await.unwrap().unwrap().extensions().get(), Some(&Attempts(1)));
+    let other = Site::start(&(routes + &too_many_to_announce)).await;
+    for client in [early, site.client(), other.client()] {
+        let (_still_open, stream) = channel();
+        for (request, reason) in [
+            (post("/rides/7/pay"), "no_key"),
+            (post("/rides/7/pay"), "no_key"),
+            (post("/rides/7/pay").map(|_| stream), "no_key"),
+            (post("/rides/7/pay").map(|_| vec![0; REPLAY_LIMIT + 1].into()), "no_key"),
+            (post("/a/../rides"), "bad_path"),
+        ] {
+            let response = client.send(request).await.unwrap();
+            assert_eq!(response.extensions().get(), Some(&Attempts(1)));
+            assert_eq!(response.extensions().get::<Handle>(), None);
+            let answer = Answer::read(response).await;
+            assert!(answer.status == 400 && answer.body.starts_with(reason), "{answer:?}");
         }
     }
+    assert_eq!(backend.requests(), 0);
 }
 
 #[tokio::test]
-async fn a_route_that_requires_a_key_gets_one_from_the_client_which_remembers_that() {
-    let mut backend = Mock::start();
-    let routes = one_route(&[&backend.url], "");
-    let site = Site::start(&routes).await;
-    // The client has connected before the route requires a key, so it has not been told.
+async fn phones_of_earlier_releases_are_still_told_which_routes_require_a_key() {
+    let backend = Mock::start();
+    let site = Site::start(
+        &(one_route(&[&backend.url], "")
+            + "[[route]]\npath = '/rides'\nrequire_key = true\nrefused_statuses = []"),
+    )
+    .await;
     let client = site.client();
-    client.send(request("GET", "/a/../b", &[], "")).await.unwrap();
-    site.edge
-        .reload(&config(
-            site.folder.path(),
-            &(routes + "[[route]]\npath = '/rides'\nrequire_key = true\nrefused_statuses = []"),
-        ))
-        .unwrap();
-    for (path, attempts, is_keyed) in
-        [("/rides/7/pay", 2, true), ("/rides/8/pay", 1, true), ("/login", 1, false)]
-    {
-        let response = send(&client, post(path));
-        let exchange = backend.next().await;
-        let key = key_in(exchange.lines());
-        exchange.respond(PAID).await;
-        let response = response.await.unwrap().unwrap();
-        assert_eq!(
-            (response.extensions().get(), key.is_some()),
-            (Some(&Attempts(attempts)), is_keyed),
-            "{path}"
-        );
-        let handle = response.extensions().get::<Handle>();
-        assert_eq!(handle.map(|handle| handle.key().to_str().unwrap()), key.as_deref());
+    for (path, status) in [("/rides/7/pay", 400), ("/login", 204)] {
+        let query = request("OPTIONS", path, &[("larkwire-query", "key")], "");
+        assert_eq!(client.send(query).await.unwrap().status(), status, "{path}");
     }
-
-    let mut unkeyed = post("/rides/7/pay");
-    unkeyed.extensions_mut().insert(Unkeyed);
-    let (_still_open, stream) = channel();
-    for (request, reason) in [
-        (unkeyed, "no_key"),
-        (post("/rides/7/pay").map(|_| stream), "no_key"),
-        (post("/rides/7/pay").map(|_| vec![0; REPLAY_LIMIT + 1].into()), "no_key"),
-        (post("/a/../rides"), "bad_path"),
-    ] {
-        let answer = Answer::read(client.send(request).await.unwrap()).await;
-        assert!(answer.status == 400 && answer.body.starts_with(reason), "{answer:?}");
-    }
-    assert_eq!(backend.requests(), 3);
+    let rule = KeyRule { host: None, prefix: "/rides", requires_key: true };
+    let [(setting, value)] = KeyRule::to_settings(&[rule])[..] else { panic!("one route is one setting") };
+    assert_eq!(client.connection().unwrap().peer_setting(setting), Some(value));
+    assert_eq!(backend.requests(), 0);
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use http::{Request, Response};
 use http_body_util::{BodyExt, Full};
-use larkwire::client::{Attempts, Keyed, REPLAY_LIMIT, SafeToRunLate, Unkeyed};
+use larkwire::client::{Attempts, Keyed, REPLAY_LIMIT, SafeToRunLate};
 use larkwire::payment::{KEY, Verdict};
 use larkwire::server::Rejected;
 use larkwire::{Body, ErrorKind, Outcome, Timeouts};
@@ -198,10 +198,6 @@ async fn only_a_request_that_is_marked_as_a_payment_is_given_a_key() {
             .body(body)
             .unwrap()
     };
-    let refusing = |mut request: Request<Body>| {
-        request.extensions_mut().insert(Unkeyed);
-        request
-    };
     let marked = |mut request: Request<Body>| {
         request.extensions_mut().insert(Keyed);
         request
@@ -213,7 +209,6 @@ async fn only_a_request_that_is_marked_as_a_payment_is_given_a_key() {
             true,
         ),
         (marked(request("GET", "text/plain", Body::empty())), false),
-        (marked(refusing(request("POST", "text/plain", Body::empty()))), false),
         (request("POST", "text/plain", Body::empty()), false),
         (request("PATCH", "text/plain", "x".into()), false),
         (request("PUT", "text/plain", "x".into()), false),

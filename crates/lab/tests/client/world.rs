@@ -58,7 +58,10 @@ impl World {
     where
         F: Future<Output = Response<Body>> + Send + 'static,
     {
-        let made = rcgen::generate_simple_self_signed(["edge.test".to_owned()]).unwrap();
+        let made = rcgen::generate_simple_self_signed(
+            ["edge.test", "api.test", "backup.test", "new.test"].map(String::from),
+        )
+        .unwrap();
         let (cert, key) = (made.cert.pem(), made.signing_key.serialize_pem());
         let mut world = Self {
             internet: Internet::default(),

@@ -7,6 +7,7 @@ use larkwire_h3::Config;
 use larkwire_h3::qpack::Minter;
 use rustls::pki_types::ServerName;
 
+use super::authority;
 use super::context::Context;
 use super::edges::Edge;
 use super::proxy::{Proxy, ProxyRefused};
@@ -25,6 +26,7 @@ const DIRECT_DIAL_LIFETIME: Duration = Duration::from_secs(4);
 #[must_use]
 pub struct Builder {
     edges: Vec<String>,
+    edge_hosts: Vec<String>,
     server_name: Option<String>,
     trust: Trust,
     pins: Vec<String>,
@@ -52,6 +54,15 @@ impl Builder {
     /// others of its zone are tried last. With none, each request goes to the host in its own URI.
     pub fn edge(mut self, edge: impl ToString) -> Self {
         self.edges.push(edge.to_string());
+        self
+    }
+
+    /// Lists a host that the edges serve although their certificates do not name it, such as `api.example.com`.
+    ///
+    /// An edge can read and answer whatever it is sent. So a request for a host that is neither named nor listed is
+    /// not processed, and its cause is [`ForeignHost`](super::ForeignHost).
+    pub fn edge_host(mut self, host: impl ToString) -> Self {
+        self.edge_hosts.push(host.to_string());
         self
     }
 
@@ -132,6 +143,8 @@ impl Builder {
         if let Some(name) = self.server_name.as_deref().filter(|name| ServerName::try_from(*name).is_err()) {
             return Err(BuildError::ServerName(name.to_owned()));
         }
+        let edge_host = |host: String| authority::name_of(host.trim()).ok_or(BuildError::EdgeHost(host));
+        let edge_hosts = self.edge_hosts.into_iter().map(edge_host).collect::<Result<_, _>>()?;
         let mut tls = match self.trust {
             Trust::Platform => ClientTls::platform()?,
             Trust::Pem(pem) => ClientTls::from_pem(&pem)?,
@@ -163,12 +176,12 @@ impl Builder {
             quic,
             tcp,
             has_edges: !edges.is_empty(),
+            edge_hosts,
             server_name: self.server_name,
             proxy,
             timeouts: self.timeouts,
             minter,
             network_changes: Default::default(),
-            keyed_paths: Default::default(),
             prepared: Default::default(),
             deliveries: Default::default(),
             stats: Default::default(),
@@ -193,6 +206,9 @@ pub enum BuildError {
     /// A list of edges is empty, or is for a client that was built with none.
     #[error("a new list needs at least one edge, and a client that was built with at least one")]
     NoEdges,
+    /// A host that edges serve is malformed.
+    #[error("the edge host {0:?} must be one DNS name or IP address, with no scheme, port or wildcard")]
+    EdgeHost(String),
     /// The server name is malformed.
     #[error("the server name {0:?} is neither a DNS name nor an IP address")]
     ServerName(String),

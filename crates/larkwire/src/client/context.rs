@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use larkwire_h3::qpack::Minter;
 use parking_lot::Mutex;
+use rustls::pki_types::ServerName;
 use tokio::sync::watch;
 
-use super::keyed_paths::KeyedPaths;
 use super::metrics::Stats;
 use super::prepared::PreparedRequests;
 use super::proxy::Proxy;
@@ -18,12 +18,13 @@ pub(super) struct Context {
     pub(super) tcp: Option<Arc<rustls::ClientConfig>>,
     /// The app has named edges, and every request goes to one of them.
     pub(super) has_edges: bool,
+    /// The hosts that they speak for, besides those in their certificates.
+    pub(super) edge_hosts: Vec<ServerName<'static>>,
     pub(super) server_name: Option<String>,
     pub(super) proxy: Option<Proxy>,
     pub(super) timeouts: Option<Timeouts>,
     pub(super) minter: Minter,
     pub(super) network_changes: watch::Sender<()>,
-    pub(super) keyed_paths: KeyedPaths,
     pub(super) prepared: PreparedRequests,
     pub(super) deliveries: Deliveries,
     pub(super) stats: Mutex<Stats>,

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use http::request::Parts;
-use http::{Request, Response, Uri};
+use http::{Request, Response};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use tokio::sync::{Notify, watch};
@@ -20,7 +20,6 @@ use super::context::Context;
 use super::edges::Target;
 use super::overload::{self, Overload};
 use super::tcp::Tcp;
-use crate::payment::KeyRule;
 use crate::{Body, Connection, Error, Timeouts};
 
 /// How much later than a round trip an answer may be, for delayed acknowledgements and jitter.
@@ -152,14 +151,6 @@ impl Link {
     /// Whether the server has named a ledger, as only an edge does.
     pub(super) fn has_ledger(&self) -> bool {
         self.announcement.lock().is_some_and(|it| it.stamp.is_some())
-    }
-
-    /// Whether the server refuses a POST to `uri` without a key, if it has said.
-    pub(super) fn requires_key(&self, uri: &Uri) -> Option<bool> {
-        match &self.wire {
-            Wire::Quic(connection) => KeyRule::is_required(|id| connection.peer_setting(id), uri),
-            Wire::Tcp(_) => None,
-        }
     }
 
     /// Notes a request that has no effect and no body.

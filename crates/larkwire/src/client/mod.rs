@@ -20,6 +20,7 @@
 // when the `failure_detector` or the `balancer` says so.
 mod after_upload;
 mod announcement;
+mod authority;
 mod backoff;
 mod balancer;
 mod builder;
@@ -33,7 +34,6 @@ mod failure_detector;
 mod happy_eyeballs;
 mod hedge;
 mod host;
-mod keyed_paths;
 mod link;
 mod metrics;
 #[cfg(feature = "opentelemetry")]
@@ -67,13 +67,14 @@ pub use larkwire_h3::qpack::Minter;
 use tokio::time::Instant;
 
 pub use self::after_upload::AfterUpload;
+pub use self::authority::{EdgeHost, ForeignHost};
 pub use self::builder::{BuildError, Builder};
 use self::call::Call;
 pub use self::metrics::{Attempts, Meter, Metrics, Stats};
 #[cfg(feature = "opentelemetry")]
 pub use self::otel::MintedIds;
 pub use self::oversight::{CheckPeer, Peer, SentHandle};
-pub use self::payments::{Keyed, Status, Unkeyed};
+pub use self::payments::{Keyed, Status};
 use self::prepared::Prepared;
 pub use self::proxy::ProxyRefused;
 pub use self::repeat::SafeToRunLate;
@@ -102,7 +103,7 @@ impl Client {
     ///
     /// All attempts share one deadline, the `head` of the request's [`Timeouts`](crate::Timeouts)
     /// extension or else of the builder's. A write with no idempotency key is never repeated once it may have
-    /// run, unless it is [`SafeToRunLate`]. See [`Keyed`] for when it is given a key.
+    /// run, unless it is [`SafeToRunLate`]. Only the app makes it a payment: see [`Keyed`].
     /// Dropping the future or the response's body cancels the request.
     pub async fn send(&self, request: Request<impl Into<Body>>) -> Result<Response<Body>, Error> {
         let call = Call::new(&self.routes, request.map(Into::into)).await?;
@@ -167,7 +168,7 @@ impl Client {
 
     /// The server that `request` would go to now. This connects if need be, and sends nothing.
     ///
-    /// A later attempt may meet another server: see [`CheckPeer`].
+    /// It fails with [`ForeignHost`] as the request would. A later attempt may meet another server: see [`CheckPeer`].
     pub async fn peer<B>(&self, request: &Request<B>) -> Result<Peer, Error> {
         let link = Call::bodiless(&self.routes, request)?.link().await?;
         Ok(Peer::of(&link, self.routes.context()))

@@ -2,20 +2,14 @@
 
 use http::header::{CONTENT_LENGTH, LOCATION};
 use http::request::Parts;
-use http::{Method, Request, Response, StatusCode, Uri};
-use tokio::time::{Instant, timeout_at};
+use http::{Request, Response, StatusCode, Uri};
 
 use super::announcement::Announcement;
 use super::link::Link;
 use super::prepared::Prepared;
 use super::retry::edge_error;
-use super::upload::REPLAY_LIMIT;
-use crate::deadline::after;
 use crate::payment::{self, Handle, Query, Slots, Stamp, Verdict};
 use crate::{Body, Error, ErrorKind, Outcome, Timeouts};
-
-/// The most that is read of an edge's refusal.
-const MAX_REASON_BYTES: usize = 4096;
 
 /// A request extension that makes a request a payment, under an idempotency key that the client draws.
 ///
@@ -23,13 +17,10 @@ const MAX_REASON_BYTES: usize = 4096;
 /// retry it, and recover a response that was lost. Its [`Handle`] is in the response's extensions, and in an
 /// error whose outcome is unknown.
 ///
-/// A request is also a payment if it has a key or a handle from the app, or if its route requires a key.
+/// A request is also a payment if it has a key or a handle from the app. Nothing else makes it one: a route that
+/// requires a key answers any other POST with 400 `no_key`.
 #[derive(Clone, Copy, Debug)]
 pub struct Keyed;
-
-/// A request extension that stops the client from drawing a key, even for a route that requires one.
-#[derive(Clone, Copy, Debug)]
-pub struct Unkeyed;
 
 /// What the ledger knows of a payment.
 #[derive(Debug)]
@@ -83,8 +74,7 @@ pub(super) fn implicit_handle(head: &Parts) -> Option<Handle> {
     if let Some(key) = head.headers.get(payment::KEY) {
         return Some(Handle::with_key(key.clone(), None).at(&head.uri));
     }
-    let is_marked = head.extensions.get::<Keyed>().is_some() && head.extensions.get::<Unkeyed>().is_none();
-    is_marked.then(|| Handle::new(None).at(&head.uri))
+    head.extensions.get::<Keyed>().map(|Keyed| Handle::new(None).at(&head.uri))
 }
 
 /// The handle that goes with `response`. A redirect that has freed the key moves the payment to its host.
@@ -104,26 +94,6 @@ fn authority_of(reference: &[u8]) -> Option<Uri> {
     let (scheme, between) = (parts.next()?, parts.next()?);
     let names_one = between.is_empty() && (scheme.is_empty() || scheme.ends_with(b":"));
     Uri::try_from(parts.next().filter(|_| names_one)?).ok()
-}
-
-/// An edge reads a keyed request whole, so a stream or an upload gets no key that the app has not asked for.
-pub(super) fn takes_key(head: &Parts, body: &Body) -> bool {
-    matches!(head.method, Method::POST | Method::PATCH)
-        && head.extensions.get::<Unkeyed>().is_none()
-        && body.as_bytes().is_some_and(|bytes| bytes.len() <= REPLAY_LIMIT)
-}
-
-/// Reads an edge's 400, and returns it unless it asks for a key.
-pub(super) async fn unless_key_is_required(
-    refusal: Response<Body>,
-    deadline: Instant,
-) -> Result<Option<Response<Body>>, Error> {
-    let (head, body) = refusal.into_parts();
-    match timeout_at(deadline, body.bytes(MAX_REASON_BYTES)).await {
-        Ok(Ok(reason)) if reason.starts_with(b"no_key:") => Ok(None),
-        Ok(Ok(reason)) => Ok(Some(Response::from_parts(head, reason.into()))),
-        _ => Err(edge_error(Outcome::NotProcessed, Response::from_parts(head, Body::empty())).await),
-    }
 }
 
 pub(super) fn open_slots(link: &Link) -> Option<Slots> {
@@ -164,7 +134,12 @@ pub(super) async fn stamp_of(link: &Link, uri: &Uri, timeouts: Timeouts) -> Resu
 }
 
 async fn ask(link: Link, uri: Uri, timeouts: Timeouts) -> Result<Option<Stamp>, Error> {
-    let answer = send_query(&link, Query::Stamp, uri, timeouts).await?;
+    let (mut head, body) = Request::new(Body::empty()).into_parts();
+    head.method = Query::METHOD;
+    head.uri = uri;
+    head.headers.insert(payment::QUERY, Query::Stamp.into());
+    let answer = link.send(&head, body, timeouts).await;
+    let answer = answer.map_err(|error| error.with_outcome(Outcome::NotProcessed))?;
     if Verdict::from_headers(answer.headers()).is_some() {
         return Err(edge_error(Outcome::NotProcessed, answer).await);
     }
@@ -185,27 +160,4 @@ async fn ask(link: Link, uri: Uri, timeouts: Timeouts) -> Result<Option<Stamp>, 
         hear(&link, &answer);
     }
     Ok(stamp)
-}
-
-/// Whether the server behind `link` would refuse a POST to `uri` for want of a key.
-pub(super) async fn ask_if_key_is_required(link: &Link, uri: Uri, timeouts: Timeouts) -> Result<bool, Error> {
-    let deadline = after(Instant::now(), timeouts.head);
-    let answer = send_query(link, Query::Key, uri, timeouts).await?;
-    match Verdict::from_headers(answer.headers()) {
-        Some(Verdict::Invalid) => Ok(unless_key_is_required(answer, deadline).await?.is_none()),
-        Some(_) => Err(edge_error(Outcome::NotProcessed, answer).await),
-        None => Ok(false),
-    }
-}
-
-async fn send_query(
-    link: &Link,
-    query: Query,
-    uri: Uri,
-    timeouts: Timeouts,
-) -> Result<Response<Body>, Error> {
-    let (mut head, body) = Request::new(Body::empty()).into_parts();
-    (head.method, head.uri) = (Query::METHOD, uri);
-    head.headers.insert(payment::QUERY, query.into());
-    link.send(&head, body, timeouts).await.map_err(|error| error.with_outcome(Outcome::NotProcessed))
 }

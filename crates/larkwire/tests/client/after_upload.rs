@@ -9,7 +9,7 @@ use futures_util::{StreamExt, stream};
 use http::{Request, Response, Version};
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
-use larkwire::client::{AfterUpload, Unkeyed, UntimedBody};
+use larkwire::client::{AfterUpload, UntimedBody};
 use larkwire::{Body, Client, Server, Timeouts, payment};
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, mpsc};
@@ -57,7 +57,7 @@ async fn an_open_response_is_handed_over_only_after_its_upload() {
             std::future::ready(Response::new(paused(notified.clone())))
         })
         .await;
-        let request = Request::post("https://api.test/").extension(AfterUpload).extension(Unkeyed);
+        let request = Request::post("https://api.test/").extension(AfterUpload);
         let response = tokio::spawn(async move { client.send(request.body(vec![0; LENGTH]).unwrap()).await });
         let upload = unread.recv().await.unwrap();
         sleep(Duration::from_millis(300)).await;
@@ -83,8 +83,7 @@ async fn a_redirect_that_echoes_the_headers_and_leaves_the_upload_unread_comes_a
     })
     .await;
     for path in ["echo", "plain"] {
-        let request =
-            Request::post(format!("https://api.test/{path}")).extension(AfterUpload).extension(Unkeyed);
+        let request = Request::post(format!("https://api.test/{path}")).extension(AfterUpload);
         let response = timeout(PATIENCE, client.send(request.body(vec![0; 40_000_000]).unwrap())).await;
         assert_eq!(response.unwrap().unwrap().status(), 307);
     }

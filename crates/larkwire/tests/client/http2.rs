@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use http::{Request, Response, Version};
-use larkwire::client::Unkeyed;
 use larkwire::proto::Config;
 use larkwire::{ErrorKind, Outcome};
 use parking_lot::Mutex;
@@ -135,8 +134,7 @@ async fn an_early_answered_upload_that_arrives_during_a_graceful_shutdown_is_del
         }
         length
     });
-    let mut request = post("/", vec![b'u'; 1_000_000]);
-    request.extensions_mut().insert(Unkeyed);
+    let request = post("/", vec![b'u'; 1_000_000]);
     fetch(&client, request).await.unwrap();
     client.finish_uploads().await.unwrap();
     assert_eq!(server.await.unwrap(), 1_000_000);
@@ -151,8 +149,7 @@ async fn only_a_named_edge_is_pinged_during_a_grpc_call() {
         let builder = site.client().tcp_fallback(true).network(Arc::new(Firewall::blocking()));
         let client = if is_edge { builder.edge(address) } else { builder }.build().unwrap();
         let call = Request::post(format!("https://{address}/Ride/Book")).header("content-type", kind);
-        let _call =
-            tokio::spawn(async move { client.send(call.extension(Unkeyed).body("7").unwrap()).await });
+        let _call = tokio::spawn(async move { client.send(call.body("7").unwrap()).await });
         let mut peer = site.acceptor(&[b"h2"]).accept(listener.accept().await.unwrap().0).await.unwrap();
         peer.write_all(&[0, 0, 0, 4, 0, 0, 0, 0, 0]).await.unwrap();
         let (mut read, ping) = (Vec::new(), [0, 0, 8, 6, 0, 0, 0, 0, 0]);
@@ -251,8 +248,7 @@ async fn uploads_share_the_pings_that_show_their_arrival() {
         }
     });
     let upload = async |_| {
-        let mut request = post("/", vec![b'u'; 2000]);
-        request.extensions_mut().insert(Unkeyed);
+        let request = post("/", vec![b'u'; 2000]);
         assert_eq!(fetch(&client, request).await.unwrap(), "2000");
     };
     join_all((0..400).map(upload)).await;

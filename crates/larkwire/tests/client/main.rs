@@ -2,6 +2,7 @@
 //! on emulated links, in `crates/lab/tests/client`.
 
 mod after_upload;
+mod authority;
 mod http2;
 mod oversight;
 mod policing;
@@ -81,7 +82,9 @@ struct Site {
 
 impl Site {
     fn new() -> Self {
-        let identity = rcgen::generate_simple_self_signed(["localhost".into(), "127.0.0.1".into()]).unwrap();
+        let identity =
+            rcgen::generate_simple_self_signed(["localhost", "127.0.0.1", "api.test"].map(String::from))
+                .unwrap();
         let (arrived, arrivals) = mpsc::unbounded_channel();
         Self { identity, arrived, arrivals, hung: Arc::default() }
     }

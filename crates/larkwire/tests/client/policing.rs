@@ -65,8 +65,12 @@ fn start(network: Arc<dyn Network>, body: fn() -> Body) -> (Server, Client) {
         );
     let server =
         server.workers(1).tcp(true).bind(([127, 0, 0, 1], 0).into()).unwrap().serve(service).unwrap();
-    let client =
-        Client::builder().edge(server.local_addr()).root_pem(root).network(network).tcp_fallback(true);
+    let client = Client::builder()
+        .edge(server.local_addr())
+        .edge_host("api.test")
+        .root_pem(root)
+        .network(network)
+        .tcp_fallback(true);
     (server, client.build().unwrap())
 }
 

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use http::{Request, Response};
 use http_body::Frame;
 use http_body_util::StreamBody;
-use larkwire::client::Unkeyed;
 use larkwire::proto::Config;
 use larkwire::tls::ServerTls;
 use larkwire::{Body, Client, Server, Timeouts};
@@ -32,11 +31,15 @@ async fn an_answer_that_arrived_while_the_app_was_suspended_is_read_before_any_l
 
 async fn app((edge, root, over_tcp): (String, String, bool)) {
     let firewall = if over_tcp { Firewall::blocking() } else { Firewall::default() };
-    let builder = Client::builder().edge(edge).root_pem(root).network(std::sync::Arc::new(firewall));
+    let builder = Client::builder()
+        .edge(edge)
+        .edge_host("api.test")
+        .root_pem(root)
+        .network(std::sync::Arc::new(firewall));
     let builder = builder.config(Config { silence_limit: LIMIT, ..Config::client() }).tcp_fallback(over_tcp);
     let client = builder.timeouts(Timeouts { head: LIMIT, body_stall: LIMIT }).build().unwrap();
     // Nothing can repeat it, so only its first answer will do.
-    let request = Request::post("https://api.test/").extension(Unkeyed).body("12.50").unwrap();
+    let request = Request::post("https://api.test/").body("12.50").unwrap();
     let body = client.send(request).await.unwrap().into_body().bytes(BODY_BYTES).await.unwrap();
     assert_eq!(body.len(), BODY_BYTES);
 }

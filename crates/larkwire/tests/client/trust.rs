@@ -64,7 +64,7 @@ impl Authorities {
 }
 
 async fn get(builder: Builder, server: &Server) -> Result<(), Error> {
-    let client = builder.edge(server.local_addr()).build().unwrap();
+    let client = builder.edge(server.local_addr()).edge_host("api.test").build().unwrap();
     client.send(Request::get("https://api.test/").body(()).unwrap()).await.map(drop)
 }
 

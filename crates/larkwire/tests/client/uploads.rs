@@ -5,7 +5,6 @@ use futures_util::stream;
 use http::{HeaderMap, Request, Response, Version};
 use http_body::Frame;
 use http_body_util::{BodyExt, Full, StreamBody};
-use larkwire::client::Unkeyed;
 use larkwire::{Body, Client, Server};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -76,7 +75,6 @@ async fn received(wire: Version, headers: &[(&'static str, &str)], parts: Vec<Pa
     })
     .await;
     let mut request = post("/", Body::new(StreamBody::new(stream::iter(parts))));
-    request.extensions_mut().insert(Unkeyed);
     for (name, value) in headers {
         request.headers_mut().insert(*name, value.parse().unwrap());
     }

@@ -13,7 +13,7 @@ use http::{HeaderName, Request, Response, Version};
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
 use hyper_util::rt::TokioIo;
-use larkwire::client::{Builder, Keyed, Unkeyed};
+use larkwire::client::{Builder, Keyed};
 use larkwire::payment::{self, LedgerId, Stamp};
 use larkwire::tls::ServerTls;
 use larkwire::{Body, Client, ErrorKind, Outcome, Server, Timeouts};
@@ -93,7 +93,7 @@ impl Site {
     }
 
     pub(crate) fn over(&self, wire: Version, edge: SocketAddr) -> Builder {
-        let builder = self.client().edge(edge).tcp_fallback(wire != Version::HTTP_3);
+        let builder = self.client().edge(edge).edge_host("bank.test").tcp_fallback(wire != Version::HTTP_3);
         if wire == Version::HTTP_3 { builder } else { builder.network(Arc::new(Firewall::blocking())) }
     }
 
@@ -450,8 +450,7 @@ async fn an_early_answered_upload_that_is_cut_over_http1_is_reported() {
     let (site, listener) = (Site::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let (client, acceptor) =
         (site.over(Version::HTTP_11, listener.local_addr().unwrap()).build().unwrap(), site.acceptor(&[]));
-    let mut request = post("/", vec![b'u'; 30_000_000]);
-    request.extensions_mut().insert(Unkeyed);
+    let request = post("/", vec![b'u'; 30_000_000]);
     let answer_early = async {
         let mut stream = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
         stream.read_u8().await.unwrap();

@@ -55,14 +55,14 @@ final class EdgeConnection implements Connection {
             throws IOException, Objection {
         HttpUrl url = chain.request().url();
         Request origin = new Request("https://" + Exchange.authority(url) + "/", "GET", Collections.emptyList(), null,
-                null, (long) chain.readTimeoutMillis());
+                null, (long) chain.readTimeoutMillis(), null, null, false, owner.eligibility().lists(url));
         Client larkwire = owner.client();
-        Peer peer = ExtrasKt.awaitPeer(larkwire, origin, false, cancellation::isDue);
+        Peer peer = peer(owner, url, origin, false, cancellation);
         Approval approval = Approval.find(chain, client, peer);
         boolean isRenewed = false;
         while (true) {
             if (!approval.isDecidedWithin(PATIENCE_NANOS, cancellation)) {
-                Peer live = ExtrasKt.awaitPeer(larkwire, origin, true, cancellation::isDue);
+                Peer live = peer(owner, url, origin, true, cancellation);
                 if (approval.isAsking(live)) {
                     continue;
                 }
@@ -70,7 +70,7 @@ final class EdgeConnection implements Connection {
             } else if (approval.isOutdated && !isRenewed) {
                 isRenewed = true;
                 approval.renew(larkwire, origin, peer, cancellation);
-                peer = ExtrasKt.awaitPeer(larkwire, origin, false, cancellation::isDue);
+                peer = peer(owner, url, origin, false, cancellation);
             } else {
                 break;
             }
@@ -81,6 +81,17 @@ final class EdgeConnection implements Connection {
         } catch (Objection objection) {
             throw owner.eligibility().warnOnce("sslSocketFactory", url, objection);
         }
+    }
+
+    private static Peer peer(LarkwireInterceptor owner, HttpUrl url, Request origin, boolean isLive, Cancellation cancellation)
+            throws IOException, Objection {
+        Peer peer = ExtrasKt.awaitPeer(owner.client(), origin, isLive, cancellation::isDue);
+        if (peer == null) {
+            Objection objection = Objection.foreign("the edge's certificate does not name " + url.host()
+                    + ". If the edges serve that host, list it in Config.edgeHosts");
+            throw owner.eligibility().warnOnce("host", url, objection);
+        }
+        return peer;
     }
 
     /** A later attempt may meet an edge with other certificates. */

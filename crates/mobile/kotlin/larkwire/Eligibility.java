@@ -29,6 +29,7 @@ final class Eligibility {
     private static final String NEEDS_NO_LOOKUP = "([^=]*=\\s*)?(localhost|[0-9.]+|\\[.*\\])(:[0-9]+)?";
 
     private final Config config;
+    /** Null if the app has given no filter. */
     private final Predicate<HttpUrl> takes;
     private final Supplier<List<String>> edges;
     private final Set<String> pins;
@@ -51,11 +52,17 @@ final class Eligibility {
         return current.isEmpty() || !current.stream().allMatch(edge -> edge.trim().matches(NEEDS_NO_LOOKUP));
     }
 
+    /** Whether the app has said that the edges serve {@code url}, whatever their certificates name. */
+    boolean lists(HttpUrl url) {
+        return takes != null && url.isHttps() && takes.test(url);
+    }
+
     /** Checks all but the app's trust, which depends on the server. */
     void check(Chain chain, OkHttpClient client) throws IOException, Objection {
         okhttp3.Request request = chain.request();
-        if (!request.isHttps() || !takes.test(request.url())) {
-            throw new Objection(Cause.INVALID_REQUEST, "its URL is not one that the interceptor takes");
+        if (!request.isHttps() || takes != null && !takes.test(request.url())) {
+            throw Objection.foreign("its URL is not one that the interceptor takes. Send it with a client that lacks"
+                    + " the interceptor, or have the filter pass it if the edges serve it");
         }
         RequestBody body = request.body();
         if (request.header("Upgrade") != null || request.header("TE") != null || body != null && isStreamed(body)) {

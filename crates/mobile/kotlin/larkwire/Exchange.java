@@ -8,7 +8,6 @@ import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import larkwire.LarkwireInterceptor.Kind;
 import okhttp3.Headers;
 import okhttp3.HttpUrl;
 import okhttp3.Interceptor.Chain;
@@ -25,11 +24,14 @@ import okio.Source;
 final class Exchange {
     private static final Pattern OF_THE_CONNECTION =
             Pattern.compile("(?i)host|connection|keep-alive|proxy-connection|transfer-encoding");
+    private static final Header NOT_PROCESSED = new Header("larkwire-verdict", "invalid");
+    /** A longer 401 is not known to be whole. */
+    private static final long MAX_CHALLENGE_BYTES = 256 << 10;
 
     private final LarkwireInterceptor owner;
     private final EdgeConnection connection;
     private final Events events;
-    private final History history;
+    private final Writes writes;
     private final Cancellation cancellation;
     private boolean wasKeyed;
     private Challenge challenge;
@@ -45,11 +47,11 @@ final class Exchange {
         }
     }
 
-    Exchange(LarkwireInterceptor owner, EdgeConnection connection, Events events, History history, Cancellation cancellation) {
+    Exchange(LarkwireInterceptor owner, EdgeConnection connection, Events events, Writes writes, Cancellation cancellation) {
         this.owner = owner;
         this.connection = connection;
         this.events = events;
-        this.history = history;
+        this.writes = writes;
         this.cancellation = cancellation;
     }
 
@@ -88,63 +90,103 @@ final class Exchange {
         return wasKeyed;
     }
 
-    okhttp3.Response run(Chain chain, RequestBody appsBody) throws IOException {
-        okhttp3.Request request = chain.request();
+    static ByteString read(RequestBody body) throws IOException {
         Buffer content = new Buffer();
-        if (request.body() != null) {
-            request.body().writeTo(content);
+        if (body != null) {
+            body.writeTo(content);
+            if (body.contentLength() >= 0 && body.contentLength() != content.size()) {
+                throw new ProtocolException("expected " + body.contentLength() + " bytes but received " + content.size());
+            }
         }
-        History.Entry entry = history.entryFor(new Outgoing(request, appsBody, content.sha256()));
-        if (entry.isReplayed) {
-            okhttp3.Response again = entry.kept.head.newBuilder().request(request).build();
-            return withBody(again, entry.kept.body.size(), new Buffer().write(entry.kept.body)).build();
+        return content.readByteString();
+    }
+
+    /** With a null {@code key} it stays as it is. */
+    static okhttp3.Request withKey(okhttp3.Request request, String key) {
+        if (key == null || key.equals(request.header(Marks.KEY))) {
+            return request;
+        }
+        Headers headers = request.headers().newBuilder().removeAll(Marks.KEY).addUnsafeNonAscii(Marks.KEY, key).build();
+        return request.newBuilder().headers(headers).build();
+    }
+
+    /** An authenticator closes a 401 unread, so whether that is whole has to be seen first. */
+    static okhttp3.Response noteChallenge(Writes.Attempt attempt, okhttp3.Response response) throws IOException {
+        if (response.code() == 401 && attempt.mayBeChallenged() && !response.body().source().request(MAX_CHALLENGE_BYTES + 1)) {
+            attempt.wasChallenged();
+        }
+        return response;
+    }
+
+    /** {@code appsBody} is the request's from before the network interceptors. */
+    okhttp3.Response run(Chain chain, RequestBody appsBody, boolean isFollowUp) throws IOException {
+        okhttp3.Request request = chain.request();
+        String host = request.header("Host");
+        if (host != null && !host.equalsIgnoreCase(authority(request.url()))) {
+            throw Writes.refusal(request, "a network interceptor has changed its Host header. Put that host in its URL");
+        }
+        Payment payment = writes.check(request).isWrite ? writes.payment() : null;
+        ByteString content = payment != null ? payment.contentOf(request) : read(request.body());
+        Writes.Attempt attempt = writes.admit(request, Write.byLarkwire(request, appsBody, content), isFollowUp);
+        if (attempt.replay != null) {
+            okhttp3.Response again = attempt.replay.head.newBuilder().request(request).build();
+            return withBody(again, attempt.replay.body.size(), new Buffer().write(attempt.replay.body)).build();
         }
 
         long sentAt = System.currentTimeMillis();
         events.requestSent(request, content.size());
-        Request converted = convert(entry, content.readByteArray(), chain.readTimeoutMillis());
+        Request converted = convert(withKey(request, attempt.key), attempt, content.toByteArray(), chain.readTimeoutMillis());
         if (cancellation.isDue() || Thread.currentThread().isInterrupted()) {
             throw new LarkwireException(new RequestException.Cancelled());
         }
-        history.leaves(entry);
+        attempt.leaves();
         BlockingCall call = new BlockingCall(connection.start(converted), cancellation::isDue);
         Head received;
         try {
             received = call.head();
         } catch (LarkwireException failed) {
-            history.failed(entry, failed.getOutcome(), call.handle());
+            attempt.failed(failed.getOutcome(), call.handle());
             challenge = call.challenge();
             call.close();
             events.responseFailed(failed);
             throw failed;
         }
-        history.answered(entry, received);
         wasKeyed = received.getHandle() != null;
+        if (isRefusal(received)) {
+            attempt.wasRefused(received.getStatus(), received.getHandle());
+        } else {
+            attempt.wasAnswered(received.getStatus(), received.getHandle());
+        }
         try {
-            return respond(chain, call, entry, head(chain, call, received, sentAt));
+            return noteChallenge(attempt, respond(chain, call, attempt, head(chain, call, received, sentAt)));
         } catch (IOException failed) {
             call.close();
-            history.bodyFailed(entry);
-            throw history.conclude(failed);
+            throw writes.conclude(failed);
         } catch (RuntimeException failed) {
             call.close();
             throw failed;
         }
     }
 
-    private Request convert(History.Entry entry, byte[] content, long timeoutMs) {
-        okhttp3.Request request = entry.sent.request;
-        boolean dropsKey = history.overridesKey(entry);
+    /** A server that is no edge can pass on the verdict of a call of its own. */
+    private boolean isRefusal(Head received) {
+        if (!received.getHeaders().contains(NOT_PROCESSED)) {
+            return false;
+        }
+        return wasKeyed && received.getHandle().hasLedger() || !owner.client().edges().isEmpty();
+    }
+
+    private Request convert(okhttp3.Request request, Writes.Attempt attempt, byte[] content, long timeoutMs) {
         List<Header> headers = new ArrayList<>();
         for (int index = 0; index < request.headers().size(); index++) {
             String name = request.headers().name(index);
-            if (!OF_THE_CONNECTION.matcher(name).matches() && !(dropsKey && name.equalsIgnoreCase(Outgoing.KEY))) {
+            if (!OF_THE_CONNECTION.matcher(name).matches()) {
                 headers.add(new Header(name, request.headers().value(index)));
             }
         }
         HttpUrl url = request.url().newBuilder().username("").password("").fragment(null).build();
-        return new Request(url.toString(), request.method(), headers, content, null, timeoutMs, entry.handle,
-                history.addsKey(entry), entry.sent.is(Kind.REPEATABLE));
+        return new Request(url.toString(), request.method(), headers, content, null, timeoutMs, attempt.handle,
+                attempt.isPayment(), attempt.isRepeatable(), owner.eligibility().lists(request.url()));
     }
 
     private okhttp3.Response head(Chain chain, BlockingCall call, Head received, long sentAt) throws IOException {
@@ -166,14 +208,13 @@ final class Exchange {
                 .build();
     }
 
-    private okhttp3.Response respond(Chain chain, BlockingCall call, History.Entry entry, okhttp3.Response head)
+    private okhttp3.Response respond(Chain chain, BlockingCall call, Writes.Attempt attempt, okhttp3.Response head)
             throws IOException {
         events.headReceived(connection, head);
         BodySource.Listener listener = new BodySource.Listener() {
             @Override
             public IOException failed(IOException failure) {
-                history.bodyFailed(entry);
-                return history.conclude(failure);
+                return writes.conclude(failure);
             }
 
             @Override
@@ -184,16 +225,13 @@ final class Exchange {
 
             @Override
             public void cameWhole(ByteString body) {
-                entry.kept = new Kept(head, body);
+                attempt.keep(head, body);
             }
         };
         boolean hasBody = !chain.request().method().equals("HEAD") && head.code() != 204 && head.code() != 304;
         String stated = hasBody ? head.header("Content-Length") : "0";
         long length = stated != null && stated.matches("[0-9]{1,18}") ? Long.parseLong(stated) : -1;
-        BodySource body = new BodySource(call, cancellation, listener, entry.needsKeeping(), chain.readTimeoutMillis());
-        if (!wasKeyed && History.keepsMethod(head.code())) {
-            entry.redirect = new Kept(head.newBuilder().removeHeader("Content-Length").build(), ByteString.EMPTY);
-        }
+        BodySource body = new BodySource(call, cancellation, listener, attempt.needsKeeping(), chain.readTimeoutMillis());
         if (length == 0) {
             // An app need not close an empty body.
             body.read(new Buffer(), 0);

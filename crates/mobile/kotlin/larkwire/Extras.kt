@@ -89,7 +89,7 @@ private fun <T> blocking(step: suspend CoroutineScope.() -> T): T = try {
 }
 
 @Throws(IOException::class)
-internal fun awaitPeer(client: Client, request: Request, isLive: Boolean, isCancelled: BooleanSupplier): Peer =
+internal fun awaitPeer(client: Client, request: Request, isLive: Boolean, isCancelled: BooleanSupplier): Peer? =
     unlessCancelled(isCancelled) { if (isLive) client.livePeer(request) else client.peer(request) }
 
 @Throws(IOException::class)

@@ -19,11 +19,12 @@ import okhttp3.Interceptor;
 public final class LarkwireInterceptor implements Interceptor {
     /** A request's tag. To send or resume a payment that is stored, tag the request with its {@link Handle}. */
     public enum Kind {
-        /** It is given an idempotency key, so that it can be sent again and still runs at most once. */
+        /** It is given an idempotency key, so that it can be sent again and still runs at most once. Set it before newCall. */
         PAYMENT,
         /**
          * A write that does no harm if it runs twice or late, such as a GraphQL query. The app's interceptors can
-         * repeat it, and Larkwire repeats such a PUT or DELETE when its edge fails.
+         * repeat it, and Larkwire repeats such a PUT or DELETE when its edge fails. It means nothing beside a key, or
+         * in a payment's call.
          */
         REPEATABLE,
     }
@@ -33,12 +34,12 @@ public final class LarkwireInterceptor implements Interceptor {
     private final Map<okhttp3.Call, Metrics> metrics = Collections.synchronizedMap(new WeakHashMap<>());
     private final Map<okhttp3.Call, Handle> handles = Collections.synchronizedMap(new WeakHashMap<>());
 
-    /** Takes every https request. */
+    /** Takes the https requests for hosts that the edges' certificates name, or that {@code Config.edgeHosts} lists. */
     public LarkwireInterceptor(Client client) {
-        this(client, url -> true);
+        this(client, null);
     }
 
-    /** Takes the https requests whose URL passes {@code takes}. */
+    /** Takes the https requests whose URL passes {@code takes}. The edges get them whatever their certificates name. */
     public LarkwireInterceptor(Client client, Predicate<HttpUrl> takes) {
         this.client = client;
         this.eligibility = new Eligibility(client.config(), client::edges, takes);

@@ -17,6 +17,7 @@ final class NetworkChain implements InvocationHandler {
     private final List<Interceptor> rest;
     private final Connection connection;
     private final Interceptor last;
+    private boolean hasProceeded;
 
     private NetworkChain(
             Chain real, okhttp3.Request request, List<Interceptor> rest, Connection connection, Interceptor last) {
@@ -35,6 +36,14 @@ final class NetworkChain implements InvocationHandler {
     }
 
     private okhttp3.Response proceed(okhttp3.Request next) throws IOException {
+        // As in OkHttp. The filter and the app's trust were asked about this host alone.
+        if (!next.url().host().equals(request.url().host()) || next.url().port() != request.url().port()) {
+            throw new IllegalStateException("a network interceptor must retain the same host and port");
+        }
+        if (hasProceeded) {
+            throw new IllegalStateException("a network interceptor must call proceed() exactly once");
+        }
+        hasProceeded = true;
         if (rest.isEmpty()) {
             return last.intercept(chain(real, next, rest));
         }

@@ -7,6 +7,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import okhttp3.Headers;
+import okhttp3.HttpUrl;
 import okhttp3.Interceptor;
 import okhttp3.OkHttpClient;
 import okhttp3.RequestBody;
@@ -16,7 +17,8 @@ import okhttp3.RequestBody;
  *
  * <p>OkHttp gives each call a list of stages: the app's interceptors, follow-ups, cookies and gzip, the cache, the
  * connection, network interceptors, and the exchange. This replaces the connection in that list, and so lives as long
- * as the call and sees each of its requests. It also wraps the follow-ups, which are the first stage of OkHttp's own.
+ * as the call and sees each of its requests. It also wraps the follow-ups, which are the first stage of OkHttp's own,
+ * and stands before the exchange. So nothing leaves that {@link Writes} has not admitted.
  */
 final class Transport implements Interceptor {
     private final List<LarkwireInterceptor> owners = new CopyOnWriteArrayList<>();
@@ -25,15 +27,15 @@ final class Transport implements Interceptor {
     private final OkHttpClient client;
     private final Interceptor connect;
     private final Events events;
-    private final History history;
+    private final Writes writes;
     private final Cancellation cancellation;
-    /** The request that is being left to OkHttp. */
-    private History.Entry leaving;
+    /** The body of the request in hand, from before the network interceptors. */
+    private RequestBody body;
     private Upload upload;
     /** Where a payment has been redirected to. It is hidden from the follow-ups. */
     private String heldLocation;
-    /** This pass has followed a 307 or 308. */
-    private boolean isRedirected;
+    /** The last response of this pass was a 307 or 308. */
+    private boolean isFollowUp;
     /** How many 401s have stood for a payment in doubt, so that the app could get a new token. */
     private int challenges;
 
@@ -49,7 +51,7 @@ final class Transport implements Interceptor {
         this.client = client;
         this.connect = connect;
         this.events = events;
-        history = new History(call.request());
+        writes = new Writes(call.request());
         cancellation = new Cancellation(call);
     }
 
@@ -62,6 +64,9 @@ final class Transport implements Interceptor {
             Transport transport = install(chain);
             if (!transport.owners.contains(owner)) {
                 transport.owners.add(0, owner);
+                if (owner.eligibility().lists(chain.call().request().url())) {
+                    transport.writes.becomeOurs();
+                }
             }
             return transport;
         }
@@ -80,7 +85,8 @@ final class Transport implements Interceptor {
             if (stage.getClass().getName().endsWith(".connection.ConnectInterceptor")) {
                 Transport transport = new Transport(chain.call(), client.get(), stage, events);
                 stages.set(index, transport);
-                stages.add(index + 1, transport::sendByOkHttp);
+                stages.add(index + 1, inner -> inner.proceed(transport.withUpload(inner.request())));
+                stages.add(stages.size() - 1, transport::sendByOkHttp);
                 int first = client.get().interceptors().size();
                 Interceptor followUps = stages.get(first);
                 stages.set(first, inner -> transport.follow(inner, followUps));
@@ -96,14 +102,21 @@ final class Transport implements Interceptor {
     /** One of the app's interceptors may drop a handle that the one before it has put on. */
     private Interceptor watching(Interceptor stage) {
         return chain -> {
-            history.watch(new Outgoing(chain.request(), chain.request().body(), null));
+            check(chain.request());
             return stage.intercept(chain);
         };
     }
 
+    private void check(okhttp3.Request request) throws IOException {
+        try {
+            writes.check(request);
+        } catch (LarkwireException refusal) {
+            throw writes.conclude(refusal);
+        }
+    }
+
     /** One pass through the interceptor. Those after it may answer a 401, but it must not end a payment in doubt. */
     okhttp3.Response pass(Chain chain, LarkwireInterceptor owner) throws IOException {
-        history.enter(new Outgoing(chain.request(), chain.request().body(), null));
         int earlier = challenges;
         okhttp3.Response response = null;
         IOException failure = null;
@@ -112,21 +125,21 @@ final class Transport implements Interceptor {
         } catch (IOException failed) {
             failure = failed;
         } finally {
-            owner.record(chain.call(), history.handle());
+            owner.record(chain.call(), writes.handle());
         }
-        boolean isUnauthorized = challenges > earlier && history.isUnauthorized();
+        boolean isUnauthorized = challenges > earlier && writes.isUnauthorized();
         if (failure != null && (!isUnauthorized || failure instanceof LarkwireException)) {
             throw failure;
         }
-        if (!isUnauthorized && !(response.code() / 100 == 4 && response.networkResponse() != null && history.owesAnswer())) {
+        if (!isUnauthorized && !(response.code() / 100 == 4 && response.networkResponse() != null && writes.owesAnswer())) {
             return response;
         }
         if (response != null && response.body() != null) {
             response.close();
         }
-        throw history.isUnauthorized() || response.code() == 401
-                ? history.inDoubt(Cause.UNAUTHORIZED, "the payment may have run: resume it with a fresh token", failure)
-                : history.inDoubt(Cause.REJECTED, "the payment may have run, and another request got " + response.code(), null);
+        throw writes.isUnauthorized() || response.code() == 401
+                ? writes.inDoubt(Cause.UNAUTHORIZED, "the payment may have run: resume it with a fresh token", failure)
+                : writes.inDoubt(Cause.REJECTED, "the payment may have run, and another request got " + response.code(), null);
     }
 
     /** One pass through OkHttp's own stages. All of the app's interceptors see what this returns or throws. */
@@ -134,19 +147,19 @@ final class Transport implements Interceptor {
         turn.lock();
         try {
             events.passBegins();
-            history.meet(new Outgoing(chain.request(), chain.request().body(), null));
+            writes.check(chain.request());
             heldLocation = null;
-            isRedirected = false;
+            isFollowUp = false;
             okhttp3.Response response = followUps.intercept(chain);
             events.passEnds();
             return heldLocation == null ? response : response.newBuilder().header("Location", heldLocation).build();
         } catch (Final carrier) {
             IOException failure = (IOException) carrier.getCause();
-            IOException concluded = history.conclude(failure);
+            IOException concluded = writes.conclude(failure);
             // Any other is the app's own, from a network interceptor or a request's body.
             throw failure instanceof LarkwireException ? concluded : failure;
         } catch (IOException failure) {
-            throw history.conclude(failure);
+            throw writes.conclude(failure);
         } finally {
             if (upload != null) {
                 upload.rest();
@@ -157,30 +170,40 @@ final class Transport implements Interceptor {
 
     @Override
     public okhttp3.Response intercept(Chain chain) throws IOException {
-        String location = history.approach(chain.request(), isRedirected);
-        okhttp3.Response response = location == null
-                ? sendByEither(chain)
-                : Exchange.standIn(chain.request(), 307, Headers.of("Location", location), new byte[0]);
-        isRedirected |= History.keepsMethod(response.code());
+        body = chain.request().body();
+        okhttp3.Response response = sendByEither(chain);
+        isFollowUp = Writes.keepsMethod(response.code());
         return response;
     }
 
     private okhttp3.Response sendByEither(Chain chain) throws IOException {
+        okhttp3.Request request = chain.request();
         try {
+            Payment payment = writes.check(request).isWrite ? writes.payment() : null;
+            if (payment != null) {
+                HttpUrl location = payment.locationFor(request);
+                if (location != null) {
+                    return Exchange.standIn(request, 307, Headers.of("Location", location.toString()), new byte[0]);
+                }
+                payment.checkTarget(request);
+            }
             if (upload != null) {
-                upload.resumeFor(chain.request().body());
+                upload.resumeFor(body);
             }
             Objection objection = null;
             for (LarkwireInterceptor owner : owners) {
                 try {
                     return sendByLarkwire(chain, owner);
                 } catch (Objection raised) {
+                    if (!raised.isForeign) {
+                        writes.becomeOurs();
+                    }
                     objection = raised;
                 }
             }
-            leaving = history.entryFor(new Outgoing(chain.request(), chain.request().body(), null));
-            if (leaving.handle != null || !leaving.sent.isRead && leaving.sent.is(LarkwireInterceptor.Kind.PAYMENT)) {
-                String reason = "this payment is safe only through Larkwire, but " + objection.getMessage();
+            if (payment != null) {
+                String reason = "a request with a handle, an Idempotency-Key or the tag PAYMENT is never left to OkHttp, but "
+                        + objection.getMessage();
                 throw new LarkwireException(new RequestException.NotProcessed(objection.kind, reason));
             }
         } catch (IOException failure) {
@@ -189,18 +212,28 @@ final class Transport implements Interceptor {
         return connect.intercept(chain);
     }
 
-    /** The stage after OkHttp's own connection. */
+    /** The stage between the network interceptors and OkHttp's own exchange. */
     private okhttp3.Response sendByOkHttp(Chain chain) throws IOException {
-        history.leaves(leaving);
-        okhttp3.Response response = chain.proceed(withUpload(leaving.sent.request));
-        history.answered(leaving, response.code());
-        return response;
+        okhttp3.Request request = chain.request();
+        Writes.Attempt attempt;
+        try {
+            attempt = writes.admit(request, Write.byOkHttp(request, body), isFollowUp);
+        } catch (LarkwireException refusal) {
+            throw new Final(refusal);
+        }
+        if (attempt.replay != null) {
+            throw new Final(Writes.refusal(request, "its call has already sent it through Larkwire"));
+        }
+        attempt.leaves();
+        okhttp3.Response response = chain.proceed(Exchange.withKey(request, attempt.key));
+        attempt.wasAnswered(response.code(), null);
+        return Exchange.noteChallenge(attempt, response);
     }
 
     private okhttp3.Response sendByLarkwire(Chain chain, LarkwireInterceptor owner) throws IOException, Objection {
         owner.eligibility().check(chain, client);
         EdgeConnection connection = EdgeConnection.open(owner, chain, client, cancellation);
-        RequestBody body = chain.request().body();
+        writes.becomeOurs();
         if (body != null && body.contentLength() < 0) {
             if (upload == null || !upload.canStandFor(body)) {
                 if (upload != null) {
@@ -212,11 +245,11 @@ final class Transport implements Interceptor {
                 throw new Objection(Cause.TOO_LARGE, "its body is too long");
             }
         }
-        Exchange exchange = new Exchange(owner, connection, events, history, cancellation);
+        Exchange exchange = new Exchange(owner, connection, events, writes, cancellation);
         okhttp3.Response response = NetworkChain.run(
-                chain, withUpload(chain.request()), client.networkInterceptors(), connection, last -> send(exchange, last, body));
+                chain, withUpload(chain.request()), client.networkInterceptors(), connection, last -> send(exchange, last));
         // A key cannot follow: its handle would then be for a URL that the app has never seen.
-        if (exchange.wasKeyed() && History.keepsMethod(response.code())) {
+        if (exchange.wasKeyed() && Writes.keepsMethod(response.code())) {
             heldLocation = response.header("Location");
             return response.newBuilder().removeHeader("Location").build();
         }
@@ -228,14 +261,12 @@ final class Transport implements Interceptor {
         return isBegun ? request.newBuilder().method(request.method(), upload).build() : request;
     }
 
-    private okhttp3.Response send(Exchange exchange, Chain chain, RequestBody appsBody) throws IOException {
+    private okhttp3.Response send(Exchange exchange, Chain chain) throws IOException {
         try {
-            return exchange.run(chain, appsBody);
+            return exchange.run(chain, body, isFollowUp);
         } catch (LarkwireException failure) {
-            RequestException outcome = failure.getOutcome();
-            if (!(outcome instanceof RequestException.OutcomeUnknown)
-                    || ((RequestException.OutcomeUnknown) outcome).getKind() != Cause.UNAUTHORIZED) {
-                throw history.conclude(failure);
+            if (!Writes.isUnauthorized(failure.getOutcome()) || !writes.isUnauthorized()) {
+                throw writes.conclude(failure);
             }
             challenges++;
             return exchange.unauthorized(chain.request());

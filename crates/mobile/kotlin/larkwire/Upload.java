@@ -46,6 +46,15 @@ final class Upload extends RequestBody {
         writer.start();
     }
 
+    /** The body that {@code body} stands in for, or else itself. */
+    static RequestBody sourceOf(RequestBody body) {
+        return body instanceof Upload ? ((Upload) body).body : body;
+    }
+
+    static boolean isOneShot(RequestBody body) {
+        return body != null && Boolean.TRUE.equals(Internals.call(body, RequestBody.class, "isOneShot", null));
+    }
+
     boolean canStandFor(RequestBody other) {
         return body == other && !isSpent && (hasEnded || !isAbandoned);
     }
@@ -90,7 +99,7 @@ final class Upload extends RequestBody {
 
     /** It overrides that of OkHttp 4 and 5. */
     public boolean isOneShot() {
-        return Boolean.TRUE.equals(Internals.call(body, RequestBody.class, "isOneShot", null));
+        return isOneShot(body);
     }
 
     @Override

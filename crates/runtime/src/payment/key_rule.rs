@@ -1,8 +1,8 @@
 //! Which routes require a key, as an edge announces it in HTTP/3 SETTINGS.
 //!
-//! It is only a hint. A client that lacks it sends [`Query::Key`](super::Query::Key).
+//! Phones of 0.2.0 and 0.3.0 draw a key for such a route, and send [`Query::Key`](super::Query::Key) if they lack the
+//! announcement. Later ones read neither, since only the app declares a payment.
 
-use http::Uri;
 use ring::digest::{Context, SHA256};
 
 /// The first of the settings that hold one [`KeyRule`] each. There are no gaps between them.
@@ -35,23 +35,6 @@ impl KeyRule<'_> {
         if settings.len() <= MAX_KEY_RULES { settings } else { vec![(SETTING_KEY_RULES, TOO_MANY)] }
     }
 
-    /// Whether the edge that sent these settings would ask a request to `uri` for a key, or `None` if more than
-    /// [`MAX_KEY_RULES`] of its routes bear on that.
-    pub fn is_required(setting: impl Fn(u64) -> Option<u64>, uri: &Uri) -> Option<bool> {
-        let values: Vec<_> = (SETTING_KEY_RULES..).take(MAX_KEY_RULES).map_while(setting).collect();
-        match values[..] {
-            [] => return Some(false),
-            [TOO_MANY] => return None,
-            _ => {}
-        }
-        let path = uri.path();
-        let prefixes = || [path].into_iter().chain(path.rmatch_indices('/').map(|(at, _)| &path[..at]));
-        let hosts = [uri.host().map(|host| host.trim_end_matches('.')), None];
-        let names = hosts.into_iter().flat_map(|host| prefixes().map(move |prefix| name(host, prefix)));
-        let mut rules = names.filter_map(|name| values.iter().find(|&value| value >> 1 == name));
-        Some(rules.next().is_some_and(|rule| rule & 1 == 1))
-    }
-
     /// Whether some requests that fit `other` go by this rule.
     fn overrides(&self, other: &Self) -> bool {
         let is_within =
@@ -76,11 +59,23 @@ fn name(host: Option<&str>, prefix: &str) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use http::Uri;
+
     use super::*;
 
+    /// Reads the announcement as a phone of 0.3.0 does.
     fn is_required(rules: &[KeyRule<'_>], uri: &str) -> Option<bool> {
-        let settings = KeyRule::to_settings(rules);
-        KeyRule::is_required(|id| settings.iter().find(|it| it.0 == id).map(|it| it.1), &uri.parse().unwrap())
+        let values: Vec<_> = KeyRule::to_settings(rules).into_iter().map(|(_, value)| value).collect();
+        if values == [TOO_MANY] {
+            return None;
+        }
+        let uri: Uri = uri.parse().unwrap();
+        let path = uri.path();
+        let prefixes = || [path].into_iter().chain(path.rmatch_indices('/').map(|(at, _)| &path[..at]));
+        let hosts = [uri.host().map(|host| host.trim_end_matches('.')), None];
+        let names = hosts.into_iter().flat_map(|host| prefixes().map(move |prefix| name(host, prefix)));
+        let mut rules = names.filter_map(|name| values.iter().find(|&value| value >> 1 == name));
+        Some(rules.next().is_some_and(|rule| rule & 1 == 1))
     }
 
     #[test]

@@ -15,6 +15,7 @@ pub enum Query {
     /// payment's handle. The answer always has a [`Verdict`](super::Verdict).
     Status,
     /// Asks whether a POST to this URL requires a key. If so, an edge refuses the query as it would the POST.
+    /// Only phones of 0.3.0 and earlier ask.
     Key,
 }
 

@@ -73,7 +73,7 @@ impl Site {
 
     /// The whole client, with its retries.
     pub(crate) fn client(&self) -> larkwire::Client {
-        let builder = larkwire::Client::builder().edge(self.edge.local_addr().to_string());
+        let builder = larkwire::Client::builder().edge(self.edge.local_addr()).edge_host("api.test");
         builder.server_name("localhost").tls(client_tls(self.folder.path())).build().unwrap()
     }
 

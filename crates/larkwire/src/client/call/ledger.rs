@@ -50,22 +50,6 @@ impl Call {
         };
         unless_abandoned(link, ask).await
     }
-
-    /// Found out before the first attempt, since one that goes without a key and gets no answer cannot be resumed.
-    pub(super) async fn requires_key(&mut self, link: &Link) -> Result<bool, Failure> {
-        let (uri, paths) = (&self.head.uri, &self.route.context.keyed_paths);
-        Ok(match (link.requires_key(uri), paths.requires_key(uri)) {
-            (Some(true), _) | (_, Some(true)) => true,
-            // A server that the app has not named as an edge is sent nothing that the app did not ask for.
-            (None, None) if self.route.context.has_edges => {
-                let ask = Box::pin(payments::ask_if_key_is_required(link, uri.clone(), self.remaining()));
-                let requires_key = unless_abandoned(link, ask).await?;
-                paths.insert(uri, requires_key);
-                requires_key
-            }
-            _ => false,
-        })
-    }
 }
 
 async fn unless_abandoned<T>(link: &Link, ask: impl Future<Output = Result<T, Error>>) -> Result<T, Failure> {

@@ -14,6 +14,7 @@ use http_body::Body as _;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::after_upload;
+use super::authority;
 use super::channel::{Channel, Need};
 use super::hedge::{Answer, Hedges};
 use super::link::{Link, PING_TIME};
@@ -46,8 +47,6 @@ pub(super) struct Call {
     prepared: Option<Prepared>,
     /// The key is the client's choice, and not the app's.
     key_is_drawn: bool,
-    /// It is given a key if its route turns out to require one.
-    takes_key: bool,
     /// The key's shard is down. Another takes over within a request's deadline, so that is worth waiting for.
     awaits_shard: bool,
     past: Past,
@@ -93,7 +92,6 @@ impl Call {
         }
         call.prepared = prepared;
         call.key_is_drawn = key_is_drawn;
-        call.takes_key = payments::takes_key(&call.head, &body);
         call.handle = handle.or_else(|| payments::implicit_handle(&call.head));
         call.body = Upload::new(body);
         Ok(call)
@@ -125,7 +123,6 @@ impl Call {
             handle: None,
             prepared: None,
             key_is_drawn: false,
-            takes_key: false,
             awaits_shard: false,
             past: Past::NoneRan,
             has_doubted_a_refusal: false,
@@ -274,7 +271,14 @@ impl Call {
         }
     }
 
+    /// A link to a server that speaks for the request's host.
     pub(super) async fn link(&mut self) -> Result<Link, Error> {
+        let link = self.any_link().await?;
+        authority::check(&self.head, &link, &self.route.context).map_err(|error| self.fail(error))?;
+        Ok(link)
+    }
+
+    async fn any_link(&mut self) -> Result<Link, Error> {
         let need = Need {
             rank: Rank { is_bulk: self.is_bulk, since: self.accepted },
             deadline: self.deadline,
@@ -303,9 +307,6 @@ impl Call {
     async fn attempt(&mut self, link: &Link, hedges: &Hedges) -> Result<Response<Body>, Failure> {
         let checked = oversight::check(&self.head, link, &self.route.context, self.deadline).await;
         checked.map_err(|error| Failure { error, remedy: Remedy::None })?;
-        if self.takes_key && self.handle.is_none() && self.requires_key(link).await? {
-            self.handle = Some(Handle::new(None).at(&self.head.uri));
-        }
         if self.handle.is_some() {
             Box::pin(self.check_ledger(link)).await?;
         }

@@ -11,7 +11,7 @@ use crate::client::link::Link;
 use crate::client::payments;
 use crate::client::repeat::Safeguard;
 use crate::client::retry::{Failure, Remedy, edge_error, explanation, refused};
-use crate::payment::{self, Handle, Verdict};
+use crate::payment::{self, Verdict};
 use crate::{Body, Error, ErrorKind, Outcome};
 
 impl Call {
@@ -61,11 +61,6 @@ impl Call {
             {
                 (NotProcessed, Remedy::None)
             }
-            Verdict::Invalid
-                if status == StatusCode::BAD_REQUEST && self.takes_key && self.handle.is_none() =>
-            {
-                return Box::pin(self.key_if_required(response)).await;
-            }
             Verdict::Invalid | Verdict::Mismatch | Verdict::Taken | Verdict::Replayed | Verdict::Absent => {
                 return Ok(response);
             }
@@ -109,23 +104,5 @@ impl Call {
         let cause = format!("this attempt was answered {status}, but an earlier one may have run");
         let error = Error::new(Outcome::OutcomeUnknown, ErrorKind::Rejected, cause).with_status(status);
         Err(Failure { error, remedy: if asks_again { Remedy::Resend } else { Remedy::None } })
-    }
-
-    /// An edge that has not announced a route for payments says so by refusing a request that has no key.
-    async fn key_if_required(&mut self, refusal: Response<Body>) -> Result<Response<Body>, Failure> {
-        let error = match payments::unless_key_is_required(refusal, self.deadline).await {
-            Ok(Some(refusal)) => return Ok(refusal),
-            Ok(None) => {
-                self.route.context.keyed_paths.insert(&self.head.uri, true);
-                self.handle = Some(Handle::new(None).at(&self.head.uri));
-                Error::new(
-                    Outcome::NotProcessed,
-                    ErrorKind::Rejected,
-                    "the route requires an idempotency key",
-                )
-            }
-            Err(error) => error,
-        };
-        Err(Failure { error, remedy: Remedy::Resend })
     }
 }

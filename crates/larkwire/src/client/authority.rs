@@ -1,0 +1,59 @@
+//! Which hosts an edge speaks for: those that its certificate names (RFC 9110 section 4.3.3), and those that the app lists.
+
+use http::request::Parts;
+use rustls::client::verify_server_name;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::ParsedCertificate;
+
+use super::context::Context;
+use super::link::Link;
+use crate::{Error, ErrorKind, Outcome};
+
+/// A request extension that lists this request's host, as [`Builder::edge_host`](super::Builder::edge_host) does for all.
+#[derive(Clone, Copy, Debug)]
+pub struct EdgeHost;
+
+/// The [cause](Error::cause) of a request that was kept from an edge, since that edge does not speak for its host.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error(
+    "the certificate of the edge {edge} does not name {host}: if the edges serve that host, add it to their \
+     certificate or list it among the client's edge hosts, and if not, use a client with no edges"
+)]
+pub struct ForeignHost {
+    host: String,
+    edge: String,
+}
+
+/// A host as a request's URI or the app's list has it, in the form that is compared.
+pub(super) fn name_of(host: &str) -> Option<ServerName<'static>> {
+    let host = host.trim_matches(['[', ']']);
+    ServerName::try_from(host.strip_suffix('.').unwrap_or(host).to_ascii_lowercase()).ok()
+}
+
+/// Refuses a settled head whose host the server behind `link` has no right to answer for.
+pub(super) fn check(head: &Parts, link: &Link, context: &Context) -> Result<(), Error> {
+    // With no edges the server is the one that the app's own URI names.
+    if !context.has_edges || head.extensions.get::<EdgeHost>().is_some() {
+        return Ok(());
+    }
+    let host = head.uri.host().unwrap_or_default();
+    let edge = context.server_name.as_deref().unwrap_or(&link.target.host.name);
+    // The handshake has checked the edge's own name, perhaps by the app's own rules.
+    if host.eq_ignore_ascii_case(edge) {
+        return Ok(());
+    }
+    match name_of(host) {
+        Some(name) if context.edge_hosts.contains(&name) || names(&link.certificates(), &name) => Ok(()),
+        _ => {
+            let cause = ForeignHost { host: host.to_owned(), edge: edge.to_owned() };
+            Err(Error::new(Outcome::NotProcessed, ErrorKind::InvalidRequest, cause))
+        }
+    }
+}
+
+fn names(chain: &[CertificateDer<'_>], name: &ServerName<'_>) -> bool {
+    match chain.first().map(ParsedCertificate::try_from) {
+        Some(Ok(certificate)) => verify_server_name(&certificate, name).is_ok(),
+        Some(Err(_)) | None => false,
+    }
+}

@@ -1,0 +1,116 @@
+//! An edge gets requests only for hosts that its certificate names, or that the app lists.
+
+use std::sync::Arc;
+
+use http::{Request, Response};
+use larkwire::client::{Builder, EdgeHost, ForeignHost, Keyed};
+use larkwire::payment::{Handle, LedgerId, Stamp};
+use larkwire::tls::ServerTls;
+use larkwire::{Body, Client, Error, Outcome, Server};
+use parking_lot::Mutex;
+
+use crate::Firewall;
+
+struct Edge {
+    server: Server,
+    root: String,
+    hosts_seen: Arc<Mutex<Vec<String>>>,
+}
+
+impl Edge {
+    fn named(names: &[&str]) -> Self {
+        let names: Vec<_> = names.iter().chain(&["127.0.0.1"]).map(|name| name.to_string()).collect();
+        let made = rcgen::generate_simple_self_signed(names).unwrap();
+        let root = made.cert.pem();
+        let tls = ServerTls::from_pem(root.as_bytes(), made.signing_key.serialize_pem().as_bytes()).unwrap();
+        let hosts_seen = Arc::<Mutex<Vec<String>>>::default();
+        let seen = hosts_seen.clone();
+        let service = tower::service_fn(move |request: Request<Body>| {
+            seen.lock().push(request.uri().host().unwrap().to_owned());
+            async { Response::builder().body(Body::empty()) }
+        });
+        let server = Server::builder(tls).workers(1).tcp(true).bind(([127, 0, 0, 1], 0).into()).unwrap();
+        Self { server: server.serve(service).unwrap(), root, hosts_seen }
+    }
+
+    /// Over QUIC, and over TCP.
+    fn clients(&self) -> [Builder; 2] {
+        let builder = Client::builder().edge(self.server.local_addr()).root_pem(&self.root);
+        let over_tcp = builder.clone().network(Arc::new(Firewall::blocking())).tcp_fallback(true);
+        [builder.tcp_fallback(false), over_tcp]
+    }
+}
+
+fn get(host: &str) -> Request<()> {
+    Request::get(format!("https://{host}/account")).body(()).unwrap()
+}
+
+#[track_caller]
+fn assert_foreign<T>(ended: Result<T, Error>, outcome: Outcome) {
+    let error = ended.map(drop).unwrap_err();
+    assert!(error.cause().is::<ForeignHost>() && error.outcome() == outcome, "{error}");
+}
+
+#[tokio::test]
+async fn an_edge_is_sent_the_hosts_that_are_named_or_listed_also_in_a_resumed_session() {
+    let edge = Edge::named(&["api.test", "*.tiles.test", "::1"]);
+    let hosts =
+        ["api.test", "API.test.:8443", "a.tiles.test", "127.0.0.1", "[::1]", "listed.test", "Listed.Test."];
+    for builder in edge.clients() {
+        let client = builder.edge_host(" LISTED.test.\r\n").build().unwrap();
+        for _full_then_resumed in 0..2 {
+            for host in hosts {
+                client.send(get(host)).await.expect(host);
+            }
+            let mut vouched_for = get("other.test");
+            vouched_for.extensions_mut().insert(EdgeHost);
+            client.send(vouched_for).await.unwrap();
+            client.close().await;
+        }
+    }
+    assert_eq!(edge.hosts_seen.lock().len(), 4 * (hosts.len() + 1));
+}
+
+#[tokio::test]
+async fn nothing_of_a_request_for_another_host_reaches_an_edge() {
+    let edge = Edge::named(&["api.test", "*.tiles.test"]);
+    let handle = Handle::new(Some(Stamp { ledger: LedgerId::new(7).unwrap(), time: 1 }));
+    for builder in edge.clients() {
+        let client = builder.edge_host("listed.test").build().unwrap();
+        for host in
+            ["other.test", "a.api.test", "tiles.test", "a.b.tiles.test", "a.listed.test", "127.0.0.2", "a!b"]
+        {
+            let post =
+                || Request::post(format!("https://{host}/pay")).extension(Keyed).body("12.50").unwrap();
+            let by_header = Request::get("https://api.test/").header("host", host).body(()).unwrap();
+            assert_foreign(client.send(get(host)).await, Outcome::NotProcessed);
+            assert_foreign(client.send(by_header).await, Outcome::NotProcessed);
+            assert_foreign(client.send(post()).await, Outcome::NotProcessed);
+            assert_foreign(client.prepare(&mut post()).await, Outcome::NotProcessed);
+            assert_foreign(client.peer(&post()).await, Outcome::NotProcessed);
+            assert_foreign(client.resume(&handle, post()).await, Outcome::OutcomeUnknown);
+            assert_foreign(client.status(&handle, post()).await, Outcome::OutcomeUnknown);
+        }
+    }
+    assert_eq!(*edge.hosts_seen.lock(), [""; 0]);
+}
+
+#[tokio::test]
+async fn each_edge_is_judged_by_its_own_certificate() {
+    let first = Edge::named(&["api.test"]);
+    let second = Edge::named(&[]);
+    let [builder, _] = first.clients();
+    let client = builder.root_pem(first.root.clone() + &second.root).build().unwrap();
+    client.send(get("api.test")).await.unwrap();
+    client.set_edges([second.server.local_addr()]).unwrap();
+    assert_foreign(client.send(get("api.test")).await, Outcome::NotProcessed);
+    assert!(second.hosts_seen.lock().is_empty());
+}
+
+#[test]
+fn a_listed_host_is_one_name() {
+    for bad in ["", "https://api.test", "api.test:443", "*.api.test", "a b"] {
+        let error = Client::builder().edge("127.0.0.1").edge_host(bad).build().unwrap_err();
+        assert!(error.to_string().contains("no scheme, port or wildcard"), "{bad}: {error}");
+    }
+}

@@ -1,0 +1,59 @@
+package larkwire;
+
+import java.io.IOException;
+import okhttp3.HttpUrl;
+import okhttp3.RequestBody;
+import okio.ByteString;
+
+/** The method, URL and body that the app gave a payment. They are the only write that its call may send. */
+final class Payment {
+    private static final String ADVICE = ". Fetch a token, or send any other write, in a call of its own. Give a payment"
+            + " its final URL and body, signed or encrypted if need be, before newCall";
+
+    private final okhttp3.Request own;
+    /** It is not the app's only under a stored handle that has a {@link Handle#location}. */
+    private final HttpUrl url;
+    private ByteString content;
+
+    Payment(okhttp3.Request own, Handle handle) {
+        String location = handle == null ? null : handle.location(own.url().toString());
+        this.own = own;
+        url = location == null ? own.url() : HttpUrl.parse(location);
+    }
+
+    /** Where {@code request} is to be redirected to, if it is the payment and that was first sent elsewhere, or null. */
+    HttpUrl locationFor(okhttp3.Request request) {
+        boolean isOwn = request.method().equals(own.method()) && request.url().equals(own.url());
+        return isOwn && !own.url().equals(url) ? url : null;
+    }
+
+    void checkTarget(okhttp3.Request write) throws LarkwireException {
+        if (!write.method().equals(own.method()) || !write.url().equals(url)) {
+            throw Writes.refusal(write, "its call is a payment with another method or URL" + ADVICE);
+        }
+    }
+
+    /** The payment's bytes, if {@code write} is the payment. The app's body is read once, since it may not last. */
+    ByteString contentOf(okhttp3.Request write) throws IOException {
+        checkTarget(write);
+        RequestBody body = write.body();
+        if (Upload.sourceOf(body) == own.body()) {
+            return fixedBy(body);
+        }
+        if (Upload.isOneShot(own.body())) {
+            throw Writes.refusal(write, "an interceptor has replaced a payment's one-shot body, which cannot be read twice"
+                    + " to compare them" + ADVICE);
+        }
+        if (!Exchange.read(body).equals(fixedBy(own.body()))) {
+            throw Writes.refusal(write, "its call is a payment with another body" + ADVICE);
+        }
+        return content;
+    }
+
+    private ByteString fixedBy(RequestBody body) throws IOException {
+        if (content == null) {
+            content = Exchange.read(body);
+        }
+        return content;
+    }
+}

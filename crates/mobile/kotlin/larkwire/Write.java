@@ -1,0 +1,43 @@
+package larkwire;
+
+import okhttp3.HttpUrl;
+import okhttp3.RequestBody;
+import okio.ByteString;
+
+/** A write as it is about to leave, less its headers. */
+final class Write {
+    private final String method;
+    private final HttpUrl url;
+    /** From before the network interceptors, which often wrap it anew on each pass. */
+    private final RequestBody body;
+    /** Of the body's bytes. Null if OkHttp sends it, since they are then unknown until they have left. */
+    private final ByteString digest;
+
+    private Write(okhttp3.Request request, RequestBody body, ByteString digest) {
+        method = request.method();
+        url = request.url();
+        this.body = body;
+        this.digest = digest;
+    }
+
+    static Write byLarkwire(okhttp3.Request request, RequestBody body, ByteString content) {
+        return new Write(request, body, content.sha256());
+    }
+
+    static Write byOkHttp(okhttp3.Request request, RequestBody body) {
+        return new Write(request, body, null);
+    }
+
+    boolean isByLarkwire() {
+        return digest != null;
+    }
+
+    boolean hasTargetOf(okhttp3.Request request) {
+        return method.equals(request.method()) && url.equals(request.url());
+    }
+
+    boolean repeats(Write other) {
+        boolean hasItsBody = isByLarkwire() && other.isByLarkwire() ? digest.equals(other.digest) : body == other.body;
+        return hasItsBody && method.equals(other.method) && url.equals(other.url);
+    }
+}

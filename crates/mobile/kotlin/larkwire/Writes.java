@@ -1,0 +1,358 @@
+package larkwire;
+
+import java.io.IOException;
+import larkwire.LarkwireInterceptor.Kind;
+import okhttp3.HttpUrl;
+import okio.ByteString;
+
+/**
+ * Decides which writes of one OkHttp call may leave, and what the call's failures then mean.
+ *
+ * <p>An interceptor's {@code proceed} does not say whether it is a retry or something new. So a call has a place for one
+ * write, and requests are only ever compared for equality. In a payment's call the place is the app's own request's.
+ */
+final class Writes {
+    private static final String ADVICE = ". Send another write, such as a token request, in a call of its own, or tag it"
+            + " as REPEATABLE, with no key, if it does no harm when it runs twice";
+
+    private enum Place {
+        /** Any write may take it. */
+        FREE,
+        /** Its write has got a whole 401, and may be sent again. */
+        CHALLENGED,
+        /** Its write has got a 307 or 308. Many servers act first, so only OkHttp's follow-up may leave. */
+        REDIRECTED,
+        /** Its write may have run. A repeat is answered by the ledger or from memory. */
+        TAKEN,
+    }
+
+    private final okhttp3.Request own;
+    private final Marks declared;
+    /** Null unless the app's own request declares one. */
+    private final Payment payment;
+    /** Some request of the call is for a host of Larkwire's. Until then OkHttp may repeat writes as it always has. */
+    private boolean isOurs;
+
+    private Place place;
+    /** The write that has the place. Null while a resumed payment has yet to leave. */
+    private Write holder;
+    /** The app's, or else the first that has left. */
+    private String key;
+    /** The app's, or else that of the attempt that may have run. */
+    private Handle handle;
+    /** What the app is to store, if a redirect has moved its handle to another host. */
+    private Handle moved;
+    /** The whole response to a write with no key, which has no ledger to replay it. */
+    private Exchange.Kept kept;
+    private boolean isAnswered;
+    /** The holder may have run, and its last attempt got a 401. */
+    private boolean isUnauthorized;
+
+    /** How many attempts at any write are not known to be unprocessed. */
+    private int mayHaveRun;
+    private boolean hasUsedLarkwire;
+    /** An interceptor has shown a handle that an earlier call may have paid with. */
+    private boolean hasSeenUsedHandle;
+
+    /** One request's leave to go, and where its end is reported. */
+    final class Attempt {
+        /** Null for a read. */
+        private final Write write;
+        private final boolean takesPlace;
+        private final Place placeBefore = place;
+        private final Write holderBefore = holder;
+        /** What it is sent with in place of its own key, or null to send it as it is. */
+        final String key;
+        final Handle handle;
+        /** What it gets in place of being sent, or null. */
+        final Exchange.Kept replay;
+
+        private Attempt(Write write, boolean takesPlace, String key, Handle handle, Exchange.Kept replay) {
+            this.write = write;
+            this.takesPlace = takesPlace;
+            this.key = key;
+            this.handle = handle;
+            this.replay = replay;
+        }
+
+        boolean isPayment() {
+            return takesPlace && payment != null;
+        }
+
+        boolean isRepeatable() {
+            return write != null && !takesPlace;
+        }
+
+        /** Comes before the request leaves, so that no way of failing can skip it. */
+        void leaves() {
+            synchronized (Writes.this) {
+                if (write == null) {
+                    return;
+                }
+                mayHaveRun++;
+                hasUsedLarkwire |= write.isByLarkwire() && takesPlace;
+                if (takesPlace) {
+                    place = Place.TAKEN;
+                    holder = write;
+                    kept = null;
+                    isAnswered = false;
+                    isUnauthorized = false;
+                    Writes.this.key = key != null ? key : Writes.this.key;
+                }
+            }
+        }
+
+        /** The client, or an edge's verdict, has shown that it did not run. */
+        void wasNotProcessed() {
+            synchronized (Writes.this) {
+                if (write != null) {
+                    mayHaveRun--;
+                }
+                if (takesPlace) {
+                    place = placeBefore;
+                    holder = holderBefore;
+                }
+            }
+        }
+
+        /** It has ended with no response. {@code sent} is the handle that it had, or null. */
+        void failed(RequestException outcome, Handle sent) {
+            synchronized (Writes.this) {
+                if (outcome instanceof RequestException.NotProcessed) {
+                    wasNotProcessed();
+                } else if (takesPlace) {
+                    Writes.this.handle = handle != null ? handle : sent;
+                    isUnauthorized = isUnauthorized(outcome);
+                }
+            }
+        }
+
+        /** An edge has answered that it did not run. */
+        void wasRefused(int status, Handle sent) {
+            synchronized (Writes.this) {
+                wasNotProcessed();
+                if (!takesPlace) {
+                    return;
+                }
+                isAnswered = true;
+                moved = handle != null ? sent : null;
+                // A token request must not take the key with the place.
+                if (status == 401 && place != Place.TAKEN) {
+                    place = Place.CHALLENGED;
+                    holder = write;
+                }
+            }
+        }
+
+        /** A server has answered it. {@code sent} is the handle that it had, or null. */
+        void wasAnswered(int status, Handle sent) {
+            synchronized (Writes.this) {
+                if (!takesPlace) {
+                    return;
+                }
+                isAnswered = true;
+                Writes.this.handle = handle != null ? handle : sent;
+                if (keepsMethod(status) && sent == null && placeBefore != Place.TAKEN) {
+                    place = Place.REDIRECTED;
+                }
+            }
+        }
+
+        /** Whether its answer would give the place back, were it a whole 401. A ledger's is the key's stored result. */
+        boolean mayBeChallenged() {
+            synchronized (Writes.this) {
+                Handle sent = Writes.this.handle;
+                return takesPlace && isOurs && place == Place.TAKEN && placeBefore != Place.TAKEN
+                        && (sent == null || !sent.hasLedger());
+            }
+        }
+
+        void wasChallenged() {
+            synchronized (Writes.this) {
+                place = Place.CHALLENGED;
+                // With no ledger a handle cannot be resumed, but the server may know its key.
+                if (handle == null && Writes.this.handle != null) {
+                    Writes.this.key = Writes.this.handle.key();
+                    Writes.this.handle = null;
+                }
+            }
+        }
+
+        /** Whether only {@link #keep} can answer a repeat. */
+        boolean needsKeeping() {
+            synchronized (Writes.this) {
+                return takesPlace && place == Place.TAKEN && Writes.this.handle == null;
+            }
+        }
+
+        void keep(okhttp3.Response head, ByteString body) {
+            synchronized (Writes.this) {
+                // The app has made one request, but an interceptor may mean its own to succeed twice.
+                if (holder == write && (head.code() >= 400 || write.hasTargetOf(own))) {
+                    kept = new Exchange.Kept(head, body);
+                }
+            }
+        }
+    }
+
+    Writes(okhttp3.Request own) {
+        this.own = own;
+        declared = new Marks(own);
+        payment = declared.declarePayment() ? new Payment(own, declared.handle) : null;
+        isOurs = payment != null;
+        key = declared.key;
+        handle = declared.handle;
+        place = handle == null || handle.isUnused() ? Place.FREE : Place.TAKEN;
+    }
+
+    static boolean keepsMethod(int status) {
+        return status == 307 || status == 308;
+    }
+
+    static boolean isUnauthorized(RequestException outcome) {
+        return outcome instanceof RequestException.OutcomeUnknown
+                && ((RequestException.OutcomeUnknown) outcome).getKind() == Cause.UNAUTHORIZED;
+    }
+
+    /** The query stays out of the message, since it may hold a credential. */
+    static LarkwireException refusal(okhttp3.Request request, String why) {
+        HttpUrl url = request.url();
+        String reason = request.method() + " " + url.host() + url.encodedPath() + " was not sent, since " + why;
+        return new LarkwireException(new RequestException.NotProcessed(Cause.INVALID_REQUEST, reason));
+    }
+
+    /** Null unless the call is one. */
+    Payment payment() {
+        return payment;
+    }
+
+    synchronized void becomeOurs() {
+        isOurs = true;
+    }
+
+    /** Refuses marks that are not the app's to act on. It sees a request at each stage, since a later one may drop them. */
+    synchronized Marks check(okhttp3.Request request) throws LarkwireException {
+        Marks marks = new Marks(request);
+        if (marks.handle != null && (declared.handle == null || !declared.handle.stored().equals(marks.handle.stored()))) {
+            hasSeenUsedHandle |= !marks.handle.isUnused();
+            throw refusal(request, "an interceptor has given it a handle. Tag the request with its handle before newCall,"
+                    + " and send each payment in a call of its own");
+        }
+        if (marks.kind == Kind.PAYMENT && payment == null) {
+            throw refusal(request, "an interceptor has tagged it as PAYMENT. Tag the request before newCall");
+        }
+        return marks;
+    }
+
+    /**
+     * Lets a request leave, or fails. {@code write} is what would leave, which in a payment's call {@link Payment} has
+     * accepted, and {@code isFollowUp} says that OkHttp has made it from the 307 or 308 just before.
+     */
+    synchronized Attempt admit(okhttp3.Request request, Write write, boolean isFollowUp) throws LarkwireException {
+        Marks marks = check(request);
+        if (!marks.isWrite) {
+            return new Attempt(null, false, null, null, null);
+        }
+        if (payment != null && !write.isByLarkwire()) {
+            throw refusal(request, "no write of a payment's call is left to OkHttp. Send it in a call of its own");
+        }
+        // A key says that a second run would do harm, whatever the tag says.
+        if (payment == null && marks.kind == Kind.REPEATABLE && marks.key == null) {
+            return new Attempt(write, false, null, null, null);
+        }
+        if (!isOurs) {
+            return new Attempt(write, true, null, null, null);
+        }
+        boolean isRepeat = payment != null || holder != null && write.repeats(holder);
+        switch (place) {
+            case FREE:
+                break;
+            case CHALLENGED:
+                if (!isRepeat) {
+                    throw refusal(request, "after a 401 a call may only repeat its write, with the same URL and body" + ADVICE);
+                }
+                break;
+            case REDIRECTED:
+                if (!isFollowUp) {
+                    throw refusal(request, "its call's write has been redirected, and may have run. Write to the final URL");
+                }
+                break;
+            case TAKEN:
+                if (isRepeat && kept != null) {
+                    return new Attempt(write, true, null, null, kept);
+                }
+                if (!isRepeat) {
+                    throw refusal(request, "its call has already sent another write, which this may repeat" + ADVICE);
+                }
+                if (handle == null || !write.isByLarkwire()) {
+                    throw refusal(request, "its call has already sent it, and no ledger holds it to one run. Make it a"
+                            + " payment before newCall, or tag it as REPEATABLE if it does no harm when it runs twice");
+                }
+                break;
+            default:
+                throw new AssertionError(place);
+        }
+        return new Attempt(write, true, keyFor(marks, isRepeat), handle, null);
+    }
+
+    /** An interceptor may draw another key on each pass, or drop it. */
+    private String keyFor(Marks marks, boolean isRepeat) {
+        if (handle != null) {
+            // The client refuses an app's key that is not its handle's.
+            return declared.key != null ? declared.key : handle.key();
+        }
+        return key != null && (isRepeat || marks.key != null) ? key : marks.key;
+    }
+
+    /** The handle of the app's payment, or null. Under an interceptor's key, a write may not be the app's. */
+    synchronized Handle handle() {
+        if (payment == null) {
+            return null;
+        }
+        return moved != null ? moved : handle;
+    }
+
+    synchronized boolean isUnauthorized() {
+        return isUnauthorized;
+    }
+
+    /** Whether a keyed write may have run, and has had no answer. */
+    synchronized boolean owesAnswer() {
+        return place == Place.TAKEN && handle != null && !isAnswered;
+    }
+
+    /** Whether the app's handle may have run in another call. Once this one has sent it, the client keeps that count. */
+    private boolean isResumed() {
+        return declared.handle != null && (place == Place.TAKEN || !hasUsedLarkwire && !declared.handle.isUnused());
+    }
+
+    /** Turns one request's failure into the call's: "not processed" holds only if it holds for every write. */
+    synchronized IOException conclude(IOException failure) {
+        RequestException outcome = failure instanceof LarkwireException ? ((LarkwireException) failure).getOutcome() : null;
+        if (outcome instanceof RequestException.OutcomeUnknown) {
+            RequestException.OutcomeUnknown last = (RequestException.OutcomeUnknown) outcome;
+            return last.getHandle() == handle() ? failure : inDoubt(last.getKind(), last.getReason(), failure);
+        }
+        if (outcome instanceof RequestException.Cancelled) {
+            return handle() == null ? failure : inDoubt(Cause.NETWORK, "the call was cancelled or timed out", failure);
+        }
+        String earlier = "a write may have run, and then: ";
+        if (outcome instanceof RequestException.NotProcessed) {
+            RequestException.NotProcessed last = (RequestException.NotProcessed) outcome;
+            boolean isTrueOfAll = mayHaveRun == 0 && !isResumed() && !hasSeenUsedHandle;
+            return isTrueOfAll ? failure : inDoubt(last.getKind(), earlier + last.getReason(), failure);
+        }
+        // OkHttp's own exceptions say nothing of a write that Larkwire has sent, and stay as they are for its own.
+        boolean hidesWrite = isResumed() || hasUsedLarkwire && mayHaveRun > 0;
+        return hidesWrite ? inDoubt(Cause.NETWORK, earlier + failure, failure) : failure;
+    }
+
+    LarkwireException inDoubt(Cause kind, String reason, IOException failure) {
+        LarkwireException doubt = new LarkwireException(new RequestException.OutcomeUnknown(kind, reason, handle()));
+        // A search of the causes for a handle must find only the call's.
+        if (failure != null && !(failure instanceof LarkwireException)) {
+            doubt.addSuppressed(failure);
+        }
+        return doubt;
+    }
+}
