@@ -168,7 +168,8 @@ impl Bid<'_> {
             reclaimed: taken_over.is_some(),
         });
         let token = Token::random();
-        let mut claim = Claim { driver: driver.clone(), id: self.id, token, terms, key, taken_over, on_drop: None };
+        let mut claim =
+            Claim { driver: driver.clone(), id: self.id, token, terms, key, taken_over, on_drop: None };
         claim.on_drop = Some(claim.undo());
         (Draft(claim), record)
     }

@@ -13,10 +13,10 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::clock::{HEARTBEAT, View};
+use crate::clock::{self, HEARTBEAT, View};
 use crate::key::KeyId;
-use crate::store::{Forebears, KeyOp, Op, Outcome, Reply, Session, batch_len};
-use crate::{Error, Options, Stamp};
+use crate::store::{KeyOp, Op, Outcome, Reply, Seen, Session, batch_len};
+use crate::{Error, Options, random};
 
 /// A gatherer commits a session's batches one after another, but the second can make its way there
 /// meanwhile. On other routes a batch is over by the time that it has been sent.
@@ -26,8 +26,6 @@ const FIRST_RETRY: Duration = Duration::from_millis(20);
 const LAST_RETRY: Duration = Duration::from_millis(500);
 /// A commit takes milliseconds. After this long, work that has a choice of stores should go to another.
 const PROMPT: Duration = Duration::from_millis(400);
-/// A store that has not answered for this long may have been given up meanwhile.
-const BREAK: Duration = Duration::from_secs(6);
 /// The pause between steps of expiry, which leaves most of the session's time to payments.
 const EXPIRY_PAUSE: Duration = Duration::from_millis(10);
 
@@ -38,6 +36,8 @@ pub(crate) struct Driver {
     health: Arc<Mutex<Health>>,
     stop: Arc<Notify>,
     pub(crate) options: Options,
+    /// See [`Session::is_file`].
+    pub(crate) is_file: bool,
 }
 
 /// What becomes of work whose caller has stopped waiting.
@@ -57,22 +57,14 @@ struct Job {
 
 #[derive(Default)]
 struct Health {
-    view: Option<View>,
-    viewed_at: Option<std::time::Instant>,
-    /// When the store first answered after the last [`BREAK`].
-    in_touch_since: Option<std::time::Instant>,
+    seen: Option<Seen>,
     /// Where the server that gave it is.
     zone: Option<Arc<str>>,
     /// When the oldest batch since the last success was sent.
-    waiting_since: Option<std::time::Instant>,
+    waiting_since: Option<Instant>,
     failure: Option<Error>,
-    /// The latest of all shards' times, on this shard's clock.
-    pace: i64,
-    /// Whether a release up to 0.2.0 had used the store when this process first reached it.
-    had_earlier_release: Option<bool>,
-    forebears: Option<Forebears>,
-    /// Why the store must not be used, although it may answer.
-    bar: Option<Error>,
+    /// The latest of all shards' times.
+    latest: i64,
 }
 
 impl Driver {
@@ -80,7 +72,9 @@ impl Driver {
     pub(crate) async fn start(session: Session, options: Options) -> Result<Self, Error> {
         let (jobs, inbox) = mpsc::unbounded_channel();
         let (opened, first_batch) = oneshot::channel();
-        let driver = Self { jobs, health: Arc::default(), stop: Arc::default(), options };
+        let driver =
+            Self { jobs, health: Arc::default(), stop: Arc::default(), options, is_file: session.is_file() };
+        let is_simulated = session.is_simulated();
         let stop = driver.stop.clone();
         let worker = Worker {
             session,
@@ -89,39 +83,33 @@ impl Driver {
             in_flight: VecDeque::new(),
             health: driver.health.clone(),
             options,
-            next_upkeep: Instant::now() + HEARTBEAT.mul_f64(rand::random()),
-            upkeep: None,
+            next_upkeep: Instant::now(),
+            upkeep: Some(keep_for(options)),
             most_jobs: usize::MAX,
         };
-        let unusable = |error: std::io::Error| Error::Unusable(format!("cannot start its thread: {error}"));
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(unusable)?;
-        let thread = std::thread::Builder::new().name("ledger".into());
-        thread.spawn(move || runtime.block_on(worker.run(opened, &stop))).map_err(unusable)?;
+        let run = async move { worker.run(opened, &stop).await };
+        if is_simulated {
+            tokio::spawn(run);
+        } else {
+            let unusable =
+                |error: std::io::Error| Error::Unusable(format!("cannot start its thread: {error}"));
+            let runtime =
+                tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(unusable)?;
+            let thread = std::thread::Builder::new().name("ledger".into());
+            thread.spawn(move || runtime.block_on(run)).map_err(unusable)?;
+        }
         match timeout(options.timeout, first_batch).await {
             Ok(Ok(Err(error @ Error::Unusable(_)))) => Err(error),
             _ => Ok(driver),
         }
     }
 
-    pub(crate) fn view(&self) -> Option<View> {
-        self.health.lock().view
+    pub(crate) fn seen(&self) -> Option<Seen> {
+        self.health.lock().seen.clone()
     }
 
-    /// The view, if it is no older than `period`, and from about when `other` last came back or later.
-    pub(crate) fn view_alongside(&self, other: &Self, period: Duration) -> Option<View> {
-        let since = other.health.lock().in_touch_since?;
-        let health = self.health.lock();
-        let at = health.viewed_at?;
-        health.view.filter(|_| at.elapsed() < period + HEARTBEAT && at + BREAK >= since)
-    }
-
-    /// `stamp` under the store's present identity, if it is from before a reboot. A lone store becomes the first shard.
-    pub(crate) fn rename(&self, stamp: Stamp) -> Stamp {
-        self.health.lock().forebears.as_ref().map_or(stamp, |forebears| forebears.rename(stamp))
-    }
-
-    pub(crate) fn may_have_old_rows(&self) -> bool {
-        self.health.lock().had_earlier_release != Some(false)
+    pub(crate) fn needs_migration(&self) -> bool {
+        self.health.lock().failure == Some(Error::NeedsMigration)
     }
 
     pub(crate) fn is_led_from(&self, zone: &str) -> bool {
@@ -130,7 +118,9 @@ impl Driver {
 
     /// Fails once the store has been out of reach for a whole timeout, so that new work need not wait.
     pub(crate) fn check(&self) -> Result<(), Error> {
-        self.bar().map_or(Ok(()), Err)?;
+        if self.needs_migration() {
+            return Err(Error::NeedsMigration);
+        }
         let waiting_since = self.health.lock().waiting_since;
         match waiting_since {
             Some(since) if since.elapsed() >= self.options.timeout => Err(self.failure()),
@@ -138,11 +128,11 @@ impl Driver {
         }
     }
 
-    /// Whether the store may be used, its last batch succeeded, and none has been out for long since.
+    /// Whether the store's last batch succeeded, and none has been out for long since.
     pub(crate) fn is_prompt(&self) -> bool {
         let health = self.health.lock();
         let is_late = health.waiting_since.is_some_and(|since| since.elapsed() > PROMPT);
-        health.view.is_some() && health.failure.is_none() && health.bar.is_none() && !is_late
+        health.seen.is_some() && health.failure.is_none() && !is_late
     }
 
     /// Queues `op` at once, and waits for its commit.
@@ -177,16 +167,9 @@ impl Driver {
         timeout(self.options.timeout, self.jobs.closed()).await.map_err(|_| self.failure())
     }
 
-    pub(crate) fn bar(&self) -> Option<Error> {
-        self.health.lock().bar.clone()
-    }
-
-    pub(crate) fn set_bar(&self, bar: Option<Error>) {
-        self.health.lock().bar = bar;
-    }
-
-    pub(crate) fn set_pace(&self, pace: i64) {
-        self.health.lock().pace = pace;
+    /// Says what the latest of all shards' times is.
+    pub(crate) fn keep_up_with(&self, latest: i64) {
+        self.health.lock().latest = latest;
     }
 
     /// Queues `op` to be tried until it commits.
@@ -226,14 +209,13 @@ struct SentBatch {
     jobs: Vec<Job>,
     /// Whether upkeep was due, and if so the operation that follows the jobs' for it.
     upkeep: Option<Option<Op>>,
-    /// The pace when it was sent. A later one could be ahead of the batch's own time, if its answer was slow.
-    pace: i64,
     reply: BoxFuture<'static, Reply>,
 }
 
 impl Worker {
     async fn run(mut self, opened: oneshot::Sender<Result<(), Error>>, stop: &Notify) {
         tokio::select! {
+            biased;
             () = self.serve(opened) => {}
             () = stop.notified() => self.session.empty_log(),
         }
@@ -244,17 +226,13 @@ impl Worker {
         let (mut opened, mut retry) = (Some(opened), FIRST_RETRY);
         while let Some(reply) = self.send_until_a_reply().await {
             let result = self.conclude(reply);
-            if result.is_ok() && self.health.lock().had_earlier_release.is_none() {
-                let had = self.session.had_earlier_release().await;
-                self.health.lock().had_earlier_release = had;
-            }
             if let Some(opened) = opened.take() {
                 let _ = opened.send(result.clone());
             }
             if result.is_ok() {
                 retry = FIRST_RETRY;
             } else {
-                sleep(retry.mul_f64(rand::random_range(0.5..1.0))).await;
+                sleep(retry / 2 + random::part_of(retry / 2)).await;
                 retry = (retry * 2).min(LAST_RETRY);
             }
         }
@@ -292,17 +270,16 @@ impl Worker {
         let upkeep = upkeep_is_due.then(|| self.upkeep.take());
         let ops: Vec<Op> = jobs.iter().map(|job| job.op.clone()).chain(upkeep.clone().flatten()).collect();
 
-        self.health.lock().waiting_since.get_or_insert_with(std::time::Instant::now);
-        let pace = self.health.lock().pace;
+        self.health.lock().waiting_since.get_or_insert_with(Instant::now);
         let reply = self.session.send(&ops).await.boxed();
-        self.in_flight.push_back(SentBatch { jobs, upkeep, pace, reply });
+        self.in_flight.push_back(SentBatch { jobs, upkeep, reply });
     }
 
     /// Ends the oldest batch in flight. If it failed, the work of them all goes back to the head of the queue.
     fn conclude(&mut self, reply: Reply) -> Result<(), Error> {
         let result = self.session.conclude(reply);
-        self.report(result.as_ref().map(|(view, _)| *view));
-        let (view, outcomes) = result.inspect_err(|_| {
+        self.report(result.as_ref().map(|(seen, _)| seen));
+        let (Seen { view, run, .. }, outcomes) = result.inspect_err(|_| {
             if let Some(failed @ 1..) = self.in_flight.front().map(|batch| batch.jobs.len()) {
                 self.most_jobs = failed.div_ceil(2);
             }
@@ -310,14 +287,17 @@ impl Worker {
             self.queue = unanswered.chain(self.queue.drain(..)).collect();
         })?;
 
-        let SentBatch { jobs, upkeep, pace, .. } =
-            self.in_flight.pop_front().expect("the reply is a sent batch's");
+        let SentBatch { jobs, upkeep, .. } = self.in_flight.pop_front().expect("the reply is a sent batch's");
         self.most_jobs = self.most_jobs.saturating_mul(2);
         if !self.in_flight.is_empty() {
-            self.health.lock().waiting_since = Some(std::time::Instant::now());
+            self.health.lock().waiting_since = Some(Instant::now());
         }
         if let Some(op) = upkeep {
-            self.plan_upkeep(view, pace, op.as_ref().zip(outcomes.get(jobs.len())));
+            self.plan_upkeep(view, op.as_ref().zip(outcomes.get(jobs.len())));
+        }
+        if run.is_none() {
+            // There are no stamps until the next run has reported.
+            self.next_upkeep = Instant::now();
         }
         for (job, outcome) in jobs.into_iter().zip(outcomes) {
             if let Some(reply) = job.reply {
@@ -328,11 +308,17 @@ impl Worker {
     }
 
     /// A heartbeat may find a tick due. Whoever wins the tick expires keys until none are left to expire.
-    fn plan_upkeep(&mut self, view: View, pace: i64, done: Option<(&Op, &Outcome)>) {
-        let tick = view
-            .tick(self.options.retention, pace)
-            .map(|next| Op::Tick { previous: view.clock.ticked_at, next });
+    fn plan_upkeep(&mut self, view: View, done: Option<(&Op, &Outcome)>) {
+        let next = view.tick(self.health.lock().latest);
+        let tick = next.map(|next| Op::Tick { previous: view.clock.ticked_at, next });
         let (op, pause) = match (tick, done) {
+            (_, Some((Op::BoundRetention { .. }, _))) => (None, random::part_of(HEARTBEAT)),
+            // A restore brings back the retention that was on record then.
+            _ if view.retention < clock::millis(self.options.retention) => {
+                (Some(keep_for(self.options)), Duration::ZERO)
+            }
+            // It is no part of a ledger yet, and its clock has yet to be set.
+            _ if view.version == 0 => (None, HEARTBEAT),
             (_, Some((Op::Tick { .. }, Outcome::Applied))) => (Some(Op::Expire), EXPIRY_PAUSE),
             (Some(tick), None | Some((Op::Expire, _))) => (Some(tick), Duration::ZERO),
             (None, Some((Op::Expire, Outcome::Applied))) => (Some(Op::Expire), EXPIRY_PAUSE),
@@ -342,17 +328,22 @@ impl Worker {
         self.next_upkeep = Instant::now() + pause;
     }
 
-    fn report(&self, result: Result<View, &Error>) {
+    fn report(&self, result: Result<&Seen, &Error>) {
         let mut health = self.health.lock();
         let previous = health.failure.take();
         match result {
-            Ok(view) => {
-                (health.view, health.zone, health.waiting_since) = (Some(view), self.session.zone(), None);
-                health.forebears = self.session.forebears();
-                let now = std::time::Instant::now();
-                if health.viewed_at.replace(now).is_none_or(|before| now - before > BREAK) {
-                    health.in_touch_since = Some(now);
+            Ok(seen) => {
+                if health.seen.replace(seen.clone()).is_none()
+                    && seen.view.retention > clock::millis(self.options.retention)
+                {
+                    tracing::warn!(
+                        "this edge's retention is {} s, but the ledger keeps keys for {} s; to shorten that, run `larkwire ledger retention`",
+                        self.options.retention.as_secs(),
+                        seen.view.retention / 1000
+                    );
                 }
+                health.zone = self.session.zone();
+                health.waiting_since = None;
             }
             Err(error) => health.failure = Some(error.clone()),
         }
@@ -363,4 +354,8 @@ impl Worker {
             _ => {}
         }
     }
+}
+
+fn keep_for(options: Options) -> Op {
+    Op::BoundRetention { least: clock::millis(options.retention), most: i64::MAX }
 }

@@ -11,9 +11,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::driver::{Driver, IfLate};
 use crate::lookup::Lookup;
-use crate::shards::{Halt, Layout, SLOTS, Shards};
-use crate::store::{Op, Outcome};
-use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Stamp, Status, freed};
+use crate::shards::{SLOTS, Shards};
+use crate::store::Op;
+use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Stamp, Status};
 
 /// How often a steerable claim looks whether its shard is still worth waiting for.
 const STEERING_PERIOD: Duration = Duration::from_millis(50);
@@ -28,14 +28,18 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    /// Opens a SQLite file or a `postgres://` URL, and creates the ledger there if need be. The shards of a
-    /// ledger are [listed](crate::join_locations) in their order.
+    /// Opens a SQLite file, which is created if need be, or a `postgres://` URL. The shards of a ledger are
+    /// [listed](crate::join_locations) in their order.
     ///
-    /// A store that is merely out of reach is no error. An edge has other traffic to serve, and
-    /// payments start once the store is back.
+    /// A store that is out of reach, or awaits [`init`](crate::init) or [`migrate`](crate::migrate), is no error. An edge
+    /// has other traffic to serve, and payments start once the store is ready.
     pub async fn open(location: &str, options: Options) -> Result<Self, Error> {
         options.check()?;
-        Ok(Self { shards: Shards::open(location, options).await?, zone: None, doubts: Arc::default() })
+        Ok(Self {
+            shards: Arc::new(Shards::open(location, options).await?),
+            zone: None,
+            doubts: Arc::default(),
+        })
     }
 
     /// Says which zone this process is in, for [`preferred_slots`](Self::preferred_slots). A PostgreSQL server names
@@ -47,9 +51,43 @@ impl Ledger {
 
     /// The stamp to announce. It is `None` until a store has been reached.
     ///
-    /// Call this every few seconds: it also keeps the shard map and the shards' clocks up to date.
+    /// Call this every few seconds: it also keeps the shards' clocks in step, and logs why any payments are refused.
     pub fn stamp(&self) -> Option<Stamp> {
-        Some(self.shards.layout().ok()?.overview(&self.shards.views())?.stamp())
+        let layout = self.shards.watch().ok()?;
+        match self.shards.drivers[0].is_file {
+            true => layout.stamp_of_run(),
+            false => Some(layout.stamp()),
+        }
+    }
+
+    /// The ledger's identity, once a store has been reached.
+    pub fn identity(&self) -> Option<u64> {
+        Some(self.shards.layout().ok()?.stamp().ledger)
+    }
+
+    /// Whether an earlier release made the ledger. It is `None` until a store has been reached.
+    pub fn is_migrated(&self) -> Option<bool> {
+        match self.shards.layout() {
+            Ok(layout) => Some(layout.charter().migration.is_some()),
+            Err(_) => self.shards.drivers.iter().any(Driver::needs_migration).then_some(true),
+        }
+    }
+
+    /// Whether a shard refuses undated keys, until an operator [accepts](crate::operator::Operator::accept_loss) its loss.
+    pub fn has_lost_commits(&self) -> bool {
+        self.shards.watch().is_ok_and(|layout| !layout.lost_shards().is_empty())
+    }
+
+    /// The hosts whose keys belong to users, each with the claim that names those.
+    pub fn per_user_hosts(&self) -> Vec<(String, String)> {
+        self.shards.layout().map(|layout| layout.charter().per_user_hosts()).unwrap_or_default()
+    }
+
+    /// Says why a route whose users are named by `claim`, or that has none, can take no payment at `host`. It finds
+    /// nothing wrong until a store has been reached.
+    pub fn check_scope(&self, host: &str, claim: Option<&str>) -> Result<(), Error> {
+        let Ok(layout) = self.shards.layout() else { return Ok(()) };
+        layout.charter().scope(&host.to_ascii_lowercase(), claim.map(str::as_bytes)).map(drop)
     }
 
     /// Whether every shard is [available](Self::shards_available).
@@ -57,16 +95,18 @@ impl Ledger {
         !self.shards_available().contains(&false)
     }
 
-    /// For each shard, whether it has been reached, no commit has been overdue since, and its map is followed.
+    /// For each shard, whether it has been reached, is the store that belongs in its place, and has no commit overdue.
     pub fn shards_available(&self) -> Vec<bool> {
-        let has_layout = self.shards.layout().is_ok();
-        let is_up = |driver: &Driver| has_layout && driver.view().is_some() && driver.check().is_ok();
-        self.shards.drivers.iter().map(is_up).collect()
+        let layout = self.shards.watch().ok();
+        let is_up = |(shard, driver): (usize, &Driver)| {
+            layout.as_ref().is_some_and(|layout| layout.view(shard).is_some()) && driver.check().is_ok()
+        };
+        self.shards.drivers.iter().enumerate().map(is_up).collect()
     }
 
     /// The longest time for which a shard's clock had not moved at its last commit. It is normally about a second.
     pub fn clock_lag(&self) -> Duration {
-        let views = self.shards.drivers.iter().filter_map(Driver::view);
+        let views = self.shards.drivers.iter().filter_map(Driver::seen).map(|seen| seen.view);
         Duration::from_millis(views.map(|view| view.wall.abs_diff(view.clock.ticked_at)).max().unwrap_or(0))
     }
 
@@ -115,18 +155,7 @@ impl Ledger {
         reclaim: Reclaim,
     ) -> Result<Decision, Error> {
         let claim = self.shards.by_layout(|layout| async move {
-            let mut decision = self.lookup(&layout, attempt, Some(payment)).claim(origin, reclaim).await?;
-            if matches!(decision, Decision::Refused(Status::TooOld))
-                && let Some(attempt) = freed::restamp(&self.shards.drivers, &layout, attempt).await?
-            {
-                decision = self.lookup(&layout, &attempt, Some(payment)).claim(origin, reclaim).await?;
-            }
-            let Decision::Claimed(claim) = decision else { return Ok(decision) };
-            if let Err(halt) = self.check_absence(&layout, attempt) {
-                claim.release().await?;
-                return Err(halt);
-            }
-            Ok(Decision::Claimed(claim))
+            Lookup::new(&self.shards, &layout, attempt).await?.claim(payment, origin, reclaim).await
         });
         tokio::select! {
             biased;
@@ -137,18 +166,8 @@ impl Ledger {
 
     /// Says what became of a payment, without claiming its key.
     pub async fn status(&self, attempt: &Attempt) -> Result<Status, Error> {
-        let status = |layout: Arc<Layout>| async move {
-            let mut status = self.lookup(&layout, attempt, None).status().await?;
-            if status == Status::TooOld
-                && let Some(attempt) = freed::restamp(&self.shards.drivers, &layout, attempt).await?
-            {
-                status = self.lookup(&layout, &attempt, None).status().await?;
-            }
-            if status == Status::Absent {
-                self.check_absence(&layout, attempt)?;
-            }
-            Ok(status)
-        };
+        let status =
+            |layout| async move { Lookup::new(&self.shards, &layout, attempt).await?.status().await };
         self.shards.by_layout(status).await
     }
 
@@ -181,24 +200,6 @@ impl Ledger {
         join_all(self.shards.drivers.iter().map(Driver::close)).await.into_iter().collect()
     }
 
-    /// Replacing a shard changes the ledger's identity, so a stamp keeps a drawn key from running on both stores. Nothing
-    /// does that for another key, whose absence counts only on a store that is known to be the shard still.
-    fn check_absence(&self, layout: &Layout, attempt: &Attempt) -> Result<(), Halt> {
-        if !attempt.is_dated() {
-            self.shards.check_confirmed(layout, layout.slot(attempt.key.bare().id().slot()).home)?;
-        }
-        Ok(())
-    }
-
-    fn lookup<'a>(
-        &'a self,
-        layout: &'a Layout,
-        attempt: &'a Attempt,
-        payment: Option<&'a Payment>,
-    ) -> Lookup<'a> {
-        Lookup { drivers: &self.shards.drivers, layout, attempt, payment }
-    }
-
     /// Returns once another key would be taken sooner than the attempt's.
     async fn is_shut_out(&self, attempt: &Attempt) -> Error {
         let slot = attempt.key.bare().id().slot();
@@ -211,10 +212,8 @@ impl Ledger {
 
 async fn count_in_doubt(driver: &Driver) -> Result<u64, Error> {
     driver.check()?;
-    match driver.submit(Op::CountInDoubt, IfLate::Drop).await? {
-        (_, Outcome::Count(count)) => Ok(count.cast_unsigned()),
-        _ => Err(Error::Damaged),
-    }
+    let (_, outcome) = driver.submit(Op::CountInDoubt, IfLate::Drop).await?;
+    Ok(outcome.into_numbers()?.first().ok_or(Error::Damaged)?.cast_unsigned())
 }
 
 impl fmt::Debug for Ledger {

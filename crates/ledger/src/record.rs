@@ -62,8 +62,14 @@ pub(crate) enum Stored {
 impl Terms {
     /// The row that ends the claim.
     pub(crate) fn settle(&self, status: u16, response: Stored) -> crate::store::Settled {
-        let record = SettledRecord { lock: self.lock.clone(), fingerprint: self.fingerprint, status, response };
-        crate::store::Settled { record: write(&record), at: self.not_before, is_kept: self.is_kept, is_old: false }
+        let record =
+            SettledRecord { lock: self.lock.clone(), fingerprint: self.fingerprint, status, response };
+        crate::store::Settled {
+            record: write(&record),
+            at: self.not_before,
+            is_kept: self.is_kept,
+            is_old: false,
+        }
     }
 }
 

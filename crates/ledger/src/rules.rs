@@ -49,7 +49,7 @@ pub(crate) fn judge_absence(stamp: Option<Stamp>, is_dated: bool, memory: Memory
 /// The earliest date for a result. It then expires only once the horizon has passed its stamp.
 pub(crate) fn earliest_date(stamp: Option<Stamp>, now: i64) -> i64 {
     match Safeguard::LateDate.holds() {
-        true => stamp.map_or(now, |stamp| stamp.millis().max(now)),
+        true => stamp.map_or(now, |stamp| stamp.millis().clamp(now, now + MAX_LEAD)),
         false => 0,
     }
 }

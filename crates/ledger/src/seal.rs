@@ -115,7 +115,8 @@ impl Lock {
         if self.is_anonymous() {
             return Some(RecordKey::PUBLIC);
         }
-        let unmask = |proof| self.masked_keys.iter().map(|&key| RecordKey(mask(key, proof, &self.check)));
+        let unmask =
+            |proof| self.masked_keys.iter().map(move |&key| RecordKey(mask(key, proof, &self.check)));
         caller.proofs().flat_map(unmask).find(|key| key.derive("check", &id.0) == self.check)
     }
 
@@ -138,7 +139,11 @@ pub(crate) struct Fingerprint {
 impl Fingerprint {
     pub(crate) fn new(key: &RecordKey, payment: &Payment) -> Self {
         let of = |hash: [u8; 32]| key.derive("fingerprint", &hash);
-        Self { digest: of(payment.digest), meaning: of(payment.meaning), operation: payment.operation.map(of) }
+        Self {
+            digest: of(payment.digest),
+            meaning: of(payment.meaning),
+            operation: payment.operation.map(of),
+        }
     }
 
     pub(crate) fn matches(&self, other: &Self) -> bool {

@@ -1,44 +1,48 @@
-//! Which shard holds which keys. Every shard keeps a copy of the map, and its own place in it.
+//! All that has been declared about a ledger: its shards, which keys each holds, and whose keys a host has.
+//!
+//! Every store keeps a copy, with its own place in it. Only operators' commands change it.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::clock::{self, View};
 use crate::key::KeyId;
-use crate::store::{Fence, Session};
-use crate::{Error, record};
+use crate::safeguard::Safeguard;
+use crate::{Error, Key, random};
 
 /// How many slots the keys hash to, whatever the number of shards.
 pub const SLOTS: usize = 1024;
-pub(crate) const MAX_SHARDS: usize = 64;
+pub(super) const MAX_SHARDS: usize = 64;
 
 /// It is stored in postcard's wire format, so a change to these types needs a new [`FORMAT`](crate::store::FORMAT).
-/// Its times are the *ledger's*: the first shard's clock as it was when the map was made, run on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Map {
+pub(crate) struct Charter {
     /// Random, and never changed. It tells this ledger's shards from another's.
     pub(crate) name: i64,
+    /// It follows the time of writing, so that two histories that start from one backup do not meet.
     pub(crate) version: i64,
-    pub(crate) shards: Vec<Shard>,
+    pub(crate) shards: Vec<Seat>,
     pub(crate) slots: Vec<Slot>,
-    /// The ledger's identity is this and all of its shards' identities, XORed. So a loss on any shard changes it, and
+    /// The ledger's identity is this and all of its stores' identities, XORed. So a loss on any shard changes it, and
     /// a new shard need not.
     pub(crate) salt: i64,
-    /// A shard takes no new key in the slots that are leaving it once it has this version.
-    pub(crate) moving_since: i64,
     /// Keys that were settled before this may have expired instead of moving with their slots.
     pub(crate) horizon: i64,
-    /// No key was put under another spelling than its bare one after this. `None` while 0.1.0 edges may still do so.
-    pub(crate) spellings_until: Option<i64>,
+    /// Every other host is shared.
+    pub(crate) per_user: BTreeMap<String, PerUser>,
+    pub(crate) migration: Option<OldRows>,
 }
 
+/// One shard's place.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Shard {
-    /// As it was when the map was written. It stands in while the shard cannot be reached.
+pub(crate) struct Seat {
+    /// It changes when another store or a backup takes the place. The former store has the earlier one in its own charter.
+    pub(crate) term: i64,
+    /// The store's, as it was when the charter was written. It stands in while the store cannot be reached.
     pub(crate) identity: i64,
-    /// Its clock less the ledger's. It changes only when another store, a copy or a backup takes the shard's place.
-    pub(crate) offset: i64,
+    /// Whether it is the home of any slot. An edge need not list it until then.
+    pub(crate) has_slots: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,45 +53,87 @@ pub(crate) struct Slot {
     pub(crate) from: Option<usize>,
 }
 
-/// What one store says about its place in a sharded ledger.
+/// A host whose keys belong to users.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PerUser {
+    /// The claim of a token that names them.
+    pub(crate) claim: String,
+    /// It is not yet known that the host has had no key, so it takes none.
+    pub(crate) is_pending: bool,
+}
+
+/// What a migrated ledger may hold of format 1.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct OldRows {
+    /// No edge of that format gave a later stamp.
+    pub(crate) until: i64,
+    /// Whether a key may be only under a spelling with quotes.
+    pub(crate) has_spellings: bool,
+}
+
+/// What a key's address is made of, besides its text and its host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Scope {
+    Shared,
+    PerUser,
+}
+
+/// What one store says about its place in a ledger.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Membership {
     pub(crate) index: usize,
-    pub(crate) map: Map,
+    pub(crate) charter: Charter,
 }
 
-impl Membership {
-    /// Returns whether the store still had the `previous` version, and so took this one.
-    pub(super) async fn write(&self, session: &mut Session, previous: i64) -> Result<bool, Error> {
-        // A backup may be from before the fence.
-        if self.index > 0 || self.map.spellings_until.is_some() {
-            session.fence(Fence::Everything).await?;
-        }
-        session.write_map(previous, self.map.version, &record::encode(self)).await
-    }
-}
-
-impl Map {
-    /// A ledger of one store, as a map that has yet to be written.
-    pub(crate) fn alone(view: &View) -> Self {
-        Self {
-            name: clock::new_identity(),
+impl Charter {
+    /// That of a new ledger on stores with these identities. It has yet to be given a version.
+    pub(crate) fn new(identities: &[i64]) -> Self {
+        let mut charter = Self {
+            name: random::identity(),
             version: 0,
-            shards: vec![Shard { identity: view.identity, offset: 0 }],
+            shards: identities.iter().map(|&identity| Seat::new(identity)).collect(),
             slots: vec![Slot::default(); SLOTS],
             salt: 0,
-            moving_since: 0,
             horizon: 0,
-            spellings_until: None,
+            per_user: BTreeMap::new(),
+            migration: None,
+        };
+        charter.even_out();
+        charter.slots.iter_mut().for_each(|slot| slot.from = None);
+        charter
+    }
+
+    /// Makes hosts per user in a charter that has yet to be written.
+    pub(crate) fn with_per_user(mut self, hosts: &[(String, String)]) -> Result<Self, Error> {
+        for (host, claim) in hosts {
+            let scope = PerUser { claim: claim.clone(), is_pending: false };
+            if self.per_user.insert(host_name(host, claim)?, scope).is_some_and(|other| other.claim != *claim)
+            {
+                return Err(Error::Unusable(format!("{host} is named with two claims; a host has one")));
+            }
+        }
+        Ok(self)
+    }
+
+    /// The scope of `host`, unless a route that names its users by `claim` disagrees with that.
+    pub(crate) fn scope(&self, host: &str, claim: Option<&[u8]>) -> Result<Scope, Error> {
+        match self.per_user.get(host) {
+            None => Ok(Scope::Shared),
+            Some(PerUser { is_pending: true, claim }) if Safeguard::PendingScope.holds() => {
+                Err(Error::Unavailable(format!(
+                    "{host} is being made per user; if that was cut short, run `larkwire ledger scope --per-user {host}={claim}`"
+                )))
+            }
+            Some(scope) if claim == Some(scope.claim.as_bytes()) => Ok(Scope::PerUser),
+            Some(PerUser { claim, .. }) => Err(Error::Unusable(format!(
+                "the keys of {host} belong to the users that the claim `{claim}` names; give every route there a `user` \
+                 with that claim"
+            ))),
         }
     }
 
-    pub(crate) fn not_joined(shard: usize) -> String {
-        format!(
-            "shard {shard} has not joined; check its location, and run `larkwire ledger join` if it is new, \
-             `larkwire ledger join --replace {shard}` if it is lost, or \
-             `larkwire ledger identity --change --shard {shard}` if it was restored"
-        )
+    pub(crate) fn per_user_hosts(&self) -> Vec<(String, String)> {
+        self.per_user.iter().map(|(host, scope)| (host.clone(), scope.claim.clone())).collect()
     }
 
     pub(super) fn check_all_listed(&self, listed: usize) -> Result<(), Error> {
@@ -100,59 +146,24 @@ impl Map {
         )))
     }
 
-    /// The newest map of the stores that are listed in this order, if they have one and they are its shards. Those
-    /// that have said nothing are `None`.
-    pub(crate) fn agreed<'a>(listed: &[Option<&'a Membership>]) -> Result<Option<&'a Self>, Error> {
-        let maps = listed.iter().flatten().map(|member| &member.map);
-        let Some(map) = maps.max_by_key(|map| map.version) else { return Ok(None) };
-        for (position, member) in listed.iter().enumerate() {
-            let cause = match member {
-                Some(member) if member.map.name != map.name => {
-                    "the shards that are listed belong to different ledgers".into()
-                }
-                Some(member) if member.index != position => {
-                    format!(
-                        "shard {} is listed as shard {position}; list them all, in their order",
-                        member.index
-                    )
-                }
-                _ => continue,
-            };
-            return Err(Error::Unusable(cause));
-        }
-        if map.needs_more_than(listed.len()) {
-            map.check_all_listed(listed.len())?;
-        }
-        Ok(Some(map))
-    }
-
-    /// Whether a list of so many shards leaves out one that has slots.
-    pub(super) fn needs_more_than(&self, listed: usize) -> bool {
-        self.slots.iter().any(|slot| slot.home >= listed)
-    }
-
-    /// The ledger's identity, given those of its shards that are known.
+    /// The ledger's identity, given those of its stores that are known.
     pub(crate) fn identity(&self, known: impl Fn(usize) -> Option<i64>) -> i64 {
         let identities =
-            self.shards.iter().enumerate().map(|(index, shard)| known(index).unwrap_or(shard.identity));
+            self.shards.iter().enumerate().map(|(shard, seat)| known(shard).unwrap_or(seat.identity));
         identities.fold(self.salt, |all, one| all ^ one)
     }
 
-    /// The ledger's time, given each shard's view.
-    pub(crate) fn latest(&self, views: &[View]) -> i64 {
-        views.iter().zip(&self.shards).map(|(view, shard)| view.clock.now - shard.offset).max().unwrap_or(0)
-    }
-
     /// How many slots each shard is the home of.
-    pub(crate) fn shares(&self) -> Vec<usize> {
+    pub(super) fn shares(&self) -> Vec<usize> {
         (0..self.shards.len())
             .map(|shard| self.slots.iter().filter(|slot| slot.home == shard).count())
             .collect()
     }
 
     /// Starts as few moves as make the shares even. Returns whether there are any.
-    pub(crate) fn even_out(&mut self) -> bool {
-        let (mut shares, mut has_moved) = (self.shares(), false);
+    pub(super) fn even_out(&mut self) -> bool {
+        let mut shares = self.shares();
+        let mut has_moved = false;
         let count = shares.len();
         let fair = |shard: usize| SLOTS / count + usize::from(shard < SLOTS % count);
         for slot in self.slots.iter_mut().rev().filter(|slot| slot.from.is_none()) {
@@ -160,11 +171,51 @@ impl Map {
             if shares[slot.home] > fair(slot.home) {
                 shares[slot.home] -= 1;
                 shares[home] += 1;
-                (*slot, has_moved) = (Slot { home, from: Some(slot.home) }, true);
+                *slot = Slot { home, from: Some(slot.home) };
+                has_moved = true;
             }
         }
+        self.note_homes();
         has_moved
     }
+
+    /// Call it after a change of [`slots`](Self::slots).
+    pub(crate) fn note_homes(&mut self) {
+        for (share, seat) in self.shares().into_iter().zip(&mut self.shards) {
+            seat.has_slots = share > 0;
+        }
+    }
+}
+
+impl Seat {
+    pub(super) fn new(identity: i64) -> Self {
+        Self { term: identity, identity, has_slots: false }
+    }
+}
+
+impl Scope {
+    pub(crate) fn apply(self, key: &Key) -> Key {
+        match self {
+            Self::Shared => key.without_user(),
+            Self::PerUser => key.clone(),
+        }
+    }
+}
+
+/// `host` as a request's key has it, if it and `claim` can be declared.
+pub(crate) fn host_name(host: &str, claim: &str) -> Result<String, Error> {
+    let name = host.trim_end_matches('.').to_ascii_lowercase();
+    let is_address = name.starts_with('[') && name.ends_with(']');
+    let is_name = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
+    if name.is_empty() || name.len() > Key::MAX_BYTES || !(is_name || is_address) {
+        return Err(Error::Unusable(format!(
+            "{host:?} is not a host; write its whole name, with no scheme, port or wildcard"
+        )));
+    }
+    if claim.is_empty() {
+        return Err(Error::Unusable(format!("name the claim that the users of {host} go by, such as `sub`")));
+    }
+    Ok(name)
 }
 
 impl KeyId {
@@ -186,20 +237,9 @@ mod tests {
 
     #[test]
     fn each_new_shard_gets_its_share_and_no_other_slot_moves() {
-        let shard = Shard { identity: 1, offset: 0 };
-        let (shards, slots) = (vec![shard], vec![Slot::default(); SLOTS]);
-        let mut map = Map {
-            name: 0,
-            version: 1,
-            shards,
-            slots,
-            salt: 0,
-            moving_since: 0,
-            horizon: 0,
-            spellings_until: None,
-        };
+        let mut map = Charter::new(&[1]);
         for count in 2..=MAX_SHARDS {
-            map.shards.push(shard);
+            map.shards.push(Seat::new(1));
             assert!(map.even_out());
             assert!(map.shares().iter().all(|share| (SLOTS / count..=SLOTS.div_ceil(count)).contains(share)));
             assert!(map.slots.iter_mut().all(|slot| slot.from.take().is_some() == (slot.home == count - 1)));

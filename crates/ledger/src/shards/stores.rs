@@ -1,226 +1,241 @@
-//! An operator's lines to every shard. Calls on SQLite block the thread.
+//! An operator's lines to every shard, and the changes of the charter. Calls on SQLite block the thread.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
-use super::map::{Map, Membership};
-use super::member::{self, Member};
-use crate::Error;
+use super::charter::{Charter, Membership, PerUser, host_name};
+use super::layout::Layout;
 use crate::clock::{Clock, View};
 use crate::key::KeyId;
-use crate::store::{IfMissing, KeyOp, Op, Row, Session, Table, locations};
-
-/// How many rows one call scans or reads.
-pub(crate) const PAGE: usize = 256;
+use crate::safeguard::Safeguard;
+use crate::store::{IfMissing, KeyOp, Op, Outcome, Page, Row, Seen, Session, Table, shard_locations};
+use crate::{Error, random, record};
 
 pub(crate) struct Stores {
-    pub(crate) sessions: Vec<Session>,
-    /// What each said when it was opened, or has been told since.
-    pub(super) members: Vec<Option<Membership>>,
-    /// The newest of their maps.
-    pub(super) map: Option<Map>,
-    /// The places that this map does not give to their stores, and why.
-    replaced: Vec<(usize, Error)>,
-    /// Whether they are all copies, which no map names yet.
-    pub(super) are_copies: bool,
+    sessions: Vec<Session>,
+    /// As its last batch left each.
+    seen: Vec<Seen>,
+    /// The newest when they were opened, or that this has written since.
+    charter: Option<Charter>,
+    /// The version that each had then. A change fails if someone else has made one meanwhile.
+    versions: Vec<i64>,
 }
 
 impl Stores {
     /// Connects to stores that are the shards of one ledger, or are not shards yet.
     pub(crate) async fn open(location: &str, if_missing: IfMissing) -> Result<Self, Error> {
         let mut sessions = Vec::new();
-        for location in locations(location) {
+        let mut seen = Vec::new();
+        for location in shard_locations(location)? {
             let mut session = Session::new(location, if_missing)?;
             // A deposed primary may answer first. The second try prefers the other servers.
-            match session.commit(&[]).await {
+            let (first, _) = match session.commit(&[]).await {
                 Err(Error::Unavailable(_)) => session.commit(&[]).await,
                 result => result,
             }?;
             sessions.push(session);
+            seen.push(first);
         }
-        let mut stores =
-            Self { sessions, members: Vec::new(), map: None, replaced: Vec::new(), are_copies: false };
-        stores.ask(&[]).await?;
-        Ok(stores)
+        let versions = seen.iter().map(|seen| seen.view.version).collect();
+        let charter = Layout::new(seen.iter().cloned().map(Some).collect())?.map(|it| it.charter().clone());
+        Ok(Self { sessions, seen, charter, versions })
     }
 
-    /// Has each shard find out whether it is a copy, as it does when an edge opens it. A copy that learnt so only after
-    /// its next map would be refused beside the stores that came with that map. The places that are `lost` get other stores.
-    pub(super) async fn move_in(&mut self, lost: &[usize]) -> Result<(), Error> {
-        for (session, _) in self.sessions.iter_mut().zip(&self.members).filter(|(_, it)| it.is_some()) {
-            session.move_in_if_new_file()?;
-        }
-        self.ask(lost).await
-    }
-
-    /// Reads what each store says of itself.
-    async fn ask(&mut self, lost: &[usize]) -> Result<(), Error> {
-        let mut said = Vec::new();
-        for (shard, session) in self.sessions.iter_mut().enumerate() {
-            let mut member = Member::read(session).await?;
-            // Such a store is no original either.
-            member.is_copy |= member.membership.is_none() && lost.contains(&shard);
-            said.push(Some(member));
-        }
-        let members = Vec::from_iter(said.iter().flatten().map(|member| member.membership.clone()));
-        let map = Map::agreed(&members.iter().map(Option::as_ref).collect::<Vec<_>>())?.cloned();
-        let cause = |shard| Some((shard, member::check_place(&said, shard, map.as_ref()?).err()?));
-        let replaced = (0..members.len()).filter_map(cause).collect();
-        let are_copies = map.as_ref().is_some_and(|map| member::are_copies(&said, map));
-        (self.members, self.map, self.replaced, self.are_copies) = (members, map, replaced, are_copies);
-        Ok(())
-    }
-
-    /// Connects to a whole ledger: one store, or every shard that holds keys.
+    /// Connects to a whole ledger: every shard that holds keys.
     pub(crate) async fn open_whole(location: &str) -> Result<Self, Error> {
         let stores = Self::open(location, IfMissing::Fail).await?;
-        stores.check_joined()?;
+        stores.check_places_but(&[])?;
         Ok(stores)
     }
 
-    pub(super) fn check_joined(&self) -> Result<(), Error> {
-        self.check_joined_but(&[])
+    pub(crate) fn check_places_but(&self, excused: &[usize]) -> Result<(), Error> {
+        let layout = self.layout()?;
+        self.shards().filter(|shard| !excused.contains(shard)).try_for_each(|shard| layout.check_place(shard))
     }
 
-    pub(super) fn check_joined_but(&self, excused: &[usize]) -> Result<(), Error> {
-        self.check_none_replaced_but(excused)?;
-        let mut others =
-            (0..self.members.len()).filter(|shard| self.members.len() > 1 && !excused.contains(shard));
-        match others.find(|&shard| self.members[shard].is_none()) {
-            Some(shard) => Err(Error::Unusable(Map::not_joined(shard))),
-            None => Ok(()),
+    pub(crate) fn shards(&self) -> Range<usize> {
+        0..self.sessions.len()
+    }
+
+    pub(crate) fn view(&self, shard: usize) -> View {
+        self.seen[shard].view
+    }
+
+    pub(crate) fn is_member(&self, shard: usize) -> bool {
+        self.seen[shard].membership.is_some()
+    }
+
+    pub(crate) fn charter(&self) -> Result<&Charter, Error> {
+        self.charter.as_ref().ok_or_else(not_opened)
+    }
+
+    pub(crate) fn layout(&self) -> Result<Layout, Error> {
+        Layout::new(self.seen.iter().cloned().map(Some).collect())?.ok_or_else(not_opened)
+    }
+
+    pub(crate) async fn commit(&mut self, shard: usize, ops: &[Op]) -> Result<Vec<Outcome>, Error> {
+        let (seen, outcomes) = self.sessions[shard].commit(ops).await?;
+        self.seen[shard] = seen;
+        Ok(outcomes)
+    }
+
+    pub(crate) async fn apply(&mut self, shard: usize, op: Op) -> Result<Outcome, Error> {
+        self.commit(shard, &[op]).await?.pop().ok_or(Error::Damaged)
+    }
+
+    /// Commits `ops` on every shard, and returns their views.
+    pub(crate) async fn on_all(&mut self, ops: &[Op]) -> Result<Vec<View>, Error> {
+        for shard in self.shards() {
+            self.commit(shard, ops).await?;
         }
+        Ok(self.seen.iter().map(|seen| seen.view).collect())
     }
 
-    pub(super) fn check_none_replaced_but(&self, excused: &[usize]) -> Result<(), Error> {
-        self.replaced
-            .iter()
-            .find(|(shard, _)| !excused.contains(shard))
-            .map_or(Ok(()), |(_, cause)| Err(cause.clone()))
-    }
-
-    pub(super) async fn is_empty(&mut self, shard: usize) -> Result<bool, Error> {
-        member::is_empty(&mut self.sessions[shard]).await
-    }
-
-    /// The longest retention that any of the stores has on record.
-    pub(crate) async fn retention(&mut self) -> Result<i64, Error> {
-        let mut longest = 0;
-        for session in &mut self.sessions {
-            longest = longest.max(session.keep_at_least(0).await?);
-        }
-        Ok(longest)
-    }
-
-    /// The ledger's time. Each clock is read by its store's own map, and a store with none takes no part.
-    pub(super) async fn latest(&mut self) -> Result<i64, Error> {
-        let views = self.views().await?;
-        let time = |(view, member): (&View, &Option<Membership>)| {
-            member.as_ref().map(|member| view.clock.now - member.map.shards[member.index].offset)
-        };
-        Ok(views.iter().zip(&self.members).filter_map(time).max().unwrap_or(views[0].clock.now))
-    }
-
-    /// The shard that takes new keys at `id`, and the ledger's time by its clock.
-    pub(crate) async fn home_and_time(&mut self, id: KeyId) -> Result<(usize, i64), Error> {
-        let home = self.map.as_ref().map_or(0, |map| map.slots[id.slot()].home);
-        let offset = self.map.as_ref().map_or(0, |map| map.shards[home].offset);
-        Ok((home, self.sessions[home].commit(&[]).await?.0.clock.now - offset))
-    }
-
-    /// Moves a shard's clock on to `now`. If an edge ticks first, it is keeping the clock in step already.
-    pub(super) async fn set_clock(&mut self, shard: usize, now: i64) -> Result<(), Error> {
-        let (view, _) = self.sessions[shard].commit(&[]).await?;
-        let next = Clock { now, ticked_at: view.wall, ..view.clock };
-        self.sessions[shard].commit(&[Op::Tick { previous: view.clock.ticked_at, next }]).await.map(drop)
-    }
-
-    pub(crate) async fn views(&mut self) -> Result<Vec<View>, Error> {
-        let mut views = Vec::new();
-        for session in &mut self.sessions {
-            views.push(session.commit(&[]).await?.0);
-        }
-        Ok(views)
-    }
-
-    /// The first shard's view, with the whole ledger's identity and time.
-    pub(crate) async fn overview(&mut self) -> Result<View, Error> {
-        let views = self.views().await?;
-        let mut view = views[0];
-        if let Some(map) = &self.map {
-            view.identity = map.identity(|shard| Some(views.get(shard)?.identity));
-            view.clock.now = map.latest(&views);
-        }
-        Ok(view)
-    }
-
-    /// Makes `map` the next version, on every shard.
-    pub(super) async fn change(&mut self, mut map: Map) -> Result<(), Error> {
-        for (shard, view) in map.shards.iter_mut().zip(self.views().await?) {
-            shard.identity = view.identity;
-        }
-        map.version += 1;
-        self.map = Some(map);
-        self.publish().await?;
-        (self.replaced, self.are_copies) = (Vec::new(), false);
-        Ok(())
-    }
-
-    /// Gives the newest map to each shard that lacks it. The first shard has it first, so of two operators who
-    /// change the map at once, one fails before any other shard has heard of it.
-    pub(super) async fn publish(&mut self) -> Result<(), Error> {
-        let Some(map) = &self.map else { return Ok(()) };
-        for (index, (session, member)) in self.sessions.iter_mut().zip(&mut self.members).enumerate() {
-            let previous = member.as_ref().map_or(0, |member| member.map.version);
-            if previous < map.version && index < map.shards.len() {
-                let membership = Membership { index, map: map.clone() };
-                if !membership.write(session, previous).await? && index == 0 {
-                    return Err(Error::Unavailable(
-                        "another process is changing the shard map; try again".into(),
-                    ));
-                }
-                // The write counts only once a batch after it is durable.
-                if session.commit(&[]).await?.0.map_version < map.version {
-                    return Err(Error::Unavailable(format!("shard {index} has lost the new map; try again")));
-                }
-                *member = Some(membership);
-            }
-        }
-        Ok(())
-    }
-
-    /// Every address in `range` at which `shard` has a row of `table`.
+    /// Every row of `table` in `range`.
     pub(crate) async fn scan(
         &mut self,
         shard: usize,
         table: Table,
         range: RangeInclusive<KeyId>,
-    ) -> Result<Vec<KeyId>, Error> {
-        let mut ids = Vec::new();
-        loop {
-            // Each page starts with the last address of the one before.
-            let from = ids.pop().unwrap_or(*range.start());
-            let page = self.sessions[shard].scan(table, from..=*range.end(), PAGE as i64).await?;
-            ids.extend(&page);
-            if page.len() < PAGE {
-                return Ok(ids);
-            }
+    ) -> Result<Vec<(KeyId, Row)>, Error> {
+        let mut all = Vec::new();
+        let mut next = Some(Page::new(table, range));
+        while let Some(page) = next {
+            let rows = self.apply(shard, Op::Read(page.clone())).await?.into_rows()?;
+            next = page.after(&rows);
+            all.extend(rows);
         }
+        Ok(all)
     }
 
-    /// The rows at those of `ids` that have one.
-    pub(crate) async fn read(
+    /// For each of `ranges`, the first row that each table has in it.
+    pub(crate) async fn first_rows(
         &mut self,
         shard: usize,
-        ids: &[KeyId],
-    ) -> Result<Vec<(View, KeyId, Row)>, Error> {
-        let mut rows = Vec::new();
-        for page in ids.chunks(PAGE) {
-            let reads: Vec<Op> = page.iter().map(|&id| Op::Key(id, KeyOp::Read)).collect();
-            let (view, outcomes) = self.sessions[shard].commit(&reads).await?;
-            rows.extend(
-                page.iter().zip(outcomes).filter_map(|(&id, outcome)| Some((view, id, outcome.into_row()?))),
-            );
+        ranges: &[RangeInclusive<KeyId>],
+    ) -> Result<Vec<Vec<(KeyId, Row)>>, Error> {
+        let mut all = Vec::new();
+        for ranges in ranges.chunks(64) {
+            let reads = |range: &RangeInclusive<_>| {
+                Table::ALL.map(|table| Op::Read(Page { rows: 1, ..Page::new(table, range.clone()) }))
+            };
+            let outcomes = self.commit(shard, &Vec::from_iter(ranges.iter().flat_map(reads))).await?;
+            let pages = outcomes.into_iter().map(Outcome::into_rows).collect::<Result<Vec<_>, _>>()?;
+            all.extend(pages.chunks(Table::ALL.len()).map(<[_]>::concat));
         }
-        Ok(rows)
+        Ok(all)
     }
+
+    pub(super) async fn is_empty(&mut self, shard: usize) -> Result<bool, Error> {
+        Ok(self.first_rows(shard, &[KeyId::ALL]).await?.iter().all(Vec::is_empty))
+    }
+
+    /// Gives a store that is about to take a place the ledger's time and retention. `now` is that time.
+    pub(super) async fn bring_in_step(&mut self, shard: usize, now: i64) -> Result<(), Error> {
+        let least = self.seen.iter().map(|seen| seen.view.retention).max().unwrap_or(0);
+        self.commit(shard, &[Op::BoundRetention { least, most: i64::MAX }]).await?;
+        let view = self.view(shard);
+        // If an edge ticks first, it keeps the clock in step.
+        let next = Clock { now, ticked_at: view.wall, ..view.clock };
+        self.commit(shard, &[Op::Tick { previous: view.clock.ticked_at, next }]).await.map(drop)
+    }
+
+    /// Makes `charter` the next version, on every shard. The caller has made sure that each store belongs in its place.
+    pub(crate) async fn change(&mut self, mut charter: Charter) -> Result<(), Error> {
+        charter.check_all_listed(self.sessions.len())?;
+        for (seat, seen) in charter.shards.iter_mut().zip(&self.seen) {
+            seat.identity = seen.view.identity;
+        }
+        charter.version = (charter.version + 1).max(self.view(0).wall);
+        self.charter = Some(charter);
+        self.publish().await
+    }
+
+    /// Gives the newest charter to each shard that lacks it. The first shard has it first, so of two operators who
+    /// change it at once, one fails before any other shard has heard of it.
+    pub(crate) async fn publish(&mut self) -> Result<(), Error> {
+        let charter = self.charter()?.clone();
+        for (index, seat) in charter.shards.iter().enumerate().take(self.sessions.len()) {
+            let previous = self.versions[index];
+            let belongs =
+                self.view(index).identity == seat.identity || self.layout()?.check_place(index).is_ok();
+            if previous == charter.version || !belongs {
+                continue;
+            }
+            let record = record::write(&Membership { index, charter: charter.clone() });
+            let outcome =
+                self.apply(index, Op::WriteCharter { previous, version: charter.version, record }).await?;
+            if !matches!(outcome, Outcome::Applied) {
+                return Err(Error::Unavailable("another command is changing the ledger; try again".into()));
+            }
+            self.versions[index] = charter.version;
+        }
+        Ok(())
+    }
+
+    /// Takes the stores that are listed as `shards` to be those shards, less some commits. Any other store that has held
+    /// such a place is shut out.
+    pub(crate) async fn seat(&mut self, mut charter: Charter, shards: &[usize]) -> Result<(), Error> {
+        charter.check_all_listed(self.sessions.len())?;
+        let now = self.layout()?.now();
+        for &shard in shards {
+            self.sessions[shard].check_intact()?;
+            let identity = random::identity();
+            self.commit(shard, &[Op::DeclareLoss { identity }]).await?;
+            self.bring_in_step(shard, now).await?;
+            charter.shards[shard].term = identity;
+        }
+        self.change(charter).await
+    }
+
+    /// First the host stops taking keys, on every shard. Only then can the lack of a note show that it never had one.
+    pub(crate) async fn make_per_user(&mut self, host: &str, claim: &str) -> Result<(), Error> {
+        let host = host_name(host, claim)?;
+        self.publish().await?;
+        match self.charter()?.per_user.get(&host) {
+            Some(scope) if !scope.is_pending && scope.claim == claim => return Ok(()),
+            Some(PerUser { is_pending: false, claim }) => {
+                return Err(Error::Unusable(format!("{host} is per user by the claim `{claim}`, for good")));
+            }
+            _ => {}
+        }
+        let scope = |is_pending| Some(PerUser { claim: claim.into(), is_pending });
+        // The first look only spares a host that is in use from a pause.
+        if !self.has_had_a_key(&host).await? {
+            self.set_scope(&host, scope(true)).await?;
+            if !self.has_had_a_key(&host).await? {
+                return self.set_scope(&host, scope(false)).await;
+            }
+        }
+        if self.charter()?.per_user.contains_key(&host) {
+            self.set_scope(&host, None).await?;
+        }
+        Err(Error::Unusable(format!(
+            "{host} has had a key, so it stays shared: a retry must find its key where the first attempt put it; serve \
+             keys that belong to users from another host"
+        )))
+    }
+
+    async fn set_scope(&mut self, host: &str, scope: Option<PerUser>) -> Result<(), Error> {
+        let mut charter = self.charter()?.clone();
+        match scope {
+            Some(scope) => charter.per_user.insert(host.into(), scope),
+            None => charter.per_user.remove(host),
+        };
+        self.change(charter).await
+    }
+
+    async fn has_had_a_key(&mut self, host: &str) -> Result<bool, Error> {
+        let mut is_noted = false;
+        for shard in self.shards() {
+            is_noted |=
+                self.apply(shard, Op::Key(KeyId::of_host(host), KeyOp::Read)).await?.into_row().is_some();
+        }
+        Ok(is_noted && Safeguard::UsedHost.holds())
+    }
+}
+
+fn not_opened() -> Error {
+    Error::Unusable(
+        "it has not been opened; run `larkwire ledger init` or `migrate` again if one was cut short".into(),
+    )
 }

@@ -50,8 +50,11 @@ pub(crate) struct Header {
 pub(crate) enum Op {
     Key(KeyId, KeyOp),
     Read(Page),
-    /// Sets the clock, unless someone else has since the tick at `previous`.
-    Tick { previous: i64, next: Clock },
+    /// Sets the clock, unless someone else has since the tick at `previous`. It goes back only in a store with no charter.
+    Tick {
+        previous: i64,
+        next: Clock,
+    },
     /// Removes the oldest keys beyond the horizon. It counts as applied if more may be left.
     Expire,
     /// Counts the claims that are abandoned, or whose holder is silent.
@@ -59,14 +62,26 @@ pub(crate) enum Op {
     /// Gives the time of a run's last batch, unless the store has changed its identity since that run began.
     LastHeard(i64),
     /// Brings the retention on record within bounds.
-    BoundRetention { least: i64, most: i64 },
+    BoundRetention {
+        least: i64,
+        most: i64,
+    },
     /// Gives the store a new identity, and has it refuse undated keys.
-    DeclareLoss { identity: i64 },
+    DeclareLoss {
+        identity: i64,
+    },
     AcceptLoss,
     /// Replaces the charter if it has the `previous` version. A claim under that one has committed by then, or never will.
-    WriteCharter { previous: i64, version: i64, record: Bytes },
+    WriteCharter {
+        previous: i64,
+        version: i64,
+        record: Bytes,
+    },
     /// Drops some of the kept addresses that are from before `day`, starting at `from`.
-    Forget { day: i16, from: KeyId },
+    Forget {
+        day: i16,
+        from: KeyId,
+    },
     /// Gives the number of kept addresses, and then their bytes.
     WeighKept,
 }
@@ -75,15 +90,31 @@ pub(crate) enum Op {
 pub(crate) enum KeyOp {
     Read,
     /// Adds a claim if the key has no row, and the charter has that `version`. A dated key has no kept address to look for.
-    Claim { token: Token, record: Bytes, version: i64, is_dated: bool },
+    Claim {
+        token: Token,
+        record: Bytes,
+        version: i64,
+        is_dated: bool,
+    },
     /// Replaces a claim.
-    Reclaim { previous: Token, token: Token, record: Bytes },
+    Reclaim {
+        previous: Token,
+        token: Token,
+        record: Bytes,
+    },
     /// Marks a claim as given up by its holder.
-    Abandon { token: Token },
+    Abandon {
+        token: Token,
+    },
     /// Removes a claim.
-    Release { token: Token },
+    Release {
+        token: Token,
+    },
     /// Turns a claim into a result.
-    Settle { token: Token, row: Settled },
+    Settle {
+        token: Token,
+        row: Settled,
+    },
     /// Writes a result, whatever is there.
     Put(Settled),
     /// Adds a kept address.
@@ -117,7 +148,10 @@ pub(crate) enum Outcome {
     Found(Option<Row>),
     Rows(Vec<(KeyId, Row)>),
     Numbers(Vec<i64>),
-    Forgot { count: i64, next: Option<KeyId> },
+    Forgot {
+        count: i64,
+        next: Option<KeyId>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

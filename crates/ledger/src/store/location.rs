@@ -33,8 +33,8 @@ pub fn check_location(location: &str) -> Result<(), Error> {
     locations(location).into_iter().try_for_each(check_one_location)
 }
 
-pub(super) fn check_one_location(location: &str) -> Result<(), Error> {
-    if is_postgres(location) {
+pub(crate) fn check_one_location(location: &str) -> Result<(), Error> {
+    if !is_file(location) {
         return Ok(());
     }
     let doubtful = location.is_empty()
@@ -45,8 +45,8 @@ pub(super) fn check_one_location(location: &str) -> Result<(), Error> {
     }
     if looks_like_a_list(location) && !Path::new(location).exists() {
         return Err(Error::Unusable(format!(
-            "{location:?} looks like several paths, or one with stray characters; give each shard a --ledger or a line \
-             of its own, or make an empty file of that name if it is meant"
+            "{location:?} looks like several paths, or one with stray characters; a SQLite ledger is one file, so name \
+             one, or make an empty file of that name if it is meant"
         )));
     }
     Ok(())
@@ -64,6 +64,14 @@ fn looks_like_a_list(path: &str) -> bool {
     })
 }
 
-pub(super) fn is_postgres(location: &str) -> bool {
+pub(crate) fn is_file(location: &str) -> bool {
+    #[cfg(any(test, feature = "simulation"))]
+    if location.starts_with(crate::simulation::SCHEME) {
+        return false;
+    }
+    !is_postgres(location)
+}
+
+pub(crate) fn is_postgres(location: &str) -> bool {
     location.starts_with("postgres://") || location.starts_with("postgresql://")
 }

@@ -95,7 +95,7 @@ impl Session {
             return Ok(Self { store: Store::Simulated(link), header, last: None });
         }
         check_one_location(location)?;
-        let store = if is_postgres(location) {
+        let store = if !is_file(location) {
             Store::Postgres(Box::new(postgres::Postgres::new(location, if_missing, client)?))
         } else {
             Store::Sqlite(sqlite::Sqlite::new(Path::new(location), if_missing)?)
@@ -128,7 +128,10 @@ impl Session {
     }
 
     /// The second half. Give it the replies in order, and after an error drop those that are outstanding.
-    pub(crate) fn conclude(&mut self, Reply { header, answer }: Reply) -> Result<(Seen, Vec<Outcome>), Error> {
+    pub(crate) fn conclude(
+        &mut self,
+        Reply { header, answer }: Reply,
+    ) -> Result<(Seen, Vec<Outcome>), Error> {
         let result = answer.and_then(|answer| self.learn(&header, answer));
         if let (Err(_), Store::Postgres(store)) = (&result, &mut self.store) {
             store.disconnect();
@@ -241,7 +244,9 @@ pub(crate) fn check_format(format: i32) -> Result<(), Error> {
     match format {
         FORMAT => Ok(()),
         1 => Err(Error::NeedsMigration),
-        MERGED => Err(Error::Unusable("it was a shard, and has been merged into the first; list only that".into())),
+        MERGED => {
+            Err(Error::Unusable("it was a shard, and has been merged into the first; list only that".into()))
+        }
         _ => Err(Error::Unusable(format!(
             "it is in format {format}, and this larkwire reads format {FORMAT}; upgrade larkwire"
         ))),

@@ -11,7 +11,7 @@ pub(super) fn end_stranded_batches() -> String {
     format!(
         "SELECT pg_terminate_backend(pid) FROM {ACTIVITY}
         WHERE wait_event IN ('ClientRead', 'ClientWrite') AND state = 'active' AND backend_xid IS NOT NULL
-            AND xact_start < now() - interval '4 s' AND strpos(query, 'larkwire.lost_at()') > 0
+            AND xact_start < now() - interval '4 s' AND strpos(query, 'larkwire.apply_batches(') > 0
             AND datid = (SELECT oid FROM pg_database WHERE datname = current_database())
             AND (pg_has_role(usesysid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))
             AND (SELECT rolsuper FROM pg_roles WHERE oid = usesysid)

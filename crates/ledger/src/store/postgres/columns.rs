@@ -46,7 +46,8 @@ pub(super) async fn commit(
     }
 
     let Columns { kinds, keys, numbers, records } = &columns;
-    let arguments: [&(dyn ToSql + Sync); _] = [&connection.replicated, &headers, kinds, keys, numbers, records];
+    let arguments: [&(dyn ToSql + Sync); _] =
+        [&connection.replicated, &headers, kinds, keys, numbers, records];
     let rows = connection.commit(apply, &arguments).await?;
     answers(batches, &order, &rows).ok_or(Error::Damaged)
 }
@@ -77,14 +78,18 @@ impl<'a> Columns<'a> {
             Op::Key(_, KeyOp::Put(row)) => ("put", &settled(0, row), Some(&row.record)),
             Op::Key(_, KeyOp::Keep(day)) => ("keep", &[day.0.into()], None),
             Op::Read(page) => ("page", &[page.table as i64, page.rows as i64, page.bytes as i64], None),
-            Op::Tick { previous, next } => ("tick", &[*previous, next.now, next.ticked_at, next.horizon], None),
+            Op::Tick { previous, next } => {
+                ("tick", &[*previous, next.now, next.ticked_at, next.horizon], None)
+            }
             Op::Expire => ("expire", &[EXPIRY_STEP, RUN_LIFE], None),
             Op::CountInDoubt => ("count", &[SILENCE], None),
             Op::LastHeard(_) => unreachable!("only a file's stamps name runs"),
             Op::BoundRetention { least, most } => ("retention", &[*least, *most], None),
             Op::DeclareLoss { identity } => ("lose", &[*identity], None),
             Op::AcceptLoss => ("accept", &[], None),
-            Op::WriteCharter { previous, version, record } => ("charter", &[*previous, *version], Some(record)),
+            Op::WriteCharter { previous, version, record } => {
+                ("charter", &[*previous, *version], Some(record))
+            }
             Op::Forget { day, .. } => ("forget", &[(*day).into()], None),
             Op::WeighKept => ("weigh", &[], None),
         };
@@ -109,7 +114,8 @@ fn answers(
     let (state, rows) = rows.split_last()?;
     let view = view(state)?;
     let charter = payload(state)?;
-    let unanswered = |op: &Op| if let Op::Read(_) = op { Outcome::Rows(Vec::new()) } else { Outcome::Applied };
+    let unanswered =
+        |op: &Op| if let Op::Read(_) = op { Outcome::Rows(Vec::new()) } else { Outcome::Applied };
     let mut answers = Vec::from_iter(batches.iter().map(|(header, ops)| Answer {
         view,
         charter: if header.version == view.version { None } else { charter.clone() },
@@ -123,7 +129,9 @@ fn answers(
         match (&batches[batch].1[index], &mut answers[batch].outcomes[index]) {
             (_, Outcome::Rows(rows)) => rows.push((address?, key_row(row)??)),
             (Op::CountInDoubt | Op::WeighKept, outcome) => *outcome = Outcome::Numbers(numbers()?),
-            (Op::Forget { .. }, outcome) => *outcome = Outcome::Forgot { count: *numbers()?.first()?, next: address },
+            (Op::Forget { .. }, outcome) => {
+                *outcome = Outcome::Forgot { count: *numbers()?.first()?, next: address }
+            }
             (_, outcome) => *outcome = Outcome::Found(key_row(row)?),
         }
     }

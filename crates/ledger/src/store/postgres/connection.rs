@@ -20,14 +20,12 @@ use tokio_postgres::{AsyncMessage, Client, Row, Statement};
 use tokio_util::either::Either;
 
 use super::activity::end_stranded_batches;
-use super::columns::listed;
 use super::senders;
 use super::target::{Server, Target};
 use super::timeout::with_timeout;
-use crate::clock::SILENCE;
+use super::{LOCK_SCHEMA, SCHEMA};
 use crate::store::{FORMAT, IfMissing, check_format};
-use crate::token::Token;
-use crate::{Error, clock};
+use crate::{Error, random};
 
 /// What the ledger relies on, whatever the server's, the database's or the role's defaults are.
 const SESSION_SETTINGS: &str = "
@@ -42,29 +40,18 @@ const SESSION_SETTINGS: &str = "
     SET tcp_user_timeout = '10s';
     SET tcp_keepalives_idle = '4s';
     SET tcp_keepalives_interval = '2s';
-    -- `claims` can look empty to the planner and yet be full of dead rows. The huge cost that this
+    -- `unsettled` can look empty to the planner and yet be full of dead rows. The huge cost that this
     -- puts on the remaining scans would switch compilation on.
     SET enable_seqscan = off;
     SET enable_bitmapscan = off;
     SET jit = off;
     SET plan_cache_mode = force_generic_plan;
-    -- A sharded store refuses sessions without this.
-    SET larkwire.reads_maps = on;
 ";
 
-/// Processes that start together take turns to create tables. The lock's number spells "larkwire".
-pub(super) const LOCK_SCHEMA: &str = "PERFORM pg_advisory_xact_lock(x'6c61726b77697265'::bigint)";
 const WAITS_FOR_STANDBY: &str = "current_setting('synchronous_standby_names') <> ''";
 
 /// How often a connection looks for stranded batches.
 const SWEEP_PERIOD: Duration = Duration::from_secs(4);
-
-/// A published table takes no update unless its rows can be named, and those of one row have no key.
-const PUBLISHED_WITHOUT_KEY: &str = "
-    SELECT oid::regclass FROM pg_class
-    WHERE relnamespace = 'larkwire'::regnamespace AND relname IN ('ledger', 'losses', 'shard') AND relreplident = 'd'
-        AND relname IN (SELECT tablename FROM pg_publication_tables WHERE schemaname = 'larkwire')
-";
 
 const LEDGER_EXISTS: &str =
     "EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'ledger')";
@@ -100,10 +87,6 @@ pub(super) struct Connection {
     pub(super) replicated: bool,
     /// The server's setting `larkwire.zone`.
     pub(super) zone: Option<Arc<str>>,
-    /// Whether the ledger had the trigger of `proofs.sql` when it was opened. Nothing expires until it has.
-    pub(super) keeps_proofs: bool,
-    /// The call of `larkwire.apply` on one batch.
-    pub(super) apply: Statement,
     login: Login,
     sweep: Statement,
     next_sweep: Mutex<Instant>,
@@ -169,20 +152,11 @@ impl Login {
         self.client.batch_execute(&settings).await.map_err(query_error)?;
         check_ledger(&self.client, if_missing).await?;
         let replicated = facts.waits_for_standby;
-        let apply = checked_call(
-            "larkwire.apply($1, $2, $3, $4, NEEDS_STANDBY, $6, $7, $8, $9) WITH ORDINALITY",
-            "ordinality",
-            replicated,
-        );
-        let (client, sweep) = (&self.client, end_stranded_batches());
-        let keeps_proofs = format!("SELECT {}", has_trigger("settled", "keep_proof"));
-        let (keeps_proofs, apply, sweep, fingerprint) = tokio::try_join!(
-            client.query_typed(&keeps_proofs, &[]),
-            client.prepare(&apply),
-            client.prepare(&sweep),
-            client.prepare(senders::FINGERPRINT)
-        )
-        .map_err(query_error)?;
+        let client = &self.client;
+        let sweep = end_stranded_batches();
+        let (sweep, fingerprint) =
+            tokio::try_join!(client.prepare(&sweep), client.prepare(senders::FINGERPRINT))
+                .map_err(query_error)?;
         let checked_streams = if replicated { check_streams(client).await? } else { String::new() };
         // Warnings so far were about logging in or creating tables. The first batch's commit covers those.
         self.warning.lock().take();
@@ -191,8 +165,6 @@ impl Login {
             server: self.server,
             replicated,
             zone,
-            keeps_proofs: keeps_proofs.first().is_some_and(|row| row.get(0)),
-            apply,
             login: self,
             sweep,
             next_sweep: Instant::now().into(),
@@ -202,29 +174,20 @@ impl Login {
     }
 }
 
-/// A statement for [`Connection::commit`] around `call`, which passes `NEEDS_STANDBY` to `larkwire.apply`. `$5` is
-/// `replicated` again, and `index` names the column that says which operation a row is for. On a lone server, each
-/// commit looks for a standby that has joined since.
-pub(super) fn checked_call(call: &str, index: &str, replicated: bool) -> String {
-    let needs_standby =
-        if replicated { "$5".into() } else { format!("$5 OR EXISTS ({})", senders::standbys()) };
-    let listed = listed(index);
-    // `activity.rs` knows a batch by `lost_at`, and the server shows only the first 1,023 bytes of a statement.
-    format!(
-        "SELECT {index} AS step, result.*, {WAITS_FOR_STANDBY} AS replicated,
-            CASE WHEN applied AND results IS NOT NULL THEN larkwire.lost_at() END AS lost_at,
-            CASE WHEN applied AND results IS NOT NULL THEN larkwire.map_version() END AS map_version,
-            CASE WHEN applied AND results IS NOT NULL THEN larkwire.check_restored() END,
-            CASE WHEN cardinality(results) = 1 THEN larkwire.count_doubts({SILENCE}, {}, {}) END AS doubts,
-            {listed}
-        FROM {} AS result",
-        Token::MASK,
-        Token::REPEATS,
-        call.replace("NEEDS_STANDBY", &needs_standby)
-    )
-}
-
 impl Connection {
+    /// The statement for [`commit`](Self::commit). Its first argument is [`replicated`](Self::replicated). On a lone
+    /// server, each commit looks for a standby that has joined since.
+    pub(super) async fn prepare_apply(&self) -> Result<Statement, Error> {
+        let needs_standby =
+            if self.replicated { "$1".into() } else { format!("$1 OR EXISTS ({})", senders::standbys()) };
+        // `activity.rs` knows a batch by the function's name, and the server shows only the start of a statement.
+        let sql = format!(
+            "SELECT *, {WAITS_FOR_STANDBY} AS replicated FROM larkwire.apply_batches({needs_standby}, $2, $3, $4, $5, $6)"
+        );
+        with_timeout(&self.login.name, async { self.login.client.prepare(&sql).await.map_err(query_error) })
+            .await
+    }
+
     /// Fails if the connection is lost, or was opened for another kind of replication than the server has now.
     pub(super) async fn check(&self) -> Result<(), Error> {
         self.check_replication(
@@ -299,11 +262,6 @@ impl Connection {
         }
     }
 
-    pub(super) async fn prepare(&self, sql: &str) -> Result<Statement, Error> {
-        with_timeout(&self.login.name, async { self.login.client.prepare(sql).await.map_err(query_error) })
-            .await
-    }
-
     pub(super) async fn query(
         &self,
         sql: &str,
@@ -369,80 +327,30 @@ fn commit_level(facts: &Facts) -> Result<&str, Error> {
 async fn check_ledger(client: &Client, if_missing: IfMissing) -> Result<(), Error> {
     let exists: bool =
         client.query_one(&format!("SELECT {LEDGER_EXISTS}"), &[]).await.map_err(query_error)?.get(0);
-    if !exists && if_missing == IfMissing::Fail {
-        return Err(Error::Unusable("this database holds no Larkwire ledger".into()));
-    }
-    if !exists && if_missing == IfMissing::Wait {
-        return Err(Error::Unavailable("no edge has created the ledger yet".into()));
-    }
-    if !exists {
-        let create = format!(
-            "DO $create$ BEGIN
-                {LOCK_SCHEMA};
-                IF NOT {LEDGER_EXISTS} THEN
-                    {schema}
-                    INSERT INTO larkwire.ledger VALUES ({FORMAT}, {identity}, larkwire.wall(), larkwire.wall(), 0, 0);
-                END IF;
-            END $create$",
-            schema = include_str!("schema.sql"),
-            identity = clock::new_identity(),
-        );
-        client.batch_execute(&create).await.map_err(query_error)?;
+    match (exists, if_missing) {
+        (true, IfMissing::Ignore) => return Ok(()),
+        (true, _) => {}
+        (false, IfMissing::Fail | IfMissing::Ignore) => {
+            return Err(Error::Unavailable(
+                "this database holds no Larkwire ledger; check the URL, and for a new ledger run `larkwire ledger init`".into(),
+            ));
+        }
+        (false, IfMissing::Create) => {
+            let create = format!(
+                "DO $create$ BEGIN
+                    {LOCK_SCHEMA};
+                    IF NOT {LEDGER_EXISTS} THEN
+                        {SCHEMA}
+                        INSERT INTO larkwire.ledger VALUES ({FORMAT}, {}, larkwire.wall(), larkwire.wall());
+                    END IF;
+                END $create$",
+                random::identity(),
+            );
+            client.batch_execute(&create).await.map_err(query_error)?;
+        }
     }
     let format = client.query_one("SELECT format FROM larkwire.ledger", &[]).await.map_err(query_error)?;
-    check_format(format.try_get(0).map_err(|_| Error::Damaged)?)?;
-    add(client, &lacks_table("losses"), include_str!("losses.sql")).await?;
-    add(client, &lacks_table("shard"), include_str!("shard.sql")).await?;
-    let name_rows = format!(
-        "EXECUTE (SELECT string_agg(format('ALTER TABLE %s REPLICA IDENTITY FULL', oid), ';')
-            FROM ({PUBLISHED_WITHOUT_KEY}) AS published);"
-    );
-    add(client, &format!("EXISTS ({PUBLISHED_WITHOUT_KEY})"), &name_rows).await?;
-    // A restore makes `hold_horizon` before `note_loss`, and must not find it there.
-    let lacks = |table, trigger| {
-        format!("{} AND NOT {}", has_trigger("ledger", "note_loss"), has_trigger(table, trigger))
-    };
-    add(client, &lacks("ledger", "hold_horizon"), include_str!("aging.sql")).await?;
-    let lacks_count = "to_regproc('larkwire.count_doubts') IS NULL";
-    add(
-        client,
-        &format!("{} AND {lacks_count}", has_trigger("ledger", "note_loss")),
-        include_str!("doubts.sql"),
-    )
-    .await?;
-    // Payments would queue behind a wait for a vacuum, so that leaves the work to a later connection: see `upgrade.rs`.
-    let is_vacuumed = "EXISTS (SELECT FROM pg_locks
-        WHERE relation = 'larkwire.settled'::regclass AND mode = 'ShareUpdateExclusiveLock')";
-    let can_add =
-        format!("(CASE WHEN {} THEN NOT {is_vacuumed} ELSE false END)", lacks("settled", "keep_proof"));
-    add(client, &can_add, include_str!("proofs.sql")).await
-}
-
-fn lacks_table(name: &str) -> String {
-    format!("NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = '{name}')")
-}
-
-fn has_trigger(table: &str, name: &str) -> String {
-    format!(
-        "EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'larkwire.{table}'::regclass AND tgname = '{name}')"
-    )
-}
-
-/// Runs `sql` if what it makes is `missing`. The ledger's owner gets that, even if a superuser is the first to connect.
-async fn add(client: &Client, missing: &str, sql: &str) -> Result<(), Error> {
-    let add = format!(
-        "DO $add$ BEGIN
-            IF {missing} THEN
-                {LOCK_SCHEMA};
-            END IF;
-            IF {missing} THEN
-                PERFORM set_config('role', tableowner, true) FROM pg_tables
-                    WHERE schemaname = 'larkwire' AND tablename = 'ledger';
-                {sql}
-            END IF;
-        END $add$"
-    );
-    client.batch_execute(&add).await.map_err(query_error)
+    check_format(format.try_get(0).map_err(|_| Error::Damaged)?)
 }
 
 /// A login fails for good unless the network failed or the server asked for a later try.

@@ -28,7 +28,7 @@ pub(crate) const SCHEMA: &str = include_str!("schema.sql");
 /// Processes that make tables take turns. The lock's number spells "larkwire".
 pub(crate) const LOCK_SCHEMA: &str = "PERFORM pg_advisory_xact_lock(x'6c61726b77697265'::bigint)";
 
-pub(crate) struct Postgres {
+pub(super) struct Postgres {
     servers: Servers,
     /// Any failure ends it, and so starts a new search for the primary.
     route: Option<Route>,
@@ -37,7 +37,7 @@ pub(crate) struct Postgres {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Client {
+pub(super) enum Client {
     Edge,
     /// It has no heartbeat, and may be busy with another shard or a file for hours. It uses no gatherer.
     Operator,
@@ -50,7 +50,7 @@ enum Route {
 }
 
 impl Postgres {
-    pub(crate) fn new(url: &str, if_missing: IfMissing, client: Client) -> Result<Self, Error> {
+    pub(super) fn new(url: &str, if_missing: IfMissing, client: Client) -> Result<Self, Error> {
         Ok(Self { servers: Servers::new(url, if_missing)?, route: None, has_used_a_gatherer: false, client })
     }
 
@@ -75,12 +75,6 @@ impl Postgres {
         self.route = None;
     }
 
-    /// Runs one statement on a connection of its own. What it writes is durable once a later batch is.
-    pub(crate) async fn query(&mut self, sql: &str) -> Result<Vec<Row>, Error> {
-        self.servers.suspect = None;
-        self.servers.connect_to_primary().await?.query(sql, &[]).await
-    }
-
     async fn take_route(&mut self) -> Result<Route, Error> {
         let Some(mut route) = self.route.take() else { return self.connect().await };
         if let Route::Direct { search: Some(search), .. } = &mut route
@@ -102,5 +96,40 @@ impl Postgres {
             Client::Operator => connection.query("SET idle_session_timeout = 0", &[]).await.map(|_| None)?,
         };
         Ok(Route::Direct { connection, apply, search })
+    }
+}
+
+/// A line to a ledger of any format, for statements that may be run twice. What they write is durable once a later
+/// batch is.
+pub(crate) struct Statements {
+    servers: Servers,
+    connection: Option<Connection>,
+}
+
+impl Statements {
+    const TRIES: usize = 4;
+
+    pub(crate) fn new(url: &str) -> Result<Self, Error> {
+        Ok(Self { servers: Servers::new(url, IfMissing::Ignore)?, connection: None })
+    }
+
+    pub(crate) async fn query(&mut self, sql: &str) -> Result<Vec<Row>, Error> {
+        for _ in 1..Self::TRIES {
+            match self.try_query(sql).await {
+                Err(Error::Unavailable(_)) => {}
+                result => return result,
+            }
+        }
+        self.try_query(sql).await
+    }
+
+    async fn try_query(&mut self, sql: &str) -> Result<Vec<Row>, Error> {
+        let connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => self.servers.connect_to_primary().await?,
+        };
+        let rows = connection.query(sql, &[]).await?;
+        self.connection = Some(connection);
+        Ok(rows)
     }
 }

@@ -265,7 +265,8 @@ BEGIN
             END LOOP;
         WHEN 'tick' THEN
             -- Upkeep shares a batch with payments, so it never waits for another edge's.
-            PERFORM FROM larkwire.ledger WHERE ticked_at = n[1] AND now <= n[2] FOR UPDATE SKIP LOCKED;
+            PERFORM FROM larkwire.ledger WHERE ticked_at = n[1] AND (now <= n[2] OR (SELECT version FROM larkwire.charter) = 0)
+                FOR UPDATE SKIP LOCKED;
             applied := FOUND;
             IF applied THEN
                 UPDATE larkwire.ledger SET now = n[2], ticked_at = n[3], horizon = greatest(horizon, n[4]);

@@ -6,7 +6,8 @@ use crate::clock::{Clock, SILENCE, View};
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
 use crate::store::{
-    Answer, ClaimRow, Day, EXPIRY_STEP, Header, KeyOp, Op, Outcome, Page, RUN_LIFE, Row, Settled, Table, Token,
+    Answer, ClaimRow, Day, EXPIRY_STEP, Header, KeyOp, Op, Outcome, Page, RUN_LIFE, Row, Settled, Table,
+    Token,
 };
 
 /// What an address takes in `kept`, as measured on a million.
@@ -17,7 +18,8 @@ const FORGET_STEP: i64 = 4096;
 /// Makes the tables in an empty database.
 pub(crate) fn create_tables(db: &Connection, identity: i64, wall: i64) -> Result<()> {
     db.execute_batch(include_str!("schema.sql"))?;
-    db.execute("INSERT INTO ledger (identity, now, ticked_at) VALUES (?1, ?2, ?2)", [identity, wall]).map(drop)
+    db.execute("INSERT INTO ledger (identity, now, ticked_at) VALUES (?1, ?2, ?2)", [identity, wall])
+        .map(drop)
 }
 
 /// Gives nothing if a later batch has overtaken this one. `wall` reads the machine's clock.
@@ -58,7 +60,8 @@ fn apply(db: &Connection, run: i64, op: &Op, wall: i64) -> Result<Outcome> {
         Op::Key(id, _) => return read_key(db, *id).map(Outcome::Found),
         Op::Read(page) => return read_page(db, page).map(Outcome::Rows),
         Op::Tick { previous, next } => {
-            let sql = "UPDATE ledger SET now = ?, ticked_at = ?, horizon = max(horizon, ?) WHERE ticked_at = ? AND now <= ?1";
+            let sql = "UPDATE ledger SET now = ?, ticked_at = ?, horizon = max(horizon, ?)
+                       WHERE ticked_at = ? AND (now <= ?1 OR (SELECT version FROM charter) = 0)";
             changes(db, sql, [next.now, next.ticked_at, next.horizon, *previous])? > 0
         }
         Op::Expire => expire(db, Day::at(wall))?,
@@ -113,9 +116,11 @@ fn write_key(db: &Connection, run: i64, KeyId(id): KeyId, op: &KeyOp) -> Result<
             "UPDATE unsettled SET token = ?, run = ?, abandoned = FALSE, record = ? WHERE id = ? AND token = ?",
             params![token.0, run, &record[..], id, previous.0],
         )?,
-        KeyOp::Abandon { token } => {
-            changes(db, "UPDATE unsettled SET abandoned = TRUE WHERE id = ? AND token = ?", params![id, token.0])?
-        }
+        KeyOp::Abandon { token } => changes(
+            db,
+            "UPDATE unsettled SET abandoned = TRUE WHERE id = ? AND token = ?",
+            params![id, token.0],
+        )?,
         KeyOp::Release { token } => release(token)?,
         KeyOp::Settle { token, .. } if release(token)? == 0 => 0,
         KeyOp::Settle { row, .. } | KeyOp::Put(row) => {
@@ -131,7 +136,9 @@ fn write_key(db: &Connection, run: i64, KeyId(id): KeyId, op: &KeyOp) -> Result<
 }
 
 fn keep(db: &Connection, id: [u8; 16], day: Day) -> Result<()> {
-    if changes(db, "INSERT OR IGNORE INTO kept VALUES (?, ?)", params![id, day.0])? > 0 && day != Day::FOR_GOOD {
+    if changes(db, "INSERT OR IGNORE INTO kept VALUES (?, ?)", params![id, day.0])? > 0
+        && day != Day::FOR_GOOD
+    {
         changes(db, "UPDATE ledger SET kept = kept + 1", [])?;
     }
     Ok(())
@@ -140,7 +147,8 @@ fn keep(db: &Connection, id: [u8; 16], day: Day) -> Result<()> {
 /// Returns whether more may be left.
 fn expire(db: &Connection, today: Day) -> Result<bool> {
     changes(db, "DELETE FROM runs WHERE heard < (SELECT horizon FROM ledger) - ?", [RUN_LIFE])?;
-    let results = "SELECT id, is_kept FROM (SELECT id, is_kept, settled_at FROM results ORDER BY position LIMIT ?)
+    let results =
+        "SELECT id, is_kept FROM (SELECT id, is_kept, settled_at FROM results ORDER BY position LIMIT ?)
                    WHERE settled_at < (SELECT horizon FROM ledger)";
     let tables = [
         (results, "DELETE FROM results WHERE id = ?", today),
@@ -149,7 +157,8 @@ fn expire(db: &Connection, today: Day) -> Result<bool> {
     let mut most = 0;
     for (find, remove, day) in tables {
         let mut find = db.prepare_cached(find)?;
-        let rows: Vec<([u8; 16], bool)> = find.query_map([EXPIRY_STEP], |row| row.try_into())?.collect::<Result<_>>()?;
+        let rows: Vec<([u8; 16], bool)> =
+            find.query_map([EXPIRY_STEP], |row| row.try_into())?.collect::<Result<_>>()?;
         most = most.max(rows.len() as i64);
         for (id, is_kept) in rows {
             changes(db, remove, [id])?;
@@ -188,8 +197,12 @@ fn read_page(db: &Connection, page: &Page) -> Result<Vec<(KeyId, Row)>> {
             "SELECT id, record, token, abandoned, (SELECT heard FROM runs WHERE id = run) FROM unsettled
              WHERE id BETWEEN ? AND ? ORDER BY id"
         }
-        Table::Results => "SELECT id, record, settled_at, is_kept FROM results WHERE id BETWEEN ? AND ? ORDER BY id",
-        Table::Old => "SELECT id, record, settled_at, is_kept FROM all_old WHERE id BETWEEN ? AND ? ORDER BY id",
+        Table::Results => {
+            "SELECT id, record, settled_at, is_kept FROM results WHERE id BETWEEN ? AND ? ORDER BY id"
+        }
+        Table::Old => {
+            "SELECT id, record, settled_at, is_kept FROM all_old WHERE id BETWEEN ? AND ? ORDER BY id"
+        }
         Table::Kept => "SELECT id, day FROM kept WHERE id BETWEEN ? AND ? ORDER BY id",
     })?;
     let mut found = query.query([page.range.start().0, page.range.end().0])?;

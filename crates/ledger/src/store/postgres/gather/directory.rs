@@ -11,8 +11,9 @@ use tokio_postgres::types::Type;
 
 use super::link::{Credential, Link};
 use crate::Error;
+use crate::store::postgres::LOCK_SCHEMA;
 use crate::store::postgres::activity::ACTIVITY;
-use crate::store::postgres::connection::{Connection, LOCK_SCHEMA};
+use crate::store::postgres::connection::Connection;
 
 /// The table is no part of the ledger's format. Being unlogged keeps its keys out of the WAL, standbys and
 /// base backups, and row security keeps them from roles that may read every table.

@@ -71,14 +71,14 @@ mod tests {
 
     /// The positions of the batches in each transaction.
     fn transactions(batches: Vec<Vec<Op>>) -> Vec<Vec<i64>> {
-        let job = |(session, ops)| {
-            let header = Header { session, sequence: 0, confirmed: 0, spare_identity: 0 };
-            Job { batch: Batch { header, ops }, reply: oneshot::channel().0 }
+        let job = |(run, ops)| Job {
+            batch: Batch { header: Header { run, ..Header::default() }, ops },
+            reply: oneshot::channel().0,
         };
         let mut waiting: Vec<Job> = (0..).zip(batches).map(job).collect();
         std::iter::repeat_with(|| take_transaction(&mut waiting))
             .take_while(|jobs| !jobs.is_empty())
-            .map(|jobs| jobs.iter().map(|job| job.batch.header.session).collect())
+            .map(|jobs| jobs.iter().map(|job| job.batch.header.run).collect())
             .collect()
     }
 

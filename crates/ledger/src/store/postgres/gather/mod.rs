@@ -3,7 +3,7 @@
 //! An edge has so few payments that each is alone in its batch, and most of what a batch costs the
 //! primary is its process's waking and committing. A gatherer shares that cost out.
 //!
-//! It keeps no state and decides nothing. Each batch still writes its own sender's row in `sessions`,
+//! It keeps no state and decides nothing. Each batch still writes its own sender's row in `runs`,
 //! and is answered only after the commit. So to an edge, the loss of a gatherer is the loss of a
 //! connection: it finds the primary, and sends the same work there under a later sequence number.
 
@@ -59,7 +59,7 @@ pub struct Gatherer {
 impl Gatherer {
     /// Listens on `address`, which edges must be able to reach as it is written.
     ///
-    /// A server that is down, is a standby or holds no ledger yet is no error: the gatherer waits.
+    /// A server that is down, is a standby or holds no ledger of this format yet is no error: the gatherer waits.
     pub async fn bind(url: &str, address: SocketAddr) -> Result<Self, Error> {
         if !is_postgres(url) {
             return Err(Error::Unusable("a gatherer needs a URL that starts with postgres://".into()));
@@ -74,7 +74,7 @@ impl Gatherer {
                 "edges cannot connect to {address}; listen on an address at which they reach this machine"
             )));
         }
-        let mut servers = Servers::new(url, IfMissing::Wait)?;
+        let mut servers = Servers::new(url, IfMissing::Fail)?;
         if let Err(error @ Error::Unusable(_)) = servers.connect_to_primary().await {
             return Err(error);
         }

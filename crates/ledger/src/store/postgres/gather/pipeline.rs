@@ -34,7 +34,7 @@ impl Pipeline {
         // If the link has failed, the dropped `reply` reports it.
         let _ = self.requests.send((batch, reply));
         let answer = answer.map(move |answer| match answer {
-            Ok((view, outcomes)) if outcomes.len() == ops => Ok((view, outcomes)),
+            Ok(answer) if answer.outcomes.len() == ops => Ok(answer),
             Ok(_) => Err(Error::Damaged),
             Err(_) => Err(Error::Unavailable("the connection was lost".into())),
         });

@@ -1,0 +1,210 @@
+//! All that knows format 1, which releases up to 0.3.0 wrote: the migration, and the rows that it leaves.
+//!
+//! Those rows hold only hashes, so they cannot be given new addresses, and their scopes followed settings that may have
+//! changed. But the first half of every address hashes the key's text alone. So an old row bars its text, unless it shows
+//! that it is another host's or another user's. It can only replay or refuse, and is never taken over.
+
+mod migrate;
+mod postgres;
+mod records;
+mod sqlite;
+
+use std::ops::RangeInclusive;
+
+pub use self::migrate::{Migrated, Migration, migrate};
+use self::records::Kin;
+pub(crate) use self::records::{OldClaim, OldLock, OldResult};
+use crate::hash::hash;
+use crate::key::KeyId;
+use crate::record::{self, SettledRecord};
+use crate::shards::{Halt, OldRows, Scope};
+use crate::store::{Page, Row, Table};
+use crate::{Attempt, Error, Key, Origin, Payment, Status, rules};
+
+/// Most texts have a row or two. Any number of users may have a short one.
+const FIRST_ROWS: usize = 8;
+
+/// Whether an edge of format 1 can have met the attempt's key.
+pub(crate) fn may_hold(old: OldRows, attempt: &Attempt, origin: Origin) -> bool {
+    let is_newer = attempt.is_dated() && attempt.stamp.is_some_and(|stamp| stamp.millis() > old.until);
+    origin == Origin::Caller && !is_newer
+}
+
+/// The bare text, and then the others under which 0.1.0, which took a key as it came, may have put it.
+pub(crate) fn spellings(old: Option<OldRows>, text: &[u8]) -> Vec<Vec<u8>> {
+    let bare = Key::bare_text(text);
+    if !old.is_some_and(|old| old.has_spellings) {
+        return vec![bare];
+    }
+    let mut quoted = vec![b'"'];
+    for &byte in &bare {
+        if b"\"\\".contains(&byte) {
+            quoted.push(b'\\');
+        }
+        quoted.push(byte);
+    }
+    quoted.push(b'"');
+    let mut spellings = vec![bare, quoted];
+    if !spellings.iter().any(|spelling| spelling == text) {
+        spellings.push(text.into());
+    }
+    spellings
+}
+
+/// An attempt that old rows may concern. Without `payment`, it is only a question.
+pub(crate) struct Asker<'a> {
+    pub(crate) attempt: &'a Attempt,
+    pub(crate) payment: Option<&'a Payment>,
+    pub(crate) scope: Scope,
+    pub(crate) old: OldRows,
+}
+
+impl Asker<'_> {
+    /// The answer that old rows give, unless none bars the key. `read` gives some pages' rows, and the pages that follow.
+    ///
+    /// No old row is ever added, so what this finds missing stays so.
+    pub(crate) async fn judge<F>(&self, read: impl Fn(Vec<Page>) -> F) -> Result<Option<Status>, Halt>
+    where
+        F: Future<Output = Result<(Vec<(KeyId, Row)>, Vec<Page>), Halt>>,
+    {
+        let key = &self.attempt.key;
+        let spellings =
+            Vec::from_iter(spellings(Some(self.old), key.text()).iter().map(|text| key.spelt(text)));
+        // Among many users' rows, the attempt's own may come late.
+        let own =
+            Vec::from_iter(spellings.iter().filter(|_| key.user().is_some()).map(|key| key.id()..=key.id()));
+        let texts = Vec::from_iter(spellings.iter().map(|key| with_notes(key.text())));
+        let pages_of = |table, ranges: &[RangeInclusive<KeyId>]| {
+            Vec::from_iter(
+                ranges.iter().map(|range| Page { rows: FIRST_ROWS, ..Page::new(table, range.clone()) }),
+            )
+        };
+        let ranges = [own, texts].concat();
+        let mut pages = [Table::Unsettled, Table::Old].map(|table| pages_of(table, &ranges)).concat();
+        let mut kept = pages_of(Table::Kept, &ranges);
+        if self.scope == Scope::PerUser {
+            kept.extend(pages_of(Table::Kept, &[note_of(key.bare().id())..=note_of(key.bare().id())]));
+        }
+        loop {
+            // Rows move on while they are read, so each page of claims has old rows read again after it, and each of
+            // those the kept addresses.
+            let (rows, mut next) = read([&pages[..], &kept].concat()).await?;
+            if let Some(status) = self.judge_rows(rows, &spellings)? {
+                return Ok(Some(status));
+            }
+            next.retain(|page| page.table != Table::Kept);
+            if next.is_empty() {
+                return Ok(None);
+            }
+            if next.iter().any(|page| page.table == Table::Unsettled) {
+                next.retain(|page| page.table == Table::Unsettled);
+                next.extend(pages_of(Table::Old, &ranges));
+            }
+            pages = next.into_iter().map(|page| Page::new(page.table, page.range)).collect();
+        }
+    }
+
+    /// Of the answers that the rows give, the one that says most about this caller's payment.
+    fn judge_rows(&self, mut rows: Vec<(KeyId, Row)>, spellings: &[Key]) -> Result<Option<Status>, Error> {
+        // If 0.1.0 ran two spellings as two payments, each keeps its own response.
+        let as_sent = KeyId::in_any_scope(self.attempt.key.text());
+        rows.sort_by_key(|(id, _)| !as_sent.contains(id));
+        let mut statuses = Vec::new();
+        let mut kept = Vec::new();
+        for (id, row) in rows {
+            let is_note = !spellings.iter().any(|key| KeyId::in_any_scope(key.text()).contains(&id));
+            match row {
+                Row::Claim(row) if record::is_old(&row.record) => {
+                    statuses.extend(self.judge_row(id, OldClaim::read(&row.record)?.lock, None, is_note)?);
+                }
+                Row::Settled(row) => {
+                    let OldResult { lock, record } = OldResult::read(&row.record)?;
+                    statuses.extend(self.judge_row(id, lock, Some(record), is_note)?);
+                }
+                Row::Kept(day) if day.is_old() => kept.push(id),
+                Row::Claim(_) | Row::Kept(_) => {}
+            }
+        }
+        if self.is_barred_by_addresses(&kept, spellings) {
+            statuses.push(Status::Forgotten);
+        }
+        Ok(statuses.into_iter().min_by_key(|status| match status {
+            Status::Completed(_) => 0,
+            Status::Unstored { .. } | Status::Withheld => 1,
+            Status::InDoubt => 2,
+            // The key may have gone to the request that followed the redirect.
+            Status::Redirected(Some(_)) => 3,
+            Status::Mismatch => 4,
+            Status::Taken => 5,
+            _ => 6,
+        }))
+    }
+
+    /// A row with no `result` is a doubt.
+    fn judge_row(
+        &self,
+        id: KeyId,
+        lock: OldLock,
+        result: Option<SettledRecord>,
+        is_note: bool,
+    ) -> Result<Option<Status>, Error> {
+        let caller = match lock.kin(&self.attempt.key) {
+            Kin::Stranger => return Ok(None),
+            Kin::Same => self.attempt.caller.clone(),
+            // The address does not keep users apart here. Only the proof can.
+            Kin::Maybe => self.attempt.caller.in_person(),
+            // Such a row has no trace of the headers that its release overlooked.
+            Kin::Unknown => self.attempt.caller.by_secret(),
+        };
+        let opened = match lock.lock.open(id, &caller) {
+            Some(_) if lock.lock.is_anonymous() => Err(Status::Taken),
+            Some(key) if self.payment.is_none_or(|payment| lock.is_for(&key, payment)) => Ok(key),
+            Some(_) => Err(Status::Mismatch),
+            None => Err(Status::Taken),
+        };
+        Ok(Some(match (opened, result) {
+            // 0.2.0 noted only the first of a request's redirects, so to repeat one could run the payment at a second place.
+            (Ok(key), Some(note)) if is_note && self.payment.is_some() && lock.is_of_last_release() => {
+                match rules::replay(note, &key, id, self.attempt, self.payment)? {
+                    Status::Completed(redirect) => Status::Redirected(Some(redirect)),
+                    _ => Status::Redirected(None),
+                }
+            }
+            _ if is_note => Status::Redirected(None),
+            (Ok(key), Some(result)) => rules::replay(result, &key, id, self.attempt, self.payment)?,
+            (Ok(_), None) => Status::InDoubt,
+            (Err(status), _) => status,
+        }))
+    }
+
+    /// An address alone shows no user. On a shared host it bars its text. Where many users may have that, it bars only
+    /// its own user. The address with no user counts too, unless it is only 0.3.0's copy of some user's row.
+    fn is_barred_by_addresses(&self, kept: &[KeyId], spellings: &[Key]) -> bool {
+        if self.scope == Scope::Shared {
+            return !kept.is_empty();
+        }
+        let is_of = |id: &KeyId, key: &Key| *id == key.id() || *id == note_of(key.id());
+        let is_own = |id: &KeyId| spellings.iter().any(|key| is_of(id, key));
+        let is_record =
+            |id: &&KeyId| spellings.iter().any(|key| KeyId::in_any_scope(key.text()).contains(id));
+        let is_shared = |id: &KeyId| spellings.iter().any(|key| is_of(id, &key.without_user()));
+        kept.iter().any(is_own) || kept.iter().any(is_shared) && kept.iter().filter(is_record).all(is_shared)
+    }
+}
+
+/// The addresses of a text's records, and of the notes that said where a request with it was redirected. Those differ
+/// in the last bit of the first half.
+fn with_notes(text: &[u8]) -> RangeInclusive<KeyId> {
+    let (mut first, mut last) = KeyId::in_any_scope(text).into_inner();
+    first.0[7] &= !1;
+    last.0[7] |= 1;
+    first..=last
+}
+
+/// Where it was noted that some request under the key at `id` was redirected.
+fn note_of(mut id: KeyId) -> KeyId {
+    let scoped = hash("redirect", [&id.0[..]]);
+    id.0[7] ^= 1;
+    id.0[8..].copy_from_slice(&scoped[..8]);
+    id
+}

@@ -1,0 +1,187 @@
+//! The [migration](super::migrate)'s steps on PostgreSQL.
+
+use tokio::time::Instant;
+
+use super::migrate::{
+    HAD_EARLIER_RELEASE, LOSS_LIFE, Migration, OldMap, Survey, drain, end_of_pause, has_quotes,
+};
+use crate::clock::SILENCE;
+use crate::key::KeyId;
+use crate::shards::Stores;
+use crate::store::postgres::{LOCK_SCHEMA, SCHEMA, Statements};
+use crate::store::{FORMAT, IfMissing, Row, Table, check_format, locations};
+use crate::{Error, record};
+
+/// Returns when claims stopped, unless there was nothing to do.
+pub(super) async fn migrate(location: &str, migration: &Migration) -> Result<Option<Instant>, Error> {
+    let mut shards = locations(location).into_iter().map(Statements::new).collect::<Result<Vec<_>, _>>()?;
+    let mut surveys = Vec::new();
+    let mut is_open = false;
+    for shard in &mut shards {
+        let survey = survey(shard).await?;
+        if survey.format != 1 {
+            check_format(survey.format)?;
+            is_open |= !shard.query("SELECT FROM larkwire.charter WHERE version > 0").await?.is_empty();
+        }
+        surveys.push(survey);
+    }
+    let old = Vec::from_iter((0..shards.len()).filter(|&shard| surveys[shard].format == 1));
+    let had_earlier_release = surveys.iter().any(|survey| survey.had_earlier_release);
+    let stopped_at;
+    if is_open {
+        // No store is opened before all are fenced. So one in format 1 is a backup from before the migration.
+        stopped_at = Instant::now();
+        for &shard in &old {
+            let offset = surveys[shard].membership.as_ref().map_or(0, |own| own.offset());
+            shards[shard].query(&fence(offset, had_earlier_release, true)).await?;
+        }
+        let mut stores = Stores::open(location, IfMissing::Fail).await?;
+        let mut restored = Vec::new();
+        for shard in stores.shards().filter(|&shard| !stores.is_member(shard)) {
+            if !shards[shard].query("SELECT FROM larkwire.migration WHERE is_backup").await?.is_empty() {
+                restored.push(shard);
+            }
+        }
+        if restored.is_empty() {
+            let was_open = stores.shards().all(|shard| stores.is_member(shard));
+            stores.publish().await?;
+            return Ok((!was_open).then_some(stopped_at));
+        }
+        stores.check_places_but(&restored)?;
+        let charter = stores.charter()?.clone();
+        if charter.migration.is_none() || restored.iter().any(|&shard| shard >= charter.shards.len()) {
+            return Err(Error::Unusable("the stores that are listed belong to different ledgers".into()));
+        }
+        stores.seat(charter, &restored).await?;
+        return Ok(Some(stopped_at));
+    }
+
+    let map = OldMap::agreed(&surveys)?;
+    // A dump or a vacuum that would hold up one fence should show before any payment stops.
+    for &shard in &old {
+        shards[shard].query(&in_format_1("LOCK TABLE sessions, claims, settled;")).await.map_err(
+            |error| {
+                Error::Unavailable(format!(
+                    "shard {shard}'s tables are in use, as by a dump, so nothing was changed: {error}"
+                ))
+            },
+        )?;
+    }
+    stopped_at = Instant::now();
+    for &shard in &old {
+        shards[shard].query(&pause_claims(end_of_pause(migration))).await?;
+    }
+    let running = format!(
+        "SELECT count(*) FROM larkwire.claims JOIN larkwire.sessions ON sessions.id = session, larkwire.ledger
+         WHERE NOT abandoned AND heard >= now + abs(larkwire.wall() - ticked_at) - {SILENCE}"
+    );
+    drain(migration.drain, async || {
+        let mut count = 0;
+        for &shard in &old {
+            count += shards[shard].query(&running).await?.first().map_or(0, |row| row.get::<_, i64>(0));
+        }
+        Ok(count)
+    })
+    .await?;
+    for &shard in &old {
+        shards[shard].query(&fence(map.offset(shard), had_earlier_release, false)).await?;
+    }
+    open(location, &mut shards, migration).await?;
+    Ok(Some(stopped_at))
+}
+
+/// Gives fenced stores their charter. Their maps are read again, since an old command may have changed them until now.
+async fn open(location: &str, shards: &mut [Statements], migration: &Migration) -> Result<(), Error> {
+    let mut surveys = Vec::new();
+    for shard in shards {
+        surveys.push(survey(shard).await?);
+    }
+    let map = OldMap::agreed(&surveys)?;
+    let mut stores = Stores::open(location, IfMissing::Fail).await?;
+    if stores.charter().is_ok() {
+        return stores.publish().await;
+    }
+    let mut has_spellings = surveys.iter().any(|survey| survey.had_earlier_release);
+    for shard in stores.shards() {
+        let claims = stores.scan(shard, Table::Unsettled, KeyId::ALL).await?;
+        has_spellings |= has_quotes(claims.iter().filter_map(|(_, row)| match row {
+            Row::Claim(row) => Some(&row.record[..]),
+            _ => None,
+        }));
+    }
+    let views = stores.on_all(&[]).await?;
+    let identities = Vec::from_iter(views.iter().map(|view| view.identity));
+    let now = views.iter().map(|view| view.clock.now).max().unwrap_or(0);
+    stores.change(map.charter(&identities, now, has_spellings).with_per_user(&migration.per_user)?).await
+}
+
+async fn survey(shard: &mut Statements) -> Result<Survey, Error> {
+    let sql = "SELECT format, to_regclass('larkwire.shard') IS NOT NULL, to_regclass('larkwire.migration') IS NOT NULL
+               FROM larkwire.ledger";
+    let row = shard.query(sql).await?.pop().ok_or(Error::Damaged)?;
+    let format = row.get(0);
+    let mut membership = None;
+    if row.get(1) {
+        let rows = shard.query("SELECT membership FROM larkwire.shard").await?;
+        membership = rows.first().map(|row| record::decode(row.get(0))).transpose()?;
+    }
+    let sql = match (format, row.get(2)) {
+        (1, _) => format!("SELECT WHERE {}", HAD_EARLIER_RELEASE.replace("FROM ", "FROM larkwire.")),
+        (_, true) => "SELECT FROM larkwire.migration WHERE had_earlier_release".into(),
+        (_, false) => "SELECT WHERE false".into(),
+    };
+    Ok(Survey { format, membership, had_earlier_release: !shard.query(&sql).await?.is_empty() })
+}
+
+/// An edge takes a claim that leaves no row for one that lost a race, and tries again. An error would also fail the
+/// results in its batch.
+fn pause_claims(until: u64) -> String {
+    in_format_1(&format!(
+        "LOCK TABLE sessions, claims IN SHARE ROW EXCLUSIVE MODE;
+        CREATE OR REPLACE FUNCTION pause() RETURNS trigger LANGUAGE plpgsql AS $pause$ BEGIN
+            RETURN CASE WHEN larkwire.wall() > {until}000 THEN NEW END;
+        END $pause$;
+        CREATE OR REPLACE TRIGGER pause BEFORE INSERT ON claims FOR EACH ROW EXECUTE FUNCTION pause();"
+    ))
+}
+
+/// `offset` is the store's clock less the ledger's.
+fn fence(offset: i64, had_earlier_release: bool, is_backup: bool) -> String {
+    in_format_1(&format!(
+        "LOCK TABLE sessions, claims, settled, ledger;
+        -- An edge that is connecting would make these two again if they were missing, with their triggers.
+        CREATE TABLE IF NOT EXISTS losses (noticed_at bigint NOT NULL);
+        CREATE TABLE IF NOT EXISTS shard (version bigint NOT NULL, membership bytea NOT NULL);
+        CREATE TABLE IF NOT EXISTS retention AS SELECT CASE WHEN horizon > 0 THEN now - horizon - 2000 ELSE 0 END AS millis FROM ledger;
+        CREATE TABLE migration AS
+            SELECT {had_earlier_release} OR {HAD_EARLIER_RELEASE} AS had_earlier_release, {is_backup} AS is_backup;
+        EXECUTE (SELECT format('DROP FUNCTION %s CASCADE', string_agg(oid::regprocedure::text, ', '))
+            FROM pg_proc WHERE pronamespace = 'larkwire'::regnamespace);
+        ALTER TABLE ledger RENAME TO former;
+        {SCHEMA}
+        INSERT INTO larkwire.ledger (format, identity, now, ticked_at, horizon, retention, is_lost, has_gaps, old_swept, old_offset)
+            SELECT {FORMAT}, identity, now - ({offset}), ticked_at, horizon - ({offset}), (SELECT max(millis) FROM retention),
+                EXISTS (SELECT FROM losses WHERE noticed_at + {LOSS_LIFE} >= horizon), true, swept, {offset}
+            FROM former;
+        INSERT INTO unsettled SELECT * FROM claims;
+        DROP TABLE IF EXISTS sessions, claims, former, retention, gains, larkwire.old;
+        ALTER TABLE settled RENAME TO \"old\";
+        ALTER INDEX settled_pkey RENAME TO old_pkey;
+        -- A constant default rewrites no row. The rows of 0.1.0 and 0.2.0 do not say whether their keys were dated.
+        EXECUTE format('ALTER TABLE larkwire.old ADD is_kept boolean NOT NULL DEFAULT %L', (SELECT had_earlier_release FROM migration));"
+    ))
+}
+
+/// Runs `sql` as the ledger's owner, unless the store has been fenced.
+fn in_format_1(sql: &str) -> String {
+    format!(
+        "DO $migrate$ BEGIN
+            {LOCK_SCHEMA};
+            IF (SELECT format FROM larkwire.ledger) = 1 THEN
+                PERFORM set_config('role', tableowner, true), set_config('search_path', 'larkwire', true)
+                    FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'ledger';
+                {sql}
+            END IF;
+        END $migrate$"
+    )
+}

@@ -1,0 +1,308 @@
+//! The [migration](super::migrate)'s steps on SQLite.
+//!
+//! The results of other shards are copied into the first file while the old edges go on paying. After their fences only
+//! the latest are left to copy, and then one transaction both fences and opens the first.
+
+use std::path::Path;
+use std::time::Duration;
+
+use rusqlite::types::Value;
+use rusqlite::{Connection, OptionalExtension, Params, Result, TransactionBehavior, params};
+use tokio::time::Instant;
+
+use super::migrate::{
+    HAD_EARLIER_RELEASE, LOSS_LIFE, Migration, OldMap, Survey, drain, end_of_pause, has_quotes,
+};
+use crate::clock::SILENCE;
+use crate::shards::{Charter, OldRows};
+use crate::store::sqlite::{Sqlite, apply, open_ledger, wall};
+use crate::store::{FORMAT, IfMissing, MERGED, check_format};
+use crate::{Error, random, record};
+
+/// The tables that 0.1.0 or 0.2.0 did not make.
+const LATER_TABLES: &str = "
+    CREATE TABLE IF NOT EXISTS losses (noticed_at INTEGER NOT NULL) STRICT;
+    CREATE TABLE IF NOT EXISTS shard (version INTEGER NOT NULL, membership BLOB NOT NULL) STRICT;
+    CREATE TABLE IF NOT EXISTS retention (millis INTEGER NOT NULL) STRICT;
+    CREATE TABLE IF NOT EXISTS forebears (identity INTEGER NOT NULL, until INTEGER NOT NULL, heir INTEGER NOT NULL) STRICT;
+    CREATE TABLE IF NOT EXISTS proofs (id BLOB PRIMARY KEY, settled_at INTEGER NOT NULL, record BLOB NOT NULL) STRICT, WITHOUT ROWID;
+";
+/// Where the other shards' results go, as in `schema.sql`, and how far each has been copied.
+const MERGE_TABLES: &str = "
+    CREATE TABLE IF NOT EXISTS old (id BLOB NOT NULL UNIQUE, settled_at INTEGER NOT NULL, is_kept INTEGER NOT NULL, record BLOB NOT NULL) STRICT;
+    CREATE INDEX IF NOT EXISTS old_by_age ON old (settled_at);
+    CREATE TABLE IF NOT EXISTS copied_up_to (identity INTEGER PRIMARY KEY, position INTEGER, id BLOB, proofs_at INTEGER) STRICT;
+";
+/// 0.3.0 ended the record of an undated key with one of these marks.
+const IS_MARKED: &str = "substr(record, -8) IN (x'f19c006c776b70e7', x'f19c006c777066e7')";
+/// The old edges wait for each transaction of a copy, and get a turn after it.
+const COPY_ROWS: usize = 2048;
+const COPY_PAUSE: Duration = Duration::from_millis(2);
+
+/// A store as its fence has left it. Its times are the ledger's.
+struct Fenced {
+    identity: i64,
+    now: i64,
+    horizon: i64,
+    retention: i64,
+    is_lost: bool,
+    /// The columns of each.
+    claims: Vec<(Vec<u8>, i64, i64, bool, Vec<u8>)>,
+}
+
+/// Returns when claims stopped, unless there was nothing to do.
+pub(super) async fn migrate(paths: &[&str], migration: &Migration) -> Result<Option<Instant>, Error> {
+    let mut files = Vec::new();
+    let mut surveys = Vec::new();
+    for path in paths {
+        let mut file = Sqlite::new(Path::new(path), IfMissing::Ignore)?;
+        surveys.push(survey(&mut file)?);
+        files.push(file);
+    }
+    if surveys[0].format == FORMAT && surveys[1..].iter().all(|survey| survey.format == MERGED) {
+        return Ok(None);
+    }
+    if surveys.iter().any(|survey| survey.format == FORMAT) {
+        return Err(Error::Unusable(
+            "one of the files is a whole ledger of format 2 already; list it alone".into(),
+        ));
+    }
+    let map = OldMap::agreed(&surveys)?;
+    let had_earlier_release = surveys.iter().any(|survey| survey.had_earlier_release);
+    let merge = |files: &mut [Sqlite]| {
+        let (first, others) = files.split_first_mut().ok_or(Error::Damaged)?;
+        for (shard, other) in (1..).zip(others) {
+            let offset = map.offset(shard);
+            first.with_connection(|first| {
+                Ok(other.with_connection(|other| copy(other, first, offset, had_earlier_release)))
+            })??;
+        }
+        Ok::<_, Error>(())
+    };
+    // The second pass takes what came during the first, and so leaves little for after the fence.
+    merge(&mut files)?;
+    merge(&mut files)?;
+
+    let stopped_at = Instant::now();
+    let until = end_of_pause(migration);
+    for file in &mut files {
+        file.with_connection(|db| pause_claims(db, until))?;
+    }
+    drain(migration.drain, async || {
+        files.iter_mut().map(|file| file.with_connection(|db| running(db))).sum()
+    })
+    .await?;
+    let mut others = Vec::new();
+    for (shard, file) in files.iter_mut().enumerate().skip(1) {
+        others.push(file.with_connection(|db| {
+            let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
+            let fenced = fence(&tx, map.offset(shard))?;
+            tx.pragma_update(None, "user_version", MERGED)?;
+            tx.commit().map(|()| fenced)
+        })?);
+    }
+    merge(&mut files)?;
+    let charter = Charter::new(&[random::identity()]).with_per_user(&migration.per_user)?;
+    files[0].with_connection(|db| {
+        let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        if format(&tx)? == 1 {
+            let all = Vec::from_iter([fence(&tx, map.offset(0))?].into_iter().chain(others));
+            open(&tx, &all, &map, charter, had_earlier_release)?;
+        }
+        tx.commit()
+    })?;
+    Ok(Some(stopped_at))
+}
+
+fn survey(file: &mut Sqlite) -> Result<Survey, Error> {
+    let format = file.with_connection(|db| format(db))?;
+    if format != 1 && format != MERGED {
+        return check_format(format).map(|()| Survey {
+            format,
+            membership: None,
+            had_earlier_release: false,
+        });
+    }
+    let (membership, had_earlier_release): (Option<Vec<u8>>, _) = file.with_connection(|db| {
+        db.execute_batch(LATER_TABLES)?;
+        let had = HAD_EARLIER_RELEASE.replace("sessions", &table(db, "sessions")?);
+        db.query_row(&format!("SELECT (SELECT membership FROM shard), {had}"), [], |row| row.try_into())
+    })?;
+    Ok(Survey {
+        format,
+        membership: membership.map(|it| record::decode(&it)).transpose()?,
+        had_earlier_release,
+    })
+}
+
+/// Copies the results that `first` lacks of another shard. They are dated by that shard's present time.
+fn copy(other: &mut Connection, first: &mut Connection, offset: i64, keeps_all: bool) -> Result<()> {
+    first.execute_batch(MERGE_TABLES)?;
+    let other = other.transaction()?;
+    let settled = table(&other, "settled")?;
+    let (identity, now): (i64, i64) =
+        other.query_row("SELECT identity, now FROM ledger", [], |row| row.try_into())?;
+    let sql = "SELECT position, id, proofs_at FROM copied_up_to WHERE identity = ?";
+    let mark: Option<(Value, Value, i64)> =
+        first.query_row(sql, [identity], |row| row.try_into()).optional()?;
+    let select = format!("SELECT id, {keeps_all} OR {IS_MARKED}, record FROM");
+    let mut copy_rows =
+        |sql: String, values: &[&dyn rusqlite::ToSql]| copy_rows(&other, first, &sql, values, now - offset);
+    match mark {
+        // In this order each page of the index is written once.
+        None => {
+            copy_rows(format!("{select} proofs ORDER BY id"), &[])?;
+            copy_rows(format!("{select} {settled} ORDER BY id"), &[])?;
+        }
+        // If the marked row has expired, so have all before it, and their positions may be in use again.
+        Some((position, id, proofs_at)) => {
+            copy_rows(format!("{select} proofs WHERE settled_at >= ?"), &[&proofs_at])?;
+            let marked =
+                format!("coalesce((SELECT position FROM {settled} WHERE position = ? AND id = ?), 0)");
+            copy_rows(format!("{select} {settled} WHERE position > {marked}"), &[&position, &id])?;
+        }
+    }
+    let sql = format!(
+        "SELECT max(position), id, (SELECT coalesce(max(settled_at), 0) FROM proofs) FROM
+            (SELECT position, id FROM {settled} ORDER BY position DESC LIMIT 1)"
+    );
+    let (position, id, proofs_at): (Value, Value, i64) = other.query_row(&sql, [], |row| row.try_into())?;
+    first
+        .execute("REPLACE INTO copied_up_to VALUES (?, ?, ?, ?)", params![identity, position, id, proofs_at])
+        .map(drop)
+}
+
+fn copy_rows(
+    other: &Connection,
+    first: &mut Connection,
+    sql: &str,
+    values: impl Params,
+    now: i64,
+) -> Result<()> {
+    let mut query = other.prepare(sql)?;
+    let mut rows = query.query_map(values, |row| <(Vec<u8>, bool, Vec<u8>)>::try_from(row))?;
+    loop {
+        let some: Vec<_> = rows.by_ref().take(COPY_ROWS).collect::<Result<_>>()?;
+        let tx = first.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        for (id, is_kept, record) in &some {
+            tx.prepare_cached("REPLACE INTO old VALUES (?, ?, ?, ?)")?
+                .execute(params![id, now, is_kept, record])?;
+        }
+        tx.commit()?;
+        if some.len() < COPY_ROWS {
+            return Ok(());
+        }
+        std::thread::sleep(COPY_PAUSE);
+    }
+}
+
+/// An edge takes a claim that leaves no row for one that lost a race, and tries again.
+fn pause_claims(db: &mut Connection, until: u64) -> Result<()> {
+    let tx = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
+    if format(&tx)? == 1 {
+        tx.execute_batch(&format!(
+            "DROP TRIGGER IF EXISTS pause;
+            CREATE TRIGGER pause BEFORE INSERT ON claims WHEN unixepoch() <= {until} BEGIN SELECT RAISE(IGNORE); END"
+        ))?;
+    }
+    tx.commit()
+}
+
+fn running(db: &Connection) -> Result<i64> {
+    let sql = "SELECT count(*) FROM claims JOIN sessions ON sessions.id = session, ledger
+               WHERE NOT abandoned AND heard >= now + abs(? - ticked_at) - ?";
+    if format(db)? == 1 { db.query_row(sql, [wall(), SILENCE], |row| row.get(0)) } else { Ok(0) }
+}
+
+/// Fences the store, unless that has been done. `offset` is its clock less the ledger's.
+fn fence(db: &Connection, offset: i64) -> Result<Fenced> {
+    if format(db)? == 1 {
+        for trigger in names(db, "trigger")? {
+            db.execute_batch(&format!("DROP TRIGGER \"{trigger}\""))?;
+        }
+        for table in ["sessions", "claims", "settled"] {
+            db.execute_batch(&format!("ALTER TABLE {table} RENAME TO old_{table}"))?;
+        }
+    }
+    let sql = "SELECT identity, now - ?1, horizon - ?1, coalesce((SELECT millis FROM retention), iif(horizon > 0, now - horizon - 2000, 0)),
+               EXISTS (SELECT 1 FROM losses WHERE noticed_at + ?2 >= horizon) FROM ledger";
+    let (identity, now, horizon, retention, is_lost) =
+        db.query_row(sql, [offset, LOSS_LIFE], |row| row.try_into())?;
+    let claims = db
+        .prepare("SELECT * FROM old_claims")?
+        .query_map([], |row| row.try_into())?
+        .collect::<Result<_>>()?;
+    Ok(Fenced { identity, now, horizon, retention, is_lost, claims })
+}
+
+/// Makes the first file, which has just been fenced, the ledger of `all` the stores.
+fn open(db: &Connection, all: &[Fenced], map: &OldMap, mut charter: Charter, keeps_all: bool) -> Result<()> {
+    let most = |of: fn(&Fenced) -> i64| all.iter().map(of).max().unwrap_or(0);
+    let now = most(|store| store.now);
+    let claims = || all.iter().flat_map(|store| &store.claims);
+    let former = map.charter(&Vec::from_iter(all.iter().map(|store| store.identity)), now, false);
+    // The stamps that were given out so far name these as their runs.
+    let mut runs = vec![(former.identity(|_| None), now)];
+    let mut forebears = db.prepare("SELECT identity, until * 1000 FROM forebears WHERE heir = ?")?;
+    runs.extend(
+        forebears.query_map([runs[0].0], |row| row.try_into())?.collect::<Result<Vec<(i64, i64)>>>()?,
+    );
+    drop(forebears);
+    for table in names(db, "table")? {
+        if !["old", "old_settled", "proofs"].contains(&table.as_str()) {
+            db.execute_batch(&format!("DROP TABLE \"{table}\""))?;
+        }
+    }
+
+    let identity = charter.shards[0].identity;
+    apply::create_tables(db, identity, wall())?;
+    let is_lost = all.iter().any(|store| store.is_lost);
+    db.execute(
+        "UPDATE ledger SET now = ?, horizon = ?, retention = ?, is_lost = ?, has_gaps = TRUE",
+        params![now, most(|store| store.horizon).max(former.horizon), most(|store| store.retention), is_lost],
+    )?;
+    for (run, heard) in runs {
+        db.execute("INSERT OR IGNORE INTO runs VALUES (?, 0, ?, ?)", [run, heard, identity])?;
+    }
+    for (id, token, session, abandoned, record) in claims() {
+        db.execute(
+            "INSERT OR IGNORE INTO unsettled VALUES (?, ?, ?, ?, ?)",
+            params![id, token, session, abandoned, record],
+        )?;
+    }
+    let offset = map.offset(0);
+    let expired = format!("settled_at < (SELECT horizon FROM ledger) + ({offset})");
+    db.execute_batch(&format!(
+        "DROP VIEW all_old;
+        DROP VIEW expired_old;
+        CREATE VIEW all_old AS SELECT * FROM old
+            UNION ALL SELECT id, settled_at, TRUE, record FROM old_settled
+            UNION ALL SELECT id, settled_at, TRUE, record FROM proofs;
+        CREATE VIEW expired_old AS SELECT id, is_kept FROM old WHERE settled_at < (SELECT horizon FROM ledger)
+            UNION ALL SELECT id, TRUE FROM proofs WHERE {expired}
+            UNION ALL SELECT id, {keeps_all} OR {IS_MARKED} FROM old_settled
+                WHERE {expired} AND position IN (SELECT position FROM old_settled ORDER BY position LIMIT 512);
+        CREATE TRIGGER remove_old INSTEAD OF DELETE ON all_old BEGIN
+            DELETE FROM old WHERE id = OLD.id AND settled_at < (SELECT horizon FROM ledger);
+            DELETE FROM old_settled WHERE id = OLD.id AND {expired};
+            DELETE FROM proofs WHERE id = OLD.id AND {expired};
+        END"
+    ))?;
+    let has_spellings = keeps_all || has_quotes(claims().map(|(.., record)| &record[..]));
+    charter.migration = Some(OldRows { until: now, has_spellings });
+    open_ledger(db, charter)
+}
+
+fn format(db: &Connection) -> Result<i32> {
+    db.pragma_query_value(None, "user_version", |row| row.get(0))
+}
+
+/// The present name of a table that the fence renames.
+fn table(db: &Connection, name: &str) -> Result<String> {
+    Ok(if format(db)? == 1 { name.into() } else { format!("old_{name}") })
+}
+
+fn names(db: &Connection, kind: &str) -> Result<Vec<String>> {
+    let sql = "SELECT name FROM sqlite_schema WHERE type = ? AND name NOT LIKE 'sqlite%'";
+    db.prepare(sql)?.query_map([kind], |row| row.get(0))?.collect()
+}

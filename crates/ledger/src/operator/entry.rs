@@ -1,0 +1,207 @@
+//! A key's row as an operator sees it, and what an operator may do about a doubt.
+
+use std::time::{Duration, SystemTime};
+
+use crate::claimant::Claimant;
+use crate::clock::View;
+use crate::format1::{OldClaim, OldLock, OldResult};
+use crate::key::KeyId;
+use crate::record::{self, ClaimRecord, SettledRecord, Stored, Terms};
+use crate::safeguard::Safeguard;
+use crate::store::{ClaimRow, KeyOp, Row, Token};
+use crate::{Error, Key, Response};
+
+/// A key's record, as far as it can be read without the caller's credentials.
+#[derive(Debug)]
+pub enum Entry {
+    /// It is running or in doubt.
+    Unsettled(Box<Unsettled>),
+    /// It ran.
+    Settled {
+        /// The response's HTTP status.
+        status: u16,
+        /// Whether the response itself was kept.
+        replayable: bool,
+        /// Whether an operator settled it.
+        by_operator: bool,
+    },
+    /// It was used, and all but its address has expired.
+    Forgotten,
+}
+
+/// A claim with no outcome on record.
+#[derive(Debug)]
+pub struct Unsettled {
+    /// The key, without quotes, and its scope. On a shared host it has no user.
+    pub key: Key,
+    /// The request's method and path.
+    pub request: String,
+    /// When it was claimed, by the claimant's clock.
+    pub claimed_at: SystemTime,
+    /// The process that holds it.
+    pub claimant: Claimant,
+    /// Why it has no outcome.
+    pub state: State,
+    /// Whether it took over from an earlier claim in doubt.
+    pub reclaimed: bool,
+    /// Whether it is from before the migration, so that no retry takes it over.
+    pub is_old: bool,
+    pub(super) shard: usize,
+    pub(super) address: KeyId,
+    pub(super) token: Token,
+    heritage: Heritage,
+}
+
+/// What a claim hands on to its result.
+#[derive(Debug)]
+enum Heritage {
+    Terms(Terms),
+    Old(OldLock),
+}
+
+/// Why a claim has no outcome. All but the first are in doubt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum State {
+    /// Its edge is at work on it.
+    Running,
+    /// Its edge gave up on the backend, and will send nothing more.
+    Abandoned,
+    /// Its edge is not heard from. It may be dead, or paused or cut off and still able to send.
+    EdgeSilent,
+}
+
+/// What the backend's own records say became of a payment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Resolution {
+    /// It ran. Retries get this response, which is stored unencrypted.
+    Ran(Response),
+    /// It ran with this status. Retries are told so, and get no response.
+    RanUnstored(u16),
+    /// It did not run, so a retry may. The claimant must be unable to send it.
+    DidNotRun {
+        /// The [ID](Claimant::id) of an edge that the operator has seen dead. A silent edge's claim needs it.
+        dead_edge: Option<u64>,
+    },
+}
+
+/// Why a claim was not settled.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ResolveError {
+    /// The claim is not in doubt.
+    #[error("its edge is still working on it; wait for the outcome")]
+    Running,
+    /// The claimant is silent, and has not been named as dead.
+    #[error(
+        "its edge, process {} on {}, may only be paused or cut off, and could yet send it; once you have seen that process \
+         end, and any copy of it from a snapshot, say so with --dead-edge {:016x}",
+        .0.pid, .0.machine, .0.id()
+    )]
+    NoProof(Claimant),
+    /// More than one edge has held the claim.
+    #[error(
+        "earlier edges held it too, and may still send it; its backend deduplicates, so a retry settles it"
+    )]
+    Reclaimed,
+    /// The ledger failed, or the claim changed meanwhile.
+    #[error(transparent)]
+    Ledger(#[from] Error),
+}
+
+impl Entry {
+    /// Gives nothing for a result that only repeats another.
+    pub(super) fn new(shard: usize, view: &View, id: KeyId, row: Row) -> Result<Option<Self>, Error> {
+        let SettledRecord { status, response, .. } = match row {
+            Row::Claim(row) => {
+                return Ok(Some(Self::Unsettled(Box::new(Unsettled::new(shard, view, id, &row)?))));
+            }
+            Row::Kept(_) => return Ok(Some(Self::Forgotten)),
+            Row::Settled(_) if is_copy(&row)? => return Ok(None),
+            Row::Settled(row) if row.is_old => OldResult::read(&row.record)?.record,
+            Row::Settled(row) => record::read(&row.record)?,
+        };
+        let replayable = matches!(response, Stored::Sealed { .. } | Stored::ByOperator(Some(_)));
+        Ok(Some(Self::Settled { status, replayable, by_operator: matches!(response, Stored::ByOperator(_)) }))
+    }
+
+    pub(super) fn is_settled_like(&self, other: &Self) -> bool {
+        let gist = |entry: &Self| match *entry {
+            Self::Settled { status, replayable, by_operator } => Some((status, replayable, by_operator)),
+            Self::Unsettled(_) | Self::Forgotten => None,
+        };
+        gist(self).is_some() && gist(self) == gist(other)
+    }
+
+    /// The claim, unless the key is settled.
+    pub fn into_unsettled(self) -> Option<Unsettled> {
+        if let Self::Unsettled(claim) = self { Some(*claim) } else { None }
+    }
+}
+
+/// Whether it is a result of format 1 that only repeats a user's.
+pub(super) fn is_copy(row: &Row) -> Result<bool, Error> {
+    match row {
+        Row::Settled(row) if row.is_old => Ok(OldResult::read(&row.record)?.lock.is_copy()),
+        _ => Ok(false),
+    }
+}
+
+impl Unsettled {
+    fn new(shard: usize, view: &View, address: KeyId, row: &ClaimRow) -> Result<Self, Error> {
+        let is_old = record::is_old(&row.record);
+        let (heritage, key, request, claimant, claimed_at, reclaimed) = if is_old {
+            let OldClaim { lock, key, summary, claimant, claimed_at, reclaimed } =
+                OldClaim::read(&row.record)?;
+            (Heritage::Old(lock), key, summary, claimant, claimed_at, reclaimed)
+        } else {
+            let ClaimRecord { terms, key, summary, claimant, claimed_at, reclaimed } =
+                record::read(&row.record)?;
+            (Heritage::Terms(terms), key, summary, claimant, claimed_at, reclaimed)
+        };
+        let state = match (row.abandoned, view.is_silent(row.last_heard)) {
+            (true, _) => State::Abandoned,
+            (false, true) => State::EdgeSilent,
+            (false, false) => State::Running,
+        };
+        Ok(Self {
+            key: key.bare(),
+            request,
+            claimed_at: SystemTime::UNIX_EPOCH + Duration::from_secs(claimed_at),
+            claimant,
+            state,
+            reclaimed,
+            is_old,
+            shard,
+            address,
+            token: row.token,
+            heritage,
+        })
+    }
+
+    /// Tells this claim from an earlier or later one on the same key.
+    pub fn id(&self) -> u64 {
+        self.token.0.cast_unsigned()
+    }
+
+    /// Whether [`Operator::resolve`](super::Operator::resolve) would take `resolution`.
+    pub fn allows(&self, resolution: &Resolution) -> Result<(), ResolveError> {
+        match (self.state, resolution) {
+            (State::Running, _) => Err(ResolveError::Running),
+            (_, Resolution::Ran(_) | Resolution::RanUnstored(_)) => Ok(()),
+            (_, Resolution::DidNotRun { .. }) if self.reclaimed => Err(ResolveError::Reclaimed),
+            (State::EdgeSilent, Resolution::DidNotRun { dead_edge })
+                if *dead_edge != Some(self.claimant.id()) && Safeguard::DeadEdge.holds() =>
+            {
+                Err(ResolveError::NoProof(self.claimant.clone()))
+            }
+            (_, Resolution::DidNotRun { .. }) => Ok(()),
+        }
+    }
+
+    pub(super) fn settle(&self, status: u16, response: Stored) -> KeyOp {
+        let row = match &self.heritage {
+            Heritage::Terms(terms) => terms.settle(status, response),
+            Heritage::Old(lock) => lock.settle(status, response),
+        };
+        KeyOp::Settle { token: self.token, row }
+    }
+}

@@ -1,0 +1,165 @@
+//! Stores in memory, for tests. They run SQLite's own batches on the caller's runtime and by its clock, which may be
+//! paused. Unlike files they can be shards, and the way to each can be made to fail.
+
+#[cfg(test)]
+mod model;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rusqlite::Connection;
+use tokio::sync::RwLock;
+use tokio::time::{Instant, sleep};
+
+use crate::store::sqlite::apply;
+use crate::store::{Answer, Header, IfMissing, Op};
+use crate::{Error, clock, random};
+
+pub(crate) const SCHEME: &str = "simulated://";
+
+/// The ways that have a location.
+static WAYS: Mutex<BTreeMap<String, Weak<Way>>> = Mutex::new(BTreeMap::new());
+
+/// Some empty stores, which last as long as this does. [`init`](crate::init) makes a ledger of them.
+pub struct Simulated {
+    ways: Vec<Arc<Way>>,
+}
+
+/// One store's data, and its machine's clock.
+struct Disk {
+    db: Mutex<Option<Connection>>,
+    /// That clock's reading at `made`.
+    start: i64,
+    made: Instant,
+    is_file: bool,
+    stall: Arc<RwLock<()>>,
+}
+
+/// How a process reaches a store.
+struct Way {
+    location: String,
+    disk: Arc<Disk>,
+    next_trip: Box<dyn Fn() -> Trip + Send + Sync>,
+}
+
+/// What becomes of one batch.
+#[derive(Clone, Copy)]
+#[cfg_attr(not(test), expect(dead_code, reason = "only the crate's own simulation has faults"))]
+enum Trip {
+    Answered {
+        there: Duration,
+        back: Duration,
+    },
+    /// The sender gets an error after `wait`. The batch arrives at its own time, if at all.
+    Failed {
+        wait: Duration,
+        arrives: Option<Duration>,
+    },
+    /// The sender is dead.
+    Never,
+}
+
+/// A session's end of a [`Way`].
+pub(crate) struct Link {
+    way: Arc<Way>,
+    if_missing: IfMissing,
+}
+
+impl Simulated {
+    /// Makes so many stores.
+    pub fn new(stores: usize) -> Self {
+        let prompt = || Trip::Answered { there: Duration::ZERO, back: Duration::ZERO };
+        let disk = || Disk::new(clock::millis(clock::unix_time()), false);
+        Self { ways: (0..stores).map(|_| Way::new(disk(), Box::new(prompt))).collect() }
+    }
+
+    /// The location of them all, within this process.
+    pub fn location(&self) -> String {
+        self.location_of(0..self.ways.len())
+    }
+
+    /// The location of some of them.
+    pub fn location_of(&self, stores: impl IntoIterator<Item = usize>) -> String {
+        crate::join_locations(stores.into_iter().map(|store| &self.ways[store].location)).unwrap_or_default()
+    }
+
+    /// Keeps a store from answering until the result is dropped.
+    pub async fn stall(&self, store: usize) -> impl Sized + use<> {
+        self.ways[store].disk.stall.clone().write_owned().await
+    }
+}
+
+impl Disk {
+    fn new(start: i64, is_file: bool) -> Arc<Self> {
+        Arc::new(Self { db: Mutex::new(None), start, made: Instant::now(), is_file, stall: Arc::default() })
+    }
+
+    fn apply(&self, header: &Header, ops: &[Op], if_missing: IfMissing) -> Result<Answer, Error> {
+        let wall = self.start + clock::millis(self.made.elapsed());
+        let failed = |error: rusqlite::Error| Error::Unusable(error.to_string());
+        let mut db = self.db.lock();
+        if db.is_none() && if_missing == IfMissing::Create {
+            let new = db.insert(Connection::open_in_memory().map_err(failed)?);
+            new.set_prepared_statement_cache_capacity(64);
+            apply::create_tables(new, random::identity(), wall).map_err(failed)?;
+        }
+        let db = db.as_mut().ok_or_else(|| Error::Unavailable("this store holds no ledger".into()))?;
+        let answer = apply::commit(db, header, ops, || wall).map_err(failed)?;
+        answer.ok_or_else(|| Error::Unavailable("a later batch has overtaken this one".into()))
+    }
+}
+
+impl Way {
+    fn new(disk: Arc<Disk>, next_trip: Box<dyn Fn() -> Trip + Send + Sync>) -> Arc<Self> {
+        static COUNT: AtomicU64 = AtomicU64::new(0);
+        let way =
+            Arc::new(Self { location: format!("{SCHEME}{}", COUNT.fetch_add(1, Relaxed)), disk, next_trip });
+        WAYS.lock().insert(way.location.clone(), Arc::downgrade(&way));
+        way
+    }
+}
+
+impl Drop for Way {
+    fn drop(&mut self) {
+        WAYS.lock().remove(&self.location);
+    }
+}
+
+impl Link {
+    pub(crate) fn find(location: &str, if_missing: IfMissing) -> Option<Self> {
+        Some(Self { way: WAYS.lock().get(location)?.upgrade()?, if_missing })
+    }
+
+    pub(crate) fn is_file(&self) -> bool {
+        self.way.disk.is_file
+    }
+
+    pub(crate) async fn commit(&self, header: &Header, ops: &[Op]) -> Result<Answer, Error> {
+        let disk = self.way.disk.clone();
+        match (self.way.next_trip)() {
+            Trip::Answered { there, back } => {
+                sleep(there).await;
+                drop(disk.stall.read().await);
+                let answer = disk.apply(header, ops, self.if_missing);
+                sleep(back).await;
+                answer
+            }
+            Trip::Failed { wait, arrives } => {
+                if let Some(delay) = arrives {
+                    let batch = (*header, ops.to_vec(), self.if_missing);
+                    tokio::spawn(async move {
+                        sleep(delay).await;
+                        drop(disk.apply(&batch.0, &batch.1, batch.2));
+                    });
+                }
+                sleep(wait).await;
+                Err(Error::Unavailable("the connection was lost".into()))
+            }
+            Trip::Never => std::future::pending().await,
+        }
+    }
+}
