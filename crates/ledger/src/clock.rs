@@ -28,11 +28,8 @@ const MAX_STEP: i64 = 2_000;
 /// How long a claimant may be silent before its claims are in doubt. It is well over [`MAX_STEP`], so
 /// that an outage of the ledger itself puts nothing in doubt.
 pub(crate) const SILENCE: i64 = 6_000;
-/// How far a shard's clock may fall behind the others' before it leaps to them. A leap makes claims look silent until
-/// their edges' next batches, so a failover should cause none.
-const MAX_LAG: i64 = 300_000;
 /// A stamp that is further ahead of every clock in reach is not this ledger's.
-pub(crate) const MAX_LEAD: i64 = 2 * MAX_LAG;
+pub(crate) const MAX_LEAD: i64 = 3_600_000;
 
 /// A store's state as one transaction saw it. All times are milliseconds.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -81,16 +78,13 @@ impl View {
         self
     }
 
-    /// The clock's next state, if a tick is due. `latest` is the latest of all shards' times.
-    pub(crate) fn tick(&self, latest: i64) -> Option<Clock> {
+    /// The clock's next state, if a tick is due.
+    pub(crate) fn tick(&self) -> Option<Clock> {
         let passed = self.wall - self.clock.ticked_at;
         if passed.abs() < MIN_STEP {
             return None;
         }
-        let mut now = self.clock.now + passed.clamp(0, MAX_STEP);
-        if latest - now > MAX_LAG {
-            now = latest;
-        }
+        let now = self.clock.now + passed.clamp(0, MAX_STEP);
         // A record is dated by a clock that may be a step behind.
         let horizon = now.saturating_sub(self.retention.saturating_add(MAX_STEP));
         Some(Clock { now, ticked_at: self.wall, horizon: horizon.max(self.clock.horizon) })
@@ -115,7 +109,7 @@ mod tests {
 
     fn after(walls: impl IntoIterator<Item = i64>, retention: i64, mut clock: Clock) -> Clock {
         for wall in walls {
-            clock = View { clock, wall, retention, ..View::default() }.tick(0).unwrap_or(clock);
+            clock = View { clock, wall, retention, ..View::default() }.tick().unwrap_or(clock);
         }
         clock
     }
@@ -134,13 +128,6 @@ mod tests {
         assert_eq!(clock.now, START + MAX_STEP);
         assert!(clock.horizon <= START - DAY);
         assert!(!View { clock, ..View::default() }.is_silent(Some(START - millis(HEARTBEAT))));
-    }
-
-    #[test]
-    fn a_shard_makes_up_only_a_long_outage() {
-        let second_later = View { clock: FRESH, wall: START + 1000, ..View::default() };
-        let tick = |behind| second_later.tick(START + behind).unwrap().now - START;
-        assert_eq!([-5000, 25_000, 400_000].map(tick), [1000, 1000, 400_000]);
     }
 
     #[test]

@@ -63,8 +63,6 @@ struct Health {
     /// When the oldest batch since the last success was sent.
     waiting_since: Option<Instant>,
     failure: Option<Error>,
-    /// The latest of all shards' times.
-    latest: i64,
 }
 
 impl Driver {
@@ -165,11 +163,6 @@ impl Driver {
             self.stop.notify_one();
         }
         timeout(self.options.timeout, self.jobs.closed()).await.map_err(|_| self.failure())
-    }
-
-    /// Says what the latest of all shards' times is.
-    pub(crate) fn keep_up_with(&self, latest: i64) {
-        self.health.lock().latest = latest;
     }
 
     /// Queues `op` to be tried until it commits.
@@ -309,8 +302,7 @@ impl Worker {
 
     /// A heartbeat may find a tick due. Whoever wins the tick expires keys until none are left to expire.
     fn plan_upkeep(&mut self, view: View, done: Option<(&Op, &Outcome)>) {
-        let next = view.tick(self.health.lock().latest);
-        let tick = next.map(|next| Op::Tick { previous: view.clock.ticked_at, next });
+        let tick = view.tick().map(|next| Op::Tick { previous: view.clock.ticked_at, next });
         let (op, pause) = match (tick, done) {
             (_, Some((Op::BoundRetention { .. }, _))) => (None, random::part_of(HEARTBEAT)),
             // A restore brings back the retention that was on record then.

@@ -51,7 +51,7 @@ impl Ledger {
 
     /// The stamp to announce. It is `None` until a store has been reached.
     ///
-    /// Call this every few seconds: it also keeps the shards' clocks in step, and logs why any payments are refused.
+    /// Call this every few seconds: it also logs why any payments are refused.
     pub fn stamp(&self) -> Option<Stamp> {
         let layout = self.shards.watch().ok()?;
         match self.shards.drivers[0].is_file {

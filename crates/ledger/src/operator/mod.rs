@@ -244,9 +244,16 @@ impl Operator {
     }
 
     /// Lets results expire after `retention`, even those that are stored already. An edge with a longer one raises it again.
+    /// A shard that was down, and has kept its results for so much longer ever since, stops doing that.
     pub async fn shorten_retention(&mut self, retention: Duration) -> Result<(), Error> {
         Options { retention, ..Options::default() }.check()?;
-        self.stores.on_all(&[Op::BoundRetention { least: 0, most: clock::millis(retention) }]).await.map(drop)
+        let shorten = [Op::BoundRetention { least: 0, most: clock::millis(retention) }];
+        self.stores.on_all(&shorten).await?;
+        let now = self.stores.layout()?.now();
+        for shard in self.stores.shards() {
+            self.stores.set_clock(shard, now).await?;
+        }
+        Ok(())
     }
 
     /// The key's address, and those at which format 1 may have put it.

@@ -136,6 +136,14 @@ impl Charter {
         self.per_user.iter().map(|(host, scope)| (host.clone(), scope.claim.clone())).collect()
     }
 
+    /// Fails if a list of so many shards leaves out one that has slots.
+    pub(super) fn check_homes_listed(&self, listed: usize) -> Result<(), Error> {
+        match self.shards.iter().skip(listed).any(|seat| seat.has_slots) {
+            true => self.check_all_listed(listed),
+            false => Ok(()),
+        }
+    }
+
     pub(super) fn check_all_listed(&self, listed: usize) -> Result<(), Error> {
         if listed >= self.shards.len() {
             return Ok(());

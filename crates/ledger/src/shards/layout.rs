@@ -36,9 +36,7 @@ impl Layout {
                 )));
             }
         }
-        if newest.charter.shards.iter().skip(stores.len()).any(|seat| seat.has_slots) {
-            newest.charter.check_all_listed(stores.len())?;
-        }
+        newest.charter.check_homes_listed(stores.len())?;
         Ok(Some(Self { newest: newest.clone(), stores }))
     }
 

@@ -10,6 +10,7 @@ mod moves;
 mod stores;
 
 use std::collections::BTreeSet;
+use std::sync::OnceLock;
 
 use futures_util::FutureExt;
 use futures_util::future::{select_ok, try_join_all};
@@ -35,6 +36,8 @@ pub(crate) struct Shards {
     pub(crate) drivers: Vec<Driver>,
     /// The hosts that stores are known to have noted, by the stores' identities.
     noted_hosts: Mutex<BTreeSet<(i64, KeyId)>>,
+    /// No shard is ever removed, so a list that was too short stays so, even if a backup brings an older charter back.
+    too_short: OnceLock<Error>,
     /// What has been logged, and still holds.
     troubles: Mutex<Vec<String>>,
 }
@@ -56,7 +59,7 @@ impl Shards {
     pub(crate) async fn open(location: &str, options: Options) -> Result<Self, Error> {
         let start = async |location| Driver::start(Session::for_edge(location)?, options).await;
         let drivers = try_join_all(shard_locations(location)?.into_iter().map(start)).await?;
-        let shards = Self { drivers, noted_hosts: Mutex::default(), troubles: Mutex::default() };
+        let shards = Self { drivers, noted_hosts: Mutex::default(), too_short: OnceLock::new(), troubles: Mutex::default() };
         match shards.watch() {
             Err(error @ Error::Unusable(_)) => Err(error),
             _ => Ok(shards),
@@ -65,6 +68,14 @@ impl Shards {
 
     pub(crate) fn layout(&self) -> Result<Layout, Error> {
         let stores = Vec::from_iter(self.drivers.iter().map(Driver::seen));
+        for member in stores.iter().flatten().filter_map(|seen| seen.membership.as_ref()) {
+            if let Err(error) = member.charter.check_homes_listed(stores.len()) {
+                self.too_short.get_or_init(|| error);
+            }
+        }
+        if let Some(error) = self.too_short.get() {
+            return Err(error.clone());
+        }
         let cause = match stores.iter().any(Option::is_some) {
             true => {
                 "it has not been opened; run `larkwire ledger init` or `migrate` again if one was cut short"
@@ -74,21 +85,18 @@ impl Shards {
         Layout::new(stores)?.ok_or_else(|| Error::Unavailable(cause.into()))
     }
 
-    /// The same, but it also keeps the clocks in step, and logs each new reason for which payments are refused.
+    /// The same, but it also logs each new reason for which payments are refused.
     pub(crate) fn watch(&self) -> Result<Layout, Error> {
         let layout = self.layout();
         let mut troubles = Vec::new();
         match &layout {
             Err(error) => troubles.push(format!("no payment can run: {error}")),
             Ok(layout) => {
-                let now = layout.now();
                 for (shard, driver) in self.drivers.iter().enumerate() {
                     if let Err(error) = layout.check_place(shard) {
                         troubles.push(format!("no payment can run on one shard: {error}"));
                     } else if driver.check().is_err() {
                         troubles.push(format!("no payment can run on shard {shard}, which does not commit"));
-                    } else {
-                        driver.keep_up_with(now);
                     }
                 }
                 troubles.extend(layout.lost_shards().into_iter().map(|shard| {

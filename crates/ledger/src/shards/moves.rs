@@ -42,6 +42,11 @@ pub(super) async fn spread(stores: &mut Stores) -> Result<(), Error> {
     charter.check_all_listed(stores.shards().len())?;
     stores.publish().await?;
     check_no_loss(stores).await?;
+    // A shard's clock stands still from when it joins until an edge lists it.
+    let now = stores.layout()?.now();
+    for shard in stores.shards().filter(|&shard| !charter.shards[shard].has_slots) {
+        stores.bring_in_step(shard, now).await?;
+    }
     if charter.even_out() {
         stores.change(charter).await?;
     }

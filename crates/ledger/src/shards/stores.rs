@@ -129,12 +129,16 @@ impl Stores {
         Ok(self.first_rows(shard, &[KeyId::ALL]).await?.iter().all(Vec::is_empty))
     }
 
-    /// Gives a store that is about to take a place the ledger's time and retention. `now` is that time.
+    /// Gives a store the ledger's retention, and its time, which is `now`. The store's results age by that.
     pub(super) async fn bring_in_step(&mut self, shard: usize, now: i64) -> Result<(), Error> {
         let least = self.seen.iter().map(|seen| seen.view.retention).max().unwrap_or(0);
         self.commit(shard, &[Op::BoundRetention { least, most: i64::MAX }]).await?;
+        self.set_clock(shard, now).await
+    }
+
+    pub(crate) async fn set_clock(&mut self, shard: usize, now: i64) -> Result<(), Error> {
         let view = self.view(shard);
-        // If an edge ticks first, it keeps the clock in step.
+        // If an edge ticks first, the store stays behind, which only keeps its results for longer.
         let next = Clock { now, ticked_at: view.wall, ..view.clock };
         self.commit(shard, &[Op::Tick { previous: view.clock.ticked_at, next }]).await.map(drop)
     }

@@ -87,6 +87,11 @@ impl Simulated {
         crate::join_locations(stores.into_iter().map(|store| &self.ways[store].location)).unwrap_or_default()
     }
 
+    /// Lends a store's database, to look into it or to play a fault. It panics if the store has no tables yet.
+    pub fn with_database<T>(&self, store: usize, work: impl FnOnce(&mut Connection) -> T) -> T {
+        work(self.ways[store].disk.db.lock().as_mut().expect("the store has tables"))
+    }
+
     /// Keeps a store from answering until the result is dropped.
     pub async fn stall(&self, store: usize) -> impl Sized + use<> {
         self.ways[store].disk.stall.clone().write_owned().await

@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use larkwire_ledger::operator::{Entry, Operator};
-use larkwire_ledger::{Attempt, Key, Ledger, Options, Reclaim};
+use larkwire_ledger::operator::Operator;
+use larkwire_ledger::{Attempt, Key, Ledger, Options};
 
 use crate::support::*;
 
-on_both_stores!(a_payment_with_several_rows_is_one_doubt, a_slow_count_gives_the_one_before);
+on_both_stores!(a_payment_of_a_user_or_in_quotes_is_one_doubt, a_slow_count_gives_the_one_before);
 
-async fn a_payment_with_several_rows_is_one_doubt(location: &str) {
+async fn a_payment_of_a_user_or_in_quotes_is_one_doubt(location: &str) {
     let ledger = open(location).await;
     let under = |key| Attempt { key, ..attempt("") };
-    let anns = Key::new("pay.example", Some(b"ann"), b"order-1").unwrap().named_by("sub");
+    let anns = Key::new("pay.example", Some(b"ann"), b"anns-first-order").unwrap().named_by("sub");
     let quoted = Key::new("pay.example", None, b"\"a-key-in-quotes-1\"").unwrap();
     for key in [anns, quoted] {
         leave_in_doubt(&ledger, &under(key)).await;
@@ -33,68 +33,16 @@ async fn a_slow_count_gives_the_one_before(location: &str) {
 }
 
 #[tokio::test]
-async fn a_takeover_by_an_earlier_release_leaves_no_doubt_listed() {
-    let store = Store::sqlite();
-    let ledger = open(&store.location()).await;
-    let key = Key::new("pay.example", Some(b"ann"), b"order-1").unwrap().named_by("sub");
-    let anns = Attempt { key, ..attempt("") };
-    leave_in_doubt(&ledger, &anns).await;
-    // Such a release neither takes the copy over nor settles it.
-    let copy = "SELECT * FROM claims WHERE token & 0xffffff = 0xc091e5";
-    store.execute(&format!("CREATE TABLE copy AS {copy}")).await.unwrap();
-    let takeover = granted(ledger.claim(&anns, &payment(), Reclaim::InDoubt).await.unwrap());
-    takeover.complete(&receipt("paid")).await.unwrap();
-    let undo = unsettle("id IN (SELECT id FROM copy)") + "; INSERT INTO claims SELECT * FROM copy";
-    store.execute(&undo).await.unwrap();
-    assert_eq!(store.number("SELECT count(*) FROM claims").await, 1);
-
-    let mut operator = Operator::open(&store.location()).await.unwrap();
-    assert!(operator.list().await.unwrap().is_empty());
-    assert_eq!(store.number("SELECT count(*) FROM claims").await, 1);
-    operator.settle_leftovers().await.unwrap();
-    assert_eq!(store.number("SELECT count(*) FROM claims").await, 0);
-    assert_eq!(refusal(&ledger, &anns).await, paid());
-}
-
-#[tokio::test]
-async fn a_killed_retry_in_quotes_makes_no_doubt_of_a_confirmed_payment() {
-    let store = Store::sqlite();
-    let ledger = open(&store.location()).await;
-    let bare = attempt("a-key-of-16-bytes");
-    let quoted = Attempt { key: key("\"a-key-of-16-bytes\""), ..bare.clone() };
-    // Such a retry claims the key in quotes in the commit that finds the bare one settled.
-    let retry = claim(&ledger, &quoted).await;
-    store
-        .execute("CREATE TABLE left_behind AS SELECT * FROM claims WHERE token & 0xffffff = 0xc091e5")
-        .await
-        .unwrap();
-    retry.release().await.unwrap();
-    pay(&ledger, &bare).await;
-    let undo = unsettle("id IN (SELECT id FROM left_behind)")
-        + "; INSERT INTO claims SELECT id, token, session, TRUE, record FROM left_behind";
-    store.execute(&undo).await.unwrap();
-    assert_eq!(store.number("SELECT count(*) FROM claims").await, 1);
-
-    let mut operator = Operator::open(&store.location()).await.unwrap();
-    assert!(operator.list().await.unwrap().is_empty());
-    let shown = operator.find(bare.key.text()).await.unwrap();
-    assert!(matches!(shown[..], [Entry::Settled { replayable: true, .. }]), "{shown:?}");
-    operator.settle_leftovers().await.unwrap();
-    assert_eq!(store.number("SELECT count(*) FROM claims").await, 0);
-    assert_eq!([refusal(&ledger, &quoted).await, refusal(&ledger, &bare).await], [paid(), paid()]);
-}
-
-#[tokio::test]
 async fn a_shard_that_is_down_hides_no_doubt_of_the_others() {
-    let stores = [Store::sqlite(), Store::sqlite()];
-    join_shards(&listed(&stores)).await;
+    let stores = [Store::simulated(), Store::simulated()];
+    init(&listed(&stores)).await;
     let ledger = open(&listed(&stores)).await;
     for attempt in many("doubt") {
         leave_in_doubt(&ledger, &attempt).await;
     }
     let partial = format!("{}\npostgres://postgres@127.0.0.1:1/postgres", stores[0].location());
     let edge = Ledger::open(&partial, Options::default()).await.unwrap();
-    let held = stores[0].number("SELECT count(*) FROM claims").await.cast_unsigned();
+    let held = stores[0].number("SELECT count(*) FROM unsettled").await.cast_unsigned();
     until("they are counted", async || edge.latest_count_in_doubt(PATIENT).await == Some(held)).await;
 }
 
@@ -105,7 +53,7 @@ async fn a_retry_in_quotes_writes_no_claim_that_a_kill_could_leave_behind() {
     let bare = attempt("a-key-of-16-bytes");
     pay(&ledger, &bare).await;
     let watch = "CREATE TABLE written (id BLOB);
-        CREATE TRIGGER watch AFTER INSERT ON claims BEGIN INSERT INTO written VALUES (NEW.id); END";
+        CREATE TRIGGER watch AFTER INSERT ON unsettled BEGIN INSERT INTO written VALUES (NEW.id); END";
     store.execute(watch).await.unwrap();
     assert_eq!(refusal(&ledger, &Attempt { key: key("\"a-key-of-16-bytes\""), ..bare }).await, paid());
     assert_eq!(store.number("SELECT count(*) FROM written").await, 0);

@@ -122,7 +122,7 @@ async fn an_edge_does_not_rush_back_to_a_gatherer_whose_commits_fail() {
     let server = Postgres::start(&[]);
     let _gatherer = Gathering::start(&server.url()).await;
     let ledger = open(&gathered(&server.url())).await;
-    let bar = "ALTER TABLE larkwire.sessions ADD CONSTRAINT barred
+    let bar = "ALTER TABLE larkwire.runs ADD CONSTRAINT barred
         CHECK (current_setting('application_name') <> 'gatherer')";
     let start = Instant::now();
     server.admin().await.batch_execute(bar).await.unwrap();
@@ -143,7 +143,7 @@ async fn lost_commits_are_noticed_through_a_gatherer() {
     let attempts = ["a", "b", "c"].map(|name| stamped(name, &ledger));
     join_all(attempts.iter().map(|attempt| pay(&ledger, attempt))).await;
 
-    let roll_back = "DELETE FROM larkwire.settled; UPDATE larkwire.sessions SET sequence = sequence - 1";
+    let roll_back = "DELETE FROM larkwire.results; UPDATE larkwire.runs SET sequence = sequence - 1";
     server.admin().await.batch_execute(roll_back).await.unwrap();
     for status in join_all(attempts.iter().map(|attempt| refusal(&ledger, attempt))).await {
         assert_eq!(status, Status::WrongLedger);
@@ -156,7 +156,8 @@ async fn a_ledger_stored_in_format_1_answers_through_a_gatherer() {
     let server = Postgres::start(&[]);
     server.admin().await.batch_execute(include_str!("format-1-postgres.sql")).await.unwrap();
     let _gatherer = Gathering::start(&server.url()).await;
-    crate::sqlite::assert_holds_the_dumped_keys(&gathered(&server.url())).await;
+    larkwire_ledger::migrate(&server.url(), &Default::default()).await.unwrap();
+    crate::migration::assert_holds_the_dumped_keys(&gathered(&server.url())).await;
 }
 
 #[tokio::test]

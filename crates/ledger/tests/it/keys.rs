@@ -3,7 +3,7 @@
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use larkwire_ledger::{
-    Attempt, Caller, Decision, Error, Key, KeyError, Ledger, Options, Payment, Reclaim, Stamp, Status,
+    Attempt, Decision, Error, Key, KeyError, Options, Payment, Reclaim, Stamp, Status,
 };
 
 use crate::support::*;
@@ -11,21 +11,18 @@ use crate::support::*;
 on_both_stores![
     a_key_runs_once_and_is_replayed_on_another_edge,
     edges_racing_on_the_same_keys_win_each_once,
-    edges_that_name_a_user_differently_never_both_win_a_key_that_another_had,
-    a_payment_is_found_under_a_name_that_its_retry_no_longer_knows,
     asking_for_the_status_claims_nothing,
     a_released_key_can_be_claimed_again,
     a_claim_in_doubt_is_not_granted_again,
     a_cancelled_call_leaves_no_claim,
     another_request_under_the_same_key_is_a_mismatch,
-    keys_of_other_hosts_and_users_are_separate,
-    a_key_is_one_under_its_users_present_and_former_name,
     either_proof_gets_the_response_and_a_stranger_learns_nothing,
     a_caller_without_proof_never_gets_a_stored_response,
     a_response_too_large_to_store_still_settles_the_key,
     only_a_claim_in_doubt_is_taken_over_and_by_one_edge,
     releasing_a_takeover_leaves_the_key_in_doubt,
     a_stamp_from_another_ledger_runs_nothing,
+    a_key_in_quotes_is_the_bare_one_and_a_takeover_keeps_its_first_spelling,
 ];
 
 async fn a_key_runs_once_and_is_replayed_on_another_edge(location: &str) {
@@ -62,51 +59,6 @@ async fn edges_racing_on_the_same_keys_win_each_once(location: &str) {
     assert_eq!(wins, Vec::from_iter(0..KEYS));
 }
 
-async fn edges_that_name_a_user_differently_never_both_win_a_key_that_another_had(location: &str) {
-    let edges = [open(location).await, open(location).await];
-    let of = |user: &str, naming: &str, order: usize| {
-        let name = |naming| format!("{user}'s {naming}");
-        let key = Key::new("pay.example", Some(name(naming).as_bytes()), order.to_string().as_bytes());
-        let named = |caller: Caller, naming| caller.also_named(naming, name(naming).as_bytes());
-        let caller = ["sub", "email"].into_iter().fold(caller(user, &format!("{user:-<16}")), named);
-        Attempt { key: key.unwrap().named_by(naming), caller, ..attempt("") }
-    };
-    for order in 0..300 {
-        // Bob's payment has run, or is refused just as Ann's copies come.
-        let bobs = claim(&edges[0], &of("bob", "sub", order)).await;
-        let bob = async {
-            if order % 3 == 0 { bobs.complete(&receipt("paid")).await } else { bobs.release().await }
-        };
-        let race = async |(edge, naming): (&Ledger, _)| {
-            let payment = payment().may_redirect(order % 3 == 2);
-            edge.claim(&of("ann", naming, order), &payment, Reclaim::Never).await.unwrap()
-        };
-        let (decisions, ended) = tokio::join!(join_all(edges.iter().zip(["sub", "email"]).map(race)), bob);
-        ended.unwrap();
-        assert!(!decisions.iter().all(|decision| matches!(decision, Decision::Claimed(_))), "order {order}");
-    }
-}
-
-async fn a_payment_is_found_under_a_name_that_its_retry_no_longer_knows(location: &str) {
-    let ledger = open(location).await;
-    let of = |host, user: &str, naming, secret| {
-        let key = Key::new(host, Some(format!("{user}'s {naming}").as_bytes()), b"1").unwrap();
-        Attempt { key: key.named_by(naming), caller: caller(naming, secret), ..attempt("") }
-    };
-    // Bob has the address without a user just while Ann claims.
-    let bobs = claim(&ledger, &of("a", "bob", "email", "")).await;
-    let anns = claim(&ledger, &of("a", "ann", "email", SECRET)).await;
-    bobs.release().await.unwrap();
-    assert_eq!(refusal(&ledger, &of("a", "ann", "sub", SECRET)).await, Status::Running);
-    anns.complete(&receipt("paid")).await.unwrap();
-    for (secret, status) in [(SECRET, paid()), ("", Status::Taken)] {
-        assert_eq!(refusal(&ledger, &of("a", "ann", "sub", secret)).await, status);
-        assert_eq!(ledger.status(&of("a", "ann", "sub", secret)).await, Ok(status));
-    }
-    pay(&ledger, &of("b", "ann", "sub", SECRET)).await;
-    pay(&ledger, &of("a", "bob", "email", "")).await;
-}
-
 async fn asking_for_the_status_claims_nothing(location: &str) {
     let ledger = open(location).await;
     assert_eq!(ledger.status(&attempt("a")).await, Ok(Status::Absent));
@@ -132,6 +84,8 @@ async fn a_claim_in_doubt_is_not_granted_again(location: &str) {
 
 async fn a_cancelled_call_leaves_no_claim(location: &str) {
     let (ledger, other, payment) = (open(location).await, open(location).await, payment());
+    // A host's first key waits for another commit first.
+    pay(&ledger, &attempt("first")).await;
     // The call is polled once, so the claim commits and nobody hears of it.
     let mut calls = (0..).map(|n| attempt(&format!("a{n}")));
     loop {
@@ -160,31 +114,6 @@ async fn another_request_under_the_same_key_is_a_mismatch(location: &str) {
             let decision = ledger.claim(&attempt(name), &other, Reclaim::InDoubt).await.unwrap();
             assert_eq!(refused(decision), Status::Mismatch);
         }
-    }
-}
-
-async fn keys_of_other_hosts_and_users_are_separate(location: &str) {
-    let ledger = open(location).await;
-    let scoped = |host, user: Option<&str>| Attempt {
-        key: Key::new(host, user.map(str::as_bytes), b"the-very-same-key").unwrap(),
-        ..attempt("")
-    };
-    for (host, user) in [("a", None), ("b", None), ("a", Some("")), ("a", Some("b")), ("ab", Some(""))] {
-        pay(&ledger, &scoped(host, user)).await;
-    }
-    assert_eq!(refusal(&ledger, &scoped("A", None)).await, paid());
-}
-
-async fn a_key_is_one_under_its_users_present_and_former_name(location: &str) {
-    let ledger = open(location).await;
-    for (text, order) in [(b"1", [0, 1]), (b"2", [1, 0])] {
-        let of = |user: &[u8]| Key::new("a", Some(user), text).unwrap();
-        // A stranger has the address without a user, as an earlier release would not look there.
-        pay(&ledger, &Attempt { key: of(b"7"), caller: caller("Bearer stranger", ""), ..attempt("") }).await;
-        let keys = [of(b"1e20"), of(b"100000000000000000001").formerly_of(b"1e20")];
-        let [first, retry] = order.map(|index| Attempt { key: keys[index].clone(), ..attempt("") });
-        pay(&ledger, &first).await;
-        assert_eq!(refusal(&ledger, &retry).await, paid());
     }
 }
 
@@ -269,7 +198,25 @@ async fn a_stamp_from_another_ledger_runs_nothing(location: &str) {
     let foreign = Attempt { stamp: Some(Stamp { ledger: ours.ledger ^ 1, ..ours }), ..attempt("a") };
     assert_eq!(refusal(&ledger, &foreign).await, Status::WrongLedger);
     assert_eq!(ledger.status(&foreign).await, Ok(Status::WrongLedger));
+    for time in [ours.time + 86_400, u64::MAX] {
+        assert_eq!(refusal(&ledger, &Attempt { stamp: Some(Stamp { time, ..ours }), ..attempt("a") }).await, Status::WrongLedger);
+    }
     assert_eq!(ledger.status(&attempt("a")).await, Ok(Status::Absent));
+}
+
+async fn a_key_in_quotes_is_the_bare_one_and_a_takeover_keeps_its_first_spelling(location: &str) {
+    let ledger = open(location).await;
+    let spelt = |text: &str| Attempt { key: key(text), ..attempt("") };
+    for [first, retry] in [["a-key-of-16-bytes", "\"a-key-of-16-bytes\""], ["\"b-key-of-16-bytes\"", "b-key-of-16-bytes"]] {
+        leave_in_doubt(&ledger, &spelt(first)).await;
+        assert_eq!(refusal(&ledger, &spelt(retry)).await, Status::InDoubt);
+        let take_over = async || granted(ledger.claim(&spelt(retry), &payment(), Reclaim::InDoubt).await.unwrap());
+        take_over().await.release().await.unwrap();
+        let takeover = take_over().await;
+        assert_eq!(takeover.first_spelling(), Some(first.as_bytes()));
+        takeover.complete(&receipt("paid")).await.unwrap();
+        assert_eq!([refusal(&ledger, &spelt(first)).await, refusal(&ledger, &spelt(retry)).await], [paid(), paid()]);
+    }
 }
 
 #[test]

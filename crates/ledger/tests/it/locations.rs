@@ -57,12 +57,15 @@ async fn copies_of_one_file_are_different_ledgers_that_keep_its_keys() {
     let [(_image, image), (_a, a), (_b, b)] = [(); 3].map(|()| sqlite_file());
     let first = open(&image).await;
     pay(&first, &attempt("before")).await;
-    let identity = first.stamp().unwrap().ledger;
+    let identity = first.identity();
+    let waiting = stamped("waiting", &first);
     first.close().await.unwrap();
-    assert_eq!(open(&image).await.stamp().unwrap().ledger, identity);
+    // A restart, or a reboot, voids no handle.
+    let restarted = open(&image).await;
+    assert_eq!(restarted.identity(), identity);
+    pay(&restarted, &waiting).await;
+    restarted.close().await.unwrap();
 
-    // Birth times are only as fine as the kernel's tick.
-    tokio::time::sleep(std::time::Duration::from_millis(20)).await;
     for copy in [&a, &b] {
         fs::copy(&image, copy).unwrap();
     }
@@ -94,4 +97,31 @@ async fn a_file_in_the_middle_of_a_checkpoint_passes_the_check() {
 
     fs::remove_file(log).unwrap();
     assert!(larkwire_ledger::check_stores(&copy).unwrap_err().to_string().contains("malformed"));
+}
+
+#[tokio::test]
+async fn a_copy_of_a_running_edges_file_honours_none_of_its_later_stamps() {
+    let store = Store::sqlite();
+    let Store::Sqlite(folder, path) = &store else { unreachable!() };
+    let original = open(path).await;
+    store.back_up();
+    let copied_at = store.now().await;
+    let copy = open(folder.path().join("backup").to_str().unwrap()).await;
+    until("a second has passed", async || original.stamp().unwrap().time as i64 * 1000 > copied_at).await;
+    let handle = stamped("after", &original);
+    pay(&original, &handle).await;
+    until("the copy's clock has passed that too", async || copy.stamp().unwrap().time > handle.stamp.unwrap().time).await;
+    assert_eq!(refusal(&copy, &handle).await, larkwire_ledger::Status::WrongLedger);
+}
+
+#[tokio::test]
+async fn files_are_no_shards() {
+    let [(one, a), (_two, b)] = [sqlite_file(), sqlite_file()];
+    for list in [format!("{a}\n{b}"), format!("{a}\npostgres://postgres@127.0.0.1:1/postgres")] {
+        assert_unusable(&list, "one file").await;
+        assert!(larkwire_ledger::check_stores(&list).is_err());
+        assert!(larkwire_ledger::init(&list, &[]).await.is_err());
+        assert!(larkwire_ledger::Growth::open(&list).await.is_err());
+    }
+    assert_eq!(fs::read_dir(&one).unwrap().count(), 0);
 }

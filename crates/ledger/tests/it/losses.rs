@@ -1,21 +1,19 @@
 //! What edges do once they find that the store has lost commits.
 
-use std::time::Duration;
-
 use larkwire_ledger::operator::{Operator, State};
-use larkwire_ledger::{Options, Status};
+use larkwire_ledger::{Attempt, Status};
 
 use crate::support::*;
 
 on_both_stores!(
-    no_edge_runs_a_key_with_no_stamp_until_every_lost_one_would_have_expired,
+    no_edge_runs_an_undated_key_until_an_operator_accepts_the_loss,
     a_claim_that_a_rollback_brings_back_is_listed_as_in_doubt,
 );
 
-async fn no_edge_runs_a_key_with_no_stamp_until_every_lost_one_would_have_expired(location: &str) {
+async fn no_edge_runs_an_undated_key_until_an_operator_accepts_the_loss(location: &str) {
     let ledger = open(location).await;
     pay(&ledger, &attempt("lost")).await;
-    roll_back(location, &unsettle("TRUE")).await;
+    roll_back(location, "DELETE FROM results").await;
     assert_eq!(refusal(&ledger, &attempt("lost")).await, Status::MayBeLost);
     // The claim that found the loss is taken back in the background.
     ledger.flush().await.unwrap();
@@ -25,24 +23,30 @@ async fn no_edge_runs_a_key_with_no_stamp_until_every_lost_one_would_have_expire
     assert_eq!(later.status(&attempt("lost")).await, Ok(Status::MayBeLost));
     pay(&later, &stamped("new", &later)).await;
 
-    let _expiring = open_with(location, Options { retention: Duration::from_secs(1), ..options() }).await;
-    shorten_retention(location).await;
-    until_status(&later, &attempt("lost"), Status::Absent).await;
+    // No length of time ends that.
+    execute(location, &format!("UPDATE ledger SET now = now + 400 * {DAY}.0, horizon = now + 398 * {DAY}.0")).await;
+    later.flush().await.unwrap();
+    let own = Attempt { key_may_be_older: true, ..stamped("lost", &later) };
+    assert_eq!([refusal(&later, &attempt("lost")).await, refusal(&later, &own).await], [Status::MayBeLost, Status::MayBeLost]);
+    assert!(later.has_lost_commits());
+    accept_loss(location).await;
+    assert_eq!(later.status(&own).await, Ok(Status::Absent));
+    assert!(!later.has_lost_commits());
 }
 
 async fn a_claim_that_a_rollback_brings_back_is_listed_as_in_doubt(location: &str) {
     let ledger = open(location).await;
     let claim = claim(&ledger, &attempt("a")).await;
-    execute(location, "CREATE TABLE backup AS SELECT * FROM claims").await;
+    execute(location, "CREATE TABLE backup AS SELECT * FROM unsettled").await;
     claim.complete(&receipt("paid")).await.unwrap();
-    roll_back(location, &(unsettle("TRUE") + "; INSERT INTO claims SELECT * FROM backup")).await;
+    roll_back(location, "DELETE FROM results; INSERT INTO unsettled SELECT * FROM backup").await;
 
     until_status(&ledger, &attempt("a"), Status::InDoubt).await;
     assert_eq!(Operator::open(location).await.unwrap().list().await.unwrap()[0].state, State::EdgeSilent);
 }
 
 async fn roll_back(location: &str, changes: &str) {
-    execute(location, &format!("UPDATE sessions SET sequence = 0; {changes}")).await;
+    execute(location, &format!("UPDATE runs SET sequence = 0; {changes}")).await;
 }
 
 async fn execute(location: &str, sql: &str) {

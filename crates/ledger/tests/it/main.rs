@@ -49,32 +49,47 @@ macro_rules! on_new_stores {
     };
 }
 
-mod after_restores;
+/// Makes tests of each `async fn name(store: fn() -> Store)`, on stores that can be shards: in memory and on PostgreSQL.
+macro_rules! on_shards {
+    ($($name:ident),* $(,)?) => {
+        mod simulated {
+            $(#[tokio::test]
+            async fn $name() {
+                super::$name(crate::support::Store::simulated).await;
+            })*
+        }
+        mod postgres {
+            $(#[tokio::test]
+            #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+            async fn $name() {
+                super::$name(crate::support::Store::postgres).await;
+            })*
+        }
+    };
+}
+
 mod aging;
-mod confirmation;
-mod copies;
 mod counts;
 mod elections;
 mod expiry;
 mod failover;
 mod gaps;
 mod gatherer;
+mod kept;
 mod keys;
-mod leftovers;
 mod locations;
 mod losses;
 mod manual;
+mod migration;
 mod moves;
 mod old_disks;
 mod operator;
 mod postgres;
 mod power_cut;
-mod proofs;
-mod reboots;
 mod rejoining;
-mod replacements;
 mod replication;
 mod restores;
+mod scopes;
 mod second_copies;
 mod shards;
 mod sqlite;

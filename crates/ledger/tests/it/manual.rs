@@ -71,15 +71,15 @@ async fn a_postgres_ledger_is_backed_up_and_restored() {
 async fn an_edge_that_waits_for_a_restore_holds_no_table_that_it_will_drop() {
     let server = Postgres::start(&[]);
     let (edge, restore) = (open(&server.url()).await, connect(&server.url()).await);
-    let waiting = "FROM pg_locks WHERE relation = 'larkwire.sessions'::regclass AND NOT granted";
+    let waiting = "FROM pg_locks WHERE relation = 'larkwire.runs'::regclass AND NOT granted";
     let held = format!(
         "SELECT FROM pg_locks WHERE granted AND pid IN (SELECT pid {waiting})
-         AND relation IN ('larkwire.claims'::regclass, 'larkwire.settled'::regclass)"
+         AND relation IN ('larkwire.unsettled'::regclass, 'larkwire.results'::regclass)"
     );
     // PostgreSQL keeps a plan from its sixth use on, and then takes the locks from that.
     for round in 0..8 {
         pay(&edge, &attempt(&format!("paid-{round}"))).await;
-        restore.batch_execute("BEGIN; LOCK larkwire.sessions").await.unwrap();
+        restore.batch_execute("BEGIN; LOCK larkwire.runs").await.unwrap();
         let waits = format!("SELECT {waiting}");
         until("the edge waits", async || !restore.query(&waits, &[]).await.unwrap().is_empty()).await;
         assert!(restore.query(&held, &[]).await.unwrap().is_empty(), "round {round}");
@@ -106,32 +106,3 @@ async fn a_backup_that_was_copied_over_a_file_with_a_log_is_refused() {
     assert!(error.contains("damaged") || error.contains("malformed"), "{error}");
 }
 
-#[tokio::test]
-#[ignore = "needs sqlite3; run crates/ledger/cluster/test.sh"]
-async fn sqlite_shards_are_moved_with_the_keys_in_their_logs() {
-    let manual = include_str!("../../../../docs/ledger.md");
-    let section = manual.split("\n### Moving SQLite files\n").nth(1).unwrap();
-    let copy = section.lines().find(|line| line.starts_with("    ")).unwrap();
-    for moved in [&[1][..], &[0, 1]] {
-        let (stores, folders) = ([(); 2].map(|()| Store::sqlite()), [(); 2].map(|()| sqlite_file().0));
-        join_shards(&listed(&stores)).await;
-        // While it stays open, its latest keys are only in the logs, as a killed edge leaves them.
-        let edge = open(&listed(&stores)).await;
-        pay_all(&edge, &many("paid")).await;
-        let mut paths = stores.each_ref().map(Store::location);
-        for &shard in moved {
-            let folder = folders[shard].path();
-            std::fs::copy(&paths[shard], folder.join("old.db")).unwrap();
-            std::fs::copy(format!("{}-wal", paths[shard]), folder.join("old.db-wal")).unwrap();
-            assert!(Command::new("sh").args(["-ec", copy]).current_dir(folder).status().unwrap().success());
-            paths[shard] = folder.join("new.db").display().to_string();
-        }
-        edge.close().await.unwrap();
-        let location = larkwire_ledger::join_locations(paths).unwrap();
-        if moved.len() < stores.len() {
-            Operator::after_restore(&location, moved).await.unwrap();
-            accept_loss(&location).await;
-        }
-        assert_eq!(replays(&open(&location).await, &many("paid")).await, many("paid").len());
-    }
-}

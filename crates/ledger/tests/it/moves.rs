@@ -1,61 +1,67 @@
-//! What edges write while keys move between shards, and what is left of it afterwards.
+//! What edges write while keys move between shards, and what moves.
 
 use std::time::Duration;
 
-use futures_util::future::join_all;
-use larkwire_ledger::{Attempt, Growth, Key, Ledger, Options, Reclaim};
+use larkwire_ledger::{Growth, Status};
 
 use crate::support::*;
 
-#[tokio::test]
-async fn a_retry_claims_nothing_on_the_new_shard_while_the_old_one_is_silent() {
-    let stores = [Store::sqlite(), Store::sqlite()];
+on_shards!(a_retry_claims_nothing_on_the_new_shard, a_kept_address_moves_with_its_slot);
+
+async fn a_retry_claims_nothing_on_the_new_shard(store: fn() -> Store) {
+    let stores = [store(), store()];
     let (location, attempts) = (listed(&stores), many("paid"));
+    init(&stores[0].location()).await;
     pay_all(&open(&stores[0].location()).await, &attempts).await;
     join_shards(&location).await;
     // The spread fails as it copies, which leaves the slots moving.
-    let stop = "CREATE TRIGGER stop BEFORE INSERT ON settled BEGIN SELECT RAISE(ABORT, 'stop'); END";
-    stores[1].execute(stop).await.unwrap();
+    let resume = stores[1].refuse("INSERT", "results").await;
     Growth::open_joined(&location).await.unwrap().spread().await.unwrap_err();
-    let watch = "CREATE TABLE seen (id); CREATE TRIGGER watch AFTER INSERT ON claims BEGIN INSERT INTO seen VALUES (1); END";
-    stores[1].execute(watch).await.unwrap();
+    stores[1].execute(&resume).await.unwrap();
+    stores[1].refuse("INSERT", "unsettled").await;
+    assert_eq!(replays(&open(&location).await, &attempts).await, attempts.len());
+}
+
+async fn a_kept_address_moves_with_its_slot(store: fn() -> Store) {
+    let stores = [store(), store()];
+    let location = listed(&stores);
+    init(&stores[0].location()).await;
+    let alone = open(&stores[0].location()).await;
+    pay_all(&alone, &many("expired")).await;
+    stores[0].age(2 * DAY).await;
+    until("they have expired", async || stores[0].results().await == 0).await;
+    pay_all(&alone, &many("paid")).await;
+    join_shards(&location).await;
+    spread_shards(&location).await;
 
     let edge = open(&location).await;
-    let lock = rusqlite::Connection::open(stores[0].location()).unwrap();
-    lock.busy_timeout(PATIENT).unwrap();
-    lock.execute_batch("BEGIN IMMEDIATE").unwrap();
-    let release = async {
-        stores[1].upkeep().await;
-        drop(lock);
-    };
-    assert_eq!(tokio::join!(replays(&edge, &attempts), release).0, attempts.len());
-    assert_eq!(stores[1].number("SELECT count(*) FROM seen").await, 0);
+    assert!(stores[1].results().await > 0);
+    for store in &stores {
+        store.age(2 * DAY).await;
+        until("they have expired", async || store.results().await == 0).await;
+    }
+    for attempt in many("expired").iter().chain(&many("paid")) {
+        assert_eq!(refusal(&edge, attempt).await, Status::Forgotten);
+    }
 }
 
 #[tokio::test]
-async fn a_quoted_key_that_is_claimed_during_a_spread_ties_no_shards_together_for_good() {
-    let stores = [Store::sqlite(), Store::sqlite()];
-    let location = listed(&stores);
-    let quoted =
-        Attempt { key: Key::new("pay.example", None, b"\"a-key-in-quotes\"").unwrap(), ..attempt("") };
-    let alone = open(&stores[0].location()).await;
-    // The spread moves the key's slot or not. Either way it finds the claim.
-    leave_in_doubt(&alone, &quoted).await;
-    join_shards(&location).await;
-    spread_shards(&location).await;
+#[ignore = "needs PostgreSQL"]
+async fn a_spread_needs_no_new_connection_of_an_edge() {
+    let stores = [Store::postgres(), Store::postgres()];
     for store in &stores {
-        store.age(3 * DAY).await;
+        let grant = "CREATE ROLE edge LOGIN IN ROLE pg_read_all_stats; GRANT CREATE ON DATABASE postgres TO edge";
+        store.execute(grant).await.unwrap();
     }
-
-    let edge =
-        Ledger::open(&location, Options { timeout: Duration::from_secs(5), ..options() }).await.unwrap();
-    let (attempts, request) = (many("new"), payment());
-    pay_all(&edge, &attempts).await;
-    let lock = rusqlite::Connection::open(stores[1].location()).unwrap();
-    lock.busy_timeout(PATIENT).unwrap();
-    let on_first = attempts.len() - stores[1].number("SELECT count(*) FROM settled").await as usize;
-    lock.execute_batch("BEGIN IMMEDIATE").unwrap();
-    let retries =
-        join_all(attempts.iter().map(|attempt| edge.claim(attempt, &request, Reclaim::Never))).await;
-    assert_eq!(retries.iter().filter(|retry| retry.is_ok()).count(), on_first);
+    let as_edge = listed(&stores).replace("//postgres@", "//edge@");
+    init(as_edge.lines().next().unwrap()).await;
+    join_shards(&as_edge).await;
+    let options = larkwire_ledger::Options { timeout: Duration::from_secs(10), ..options() };
+    let edge = open_with(&as_edge, options).await;
+    for store in &stores {
+        store.execute("ALTER ROLE edge CONNECTION LIMIT 0").await.unwrap();
+    }
+    spread_shards(&listed(&stores)).await;
+    pay_all(&edge, &many("new")).await;
+    assert!(stores[1].results().await > 0);
 }

@@ -13,7 +13,7 @@ use tokio::process::{Child, Command};
 use crate::support::*;
 
 on_both_stores![
-    a_paused_edge_is_not_gone_but_a_killed_one_is,
+    a_silent_edges_claim_is_freed_only_if_that_edge_is_named_as_dead,
     an_edge_that_wakes_cannot_overwrite_an_operators_answer,
     an_edge_that_wakes_cannot_overwrite_a_takeover,
     a_running_claim_cannot_be_settled,
@@ -23,9 +23,9 @@ on_both_stores![
     an_operator_creates_no_ledger,
 ];
 
-const DID_NOT_RUN: Resolution = Resolution::DidNotRun { destroyed_machine: None };
+const DID_NOT_RUN: Resolution = Resolution::DidNotRun { dead_edge: None };
 
-async fn a_paused_edge_is_not_gone_but_a_killed_one_is(location: &str) {
+async fn a_silent_edges_claim_is_freed_only_if_that_edge_is_named_as_dead(location: &str) {
     let mut edge = PausedEdge::with_claim(location).await;
     let (ledger, mut operator) = (open(location).await, Operator::open(location).await.unwrap());
     until_status(&ledger, &attempt("a"), Status::InDoubt).await;
@@ -33,26 +33,28 @@ async fn a_paused_edge_is_not_gone_but_a_killed_one_is(location: &str) {
 
     let claim = only_claim(&mut operator).await;
     assert_eq!(claim.state, State::EdgeSilent);
-    let alive = Err(ResolveError::EdgeAlive(edge.0.id().unwrap()));
-    assert_eq!(operator.resolve(&claim, DID_NOT_RUN).await, alive);
-    let mistaken = Resolution::DidNotRun { destroyed_machine: Some(claim.claimant.machine.clone()) };
-    assert_eq!(operator.resolve(&claim, mistaken).await, alive);
+    assert_eq!(claim.claimant.pid, edge.0.id().unwrap());
+    let no_proof = Err(ResolveError::NoProof(claim.claimant.clone()));
+    assert_eq!(operator.resolve(&claim, DID_NOT_RUN).await, no_proof);
 
+    // Its exit changes nothing, since it may have had a twin.
     edge.0.kill().await.unwrap();
     let claim = only_claim(&mut operator).await;
-    assert_eq!(claim.state, State::EdgeGone);
-    operator.resolve(&claim, DID_NOT_RUN).await.unwrap();
+    let naming = |id| Resolution::DidNotRun { dead_edge: Some(id) };
+    assert_eq!(operator.resolve(&claim, DID_NOT_RUN).await, no_proof);
+    assert_eq!(operator.resolve(&claim, naming(claim.claimant.id() ^ 1)).await, no_proof);
+    operator.resolve(&claim, naming(claim.claimant.id())).await.unwrap();
     pay(&ledger, &attempt("a")).await;
 }
 
-/// A clone of a machine sees this: its kernel knows no such process, but the edge's heartbeats go on.
+/// A snapshot of a running edge gives this: one process has exited, but the edge's heartbeats go on.
 #[tokio::test]
-async fn an_edge_that_is_still_heard_from_is_not_gone_whatever_this_kernel_says() {
+async fn an_edge_that_is_still_heard_from_is_not_dead_whatever_an_operator_says() {
     let folder = tempfile::tempdir().unwrap();
     let location = folder.path().join("ledger.db").display().to_string();
     PausedEdge::with_claim(&location).await.0.kill().await.unwrap();
     let set_heard = |offset: i64| {
-        let sql = "UPDATE sessions SET heard = (SELECT now FROM ledger) + ?";
+        let sql = "UPDATE runs SET heard = (SELECT now FROM ledger) + ?";
         assert!(rusqlite::Connection::open(&location).unwrap().execute(sql, [offset]).unwrap() > 0);
     };
     // Every heartbeat of the next hour.
@@ -60,10 +62,11 @@ async fn an_edge_that_is_still_heard_from_is_not_gone_whatever_this_kernel_says(
     let mut operator = Operator::open(&location).await.unwrap();
     let claim = only_claim(&mut operator).await;
     assert_eq!(claim.state, State::Running);
-    assert_eq!(operator.resolve(&claim, DID_NOT_RUN).await, Err(ResolveError::Running));
+    let named = Resolution::DidNotRun { dead_edge: Some(claim.claimant.id()) };
+    assert_eq!(operator.resolve(&claim, named).await, Err(ResolveError::Running));
 
-    set_heard(0);
-    assert_eq!(only_claim(&mut operator).await.state, State::EdgeGone);
+    set_heard(-7000);
+    assert_eq!(only_claim(&mut operator).await.state, State::EdgeSilent);
 }
 
 async fn an_edge_that_wakes_cannot_overwrite_an_operators_answer(location: &str) {
@@ -148,7 +151,7 @@ async fn after_a_change_of_identity_only_known_keys_are_answered(location: &str)
     assert_eq!(refusal(&ledger, &forgotten).await, Status::WrongLedger);
     assert_eq!(refusal(&ledger, &attempt("forgotten")).await, Status::MayBeLost);
     assert_eq!(refusal(&ledger, &known).await, paid());
-    assert_eq!(ledger.stamp().unwrap().ledger, new.ledger);
+    assert_eq!(ledger.identity(), Some(new.ledger));
     pay(&ledger, &stamped("fresh", &ledger)).await;
 
     Operator::open(location).await.unwrap().accept_loss().await.unwrap();
@@ -157,7 +160,9 @@ async fn after_a_change_of_identity_only_known_keys_are_answered(location: &str)
 }
 
 async fn an_operator_creates_no_ledger(location: &str) {
-    assert!(matches!(Operator::open(location).await, Err(Error::Unusable(_))));
+    for _ in 0..2 {
+        assert!(Operator::open(location).await.is_err());
+    }
 }
 
 async fn only_claim(operator: &mut Operator) -> Unsettled {
@@ -177,7 +182,7 @@ impl PausedEdge {
             Self::act(&location).await;
         }
         // A SQLite test starts no server of its own, so it can stand in for either store.
-        let test = "operator::sqlite::a_paused_edge_is_not_gone_but_a_killed_one_is";
+        let test = "operator::sqlite::a_silent_edges_claim_is_freed_only_if_that_edge_is_named_as_dead";
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args([test, "--exact", "--nocapture"]).env(Self::VARIABLE, location).kill_on_drop(true);
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();

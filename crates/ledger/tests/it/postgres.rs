@@ -5,7 +5,7 @@ use std::time::Duration;
 use larkwire_ledger::{Error, Ledger, Options, Reclaim, Status};
 use rcgen::generate_simple_self_signed;
 
-use crate::sqlite::{assert_holds_the_dumped_keys, assert_unusable};
+use crate::sqlite::assert_unusable;
 use crate::support::*;
 
 fn impatient() -> Options {
@@ -67,6 +67,7 @@ async fn an_edge_starts_without_the_store_and_a_response_outlasts_an_outage() {
     let ledger = Ledger::open(&server.url(), impatient()).await.unwrap();
     assert!(!ledger.is_available() && ledger.stamp().is_none());
     server.run(&[]);
+    init(&server.url()).await;
     until("the store answers", async || ledger.is_available()).await;
 
     let claim = claim(&ledger, &attempt("a")).await;
@@ -92,7 +93,7 @@ async fn nothing_is_written_or_read_on_the_strength_of_a_cancelled_wait_for_the_
 
     assert!(claim.complete(&receipt("paid")).await.is_err());
     let admin = server.admin().await;
-    let visible = async || admin.query("SELECT FROM larkwire.settled", &[]).await.unwrap().len() == 1;
+    let visible = async || admin.query("SELECT FROM larkwire.results", &[]).await.unwrap().len() == 1;
     until("the response is committed locally", visible).await;
     until("the cause is named", async || {
         reader.status(&attempt("a")).await.unwrap_err().to_string().contains("may not be replicated")
@@ -104,6 +105,7 @@ async fn nothing_is_written_or_read_on_the_strength_of_a_cancelled_wait_for_the_
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn nothing_is_confirmed_until_the_checkpointer_has_read_that_commits_must_wait() {
     let server = Postgres::start(&[]);
+    init(&server.url()).await;
     let admin = server.admin().await;
     let pause = pause_checkpointer(&admin).await;
     server.reload("synchronous_standby_names = 'absent'").await;
@@ -119,14 +121,16 @@ async fn nothing_is_confirmed_until_the_checkpointer_has_read_that_commits_must_
 
     drop(pause);
     let waiting =
-        "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE '%larkwire.lost_at()%'";
+        "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE '%larkwire.apply_batches(%'";
     until("a batch is sent, and waits", async || !admin.query(waiting, &[]).await.unwrap().is_empty()).await;
 }
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn settings_that_can_lose_a_commit_are_refused() {
-    let server = Postgres::create();
+    let server = Postgres::start(&[]);
+    init(&server.url()).await;
+    server.crash();
     for (settings, cause) in [
         (&["fsync=off"][..], "fsync"),
         (&["full_page_writes=off"], "full_page_writes"),
@@ -162,7 +166,7 @@ async fn settings_that_can_lose_a_commit_are_refused() {
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn a_restored_or_wiped_store_runs_no_payment_again() {
     let server = Postgres::start(&[]);
-    let ledger = open(&server.url()).await;
+    let ledger = open_with(&server.url(), Options { timeout: Duration::from_secs(10), ..options() }).await;
     let kept = stamped("kept", &ledger);
     pay(&ledger, &kept).await;
     server.call("pg_basebackup", &["-d", &server.url(), "-D", "backup", "--checkpoint=fast", "--no-sync"]);
@@ -180,15 +184,11 @@ async fn a_restored_or_wiped_store_runs_no_payment_again() {
     let admin = server.admin().await;
     let wipe = async || admin.batch_execute("DROP SCHEMA larkwire CASCADE").await.is_ok();
     until("the wipe gets its locks", wipe).await;
+    let refuses = async || ledger.flush().await.is_err_and(|error| error.to_string().contains("ledger init"));
+    until("the edge has made no ledger of its own", refuses).await;
+    init(&server.url()).await;
+    until("the edge has found the new one", async || ledger.flush().await.is_ok()).await;
     assert_eq!(refusal(&ledger, &wiped).await, Status::WrongLedger);
-}
-
-#[tokio::test]
-#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-async fn a_ledger_stored_in_format_1_still_answers() {
-    let server = Postgres::start(&[]);
-    server.admin().await.batch_execute(include_str!("format-1-postgres.sql")).await.unwrap();
-    assert_holds_the_dumped_keys(&server.url()).await;
 }
 
 #[tokio::test]
@@ -196,8 +196,8 @@ async fn a_ledger_stored_in_format_1_still_answers() {
 async fn a_later_format_a_wrong_login_and_a_missing_database_are_named() {
     let server = Postgres::start(&[]);
     let _ledger = open(&server.url()).await;
-    server.admin().await.batch_execute("UPDATE larkwire.ledger SET format = 2").await.unwrap();
-    assert_unusable(&server.url(), "format 2").await;
+    server.admin().await.batch_execute("UPDATE larkwire.ledger SET format = 3").await.unwrap();
+    assert_unusable(&server.url(), "format 3").await;
     assert_unusable(&server.url().replace("//postgres@", "//nobody@"), "nobody").await;
     assert_unusable(&format!("{}_typo", server.url()), "postgres_typo").await;
     let roots = server.write("roots.crt", &generate_simple_self_signed([]).unwrap().cert.pem());

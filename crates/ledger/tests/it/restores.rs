@@ -8,21 +8,21 @@ use larkwire_ledger::{Decision, Error, Growth, Ledger, Options, Reclaim, Status}
 
 use crate::support::*;
 
-on_new_stores!(
+on_shards!(
     a_store_that_was_replaced_takes_no_payment,
-    a_restored_first_shard_shuts_out_programs_that_know_of_no_map_again,
     a_restored_shard_does_not_pass_for_an_empty_replacement,
     an_identity_changes_only_with_every_shard_listed,
     an_edge_that_was_shut_out_for_its_short_list_stays_out_after_a_restore,
     a_backup_from_before_the_join_comes_back_only_with_its_loss,
-    edges_pass_on_a_map_that_a_stopped_spread_left_on_one_shard,
+    a_spread_that_stops_between_two_shards_closes_no_slot,
     a_shard_that_comes_back_empty_stops_only_its_own_keys,
-    the_map_follows_every_change_of_identity,
+    an_edge_learns_a_restored_shards_identity_from_the_others,
     joining_leaves_the_edges_of_a_quiet_ledger_paying,
 );
 
 /// A ledger that has been in use, with more shards joined and no slot moved yet.
 async fn joined(stores: &[Store]) -> String {
+    init(&stores[0].location()).await;
     pay(&open(&stores[0].location()).await, &attempt("first")).await;
     join_shards(&listed(stores)).await;
     listed(stores)
@@ -31,7 +31,7 @@ async fn joined(stores: &[Store]) -> String {
 async fn a_store_that_was_replaced_takes_no_payment(store: fn() -> Store) {
     let [first, old, new] = [store(), store(), store()];
     let (old_list, new_list, attempts) = (listed([&first, &old]), listed([&first, &new]), many("paid"));
-    join_shards(&old_list).await;
+    init(&old_list).await;
     Growth::open(&new_list).await.unwrap().join(Some(1)).await.unwrap();
     accept_loss(&new_list).await;
     pay_all(&open(&new_list).await, &attempts).await;
@@ -45,29 +45,17 @@ async fn a_store_that_was_replaced_takes_no_payment(store: fn() -> Store) {
             other => panic!("{other:?}"),
         }
     }
-    assert_eq!(refused, new.number("SELECT count(*) FROM settled").await);
+    assert_eq!(refused, new.number("SELECT count(*) FROM results").await);
     assert_eq!(outdated.shards_available(), [true, false]);
     assert!(Operator::open(&old_list).await.is_err());
     assert!(Growth::open(&old_list).await.unwrap().join(None).await.is_err());
-}
-
-async fn a_restored_first_shard_shuts_out_programs_that_know_of_no_map_again(store: fn() -> Store) {
-    let stores = [store(), store()];
-    let location = joined(&stores).await;
-    stores[0].back_up();
-    spread_shards(&location).await;
-    stores[0].restore();
-    let heartbeat = async |id| stores[0].execute(&format!("INSERT INTO sessions VALUES ({id}, 1, 0)")).await;
-    heartbeat(1).await.unwrap();
-    Operator::open(&location).await.unwrap().change_identity_of(0).await.unwrap();
-    assert!(heartbeat(2).await.unwrap_err().contains("upgrade"));
 }
 
 async fn a_restored_shard_does_not_pass_for_an_empty_replacement(store: fn() -> Store) {
     for earlier in [many("kept"), vec![]] {
         let stores = [store(), store()];
         let (location, attempts) = (listed(&stores), many("lost"));
-        join_shards(&location).await;
+        init(&location).await;
         pay_all(&open(&location).await, &earlier).await;
         stores[1].back_up();
         pay_all(&open(&location).await, &attempts).await;
@@ -109,6 +97,7 @@ async fn an_edge_that_was_shut_out_for_its_short_list_stays_out_after_a_restore(
 
 async fn a_backup_from_before_the_join_comes_back_only_with_its_loss(store: fn() -> Store) {
     let (stores, attempts) = ([store(), store()], many("lost"));
+    init(&stores[0].location()).await;
     pay(&open(&stores[0].location()).await, &attempt("first")).await;
     stores[0].back_up();
     let location = listed(&stores);
@@ -117,50 +106,36 @@ async fn a_backup_from_before_the_join_comes_back_only_with_its_loss(store: fn()
     pay_all(&open(&location).await, &attempts).await;
     stores[0].restore();
 
-    let error = Growth::open(&location).await.unwrap().join(None).await.unwrap_err();
-    assert!(error.to_string().contains("identity --change --shard 0"), "{error}");
-    assert!(Operator::open(&stores[0].location()).await.unwrap().change_identity_of(0).await.is_err());
     Operator::after_restore(&location, &[0]).await.unwrap();
     let edge = open(&location).await;
     assert!((1..attempts.len()).contains(&replays(&edge, &attempts).await));
     assert_eq!(refusal(&edge, &attempt("first")).await, paid());
 }
 
-async fn edges_pass_on_a_map_that_a_stopped_spread_left_on_one_shard(store: fn() -> Store) {
+async fn a_spread_that_stops_between_two_shards_closes_no_slot(store: fn() -> Store) {
     let stores = [store(), store(), store()];
     let location = listed(&stores);
-    join_shards(&listed(&stores[..2])).await;
+    init(&listed(&stores[..2])).await;
     pay(&open(&listed(&stores[..2])).await, &attempt("first")).await;
     join_shards(&location).await;
     // The spread fails at its write to the second shard.
-    let [stop, resume] = match stores[1] {
-        Store::Sqlite(..) => [
-            "CREATE TRIGGER stop BEFORE INSERT ON shard BEGIN SELECT RAISE(ABORT, 'stop'); END",
-            "DROP TRIGGER stop",
-        ],
-        Store::Postgres(_) => [
-            "ALTER TABLE shard ADD CONSTRAINT stop CHECK (false) NOT VALID",
-            "ALTER TABLE shard DROP CONSTRAINT stop",
-        ],
-    };
-    stores[1].execute(stop).await.unwrap();
+    let resume = stores[1].refuse("UPDATE", "charter").await;
     Growth::open_joined(&location).await.unwrap().spread().await.unwrap_err();
     let edge = open(&location).await;
-    let count_open =
-        || edge.open_slots().map_or(0, |is_open| (0..1024).filter(|&slot| is_open(slot)).count());
-    until("clients are steered round the slots that wait", async || (800..900).contains(&count_open())).await;
-
-    stores[1].execute(resume).await.unwrap();
-    until("every slot is open", async || count_open() == 1024).await;
+    assert!((0..1024).all(edge.open_slots().unwrap()));
     pay_all(&edge, &many("new")).await;
+    stores[1].execute(&resume).await.unwrap();
+    spread_shards(&location).await;
+    assert_eq!(replays(&edge, &many("new")).await, many("new").len());
 }
 
 async fn a_shard_that_comes_back_empty_stops_only_its_own_keys(store: fn() -> Store) {
     let stores = [store(), store()];
     let (location, attempts) = (listed(&stores), many("paid"));
-    Growth::open(&location).await.unwrap();
+    // It makes the tables, and no ledger.
+    Growth::open(&location).await.err().unwrap();
     stores[1].back_up();
-    join_shards(&location).await;
+    init(&location).await;
     let edge = open(&location).await;
     pay_all(&edge, &attempts).await;
     stores[1].restore();
@@ -170,16 +145,16 @@ async fn a_shard_that_comes_back_empty_stops_only_its_own_keys(store: fn() -> St
         |status: &Result<_, Error>| status.as_ref().is_err_and(|it| it.to_string().contains("not joined"));
     until("it is found empty", async || statuses().await.iter().any(names_the_cause)).await;
     let answered = Vec::from_iter(statuses().await.into_iter().flatten());
-    assert_eq!(answered, vec![paid(); stores[0].number("SELECT count(*) FROM settled").await as usize]);
+    assert_eq!(answered, vec![paid(); stores[0].number("SELECT count(*) FROM results").await as usize]);
 
     Growth::open(&location).await.unwrap().join(Some(1)).await.unwrap();
     until("it is replaced", async || statuses().await.contains(&Ok(Status::MayBeLost))).await;
 }
 
-async fn the_map_follows_every_change_of_identity(store: fn() -> Store) {
+async fn an_edge_learns_a_restored_shards_identity_from_the_others(store: fn() -> Store) {
     let stores = [store(), store()];
     let location = listed(&stores);
-    join_shards(&location).await;
+    init(&location).await;
     // The second shard is out of reach, as nothing listens on that port.
     let partial = format!("{}\npostgres://postgres@127.0.0.1:1/postgres", stores[0].location());
     let identity_in_an_outage = async || {
@@ -188,17 +163,11 @@ async fn the_map_follows_every_change_of_identity(store: fn() -> Store) {
     };
     let changed = Operator::open(&location).await.unwrap().change_identity_of(1).await.unwrap();
     assert_eq!(identity_in_an_outage().await, Some(changed.ledger));
-
-    // This is what an edge does when it finds its own last commit missing.
-    let edge = open(&location).await;
-    stores[1].execute("UPDATE ledger SET identity = 7").await.unwrap();
-    let identity = Operator::open(&location).await.unwrap().stamp().await.unwrap().ledger;
-    let is_known = async || edge.stamp().is_some() && identity_in_an_outage().await == Some(identity);
-    until("the first shard knows of it", is_known).await;
 }
 
 async fn joining_leaves_the_edges_of_a_quiet_ledger_paying(store: fn() -> Store) {
     let stores = [store(), store()];
+    init(&stores[0].location()).await;
     let edge = open(&stores[0].location()).await;
     join_shards(&listed(&stores)).await;
     pay_all(&edge, &many("new")).await;
@@ -213,12 +182,12 @@ async fn a_ledger_that_pg_restore_has_not_finished_is_not_used() {
     server.call("pg_dump", &["-Fc", "-f", "backup", &url]);
     pay_all(&edge, &attempts).await;
 
-    // The state in which pg_restore has made all but the triggers. The edge's connection outlasts it.
-    let steps = "pg_restore -l backup > all && grep TRIGGER all > last && grep -v TRIGGER all > first";
+    // The state in which pg_restore has made all but the last keys. The edge's connection outlasts it.
+    let steps = "pg_restore -l backup > all && grep 'CONSTRAINT.*unsettled' all > last && grep -vxFf last all > first";
     server.call("sh", &["-c", steps]);
     let sql = "pg_restore -f - -L first backup > first.sql";
     server.call("sh", &["-c", sql]);
-    let drop = "LOCK larkwire.sessions; DROP SCHEMA larkwire CASCADE";
+    let drop = "LOCK larkwire.runs; DROP SCHEMA larkwire CASCADE";
     server.call("psql", &["-1", "-v", "ON_ERROR_STOP=1", "-c", drop, "-f", "first.sql", &url]);
     for _ in 0..2 {
         let statuses = join_all(attempts.iter().map(|attempt| edge.status(attempt))).await;

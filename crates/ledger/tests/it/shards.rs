@@ -8,39 +8,21 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use larkwire_ledger::operator::{Operator, Resolution};
 use larkwire_ledger::{Attempt, Decision, Error, Growth, Ledger, Options, Origin, Reclaim, Share, Status};
+use larkwire_ledger::simulation::Simulated;
 use parking_lot::Mutex;
 
 use crate::support::*;
 
-/// Makes tests of each `async fn name(stores: &[String; 4])`, on SQLite and on PostgreSQL.
-macro_rules! on_four_stores {
-    ($($name:ident),* $(,)?) => {
-        mod sqlite {
-            $(#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
-            async fn $name() {
-                let files = [(); 4].map(|()| crate::support::sqlite_file());
-                super::$name(&files.each_ref().map(|file| file.1.clone())).await;
-            })*
-        }
-        mod postgres {
-            $(#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
-            #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
-            async fn $name() {
-                let servers = [(); 4].map(|()| crate::support::Postgres::start(&[]));
-                super::$name(&servers.each_ref().map(crate::support::Postgres::url)).await;
-            })*
-        }
-    };
-}
-
-on_four_stores!(
-    edges_that_start_together_on_empty_stores_make_one_ledger,
+on_shards!(
+    edges_wait_for_init_and_then_share_one_ledger,
     a_ledger_grows_under_load_and_grants_no_key_twice,
     an_edge_with_a_wrong_list_of_shards_claims_nothing,
     a_doubt_keeps_its_slot_looking_back_until_it_is_settled,
-    a_program_that_knows_of_no_map_is_shut_out_before_any_slot_moves,
     a_loss_on_one_shard_voids_old_stamps_and_stops_only_its_own_unstamped_keys,
     a_key_that_expired_before_its_slot_moved_is_not_taken_for_new,
+    an_edge_does_not_shard_a_ledger_that_is_in_use,
+    a_join_creates_no_ledger_and_takes_no_other_ledgers_store,
+    the_keys_of_every_shard_and_state_are_held,
 );
 
 /// Enough for every shard to get some.
@@ -64,36 +46,23 @@ async fn spread(stores: &[String]) -> Vec<Share> {
     growth.shares()
 }
 
-/// Runs SQL as a program would that knows nothing of shards, and returns the number that it selects.
-async fn raw(store: &str, sqlite: &str, postgres: &str) -> Result<i64, String> {
-    if store.starts_with("postgres") {
-        let rows = connect(store).await.query(postgres, &[]).await.map_err(|error| format!("{error:?}"))?;
-        return Ok(rows[0].get(0));
-    }
-    let file = rusqlite::Connection::open(store).unwrap();
-    file.query_row(sqlite, [], |row| row.get(0)).map_err(|error| error.to_string())
-}
-
-async fn settled_on(store: &str) -> usize {
-    raw(store, "SELECT count(*) FROM settled", "SELECT count(*) FROM larkwire.settled").await.unwrap()
-        as usize
-}
-
-async fn edges_that_start_together_on_empty_stores_make_one_ledger(stores: &[String; 4]) {
+async fn edges_wait_for_init_and_then_share_one_ledger(store: fn() -> Store) {
+    let servers = [(); 4].map(|()| store());
+    let stores = &servers.each_ref().map(Store::location);
     let location = list(&stores[..3]);
-    let edges = join_all((0..3).map(|_| open(&location))).await;
-    // This waits for the first edge to finish.
-    until("the slots are spread", async || {
-        let growth = Growth::open_joined(&location).await;
-        growth.is_ok_and(|growth| growth.shares().iter().all(|share| share.slots > 340 && share.moving == 0))
-    })
-    .await;
+    let edges = join_all((0..3).map(async |_| Ledger::open(&location, options()).await.unwrap())).await;
+    assert!(edges.iter().all(|edge| !edge.is_available() && edge.stamp().is_none()));
+    assert!(Operator::open(&location).await.is_err());
+    assert_eq!(larkwire_ledger::init(&location, &[]).await, Ok(true));
+    assert_eq!(larkwire_ledger::init(&location, &[]).await, Ok(false));
+    let shares = Growth::open_joined(&location).await.unwrap().shares();
+    assert!(shares.iter().all(|share| share.slots > 340 && share.moving == 0));
     for n in 0..KEYS {
         until("a stamp", async || edges[n % 3].stamp().is_some()).await;
         pay(&edges[(n + 1) % 3], &stamped(&format!("key-{n}"), &edges[n % 3])).await;
         assert_eq!(refusal(&edges[(n + 2) % 3], &numbered(n)).await, paid());
     }
-    let counts = join_all(stores[..3].iter().map(|store| settled_on(store))).await;
+    let counts = join_all(servers[..3].iter().map(Store::results)).await;
     assert!(counts.iter().sum::<usize>() == KEYS && !counts.contains(&0), "{counts:?}");
 }
 
@@ -138,7 +107,10 @@ impl Load {
     }
 }
 
-async fn a_ledger_grows_under_load_and_grants_no_key_twice(stores: &[String; 4]) {
+async fn a_ledger_grows_under_load_and_grants_no_key_twice(store: fn() -> Store) {
+    let servers = [(); 4].map(|()| store());
+    let stores = &servers.each_ref().map(Store::location);
+    init(&stores[0]).await;
     let (load, first) = (Arc::new(Load::default()), open(&stores[0]).await);
     let stamp = first.stamp();
     let mut workers = load.add(&first, stamp);
@@ -166,14 +138,16 @@ async fn a_ledger_grows_under_load_and_grants_no_key_twice(stores: &[String; 4])
     assert!(matches!(first.status(&numbered(0)).await, Err(Error::Unusable(_))));
 }
 
-async fn an_edge_with_a_wrong_list_of_shards_claims_nothing(stores: &[String; 4]) {
-    let others = [(); 2].map(|()| sqlite_file());
-    join(&[others[0].1.clone(), others[1].1.clone()]).await;
-    join(&stores[..3]).await;
+async fn an_edge_with_a_wrong_list_of_shards_claims_nothing(store: fn() -> Store) {
+    let servers = [(); 4].map(|()| store());
+    let stores = &servers.each_ref().map(Store::location);
+    let other = Simulated::new(2);
+    init(&other.location()).await;
+    init(&list(&stores[..3])).await;
     pay(&open(&list(&stores[..3])).await, &attempt("a")).await;
     let [a, b, c, empty] = stores.each_ref().map(String::as_str);
-    let lists: [&[&str]; 7] =
-        [&[a], &[b], &[a, b], &[a, c, b], &[a, b, b], &[a, &others[1].1, c], &[a, b, c, empty]];
+    let lists: [&[&str]; 6] =
+        [&[a], &[b], &[a, b], &[a, c, b], &[a, b, b], &[a, &other.location_of([1]), c]];
     for wrong in lists {
         let options = Options { timeout: Duration::from_secs(2), ..options() };
         if let Ok(edge) = Ledger::open(&wrong.join("\n"), options).await {
@@ -184,6 +158,11 @@ async fn an_edge_with_a_wrong_list_of_shards_claims_nothing(stores: &[String; 4]
         }
         assert!(Operator::open(&wrong.join("\n")).await.is_err(), "{wrong:?}");
     }
+
+    // A join that is cut short leaves tables, and no shard.
+    Growth::open(&list(stores)).await.unwrap();
+    assert!(!Ledger::open(&list(stores), options()).await.unwrap().is_available());
+    assert!(Operator::open(&list(stores)).await.is_err());
 
     // An empty store looks like a shard that has lost its disk. It takes no key, and the others take only their own.
     let whole = open(&list(&stores[..3])).await;
@@ -213,7 +192,10 @@ async fn an_edge_with_a_wrong_list_of_shards_claims_nothing(stores: &[String; 4]
     pay(&edge, &stamped("b", &edge)).await;
 }
 
-async fn a_doubt_keeps_its_slot_looking_back_until_it_is_settled(stores: &[String; 4]) {
+async fn a_doubt_keeps_its_slot_looking_back_until_it_is_settled(store: fn() -> Store) {
+    let servers = [(); 4].map(|()| store());
+    let stores = &servers.each_ref().map(Store::location);
+    init(&stores[0]).await;
     let alone = open(&stores[0]).await;
     let quoted = |n| {
         let key =
@@ -251,39 +233,10 @@ async fn a_doubt_keeps_its_slot_looking_back_until_it_is_settled(stores: &[Strin
     }
 }
 
-async fn a_program_that_knows_of_no_map_is_shut_out_before_any_slot_moves(stores: &[String; 4]) {
-    let heartbeat = async |store: &str| {
-        let postgres = format!(
-            "SELECT count(*) FROM larkwire.apply({}, 1, 0, 1, false, '{{}}', '{{}}', '{{}}', '{{}}')",
-            rand::random::<u32>()
-        );
-        raw(store, "REPLACE INTO sessions VALUES (1, 1, 0) RETURNING 1", &postgres).await
-    };
-    let claim_in_sql = async || {
-        let postgres = "INSERT INTO larkwire.claims SELECT gen_random_uuid(), 1, 1, false, '' WHERE false";
-        let sqlite = "WITH rows AS (SELECT 1 WHERE 0) INSERT INTO claims SELECT x'00', 1, 1, 0, x'' FROM rows RETURNING 1";
-        raw(&stores[0], sqlite, &format!("WITH rows AS ({postgres}) SELECT 1::bigint"))
-            .await
-            .is_err_and(|error| error.contains("upgrade"))
-    };
-    let edge = open(&stores[0]).await;
-    let running = claim(&edge, &attempt("running")).await;
-    join(&stores[..2]).await;
-    assert!(heartbeat(&stores[0]).await.is_ok() && !claim_in_sql().await);
-    assert!(heartbeat(&stores[1]).await.unwrap_err().contains("upgrade"));
-
-    let two = stores[..2].to_vec();
-    let spreading = tokio::spawn(async move { spread(&two).await });
-    until("new claims are refused", claim_in_sql).await;
-    // It may still settle what it holds.
-    assert!(heartbeat(&stores[0]).await.is_ok() && !spreading.is_finished());
-    running.complete(&receipt("paid")).await.unwrap();
-    spreading.await.unwrap();
-    assert!(heartbeat(&stores[0]).await.unwrap_err().contains("upgrade"));
-}
-
-async fn a_loss_on_one_shard_voids_old_stamps_and_stops_only_its_own_unstamped_keys(stores: &[String; 4]) {
-    join(&stores[..3]).await;
+async fn a_loss_on_one_shard_voids_old_stamps_and_stops_only_its_own_unstamped_keys(store: fn() -> Store) {
+    let servers = [(); 4].map(|()| store());
+    let stores = &servers.each_ref().map(Store::location);
+    init(&list(&stores[..3])).await;
     let edge = open(&list(&stores[..3])).await;
     let stamp = edge.stamp();
     let new = Operator::open(&list(&stores[..3])).await.unwrap().change_identity_of(1).await.unwrap();
@@ -297,19 +250,22 @@ async fn a_loss_on_one_shard_voids_old_stamps_and_stops_only_its_own_unstamped_k
     }
     assert_eq!(
         unstamped.iter().filter(|status| **status == Status::MayBeLost).count(),
-        settled_on(&stores[1]).await
+        servers[1].results().await
     );
     assert!(unstamped.contains(&Status::Absent));
 }
 
-async fn a_key_that_expired_before_its_slot_moved_is_not_taken_for_new(stores: &[String; 4]) {
+async fn a_key_that_expired_before_its_slot_moved_is_not_taken_for_new(store: fn() -> Store) {
+    let servers = [(); 4].map(|()| store());
+    let stores = &servers.each_ref().map(Store::location);
+    init(&stores[0]).await;
     let first = open(&stores[0]).await;
     let stamp = first.stamp();
     join_all((0..KEYS).map(async |n| pay(&first, &Attempt { stamp, ..numbered(n) }).await)).await;
     first.close().await.unwrap();
     let brief = open_with(&stores[0], Options { retention: Duration::from_secs(1), ..options() }).await;
     shorten_retention(&stores[0]).await;
-    until("the keys have expired", async || settled_on(&stores[0]).await == 0).await;
+    until("the keys have expired", async || servers[0].results().await == 0).await;
     drop(brief);
     // The new shards have expired nothing, and with the longer retention they will not for a day.
     join(&stores[..3]).await;
@@ -320,16 +276,14 @@ async fn a_key_that_expired_before_its_slot_moved_is_not_taken_for_new(stores: &
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_edge_that_starts_while_a_shard_is_down_pays_on_the_others_under_a_stamp_that_lasts() {
-    let files = [(); 3].map(|()| sqlite_file());
-    let stores = files.each_ref().map(|file| file.1.clone());
-    join(&stores).await;
-    let before = open(&list(&stores)).await.stamp().unwrap();
-    let lock = rusqlite::Connection::open(&stores[0]).unwrap();
-    lock.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let stores = Simulated::new(3);
+    init(&stores.location()).await;
+    let before = open(&stores.location()).await.stamp().unwrap();
+    let lock = stores.stall(0).await;
 
-    let edge = Ledger::open(&list(&stores), Options::default()).await.unwrap();
+    let edge = Ledger::open(&stores.location(), Options::default()).await.unwrap();
     let only_others_are_open =
         async || edge.open_slots().is_some_and(|open| !open(0) && open(512) && open(1023));
     until("the other shards are reached", only_others_are_open).await;
@@ -352,25 +306,11 @@ async fn an_edge_that_starts_while_a_shard_is_down_pays_on_the_others_under_a_st
 }
 
 #[tokio::test]
-async fn an_edge_does_not_shard_a_ledger_that_is_in_use() {
-    let files = [(); 2].map(|()| sqlite_file());
-    let [used, empty] = files.each_ref().map(|file| file.1.clone());
-    let alone = open(&used).await;
-    pay(&alone, &attempt("a")).await;
-    for wrong in [list(&[used.clone(), empty.clone()]), list(&[empty, used])] {
-        let edge =
-            Ledger::open(&wrong, Options { timeout: Duration::from_secs(2), ..options() }).await.unwrap();
-        assert!(edge.claim(&attempt("a"), &payment(), Reclaim::Never).await.is_err());
-    }
-    pay(&alone, &attempt("b")).await;
-}
-
-#[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn new_keys_are_drawn_from_shards_that_are_led_from_other_zones_while_one_of_those_works() {
     let servers = ["larkwire.zone=a", "larkwire.zone=b", "port=15432"].map(|zone| Postgres::start(&[zone]));
     let stores = servers.each_ref().map(Postgres::url);
-    join(&stores).await;
+    init(&list(&stores)).await;
     let anywhere = open(&list(&stores)).await;
     let edge = anywhere.clone().in_zone(Some("a"));
     let prefers = async |edge: &Ledger, shards: [bool; 3]| {
@@ -394,17 +334,49 @@ async fn new_keys_are_drawn_from_shards_that_are_led_from_other_zones_while_one_
     prefers(&edge, [true, true, false]).await;
 }
 
-#[tokio::test]
-async fn a_ledger_that_is_listed_before_another_ledgers_shards_runs_none_of_its_keys_again() {
-    let [own, mistyped, second, third] = [(); 4].map(|()| Store::sqlite());
-    pay_all(&open(&own.location()).await, &many("paid")).await;
-    join_shards(&listed([&mistyped, &second, &third])).await;
-    let edge = Ledger::open(&listed([&own, &second, &third]), Options::default()).await.unwrap();
-    for attempt in many("paid") {
-        let error = edge.claim(&attempt, &payment(), Reclaim::Never).await.unwrap_err();
-        assert!(error.to_string().contains("shard 0 holds keys"), "{error}");
-    }
-    // Nor does it pass for a backup, since that ledger never had keys in one store.
-    let error = Operator::after_restore(&listed([&own, &second, &third]), &[0]).await.err().unwrap();
-    assert!(error.to_string().contains("another ledger"), "{error}");
+
+async fn an_edge_does_not_shard_a_ledger_that_is_in_use(store: fn() -> Store) {
+    let [used, empty] = [store(), store()];
+    init(&used.location()).await;
+    let alone = open(&used.location()).await;
+    pay_all(&alone, &many("paid")).await;
+    let longer = Ledger::open(&listed([&used, &empty]), options()).await.unwrap();
+    assert_eq!(replays(&longer, &many("paid")).await, many("paid").len());
+    assert_eq!(longer.shards_available(), [true, false]);
+    assert!(Ledger::open(&listed([&empty, &used]), options()).await.is_err());
+    assert!(larkwire_ledger::init(&listed([&used, &empty]), &[]).await.is_err());
+    pay(&alone, &attempt("b")).await;
 }
+
+async fn a_join_creates_no_ledger_and_takes_no_other_ledgers_store(store: fn() -> Store) {
+    let [own, mistyped, second] = [store(), store(), store()];
+    init(&own.location()).await;
+    pay_all(&open(&own.location()).await, &many("paid")).await;
+    let error = Growth::open(&listed([&mistyped, &second])).await.err().unwrap();
+    assert!(error.to_string().contains("ledger init"), "{error}");
+
+    // An edge whose first store is out of reach has nowhere to run that store's keys.
+    let cut_off = format!("postgres://postgres@127.0.0.1:1/postgres\n{}", second.location());
+    let edge = Ledger::open(&cut_off, Options { timeout: Duration::from_secs(1), ..options() }).await.unwrap();
+    for attempt in many("paid") {
+        assert!(edge.claim(&attempt, &payment(), Reclaim::Never).await.is_err());
+    }
+
+    init(&listed([&mistyped, &second])).await;
+    let mixed = listed([&own, &second]);
+    crate::sqlite::assert_unusable(&mixed, "different ledgers").await;
+    assert!(Growth::open(&mixed).await.is_err() && Operator::after_restore(&mixed, &[0]).await.is_err());
+}
+
+async fn the_keys_of_every_shard_and_state_are_held(store: fn() -> Store) {
+    let (stores, paid) = ([store(), store()], many("paid"));
+    init(&listed(&stores)).await;
+    let ledger = open(&listed(&stores)).await;
+    pay_all(&ledger, &paid).await;
+    leave_in_doubt(&ledger, &attempt("doubt")).await;
+    let attempts = [attempt("first"), attempt("doubt")].into_iter().chain(paid).chain([attempt("last")]);
+    let texts = attempts.map(|attempt| attempt.key.text().to_vec()).collect();
+    let strangers = Operator::open(&listed(&stores)).await.unwrap().not_held(texts).await.unwrap();
+    assert_eq!(strangers, [key("first").text(), key("last").text()]);
+}
+

@@ -6,30 +6,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 
-use larkwire_ledger::operator::Operator;
-use larkwire_ledger::{Attempt, Decision, Error, Ledger, Options, Reclaim, Status};
+use larkwire_ledger::{Error, Ledger, Options, Reclaim, Status};
 use rusqlite::Connection;
 
 use crate::support::*;
-
-#[tokio::test]
-async fn a_ledger_stored_in_format_1_still_answers() {
-    let (_folder, path) = sqlite_file();
-    Connection::open(&path).unwrap().execute_batch(include_str!("format-1-sqlite.sql")).unwrap();
-    assert_holds_the_dumped_keys(&path).await;
-}
-
-/// Each store's dump holds the same records.
-pub(crate) async fn assert_holds_the_dumped_keys(location: &str) {
-    let ledger = open(location).await;
-    assert_eq!(refusal(&ledger, &Attempt { caller: caller(TOKEN, ""), ..attempt("paid") }).await, paid());
-    assert_eq!(refusal(&ledger, &Attempt { caller: caller("", SECRET), ..attempt("paid") }).await, paid());
-    assert_eq!(refusal(&ledger, &attempt("unstored")).await, Status::Unstored { status: 200 });
-    assert_eq!(refusal(&ledger, &attempt("resolved")).await, Status::Completed(receipt("by hand")));
-    assert_eq!(refusal(&ledger, &attempt("doubtful")).await, Status::InDoubt);
-    assert_eq!(Operator::open(location).await.unwrap().list().await.unwrap()[0].key, key("doubtful"));
-    pay(&ledger, &stamped("new", &ledger)).await;
-}
 
 #[tokio::test]
 async fn anything_but_a_ledger_of_this_format_is_refused_and_left_as_it_is() {
@@ -42,8 +22,8 @@ async fn anything_but_a_ledger_of_this_format_is_refused_and_left_as_it_is() {
     };
     let write = |sql: &str| Connection::open(&path).unwrap().execute_batch(sql).unwrap();
 
-    write(&format!("{} PRAGMA user_version = 2", include_str!("format-1-sqlite.sql")));
-    refused("format 2").await;
+    write(&format!("{} PRAGMA user_version = 3", include_str!("format-1-sqlite.sql")));
+    refused("format 3").await;
     write("CREATE TABLE notes (text)");
     refused("not a Larkwire ledger").await;
     fs::write(&path, "a letter, and no database").unwrap();
@@ -82,21 +62,22 @@ async fn a_damaged_record_is_an_error_and_its_key_stays_taken() {
     let ledger = open(&path).await;
     pay(&ledger, &stamped("a", &ledger)).await;
     let db = Connection::open(&path).unwrap();
-    let mut record: Vec<u8> = db.query_row("SELECT record FROM settled", [], |row| row.get(0)).unwrap();
-    // The last byte of the sealed response. A fingerprint and the lock's annex follow it.
-    *record.iter_mut().nth_back(36).unwrap() ^= 1;
-    for damaged in [&record[..], &record[..20]] {
-        db.execute("UPDATE settled SET record = ?", [damaged]).unwrap();
+    let mut record: Vec<u8> = db.query_row("SELECT record FROM results", [], |row| row.get(0)).unwrap();
+    // The last byte of the sealed response.
+    *record.last_mut().unwrap() ^= 1;
+    for damaged in [&record[..], &record[..20], &record[1..]] {
+        db.execute("UPDATE results SET record = ?", [damaged]).unwrap();
         assert_eq!(
             ledger.claim(&attempt("a"), &payment(), Reclaim::InDoubt).await.err(),
             Some(Error::Damaged)
         );
     }
-    *record.iter_mut().nth_back(36).unwrap() ^= 1;
-    *record.last_mut().unwrap() ^= 1;
-    db.execute("UPDATE settled SET record = ?", [record]).unwrap();
-    let decision = ledger.claim(&attempt("a"), &payment(), Reclaim::InDoubt).await;
-    assert!(!matches!(decision, Ok(Decision::Claimed(_))), "a damaged fingerprint freed the key");
+    for byte in 0..record.len() {
+        record[byte] ^= 1;
+        db.execute("UPDATE results SET record = ?", [&record]).unwrap();
+        let decision = ledger.claim(&attempt("a"), &payment(), Reclaim::InDoubt).await;
+        assert!(!matches!(decision, Ok(larkwire_ledger::Decision::Claimed(_))), "byte {byte} freed the key");
+    }
 }
 
 #[tokio::test]
@@ -139,10 +120,10 @@ async fn a_backup_restored_under_a_running_edge_changes_the_identity() {
     let (_folder, path) = sqlite_file();
     let ledger = open(&path).await;
     let db = Connection::open(&path).unwrap();
-    db.execute_batch("CREATE TEMP TABLE backup AS SELECT * FROM sessions").unwrap();
+    db.execute_batch("CREATE TEMP TABLE backup AS SELECT * FROM runs").unwrap();
     let lost = stamped("lost", &ledger);
     pay(&ledger, &lost).await;
-    let restore = "BEGIN IMMEDIATE; DELETE FROM settled; REPLACE INTO sessions SELECT * FROM backup; COMMIT";
+    let restore = "BEGIN IMMEDIATE; DELETE FROM results; REPLACE INTO runs SELECT * FROM backup; COMMIT";
     db.execute_batch(restore).unwrap();
     assert_eq!(refusal(&ledger, &lost).await, Status::WrongLedger);
 }

@@ -19,7 +19,7 @@ pub(crate) use self::cluster::{Run, preload};
 pub(crate) use self::gathering::{Gathering, gathered, until_gathered};
 pub(crate) use self::postgres::{PORT, Postgres, connect, pause_checkpointer};
 pub(crate) use self::relay::{Hold, Relay};
-pub(crate) use self::stores::{DAY, Store, join_shards, listed, spread_shards};
+pub(crate) use self::stores::{DAY, Store, init, join_shards, listed, spread_shards};
 
 pub(crate) const TOKEN: &str = "Bearer first-token";
 pub(crate) const SECRET: &str = "the-retry-secret";
@@ -44,7 +44,14 @@ pub(crate) async fn open(location: &str) -> Ledger {
 pub(crate) async fn open_with(location: &str, options: Options) -> Ledger {
     let own_name = gathering::with_own_name(location);
     let ledger = Ledger::open(own_name.as_deref().unwrap_or(location), options).await.unwrap();
-    until("the store answers", async || ledger.is_available()).await;
+    until("the store answers", async || {
+        // A lone server gets its ledger while the edge waits. It may have to come up first.
+        if !ledger.is_available() && location.starts_with("postgres") && !location.contains('\n') {
+            let _ = larkwire_ledger::init(location, &[]).await;
+        }
+        ledger.is_available()
+    })
+    .await;
     if let Some(url) = own_name {
         until_gathered(&ledger, &url).await;
     }
@@ -57,18 +64,8 @@ pub(crate) async fn shorten_retention(location: &str) {
     operator.shorten_retention(Duration::from_secs(1)).await.unwrap();
 }
 
-/// Accepts a loss, with the word that no edge is left at a former store.
 pub(crate) async fn accept_loss(location: &str) {
-    let mut operator = Operator::open(location).await.unwrap();
-    operator.old_stores_stopped(&[]).await.unwrap();
-    operator.accept_loss().await.unwrap();
-}
-
-/// The SQL that takes away the settled rows with `condition`, as a rollback does. They leave no proofs.
-pub(crate) fn unsettle(condition: &str) -> String {
-    format!(
-        "UPDATE settled SET record = substr(record, 1, 1) WHERE {condition}; DELETE FROM settled WHERE {condition}"
-    )
+    Operator::open(location).await.unwrap().accept_loss().await.unwrap();
 }
 
 pub(crate) fn key(name: &str) -> Key {

@@ -1,0 +1,107 @@
+//! An undated key leaves its address when it expires, and a freed doubt outlasts its stamp.
+
+use std::time::{Duration, SystemTime};
+
+use futures_util::future::join_all;
+use larkwire_ledger::operator::{Entry, Operator, Resolution};
+use larkwire_ledger::{Attempt, Options, Status};
+
+use crate::support::*;
+
+on_new_stores!(
+    an_undated_key_never_runs_again_until_an_operator_forgets_it,
+    a_takeover_without_a_stamp_keeps_the_address,
+    a_doubt_that_is_freed_after_the_retention_runs_once,
+);
+
+/// Lets `days` pass, and waits until every result has expired.
+async fn outlast(store: &Store, days: i64) {
+    store.age(days * DAY).await;
+    until("every result has expired", async || store.results().await == 0).await;
+}
+
+async fn an_undated_key_never_runs_again_until_an_operator_forgets_it(store: fn() -> Store) {
+    let store = store();
+    let ledger = open(&store.location()).await;
+    let own = Attempt { key_may_be_older: true, ..stamped("own", &ledger) };
+    let drawn = stamped("drawn", &ledger);
+    // Enough to fill many of PostgreSQL's rows, and several steps of forgetting on both stores.
+    let undated = Vec::from_iter((0..20_000).map(|n| attempt(&n.to_string())));
+    for some in undated.chunks(1000).chain([&[own.clone(), drawn.clone()][..]]) {
+        pay_all(&ledger, some).await;
+    }
+    outlast(&store, 3650).await;
+    ledger.flush().await.unwrap();
+
+    let own = Attempt { stamp: ledger.stamp(), ..own };
+    for some in undated.chunks(1000).chain([&[own.clone()][..]]) {
+        assert!(join_all(some.iter().map(|it| refusal(&ledger, it))).await.iter().all(|it| *it == Status::Forgotten));
+    }
+    assert_eq!(ledger.status(&own).await, Ok(Status::Forgotten));
+    assert_eq!(refusal(&ledger, &drawn).await, Status::TooOld);
+    assert_eq!(ledger.status(&attempt("new")).await, Ok(Status::Absent));
+
+    let mut operator = Operator::open(&store.location()).await.unwrap();
+    assert!(matches!(operator.find(own.key.text()).await.unwrap()[..], [Entry::Forgotten]));
+    let kept = operator.kept().await.unwrap();
+    assert!(kept.addresses == 20_001 && kept.bytes > 16 * kept.addresses, "{kept:?}");
+    assert_eq!(operator.forget(SystemTime::now() - Duration::from_secs(86_400)).await, Ok(0));
+    assert_eq!(refusal(&ledger, &own).await, Status::Forgotten);
+    assert_eq!(operator.forget(SystemTime::now() + Duration::from_secs(86_400)).await, Ok(20_001));
+    assert_eq!(operator.kept().await.unwrap().addresses, 0);
+    pay_all(&ledger, &undated[..200]).await;
+    outlast(&store, 2).await;
+    assert_eq!(refusal(&ledger, &undated[0]).await, Status::Forgotten);
+    // The host's note is no key's address.
+    assert!(operator.make_per_user("pay.example", "sub").await.is_err());
+}
+
+async fn a_takeover_without_a_stamp_keeps_the_address(store: fn() -> Store) {
+    let store = store();
+    let ledger = open(&store.location()).await;
+    leave_in_doubt(&ledger, &stamped("taken", &ledger)).await;
+    let takeover = ledger.claim(&attempt("taken"), &payment(), larkwire_ledger::Reclaim::InDoubt).await;
+    granted(takeover.unwrap()).complete(&receipt("paid")).await.unwrap();
+    leave_in_doubt(&ledger, &attempt("resolved")).await;
+    let mut operator = Operator::open(&store.location()).await.unwrap();
+    let doubt = operator.list().await.unwrap().remove(0);
+    operator.resolve(&doubt, Resolution::RanUnstored(200)).await.unwrap();
+    outlast(&store, 2).await;
+    for name in ["taken", "resolved"] {
+        assert_eq!(refusal(&ledger, &attempt(name)).await, Status::Forgotten);
+    }
+}
+
+async fn a_doubt_that_is_freed_after_the_retention_runs_once(store: fn() -> Store) {
+    let store = store();
+    let ledger =
+        open_with(&store.location(), Options { retention: Duration::from_secs(3600), ..options() }).await;
+    let [freed, expired] = ["freed", "expired"].map(|name| stamped(name, &ledger));
+    pay(&ledger, &expired).await;
+    let mut operator = Operator::open(&store.location()).await.unwrap();
+    let mut free = async || {
+        let doubt = operator.list().await.unwrap().remove(0);
+        operator.resolve(&doubt, Resolution::DidNotRun { dead_edge: None }).await.unwrap();
+    };
+    leave_in_doubt(&ledger, &freed).await;
+    outlast(&store, 3).await;
+    free().await;
+    assert_eq!(ledger.status(&freed).await, Ok(Status::Absent));
+    assert_eq!(refusal(&ledger, &expired).await, Status::TooOld);
+
+    // It falls into doubt again, and has a whole retention from when it was last freed.
+    let pass = async |minutes: i64| {
+        store.execute(&format!("UPDATE ledger SET now = now + {minutes} * 60000")).await.unwrap();
+        store.execute("UPDATE ledger SET horizon = now - 3602000").await.unwrap();
+        store.upkeep().await;
+    };
+    leave_in_doubt(&ledger, &freed).await;
+    pass(40).await;
+    free().await;
+    pass(40).await;
+    pay(&ledger, &freed).await;
+    assert_eq!(refusal(&ledger, &freed).await, paid());
+
+    outlast(&store, 3).await;
+    assert_eq!(refusal(&ledger, &freed).await, Status::TooOld);
+}

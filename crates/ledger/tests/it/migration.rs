@@ -1,0 +1,121 @@
+//! Dumps of format 1 are migrated, and go on answering. The command's own tests have the released programs under load.
+
+use std::time::Duration;
+
+use larkwire_ledger::operator::{Operator, Resolution};
+use larkwire_ledger::{Attempt, Error, Key, Ledger, Migration, Options, Reclaim, Stamp, Status, migrate};
+
+use crate::support::*;
+
+on_new_stores!(
+    an_edge_waits_for_the_migration_and_then_answers_from_the_old_rows,
+    an_old_doubt_is_settled_and_never_taken_over,
+    old_rows_bar_their_text_and_leave_their_addresses,
+    a_migrated_ledger_keeps_its_retention_and_its_loss,
+);
+
+async fn dumped(store: fn() -> Store) -> Store {
+    let store = store();
+    let dump = match store {
+        Store::Postgres(_) => include_str!("format-1-postgres.sql"),
+        _ => include_str!("format-1-sqlite.sql"),
+    };
+    store.execute(dump).await.unwrap();
+    store
+}
+
+/// Each store's dump holds the same records, which are of 0.1.0.
+pub(crate) async fn assert_holds_the_dumped_keys(location: &str) {
+    let ledger = open(location).await;
+    assert_eq!(refusal(&ledger, &Attempt { caller: caller("", SECRET), ..attempt("paid") }).await, paid());
+    // That release told callers apart by too little.
+    assert_eq!(refusal(&ledger, &Attempt { caller: caller(TOKEN, ""), ..attempt("paid") }).await, Status::Taken);
+    assert_eq!(refusal(&ledger, &attempt("unstored")).await, Status::Unstored { status: 200 });
+    assert_eq!(refusal(&ledger, &attempt("resolved")).await, Status::Completed(receipt("by hand")));
+    assert_eq!(refusal(&ledger, &attempt("doubtful")).await, Status::InDoubt);
+    assert_eq!(Operator::open(location).await.unwrap().list().await.unwrap()[0].key, key("doubtful"));
+    pay(&ledger, &stamped("new", &ledger)).await;
+}
+
+async fn an_edge_waits_for_the_migration_and_then_answers_from_the_old_rows(store: fn() -> Store) {
+    let store = dumped(store).await;
+    let location = store.location();
+    let old = Stamp { ledger: store.number("SELECT identity FROM ledger").await as u64, time: store.now().await as u64 / 1000 };
+    let edge = Ledger::open(&location, options()).await.unwrap();
+    assert_eq!(edge.claim(&attempt("a"), &payment(), Reclaim::Never).await.err(), Some(Error::NeedsMigration));
+    assert!(edge.is_migrated() == Some(true) && !edge.is_available());
+    assert_eq!(larkwire_ledger::init(&location, &[]).await, Err(Error::NeedsMigration));
+    assert_eq!(Operator::open(&location).await.err(), Some(Error::NeedsMigration));
+
+    for was_needed in [true, false] {
+        let migrated = migrate(&location, &Migration::default()).await.unwrap();
+        assert_eq!((migrated.was_needed, migrated.doubts, migrated.has_lost_commits), (was_needed, 1, false));
+    }
+    for table in ["sessions", "claims", "settled"] {
+        assert!(store.execute(&format!("DELETE FROM {table}")).await.is_err(), "an old edge could write to {table}");
+    }
+    until("the edge pays", async || edge.is_available()).await;
+    assert_eq!(edge.is_migrated(), Some(true));
+    assert_eq!(refusal(&edge, &Attempt { stamp: Some(old), ..attempt("paid") }).await, paid());
+    pay(&edge, &Attempt { stamp: Some(old), ..attempt("not run yet") }).await;
+    assert_holds_the_dumped_keys(&location).await;
+}
+
+async fn an_old_doubt_is_settled_and_never_taken_over(store: fn() -> Store) {
+    for resolution in [Resolution::Ran(receipt("paid")), Resolution::DidNotRun { dead_edge: None }] {
+        let store = dumped(store).await;
+        migrate(&store.location(), &Migration::default()).await.unwrap();
+        let edge = open(&store.location()).await;
+        assert_eq!(refused(edge.claim(&attempt("doubtful"), &payment(), Reclaim::InDoubt).await.unwrap()), Status::InDoubt);
+        let mut operator = Operator::open(&store.location()).await.unwrap();
+        let doubt = operator.list().await.unwrap().remove(0);
+        assert!(doubt.is_old);
+        operator.resolve(&doubt, resolution.clone()).await.unwrap();
+        if let Resolution::DidNotRun { .. } = resolution {
+            pay(&edge, &attempt("doubtful")).await;
+        }
+        assert_eq!(refusal(&edge, &attempt("doubtful")).await, paid());
+        store.age(2 * DAY).await;
+        until_status(&edge, &attempt("doubtful"), Status::Forgotten).await;
+    }
+}
+
+async fn old_rows_bar_their_text_and_leave_their_addresses(store: fn() -> Store) {
+    let store = dumped(store).await;
+    let per_user = vec![("pay.example".into(), "sub".into())];
+    migrate(&store.location(), &Migration { per_user, ..Migration::default() }).await.unwrap();
+    let edge = open(&store.location()).await;
+    let of = |host, text: &str, secret| {
+        let key = Key::new(host, Some(b"ann"), text.as_bytes()).unwrap().named_by("sub");
+        Attempt { key, caller: caller(TOKEN, secret), ..attempt("") }
+    };
+    let retries = |secret| {
+        [("pay.example", "paid------------"), ("pay.example", "\"paid------------\""), ("shared.example", "paid------------")]
+            .map(|(host, text)| of(host, text, secret))
+    };
+    for (secret, status) in [(SECRET, paid()), ("", Status::Taken)] {
+        for retry in retries(secret) {
+            assert_eq!(refusal(&edge, &retry).await, status);
+        }
+    }
+    store.age(2 * DAY).await;
+    until_status(&edge, &retries(SECRET)[0], Status::Forgotten).await;
+    for retry in retries(SECRET) {
+        assert_eq!(refusal(&edge, &retry).await, Status::Forgotten);
+    }
+    pay(&edge, &of("pay.example", "17", SECRET)).await;
+}
+
+async fn a_migrated_ledger_keeps_its_retention_and_its_loss(store: fn() -> Store) {
+    let store = dumped(store).await;
+    let sql = format!(
+        "UPDATE ledger SET horizon = now - {DAY} - 2000;
+        CREATE TABLE losses (noticed_at bigint NOT NULL); INSERT INTO losses SELECT now - 9 * {DAY}.0 FROM ledger"
+    );
+    store.execute(&sql).await.unwrap();
+    assert!(migrate(&store.location(), &Migration::default()).await.unwrap().has_lost_commits);
+    let hasty = open_with(&store.location(), Options { retention: Duration::from_secs(1), ..options() }).await;
+    store.upkeep().await;
+    assert_eq!(store.number("SELECT now - horizon FROM ledger").await, DAY + 2000);
+    assert_eq!(refusal(&hasty, &attempt("new")).await, Status::MayBeLost);
+}

@@ -1,0 +1,74 @@
+//! A host has one scope for good, and the ledger holds it.
+
+use larkwire_ledger::operator::Operator;
+use larkwire_ledger::{Attempt, Caller, Error, Key, Reclaim, Status};
+
+use crate::support::*;
+
+on_both_stores![
+    on_a_shared_host_a_user_only_locks_the_response,
+    on_a_per_user_host_each_user_has_every_key,
+    a_host_that_has_had_a_key_stays_shared,
+];
+
+const LONG: &str = "the-very-same-key";
+
+/// Its only credential is one that all users share.
+fn of(host: &str, claim: &str, user: &str, text: &str) -> Attempt {
+    let key = Key::new(host, Some(user.as_bytes()), text.as_bytes()).unwrap().named_by(claim);
+    Attempt { key, caller: Caller::new([("x-api-key", &b"the-apps-key"[..])], None), ..attempt("") }
+}
+
+fn of_nobody(host: &str) -> Attempt {
+    Attempt { key: Key::new(host, None, LONG.as_bytes()).unwrap(), ..of(host, "", "", LONG) }
+}
+
+async fn on_a_shared_host_a_user_only_locks_the_response(location: &str) {
+    let ledger = open(location).await;
+    let with_secret = |attempt| Attempt { caller: Caller::new([("x-api-key", &b"the-apps-key"[..])], Some(SECRET.as_bytes())), ..attempt };
+    let anns = of("a", "sub", "ann", LONG);
+    pay(&ledger, &with_secret(anns.clone())).await;
+    assert_eq!(refusal(&ledger, &of("A", "sub", "ann", LONG)).await, paid());
+    let of_another_issuer = Attempt { key: anns.key.clone().issued_by(b"another"), ..anns };
+    // However a route names its users by now, the key is found.
+    for other in [of("a", "sub", "bob", LONG), of("a", "email", "ann", LONG), of_another_issuer, of_nobody("a")] {
+        assert_eq!(refusal(&ledger, &other).await, Status::Taken);
+        assert_eq!(refusal(&ledger, &with_secret(other)).await, paid());
+    }
+    pay(&ledger, &of("b", "sub", "ann", LONG)).await;
+    assert_eq!(refusal(&ledger, &of("a", "sub", "ann", "17")).await, Status::ShortKey);
+}
+
+async fn on_a_per_user_host_each_user_has_every_key(location: &str) {
+    let ledger = open(location).await;
+    let mut operator = Operator::open(location).await.unwrap();
+    for host in ["A.", "a", "ab"] {
+        operator.make_per_user(host, "sub").await.unwrap();
+    }
+    assert!(operator.make_per_user("a", "email").await.unwrap_err().to_string().contains("for good"));
+    assert!(operator.make_per_user("https://a", "sub").await.is_err());
+
+    // The edge may have yet to hear of it.
+    for (host, user) in [("a", ""), ("a", "b"), ("ab", "")] {
+        pay(&ledger, &of(host, "sub", user, LONG)).await;
+        pay(&ledger, &of(host, "sub", user, "17")).await;
+        assert_eq!(refusal(&ledger, &of(host, "sub", user, "17")).await, paid());
+    }
+    for disagreeing in [of("a", "email", "b", LONG), of_nobody("a")] {
+        let error = ledger.claim(&disagreeing, &payment(), Reclaim::Never).await.unwrap_err();
+        assert!(matches!(&error, Error::Unusable(why) if why.contains("`sub`")), "{error}");
+        assert_eq!(ledger.status(&disagreeing).await, Err(error));
+    }
+    let checks = [("a", Some("sub")), ("a", Some("email")), ("a", None), ("b", None)];
+    assert_eq!(checks.map(|(host, claim)| ledger.check_scope(host, claim).is_ok()), [true, false, false, true]);
+    assert_eq!(ledger.per_user_hosts(), [("a".into(), "sub".into()), ("ab".into(), "sub".into())]);
+}
+
+async fn a_host_that_has_had_a_key_stays_shared(location: &str) {
+    let ledger = open(location).await;
+    pay(&ledger, &of("a", "sub", "ann", LONG)).await;
+    let mut operator = Operator::open(location).await.unwrap();
+    assert!(operator.make_per_user("a", "sub").await.unwrap_err().to_string().contains("has had a key"));
+    assert!(operator.per_user_hosts().is_empty());
+    assert_eq!(refusal(&ledger, &of("a", "sub", "ann", LONG)).await, paid());
+}
