@@ -83,6 +83,7 @@ impl Driver {
             options,
             next_upkeep: Instant::now(),
             upkeep: Some(keep_for(options)),
+            owes_retention: true,
             most_jobs: usize::MAX,
         };
         let run = async move { worker.run(opened, &stop).await };
@@ -193,6 +194,8 @@ struct Worker {
     next_upkeep: Instant,
     /// What to do then, beyond the heartbeat that every batch is.
     upkeep: Option<Op>,
+    /// The store may be another since it last took this edge's retention, or a backup from before that.
+    owes_retention: bool,
     /// Halved by a failure and doubled by a success, since a slow link may never carry a full batch in time.
     most_jobs: usize,
 }
@@ -272,6 +275,7 @@ impl Worker {
     fn conclude(&mut self, reply: Reply) -> Result<(), Error> {
         let result = self.session.conclude(reply);
         self.report(result.as_ref().map(|(seen, _)| seen));
+        self.owes_retention |= !result.as_ref().is_ok_and(|(seen, _)| seen.run.is_some());
         let (Seen { view, run, .. }, outcomes) = result.inspect_err(|_| {
             if let Some(failed @ 1..) = self.in_flight.front().map(|batch| batch.jobs.len()) {
                 self.most_jobs = failed.div_ceil(2);
@@ -304,11 +308,12 @@ impl Worker {
     fn plan_upkeep(&mut self, view: View, done: Option<(&Op, &Outcome)>) {
         let tick = view.tick().map(|next| Op::Tick { previous: view.clock.ticked_at, next });
         let (op, pause) = match (tick, done) {
-            (_, Some((Op::BoundRetention { .. }, _))) => (None, random::part_of(HEARTBEAT)),
-            // A restore brings back the retention that was on record then.
-            _ if view.retention < clock::millis(self.options.retention) => {
+            _ if std::mem::take(&mut self.owes_retention)
+                && view.retention < clock::millis(self.options.retention) =>
+            {
                 (Some(keep_for(self.options)), Duration::ZERO)
             }
+            (_, Some((Op::BoundRetention { .. }, _))) => (None, random::part_of(HEARTBEAT)),
             // It is no part of a ledger yet, and its clock has yet to be set.
             _ if view.version == 0 => (None, HEARTBEAT),
             (_, Some((Op::Tick { .. }, Outcome::Applied))) => (Some(Op::Expire), EXPIRY_PAUSE),

@@ -152,6 +152,7 @@ pub(crate) struct KeyId(pub(crate) [u8; 16]);
 
 impl KeyId {
     pub(crate) const ALL: RangeInclusive<Self> = Self([0; 16])..=Self([0xff; 16]);
+    pub(crate) const HOSTS: RangeInclusive<Self> = Self([0; 16])..=Self((u64::MAX as u128).to_be_bytes());
 
     /// The addresses of one text in every scope.
     pub(crate) fn in_any_scope(text: &[u8]) -> RangeInclusive<Self> {
@@ -159,9 +160,11 @@ impl KeyId {
         Self(first.to_be_bytes())..=Self((first | u128::from(u64::MAX)).to_be_bytes())
     }
 
-    /// Where a store notes that `host` has had a key.
+    /// Where a store notes that `host` has had a key. It is among [`HOSTS`](Self::HOSTS).
     pub(crate) fn of_host(host: &str) -> Self {
-        Self(*hash("host", [host.as_bytes()]).first_chunk().expect("32 bytes"))
+        let mut id = [0; 16];
+        id[8..].copy_from_slice(&hash("host", [host.as_bytes()])[..8]);
+        Self(id)
     }
 
     /// Where it is noted when an operator last freed the key at this address. It is in the same slot, and in no

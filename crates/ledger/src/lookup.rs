@@ -262,9 +262,12 @@ impl<'a> Lookup<'a> {
 
     /// Fails at once for a shard that is known to be down. An answer counts only under the charter that the layout knows.
     async fn ask(&self, shard: usize, op: Op) -> Result<(View, Outcome), Halt> {
-        self.layout.check_place(shard)?;
         self.shards.drivers[shard].check()?;
         let (view, outcome) = self.shards.drivers[shard].submit(op, IfLate::Drop).await?;
-        if self.layout.covers(shard, &view) { Ok((view, outcome)) } else { Err(Halt::Outdated) }
+        if !self.layout.covers(shard, &view) {
+            return Err(Halt::Outdated);
+        }
+        self.layout.check_place(shard)?;
+        Ok((view, outcome))
     }
 }

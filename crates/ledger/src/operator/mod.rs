@@ -243,7 +243,8 @@ impl Operator {
         Ok(Duration::from_millis(longest.unwrap_or(0).cast_unsigned()))
     }
 
-    /// Lets results expire after `retention`, even those that are stored already. An edge with a longer one raises it again.
+    /// Lets results expire after `retention`, even those that are stored already. An edge with a longer one raises it
+    /// again when it connects.
     /// A shard that was down, and has kept its results for so much longer ever since, stops doing that.
     pub async fn shorten_retention(&mut self, retention: Duration) -> Result<(), Error> {
         Options { retention, ..Options::default() }.check()?;

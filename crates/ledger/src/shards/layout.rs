@@ -74,7 +74,7 @@ impl Layout {
 
     /// Whether the shard was as this layout knows it when it gave `view`.
     pub(crate) fn covers(&self, shard: usize, view: &View) -> bool {
-        self.view(shard).is_some_and(|known| known.version == view.version)
+        self.stores[shard].as_ref().is_some_and(|known| known.view.version == view.version)
     }
 
     /// A shard takes a slot's keys until its own charter says otherwise. Only after that does a key's absence there last.

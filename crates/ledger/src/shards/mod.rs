@@ -59,7 +59,12 @@ impl Shards {
     pub(crate) async fn open(location: &str, options: Options) -> Result<Self, Error> {
         let start = async |location| Driver::start(Session::for_edge(location)?, options).await;
         let drivers = try_join_all(shard_locations(location)?.into_iter().map(start)).await?;
-        let shards = Self { drivers, noted_hosts: Mutex::default(), too_short: OnceLock::new(), troubles: Mutex::default() };
+        let shards = Self {
+            drivers,
+            noted_hosts: Mutex::default(),
+            too_short: OnceLock::new(),
+            troubles: Mutex::default(),
+        };
         match shards.watch() {
             Err(error @ Error::Unusable(_)) => Err(error),
             _ => Ok(shards),

@@ -14,7 +14,7 @@ use super::charter::{Charter, Slot};
 use super::stores::Stores;
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
-use crate::store::{KeyOp, Op, Page, Row, Table};
+use crate::store::{Day, KeyOp, Op, Page, Row, Table};
 use crate::{Error, rules};
 
 /// The longest wait for payments that are running.
@@ -138,14 +138,27 @@ async fn end_moves(stores: &mut Stores, slots: &[usize]) -> Result<(), Error> {
     if slots.is_empty() {
         return Ok(());
     }
-    check_no_loss(stores).await?;
     let mut charter = stores.charter()?.clone();
+    let mut moves = BTreeSet::new();
     for &slot in slots {
-        if let Some(from) = charter.slots[slot].from.take()
-            && Safeguard::MovedHorizon.holds()
-        {
+        let Slot { home, from } = &mut charter.slots[slot];
+        moves.extend(from.take().map(|from| (from, *home)));
+    }
+    for (from, home) in moves {
+        // The notes of hosts go with their keys, since the old shard may be lost one day.
+        let notes = stores.scan(from, Table::Kept, KeyId::HOSTS).await?;
+        for some in notes.chunks(MOST_BYTES / ROW_BYTES) {
+            stores
+                .commit(
+                    home,
+                    &Vec::from_iter(some.iter().map(|&(id, _)| Op::Key(id, KeyOp::Keep(Day::FOR_GOOD)))),
+                )
+                .await?;
+        }
+        if Safeguard::MovedHorizon.holds() {
             charter.horizon = charter.horizon.max(stores.view(from).clock.horizon);
         }
     }
+    check_no_loss(stores).await?;
     stores.change(charter).await
 }

@@ -3,6 +3,10 @@
 
 #[cfg(test)]
 mod model;
+#[cfg(test)]
+mod operators;
+#[cfg(test)]
+mod world;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;

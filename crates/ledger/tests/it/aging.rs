@@ -106,7 +106,6 @@ async fn one_edge_cannot_shorten_the_retention(store: fn() -> Store) {
     assert_eq!(replays(&hasty, &attempts).await, attempts.len());
 }
 
-
 async fn an_edge_that_stays_up_puts_its_retention_on_record_again(store: fn() -> Store) {
     let store = store();
     init(&store.location()).await;

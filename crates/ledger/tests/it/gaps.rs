@@ -5,10 +5,7 @@ use larkwire_ledger::operator::Operator;
 
 use crate::support::*;
 
-on_new_stores!(
-    expiry_is_a_gap,
-    a_loss_stays_a_gap_once_it_is_accepted,
-);
+on_new_stores!(expiry_is_a_gap, a_loss_stays_a_gap_once_it_is_accepted,);
 
 async fn expiry_is_a_gap(store: fn() -> Store) {
     let store = store();

@@ -35,7 +35,12 @@ async fn an_undated_key_never_runs_again_until_an_operator_forgets_it(store: fn(
 
     let own = Attempt { stamp: ledger.stamp(), ..own };
     for some in undated.chunks(1000).chain([&[own.clone()][..]]) {
-        assert!(join_all(some.iter().map(|it| refusal(&ledger, it))).await.iter().all(|it| *it == Status::Forgotten));
+        assert!(
+            join_all(some.iter().map(|it| refusal(&ledger, it)))
+                .await
+                .iter()
+                .all(|it| *it == Status::Forgotten)
+        );
     }
     assert_eq!(ledger.status(&own).await, Ok(Status::Forgotten));
     assert_eq!(refusal(&ledger, &drawn).await, Status::TooOld);

@@ -2,9 +2,7 @@
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use larkwire_ledger::{
-    Attempt, Decision, Error, Key, KeyError, Options, Payment, Reclaim, Stamp, Status,
-};
+use larkwire_ledger::{Attempt, Decision, Error, Key, KeyError, Options, Payment, Reclaim, Stamp, Status};
 
 use crate::support::*;
 
@@ -199,7 +197,10 @@ async fn a_stamp_from_another_ledger_runs_nothing(location: &str) {
     assert_eq!(refusal(&ledger, &foreign).await, Status::WrongLedger);
     assert_eq!(ledger.status(&foreign).await, Ok(Status::WrongLedger));
     for time in [ours.time + 86_400, u64::MAX] {
-        assert_eq!(refusal(&ledger, &Attempt { stamp: Some(Stamp { time, ..ours }), ..attempt("a") }).await, Status::WrongLedger);
+        assert_eq!(
+            refusal(&ledger, &Attempt { stamp: Some(Stamp { time, ..ours }), ..attempt("a") }).await,
+            Status::WrongLedger
+        );
     }
     assert_eq!(ledger.status(&attempt("a")).await, Ok(Status::Absent));
 }
@@ -207,15 +208,21 @@ async fn a_stamp_from_another_ledger_runs_nothing(location: &str) {
 async fn a_key_in_quotes_is_the_bare_one_and_a_takeover_keeps_its_first_spelling(location: &str) {
     let ledger = open(location).await;
     let spelt = |text: &str| Attempt { key: key(text), ..attempt("") };
-    for [first, retry] in [["a-key-of-16-bytes", "\"a-key-of-16-bytes\""], ["\"b-key-of-16-bytes\"", "b-key-of-16-bytes"]] {
+    for [first, retry] in
+        [["a-key-of-16-bytes", "\"a-key-of-16-bytes\""], ["\"b-key-of-16-bytes\"", "b-key-of-16-bytes"]]
+    {
         leave_in_doubt(&ledger, &spelt(first)).await;
         assert_eq!(refusal(&ledger, &spelt(retry)).await, Status::InDoubt);
-        let take_over = async || granted(ledger.claim(&spelt(retry), &payment(), Reclaim::InDoubt).await.unwrap());
+        let take_over =
+            async || granted(ledger.claim(&spelt(retry), &payment(), Reclaim::InDoubt).await.unwrap());
         take_over().await.release().await.unwrap();
         let takeover = take_over().await;
         assert_eq!(takeover.first_spelling(), Some(first.as_bytes()));
         takeover.complete(&receipt("paid")).await.unwrap();
-        assert_eq!([refusal(&ledger, &spelt(first)).await, refusal(&ledger, &spelt(retry)).await], [paid(), paid()]);
+        assert_eq!(
+            [refusal(&ledger, &spelt(first)).await, refusal(&ledger, &spelt(retry)).await],
+            [paid(), paid()]
+        );
     }
 }
 

@@ -110,7 +110,10 @@ async fn a_copy_of_a_running_edges_file_honours_none_of_its_later_stamps() {
     until("a second has passed", async || original.stamp().unwrap().time as i64 * 1000 > copied_at).await;
     let handle = stamped("after", &original);
     pay(&original, &handle).await;
-    until("the copy's clock has passed that too", async || copy.stamp().unwrap().time > handle.stamp.unwrap().time).await;
+    until("the copy's clock has passed that too", async || {
+        copy.stamp().unwrap().time > handle.stamp.unwrap().time
+    })
+    .await;
     assert_eq!(refusal(&copy, &handle).await, larkwire_ledger::Status::WrongLedger);
 }
 

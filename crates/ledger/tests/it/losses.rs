@@ -24,10 +24,14 @@ async fn no_edge_runs_an_undated_key_until_an_operator_accepts_the_loss(location
     pay(&later, &stamped("new", &later)).await;
 
     // No length of time ends that.
-    execute(location, &format!("UPDATE ledger SET now = now + 400 * {DAY}.0, horizon = now + 398 * {DAY}.0")).await;
+    execute(location, &format!("UPDATE ledger SET now = now + 400 * {DAY}.0, horizon = now + 398 * {DAY}.0"))
+        .await;
     later.flush().await.unwrap();
     let own = Attempt { key_may_be_older: true, ..stamped("lost", &later) };
-    assert_eq!([refusal(&later, &attempt("lost")).await, refusal(&later, &own).await], [Status::MayBeLost, Status::MayBeLost]);
+    assert_eq!(
+        [refusal(&later, &attempt("lost")).await, refusal(&later, &own).await],
+        [Status::MayBeLost, Status::MayBeLost]
+    );
     assert!(later.has_lost_commits());
     accept_loss(location).await;
     assert_eq!(later.status(&own).await, Ok(Status::Absent));

@@ -105,4 +105,3 @@ async fn a_backup_that_was_copied_over_a_file_with_a_log_is_refused() {
     let error = Operator::after_restore(&copy, &[]).await.err().unwrap().to_string();
     assert!(error.contains("damaged") || error.contains("malformed"), "{error}");
 }
-

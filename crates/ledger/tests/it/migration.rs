@@ -29,7 +29,10 @@ pub(crate) async fn assert_holds_the_dumped_keys(location: &str) {
     let ledger = open(location).await;
     assert_eq!(refusal(&ledger, &Attempt { caller: caller("", SECRET), ..attempt("paid") }).await, paid());
     // That release told callers apart by too little.
-    assert_eq!(refusal(&ledger, &Attempt { caller: caller(TOKEN, ""), ..attempt("paid") }).await, Status::Taken);
+    assert_eq!(
+        refusal(&ledger, &Attempt { caller: caller(TOKEN, ""), ..attempt("paid") }).await,
+        Status::Taken
+    );
     assert_eq!(refusal(&ledger, &attempt("unstored")).await, Status::Unstored { status: 200 });
     assert_eq!(refusal(&ledger, &attempt("resolved")).await, Status::Completed(receipt("by hand")));
     assert_eq!(refusal(&ledger, &attempt("doubtful")).await, Status::InDoubt);
@@ -40,9 +43,15 @@ pub(crate) async fn assert_holds_the_dumped_keys(location: &str) {
 async fn an_edge_waits_for_the_migration_and_then_answers_from_the_old_rows(store: fn() -> Store) {
     let store = dumped(store).await;
     let location = store.location();
-    let old = Stamp { ledger: store.number("SELECT identity FROM ledger").await as u64, time: store.now().await as u64 / 1000 };
+    let old = Stamp {
+        ledger: store.number("SELECT identity FROM ledger").await as u64,
+        time: store.now().await as u64 / 1000,
+    };
     let edge = Ledger::open(&location, options()).await.unwrap();
-    assert_eq!(edge.claim(&attempt("a"), &payment(), Reclaim::Never).await.err(), Some(Error::NeedsMigration));
+    assert_eq!(
+        edge.claim(&attempt("a"), &payment(), Reclaim::Never).await.err(),
+        Some(Error::NeedsMigration)
+    );
     assert!(edge.is_migrated() == Some(true) && !edge.is_available());
     assert_eq!(larkwire_ledger::init(&location, &[]).await, Err(Error::NeedsMigration));
     assert_eq!(Operator::open(&location).await.err(), Some(Error::NeedsMigration));
@@ -52,7 +61,10 @@ async fn an_edge_waits_for_the_migration_and_then_answers_from_the_old_rows(stor
         assert_eq!((migrated.was_needed, migrated.doubts, migrated.has_lost_commits), (was_needed, 1, false));
     }
     for table in ["sessions", "claims", "settled"] {
-        assert!(store.execute(&format!("DELETE FROM {table}")).await.is_err(), "an old edge could write to {table}");
+        assert!(
+            store.execute(&format!("DELETE FROM {table}")).await.is_err(),
+            "an old edge could write to {table}"
+        );
     }
     until("the edge pays", async || edge.is_available()).await;
     assert_eq!(edge.is_migrated(), Some(true));
@@ -66,7 +78,10 @@ async fn an_old_doubt_is_settled_and_never_taken_over(store: fn() -> Store) {
         let store = dumped(store).await;
         migrate(&store.location(), &Migration::default()).await.unwrap();
         let edge = open(&store.location()).await;
-        assert_eq!(refused(edge.claim(&attempt("doubtful"), &payment(), Reclaim::InDoubt).await.unwrap()), Status::InDoubt);
+        assert_eq!(
+            refused(edge.claim(&attempt("doubtful"), &payment(), Reclaim::InDoubt).await.unwrap()),
+            Status::InDoubt
+        );
         let mut operator = Operator::open(&store.location()).await.unwrap();
         let doubt = operator.list().await.unwrap().remove(0);
         assert!(doubt.is_old);
@@ -90,8 +105,12 @@ async fn old_rows_bar_their_text_and_leave_their_addresses(store: fn() -> Store)
         Attempt { key, caller: caller(TOKEN, secret), ..attempt("") }
     };
     let retries = |secret| {
-        [("pay.example", "paid------------"), ("pay.example", "\"paid------------\""), ("shared.example", "paid------------")]
-            .map(|(host, text)| of(host, text, secret))
+        [
+            ("pay.example", "paid------------"),
+            ("pay.example", "\"paid------------\""),
+            ("shared.example", "paid------------"),
+        ]
+        .map(|(host, text)| of(host, text, secret))
     };
     for (secret, status) in [(SECRET, paid()), ("", Status::Taken)] {
         for retry in retries(secret) {
@@ -114,7 +133,8 @@ async fn a_migrated_ledger_keeps_its_retention_and_its_loss(store: fn() -> Store
     );
     store.execute(&sql).await.unwrap();
     assert!(migrate(&store.location(), &Migration::default()).await.unwrap().has_lost_commits);
-    let hasty = open_with(&store.location(), Options { retention: Duration::from_secs(1), ..options() }).await;
+    let hasty =
+        open_with(&store.location(), Options { retention: Duration::from_secs(1), ..options() }).await;
     store.upkeep().await;
     assert_eq!(store.number("SELECT now - horizon FROM ledger").await, DAY + 2000);
     assert_eq!(refusal(&hasty, &attempt("new")).await, Status::MayBeLost);

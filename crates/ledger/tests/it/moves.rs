@@ -50,7 +50,8 @@ async fn a_kept_address_moves_with_its_slot(store: fn() -> Store) {
 async fn a_spread_needs_no_new_connection_of_an_edge() {
     let stores = [Store::postgres(), Store::postgres()];
     for store in &stores {
-        let grant = "CREATE ROLE edge LOGIN IN ROLE pg_read_all_stats; GRANT CREATE ON DATABASE postgres TO edge";
+        let grant =
+            "CREATE ROLE edge LOGIN IN ROLE pg_read_all_stats; GRANT CREATE ON DATABASE postgres TO edge";
         store.execute(grant).await.unwrap();
     }
     let as_edge = listed(&stores).replace("//postgres@", "//edge@");

@@ -120,8 +120,7 @@ async fn nothing_is_confirmed_until_the_checkpointer_has_read_that_commits_must_
     .await;
 
     drop(pause);
-    let waiting =
-        "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE '%larkwire.apply_batches(%'";
+    let waiting = "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE '%larkwire.apply_batches(%'";
     until("a batch is sent, and waits", async || !admin.query(waiting, &[]).await.unwrap().is_empty()).await;
 }
 

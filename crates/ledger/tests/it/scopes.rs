@@ -25,13 +25,18 @@ fn of_nobody(host: &str) -> Attempt {
 
 async fn on_a_shared_host_a_user_only_locks_the_response(location: &str) {
     let ledger = open(location).await;
-    let with_secret = |attempt| Attempt { caller: Caller::new([("x-api-key", &b"the-apps-key"[..])], Some(SECRET.as_bytes())), ..attempt };
+    let with_secret = |attempt| Attempt {
+        caller: Caller::new([("x-api-key", &b"the-apps-key"[..])], Some(SECRET.as_bytes())),
+        ..attempt
+    };
     let anns = of("a", "sub", "ann", LONG);
     pay(&ledger, &with_secret(anns.clone())).await;
     assert_eq!(refusal(&ledger, &of("A", "sub", "ann", LONG)).await, paid());
     let of_another_issuer = Attempt { key: anns.key.clone().issued_by(b"another"), ..anns };
     // However a route names its users by now, the key is found.
-    for other in [of("a", "sub", "bob", LONG), of("a", "email", "ann", LONG), of_another_issuer, of_nobody("a")] {
+    for other in
+        [of("a", "sub", "bob", LONG), of("a", "email", "ann", LONG), of_another_issuer, of_nobody("a")]
+    {
         assert_eq!(refusal(&ledger, &other).await, Status::Taken);
         assert_eq!(refusal(&ledger, &with_secret(other)).await, paid());
     }
@@ -60,7 +65,10 @@ async fn on_a_per_user_host_each_user_has_every_key(location: &str) {
         assert_eq!(ledger.status(&disagreeing).await, Err(error));
     }
     let checks = [("a", Some("sub")), ("a", Some("email")), ("a", None), ("b", None)];
-    assert_eq!(checks.map(|(host, claim)| ledger.check_scope(host, claim).is_ok()), [true, false, false, true]);
+    assert_eq!(
+        checks.map(|(host, claim)| ledger.check_scope(host, claim).is_ok()),
+        [true, false, false, true]
+    );
     assert_eq!(ledger.per_user_hosts(), [("a".into(), "sub".into()), ("ab".into(), "sub".into())]);
 }
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use larkwire_ledger::operator::{Operator, Resolution};
-use larkwire_ledger::{Attempt, Decision, Error, Growth, Ledger, Options, Origin, Reclaim, Share, Status};
 use larkwire_ledger::simulation::Simulated;
+use larkwire_ledger::{Attempt, Decision, Error, Growth, Ledger, Options, Origin, Reclaim, Share, Status};
 use parking_lot::Mutex;
 
 use crate::support::*;
@@ -146,8 +146,7 @@ async fn an_edge_with_a_wrong_list_of_shards_claims_nothing(store: fn() -> Store
     init(&list(&stores[..3])).await;
     pay(&open(&list(&stores[..3])).await, &attempt("a")).await;
     let [a, b, c, empty] = stores.each_ref().map(String::as_str);
-    let lists: [&[&str]; 6] =
-        [&[a], &[b], &[a, b], &[a, c, b], &[a, b, b], &[a, &other.location_of([1]), c]];
+    let lists: [&[&str]; 6] = [&[a], &[b], &[a, b], &[a, c, b], &[a, b, b], &[a, &other.location_of([1]), c]];
     for wrong in lists {
         let options = Options { timeout: Duration::from_secs(2), ..options() };
         if let Ok(edge) = Ledger::open(&wrong.join("\n"), options).await {
@@ -334,7 +333,6 @@ async fn new_keys_are_drawn_from_shards_that_are_led_from_other_zones_while_one_
     prefers(&edge, [true, true, false]).await;
 }
 
-
 async fn an_edge_does_not_shard_a_ledger_that_is_in_use(store: fn() -> Store) {
     let [used, empty] = [store(), store()];
     init(&used.location()).await;
@@ -357,7 +355,8 @@ async fn a_join_creates_no_ledger_and_takes_no_other_ledgers_store(store: fn() -
 
     // An edge whose first store is out of reach has nowhere to run that store's keys.
     let cut_off = format!("postgres://postgres@127.0.0.1:1/postgres\n{}", second.location());
-    let edge = Ledger::open(&cut_off, Options { timeout: Duration::from_secs(1), ..options() }).await.unwrap();
+    let edge =
+        Ledger::open(&cut_off, Options { timeout: Duration::from_secs(1), ..options() }).await.unwrap();
     for attempt in many("paid") {
         assert!(edge.claim(&attempt, &payment(), Reclaim::Never).await.is_err());
     }
@@ -379,4 +378,3 @@ async fn the_keys_of_every_shard_and_state_are_held(store: fn() -> Store) {
     let strangers = Operator::open(&listed(&stores)).await.unwrap().not_held(texts).await.unwrap();
     assert_eq!(strangers, [key("first").text(), key("last").text()]);
 }
-

@@ -155,7 +155,10 @@ async fn the_clock_runs_on_under_a_publication_of_all_tables() {
     let published = now().await;
     until("the clock has moved", async || now().await > published + 3000).await;
     pay(&edge, &attempt("a")).await;
-    admin.batch_execute("UPDATE larkwire.ledger SET identity = 1; UPDATE larkwire.charter SET record = record").await.unwrap();
+    admin
+        .batch_execute("UPDATE larkwire.ledger SET identity = 1; UPDATE larkwire.charter SET record = record")
+        .await
+        .unwrap();
 }
 
 #[tokio::test]

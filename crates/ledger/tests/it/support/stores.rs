@@ -41,10 +41,12 @@ impl Store {
 
     pub(crate) fn back_up(&self) {
         match self {
-            Self::Postgres(server) => server.call("pg_dump", &["-n", "larkwire", "-f", "backup", &server.url()]),
-            Self::Sqlite(folder, _) | Self::Simulated(folder, _) => {
-                self.with_sqlite(|db| db.backup(MAIN_DB, folder.path().join("backup"), None::<fn(Progress)>)).unwrap()
+            Self::Postgres(server) => {
+                server.call("pg_dump", &["-n", "larkwire", "-f", "backup", &server.url()])
             }
+            Self::Sqlite(folder, _) | Self::Simulated(folder, _) => self
+                .with_sqlite(|db| db.backup(MAIN_DB, folder.path().join("backup"), None::<fn(Progress)>))
+                .unwrap(),
         }
     }
 
@@ -52,10 +54,16 @@ impl Store {
         match self {
             Self::Postgres(server) => {
                 let drop = "DROP TABLE larkwire.runs; DROP SCHEMA larkwire CASCADE";
-                server.call("psql", &["-1", "-v", "ON_ERROR_STOP=1", "-c", drop, "-f", "backup", &server.url()]);
+                server.call(
+                    "psql",
+                    &["-1", "-v", "ON_ERROR_STOP=1", "-c", drop, "-f", "backup", &server.url()],
+                );
             }
             Self::Sqlite(folder, _) | Self::Simulated(folder, _) => {
-                self.with_sqlite(|db| db.restore(MAIN_DB, folder.path().join("backup"), None::<fn(Progress)>)).unwrap();
+                self.with_sqlite(|db| {
+                    db.restore(MAIN_DB, folder.path().join("backup"), None::<fn(Progress)>)
+                })
+                .unwrap();
             }
         }
     }
@@ -92,7 +100,9 @@ impl Store {
                 format!("ALTER TABLE {table} DROP CONSTRAINT stop"),
             ),
             _ => (
-                format!("CREATE TRIGGER stop BEFORE {kind} ON {table} BEGIN SELECT RAISE(ABORT, 'stop'); END"),
+                format!(
+                    "CREATE TRIGGER stop BEFORE {kind} ON {table} BEGIN SELECT RAISE(ABORT, 'stop'); END"
+                ),
                 "DROP TRIGGER stop".into(),
             ),
         };

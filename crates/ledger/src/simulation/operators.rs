@@ -1,0 +1,228 @@
+//! The model's operators. They follow the manual and say only what is true, but any command may die at any step.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::model::{buy, receipt};
+use super::world::{Edge, Machine, World, below, one_in, pick, up_to};
+use crate::operator::{Operator, Resolution};
+use crate::{Error, Growth};
+
+impl World {
+    /// Runs a command on the listed stores. Returns whether it succeeded.
+    async fn command(&self, listed: &[Machine], work: impl AsyncFnOnce(&str) -> Result<(), Error>) -> bool {
+        let steps = pick(&[1 + below(16), 1 + below(300), u64::MAX, u64::MAX]).unwrap();
+        let process = self.process(listed, steps);
+        self.commands.borrow_mut().retain(|other| other.is_alive());
+        self.commands.borrow_mut().push(process.clone());
+        let result = process.run(work(&process.location)).await;
+        process.kill();
+        matches!(result, Some(Ok(())))
+    }
+
+    /// The same, unless a restore is under way.
+    async fn routine(&self, work: impl AsyncFnOnce(&str) -> Result<(), Error>) -> bool {
+        let listed = self.listed.borrow().clone();
+        !self.is_closed.get() && self.command(&listed, work).await
+    }
+
+    /// Runs a command again until it succeeds.
+    async fn insist(&self, listed: &[Machine], work: impl AsyncFn(&str) -> Result<(), Error>) -> bool {
+        while self.goes_on() {
+            if self.command(listed, &work).await {
+                return true;
+            }
+            sleep(up_to(300)).await;
+        }
+        false
+    }
+
+    pub(super) async fn init(&self) -> bool {
+        let listed = self.listed.borrow().clone();
+        self.insist(&listed, async |location| crate::init(location, &[]).await.map(drop)).await
+    }
+
+    pub(super) async fn settle_doubts(self: Rc<Self>) {
+        while self.goes_on() {
+            sleep(up_to(8000)).await;
+            self.routine(async |location| {
+                let mut operator = Operator::open(location).await?;
+                let mut doubts = operator.list().await?;
+                doubts.sort_by_key(|doubt| doubt.id());
+                for doubt in doubts {
+                    let purchase = self.purchase_with(&doubt.key);
+                    let resolution = match purchase.has_run.get() {
+                        true => Resolution::Ran(receipt(&purchase)),
+                        false => Resolution::DidNotRun {
+                            dead_edge: (!purchase.is_at_a_live_edge()).then(|| doubt.claimant.id()),
+                        },
+                    };
+                    let _ = operator.resolve(&doubt, resolution).await;
+                }
+                Ok(())
+            })
+            .await;
+        }
+    }
+
+    /// Declares hosts just as their first keys come.
+    pub(super) async fn declare_hosts(self: Rc<Self>) {
+        for number in (0..).take_while(|_| self.goes_on()) {
+            sleep(up_to(6000)).await;
+            let host = format!("users-{number}.example");
+            for _ in 0..2 {
+                tokio::task::spawn_local(buy(self.clone(), host.clone(), up_to(150)));
+            }
+            for _ in 0..2 {
+                self.routine(async |location| {
+                    Operator::open(location).await?.make_per_user(&host, "sub").await
+                })
+                .await;
+            }
+        }
+    }
+
+    /// Changes the stores, one step at a time.
+    pub(super) async fn change_stores(self: Rc<Self>) {
+        let is_file = self.listed.borrow()[0].disk.is_file;
+        let plans = [(); 5].map(|()| one_in(2));
+        while self.goes_on() {
+            sleep(up_to(4000)).await;
+            match below(8) {
+                0..=3 if !is_file && (plans[0] || plans[1]) => self.grow().await,
+                0..=3 if is_file && self.clone.borrow().is_none() => self.copy_file().await,
+                4 if plans[2] => self.restore().await,
+                5 if plans[3] => self.roll_back().await,
+                6 if plans[4] && !is_file => self.replace().await,
+                7 => self.accept_loss().await,
+                _ => {}
+            }
+        }
+    }
+
+    async fn grow(self: &Rc<Self>) {
+        let mut listed = self.listed.borrow().clone();
+        if listed.len() < 4 {
+            listed.push(Machine::new(false));
+            if !self.insist(&listed, async |location| Growth::open(location).await?.join(None).await).await {
+                return;
+            }
+            *self.listed.borrow_mut() = listed;
+            sleep(up_to(3000)).await;
+        }
+        // Anything else may happen meanwhile.
+        let world = self.clone();
+        tokio::task::spawn_local(async move {
+            while world.goes_on()
+                && !world.routine(async |location| Growth::open_joined(location).await?.spread().await).await
+            {
+                sleep(up_to(6000)).await;
+            }
+        });
+        sleep(up_to(8000)).await;
+    }
+
+    fn any_shard(&self) -> (usize, Machine) {
+        pick(&Vec::from_iter(self.listed.borrow().iter().cloned().enumerate())).unwrap()
+    }
+
+    fn close(&self) {
+        self.is_closed.set(true);
+        self.commands.borrow().iter().for_each(|command| command.kill());
+    }
+
+    async fn restore(&self) {
+        let (shard, machine) = self.any_shard();
+        let backup = machine.back_up().unwrap();
+        sleep(up_to(5000)).await;
+        self.close();
+        self.live_edges().iter().for_each(|edge| edge.process.kill());
+        // What is on its way to the store arrives first.
+        sleep(Duration::from_secs(4)).await;
+        machine.restore(backup);
+        let listed = self.listed.borrow().clone();
+        if self
+            .insist(&listed, async |location| Operator::after_restore(location, &[shard]).await.map(drop))
+            .await
+        {
+            self.is_closed.set(false);
+        }
+    }
+
+    /// Nobody announces it, but every edge has committed since the backup, and so can notice.
+    async fn roll_back(&self) {
+        let (shard, machine) = self.any_shard();
+        let version = |db: &rusqlite::Connection| {
+            db.query_row("SELECT version FROM charter", [], |row| row.get::<_, i64>(0)).unwrap()
+        };
+        let backup = machine.back_up().unwrap();
+        sleep(up_to(3000)).await;
+        self.close();
+        sleep(Duration::from_secs(1)).await;
+        let mut edges = Vec::new();
+        for edge in self.live_edges() {
+            match edge.process.lists(&machine)
+                && edge.ledger.flush().await.is_ok()
+                && edge.ledger.flush().await.is_ok()
+            {
+                true => edges.push(edge),
+                false => edge.process.kill(),
+            }
+        }
+        // A charter that goes back unannounced is a fork.
+        if version(&backup) == version(&machine.back_up().unwrap()) {
+            machine.restore(backup);
+            let mut is_noticed = false;
+            for edge in edges {
+                is_noticed |= edge.ledger.flush().await.is_ok();
+            }
+            let listed = self.listed.borrow().clone();
+            let announce = async |location: &str| Operator::after_restore(location, &[shard]).await.map(drop);
+            if !is_noticed && !self.insist(&listed, announce).await {
+                return;
+            }
+        }
+        self.is_closed.set(false);
+    }
+
+    /// The lost store stays up, and the edges that list it go on.
+    async fn replace(&self) {
+        let (shard, _) = self.any_shard();
+        let mut listed = self.listed.borrow().clone();
+        if listed.len() == 1 {
+            return;
+        }
+        listed[shard] = Machine::new(false);
+        self.close();
+        if self.insist(&listed, async |location| Growth::open(location).await?.join([shard]).await).await {
+            *self.listed.borrow_mut() = listed;
+            self.live_edges().iter().skip(1).for_each(|edge| edge.process.kill());
+            self.is_closed.set(false);
+        }
+    }
+
+    async fn accept_loss(&self) {
+        let listed = self.listed.borrow().clone();
+        let is_lost = |machine: &Machine| {
+            let db = machine.disk.db.lock();
+            db.as_ref().unwrap().query_row("SELECT is_lost FROM ledger", [], |row| row.get(0)).unwrap()
+        };
+        if listed.iter().any(is_lost) {
+            let has_old_list = |edge: &&Rc<Edge>| !listed.iter().all(|machine| edge.process.lists(machine));
+            self.live_edges().iter().filter(has_old_list).for_each(|edge| edge.process.kill());
+            self.purchases.borrow().iter().for_each(|purchase| purchase.give_up_unless_dated());
+            self.routine(async |location| Operator::open(location).await?.accept_loss().await.map(drop))
+                .await;
+        }
+    }
+
+    async fn copy_file(&self) {
+        let backup = self.listed.borrow()[0].back_up().unwrap();
+        let copied_at = backup.query_row("SELECT now FROM ledger", [], |row| row.get(0)).unwrap();
+        let machine = Machine::new(true);
+        machine.restore(backup);
+        *self.clone.borrow_mut() = self.start_edge(&[machine], u64::MAX).await.map(|edge| (edge, copied_at));
+    }
+}
