@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-from pathlib import Path
 
 from record import Json, load_runs
 from system import System
@@ -14,7 +13,11 @@ async def listed(system: System) -> list[Json]:
 
 async def reconcile(system: System) -> list[Json]:
     """Returns the doubts that were listed."""
+    # No tool infers that an edge is dead. The operator names those that had ended before the listing.
+    living = {edge.child.pid for edge in system.edges if edge.child and not edge.has_died()}
     if doubts := await listed(system):
+        silent = [doubt for doubt in doubts if doubt["state"] == "edge-silent"]
+        dead = {f"--dead-edge={doubt['edge']}" for doubt in silent if doubt["pid"] not in living}
         listing, records = system.folder / "doubts.json", system.folder / "ran.txt"
         listing.write_text("".join(json.dumps(doubt) + "\n" for doubt in doubts))
         await asyncio.sleep(2)  # For requests that are still on their way to a backend.
@@ -22,9 +25,6 @@ async def reconcile(system: System) -> list[Json]:
         # The ledger may have expired or lost the other keys.
         rows = [{"key": doubt["key"], "host": doubt["host"]} for doubt in doubts if doubt["key"] in ran]
         records.write_text(as_psql(rows) if system.setup.psql else json.dumps(rows) + "\n")
-        # An edge of 0.1.0 leaves no proof that it has exited, so the operator has to say so.
-        silent = [doubt for doubt in doubts if system.setup.released and doubt["state"] == "edge-silent"]
-        dead = {f"--destroyed-edge={doubt['edge']}" for doubt in silent if not Path(f"/proc/{doubt['pid']}").exists()}
         await system.operate("reconcile", records, "--rest-did-not-run", listing, *dead, *["--count=0"] * (not rows))
     return doubts
 

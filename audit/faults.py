@@ -7,7 +7,7 @@ import shutil
 import signal
 import sqlite3
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import closing
 
 from relay import Relay
@@ -202,13 +202,20 @@ class Faults:
                 await system.operate("identity", "--change")
             await asyncio.gather(*(edge.start() for edge in system.edges))
 
-    async def roll(self) -> None:
+    async def roll(self, indices: Iterable[int] = range(EDGES), pause: float = 6) -> None:
         """Restarts one edge at a time, with today's program and today's list of shards."""
-        for index in range(EDGES):
-            await self.system.configure(index, upgraded=True)
+        for index in indices:
+            await self.system.configure(index)
             self.system.edges[index].command[0] = self.system.new.larkwire
             await self.strike(self.system.edges[index], "restart")
-            await asyncio.sleep(6)
+            await asyncio.sleep(pause)
+
+    async def upgrade(self) -> None:
+        """By the changelog's steps."""
+        with self.system.fault("migration"):
+            await self.roll([0], pause=0)
+            await self.system.operate("migrate")
+            await self.roll(range(1, EDGES), pause=0)
 
     async def grow(self) -> None:
         system = self.system

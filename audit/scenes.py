@@ -162,7 +162,7 @@ def upgrade(crashes: bool) -> Script:
         if crashes:  # So that the old ledger holds payments in doubt.
             await faults.kill_all_edges()
             await asyncio.sleep(5)
-        await faults.roll()
+        await faults.upgrade()
         workload.modern = True
         if faults.system.setup.shards:
             await faults.grow()

@@ -23,8 +23,6 @@ PR_SET_PDEATHSIG = 1
 LIBC = ctypes.CDLL(None)
 # No step takes this long, even on a busy machine.
 PATIENCE = 180
-# The phones' own headers that name no caller.
-NAMELESS = ["x-tag", "x-flags", "x-position", "x-plan", "x-call", "x-odd"]
 EDGES, BACKENDS = 3, 3
 EDGE, LINK, ADMIN, BACKEND, GATHERER = 21001, 21002, 21003, 21004, 21005
 
@@ -165,6 +163,8 @@ class System:
         await run("openssl", *request.split(), *extensions.split(), *files)
         if setup.shards:
             self.ledger = (await self.cluster("up", "--shards", setup.shards, "--owner", os.getpid())).split()
+            if not setup.released:
+                await self.operate("init")
         if setup.gatherers:
             account, hosts, database = split_url(self.ledger[0])
             for index, host in enumerate(hosts):
@@ -191,7 +191,7 @@ class System:
         for process in [*self.backends, *self.links, *self.edges, *self.gatherers]:
             await process.start()
 
-    async def configure(self, index: int, upgraded: bool = False) -> None:
+    async def configure(self, index: int) -> None:
         setup, host = self.setup, self.host(index)
         backends = [f"{self.host(backend)}:{BACKEND}" for backend in range(BACKENDS)]
         ledger = self.ledger[: self.shards_in_use]
@@ -217,8 +217,6 @@ class System:
         for pool in ("http", "h2c"):
             text += f"pool.{pool}.backends = {json.dumps([f'{pool}://{backend}' for backend in backends])}\n"
         more = "refused_statuses = [401]\n" + "backend_reads_body_first = true\n" * setup.reads_first
-        # As the changelog says to, since the records of 0.1.0 do not cover these headers.
-        more += f"ignored_headers = {json.dumps(NAMELESS)}\n" * upgraded
         for pool in ("http", "h2c"):
             text += f'[[route]]\npath = "/{pool}"\npool = "{pool}"\nrequire_key = false\n{more}'
             text += f'[[route]]\npath = "/{pool}/pay"\npool = "{pool}"\nrequire_key = true\n{more}'

@@ -16,7 +16,7 @@ from record import DEADLINE, Fields, Json, Order, Plan, Send
 from system import PATIENCE, System
 
 # After one of these reasons, asking again changes nothing.
-FINAL = ("in_doubt", "completed", "wrong_ledger", "too_old", "may_be_lost", "taken", "mismatch")
+FINAL = ("in_doubt", "completed", "forgotten", "wrong_ledger", "too_old", "may_be_lost", "taken", "mismatch")
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,7 @@
 """Measures how many payments a second one replicated shard takes, and how long they stop when its primary is killed.
 
     crates/ledger/cluster/install.sh
-    cargo build --release --example load -p larkwire-ledger
+    cargo build --release --bins --examples -p larkwire-cli -p larkwire-ledger
 
 Each payer does only an edge's ledger work, and checks every replay afterwards. All runs on this machine.
 """
@@ -37,6 +37,7 @@ def main() -> None:
         cluster = partial(output, args.checkout / "crates/ledger/cluster/cluster", temporary_folder(stack, ON_DISK))
         url = cluster("up", "--direct", "--shards=1", f"--owner={os.getpid()}", "--set=shared_buffers=1GB")
         stack.callback(cluster, "down")
+        output(args.checkout / "target" / args.profile / "larkwire", "ledger", "init", "--ledger", url)
         run = partial(pay, args.checkout / "target" / args.profile / "examples/load", url, args.edges)
 
         waits = sorted(end - due for due, end in run(STEADY_RATE, STEADY_SECONDS))

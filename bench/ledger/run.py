@@ -11,7 +11,7 @@ With no PART, everything runs on this machine, on a new cluster or on the one th
 prints its figures as a line of JSON, and the last lines sum them up.
 
 For several machines, start the database on three with `crates/ledger/cluster/cluster FOLDER up --hosts`,
-and give its URLs as --ledger to these parts:
+run `larkwire ledger init` on its URLs, and give them as --ledger to these parts:
 
     fill     before each run: tops the keys up to --keys, which expire at --rate, and takes a checkpoint
     watch    on the machine of each --shard's primary: runs its gatherer, and measures both
@@ -160,6 +160,7 @@ def start_cluster(args: argparse.Namespace, stack: ExitStack) -> str:
     folder, settings = temporary_folder(stack, ON_DISK), [f"--set={setting}" for setting in args.set]
     url = output(CLUSTER, folder, "up", "--direct", f"--shards={args.shards}", f"--owner={os.getpid()}", *settings)
     stack.callback(output, CLUSTER, folder, "down")
+    output(args.larkwire, "ledger", "init", "--ledger", url)
     return url
 
 

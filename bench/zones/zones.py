@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Measures the loss of a zone, on separate machines whose clocks agree.
 
-Start a ledger with one node in each zone (`crates/ledger/cluster/cluster FOLDER up --hosts`). Then, for each run:
+Start a ledger with one node in each zone (`crates/ledger/cluster/cluster FOLDER up --hosts`, and `larkwire ledger init`).
+Then, for each run:
 
     edge      on each edge's machine: runs an edge and its backend, and records how busy the edge is
     phones    on each other machine, at the same time: runs a fleet against --edges, given as ZONE=HOST:PORT,...

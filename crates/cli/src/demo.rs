@@ -226,8 +226,11 @@ async fn start_servers(args: &Args, run: &Run, history: &Path, cast: &mut Cast) 
     let mut command = stage.command(["backend", "--listen", ANY_PORT, "--history"]);
     let backend = cast.backend.insert(stage.serve("backend", command.arg(history)).await?).address();
     eprintln!("Started a backend on {backend}");
+    let init = stage.command(["ledger", "init", "--ledger"]).arg(ledger).output().await?;
+    anyhow::ensure!(init.status.success(), "{}", String::from_utf8_lossy(&init.stderr).trim());
     for number in 1..=EDGES {
         let mut command = stage.edge(ANY_PORT, backend, ledger);
+        command.args(["--refused-statuses", "none"]);
         let edge = stage.serve(&format!("edge-{number}"), command.args(["--workers", "2"])).await?;
         let address = edge.address().to_string();
         cast.edges.push(edge);

@@ -56,7 +56,8 @@ async fn respond(request: Request<Incoming>, edge: Arc<Running>) -> Result<Respo
 async fn metrics(edge: &Running) -> String {
     let snapshot = Snapshot::default();
     let ledger = &edge.payments.ledger;
-    snapshot.gauge("larkwire_ledger_up", "Whether the ledger commits", ledger.is_available().into());
+    let is_up = edge.payments.terms.is_paying();
+    snapshot.gauge("larkwire_ledger_up", "Whether no payment is refused for the ledger's sake", is_up.into());
     let shards =
         snapshot.gauges("larkwire_ledger_shard_up", "Whether one shard of the ledger commits", &["shard"]);
     for (shard, is_up) in ledger.shards_available().into_iter().enumerate() {
@@ -65,9 +66,9 @@ async fn metrics(edge: &Running) -> String {
     let lag = ledger.clock_lag().as_secs_f64();
     snapshot.gauge("larkwire_ledger_clock_lag_seconds", "How long the ledger's clock has stood still", lag);
     snapshot.gauge("larkwire_draining", "Whether the edge is stopping", edge.draining.load(Relaxed).into());
-    if let Some(stamp) = edge.payments.stamp() {
+    if let Some(identity) = ledger.identity() {
         let info = snapshot.gauges("larkwire_ledger_info", "The ledger's identity", &["id"]);
-        info.with_label_values(&[stamp.ledger.to_string()]).set(1);
+        info.with_label_values(&[format!("{identity:016x}")]).set(1);
     }
     // A scrape matters most when the ledger is stuck, so it does not wait for long.
     if let Some(count) = ledger.latest_count_in_doubt(Duration::from_secs(1)).await {

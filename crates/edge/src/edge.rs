@@ -17,10 +17,10 @@ use tokio::task::JoinSet;
 
 use crate::admin;
 use crate::backend::{Backends, Pool, Upstream};
-use crate::config::{Config, ConfigError, Scopes};
+use crate::config::{Config, ConfigError};
 use crate::head::Head;
 use crate::metrics::Metrics;
-use crate::payments::{MAX_STORED_BYTES, Payments};
+use crate::payments::{MAX_STORED_BYTES, Payments, Terms};
 use crate::proxy::{Live, Proxy};
 use crate::routes::Routes;
 use crate::running::Running;
@@ -33,7 +33,7 @@ pub struct Edge {
     running: Arc<Running>,
     admin_addr: SocketAddr,
     started_with: Config,
-    scopes: Mutex<Scopes>,
+    reloading: Mutex<()>,
     _tasks: JoinSet<()>,
 }
 
@@ -49,6 +49,9 @@ pub enum StartError {
     /// The ledger's location or settings are wrong. One that is merely down is no error.
     #[error(transparent)]
     Ledger(#[from] larkwire_ledger::Error),
+    /// The routes leave unsaid what this ledger needs to have stated.
+    #[error(transparent)]
+    Routes(#[from] ConfigError),
 }
 
 impl Edge {
@@ -63,7 +66,8 @@ impl Edge {
         let options = ledger_options(&config);
         let metrics = Arc::new(Metrics::new());
         let ledger = Ledger::open(&config.ledger, options).await?.in_zone(settings.zone.as_deref());
-        let payments = Arc::new(Payments::new(ledger, settings, metrics.clone()));
+        let terms = Terms::new(ledger.clone(), &config)?;
+        let payments = Arc::new(Payments::new(ledger, terms, settings, metrics.clone()));
 
         let admin_failed = |error| StartError::Admin(settings.admin, error);
         let admin = TcpListener::bind(settings.admin).await.map_err(admin_failed)?;
@@ -97,12 +101,12 @@ impl Edge {
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(admin::serve(admin, running.clone()));
-        tasks.spawn(announce_stamps(running.clone()));
+        tasks.spawn(follow_ledger(running.clone()));
         Ok(Self {
             running,
             admin_addr,
-            scopes: Scopes::of(&config).into(),
             started_with: config,
+            reloading: Mutex::default(),
             _tasks: tasks,
         })
     }
@@ -138,10 +142,10 @@ impl Edge {
     ///
     /// Returns the names of changed settings that take effect only after a restart.
     ///
-    /// It changes nothing, and fails, if a path would get another `user` than it has had, since its keys would look new.
+    /// It changes nothing, and fails, if a route would come to disagree with the ledger, and so take no payment.
     pub fn reload(&self, config: &Config) -> Result<Vec<&'static str>, ConfigError> {
-        let mut scopes = self.scopes.lock();
-        scopes.extend(config)?;
+        let _alone = self.reloading.lock();
+        self.running.payments.terms.reload(config)?;
         self.running.server.set_tls(config.tls.clone());
         install_routes(config, &self.running.workers, &self.running.backends, &self.running.metrics);
         *self.running.key_rules.lock() = key_rules(config);
@@ -220,10 +224,11 @@ fn key_rules(config: &Config) -> Vec<(u64, u64)> {
     KeyRule::to_settings(&rules.collect::<Vec<_>>())
 }
 
-/// Keeps the stamp in the SETTINGS of new connections fresh.
-async fn announce_stamps(edge: Arc<Running>) {
+/// Keeps the stamp in the SETTINGS of new connections fresh, and the routes checked against the ledger.
+async fn follow_ledger(edge: Arc<Running>) {
     loop {
         edge.announce();
+        edge.payments.terms.review();
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }

@@ -40,7 +40,7 @@ refusals! {
     BAD_QUERY: Invalid, 400, "bad_query", "A larkwire-query is `stamp`, `key` or `status`, sent with OPTIONS.";
     NO_ROUTE: Invalid, 404, "no_route", "No route matches this host and path.";
     NO_KEY: Invalid, 400, "no_key", "This route requires an idempotency-key header, such as a random UUID. Keep it for retries.";
-    BAD_KEY: Invalid, 400, "bad_key", "Send one idempotency-key of 16 to 255 bytes, such as a random UUID. A route that names its user takes shorter ones.";
+    BAD_KEY: Invalid, 400, "bad_key", "Send one idempotency-key of 16 to 255 bytes, such as a random UUID. Only a host that keeps keys for each user takes shorter ones.";
     BAD_HANDLE: Invalid, 400, "bad_handle", "The larkwire-secret or larkwire-stamp header is malformed, or came without an idempotency-key.";
     BAD_TOKEN: Invalid, 401, "bad_token", "A keyed request on this route needs a valid bearer token.";
     TOO_LARGE: Invalid, 413, "too_large", "The body of a keyed request may be 256 KiB at most. Send a larger one without a key, to a route that requires none.";
@@ -50,6 +50,7 @@ refusals! {
     BACKEND_BUSY: Unavailable, 503, "backend_busy", "The backends are overloaded. This attempt was not processed.";
     BACKEND_DOWN: Unavailable, 503, "backend_down", "No backend can be reached. This attempt was not processed.";
     LEDGER_DOWN: Unavailable, 503, "ledger_down", "The key cannot be checked now. This attempt was not processed.";
+    LEDGER_SETTINGS: Unavailable, 503, "ledger_settings", "This route's settings disagree with the ledger, as the edge's log explains. This attempt was not processed.";
 
     WRONG_LEDGER: Stale, 412, "wrong_ledger", "This request began on another ledger, so its outcome cannot be checked.";
     MAY_BE_LOST: Stale, 412, "may_be_lost", "The ledger has lost keys, and this may be one of them, so its outcome cannot be checked.";
@@ -58,6 +59,7 @@ refusals! {
     TAKEN: Taken, 403, "taken", "This key is in use under other credentials, headers or cookies. If that request was yours, it may have run. The route's `caller_headers` can name the only headers that must stay the same.";
     RUNNING: Running, 409, "running", "An earlier attempt is still running. Ask again with the same key.";
     COMPLETED: Completed, 410, "completed", "This request ran, but its response was not kept.";
+    FORGOTTEN: Completed, 410, "forgotten", "A request with this key has run, and its response has expired. The key cannot be used again.";
     WITHHELD: Completed, 410, "withheld", "A request with this key has run. Send that request again, with its key, to get its response.";
     ABSENT: Absent, 404, "absent", "No request with this key has run so far.";
 
@@ -65,6 +67,7 @@ refusals! {
     BACKEND_TIMEOUT: Unknown, 504, "backend_timeout", "The backend did not answer in time. The request may have run.";
     UPLOAD_STALLED: Unknown, 408, "upload_stalled", "The request body stopped coming. The backend has its start, so the request may have run.";
     UNFRAMED: Unknown, 502, "unframed", "The backend gave its response neither a length nor chunks, so it may have been cut short. The request may have run.";
+    MAY_HAVE_BEEN_LOST: Unknown, 412, "may_be_lost", "The ledger has lost keys, and this may be one of them, so the request may have run.";
     REDIRECTED: Unknown, 502, "redirected", "An earlier release of the edge redirected this request, and it may have run there. Send it with its key to where it was last redirected.";
     NOT_STORED: Running, 409, "not_stored", "The response is waiting for the ledger. Ask again with the same key.";
     IN_DOUBT: Unknown, 502, "in_doubt", "This request may have run, and no response is on record. Do not send it with a new key.";

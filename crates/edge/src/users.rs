@@ -1,4 +1,4 @@
-//! Finds the verified user that a key belongs to.
+//! Finds the verified user of a payment.
 //!
 //! The edge trusts nothing that a client merely says, so the user's ID comes from a signed JSON Web Token.
 
@@ -11,15 +11,12 @@ use http::HeaderMap;
 use http::header::AUTHORIZATION;
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use larkwire::BoxError;
-use larkwire_ledger::Key;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use toml::Spanned;
 
 const DEFAULT_CLAIM: &str = "sub";
-/// Each costs the ledger a read, and anyone can write a token that is not verified.
-const MAX_ALIASES: usize = 32;
 
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -44,8 +41,8 @@ pub(crate) struct Users {
 
 pub(crate) struct User {
     pub(crate) id: String,
-    /// A numeric ID as a float has it, if that differs. Earlier releases filed keys under this.
-    pub(crate) rounded: Option<String>,
+    /// A token that names none has its signing key for one.
+    pub(crate) issuer: String,
 }
 
 struct PublicKey {
@@ -110,9 +107,8 @@ impl Users {
         &self.claim
     }
 
-    /// The user of the request's bearer token, if that is valid, and its issuer. A token that names none has its signing
-    /// key for one.
-    pub(crate) fn verify(&self, headers: &HeaderMap) -> Option<(User, String)> {
+    /// The user of the request's bearer token, if that is valid.
+    pub(crate) fn verify(&self, headers: &HeaderMap) -> Option<User> {
         let token = bearer_token(headers)?;
         let header = jsonwebtoken::decode_header(token).ok()?;
         // RFC 8725 section 2.1: a public key must never serve as a shared secret.
@@ -134,37 +130,16 @@ impl Users {
             })?;
         has_valid_types(&claims).then_some(())?;
         let issuer = claims.get("iss").and_then(|issuer| serde_json::from_str(issuer.get()).ok());
-        Some((User::named(claims.get(&self.claim)?)?, issuer.unwrap_or_else(|| signer.text.clone())))
+        Some(User { id: user_id(claims.get(&self.claim)?)?, issuer: issuer.unwrap_or_else(|| signer.text.clone()) })
     }
 }
 
-impl User {
-    fn named(claim: &RawValue) -> Option<Self> {
-        let text = claim.get();
-        match serde_json::from_str(text).ok()? {
-            Value::String(id) if !id.is_empty() => Some(Self { id, rounded: None }),
-            Value::Number(number) => {
-                Some(Self { id: text.into(), rounded: Some(number.to_string()).filter(|it| it != text) })
-            }
-            _ => None,
-        }
+fn user_id(claim: &RawValue) -> Option<String> {
+    match serde_json::from_str(claim.get()).ok()? {
+        Value::String(id) if !id.is_empty() => Some(id),
+        Value::Number(_) => Some(claim.get().into()),
+        _ => None,
     }
-}
-
-/// Each claim of the request's token that a route could name its user by, and that user. The token is not verified, since
-/// the route may no longer have its keys. So these say only where to look for an earlier attempt.
-pub(crate) fn aliases(headers: &HeaderMap) -> Vec<(String, String)> {
-    let payload =
-        bearer_token(headers).and_then(|token| URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok());
-    let claims: Option<Claims> = payload.and_then(|payload| serde_json::from_slice(&payload).ok());
-    let mut claims: Vec<_> = claims.into_iter().flatten().collect();
-    // RFC 7519 sections 4.1.4 to 4.1.7: these are about the token itself.
-    claims.retain(|(name, _)| !["exp", "nbf", "iat", "jti"].contains(&name.as_str()));
-    claims.sort_by_key(|(name, _)| name != DEFAULT_CLAIM);
-    let users = claims.into_iter().filter_map(|(name, value)| Some((name, User::named(&value)?)));
-    let aliases = users
-        .flat_map(|(name, user)| [user.id].into_iter().chain(user.rounded).map(move |id| (name.clone(), id)));
-    aliases.filter(|(_, id)| id.len() <= Key::MAX_BYTES).take(MAX_ALIASES).collect()
 }
 
 fn bearer_token(headers: &HeaderMap) -> Option<&str> {

@@ -51,7 +51,7 @@ impl Accounts {
         let mut users =
             Vec::from_iter(record.user.iter().flat_map(|it| [Some(it.clone()), Some(unescaped(it))]));
         users.dedup();
-        // A backend may know the user of a payment whose route names none.
+        // A backend may know the user of a payment whose host keeps no users apart.
         users.push(None);
         let in_scope = |user: &Option<Vec<u8>>| {
             Vec::from_iter(hosts.iter().filter_map(|host| Key::new(host, user.as_deref(), text).ok()))

@@ -9,7 +9,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, ensure};
 use bstr::ByteVec;
 use bytes::Bytes;
-use larkwire_ledger::operator::{Entry, Gaps, Operator, Resolution, ResolveError, State, Unsettled};
+use larkwire_ledger::operator::{Entry, Operator, Resolution, ResolveError, State, Unsettled};
 use larkwire_ledger::{Key, Options, Response};
 use serde_json::{Value, json};
 
@@ -36,7 +36,7 @@ pub(super) struct Selector {
     /// Its host, if the key is in use on several
     #[arg(long)]
     host: Option<String>,
-    /// Its user, on a route that scopes keys by user
+    /// Its user, on a host that keeps keys for each user
     #[arg(long, requires = "host")]
     user: Option<OsString>,
 }
@@ -47,13 +47,13 @@ pub(super) struct Resolve {
     #[command(flatten)]
     selector: Selector,
     /// The attempt that was looked into, as `list` and `show` name it. No later attempt is then settled.
-    /// --did-not-run needs it once the ledger has expired a key, or has been used by an earlier release
+    /// --did-not-run needs it once the ledger has expired a key, or has been migrated
     #[arg(long, value_name = "ID", value_parser = parse_id)]
     claim: Option<u64>,
     /// It ran. Retries get --body if it is given, and are otherwise told that it is done
     #[arg(long, group = "outcome")]
     ran: bool,
-    /// It did not run, so a retry may run it. This needs proof that its edge is gone: run it on that machine
+    /// It did not run, so a retry may run it. If its edge is silent, this needs --dead-edge
     #[arg(long, group = "outcome", conflicts_with_all = ["status", "body", "header"])]
     did_not_run: bool,
     /// The response's status
@@ -65,9 +65,11 @@ pub(super) struct Resolve {
     /// A header of that response
     #[arg(short = 'H', long, requires = "body", value_name = "NAME: VALUE", value_parser = parse_header)]
     header: Vec<(Bytes, Bytes)>,
-    /// State that the edge's machine has been destroyed or rebooted since this claim was made. If it was only paused or cut off, the
-    /// payment can run twice
-    #[arg(long, conflicts_with = "ran", value_name = "HOST_NAME")]
+    /// State that the edge with this ID, as `list` prints it, is dead, and so is any snapshot of it. If it is only
+    /// paused or cut off, the payment can run twice
+    #[arg(long, conflicts_with = "ran", value_name = "ID", value_parser = parse_id)]
+    dead_edge: Option<u64>,
+    #[arg(long, hide = true, value_parser = refuse_machine)]
     destroyed_machine: Option<String>,
 }
 
@@ -202,7 +204,7 @@ impl Resolve {
                  records again, and name it with --claim as `show` prints it"
             );
             ensure!(
-                self.ran || operator.gaps().await? == Gaps::default(),
+                self.ran || !operator.has_gaps().await?,
                 "the ledger cannot tell whether {key} was freed before, so this may be a later attempt; name the one that \
                  you looked into with --claim, as `show` prints it"
             );
@@ -217,7 +219,7 @@ impl Resolve {
 
     fn resolution(&self) -> anyhow::Result<Resolution> {
         if self.did_not_run {
-            return Ok(Resolution::DidNotRun { destroyed_machine: self.destroyed_machine.clone() });
+            return Ok(Resolution::DidNotRun { dead_edge: self.dead_edge });
         }
         let Some(path) = &self.body else { return Ok(Resolution::RanUnstored(self.status)) };
         let body = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?.into();
@@ -240,6 +242,10 @@ pub(super) fn parse_header(text: &str) -> anyhow::Result<(Bytes, Bytes)> {
 fn describe(key: &str, entry: &Entry) -> (Value, String) {
     match *entry {
         Entry::Unsettled(ref claim) => (claim_json(claim), claim_text(claim)),
+        Entry::Forgotten => (
+            json!({ "key": key, "state": "forgotten" }),
+            format!("{key}  completed; the response has expired, and the key stays used"),
+        ),
         Entry::Settled { status, replayable, by_operator } => {
             let who = if by_operator { "settled by an operator" } else { "completed" };
             let kept = if replayable { "is stored" } else { "was not kept" };
@@ -253,6 +259,10 @@ fn describe(key: &str, entry: &Entry) -> (Value, String) {
 
 pub(super) fn parse_id(id: &str) -> Result<u64, ParseIntError> {
     u64::from_str_radix(id, 16)
+}
+
+pub(super) fn refuse_machine(_: &str) -> Result<String, &'static str> {
+    Err("a machine's next edge has the same host name, so name the edge itself with --dead-edge ID")
 }
 
 pub(super) fn claim_id(claim: &Unsettled) -> String {
@@ -295,7 +305,6 @@ pub(super) fn state_words(state: State) -> (&'static str, &'static str) {
     match state {
         State::Running => ("running", "still running"),
         State::Abandoned => ("abandoned", "in doubt: the backend gave no answer"),
-        State::EdgeGone => ("edge-gone", "in doubt: that process has exited"),
-        State::EdgeSilent => ("edge-silent", "in doubt: that process is silent, and may yet send it"),
+        State::EdgeSilent => ("edge-silent", "in doubt: that edge is silent, and may yet send it unless it is dead"),
     }
 }

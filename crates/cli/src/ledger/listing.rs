@@ -14,7 +14,7 @@ use super::export;
 pub(super) struct Listing {
     /// No edge could send these any more.
     ended: HashSet<String>,
-    /// These may have run since the export, unless their edges had been destroyed.
+    /// These may have run since the export, unless their edges were dead.
     silent: HashSet<String>,
 }
 
@@ -26,7 +26,7 @@ impl Listing {
                 bail!("it is not from `larkwire ledger list --json`")
             };
             let is = |state| listed == state_words(state).0;
-            if is(State::Abandoned) || is(State::EdgeGone) {
+            if is(State::Abandoned) {
                 listing.ended.insert(claim.into());
             } else if is(State::EdgeSilent) {
                 listing.silent.insert(claim.into());
@@ -36,10 +36,10 @@ impl Listing {
         Ok(listing)
     }
 
-    /// `is_destroyed` is the operator's word about the claim's edge.
-    pub(super) fn had_ended(&self, claim: &Unsettled, is_destroyed: bool) -> bool {
-        // An edge that has given a claim up since it was listed had not been destroyed.
+    /// `is_dead` is the operator's word about the claim's edge.
+    pub(super) fn had_ended(&self, claim: &Unsettled, is_dead: bool) -> bool {
+        // An edge that has given a claim up since it was listed was not dead.
         self.ended.contains(&claim_id(claim))
-            || is_destroyed && claim.state != State::Abandoned && self.silent.contains(&claim_id(claim))
+            || is_dead && claim.state != State::Abandoned && self.silent.contains(&claim_id(claim))
     }
 }

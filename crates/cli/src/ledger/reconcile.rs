@@ -9,7 +9,7 @@ use larkwire_ledger::Response;
 use larkwire_ledger::operator::{Operator, Resolution, ResolveError, State, Unsettled};
 use serde_json::json;
 
-use super::doubts::{claim_json, escaped, host_name, may_have_settled, parse_id};
+use super::doubts::{claim_json, escaped, host_name, may_have_settled, parse_id, refuse_machine};
 use super::evidence::{self, Finding};
 use super::export::Extent;
 use super::listing::Listing;
@@ -25,8 +25,8 @@ const USED_ELSEWHERE: &str =
     "its key is also in use on another host or by another user; add `host` to the records";
 const NAMES_NO_HOST: &str = "its record may be of another host's payment, which the ledger has expired or lost; add \
                              `host` to the records, or give --host if they are all of one host";
-const ADDS_A_USER: &str = "its key has no user, so its record may be of a user's payment that the ledger has expired or \
-                           lost; export `user` only for payments on routes that have one";
+const ADDS_A_USER: &str = "an earlier release claimed its key for no user, so its record may be of a user's payment that \
+                           has expired; export `user` only for payments on routes that had one";
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 1 if a payment that the records speak of could not be settled.")]
@@ -51,10 +51,12 @@ pub(super) struct Args {
     /// The one host that the records are about, if they have no `host` column. Other hosts' doubts are left alone
     #[arg(long)]
     host: Option<String>,
-    /// State that this edge was killed, or destroyed with its machine, before the doubts were listed. Take the ID from the edge's
-    /// log, since the machine's next edge has the same host name. May be repeated
-    #[arg(long, value_name = "ID", value_parser = parse_id)]
-    destroyed_edge: Vec<u64>,
+    /// State that the edge with this ID was dead before the doubts were listed, and so was any snapshot of it. An edge
+    /// logs its ID as it starts. May be repeated
+    #[arg(long, alias = "destroyed-edge", value_name = "ID", value_parser = parse_id)]
+    dead_edge: Vec<u64>,
+    #[arg(long, hide = true, value_parser = refuse_machine)]
+    destroyed_machine: Option<String>,
     /// Say what would be done, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -79,11 +81,7 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
     let mut spelling = args.listed().map(|_| Spelling::new(&doubts)).transpose()?;
     let (evidence, extent) = evidence::gather(&args.records, &doubts, spelling.as_mut(), operator).await?;
     let export = args.export(&extent, spelling)?;
-    let has_dropped_keys = operator.gaps().await?.has_dropped_keys;
-
-    if !args.dry_run {
-        operator.settle_leftovers().await?;
-    }
+    let has_gaps = operator.has_gaps().await?;
 
     let (mut settled, mut refused) = (0, 0);
     for (claim, evidence) in doubts.iter().zip(evidence) {
@@ -92,9 +90,9 @@ pub(super) async fn run(args: &Args, operator: &mut Operator, json: bool) -> Res
         if resolution.is_ok() && lacks_scope {
             if operator.is_used_elsewhere(&claim.key).await? {
                 resolution = Err(USED_ELSEWHERE.into());
-            } else if has_dropped_keys && adds_a_user {
+            } else if claim.is_old && adds_a_user {
                 resolution = Err(ADDS_A_USER.into());
-            } else if has_dropped_keys && host.is_none() {
+            } else if has_gaps && host.is_none() {
                 resolution = Err(NAMES_NO_HOST.into());
             }
         }
@@ -160,8 +158,8 @@ impl Args {
         finding: Finding,
         export: &Export<'_>,
     ) -> Option<Result<Resolution, String>> {
-        let is_destroyed = self.destroyed_edge.contains(&claim.claimant.id());
-        let had_ended = export.listing.as_ref().is_some_and(|it| it.had_ended(claim, is_destroyed));
+        let is_dead = self.dead_edge.contains(&claim.claimant.id());
+        let had_ended = export.listing.as_ref().is_some_and(|it| it.had_ended(claim, is_dead));
         let why = match finding {
             Finding::Ran(Resolution::Ran(Response { status, .. }) | Resolution::RanUnstored(status))
                 if status >= FIRST_ERROR && !self.final_status.contains(&status) =>
@@ -187,8 +185,8 @@ impl Args {
             }
             Finding::DidNotRun | Finding::Lacking => {
                 let objection = export.spelling.as_ref().and_then(|it| it.objection(&claim.key));
-                let destroyed_machine = is_destroyed.then(|| claim.claimant.machine.clone());
-                return Some(objection.map_or(Ok(Resolution::DidNotRun { destroyed_machine }), Err));
+                let dead_edge = is_dead.then(|| claim.claimant.id());
+                return Some(objection.map_or(Ok(Resolution::DidNotRun { dead_edge }), Err));
             }
         };
         Some(Err(why.into()))

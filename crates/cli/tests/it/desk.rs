@@ -13,6 +13,8 @@ use tempfile::TempDir;
 use crate::stage;
 
 pub(crate) const HOST: &str = "rides.example";
+/// It keeps keys for each user.
+pub(crate) const USERS_HOST: &str = "wallet.example";
 pub(crate) const A: &str = "0b9f6c1e-5d0a-4a57-9f0e-3c1d2b7a8e44";
 pub(crate) const B: &str = "7c2e91d4-66b1-4f0c-8a3d-5e9b0f1a2c77";
 /// It has been paid.
@@ -31,6 +33,8 @@ impl Desk {
     /// The doubts are listed in `doubts.json`.
     pub(crate) async fn with_doubts(keys: &[&str]) -> Self {
         let (_folder, stage) = stage();
+        let per_user = [(USERS_HOST.into(), "sub".into())];
+        larkwire_ledger::init(&stage.file("ledger.db").display().to_string(), &per_user).await.unwrap();
         let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
         let ledger = Ledger::open(&stage.file("ledger.db").display().to_string(), options).await.unwrap();
         let desk = Self { ledger, stage, _folder };
@@ -61,8 +65,7 @@ impl Desk {
     /// Has some user pay under the record's key, so that the ledger holds it.
     pub(crate) async fn hold_key_of(&self, record: &Value) {
         let text = record["key"].as_str().map_or_else(|| record["key"].to_string(), str::to_owned);
-        let key = Key::new(HOST, Some(b"bob"), text.as_bytes()).unwrap();
-        self.pay(&Attempt { key, ..attempt(HOST, C) }).await;
+        self.pay(&of_user("bob", &text)).await;
     }
 
     pub(crate) async fn doubt(&self, attempt: &Attempt) {
@@ -139,6 +142,11 @@ impl Desk {
 pub(crate) fn attempt(host: &str, key: impl AsRef<[u8]>) -> Attempt {
     let key = Key::new(host, None, key.as_ref()).unwrap();
     Attempt { key, caller: Caller::new([], Some(b"the-retry-secret")), stamp: None, key_may_be_older: false }
+}
+
+pub(crate) fn of_user(user: &str, key: &str) -> Attempt {
+    let key = Key::new(USERS_HOST, Some(user.as_bytes()), key.as_bytes()).unwrap().named_by("sub");
+    Attempt { key, ..attempt(HOST, C) }
 }
 
 pub(crate) fn receipt(body: &'static str, is_json: bool) -> Status {

@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::time::{Duration, SystemTime};
 
-use larkwire_ledger::{Attempt, Key, Response, Status};
+use larkwire_ledger::{Response, Status};
 use serde_json::{Value, json};
 
 use crate::desk::*;
@@ -240,13 +240,13 @@ async fn a_status_that_a_route_may_refuse_with_is_stored_only_if_it_is_called_fi
 }
 
 #[tokio::test]
-async fn an_edge_that_acted_after_the_listing_was_not_destroyed() {
+async fn an_edge_that_acted_after_the_listing_was_not_dead() {
     let desk = Desk::with_doubts(&[]).await;
     let claim = desk.claim(&attempt(HOST, A)).await;
     let mut listed: Value = desk.list("--all").await.parse().unwrap();
     claim.abandon();
     desk.ledger.flush().await.unwrap();
-    let flags = format!("{FREE_THE_REST} --destroyed-edge {}", listed["edge"].as_str().unwrap());
+    let flags = format!("{FREE_THE_REST} --dead-edge {}", listed["edge"].as_str().unwrap());
     for state in ["running", "edge-silent"] {
         listed["state"] = state.into();
         desk.write("doubts.json", listed.to_string());
@@ -311,9 +311,8 @@ async fn show_never_calls_a_stored_key_absent() {
     for host in ["rides.example:8443", "Rides.Example."] {
         assert!(desk.run(&format!("show {A} --host {host}")).await.unwrap().contains("in doubt"));
     }
-    let anns = Attempt { key: Key::new(HOST, Some(b"ann"), b"7").unwrap(), ..attempt(HOST, A) };
-    desk.doubt(&anns).await;
-    for words in [format!("show {A} --host food.example"), format!("show 7 --host {HOST}")] {
+    desk.doubt(&of_user("ann", "7")).await;
+    for words in [format!("show {A} --host food.example"), format!("show 7 --host {USERS_HOST}")] {
         assert!(desk.run(&words).await.unwrap_err().contains("under another host or user"));
     }
 }
@@ -328,12 +327,4 @@ async fn list_and_show_name_the_ledger_that_they_read() {
     desk.doubt(&attempt(HOST, A)).await;
     assert!(desk.output(["show", A]).await.1.contains(&path));
     assert_eq!(desk.list("").await.parse::<Value>().unwrap()["ledger"], path);
-}
-
-#[tokio::test]
-async fn stores_on_both_sides_of_the_subcommand_all_count() {
-    let desk = Desk::with_doubts(&[]).await;
-    let joined = desk.run("--ledger a.db --ledger b.db join --ledger c.db").await.unwrap();
-    assert_eq!(joined.lines().count(), 3, "{joined}");
-    assert_eq!(desk.run("--ledger a.db --ledger b.db --ledger c.db shards").await, Ok(joined));
 }

@@ -118,23 +118,6 @@ async fn tls_secrets_and_traces_are_written_only_on_request() {
 }
 
 #[tokio::test]
-async fn an_edge_warns_of_a_shard_that_has_not_joined_but_not_while_it_sets_up_new_ones() {
-    let site = Site::new().await;
-    let edge_on = |shards: &[&str]| {
-        let mut command = site.configure("", "");
-        shards.iter().for_each(|name| _ = command.arg("--ledger").arg(site.stage.file(name)));
-        command
-    };
-    let mut edge = site.stage.serve("edge", &mut edge_on(&["a.db", "b.db", "c.db"])).await.unwrap();
-    site.request(&edge, "/bytes/1", &["-X", "POST", "-d", "x", "--keyed"]).await;
-    assert!(!site.log().contains("WARN"), "{}", site.log());
-    edge.kill().await.unwrap();
-
-    let _edge = site.stage.serve("edge", &mut edge_on(&["a.db", "b.db", "d.db"])).await.unwrap();
-    site.logged("shard 2 has not joined").await;
-}
-
-#[tokio::test]
 async fn check_refuses_one_port_for_clients_and_for_the_admin() {
     let site = Site::new().await;
     let file = site.stage.file("one-port.toml");

@@ -1,8 +1,8 @@
 //! What the ledger cannot account for frees no key.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use larkwire_ledger::{Attempt, Key, Ledger, Options, Status};
+use larkwire_ledger::{Ledger, Options, Payment, Reclaim, Status};
 use serde_json::{Value, json};
 
 use crate::desk::*;
@@ -59,12 +59,6 @@ async fn a_key_that_may_be_folded_onto_another_payments_is_not_freed() {
     assert_eq!(desk.statuses([upper.as_str(), &marked]).await, [Status::InDoubt, Status::InDoubt]);
 }
 
-/// As an edge makes it on a route with `user`, so that it has a row under no user too.
-fn of_user(user: &str, key: &str) -> Attempt {
-    let key = Key::new(HOST, Some(user.as_bytes()), key.as_bytes()).unwrap().named_by("sub");
-    Attempt { key, ..attempt(HOST, C) }
-}
-
 #[tokio::test]
 async fn a_key_that_became_another_users_is_not_freed() {
     for (sent, exported) in [("17.10", "17.1"), ("2027-01-07", "46394"), ("1e20", "100000000000000000000")] {
@@ -79,7 +73,7 @@ async fn a_key_that_became_another_users_is_not_freed() {
             }
         }
         assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::InDoubt));
-        // A backend may know the user of a payment whose route names none.
+        // A backend may know the user of a payment on a host that keeps no users apart.
         desk.reconcile(&json!([{"key": C, "user": "carol"}, bobs]).to_string(), FREE_THE_REST).await.unwrap();
         assert_eq!(desk.ledger.status(&doubt).await, Ok(Status::Absent));
     }
@@ -133,50 +127,88 @@ async fn the_record_of_another_hosts_expired_payment_settles_nothing() {
 }
 
 #[tokio::test]
-async fn nor_does_a_users_record_settle_a_doubt_that_has_no_user() {
-    let desk = Desk::with_doubts(&[A]).await;
-    desk.pay(&attempt(HOST, "an-expired-payment")).await;
+async fn on_a_shared_host_a_key_is_one_payment_whichever_user_its_records_name() {
+    let desk = Desk::with_doubts(&[A, B]).await;
+    let of = |key, user| json!({"key": key, "host": HOST, "user": user, "status": 201});
+    desk.refuses(&json!([of(C, "ann"), of(C, "bob")]).to_string(), FREE_THE_REST, "more runs").await;
     expire_all(&desk).await;
-    let (export, flags) =
-        (json!([{"key": A, "host": HOST, "user": "bob", "status": 201}]), format!("--host {HOST}"));
-    desk.refuses(&export.to_string(), &flags, "`user`").await;
-    assert_eq!(desk.status(A).await, Status::InDoubt);
-    desk.reconcile(&json!([{"key": A, "status": 201}]).to_string(), &flags).await.unwrap();
-    assert_eq!(desk.status(A).await, RAN);
+    desk.reconcile(&json!([of(A, "bob")]).to_string(), "").await.unwrap();
+    assert_eq!(desk.status(B).await, Status::InDoubt);
+    assert!(matches!(desk.status(A).await, RAN | Status::Forgotten));
 }
 
 #[tokio::test]
-async fn a_destroyed_edge_is_named_by_its_id_and_not_by_its_machine() {
+async fn a_silent_edges_claim_is_freed_only_if_the_operator_names_that_edge_as_dead() {
     let desk = Desk::with_doubts(&[]).await;
-    let _claim = desk.claim(&attempt(HOST, A)).await;
-    desk.ledger.close().await.unwrap();
+    let file = desk.stage.file("ledger.db").display().to_string();
+    let edge = Ledger::open(&file, Options::default()).await.unwrap();
+    let mut claims = Vec::new();
+    for key in [A, B] {
+        let payment = Payment::new("POST", "/charges", b"");
+        claims.push(edge.claim(&attempt(HOST, key), &payment, Reclaim::Never).await.unwrap());
+    }
+    edge.close().await.unwrap();
     let listed: Value = loop {
-        match desk.list("").await.parse() {
-            Ok(silent) => break silent,
-            Err(_) => tokio::time::sleep(Duration::from_millis(500)).await,
+        match Vec::from_iter(desk.list("").await.lines())[..] {
+            [silent, _] => break silent.parse().unwrap(),
+            _ => tokio::time::sleep(Duration::from_millis(500)).await,
         }
     };
     let [machine, edge] = ["machine", "edge"].map(|name| listed[name].as_str().unwrap());
     let export = json!([{"key": C}]).to_string();
-    desk.refuses(&export, &format!("{FREE_THE_REST} --destroyed-machine {machine}"), "--destroyed-edge")
-        .await;
+    let by_machine = format!("--destroyed-machine {machine}");
+    desk.refuses(&export, &format!("{FREE_THE_REST} {by_machine}"), "--dead-edge").await;
     // The machine's earlier edge says nothing of this one.
-    assert_eq!(desk.reconcile(&export, &format!("{FREE_THE_REST} --destroyed-edge 7")).await, Ok("".into()));
-    desk.refuses(&export, &format!("{FREE_THE_REST} --destroyed-edge {edge}"), "still exists").await;
+    for flags in ["", "--dead-edge 7"] {
+        assert_eq!(desk.reconcile(&export, &format!("{FREE_THE_REST} {flags}")).await, Ok("".into()));
+    }
+    for flags in ["", "--dead-edge 7", &by_machine] {
+        let refusal = desk.run(&format!("resolve {A} --did-not-run {flags}")).await.unwrap_err();
+        assert!(refusal.contains("--dead-edge"), "{refusal}");
+    }
+    assert_eq!(desk.statuses([A, B]).await, [Status::InDoubt, Status::InDoubt]);
+    desk.run(&format!("resolve {A} --did-not-run --dead-edge {edge}")).await.unwrap();
+    assert_eq!(desk.statuses([A, B]).await, [Status::Absent, Status::InDoubt]);
+    desk.reconcile(&export, &format!("{FREE_THE_REST} --dead-edge {edge}")).await.unwrap();
+    assert_eq!(desk.status(B).await, Status::Absent);
 }
 
-/// Waits until everything that is settled by now has expired, and takes its proof away as 30 more days would.
+#[tokio::test]
+async fn expired_keys_stay_used_until_an_operator_forgets_them() {
+    let desk = Desk::with_doubts(&[]).await;
+    expire_responses(&desk).await;
+    assert!(desk.run(&format!("show {C}")).await.unwrap().contains("stays used"));
+    let kept = async |flags| desk.run(&format!("kept --json {flags}")).await.unwrap().parse::<Value>().unwrap();
+    assert!(kept("").await["addresses"] == 2 && kept("").await["bytes"].as_u64() > Some(0));
+    assert_eq!(kept("--forget-before 2020-01-01").await["forgotten"], 0);
+    for date in ["2999-01-01", "2020-02-30", "yesterday"] {
+        desk.run(&format!("kept --forget-before {date}")).await.unwrap_err();
+    }
+    assert_eq!(desk.status(C).await, Status::Forgotten);
+    forget_all(&desk).await;
+    assert_eq!(desk.status(C).await, Status::Absent);
+}
+
+/// Leaves no trace of what is settled by now.
 async fn expire_all(desk: &Desk) {
+    expire_responses(desk).await;
+    forget_all(desk).await;
+}
+
+async fn expire_responses(desk: &Desk) {
     let last = attempt(HOST, "the-last-key-to-expire");
     desk.pay(&last).await;
     let options = Options { retention: Duration::from_secs(1), ..Options::default() };
     let _edge = Ledger::open(&desk.stage.file("ledger.db").display().to_string(), options).await.unwrap();
     desk.run("retention --shorten 1s").await.unwrap();
-    let (start, db) = (Instant::now(), rusqlite::Connection::open(desk.stage.file("ledger.db")).unwrap());
-    db.busy_timeout(Duration::from_secs(120)).unwrap();
-    while desk.ledger.status(&last).await != Ok(Status::Absent) {
-        db.execute("DELETE FROM proofs", []).unwrap();
+    let start = Instant::now();
+    while desk.ledger.status(&last).await != Ok(Status::Forgotten) {
         assert!(start.elapsed() < Duration::from_secs(120), "the keys do not expire");
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+}
+
+async fn forget_all(desk: &Desk) {
+    let tomorrow = humantime::format_rfc3339(SystemTime::now() + Duration::from_secs(86_400)).to_string();
+    desk.run(&format!("kept --forget-before {}", &tomorrow[..10])).await.unwrap();
 }

@@ -3,7 +3,8 @@ use larkwire_ledger::{
 };
 use serde_json::Value;
 
-use crate::{stage, text};
+use crate::postgres::Postgres;
+use crate::{databases, stage, text};
 
 const KEY: &str = "0b9f6c1e-5d0a-4a57-9f0e-3c1d2b7a8e44";
 
@@ -53,7 +54,18 @@ async fn an_operator_finds_and_settles_payments_in_doubt() {
 #[tokio::test]
 async fn one_command_settles_many_doubts_from_the_backends_records() {
     let (_folder, stage) = stage();
-    let shards = ["a.db", "b.db", "c.db"].map(|name| stage.file(name).display().to_string());
+    settle_many_doubts(&[stage.file("ledger.db").display().to_string()]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn one_command_settles_the_doubts_of_many_shards() {
+    let server = Postgres::start(&[]);
+    settle_many_doubts(&databases(&server, ["a", "b", "c"]).await).await;
+}
+
+async fn settle_many_doubts(shards: &[String]) {
+    let (_folder, stage) = stage();
     let run = async |args: &[&str]| {
         let mut command = stage.command(["ledger"]);
         let output =
@@ -64,7 +76,7 @@ async fn one_command_settles_many_doubts_from_the_backends_records() {
         std::fs::write(stage.file(name), content).unwrap();
         stage.file(name).display().to_string()
     };
-    assert!(run(&["join"]).await.1.contains("shard 2: 341 of 1024 slots, 0 moving"));
+    assert!(run(&["init"]).await.0);
     let options = Options { timeout: std::time::Duration::from_secs(60), ..Options::default() };
     let ledger = Ledger::open(&shards.join("\n"), options).await.unwrap();
     let key = |n: usize| format!("{KEY}-{n}");

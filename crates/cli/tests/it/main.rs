@@ -11,7 +11,11 @@ mod fleet;
 mod freeing;
 mod ledger;
 mod logging;
+mod migration;
 mod paused_edge;
+#[allow(dead_code)]
+#[path = "../../../ledger/tests/it/support/postgres.rs"]
+mod postgres;
 mod qpack;
 mod request;
 mod stores;
@@ -28,6 +32,15 @@ fn stage() -> (TempDir, Stage) {
     let folder = TempDir::new().unwrap();
     let stage = Stage::new(env!("CARGO_BIN_EXE_larkwire").into(), folder.path().into(), SERVER_NAME).unwrap();
     (folder, stage)
+}
+
+/// Creates empty databases, and returns their URLs.
+async fn databases<const N: usize>(server: &postgres::Postgres, names: [&str; N]) -> [String; N] {
+    let admin = server.admin().await;
+    for name in names {
+        admin.batch_execute(&format!("CREATE DATABASE {name}")).await.unwrap();
+    }
+    names.map(|name| format!("{}{name}", server.url().strip_suffix("postgres").unwrap()))
 }
 
 fn text(bytes: &[u8]) -> &str {

@@ -2,7 +2,6 @@
 
 mod check;
 mod file;
-mod scopes;
 mod values;
 
 use std::collections::BTreeMap;
@@ -17,7 +16,6 @@ use toml::Spanned;
 
 use self::check::Source;
 pub(crate) use self::file::{File, PoolSettings, RouteSettings};
-pub(crate) use self::scopes::Scopes;
 pub use self::values::BackendUrl;
 use self::values::RefusedStatus;
 pub(crate) use self::values::{Header, host_name};
@@ -65,7 +63,7 @@ pub struct Flags {
 /// A setting that cannot be used. The message names the file, the line and the cause.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct ConfigError(String);
+pub struct ConfigError(pub(crate) String);
 
 #[derive(Clone)]
 pub(crate) struct PoolConfig {

@@ -8,23 +8,20 @@ use larkwire::payment::{self, Drawn, Stamp};
 use larkwire::server::{Allowance, Hold};
 use larkwire_ledger::{Attempt, Key, Origin};
 
+use super::credentials;
 use super::name::OPERATION_HEADERS;
-use super::{credentials, target};
 use crate::config::host_name;
 use crate::head::Head;
 use crate::refusal::Refusal;
 use crate::routes::Route;
-use crate::{headers, users};
-
-/// About how many rows a payment reads and writes without aliases.
-const PLAIN_ROWS: u32 = 4;
+use crate::headers;
 
 /// A payment or a question about one.
 pub(crate) struct Keyed {
     pub(super) attempt: Attempt,
     pub(super) origin: Origin,
-    /// How many plain questions to the ledger it counts as, since each alias of its user takes a read.
-    pub(super) weight: u32,
+    /// Its client is of 0.1.0 or 0.2.0, and tells the app that a payment with the verdict `stale` was not processed.
+    pub(super) takes_stale_for_unsent: bool,
     /// The headers that say what it does, how its body is written, and how a replay may be.
     pub(super) formats: HeaderMap,
     /// Stands for its connection.
@@ -73,43 +70,37 @@ impl Proof {
         let headers = head.header_map();
         let text = headers::only(&headers, payment::KEY).ok_or(Refusal::BAD_KEY)?;
         let host = host_name(head.uri.authority().ok_or(Refusal::BAD_HOST)?);
-        let user = route.users.as_ref().map(|users| users.verify(&headers).ok_or(Refusal::BAD_TOKEN));
-        let (user, issuer) = user.transpose()?.unzip();
-        let key = Key::new(host, user.as_ref().map(|user| user.id.as_bytes()), text.as_bytes());
-        let mut key = key.map_err(|_| Refusal::BAD_KEY)?.at_path(&target::path(head.uri.path()));
-        if let Some((users, issuer)) = route.users.as_ref().zip(issuer) {
-            key = key.named_by(users.claim()).issued_by(issuer.as_bytes());
-        }
-        if let Some(rounded) = user.and_then(|user| user.rounded) {
-            key = key.formerly_of(rounded.as_bytes());
-        }
+        let key = match &route.users {
+            None => Key::new(host, None, text.as_bytes()),
+            Some(users) => {
+                let user = users.verify(&headers).ok_or(Refusal::BAD_TOKEN)?;
+                let key = Key::new(host, Some(user.id.as_bytes()), text.as_bytes());
+                key.map(|key| key.named_by(users.claim()).issued_by(user.issuer.as_bytes()))
+            }
+        };
+        let key = key.map_err(|_| Refusal::BAD_KEY)?;
         let origin = match self.drawn {
             None | Some(Drawn::Earlier | Drawn::No) => Origin::Caller,
             Some(Drawn::Fixed) => Origin::Drawn,
             Some(Drawn::Steerable) => Origin::Steerable,
         };
         let secret = self.secret.as_ref().map(HeaderValue::as_bytes);
-        let (mut caller, mut rows) = (credentials::caller(&headers, &route.rules, secret), PLAIN_ROWS);
-        if origin == Origin::Caller {
-            for (claim, user) in users::aliases(&headers) {
-                (caller, rows) = (caller.also_named(&claim, user.as_bytes()), rows + 1);
-            }
-        }
+        let caller = credentials::caller(&headers, &route.rules, secret);
+        // Clients up to 0.2.0 put a stamp on an app's own key without saying so.
+        let is_early_client = self.drawn.is_none() && self.stamp.is_some();
         let attempt = Attempt {
             key,
             caller,
             stamp: self
                 .stamp
                 .map(|stamp| larkwire_ledger::Stamp { ledger: stamp.ledger.get(), time: stamp.time }),
-            // Clients up to 0.2.0 put a stamp on an app's own key without saying so.
-            key_may_be_older: self.drawn.map_or(self.stamp.is_some(), |drawn| drawn == Drawn::No),
+            key_may_be_older: is_early_client || self.drawn == Some(Drawn::No),
         };
         let formats = headers.iter().filter(|(name, _)| {
             [ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE].contains(name)
                 || OPERATION_HEADERS.contains(&name.as_str())
         });
         let formats = formats.map(|(name, value)| (name.clone(), value.clone())).collect();
-        let weight = rows / PLAIN_ROWS;
-        Ok(Box::new(Keyed { attempt, origin, weight, formats, peer, allowance: head.allowance.clone() }))
+        Ok(Box::new(Keyed { attempt, origin, takes_stale_for_unsent: is_early_client, formats, peer, allowance: head.allowance.clone() }))
     }
 }

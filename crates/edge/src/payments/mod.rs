@@ -7,10 +7,10 @@ mod credentials;
 mod incidental;
 mod keyed;
 mod name;
-mod pauses;
 mod stored;
 mod streaming;
 mod target;
+mod terms;
 mod turns;
 
 use std::collections::BTreeSet;
@@ -29,9 +29,9 @@ use tokio_util::task::TaskTracker;
 
 pub(crate) use self::body::read_body;
 pub(crate) use self::keyed::{Keyed, Proof};
-use self::pauses::Pauses;
 pub(crate) use self::stored::MAX_STORED_BYTES;
 use self::streaming::{Ended, Reply};
+pub(crate) use self::terms::Terms;
 use self::turns::{Lane, Turns};
 use crate::backend::Delivery;
 use crate::buffer::Buffer;
@@ -41,15 +41,18 @@ use crate::metrics::{Metrics, Step};
 use crate::refusal::{Answer, Refusal};
 use crate::routes::Route;
 
-/// What a payment's task holds besides its head and its bodies, for each unit of its weight.
+/// What a payment's task holds besides its head and its bodies.
 const TASK_BYTES: usize = 4096;
 /// How long a drain waits for a ledger that has yet to get an outcome. A failover takes up to 45 s.
 const LEDGER_WAIT: Duration = Duration::from_secs(60);
+/// The shortest and the longest pause between a retry's looks at a running payment.
+const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
 
 type Buffered = Result<Response<Buffer>, Refusal>;
 
 pub(crate) struct Payments {
     pub(crate) ledger: Ledger,
+    pub(crate) terms: Terms,
     /// A payment runs as a task of its own, so that it finishes even if the client has gone.
     tasks: TaskTracker,
     /// Whether the ledger has ever been too slow for a payment, whose outcome may then be only in its queue.
@@ -60,10 +63,11 @@ pub(crate) struct Payments {
 }
 
 impl Payments {
-    pub(crate) fn new(ledger: Ledger, settings: &File, metrics: Arc<Metrics>) -> Self {
+    pub(crate) fn new(ledger: Ledger, terms: Terms, settings: &File, metrics: Arc<Metrics>) -> Self {
         let turns = Turns::new(settings.worker_count(), settings.memory_budget());
         Self {
             ledger,
+            terms,
             tasks: TaskTracker::new(),
             was_stalled: false.into(),
             advised_routes: Mutex::default(),
@@ -111,8 +115,8 @@ impl Payments {
 
     /// Says what became of a payment, without running it.
     pub(crate) async fn status(&self, keyed: &Keyed) -> Answer {
-        let place = self.turns.place(keyed.peer, keyed.weight)?;
-        let status = self.ledger.status(&keyed.attempt).await.map_err(|error| ledger_failed(&error))?;
+        let place = self.turns.place(keyed.peer)?;
+        let status = self.ledger.status(&keyed.attempt).await.map_err(|error| self.ledger_failed(&error))?;
         drop(place);
         self.answer(status, keyed).await
     }
@@ -126,7 +130,7 @@ impl Payments {
     ) -> Answer {
         let payment = canonical::payment(&head, &keyed, &body.data, &self.turns).await?;
         // The task outlives a request that is cancelled, and with that the request's own charge.
-        let charge = (charge, keyed.reserve(TASK_BYTES * keyed.weight as usize + head.text().len()).await?);
+        let charge = (charge, keyed.reserve(TASK_BYTES + head.text().len()).await?);
         let (client, answer) = oneshot::channel();
         self.tasks.clone().spawn_local(async move {
             let _charge = charge;
@@ -152,23 +156,34 @@ impl Payments {
         route: &Route,
         client: &oneshot::Sender<Answer>,
     ) -> Result<Decision, Refusal> {
-        let place = self.turns.place(keyed.peer, keyed.weight)?;
+        let admit = || self.terms.admit(keyed.attempt.key.host(), &route.rules);
+        admit()?;
+        let place = self.turns.place(keyed.peer)?;
         let _step = self.metrics.at_step(Step::Claim);
         let reclaim = if route.rules.backend_deduplicates { Reclaim::InDoubt } else { Reclaim::Never };
         let deadline = Instant::now() + *route.rules.running_wait;
         let ask = || self.ledger.claim_from(keyed.origin, &keyed.attempt, payment, reclaim);
         let mut decision = ask().await;
         drop(place);
-        let mut pauses = Pauses::default();
+        let [mut pause, longest] = PAUSES;
         while matches!(decision, Ok(Decision::Refused(Status::Running)))
             && Instant::now() < deadline
             && !client.is_closed()
         {
-            sleep(pauses.draw()).await;
-            let Ok(_place) = timeout_at(deadline, self.turns.poll(keyed.weight)).await else { break };
+            sleep(pause).await;
+            pause = (pause * 2).min(longest);
+            let Ok(_place) = timeout_at(deadline, self.turns.poll()).await else { break };
             decision = ask().await;
         }
-        decision.map_err(|error| ledger_failed(&error))
+        let decision = decision.map_err(|error| self.ledger_failed(&error))?;
+        // This claim may have been the first to reach the ledger, and to learn its terms.
+        match (decision, admit()) {
+            (Decision::Claimed(claim), Err(refusal)) => {
+                _ = self.committed(claim.release().await);
+                Err(refusal)
+            }
+            (decision, _) => Ok(decision),
+        }
     }
 
     /// Forwards the request once, and ends the claim by what is then known.
@@ -252,7 +267,7 @@ impl Payments {
     fn committed(&self, ended: Result<(), Error>) -> Result<(), Refusal> {
         ended.map_err(|error| match error {
             // The ledger keeps trying, so a retry will be answered once it is back.
-            Error::Unavailable(_) | Error::Unusable(_) => {
+            Error::Unavailable(_) | Error::Unusable(_) | Error::NeedsMigration => {
                 self.was_stalled.store(true, Relaxed);
                 Refusal::NOT_STORED
             }
@@ -260,11 +275,27 @@ impl Payments {
         })
     }
 
+    /// The ledger warns of the outages that it knows of. Any other cause must not go unseen either.
+    fn ledger_failed(&self, error: &Error) -> Refusal {
+        if self.ledger.is_available() {
+            self.terms.report(error.to_string());
+        }
+        Refusal::LEDGER_DOWN
+    }
+
     /// The answer for a key that this request will not run.
     async fn answer(&self, status: Status, keyed: &Keyed) -> Answer {
         Err(match status {
             Status::Completed(response) => return stored::replay(response, keyed, &self.turns).await,
-            Status::Redirected(_) | Status::RedirectedEarlier(_) => Refusal::REDIRECTED,
+            Status::Redirected(Some(redirect)) => {
+                // An earlier release freed the key for the request that follows.
+                let mut redirect = stored::replay(redirect, keyed, &self.turns).await?;
+                redirect.headers_mut().insert(payment::VERDICT, Verdict::Invalid.into());
+                return Ok(redirect);
+            }
+            Status::Redirected(None) => Refusal::REDIRECTED,
+            Status::Forgotten => Refusal::FORGOTTEN,
+            Status::ShortKey => Refusal::BAD_KEY,
             Status::Unstored { .. } => Refusal::COMPLETED,
             Status::Withheld => Refusal::WITHHELD,
             Status::Absent => Refusal::ABSENT,
@@ -273,6 +304,7 @@ impl Payments {
             Status::Mismatch => Refusal::MISMATCH,
             Status::Taken => Refusal::TAKEN,
             Status::WrongLedger => Refusal::WRONG_LEDGER,
+            Status::MayBeLost if keyed.takes_stale_for_unsent => Refusal::MAY_HAVE_BEEN_LOST,
             Status::MayBeLost => Refusal::MAY_BE_LOST,
             Status::TooOld => Refusal::TOO_OLD,
         })
@@ -321,10 +353,4 @@ async fn forward(
 fn is_about_the_payment(status: StatusCode, fields: &HeaderMap) -> bool {
     (status.is_success() || status == StatusCode::PAYMENT_REQUIRED)
         && fields.get("grpc-status").is_none_or(|code| code == "0")
-}
-
-/// The ledger logs its own outages, once each.
-fn ledger_failed(error: &Error) -> Refusal {
-    tracing::debug!(%error, "the ledger gave no answer");
-    Refusal::LEDGER_DOWN
 }

@@ -9,7 +9,7 @@ pub(super) fn target(uri: &Uri) -> [Vec<u8>; 2] {
 }
 
 /// An escaped slash is not a slash, so segments are decoded one by one.
-pub(super) fn path(path: &str) -> Vec<u8> {
+fn path(path: &str) -> Vec<u8> {
     join(path.split('/').map(|segment| percent_decode(segment.as_bytes()).collect()))
 }
 

@@ -50,21 +50,19 @@ impl Turns {
         }
     }
 
-    /// The places for one question to the ledger. A connection gets a quarter of those that are free, so some are
+    /// A place for one question to the ledger. A connection gets a quarter of those that are free, so some are
     /// always left for one that has none.
-    pub(super) fn place(
-        &self,
-        peer: SocketAddr,
-        weight: u32,
-    ) -> Result<(Seat<'_>, SemaphorePermit<'_>), Refusal> {
+    pub(super) fn place(&self, peer: SocketAddr) -> Result<(Seat<'_>, SemaphorePermit<'_>), Refusal> {
         let (seat, others, _) = self.seat(peer);
-        let is_fair = |_: &_| others * weight as usize <= self.places.available_permits() / 4;
-        Ok((seat, self.places.try_acquire_many(weight).ok().filter(is_fair).ok_or(Refusal::EDGE_BUSY)?))
+        if others > self.places.available_permits() / 4 {
+            return Err(Refusal::EDGE_BUSY);
+        }
+        Ok((seat, self.places.try_acquire().map_err(|_| Refusal::EDGE_BUSY)?))
     }
 
-    /// The places for asking again. These are apart, so that retries that wait keep out no new payment.
-    pub(super) async fn poll(&self, weight: u32) -> SemaphorePermit<'_> {
-        self.polls.acquire_many(weight).await.expect("it is never closed")
+    /// A place for asking again. These are apart, so that retries that wait keep out no new payment.
+    pub(super) async fn poll(&self) -> SemaphorePermit<'_> {
+        self.polls.acquire().await.expect("it is never closed")
     }
 
     pub(super) async fn lane(&self, peer: SocketAddr) -> Lane {
@@ -118,19 +116,12 @@ mod tests {
         let (turns, peer) = (Turns::new(1, None), |port| SocketAddr::from(([127, 0, 0, 1], port)));
         let mut held = Vec::new();
         for _ in 0..1024 {
-            held.extend((1..=500).filter_map(|port| turns.place(peer(port), 1).ok()));
+            held.extend((1..=500).filter_map(|port| turns.place(peer(port)).ok()));
         }
         assert!(
-            held.len() > PLACES / 2 && turns.place(peer(1), 1).is_err() && turns.place(peer(0), 1).is_ok()
+            held.len() > PLACES / 2 && turns.place(peer(1)).is_err() && turns.place(peer(0)).is_ok()
         );
         drop(held);
         assert!(turns.connections.lock().is_empty());
-    }
-
-    #[test]
-    fn a_connection_of_heavy_questions_gets_no_more_places() {
-        let (turns, peer) = (Turns::new(1, None), SocketAddr::from(([127, 0, 0, 1], 1)));
-        let held: Vec<_> = (0..PLACES).filter_map(|_| turns.place(peer, 9).ok()).collect();
-        assert!(!held.is_empty() && held.len() * 9 <= PLACES / 4);
     }
 }

@@ -25,8 +25,6 @@ mod redirects;
 mod retries;
 mod route_limits;
 mod routes;
-mod scope_changes;
-mod scope_table;
 mod scopes;
 mod second_tries;
 mod shards;

@@ -2,22 +2,53 @@
 
 use larkwire::Outcome;
 use larkwire::client::{Keyed, Status};
-use larkwire::payment::{DRAWN, Handle};
+use larkwire::payment::{DRAWN, Handle, Verdict};
 use larkwire_ledger::operator::Operator;
 
+use crate::scopes::{ledger_in, paying_backend, question};
 use crate::support::*;
+
+async fn stamp(site: &Site) -> String {
+    let answer = site.ask(request("OPTIONS", "/", &[("larkwire-query", "stamp")], ())).await;
+    answer.headers.get("larkwire-stamp").map_or("", |stamp| stamp.to_str().unwrap()).to_owned()
+}
+
+async fn lose_commits(site: &Site) -> Operator {
+    let mut operator = Operator::open(&ledger_in(&site.folder)).await.unwrap();
+    let identity = operator.change_identity().await.unwrap().ledger;
+    site.metric(&format!("larkwire_ledger_info{{id=\"{identity:016x}\"}} 1")).await;
+    operator
+}
+
+#[tokio::test]
+async fn the_gauge_is_down_after_lost_commits_until_an_operator_accepts_them() {
+    let backend = paying_backend();
+    let site = Site::start(&one_route(&[&backend.url], "")).await;
+    let mut operator = lose_commits(&site).await;
+    site.metric("larkwire_ledger_up 0").await;
+    assert_eq!(site.ask(payment()).await.gist(), (412, Some(Verdict::Stale)));
+    operator.accept_loss().await.unwrap();
+    site.metric("larkwire_ledger_up 1").await;
+    assert_eq!(site.ask(payment()).await.gist(), (200, None));
+}
+
+#[tokio::test]
+async fn a_key_whose_response_has_expired_is_answered_as_one_that_ran() {
+    let backend = paying_backend();
+    let site = Site::start(&format!("key_retention = '1s'\n{}", one_route(&[&backend.url], ""))).await;
+    site.ask(payment()).await;
+    eventually("the response to expire", async || site.ask(payment()).await.body.starts_with("forgotten")).await;
+    for request in [payment(), question(payment()), with(payment(), &[("authorization", "Bearer fresh")])] {
+        assert_eq!(site.ask(request).await.gist(), (410, Some(Verdict::Completed)));
+    }
+    let error = site.client().send(payment()).await.unwrap_err();
+    assert_eq!((error.outcome(), backend.requests()), (Outcome::OutcomeUnknown, 1));
+}
 
 #[tokio::test]
 async fn after_lost_commits_an_apps_own_key_is_unknown_and_a_drawn_one_runs() {
     let (site, mut backend) = Site::with_mock("").await;
-    let ledger = site.folder.path().join("ledger.db");
-    let mut operator = Operator::open(ledger.to_str().unwrap()).await.unwrap();
-    let identity = format!("{:016x}", operator.change_identity().await.unwrap().ledger);
-    eventually("the edge to learn the new identity", async || {
-        let answer = site.ask(request("OPTIONS", "/", &[("larkwire-query", "stamp")], ())).await;
-        answer.headers["larkwire-stamp"].to_str().unwrap().starts_with(&identity)
-    })
-    .await;
+    lose_commits(&site).await;
 
     let (client, own) = (site.client(), || request("POST", "/pay", &[("idempotency-key", KEY)], "10 EUR"));
     let error = soon("a refusal", client.send(own())).await.unwrap_err();
@@ -36,23 +67,17 @@ async fn after_lost_commits_an_apps_own_key_is_unknown_and_a_drawn_one_runs() {
 #[tokio::test]
 async fn a_stamp_vouches_only_for_a_key_that_the_client_says_it_drew() {
     let (site, mut backend) = Site::with_mock("").await;
-    let ledger = site.folder.path().join("ledger.db");
-    let mut operator = Operator::open(ledger.to_str().unwrap()).await.unwrap();
-    let identity = format!("{:016x}", operator.change_identity().await.unwrap().ledger);
-    let stamp = async || {
-        let answer = site.ask(request("OPTIONS", "/", &[("larkwire-query", "stamp")], ())).await;
-        answer.headers["larkwire-stamp"].to_str().unwrap().to_owned()
-    };
-    eventually("the edge to learn the new identity", async || stamp().await.starts_with(&identity)).await;
+    lose_commits(&site).await;
 
     let mut retry = request("POST", "/pay", &[], "10 EUR");
-    let handle = Handle::new(Some(stamp().await.parse().unwrap()));
+    let handle = Handle::new(Some(stamp(&site).await.parse().unwrap()));
     handle.apply(retry.headers_mut());
     // Clients up to 0.2.0 send an app's own key in this way.
     let mut old = request("POST", "/pay", &[], "10 EUR");
     handle.apply(old.headers_mut());
     old.headers_mut().remove(DRAWN);
-    assert_eq!(site.ask(old).await.status, 412);
+    // They would tell the app that a stale payment was not processed.
+    assert_eq!(site.ask(old).await.gist(), (412, Some(Verdict::Unknown)));
     let (paid, _) = tokio::join!(site.ask(retry), async { backend.next().await.respond(PAID).await });
     assert_eq!(paid.status, 201);
 }

@@ -1,41 +1,40 @@
 //! The real client and an edge, on a ledger of which one shard is stuck.
 
 use larkwire::client::Keyed;
-use larkwire::payment::Verdict::{Replayed, Unknown};
 use larkwire::payment::{Handle, Slots};
 use larkwire_edge::{Config, Edge};
-use larkwire_ledger::Growth;
-use tempfile::TempDir;
+use larkwire_ledger::simulation::Simulated;
 
-use crate::support::{
-    Answer, Mock, PREAMBLE, Site, connect, eventually, folder, one_route, payment, request, with,
-};
-use crate::upgrade::format_1;
+use crate::support::{Answer, Mock, PREAMBLE, Site, connect, eventually, folder, one_route, payment, request, with};
 
-const SHARDS: [&str; 3] = ["ledger.db", "second.db", "third.db"];
-
-async fn sharded(folder: TempDir, backend: &Mock) -> Site {
-    sharded_with(folder, &one_route(&[&backend.url], "")).await
+async fn on(ledger: &Simulated, backend: &Mock) -> Site {
+    larkwire_ledger::init(&ledger.location(), &[]).await.unwrap();
+    let folder = folder();
+    let file = folder.path().join("edge.toml");
+    std::fs::write(&file, PREAMBLE.to_owned() + &one_route(&[&backend.url], "")).unwrap();
+    let edge = Edge::start(Config::load(&file, Some(ledger.location())).unwrap()).await.unwrap();
+    Site { phone: connect(edge.local_addr(), folder.path()).await.unwrap(), edge, folder }
 }
 
-pub(crate) async fn sharded_with(folder: TempDir, routes: &str) -> Site {
-    let location = SHARDS.map(|name| folder.path().join(name).display().to_string()).join("\n");
-    let mut growth = Growth::open(&location).await.unwrap();
-    growth.join(None).await.unwrap();
-    growth.spread().await.unwrap();
-    let settings = PREAMBLE.replace("'ledger.db'", &format!("{SHARDS:?}")) + routes;
-    let edge = Edge::start(Config::parse(&settings, folder.path()).unwrap()).await.unwrap();
-    Site { phone: connect(edge.local_addr(), folder.path()).await.unwrap(), edge, folder }
+#[tokio::test]
+async fn sqlite_has_no_shards() {
+    let folder = folder();
+    let settings = PREAMBLE.replace("'ledger.db'", "['a.db', 'b.db']") + &one_route(&["http://127.0.0.1:1"], "");
+    let error = match Config::parse(&settings, folder.path()) {
+        Ok(config) => Edge::start(config).await.err().unwrap().to_string(),
+        Err(error) => error.to_string(),
+    };
+    assert!(error.contains("SQLite") && !folder.path().join("a.db").exists(), "{error}");
 }
 
 #[tokio::test]
 async fn the_clients_own_keys_go_round_a_stuck_shard_and_the_apps_wait_for_it() {
     let mut backend = Mock::start();
     backend.always("paid");
-    let site = sharded(folder(), &backend).await;
+    let ledger = Simulated::new(3);
+    let site = on(&ledger, &backend).await;
     let client = site.client();
-    let lock = rusqlite::Connection::open(site.folder.path().join("second.db")).unwrap();
-    lock.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let lock = ledger.stall(1);
 
     // The shard stays stuck until all of these are answered, so none can have waited for it.
     let pay = async |prepared| {
@@ -70,26 +69,4 @@ async fn the_clients_own_keys_go_round_a_stuck_shard_and_the_apps_wait_for_it() 
     drop(lock);
     assert_eq!((waiting.await.unwrap().unwrap().status().as_u16(), backend.requests()), (200, 61));
     site.metric("larkwire_payments_in_doubt 0").await;
-}
-
-#[tokio::test]
-async fn a_format_1_ledger_that_has_grown_finds_its_keys_in_both_spellings() {
-    let backend = Mock::start();
-    let site = sharded(format_1(), &backend).await;
-    for (key, path, verdict) in [
-        ("settled-in-quotes", "/pay", Replayed),
-        ("settled-with-none", "/pay", Replayed),
-        ("doubted-in-quotes", "/crash", Unknown),
-    ] {
-        for key in [key.to_owned(), format!("\"{key}\"")] {
-            let retry = request(
-                "POST",
-                path,
-                &[("idempotency-key", &key), ("authorization", "Bearer ann")],
-                "10 EUR",
-            );
-            assert_eq!(site.ask(retry).await.verdict, Some(verdict), "{key}");
-        }
-    }
-    assert_eq!(backend.requests(), 0);
 }

@@ -5,7 +5,8 @@ use larkwire::payment::Verdict::{Invalid, Replayed};
 use rcgen::{KeyPair, PKCS_ED25519};
 use serde_json::{Value, json};
 
-use crate::support::{Mock, Site, folder, one_route, payment, with};
+use crate::scopes::per_user;
+use crate::support::{Mock, Site, one_route, payment, with};
 
 pub(crate) fn public_key(issuer: &KeyPair) -> Value {
     json!({"kty": "OKP", "crv": "Ed25519", "x": URL_SAFE_NO_PAD.encode(issuer.public_key_raw())})
@@ -16,7 +17,7 @@ async fn site(issuer: &KeyPair) -> (Site, Mock) {
 }
 
 async fn site_with(keys: &[Value]) -> (Site, Mock) {
-    let (folder, mut backend) = (folder(), Mock::start());
+    let (folder, mut backend) = (per_user().await, Mock::start());
     backend.always("paid");
     std::fs::write(folder.path().join("jwks.json"), json!({"keys": keys}).to_string()).unwrap();
     let rules = "user = { jwks = 'jwks.json', audience = 'pay' }";

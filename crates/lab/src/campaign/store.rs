@@ -78,7 +78,10 @@ impl Store {
                 if !will_grow {
                     cluster.use_every_shard();
                 }
-                Ok(Self::Cluster(cluster))
+                let store = Self::Cluster(cluster);
+                let init = async || Ok(larkwire_ledger::init(&store.location(), &[]).await?);
+                eventually("the ledger to be created", init).await?;
+                Ok(store)
             }
         }
     }

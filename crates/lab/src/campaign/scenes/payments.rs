@@ -15,7 +15,7 @@ use crate::link::Direction;
 use crate::workload::Class;
 
 const RACED_KEYS: usize = 20;
-const DID_NOT_RUN: Resolution = Resolution::DidNotRun { destroyed_machine: None };
+const DID_NOT_RUN: Resolution = Resolution::DidNotRun { dead_edge: None };
 
 /// A payment on its way, through a known edge.
 struct Flight {
@@ -37,7 +37,7 @@ impl Campaign {
         let (probe, finished) = self.land(flight).await?;
         if harm == Harm::Kill && !finished.is_confirmed() && self.entry(&probe).await?.is_some() {
             probe.assert_in_doubt(0).await?;
-            self.resolve(&probe, DID_NOT_RUN).await??;
+            self.free_after_kill(&probe).await?;
         }
         self.confirm(probe).await
     }
@@ -53,7 +53,7 @@ impl Campaign {
         flight.probe.gate.lose();
         let (probe, _) = self.land(flight).await?;
         probe.assert_in_doubt(0).await?;
-        self.resolve(&probe, DID_NOT_RUN).await??;
+        self.free_after_kill(&probe).await?;
         self.confirm(probe).await
     }
 
@@ -164,7 +164,7 @@ impl Campaign {
         self.harm_edge(Fault::Operator, edge, Harm::Freeze).await?;
         drop(stall);
         let verdict = self.resolve(&probe, DID_NOT_RUN).await?;
-        ensure!(matches!(verdict, Err(ResolveError::EdgeAlive(_))), "marking it as not run gave {verdict:?}");
+        ensure!(matches!(verdict, Err(ResolveError::NoProof(_))), "marking it as not run gave {verdict:?}");
         probe.assert_in_doubt(0).await?;
         call.await?;
 
@@ -224,6 +224,14 @@ impl Campaign {
         // Without its connection, which would stay open until the audit.
         self.confirmed.push(self.probes.restart(&probe, None)?);
         Ok(())
+    }
+
+    /// Only the word of an operator who has seen the edge die frees its claim.
+    async fn free_after_kill(&self, probe: &Probe) -> anyhow::Result<()> {
+        let unnamed = self.resolve(probe, DID_NOT_RUN).await?;
+        ensure!(matches!(unnamed, Err(ResolveError::NoProof(_))), "freeing it with no word gave {unnamed:?}");
+        let dead_edge = Some(self.claim(probe).await?.claimant.id());
+        Ok(self.resolve(probe, Resolution::DidNotRun { dead_edge }).await??)
     }
 
     async fn settle_as_run(&mut self, probe: &Probe) -> anyhow::Result<()> {

@@ -1,0 +1,147 @@
+//! The commands that declare what a ledger is: its stores, its format, and whose its keys are.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use larkwire_ledger::operator::Operator;
+use larkwire_ledger::{Growth, Migration, SLOTS};
+use serde_json::json;
+
+use super::Line;
+use super::doubts::host_name;
+
+#[derive(clap::Subcommand)]
+pub(super) enum Command {
+    /// Create a ledger on empty stores. Nothing else creates one on PostgreSQL. It can be run again
+    Init(Scopes),
+    /// Bring a ledger of 0.3.0 or earlier to today's format, and shut out the edges of those releases. It can be run again
+    Migrate {
+        #[command(flatten)]
+        scopes: Scopes,
+        /// How long payments that are running get to end, while no new one starts. Any that are left fall into doubt
+        /// [default: 10s]
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        drain: Option<Duration>,
+    },
+    /// List the hosts that keep keys for each user, or add one that has had no key yet. All others share theirs
+    Scope(Scopes),
+    /// Show each shard's share of the slots
+    Shards,
+    /// Add the stores that are listed after the ledger's own as shards. They get keys only with `spread`
+    Join {
+        /// Let an empty store take the place of this shard, counted from 0, whose data is lost for good. Repeat it
+        /// for each one
+        #[arg(long, value_name = "SHARD")]
+        replace: Vec<usize>,
+    },
+    /// Give every shard an even share of the slots, once all edges list them. Payments go on meanwhile
+    Spread,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Scopes {
+    /// Give each user of this host keys of their own, for good. CLAIM names the user in a token, as the routes' `user`
+    /// does: api.example.com=sub. May be repeated
+    #[arg(long, value_name = "HOST=CLAIM", value_parser = host_and_claim)]
+    per_user: Vec<(String, String)>,
+}
+
+pub(super) async fn run(command: Command, location: &str) -> Result<Vec<Line>> {
+    match command {
+        Command::Init(scopes) => {
+            let is_new = larkwire_ledger::init(location, &scopes.per_user).await?;
+            let operator = Operator::open(location).await?;
+            let verb = if is_new { "Created a ledger in" } else { "A ledger exists already in" };
+            let json = json!({ "ledger": operator.name(), "created": is_new });
+            Ok(vec![Line { json, text: format!("{verb} {}.", operator.name()) }])
+        }
+        Command::Migrate { scopes, drain } => {
+            let drain = drain.unwrap_or(Migration::default().drain);
+            migrate(location, &Migration { per_user: scopes.per_user, drain }).await
+        }
+        Command::Scope(scopes) => {
+            let mut operator = Operator::open(location).await?;
+            for (host, claim) in &scopes.per_user {
+                operator.make_per_user(host, claim).await?;
+            }
+            Ok(per_user_hosts(&mut operator))
+        }
+        Command::Shards => Ok(shares(&Growth::open_joined(location).await?)),
+        Command::Join { replace } => {
+            let mut growth = Growth::open(location).await?;
+            growth.join(replace.iter().copied()).await?;
+            if !replace.is_empty() {
+                super::upkeep::tell_of_losses(&mut Operator::open(location).await?).await?;
+            }
+            Ok(shares(&growth))
+        }
+        Command::Spread => {
+            let mut growth = Growth::open_joined(location).await?;
+            growth.spread().await?;
+            Ok(shares(&growth))
+        }
+    }
+}
+
+async fn migrate(location: &str, migration: &Migration) -> Result<Vec<Line>> {
+    let migrated = larkwire_ledger::migrate(location, migration).await?;
+    let mut text = match migrated.was_needed {
+        true => format!("Migrated. Payments were stopped for {:.1} s.", migrated.stopped_for.as_secs_f64()),
+        false => "The ledger has today's format already.".to_owned(),
+    };
+    if let Some(file) = &migrated.merged_into {
+        text += &format!("\nThe shards were merged. Give every edge only {file} as its ledger.");
+    }
+    if migrated.doubts > 0 {
+        text += &format!("\nPayments in doubt: {}. Run `larkwire ledger list`.", migrated.doubts);
+    }
+    if migrated.has_lost_commits {
+        text += &format!("\n{}", super::upkeep::AFTER_LOSSES);
+    }
+    let json = json!({
+        "migrated": migrated.was_needed,
+        "stopped_ms": migrated.stopped_for.as_millis(),
+        "doubts": migrated.doubts,
+        "lost_commits": migrated.has_lost_commits,
+        "merged_into": migrated.merged_into,
+    });
+    Ok(vec![Line { json, text }])
+}
+
+fn per_user_hosts(operator: &mut Operator) -> Vec<Line> {
+    let hosts = operator.per_user_hosts();
+    if hosts.is_empty() {
+        eprintln!("On every host of {}, all callers share one set of keys.", operator.name());
+    }
+    let line = |(host, claim): (String, String)| Line {
+        text: format!("{host}: for each user, by the claim {claim:?}"),
+        json: json!({ "host": host, "claim": claim }),
+    };
+    hosts.into_iter().map(line).collect()
+}
+
+/// A line for each shard. What is left to do goes to standard error.
+fn shares(growth: &Growth) -> Vec<Line> {
+    let shares = growth.shares();
+    if shares.iter().any(|share| share.slots == 0) {
+        eprintln!("Restart every edge with all of the shards listed, and then run `larkwire ledger spread`.");
+    } else if shares.iter().any(|share| share.moving > 0) {
+        eprintln!(
+            "A slot that is moving needs its old shard too. Settle what is in doubt, and run `larkwire ledger spread`."
+        );
+    }
+    let line = |(shard, share): (usize, &larkwire_ledger::Share)| Line {
+        json: json!({ "shard": shard, "slots": share.slots, "moving": share.moving }),
+        text: format!("shard {shard}: {} of {SLOTS} slots, {} moving", share.slots, share.moving),
+    };
+    shares.iter().enumerate().map(line).collect()
+}
+
+/// A scope is for good, so a host that no request can name is refused.
+fn host_and_claim(text: &str) -> Result<(String, String)> {
+    let (host, claim) = text.split_once('=').unwrap_or((text, ""));
+    ensure!(!claim.is_empty() && claim.trim() == claim, "write a host and a claim, such as api.example.com=sub");
+    let is_host = host.parse::<http::uri::Authority>().is_ok() && !host.contains(['*', '@']);
+    ensure!(is_host && !host_name(host).is_empty(), "`{host}` is not a host name with no scheme or wildcard");
+    Ok((host_name(host), claim.into()))
+}

@@ -1,0 +1,150 @@
+//! What a ledger demands of an edge's routes, and why the edge is refusing payments for its ledger's sake.
+//!
+//! The ledger alone keeps a key from running twice: no setting moves a key's address. These checks turn a
+//! disagreement into a refusal that names its cause.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use larkwire_ledger::Ledger;
+use parking_lot::{Mutex, RwLock};
+use tokio::time::Instant;
+
+use crate::config::{Config, ConfigError, RouteSettings, STATE_REFUSALS};
+use crate::refusal::Refusal;
+
+/// How long a cause counts after it was last seen.
+const MEMORY: Duration = Duration::from_secs(5);
+
+pub(crate) struct Terms {
+    ledger: Ledger,
+    routes: RwLock<Vec<RouteSettings>>,
+    /// When each cause of refusals was last seen.
+    causes: Mutex<BTreeMap<String, Instant>>,
+}
+
+impl Terms {
+    /// Fails if the routes leave unsaid what the operator of this ledger has to say.
+    pub(crate) fn new(ledger: Ledger, config: &Config) -> Result<Self, ConfigError> {
+        let routes = routes_of(config);
+        routes.iter().try_for_each(|route| check_stated(&ledger, route)).map_err(ConfigError)?;
+        Ok(Self { ledger, routes: routes.into(), causes: Mutex::default() })
+    }
+
+    /// Takes the routes of a reload, unless they would stop payments that work.
+    pub(crate) fn reload(&self, config: &Config) -> Result<(), ConfigError> {
+        let new = routes_of(config);
+        let mut routes = self.routes.write();
+        let standing = objections(&self.ledger, &routes);
+        if let Some(cause) = objections(&self.ledger, &new).into_iter().find(|it| !standing.contains(it)) {
+            return Err(ConfigError(cause));
+        }
+        *routes = new;
+        Ok(())
+    }
+
+    /// Fails if `route` can take no payment for `host`.
+    pub(super) fn admit(&self, host: &str, route: &RouteSettings) -> Result<(), Refusal> {
+        let checked = check_stated(&self.ledger, route)
+            .and_then(|()| check_scope(&self.ledger, &self.routes.read(), host, route));
+        checked.map_err(|cause| {
+            self.report(cause);
+            Refusal::LEDGER_SETTINGS
+        })
+    }
+
+    /// Warns once for as long as a cause lasts.
+    pub(super) fn report(&self, cause: String) {
+        if self.causes.lock().insert(cause.clone(), Instant::now()).is_none() {
+            tracing::warn!("payments are refused: {cause}");
+        }
+    }
+
+    /// Looks for disagreements before any payment meets them. Call it every second, since the ledger can change.
+    pub(crate) fn review(&self) {
+        let causes = objections(&self.ledger, &self.routes.read());
+        causes.into_iter().for_each(|cause| self.report(cause));
+        self.causes.lock().retain(|_, seen| seen.elapsed() < MEMORY);
+    }
+
+    /// Whether no payment is being refused for the ledger's sake.
+    pub(crate) fn is_paying(&self) -> bool {
+        self.ledger.is_available() && !self.ledger.has_lost_commits() && self.causes.lock().is_empty()
+    }
+}
+
+fn routes_of(config: &Config) -> Vec<RouteSettings> {
+    config.routes.iter().map(|route| route.settings.clone()).collect()
+}
+
+/// A route with neither `user` nor `require_key` may be one for tiles, so its scope counts only once a payment comes.
+fn objections(ledger: &Ledger, routes: &[RouteSettings]) -> Vec<String> {
+    let mut causes: Vec<_> = routes.iter().filter_map(|route| check_stated(ledger, route).err()).collect();
+    for (host, _) in ledger.per_user_hosts() {
+        let names_users = serving(routes, &host).any(|route| route.user.is_some());
+        for route in serving(routes, &host) {
+            if route.require_key || route.user.is_some() || !names_users {
+                causes.extend(check_scope(ledger, routes, &host, route).err());
+            }
+        }
+    }
+    causes
+}
+
+/// Earlier releases freed a key after a 401 by default. To store those unasked would stop their phones from paying.
+fn check_stated(ledger: &Ledger, route: &RouteSettings) -> Result<(), String> {
+    if route.refused_statuses.is_none() && ledger.is_migrated() == Some(true) {
+        return Err(format!(
+            "the ledger is from an earlier release, so the route {} must state {STATE_REFUSALS}. The flag is \
+             --refused-statuses",
+            route.name()
+        ));
+    }
+    Ok(())
+}
+
+fn check_scope(ledger: &Ledger, routes: &[RouteSettings], host: &str, route: &RouteSettings) -> Result<(), String> {
+    let claim = route.user.as_ref().map(|user| user.claim());
+    if let Err(error) = ledger.check_scope(host, claim) {
+        return Err(format!("the route {} disagrees with the ledger: {error}", route.name()));
+    }
+    let Some(own) = issuer(route) else { return Ok(()) };
+    let rival = serving(routes, host).find(|other| issuer(other).is_some_and(|it| it != own));
+    if let Some(rival) = rival
+        && ledger.per_user_hosts().iter().any(|(name, _)| name == host)
+    {
+        return Err(format!(
+            "{host} keeps keys for each user, and the routes {} and {} take users from different issuers, whose IDs \
+             can collide: give both the same `issuer`, or give each issuer a host",
+            route.name(),
+            rival.name()
+        ));
+    }
+    Ok(())
+}
+
+/// Who names a route's users.
+#[derive(PartialEq)]
+enum Issuer<'a> {
+    Named(&'a str),
+    /// Whoever signs with the keys in this file.
+    Signer(&'a PathBuf),
+}
+
+fn issuer(route: &RouteSettings) -> Option<Issuer<'_>> {
+    let user = route.user.as_ref()?;
+    Some(user.issuer.as_deref().map_or(Issuer::Signer(user.jwks.as_ref()), Issuer::Named))
+}
+
+/// The routes that a request for `host` can take: its own, and those with no host that none of its own covers.
+fn serving<'a>(routes: &'a [RouteSettings], host: &'a str) -> impl Iterator<Item = &'a RouteSettings> {
+    let is_own = move |route: &RouteSettings| route.host.as_ref().is_some_and(|name| name.as_str() == host);
+    let covers = |outer: &RouteSettings, inner: &RouteSettings| {
+        inner.path.strip_prefix(outer.path.as_str()).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+    };
+    routes.iter().filter(move |route| match route.host {
+        Some(_) => is_own(route),
+        None => !routes.iter().any(|outer| is_own(outer) && covers(outer, route)),
+    })
+}
